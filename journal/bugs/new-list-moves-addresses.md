@@ -14,7 +14,7 @@ The first fix caused two regressions, which an independent test of detection, ru
 
 It also let any cold key under a longer listed prefix take the kinds of an attack around it. A collector that started cold in a carpet then named a nested customer's usual traffic for good. Now the key must have left that attack's block in a recent revision.
 
-**Still open.** A new prefix's standing traffic can be named if the collector restarts from normals that were saved before it had picked that traffic. Two `known_bug_` tests show it. A part that gets its own row in mid-flood has no normal, so its standing traffic can stay an attack after the flood. That came with the first fix, and has a `known_bug_` test too. No cure was tried.
+**Still open.** A new prefix's standing traffic can be named if the collector restarts from normals that were saved before it had picked that traffic. Two `known_bug_` tests show it. The first fix also caused [a third regression](relisted-part-stays-an-attack.md).
 
 **Cost.** A block that gains addresses is cold for 11 s, unless it is under attack. A router that is silent at such a revision learns anew when it returns. Long cached flows whose first record comes over 8 s after the revision can still be named.
 

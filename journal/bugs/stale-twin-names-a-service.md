@@ -1,11 +1,15 @@
-# A collector that returns names a service that grew while it was down
+# A collector that returned named a service that had grown while it was down
 
-**Found by** an independent test of the core, run by a model. It is open.
+**Found by** an independent test of the core, run by a model.
 
-**How it showed** A game server's traffic grew elevenfold in 100 s, with no alarm, while one of two collectors was down. That one named it on its return, and held the attack open against its twin.
+**How it showed.** A game server's traffic grew elevenfold in 100 s, with no alarm, while one of two collectors was down. That one named it on its return, and held the attack open against its twin.
 
-**Cause** Saved normals count as current for two hours, and a key under attack learns nothing.
+**Cause.** Saved normals count as current for two hours, and a key under attack learns nothing. By itself, the collector cannot tell this from a flood that began while it was down. A long stall, or a loss of all its exports, does the same.
 
-**Why it is not fixed** Nothing was built. By itself, the collector cannot tell this from a flood that began while it was down. Calling old normals cold would make it learn such floods, which it names today. Marking only its claims as cold lets the twin end the attack, but the collector would still confirm it and never learn. A fix needs the judges to tell a sender that its twin has overruled it.
+**Fix.** A note says whether a twin has heard most of the sender's routers for the last 25 s. A tracker that has had no delivery for over 30 s goes by that for its first 17 s, or 91 s with caches. A key that rises above its old normal is made cold, and all normals learn as fast as young ones. The twin names any flood, and the note then tells of it. With no twin, nothing changes.
 
-**Test** `known_bug_a_twin_that_returns_names_a_service_that_grew_meanwhile`.
+**What did not work.** Three ways were dropped on paper. Calling old normals cold would learn the floods that began while both collectors were down. Marking only the claims as cold lets the attack begin, and the collector would never learn. Making the whole tracker cold on the note's word would blind a cell whose second collector is taken down next.
+
+**Cost.** A byte in each note. After such an absence a new victim waits for the first note, for 0.6 s at most. A small flood is learned if it begins in those 17 s and the twin dies within 3 s of it. A key that is made cold is still named if it is above what a cold start allows. A judge knows of no twin in its first 25 s, nor in those after a revision, and an absence of only some routers is not covered.
+
+**Test.** `lab/replay/tests/traps/twins.rs`, and `a_note_tells_of_a_twin_only_while_that_has_long_heard_the_routers` in the collector's tests.

@@ -413,6 +413,11 @@ impl Reporter {
         normals.destinations.iter().try_for_each(|saved| self.tracker.restore(now, saved))
     }
 
+    /// Before any traffic. The restored normals are this old.
+    pub fn on_absence(&mut self, away: Duration) {
+        self.tracker.on_absence(away);
+    }
+
     /// For normals that are too old to restore. They can still show that a flood has ended meanwhile.
     pub fn recall(&mut self, normals: &Normals) {
         for (id, baseline) in &normals.links {

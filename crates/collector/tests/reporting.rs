@@ -51,6 +51,10 @@ struct Rig {
 }
 
 fn topology(routers: u32, tolerance: Tolerance) -> Topology {
+    parts(routers, tolerance).try_into().unwrap()
+}
+
+fn parts(routers: u32, tolerance: Tolerance) -> Parts {
     let seat =
         |n| Seat { exporter: Some([10, 0, (n >> 8) as u8, n as u8].into()), ..Seat::new(VantageId(n)) };
     let cell = Cell {
@@ -65,7 +69,7 @@ fn topology(routers: u32, tolerance: Tolerance) -> Topology {
         address: "127.0.0.1:6343".parse().unwrap(),
         vantages: (0..routers).map(VantageId).collect(),
     };
-    let parts = Parts {
+    Parts {
         cluster: "test".parse().unwrap(),
         revision: 1,
         tolerance,
@@ -73,8 +77,7 @@ fn topology(routers: u32, tolerance: Tolerance) -> Topology {
         cells: vec![cell],
         collectors: vec![collector],
         prefixes: Arc::default(),
-    };
-    parts.try_into().unwrap()
+    }
 }
 
 fn reporter(
@@ -120,8 +123,12 @@ impl Rig {
 
     /// Each router takes 200 samples a second of calm traffic, and each entrance 400 of a flood on `victims` addresses, if any.
     fn play(&mut self, seconds: u32, victims: u32) {
+        self.step(100 * seconds, victims);
+    }
+
+    fn step(&mut self, steps: u32, victims: u32) {
         (self.sent, self.outputs) = (Vec::new(), Vec::new());
-        for _ in 0..100 * seconds {
+        for _ in 0..steps {
             let Self {
                 reporter, judges, now, rng, loss, loses_claims, entrances, flags, sent, outputs, ..
             } = self;
@@ -795,4 +802,34 @@ fn stray_packets_on_a_dead_mirror_vouch_for_nothing() {
         let (_, report) = rig.reporter.report(0, rig.now.mono, Ok(rig.now.mono));
         assert_eq!(report != LinkReport::Abstaining(Abstention::NoSamples), is_calm, "{packets} to {to}");
     }
+}
+
+#[test]
+fn a_note_tells_of_a_twin_only_while_that_has_long_heard_the_routers() {
+    let mut parts = parts(8, TOLERANCE);
+    let address = "127.0.0.1:6344".parse().unwrap();
+    parts.collectors.push(Collector { id: CollectorId(2), address, ..parts.collectors[0].clone() });
+    let mut rig = Rig::new(8, 8, Budget::MOST);
+    rig.judges = Judges::new(&parts.try_into().unwrap(), &"s0".parse().unwrap(), &SECRET);
+    let (key, tag) = (SECRET.collector_key(CollectorId(2), 0), CellTag::of(&"edge".parse().unwrap()));
+    let mut twin = reporter(key.into(), tag, 0..8, Budget::MOST, TOLERANCE);
+    // For so many seconds it hears so many routers, or is dead.
+    let mut has_twin = |seconds, heard: Option<usize>| {
+        for _ in 0..10 * seconds {
+            rig.step(10, 0);
+            let now = rig.now;
+            let known =
+                |router| Err(if Some(router) < heard { Abstention::Slow } else { Abstention::NoSamples });
+            twin.poll(now, known, |page| {
+                assert!(heard.is_none() || rig.judges.on_datagram(now, page, |_| {}).is_ok())
+            });
+        }
+        let key = SECRET.collector_key(CollectorId(1), 0).into();
+        Note::read(Envelope::parse(&rig.last_note).unwrap().open(&key).unwrap()).unwrap().has_twin
+    };
+    let said = [(20, Some(8)), (10, Some(8)), (2, None), (20, Some(8)), (10, Some(7)), (30, Some(2))];
+    assert_eq!(
+        said.map(|(seconds, heard)| has_twin(seconds, heard)),
+        [false, true, false, false, true, false]
+    );
 }

@@ -59,6 +59,13 @@ impl Source {
         self.spans[self.spans.partition_point(|span| span.first <= vantage.0).saturating_sub(1)]
     }
 
+    /// Each of its vantages' place on the roster, and which copy it has.
+    pub(crate) fn seats(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.spans.iter().flat_map(|span| {
+            (span.first_seat..span.first_seat + span.len).map(|seat| (seat as usize, span.copy.into()))
+        })
+    }
+
     fn push(&mut self, vantage: VantageId, seat: u32, copy: u8) {
         self.vantages.push(vantage);
         match self.spans.last_mut() {

@@ -10,6 +10,7 @@ mod judges;
 pub mod links;
 mod region;
 mod replays;
+mod twins;
 mod unheard;
 pub mod victims;
 

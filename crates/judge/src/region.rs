@@ -19,6 +19,7 @@ use ipnet::IpNet;
 
 use crate::assignment::{Source, Span};
 use crate::replays::Window;
+use crate::twins::Twins;
 use crate::unheard::Unheard;
 use crate::{Assignment, Verified, links, victims};
 
@@ -44,6 +45,7 @@ pub struct RegionJudge {
     links: Vec<links::Judge>,
     orders: Vec<Option<(Relearn, Mono)>>,
     unheard: Vec<Unheard>,
+    twins: Twins,
     victims: victims::Judge,
     /// In the order of the assignment's sources.
     sources: Vec<SourceState>,
@@ -89,6 +91,7 @@ impl RegionJudge {
             links: cells.iter().map(|cell| links::Judge::new(cell, *tolerance)).collect(),
             orders: vec![None; cells.len()],
             unheard: cells.iter().map(|_| Unheard::default()).collect(),
+            twins: Twins::new(sources.len()),
             victims: victims::Judge::new(region.clone(), &by_reference, *tolerance, prefixes.clone())
                 .beside(elsewhere.clone(), *division),
             sources: sources.iter().map(state).collect(),
@@ -183,10 +186,20 @@ impl RegionJudge {
         let maintenance = Maintenance { from: *out_from, out };
         *out_from = maintenance.next().unwrap_or_default();
         let (open, is_behind) = (self.open.len() as u32, alarm.is_none() || self.victims.has_unrecorded());
-        let hold_ms = self.victims.hold_ms();
+        let (hold_ms, has_twin) = (self.victims.hold_ms(), self.twins.has(now.mono, source));
         let (is_cut_off, levels) = (self.is_cut_off || alarm.is_none(), Vec::new());
-        let mut note =
-            Note { alarm, relearn, victims, open, hold_ms, is_behind, is_cut_off, maintenance, levels };
+        let mut note = Note {
+            alarm,
+            relearn,
+            victims,
+            open,
+            hold_ms,
+            is_behind,
+            is_cut_off,
+            has_twin,
+            maintenance,
+            levels,
+        };
         if alarm == Some(Alarm::Volume) {
             let (vantages, from) =
                 (&self.assignment.sources[source].vantages, &mut self.sources[source].levels_from);
@@ -201,6 +214,7 @@ impl RegionJudge {
     pub fn poll(&mut self, now: Now, mut each: impl FnMut(Output)) {
         // First, so that a flood that both tests show is recorded with its victim.
         self.victims.poll(now).map(Output::Victims).into_iter().for_each(&mut each);
+        self.twins.poll(now, &self.assignment.sources, &self.links);
         let cells = self.links.iter_mut().zip(&mut self.unheard).zip(&self.assignment.cells);
         for ((judge, unheard), cell) in cells {
             let liars = self.assignment.tolerance.liars(cell.roster.len());

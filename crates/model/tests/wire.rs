@@ -86,6 +86,7 @@ fn the_fullest_note_fits() {
         hold_ms: u16::MAX,
         is_behind: true,
         is_cut_off: true,
+        has_twin: true,
         levels: Vec::new(),
     };
     for victims in 0..=MAX_VICTIMS {

@@ -150,7 +150,8 @@ impl Intake {
     /// Whether the key is a host inside an open attack that this tracker has never seen as a carpet.
     pub fn may_be_the_victim(&self, key: Key, owner: Match) -> bool {
         let mut around = key.blocks(owner.length).filter_map(|block| Some(&self.watches[self.place(block)?]));
-        key.is_host() && around.any(|block| block.open.is_some() && block.flooded.is_none())
+        key.is_host()
+            && around.any(|block| block.open.is_some() && block.flooded.is_none() && !block.has_covered)
     }
 
     /// The blocks around the key whose open attacks have its addresses, whether or not those count for them.
@@ -164,10 +165,15 @@ impl Intake {
         self.attacked_blocks(key, owner).next().is_some()
     }
 
-    /// The kinds of the open attacks whose addresses a newly listed prefix has given to the key.
+    /// The attacked blocks whose addresses a newly listed prefix has given to the key.
+    fn blocks_left(&self, key: Key, owner: Match) -> impl Iterator<Item = &Watch> {
+        let wider = self.attacked_blocks(key, owner).filter(move |block| block.key.length() < owner.length);
+        wider.filter(move |block| self.has_left(key, block.key))
+    }
+
+    /// The kinds of their attacks.
     pub fn attacks_around(&self, key: Key, owner: Match) -> Option<Kinds> {
-        let wider = self.attacked_blocks(key, owner).filter(|block| block.key.length() < owner.length);
-        wider.filter(|block| self.has_left(key, block.key)).filter_map(|block| block.open).reduce(Kinds::and)
+        self.blocks_left(key, owner).filter_map(|block| block.open).reduce(Kinds::and)
     }
 
     pub fn is_warm(&self) -> bool {

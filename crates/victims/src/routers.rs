@@ -21,7 +21,7 @@ pub const FOLD_MS: u64 = 3200;
 /// A normal is the mean of about this long.
 pub const MEMORY_MS: u64 = 300_000;
 /// By then every normal has taken in some samples that have left the longest window.
-const WARM_MS: u64 = LONGEST_MS as u64 + 2 * FOLD_MS;
+pub const WARM_MS: u64 = LONGEST_MS as u64 + 2 * FOLD_MS;
 /// By then every busy key that can be picked has been.
 pub const PICKED_MS: u64 = 8000;
 /// Less than the shortest calm that ends an attack, so that no end can rest on silence.
@@ -107,7 +107,7 @@ impl Router {
     }
 
     /// How long a gap can be that its next records account for.
-    fn patience(&self) -> u64 {
+    pub fn patience(&self) -> u64 {
         if self.is_slow { SLOW_SILENT_MS } else { SILENT_MS }
     }
 

@@ -224,6 +224,9 @@ impl View<'_> {
         let is_bounded = presumed.is_none_or(|presumed| presumed.pps.is_finite());
         let strands = self.strands.iter().filter(|strand| is_bounded || !is_new(strand));
         let (mut normal, mut credit) = (self.doubt * sieve.seconds, 0.0);
+        if !self.watch.is_warm() && shape != Shape::Volume {
+            normal += classes(shape).iter().map(|&class| self.shared(class).1 * sieve.share).sum::<f32>();
+        }
         for class in Class::ALL.into_iter().filter(|_| self.is_warm && shape != Shape::Volume) {
             let scale = self.thinned(class, self.weight) / self.thinned(sieve.class, self.weight);
             let (prior, pool) = self.shared(class);
@@ -259,7 +262,7 @@ impl View<'_> {
                     if shape == Shape::Volume { 0.0 } else { AMONG_OTHERS * others / row.packets };
                 let overrun = self.missed(strand).filter(|_| !is_new(strand));
                 let most = overrun.map_or(f32::MAX, |overrun| self.most_normal(overrun, strand, &sieve, row));
-                row.normal = most.min(row.samples as f32 * share.max(among_others));
+                row.normal = row.normal.max(most.min(row.samples as f32 * share.max(among_others)));
             }
         }
         // The shared normal of other traffic can only cancel other traffic that is there.
@@ -321,10 +324,12 @@ impl View<'_> {
                 explained += entry.weight * sieve.explains[entry.class as usize];
             }
         }
-        for own in strand.normals.iter().filter(|_| strand.router.is_warm() && self.is_warm) {
+        for own in strand.normals.iter().filter(|_| strand.router.is_warm()) {
             let share = if sieve.is_of[own.class as usize] { sieve.share } else { 0.0 };
             normal += own.pps * sieve.seconds * share;
-            usual += own.pps * sieve.seconds * (1.0 - share) * sieve.explains[own.class as usize];
+            // A cold key's normals are only bounds, which must not take away what explains its shape.
+            let explains = if self.is_warm { sieve.explains[own.class as usize] } else { 0.0 };
+            usual += own.pps * sieve.seconds * (1.0 - share) * explains;
         }
         let (normal, explained) = (f32::max(normal, sieve.rare * usual), explained - usual);
         let weight = if samples == 0 {

@@ -1,5 +1,6 @@
 //! Decides when each key is weighed.
 
+mod absence;
 mod claims;
 mod hearing;
 
@@ -14,6 +15,7 @@ use floodwatch_model::sample::{Delivery, Sample};
 use floodwatch_model::time::{LEASE, Mono};
 use rustc_hash::FxHashMap;
 
+use self::absence::Absence;
 use self::hearing::{Heard, Hearing};
 use crate::assess::{Assessor, strength};
 use crate::blindness::{Cause, Sight, Sights};
@@ -102,6 +104,7 @@ pub struct Tracker {
     /// Its routers that count for nothing. What they show is not learned either.
     in_maintenance: BTreeSet<VantageId>,
     hearing: Hearing,
+    absence: Absence,
     polled: Millis,
     next_second: Millis,
     next_look: Millis,
@@ -138,6 +141,7 @@ impl Tracker {
             suspicions: VecDeque::new(),
             in_maintenance: BTreeSet::new(),
             hearing: Hearing::default(),
+            absence: Absence::default(),
             polled,
             next_second,
             next_look,
@@ -180,6 +184,7 @@ impl Tracker {
             self.intake.on_changed(self.now, router);
         }
         let sender = &mut self.intake.routers[router];
+        self.absence.on_delivery(self.now, sender);
         if let Some(tcp) = delivery.samples.iter().find(|sample| sample.protocol == Sample::TCP) {
             sender.lacks_flags = tcp.flags & Sample::GUESSED != 0;
         }
@@ -240,6 +245,9 @@ impl Tracker {
         if now >= self.next_second && self.started.is_some() {
             self.next_second = now + 1000;
             self.intake.on_second(now);
+            if self.absence.defers(now) {
+                self.intake.make_young();
+            }
         }
 
         if now >= self.polled + millis(Mono(LEASE)) {
@@ -303,6 +311,10 @@ impl Tracker {
             state.risen = now;
         }
         let waiting = state.waiting.take().or(Some(now));
+        if !is_open && self.absence.awaits_a_note(now) {
+            state.waiting = waiting;
+            return true;
+        }
         if state.classes != watch.risen {
             (state.classes, state.since) = (watch.risen, now);
         }
@@ -372,6 +384,12 @@ impl Tracker {
         let is_probing = !is_stale && was == (false, true);
         let weighed = if short.is_some() { enough } else { windows };
         let (parts, unripe_ms) = short.unwrap_or_else(|| self.assess(place, state, windows, is_probing));
+        // It is weighed again with no normal, unless the judges say that it is attacked.
+        if !(parts.is_empty() || is_cold || is_open || state.has_claim) && self.absence.defers(now) {
+            self.intake.watches[place].make_cold(now);
+            (state.sights, state.waiting) = (None, waiting);
+            return true;
+        }
         state.ripe = unripe_ms.filter(|_| state.strength.0 == 0).map(|wait| now + u64::from(wait));
         self.ripe = self.ripe.max(state.ripe);
 
@@ -491,6 +509,11 @@ impl Tracker {
     pub fn restore(&mut self, now: Mono, saved: &[u8]) -> Result<(), Unreadable> {
         self.now = self.now.max(millis(now));
         saved::restore(&mut self.intake, self.now, saved)
+    }
+
+    /// Before the first delivery. What it has restored is this old.
+    pub fn on_absence(&mut self, away: Duration) {
+        self.absence.on_start(millis(Mono(away)));
     }
 
     /// Takes, from what another cell's tracker saved, the normals of the routers that have just moved here.

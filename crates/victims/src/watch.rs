@@ -129,6 +129,8 @@ pub struct Watch {
     pub flooded: Option<Millis>,
     /// Likewise, each of the latest carpets in it. The newest is last.
     pub carpets: Vec<(Key, Millis)>,
+    /// Whether a carpet in it has ever kept its parts from being followed.
+    pub has_covered: bool,
     /// The victims in it that judges have lately named, and when.
     named: Vec<(Key, Millis)>,
     /// When each of these routers last showed a flood all by itself.
@@ -160,6 +162,7 @@ impl Watch {
             withheld: None,
             flooded: None,
             carpets: Vec::new(),
+            has_covered: false,
             named: Vec::new(),
             distrusted: Vec::new(),
             is_attacked: false,
@@ -170,6 +173,11 @@ impl Watch {
     /// A key that was picked as the tracker started may always have been busy.
     pub fn is_warm(&self) -> bool {
         self.exposure_ms > 0
+    }
+
+    /// Its normals may be too low, and are learned anew. Until then they are the least that it has had.
+    pub fn make_cold(&mut self, now: Millis) {
+        (self.exposure_ms, self.learned) = (0, now);
     }
 
     /// Asks for the fields that a sample of `class` will need.

@@ -48,6 +48,8 @@ pub struct Region {
     pub is_cut_off: bool,
     /// Whether the ledger records nothing.
     pub lacks_quorum: bool,
+    /// Whether the notes say that each tracker has a twin that has been watching.
+    pub has_twins: bool,
     /// The last flood that the judge told of.
     pub latest: Option<Flood>,
     /// The routers that the notes say are in maintenance.
@@ -85,6 +87,7 @@ impl Region {
             explained,
             is_cut_off,
             lacks_quorum,
+            has_twins: false,
             latest,
             maintenance,
             open,
@@ -161,7 +164,8 @@ impl Region {
         let out = self.maintenance.iter().copied().collect();
         let (is_behind, maintenance) =
             (self.judge.has_unrecorded(), Maintenance { out, ..Default::default() });
-        let note = Note { victims, is_behind, maintenance, hold_ms: self.judge.hold_ms(), ..Note::default() };
+        let (hold_ms, has_twin) = (self.judge.hold_ms(), self.has_twins);
+        let note = Note { victims, is_behind, maintenance, hold_ms, has_twin, ..Note::default() };
         for (_, tracker) in self.trackers.iter_mut().filter(|_| !self.is_cut_off) {
             tracker.on_note(now, &note);
         }

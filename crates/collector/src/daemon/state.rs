@@ -62,6 +62,7 @@ impl Saved {
         let templates: HashMap<_, _> = self.templates.into_iter().collect();
         for cell in &revision.cells {
             let mut state = cell.state.lock();
+            state.reporter.on_absence(now.wall.since(self.at));
             let normals = self.normals.iter().find(|(tag, _)| *tag == cell.tag);
             if let Some(Err(why)) = normals.map(|(_, normals)| state.reporter.restore(now.mono, normals)) {
                 warn!("{why}, so they are learned afresh");

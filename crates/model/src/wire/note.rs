@@ -34,6 +34,8 @@ pub struct Note {
     pub is_behind: bool,
     /// Whether its server has no quorum. Its victims and its maintenance may then be long out of date.
     pub is_cut_off: bool,
+    /// Whether another collector hears most of the sender's routers, and has for long enough to know their normals.
+    pub has_twin: bool,
     pub maintenance: Maintenance,
     /// In a flood of the usual mix: the normals that the sender's links last had, in turn.
     pub levels: Vec<(VantageId, Level)>,

@@ -1,15 +1,23 @@
 //! Takes up a new roster and prefix list in place. A restart would forget the counters and the recent samples,
 //! and every collector takes a revision at the same moment, so none could cover for another.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 
+use floodwatch_judge::victims::trim::trimmed;
+use floodwatch_model::claim::{Class, WINDOWS_MS};
 use floodwatch_model::names::VantageId;
 
 use super::Intake;
 use crate::key::Key;
 use crate::prefixes::{Match, Prefixes};
 use crate::routers::{Millis, PICKED_MS};
+use crate::watch::{Entry, Normal, Watch};
+
+/// A part's flood is measured over this time before the revision, and stays this many times its normal.
+const FLOOD_MS: u64 = WINDOWS_MS[2] as u64;
+const LEAST_RISE: f32 = 5.0;
 
 impl Intake {
     /// `next` is new, and gives the routers and the settings. All that was learned stays.
@@ -63,7 +71,7 @@ impl Intake {
     fn on_added(&mut self, now: Millis, former: Arc<Prefixes>) {
         for watch in self.watches.iter_mut().filter(|watch| !watch.key.is_host() && !watch.is_attacked) {
             if self.prefixes.has_added_to(watch.key, &former) {
-                (watch.exposure_ms, watch.learned) = (0, now);
+                watch.make_cold(now);
             }
         }
         self.former_lists.push((now, former));
@@ -84,11 +92,41 @@ impl Intake {
         owners.any(|owner| !owner.is_exempt && owner.length <= block.length())
     }
 
-    /// For how long a key that is picked now is known to have stayed under the count. One that has only just
-    /// got its addresses may always have been busy.
-    pub(super) fn unseen_ms(&self, key: Key) -> u64 {
-        let is_new = self.former_lists.iter().any(|(_, former)| self.prefixes.has_added_to(key, former));
-        if is_new { 0 } else { self.counters.unseen_ms() }
+    /// Whether a recent revision has given it addresses.
+    pub(super) fn is_new(&self, key: Key) -> bool {
+        self.former_lists.iter().any(|(_, former)| self.prefixes.has_added_to(key, former))
+    }
+
+    /// A part that leaves an attacked block cannot learn until its flood is over, and could not tell when that is.
+    /// So it takes the normals of the block that it counted for. Most of those may be other parts', so it takes no
+    /// more than leaves its traffic at the revision a flood.
+    pub(super) fn inherit(&mut self, now: Millis, place: usize) {
+        let Watch { key, owner, .. } = self.watches[place];
+        let mut lists = self.former_lists.iter();
+        let Some((since, former)) = lists.find(|it| self.prefixes.has_added_to(key, &it.1)) else { return };
+        let home = former.owner_of(key).and_then(|was| self.place(key.blocks(was.length).next()?));
+        let Some((home, attacked)) = home.zip(self.blocks_left(key, owner).next()) else { return };
+
+        let hosts = attacked.key.host_bits(key.first())..=attacked.key.host_bits(key.last());
+        let ages = now - since..now - since + FLOOD_MS;
+        let is_its = |it: &&Entry| hosts.contains(&it.host) && ages.contains(&it.age(now).into());
+        let (each, mut most) = (1e3 / FLOOD_MS as f32 / LEAST_RISE, BTreeMap::<_, (f32, f32)>::new());
+        for entry in attacked.log.iter().filter(is_its) {
+            let (samples, pps) = most.entry((entry.class, entry.router)).or_default();
+            (*samples, *pps) = (*samples + each, *pps + each * entry.weight);
+        }
+        let bounded =
+            |own: &Normal| Some(Normal { pps: own.pps.min(most.get(&(own.class, own.router))?.1), ..*own });
+        let normals = self.watches[home].normals.iter().filter_map(bounded).collect();
+        let pools = Class::ALL.map(|class| {
+            let samples = most.range((class, 0)..=(class, u32::MAX)).map(|it| it.1.0);
+            self.watches[home].shared[class as usize].pool.min(trimmed(samples, self.liars))
+        });
+        self.learn(place, |watch, learning| {
+            watch.shared.iter_mut().zip(pools).for_each(|(shared, pool)| shared.pool = pool);
+            watch.add_normals(normals, learning);
+            watch.forget_lengths();
+        });
     }
 }
 

@@ -17,14 +17,30 @@ const FOLD_WORK: usize = 16_384;
 impl Intake {
     /// Follows a key that is not followed yet. It is charged to nobody so far.
     pub fn watch(&mut self, now: Millis, key: Key, owner: Match) -> usize {
-        let mut watch = Watch::new(key, owner, now, self.unseen_ms(key));
+        let mut watch = Watch::new(key, owner, now, self.unseen_ms(now, key, owner));
         for (class, shared) in Class::ALL.into_iter().zip(&mut watch.shared) {
             shared.prior = self.counters.prior(key.digest(self.seed), class, self.usual_share(key, class));
         }
         self.places.insert(key.digest(self.seed), self.watches.len() as u32);
         self.watches.push(watch);
         self.room.on_added();
-        self.watches.len() - 1
+        let place = self.watches.len() - 1;
+        self.inherit(now, place);
+        place
+    }
+
+    /// For how long a key that is picked now is known to have stayed under the count. One that has only just got its
+    /// addresses may always have been busy. So may one that a carpet has covered since before busy keys were picked.
+    fn unseen_ms(&self, now: Millis, key: Key, owner: Match) -> u64 {
+        let unseen_ms = self.counters.unseen_ms();
+        let mut blocks = key.blocks(owner.length).filter_map(|block| Some(&self.watches[self.place(block)?]));
+        let has_hidden = |block: &Watch| {
+            block.has_covered
+                && !block.is_warm()
+                && block.picked + unseen_ms <= now
+                && block.was_named_at(key)
+        };
+        if self.is_new(key) || blocks.any(has_hidden) { 0 } else { unseen_ms }
     }
 
     fn usual_share(&self, key: Key, class: Class) -> f32 {
@@ -68,6 +84,11 @@ impl Intake {
             router.overrun.take_if(|overrun| overrun.is_over(now));
             router.overrun.iter_mut().for_each(|overrun| overrun.on_second(is_heard));
         }
+    }
+
+    /// What is learned next counts for as much as all that was learned before.
+    pub fn make_young(&mut self) {
+        self.watches.iter_mut().for_each(|watch| watch.exposure_ms = watch.exposure_ms.min(FOLD_MS));
     }
 
     /// The router may be warm no longer.

@@ -34,6 +34,7 @@ impl Tracker {
             .map(|finding| Key::of(finding.victim))
             .chain(named)
             .collect();
+        watch.has_covered |= !carpets.is_empty();
         match carpets.is_empty() {
             false => self.intake.carpets.insert(key, carpets),
             true => self.intake.carpets.remove(&key),
@@ -136,6 +137,7 @@ impl Tracker {
     pub fn on_note(&mut self, now: Mono, note: &Note) {
         self.now = self.now.max(millis(now));
         self.hearing.on_note(self.now, note);
+        self.absence.on_note(self.now, note);
         note.maintenance.update(&mut self.in_maintenance);
         note.victims.iter().for_each(|&(victim, kinds)| self.on_open(victim, kinds));
     }

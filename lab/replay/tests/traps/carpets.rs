@@ -173,8 +173,7 @@ fn a_carpet_on_a_few_ipv6_sites_stays_named() {
             let setup = Setup { weight: 8192, seed, ..Setup::default() };
             let mut network = Network::new(setup, [stream(NTP, carpet, pps, 0..8, WARM..60.0)]);
             network.run(60.0);
-            let all: Vec<_> =
-                network.attacks.iter().map(|it| (it.flood.victim, it.began, it.ended)).collect();
+            let all = network.story();
             assert!(all.iter().all(|it| it.2.is_none()), "{pps}: {all:?}");
             assert_eq!(covered(&network, net(carpet), 36.0), 1.0, "{pps}: {all:?}");
         }

@@ -65,18 +65,3 @@ fn the_eldest_router_cannot_make_the_others_cold() {
         network.run(75.0).assert_calm();
     }
 }
-
-/// Its saved normals are minutes old, and nothing tells it that its twin's are newer.
-#[test]
-#[should_panic(expected = "the service was named")]
-fn known_bug_a_twin_that_returns_names_a_service_that_grew_meanwhile() {
-    let steps = (30..130).map(|second| stream(GRE_HUB, HOST, 4e3, 0..8, f64::from(second)..f64::MAX));
-    let streams = steps.chain([stream(GRE_HUB, HOST, 1e5, 0..8, ALWAYS)]);
-    let mut network = Network::new(Setup { has_twin: true, ..Setup::default() }, streams);
-    let saved = network.run(30.0).region.trackers[1].1.save();
-    network.run(130.0).assert_calm();
-    network.restart_one(1, false);
-    let now = network.now();
-    network.region.trackers[1].1.restore(now, &saved).unwrap();
-    assert!(network.run(140.0).victims().is_empty(), "the service was named");
-}

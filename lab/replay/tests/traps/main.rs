@@ -23,4 +23,5 @@ mod services;
 mod silence;
 mod sizes;
 mod split;
+mod twins;
 mod visibility;

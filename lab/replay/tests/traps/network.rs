@@ -105,6 +105,8 @@ pub struct Network {
     pub silent: Range<usize>,
     /// Or only every so-manieth of them.
     pub silent_step: usize,
+    /// This tracker gets no samples.
+    pub deaf: Option<usize>,
     pub attacks: Vec<Attack>,
     pub unconfirmed: Vec<Unconfirmed>,
     pub setup: Setup,
@@ -128,6 +130,7 @@ impl Network {
             streams: streams.into_iter().collect(),
             silent: 0..0,
             silent_step: 1,
+            deaf: None,
             attacks: Vec::new(),
             unconfirmed: Vec::new(),
             rng: SmallRng::seed_from_u64(setup.seed),
@@ -207,7 +210,8 @@ impl Network {
             }
         }
         let (senders, delivery) = (self.setup.senders, Delivery { from, to, samples: &samples, is_slow });
-        for tracker in (router % senders..self.region.trackers.len()).step_by(senders) {
+        let trackers = (router % senders..self.region.trackers.len()).step_by(senders);
+        for tracker in trackers.filter(|&it| Some(it) != self.deaf) {
             self.region.on_delivery(tracker, router / senders, &delivery);
         }
     }
@@ -277,6 +281,11 @@ impl Network {
         self.attacks.iter().filter_map(|attack| attack.flood.victim).collect()
     }
 
+    /// Each attack's victim, and when it began and ended.
+    pub fn story(&self) -> Vec<(Option<IpNet>, f64, Option<f64>)> {
+        self.attacks.iter().map(|it| (it.flood.victim, it.began, it.ended)).collect()
+    }
+
     #[track_caller]
     pub fn assert_calm(&self) {
         assert!(self.attacks.is_empty(), "{:?}: {:?}", self.setup, self.attacks);
@@ -288,7 +297,7 @@ impl Network {
         let is_right =
             |it: &Attack| began.contains(&it.began) && it.ended.is_some_and(|at| ended.contains(&at));
         let is_right = self.victims() == [net(victim)] && is_right(&self.attacks[0]);
-        assert!(is_right, "{:?}: {:?}", self.setup, &self.attacks[..self.attacks.len().min(3)]);
+        assert!(is_right, "{:?}: {:?}", self.setup, &self.story()[..self.attacks.len().min(9)]);
         &self.attacks[0].flood
     }
 }

@@ -3,8 +3,9 @@
 use floodwatch_model::groups::{Limits, Listing};
 use floodwatch_model::names::VantageId;
 
+use crate::carpets::covered;
 use crate::network::{ALWAYS, Network, Setup, WARM, layouts, net, stream};
-use crate::packets::{GRE_HUB, ICMP, SPRAY, SYN, WEB};
+use crate::packets::{GRE_HUB, ICMP, NTP, SPRAY, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
 
@@ -222,11 +223,38 @@ fn a_cold_start_in_a_carpet_does_not_name_the_service_of_a_prefix_inside_it() {
 }
 
 #[test]
-#[should_panic(expected = "its service is named")]
-fn known_bug_a_part_that_is_listed_in_a_carpet_stays_an_attack_after_it() {
-    let setup = Setup { listings: listed(&["10.1.0.0/16"]), ..Setup::default() };
-    let spray = |pps, when| stream(SPRAY, "10.1.4.0/24", pps, 0..8, when);
-    let mut network = Network::new(setup, [spray(8e4, ALWAYS), spray(8e5, WARM..40.0)]);
-    network.run(35.0).relist(listed(&["10.1.0.0/16", "10.1.4.0/25"])).run(90.0);
-    assert_eq!(network.region.open().count(), 0, "its service is named: {:?}", network.attacks);
+fn a_part_that_is_listed_in_a_carpet_is_an_attack_for_just_as_long() {
+    // The last has its service spread so thinly that its routers share one normal.
+    let many = Setup { routers: 64, weight: 8192, ..Setup::default() };
+    let cases = [
+        ("10.1.4.0/24", "10.1.4.0/24", 8e5, "10.1.4.0/25"),
+        ("10.1.4.0/27", "10.1.4.0/24", 1.6e6, "10.1.4.0/27"),
+        ("10.1.4.0/24", "10.1.4.0/24", 1.2e6, "10.1.4.0/27"),
+        ("10.1.4.0/24", "10.1.0.0/20", 8e6, "10.1.4.0/25"),
+        ("10.1.4.0/22", "10.1.0.0/20", 4e6, "10.1.4.0/22"),
+    ];
+    for setup in layouts().into_iter().chain([many]) {
+        for (served, flooded, pps, part) in cases {
+            let setup = Setup { listings: listed(&["10.1.0.0/16"]), ..setup.clone() };
+            let spray = |to, pps, when| stream(SPRAY, to, pps, 0..setup.routers, when);
+            let streams = [spray(served, 8e4, ALWAYS), spray(flooded, pps, WARM..55.0)];
+            let mut network = Network::new(setup, streams);
+            network.run(35.0).relist(listed(&["10.1.0.0/16", part])).run(100.0);
+            let case = format!("{:?}, {served} in {flooded}: {:?}", network.setup, network.story());
+            assert_eq!(covered(&network, net(part), 54.0), 1.0, "{case}");
+            assert!(network.attacks.iter().all(|it| it.ended.is_some_and(|at| at < 72.0)), "{case}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_a_cold_start_in_a_carpet_name_a_service_that_it_covered() {
+    for setup in layouts() {
+        for (seed, served) in (0..6).zip(["10.1.5.0/24", "10.1.5.9"].into_iter().cycle()) {
+            let streams =
+                [stream(SPRAY, served, 8e4, 0..8, ALWAYS), stream(NTP, "10.1.0.0/20", 4e6, 0..8, WARM..65.0)];
+            let mut network = Network::new(Setup { seed, weight: 4096, ..setup.clone() }, streams);
+            network.run(35.0).restart(false).run(105.0).assert_one("10.1.0.0/20", WARM..31.0, 66.0..69.0);
+        }
+    }
 }
