@@ -43,8 +43,6 @@ pub struct Assessor<'a> {
     pub tolerance: Tolerance,
     pub prefixes: &'a Prefixes,
     pub cares: &'a [Care],
-    /// Whether the key may be what is left of an open attack on a prefix around it.
-    pub is_inside_attack: bool,
     /// As [`crate::intake::Intake::attacks_around`].
     pub around: Option<Kinds>,
     pub weight: f32,
@@ -260,8 +258,7 @@ impl Assessor<'_> {
         let loudest = if self.is_probing { depths.first().copied().unwrap_or(case.liars) } else { 0 };
         let (mut finding, mut tables, mut settled, mut first_ms) =
             (None::<Finding>, Vec::new(), Vec::new(), [None; WINDOWS_MS.len()]);
-        // The classes of the shapes that are confirmed, and of all that show.
-        let (mut confirmed, mut shown) = (0, 0);
+        let (mut confirmed, mut shown) = (Vec::new(), Vec::new());
         for (window, &risen) in candidates.iter().enumerate().filter(|&(_, &risen)| risen != 0 || is_limited)
         {
             let view = self.view(watch, team, strands, window);
@@ -276,8 +273,8 @@ impl Assessor<'_> {
                     if is_spread { (2.0, f32::MIN) } else { (3.0, lowest.samples - 0.5) };
                 // A cold tracker must not call an open attack calm, so it weighs its kinds with no normal.
                 let mut kinds = watch.open.into_iter().chain(self.around);
-                let is_open = watch.open.is_some() || self.is_inside_attack;
-                let is_told = self.is_inside_attack || kinds.any(|it| is_among(shape, risen, it));
+                let is_open = watch.open.is_some();
+                let is_told = kinds.any(|it| is_among(shape, risen, it));
                 let presumed = (!is_told).then(|| tiers::presumed(shape, case.key, limits));
                 let mut is_doubted = false;
                 // Among so many keys with no normal, some always fill a short window by chance.
@@ -337,8 +334,8 @@ impl Assessor<'_> {
                     // A longer window can only add an earlier start, which no longer matters.
                     settled.extend((is_confirmed && is_shown && found.hold_ms <= 2000).then_some(shape));
                     first_ms[window] = first_ms[window].max(Some(stretched(found.first_ms as u16, window)));
-                    shown |= class_bits(shape);
-                    confirmed |= if is_confirmed { class_bits(shape) } else { 0 };
+                    shown.push(shape);
+                    confirmed.extend(is_confirmed.then_some(shape));
                     combine(&mut finding, found);
                 }
                 if found.is_some() && !is_confirmed && inside.is_none() {
@@ -359,7 +356,7 @@ impl Assessor<'_> {
                         .map(|row| stretched(row.first_ms, window))
                         .max()
                         .max(first_ms[window]);
-                    shown |= class_bits(shape);
+                    shown.push(shape);
                     tables.push(abridge(table, case.liars));
                 }
             }
@@ -368,10 +365,13 @@ impl Assessor<'_> {
             return None;
         }
         let mut views = (0..candidates.len()).map(|window| self.view(watch, team, strands, window));
-        let (shaped, fewest) = if confirmed != 0 { (confirmed, case.liars) } else { (shown, 0) };
+        let (shapes, fewest) = if confirmed.is_empty() { (shown, 0) } else { (confirmed, case.liars) };
+        let shaped = shapes.iter().fold(0, |bits, &shape| bits | class_bits(shape));
         let view = views.find(|view| view.is_sized(shaped, fewest) || view.window + 1 == candidates.len())?;
         let first_ms = first_ms[..=view.window].iter().rev().find_map(|&first| first);
-        let mut entrances = view.sizes(shaped, first_ms.unwrap_or(u16::MAX));
+        // An operator's ceiling is on all traffic, which need not have risen.
+        let is_rise = shapes.iter().any(|&shape| shape != Shape::Volume);
+        let mut entrances = view.sizes(shaped, first_ms.unwrap_or(u16::MAX), is_rise);
         let routers = entrances.len() as u32;
         let is_slow = view.strands.iter().all(|strand| strand.entries.is_empty() || strand.router.is_slow);
         // A member that carries the prefix and sees no flood may be hiding it. A standby is not.

@@ -8,6 +8,7 @@ mod upkeep;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use floodwatch_model::attack::Vector;
 use floodwatch_model::claim::{CLASSES, Class};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
@@ -147,13 +148,6 @@ impl Intake {
         !self.carpets.is_empty() && carpets.any(|carpet| carpet.contains(key))
     }
 
-    /// Whether the key is a host inside an open attack that this tracker has never seen as a carpet.
-    pub fn may_be_the_victim(&self, key: Key, owner: Match) -> bool {
-        let mut around = key.blocks(owner.length).filter_map(|block| Some(&self.watches[self.place(block)?]));
-        key.is_host()
-            && around.any(|block| block.open.is_some() && block.flooded.is_none() && !block.has_covered)
-    }
-
     /// The blocks around the key whose open attacks have its addresses, whether or not those count for them.
     fn attacked_blocks(&self, key: Key, owner: Match) -> impl Iterator<Item = &Watch> {
         let owners = [owner].into_iter().chain(self.prefixes.around(owner));
@@ -171,9 +165,18 @@ impl Intake {
         wider.filter(move |block| self.has_left(key, block.key))
     }
 
-    /// The kinds of their attacks.
+    /// The kinds of the open attacks that the key may be what is left of: those of the blocks that it has left, and for
+    /// a host those that this tracker has never seen as a carpet. One of the usual mix can have any shape.
     pub fn attacks_around(&self, key: Key, owner: Match) -> Option<Kinds> {
-        self.blocks_left(key, owner).filter_map(|block| block.open).reduce(Kinds::and)
+        let is_unseen = |block: &&Watch| {
+            key.is_host()
+                && block.key.length() >= owner.length
+                && block.flooded.is_none()
+                && !block.has_covered
+        };
+        let blocks = self.attacked_blocks(key, owner).filter(is_unseen).chain(self.blocks_left(key, owner));
+        let kinds = blocks.filter_map(|block| block.open).reduce(Kinds::and)?;
+        Some(if kinds.has(Vector::Volume) { Kinds::of(&[]) } else { kinds })
     }
 
     pub fn is_warm(&self) -> bool {
@@ -304,6 +307,10 @@ impl Intake {
             .or_else(|| self.place(key));
         let picked = || (is_picked && !is_within).then(|| self.pick(now, step)).flatten();
         let Some(place) = held.or_else(picked) else { return false };
+        // It is followed only so that its attack can end.
+        if self.watches[place].owner.is_exempt {
+            return false;
+        }
         if is_within && !self.watches[place].is_attacked {
             self.watches[place].withheld = Some(now);
             return false;

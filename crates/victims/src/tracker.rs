@@ -432,7 +432,6 @@ impl Tracker {
             shown: Vec::new().into(),
             is_suspect: false.into(),
             flooded: Vec::new().into(),
-            is_inside_attack: intake.may_be_the_victim(watch.key, watch.owner),
             around: intake.attacks_around(watch.key, watch.owner),
             weight: intake.weight,
             finer: intake.finer,

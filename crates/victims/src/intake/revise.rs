@@ -54,7 +54,9 @@ impl Intake {
     fn relist(&mut self, now: Millis, prefixes: Arc<Prefixes>) {
         let before = mem::replace(&mut self.prefixes, prefixes);
         for place in (0..self.watches.len()).rev() {
-            match counted(&self.prefixes, self.watches[place].key) {
+            // One that was exempt has had no samples, which says nothing of its normal.
+            let Watch { key, owner, .. } = self.watches[place];
+            match counted(&self.prefixes, key).filter(|_| !owner.is_exempt) {
                 Some(owner) => self.watches[place].owner = owner,
                 None => self.remove(place),
             }

@@ -23,8 +23,8 @@ impl View<'_> {
     }
 
     /// Each router's rise in the classes of the flood's shapes, and in any other that has doubled with them.
-    /// The flood began at most `first_ms` ago.
-    pub fn sizes(&self, shaped: u32, first_ms: u16) -> Vec<(VantageId, Size)> {
+    /// The flood began at most `first_ms` ago. Unless it `is_rise`, its normal is a part of it.
+    pub fn sizes(&self, shaped: u32, first_ms: u16, is_rise: bool) -> Vec<(VantageId, Size)> {
         // Few samples date the start too loosely to divide by, and a size that is too large would stay as the peak.
         let samples: usize = self.strands.iter().map(|strand| of(strand, shaped).count()).sum();
         let slack = 1.0 + 3.0 / (samples as f32).sqrt();
@@ -39,6 +39,7 @@ impl View<'_> {
         let size = |(strand, loads): (&Strand, &[(Size, f32); CLASSES])| {
             let mut size = Size::default();
             for (&(Size { pps, bps }, normal), _) in loads.iter().zip(is_counted).filter(|it| it.1) {
+                let normal = if is_rise { normal } else { 0.0 };
                 if pps > 1.5 * normal {
                     size = Size { pps: size.pps + pps - normal, bps: size.bps + bps * (1.0 - normal / pps) };
                 }

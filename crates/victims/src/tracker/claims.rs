@@ -12,6 +12,7 @@ use super::{REFRESH_MS, Rising, Tracker, millis};
 use crate::blindness::{Sight, Sights};
 use crate::key::Key;
 use crate::outbox::{Answer, adds_up};
+use crate::prefixes::Match;
 use crate::routers::{Millis, Unheard};
 use crate::watch::{Entry, Watch};
 
@@ -150,7 +151,8 @@ impl Tracker {
 
     /// A judge says that an attack on `victim` is open. From then on its calm is claimed too.
     fn on_open(&mut self, victim: IpNet, kinds: Kinds) {
-        let owner = self.intake.prefixes.owner_of(Key::of(victim)).unwrap_or_default();
+        let owner = self.intake.prefixes.owner_of(Key::of(victim));
+        let owner = owner.unwrap_or(Match { is_exempt: true, ..Match::default() });
         let key = Key::of(key_of(victim, owner.length.saturating_sub(128 - victim.max_prefix_len())));
         let place = self.intake.place(key).unwrap_or_else(|| self.intake.watch(self.now, key, owner));
         let news = self.news();

@@ -1,7 +1,10 @@
 //! A restart may cost time, never a right answer.
 
+use floodwatch_model::attack::Vector;
+use floodwatch_model::wire::note::{Kinds, Note};
+
 use crate::network::{ALWAYS, Cache, Network, Setup, Stream, WARM, layouts, net, stream};
-use crate::packets::{GAME, GRE_HUB, ICMP, NTP, SYN, WEB};
+use crate::packets::{GAME, GRE_HUB, ICMP, NTP, SPRAY, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
 
@@ -103,7 +106,7 @@ fn damaged_normals_are_refused() {
 fn a_cold_start_finds_the_flooded_host_inside_an_open_prefix() {
     for setup in layouts() {
         let streams = [
-            stream(SYN, "10.1.2.0/24", 2e6, 0..8, WARM..35.0),
+            stream(SPRAY, "10.1.2.0/24", 2e6, 0..8, WARM..35.0),
             stream(GAME, HOST, 2e6, 0..8, 35.0..80.0),
             stream(GAME, "10.1.3.3", 2e6, 0..8, ALWAYS),
         ];
@@ -133,4 +136,20 @@ fn a_pause_does_not_warm_routers_that_are_new() {
     network.silent = 9..12;
     network.run(30.0).silent = 0..0;
     network.run(36.0).pause(47.0).run(90.0).assert_calm();
+}
+
+/// Its flood is another cell's, so this one sees none of it.
+#[test]
+fn a_cold_start_names_no_service_beside_an_open_carpet_nor_one_of_another_kind_inside_it() {
+    for setup in layouts() {
+        for (kind, service) in [(Vector::Udp, "10.3.200.7"), (Vector::Ntp, "10.3.0.7")] {
+            let mut network = Network::new(setup.clone(), [stream(SPRAY, service, 6e4, 0..8, ALWAYS)]);
+            let note = Note { victims: vec![(net("10.3.0.0/19"), Kinds::of(&[kind]))], ..Note::default() };
+            for second in 0..30 {
+                let now = network.run(second.into()).now();
+                network.region.trackers.iter_mut().for_each(|(_, tracker)| tracker.on_note(now, &note));
+            }
+            network.assert_calm();
+        }
+    }
 }

@@ -5,7 +5,7 @@ use floodwatch_model::names::VantageId;
 
 use crate::carpets::covered;
 use crate::network::{ALWAYS, Network, Setup, WARM, layouts, net, stream};
-use crate::packets::{GRE_HUB, ICMP, NTP, SPRAY, SYN, WEB};
+use crate::packets::{GAME, GRE_HUB, ICMP, NTP, SPRAY, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
 
@@ -256,5 +256,35 @@ fn nor_does_a_cold_start_in_a_carpet_name_a_service_that_it_covered() {
             let mut network = Network::new(Setup { seed, weight: 4096, ..setup.clone() }, streams);
             network.run(35.0).restart(false).run(105.0).assert_one("10.1.0.0/20", WARM..31.0, 66.0..69.0);
         }
+    }
+}
+
+#[test]
+fn a_flood_is_not_learned_while_its_prefix_is_off_the_list_or_exempt() {
+    let exempt = Limits { is_exempt: true, ..Limits::default() };
+    let list = || listed(&["10.2.0.0/16", "10.1.0.0/16"]);
+    let exempted = list().into_iter().map(|it| Listing { limits: exempt, ..it }).collect();
+    for without in [listed(&["10.2.0.0/16"]), exempted] {
+        let setup = Setup { listings: list(), ..Setup::default() };
+        let mut network = Network::new(setup, [stream(SYN, HOST, 4e5, 0..8, WARM..110.0)]);
+        network.run(35.0).relist(without).run(80.0).relist(list()).run(120.0);
+        let [_, (_, began, Some(ended))] = network.story()[..] else { panic!("{:?}", network.story()) };
+        assert!(began < 81.0 && ended > 110.0, "{:?}", network.story());
+    }
+}
+
+#[test]
+fn usual_traffic_above_a_new_ceiling_has_a_size_and_witnesses() {
+    for setup in layouts() {
+        let list = listed(&["10.1.0.0/16"]);
+        let limits = Limits { ceiling_pps: Some(50_000), ..Limits::default() };
+        let limited = vec![Listing { limits, ..list[0].clone() }];
+        let streams = [stream(GAME, HOST, 1.8e5, 1..4, 0.0..80.0)];
+        let mut network = Network::new(Setup { routers: 12, listings: list, ..setup }, streams);
+        network.run(40.0).relist(limited).run(50.0).silent = 1..4;
+        let flood = network.region.latest.clone().unwrap();
+        assert!(flood.entrances.len() == 3 && (130_000..260_000).contains(&flood.rate.pps), "{flood:?}");
+        network.run(62.0).silent = 0..0;
+        network.run(99.0).assert_one(HOST, 40.0..43.0, 81.0..96.0);
     }
 }
