@@ -6,7 +6,8 @@ Some checks were eased after they had failed. A model that wrote none of them he
 | check | verdict | why |
 |---|---|---|
 | A host that fills most links with the usual mix is named within 2 s, not 0.5 | **A bug** | With 75% of the packets it took 1.2 to 2.5 s, and in one of 12 seeds was not named in a flood of 3 s. Its share is a mean that fades over 0.6 s, which no promise allows for. The earlier case is now a `known_bug` test |
-| The simulator owes no flood whose only witness was removed, or died within 0.6 s | **Two known bugs** | A flood is promised to be kept from 0.25 s on. Both have `known_bug` tests in the node. With no excuse for removal, and 0.26 s for a death, 2,500 seeds lost no flood |
+| The simulator owes no flood whose only witness was removed, or died within 0.6 s | **Two bugs** | A flood is promised to be kept from 0.25 s on. The second is [fixed](bugs/kept-flood-written-late.md), and the check is back at 0.26 s. The first has a `known_bug` test in the node |
+| Where a router is removed, a flood is owed its name by the rates of those that stay | **Restored** | No sender speaks for that router. A flood that was owed its name only with it is now raised until it is owed without, so the same floods are owed as before. Raising all floods hid the late alarm of seed 10593373 |
 | The test of a fast clock reads only between ticks | **Restored** | It now reads on a tick and at each step between two |
 | The simulator owes UDP and carpet victims from twice the ceiling | Stays | A flood must pass the ceiling beyond the noise of sampling, so none is owed at the ceiling itself. There, 17 of 8,000 seeds with the real detector once failed. 4,500 mixed seeds pass today, but only one in 16 has that detector. The factor of two is a margin, and is not derived |
 | A flood in long lumps is within 0.5 to 1.75 times the truth in each 25 ms | Stays | It is already back at 10 ms, within 0.5 to 1.6. The first bound, 10%, was for exact counts. With random samples, lumps read 0.84 to 1.43, and an exporter with no lumps 0.61 to 1.49 |

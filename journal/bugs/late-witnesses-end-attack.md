@@ -12,7 +12,6 @@
 
 **Cost.** Such routers hold an attack as silent ones do. A flood that is over 2 s late from its onset is still named only once the decoder gives up their clock, some 10 s later.
 
-**Still open.** An independent test of the fix, run by a model, had routers stall for 2 s in every 10. Each stall is a new fault, so a thin flood's attack ended after 599 s, and before the fix after 16 s.
-We first read the code as having no limit here, and added one. The long run showed that the attack ends in ten minutes without it, so we took it out again. Joining the stalls into one fault would end it sooner, but a lasting delay just after one harmless stall would then end an attack in mid-flood.
+Stalls that came again and again then [held a thin attack](stalls-held-a-thin-attack.md).
 
 **Test.** The tests in `crates/victims/src/blindness.rs`, and `witnesses_whose_samples_come_late_or_blurred_neither_end_an_attack_nor_learn_its_flood`, in `lab/replay/tests/traps/silence.rs`.

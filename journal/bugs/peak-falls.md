@@ -11,7 +11,7 @@ them on disk, with the kept floods. No verdict is added.
 
 **What did not work.** Nothing else was tried. Any server can die between hearing of a size and syncing it, so the rest can be closed only by showing no size before it is on disk. That was not built: every size would then lag, and a full disk would freeze it at down to half.
 
-**Cost.** While some peak rises, a server rewrites the kept file up to four times a second, off the path of verdicts. A peak that rose in the last quarter of a second before every
+**Cost.** While some peak rises, a server rewrites the kept file up to five times a second, off the path of verdicts. A peak that rose in the last quarter of a second before every
 server died is still lost.
 
 **Test.** `a_peak_that_was_shown_outlasts_restarts_and_gets_no_verdict_of_its_own`, in `crates/node/tests/node/sizes.rs`.

@@ -77,6 +77,8 @@ struct Fault {
     until: Millis,
     /// The share of a flood's samples that came through it at first. Once that has halved, it is a new fault.
     kept: f32,
+    /// Of lateness, where its first samples began. None is lost, so a flood needs only as long to show as it took.
+    late_from: Option<Millis>,
 }
 
 #[derive(Default)]
@@ -94,7 +96,8 @@ impl Blindness {
     pub fn on_fault(&mut self, at: Millis, cause: Cause, kept: f32) {
         let fault = &mut self.faults[cause as usize];
         let same = fault.filter(|it| at <= it.until + SAME_MS + self.flow_ms && kept >= it.kept / 2.0);
-        *fault = Some(Fault { until: at, ..same.unwrap_or(Fault { since: at, until: at, kept }) });
+        let new = Fault { since: at, until: at, kept, late_from: None };
+        *fault = Some(Fault { until: at, ..same.unwrap_or(new) });
     }
 
     /// Samples that come late show no flood that is recent. Nor can a lump that is blurred over seconds be told from
@@ -103,6 +106,9 @@ impl Blindness {
     pub fn on_samples(&mut self, now: Millis, from: Millis, to: Millis) {
         if now > to + TIMELY_MS || to > from + TIMELY_MS && self.blurred_from.replace(from) == Some(from) {
             self.on_fault(now, Cause::Lateness, 0.0);
+            if let Some(Fault { late_from, .. }) = &mut self.faults[Cause::Lateness as usize] {
+                *late_from = Some(late_from.unwrap_or(from).min(from));
+            }
         }
     }
 
@@ -115,7 +121,9 @@ impl Blindness {
     /// `hold_ms` is how long a flood can take to show.
     pub fn may_miss(&self, now: Millis, is_slow: bool, sight: Sight, hold_ms: u64) -> bool {
         let flow_ms = if is_slow { self.flow_ms } else { 0 };
-        let hides = |&Fault { since, until, kept }: &Fault| {
+        let hides = |&Fault { since, until, kept, late_from }: &Fault| {
+            let took_ms = late_from.map(|from| until.saturating_sub(from) + ADDED_UP_MS);
+            let hold_ms = hold_ms.min(took_ms.unwrap_or(hold_ms));
             let is_seen_through =
                 (since == 0 || sight.from() >= since + flow_ms) && now >= sight.at + ADDED_UP_MS;
             // Its window may have been a lucky one, and twice as much may be lost by now.
@@ -141,7 +149,8 @@ impl Blindness {
     /// Those faults are older than any sight.
     pub fn inherit(&mut self, now: Millis, harmless: [Option<f32>; 2]) {
         for (cause, kept) in SAVED.into_iter().zip(harmless) {
-            self.faults[cause as usize] = kept.map(|kept| Fault { since: 0, until: now, kept });
+            self.faults[cause as usize] =
+                kept.map(|kept| Fault { since: 0, until: now, kept, late_from: None });
         }
     }
 }
@@ -160,10 +169,17 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "still held")]
-    fn known_bug_stalls_that_a_thin_flood_was_seen_through_hold_its_attack() {
-        let (mut blindness, sight) = (Blindness::default(), Sight { at: 48_000, window_ms: 9600 });
-        (10_000..108_000).step_by(10_000).for_each(|stall| blindness.on_fault(stall, Cause::Lateness, 0.0));
-        assert!(!blindness.may_miss(108_000, false, sight, 15_000), "still held");
+    fn lateness_hides_a_thin_flood_afterwards_for_as_long_as_it_took() {
+        let sight = Sight { at: 48_000, window_ms: 9600 };
+        let hidden_for = |deliveries: &[(Millis, Millis)]| {
+            let mut blindness = Blindness::default();
+            deliveries.iter().for_each(|&(now, late)| blindness.on_samples(now, now - late, now - late));
+            (100_000..).take_while(|&now| blindness.may_miss(now, false, sight, 15_000)).count()
+        };
+        let stalls: Vec<_> = (1..=10).map(|stall| (10_000 * stall, 2000)).collect();
+        let delay: Vec<_> = (52..=100).map(|second| (1000 * second, 2000)).collect();
+        assert_eq!(hidden_for(&stalls), 3000);
+        assert_eq!(hidden_for(&[(100_000, 9000)]), 10_000);
+        assert_eq!(hidden_for(&[&stalls[..4], &delay].concat()), 15_000);
     }
 }

@@ -51,6 +51,9 @@ macro_rules! once_failed {
 }
 
 once_failed! {
+    a_carpet_stands_for_no_flood_that_was_confirmed_before_it: 50251522, 50260225, 50311241;
+    a_flood_is_named_without_a_router_that_is_removed: 42004608, 42005379;
+    a_flood_that_was_stamped_ahead_is_recorded_once: 50334104;
     overlapping_floods_name_no_innocent_wide_prefix: 6, 13, 413;
     rival_alarms_do_not_duel_past_the_deadline: 58;
     a_member_between_two_that_are_cut_apart_settles_their_duel: 171405;

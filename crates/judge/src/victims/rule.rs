@@ -323,6 +323,14 @@ pub fn combine(found: &mut Option<Finding>, other: Finding) {
     }
 }
 
+/// Gives a carpet the vectors of what `more` finds on its hosts, unless that began after the carpet had stopped.
+pub fn add_vectors(carpet: &mut Finding, more: &Finding) {
+    if more.first_ms >= carpet.latest_ms.into() {
+        join(&mut carpet.vectors, &more.vectors);
+        join(&mut carpet.source_ports, &more.source_ports);
+    }
+}
+
 pub fn join<T: Ord + Copy>(set: &mut Vec<T>, more: &[T]) {
     set.extend(more);
     set.sort_unstable();

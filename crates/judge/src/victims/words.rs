@@ -17,7 +17,7 @@ use floodwatch_model::time::{Mono, UnixMs};
 use ipnet::IpNet;
 
 use super::groups::{Members, holds};
-use super::rule::{Case, combine, join};
+use super::rule::{Case, add_vectors, combine};
 use super::split::{self, Share};
 use super::{carpet, tiers, trim};
 
@@ -270,8 +270,7 @@ impl Sighting {
                 if let Some(more) =
                     (Case { inside: Some(victim), ..case }).weigh(&inside).filter(|it| it.is_confirmed)
                 {
-                    join(&mut finding.vectors, &more.vectors);
-                    join(&mut finding.source_ports, &more.source_ports);
+                    add_vectors(&mut finding, &more);
                 }
             }
         }

@@ -269,9 +269,14 @@ impl Ledger {
         self.open.wish = None;
     }
 
+    /// Whether it has promised a ballot for the next slot, which may be chosen however late.
+    pub fn has_ballot(&self) -> bool {
+        self.meta.tip.promised.is_some()
+    }
+
     /// Whether a ballot is under way here, so that a proposal would only wait for the next slot.
     pub fn is_deciding(&self) -> bool {
-        self.meta.tip.promised.is_some() && !self.is_amendable(&self.heard())
+        self.has_ballot() && !self.is_amendable(&self.heard())
     }
 
     /// Reads begun between two polls share a round. Without a quorum a read never ends.

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use floodwatch_model::attack::{CellSize, Vouch};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_record::Begin;
@@ -12,22 +13,25 @@ use serde::{Deserialize, Serialize};
 use super::Node;
 use crate::action::Action;
 use crate::clock::Time;
-use crate::region::{Episode, Peak, Source};
+use crate::region::{Contact, Episode, Peak, Region, Source};
 
-/// Far longer than a commit takes, so that a working cluster never writes a flood.
-const KEEP_AFTER: Duration = Duration::from_millis(250);
-const REWRITE_EVERY: Duration = Duration::from_millis(250);
+/// Longer than a commit takes, so that a working cluster writes no flood. With a tick, each is a quarter of a second.
+const KEEP_AFTER: Duration = Duration::from_millis(200);
+const REWRITE_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Serialize, Deserialize)]
 enum Kept {
     /// Each flood with when it was seen, when it was told, and whether it is unexplained.
     V1(Vec<(RegionName, (Begin, UnixMs, UnixMs, bool))>),
     V2(Vec<(RegionName, EpisodeV2)>, Vec<(RegionName, Vec<Peak>)>),
-    V3(Vec<(RegionName, Episode)>, Vec<(RegionName, Vec<Peak>)>),
+    V3(Vec<(RegionName, EpisodeV3)>, Vec<(RegionName, Vec<Peak>)>),
+    V4(Vec<(RegionName, Episode)>, Vec<(RegionName, Vec<Peak>)>),
 }
 
 /// The fields of an [`Episode`] up to `checked`.
 type EpisodeV2 = (Begin, UnixMs, UnixMs, bool, UnixMs, u64, Option<u64>);
+/// And up to `plateaus`.
+type EpisodeV3 = (EpisodeV2, UnixMs, Vec<Vouch>, Vec<CellSize>);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Keeper {
@@ -51,13 +55,18 @@ impl Node {
                 },
             )
         };
+        let from_v3 = |(name, (older, knew, vouches, plateaus))| {
+            let (name, older) = from_v2((name, older));
+            (name, Episode { knew, vouches, plateaus, ..older })
+        };
         let from_v1 = |(name, (begin, seen, said, is_unexplained))| {
             from_v2((name, (begin, seen, said, is_unexplained, UnixMs(0), u64::MAX, None)))
         };
         let (floods, peaks) = match postcard::from_bytes(&kept) {
             Ok(Kept::V1(floods)) => (floods.into_iter().map(from_v1).collect(), Vec::new()),
             Ok(Kept::V2(floods, peaks)) => (floods.into_iter().map(from_v2).collect(), peaks),
-            Ok(Kept::V3(floods, peaks)) => (floods, peaks),
+            Ok(Kept::V3(floods, peaks)) => (floods.into_iter().map(from_v3).collect(), peaks),
+            Ok(Kept::V4(floods, peaks)) => (floods, peaks),
             Err(_) => Default::default(),
         };
         let time = self.time(now);
@@ -69,13 +78,14 @@ impl Node {
     }
 
     pub(super) fn keep_pending(&mut self, time: Time) {
-        if time.mono < self.keeper.next_write {
+        let wait = if self.contact(time.mono) == Contact::Current { KEEP_AFTER } else { Duration::ZERO };
+        let is_stuck = |region: &Region| region.is_owed() && region.stalled_for(time.mono) >= wait;
+        let keeps_floods = self.keeper.has_floods
+            || self.regions.values().any(|region| is_stuck(region) || region.doubtful(time).next().is_some());
+        // The first floods do not wait behind a peak.
+        if time.mono < self.keeper.next_write && keeps_floods == self.keeper.has_floods {
             return;
         }
-        let keeps_floods = self.keeper.has_floods
-            || (self.regions.values()).any(|region| {
-                region.stalled_for(time.mono) >= KEEP_AFTER || region.doubtful(time).next().is_some()
-            });
         let floods = self.regions.iter().filter(|_| keeps_floods);
         let floods: Vec<_> = floods
             .flat_map(|(name, region)| region.kept(time).map(|own| (name.clone(), own.clone())))
@@ -86,7 +96,7 @@ impl Node {
         self.keeper.has_floods = !floods.is_empty();
         let bytes = match floods.is_empty() && peaks.is_empty() {
             true => Bytes::new(),
-            false => postcard::to_stdvec(&Kept::V3(floods, peaks)).expect("floods are plain data").into(),
+            false => postcard::to_stdvec(&Kept::V4(floods, peaks)).expect("floods are plain data").into(),
         };
         if !bytes.is_empty() {
             self.keeper.next_write = time.mono + REWRITE_EVERY;

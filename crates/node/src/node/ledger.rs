@@ -4,7 +4,7 @@ use bytes::Bytes;
 use floodwatch_ledger::{self as log, Checkpoint, ENTRY_OVERHEAD, MAX_BATCH, Proposal, Slot};
 use floodwatch_model::attack::Recorded;
 use floodwatch_model::names::RegionName;
-use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_record::{Entry, Record, State};
 
 use super::Node;
@@ -12,7 +12,7 @@ use crate::absent;
 use crate::action::Action;
 use crate::feed::{Shared, ShownSlot, Tail};
 use crate::message::Body;
-use crate::region::Jury;
+use crate::region::{Contact, Jury};
 
 /// The chain's hashes vouch for these bytes. Skipping them would fork this server's state.
 const UNREADABLE: &str = "the ledger was written by a later release: upgrade this server";
@@ -83,7 +83,16 @@ impl Node {
         if self.revision().map(|revision| revision.number) != last_revision {
             self.on_revised(now);
         }
-        (self.proposal_due, self.is_feed_due) = (Some(now.mono), true);
+        (self.proposal_due, self.is_feed_due, self.ballot_since) = (Some(now.mono), true, None);
+    }
+
+    pub(super) fn contact(&self, now: Mono) -> Contact {
+        match self.ballot_since {
+            _ if !self.quorum.is_in_touch(now) => Contact::Lost,
+            // Too short for a flood to return twice, and `Watch` remembers one return.
+            Some(since) if now.since(since) >= LEASE => Contact::Stalled,
+            _ => Contact::Current,
+        }
     }
 
     fn on_recorded(&mut self, now: Mono, record: &Record) {
@@ -118,10 +127,10 @@ impl Node {
         if self.unreviewed.is_empty() {
             return;
         }
-        let time = self.time(now);
+        let (time, contact) = (self.time(now), self.contact(now.mono));
         for name in std::mem::take(&mut self.unreviewed) {
             let Some(region) = self.regions.get_mut(&name) else { continue };
-            region.review(self.state.region(&name), time, self.quorum.is_in_touch(now.mono));
+            region.review(self.state.region(&name), time, contact);
             region.retain(now.mono, |episode| absent::counts(&self.topology, &self.state, &name, episode));
         }
     }

@@ -86,6 +86,8 @@ pub struct Node {
     unreviewed: BTreeSet<RegionName>,
     /// When the proposal is next worked out, if before the next tick.
     proposal_due: Option<Mono>,
+    /// Since when the slot after `applied` has had a ballot.
+    ballot_since: Option<Mono>,
     views: Views,
     /// When each peer's news last came, and whether it was ready.
     peers: BTreeMap<ServerName, (Mono, bool)>,
@@ -127,6 +129,7 @@ impl Node {
             regions: BTreeMap::new(),
             unreviewed: BTreeSet::new(),
             proposal_due: None,
+            ballot_since: None,
             views: Views::default(),
             peers: BTreeMap::new(),
             outbox: Outbox::default(),
@@ -297,10 +300,12 @@ impl Node {
         self.next_tick =
             Some(self.next_tick + TICK).filter(|&next| next > now.mono).unwrap_or(now.mono + TICK);
         let time = self.time(now);
+        self.ballot_since = self.log.has_ballot().then(|| self.ballot_since.unwrap_or(now.mono));
+        let contact = self.contact(now.mono);
         for (name, region) in &mut self.regions {
             let state = self.state.region(name);
             region.set_cached(|cell| self.views.is_cached(now.mono, cell));
-            region.tick(state, time, self.quorum.is_in_touch(now.mono));
+            region.tick(state, time, contact);
             region.retain(now.mono, |episode| absent::counts(&self.topology, &self.state, name, episode));
             self.actions
                 .extend(region.ask(state, time).into_iter().map(|it| Action::Recorded(name.clone(), it)));

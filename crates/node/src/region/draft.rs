@@ -142,6 +142,9 @@ impl<'a> Draft<'a> {
             episode.begin.victim.and_then(covered).filter(|&to| to < episode.seen).unwrap_or_default();
         // A record that began after its evidence would not cover it, and it would be recorded in every tick.
         let began = episode.begin.began.max(after).min(episode.seen);
+        // Evidence that came ahead of the time which the members carry is dated by its arrival.
+        let began =
+            episode.ahead.map_or(began, |told| began.min(self.time.best - self.time.mono.since(told)));
         let begin = Begin { began, ..episode.to_begin() };
         if is_live {
             return self.open(begin);

@@ -12,6 +12,7 @@ use floodwatch_record::{Begin, Key, Profile, RegionState, Span};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use super::Contact;
 use super::size::{add_plateau, sum_of};
 use super::watch::{VETO, Watch};
 use crate::clock::Time;
@@ -43,6 +44,10 @@ pub(crate) struct Episode {
     pub vouches: Vec<Vouch>,
     /// Each cell's largest part, and from when until when it stayed at about that.
     pub plateaus: Vec<CellSize>,
+    /// The `last_news` of the first word on it. With a quorum it would have had its attack by then.
+    pub confirmed: UnixMs,
+    /// Whether `seen` came to a server that had no time which allowed it, and none has allowed it since.
+    pub is_unvouched: bool,
     /// As they were at its peak.
     #[serde(skip)]
     pub entrances: Vec<Entrance>,
@@ -64,9 +69,8 @@ pub(super) struct Outlook<'a> {
     pub state: &'a RegionState,
     pub watch: &'a Watch,
     pub time: Time,
-    /// Whether a majority has just confirmed `state`.
-    pub is_in_touch: bool,
-    /// Whether it has for so long that the other servers have told what they keep.
+    pub contact: Contact,
+    /// Whether a majority has answered for so long that the other servers have told what they keep.
     pub has_heard_all: bool,
 }
 
@@ -75,7 +79,7 @@ pub(super) enum Standing {
     Owed,
     /// It lies inside an open attack on a wider prefix, and is owed if that ends without having covered it.
     Sheltered,
-    /// An attack covers it that may have ended since, for all that this server knows without a quorum.
+    /// An attack covers it that may have ended since, for all that this server knows.
     Doubtful,
     Covered,
 }
@@ -85,10 +89,12 @@ impl Episode {
         // A server whose clock is slow may have passed it on.
         let said = said.max(seen);
         Self {
+            confirmed: if begin.is_slow { said } else { seen },
             begin,
             seen,
             said,
             is_unexplained: false,
+            is_unvouched: false,
             calm: UnixMs(0),
             schedule,
             checked: None,
@@ -123,6 +129,7 @@ impl Episode {
             self.move_back(time.best - age);
             (self.begin.began, self.said) = (self.begin.began.min(self.seen), self.seen);
         }
+        self.is_unvouched &= self.ahead.is_some() || !(has_heard_all && time.allows(self.seen));
     }
 
     /// `said` comes from a server's clock, which may have run ahead while it was alone. That is no reason to
@@ -185,9 +192,10 @@ impl Episode {
         began <= self.seen.max(self.begin.began) + GAP
     }
 
-    /// A gap joins floods on one victim only. A wider attack that began after this one stopped is another.
-    fn may_meet(&self, attacked: Option<IpNet>, began: UnixMs) -> bool {
-        attacked == self.begin.victim || began <= self.last_news()
+    /// The latest that a wider attack can have begun, if it is to cover what others have not `covered`. A carpet's
+    /// parts are dated a little apart from it, but none is confirmed before it has begun.
+    fn wider_by(&self, covered: Option<UnixMs>) -> UnixMs {
+        covered.map_or(self.confirmed.min(self.start() + GAP), |until| until + GAP).min(self.last_news())
     }
 
     pub(super) fn touches(&self, other: &Self) -> bool {
@@ -206,13 +214,14 @@ impl Episode {
         self.begin.began = self.begin.began.min(other.begin.began);
         self.begin.basis = self.begin.basis.min(other.begin.basis);
         self.begin.is_slow &= other.begin.is_slow;
+        self.confirmed = self.confirmed.min(other.confirmed);
         if other.begin.profile.peak > self.begin.profile.peak && !other.entrances.is_empty() {
             self.entrances.clone_from(&other.entrances);
         }
         self.begin.profile.merge(&other.begin.profile);
         other.plateaus.iter().for_each(|&part| add_plateau(&mut self.plateaus, part));
         if other.seen > self.seen {
-            (self.seen, self.ahead) = (other.seen, other.ahead);
+            (self.seen, self.ahead, self.is_unvouched) = (other.seen, other.ahead, other.is_unvouched);
         }
         self.on_vouches(&[]);
         (self.said, self.calm) = (self.said.max(other.said), self.calm.max(other.calm));
@@ -258,14 +267,21 @@ impl Episode {
     ) -> Option<UnixMs> {
         let ended = watch.cover().ended(state, victim).filter(|&span| !self.is_void(span, time));
         let open = watch.cover().open(state, victim).map(|key| (key, &state.open()[&key]));
-        let ended = ended.filter(|span| self.may_meet(span.victim, span.from));
-        let open = open.filter(|(_, begin)| self.may_meet(begin.victim, begin.began));
-        let mut stretches: Vec<_> = ended.map(|span| (span.from, speaks_until(span))).collect();
-        stretches.extend(open.map(|(key, begin)| (begin.began, watch.last_seen(key, begin) + GAP)));
+        let mut stretches: Vec<_> =
+            ended.map(|span| (span.from, span.to - span.calm, speaks_until(span), span.victim)).collect();
+        stretches.extend(open.map(|(key, begin)| {
+            let seen = watch.last_seen(key, begin);
+            (begin.began, seen, seen + GAP, begin.victim)
+        }));
         stretches.sort_unstable();
-        stretches.into_iter().fold(None, |covered, (from, until)| {
+        stretches.into_iter().fold(None, |covered, (from, seen, until, attacked)| {
             let at = covered.unwrap_or(self.start());
-            if from <= at + GAP && until >= at { Some(until) } else { covered }
+            // A gap joins floods on one victim only.
+            let meets = match attacked == self.begin.victim {
+                true => from <= at + GAP,
+                false => from <= self.wider_by(covered) && self.start() <= seen,
+            };
+            if meets && until >= at { Some(until) } else { covered }
         })
     }
 
@@ -301,7 +317,8 @@ impl Episode {
         }
         match if is_own { Standing::Covered } else { standing } {
             Standing::Owed => Standing::Owed,
-            _ if !outlook.is_in_touch => Standing::Doubtful,
+            _ if outlook.contact == Contact::Lost => Standing::Doubtful,
+            Standing::Covered if outlook.contact == Contact::Stalled => Standing::Doubtful,
             // To a machine that stood still, an old flood seems to go on.
             _ if !time.is_known() && own.is_some_and(|began| !self.may_be_from(began)) => Standing::Doubtful,
             standing => standing,
@@ -328,7 +345,7 @@ impl Episode {
             return (!is_covered).then_some(Standing::Owed);
         };
         let is_inside = around().any(|key| Some(key) != state.key_of(Some(victim)));
-        let may_be_covered = oldest <= self.last_news().min(covered.unwrap_or(self.start()) + GAP);
+        let may_be_covered = oldest <= self.wider_by(covered);
         Some(match () {
             () if is_covered && !self.is_live(time) => Standing::Covered,
             () if is_inside && (self.is_live(time) || !self.is_calm() || may_be_covered) => {

@@ -72,6 +72,23 @@ pub(crate) struct Jury<'a> {
     pub needed: usize,
 }
 
+/// How far the ledger's state can be relied on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Contact {
+    #[default]
+    Lost,
+    /// A majority answers, but decides no slot. That may hold an end which was proposed long ago.
+    Stalled,
+    Current,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Touch {
+    contact: Contact,
+    /// Since when a majority has answered without a break.
+    since: Option<Mono>,
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Region {
     name: RegionName,
@@ -92,11 +109,12 @@ pub(crate) struct Region {
     ended: Option<Mono>,
     /// Since when some flood has been owed a verdict, with none recorded.
     owed_since: Option<Mono>,
-    /// Since when a majority has answered without a break.
-    in_touch_since: Option<Mono>,
+    touch: Touch,
     /// Since when every cell has had a finding.
     heard_since: Option<Mono>,
     unexplained_since: Option<(Mono, UnixMs)>,
+    /// When the links' flood was last seen before its own cells were calm, and until when they were.
+    links_lull: Option<(UnixMs, UnixMs)>,
     /// The newest schedule of maintenance that a judge of the links' last flood knew.
     links_schedule: u64,
     /// When a judge last told of a flood, or the region last had cells.
@@ -119,9 +137,10 @@ impl Region {
             recorded: None,
             ended: None,
             owed_since: None,
-            in_touch_since: None,
+            touch: Touch::default(),
             heard_since: None,
             unexplained_since: None,
+            links_lull: None,
             links_schedule: 0,
             last_alive: now,
             next_sweep: now,
@@ -172,7 +191,7 @@ impl Region {
         let mut episode = Episode::of(flood, Source { said, ..source });
         if let Some(key) = attack_at(state, flood.victim, flood.seen, time) {
             let before = self.watch.on_flood(key, &state.open()[&key], time, flood, &episode);
-            if self.in_touch_since.is_some() {
+            if self.touch.contact == Contact::Current {
                 return false;
             }
             // A judge that takes the attack for open may date a new flood by the old.
@@ -181,35 +200,23 @@ impl Region {
             if !flood.cells.is_empty() {
                 self.sizes.entry(flood.victim).or_default().complete(flood, &mut episode);
             }
-            self.tell_carpets(state, flood, episode.said);
+            for key in carpets_around(state, &self.watch, &episode) {
+                self.watch.on_parts_size(key, &state.open()[&key], flood, episode.said);
+            }
+            tell_carpets(state, &mut self.watch, &self.holds, &episode);
         }
         self.on_episode(state, time, episode)
-    }
-
-    /// Of a flood inside them that has no attack of its own.
-    fn tell_carpets(&mut self, state: &RegionState, flood: &Flood, said: UnixMs) {
-        let around = flood.victim.into_iter().flat_map(|victim| self.watch.cover().open(state, victim));
-        let is_wider =
-            |key: &Key| state.open()[key].victim != flood.victim && flood.seen >= state.open()[key].began;
-        for key in around.filter(is_wider).collect::<Vec<_>>() {
-            // Without a quorum a carpet stays open long after its flood.
-            if flood.since <= self.watch.reach(key, &state.open()[&key])
-                || self.holds.has_silent_witnesses(key)
-            {
-                self.watch.on_part(key, &state.open()[&key], flood, said);
-            }
-        }
     }
 
     /// Takes a flood that another server keeps. If it is recorded, it may still tell when that was last seen.
     pub(crate) fn on_kept(&mut self, state: &RegionState, time: Time, episode: Episode) -> bool {
         self.watch.on_episode(state, time, &episode);
-        let is_new = self.pending.add_kept(episode, outlook(state, &self.watch, time, self.in_touch_since));
+        let is_new = self.pending.add_kept(episode, outlook(state, &self.watch, time, self.touch));
         self.on_pending(time, is_new)
     }
 
     fn on_episode(&mut self, state: &RegionState, time: Time, episode: Episode) -> bool {
-        let is_new = self.pending.add(episode, outlook(state, &self.watch, time, self.in_touch_since));
+        let is_new = self.pending.add(episode, outlook(state, &self.watch, time, self.touch));
         self.on_pending(time, is_new)
     }
 
@@ -226,7 +233,7 @@ impl Region {
 
     /// No attack ends while the time is not known, and no stamp can be checked. Calm and words are said again.
     pub(crate) fn on_calm(&mut self, state: &RegionState, time: Time, calm: &Calm, said: UnixMs) {
-        self.pending.on_calm(time, calm);
+        self.pending.on_calm(state, time, calm);
         let key = state.key_of(Some(calm.victim)).filter(|key| state.open()[key].began == calm.began);
         if let Some(key) = key.filter(|_| time.allows(calm.seen.max(said))) {
             // A sighting that a wrong clock stamped ahead is given as now, again and again.
@@ -293,14 +300,21 @@ impl Region {
     }
 
     /// Holds the pending floods against the ledger and the time.
-    pub(crate) fn review(&mut self, state: &RegionState, time: Time, is_in_touch: bool) {
-        if self.in_touch_since.is_some() && !is_in_touch {
+    pub(crate) fn review(&mut self, state: &RegionState, time: Time, contact: Contact) {
+        if self.touch.contact == Contact::Current && contact != Contact::Current {
             // So that they are kept, and their ends are dated rightly even if every server restarts.
             self.orphans.extend(self.watch.last_words());
         }
-        self.in_touch_since = is_in_touch.then(|| self.in_touch_since.unwrap_or(time.mono));
+        let since = (contact != Contact::Lost).then(|| self.touch.since.unwrap_or(time.mono));
+        self.touch = Touch { contact, since };
+        // A short flood may have stopped before the next word on its carpet.
+        for part in self.pending.with(Standing::Sheltered).chain(self.pending.with(Standing::Doubtful)) {
+            if state.key_of(part.begin.victim).is_none() {
+                tell_carpets(state, &mut self.watch, &self.holds, part);
+            }
+        }
         self.peaks.review(state, &mut self.watch);
-        let outlook = outlook(state, &self.watch, time, self.in_touch_since);
+        let outlook = outlook(state, &self.watch, time, self.touch);
         self.orphans.drain(..).for_each(|episode| _ = self.pending.add_kept(episode, outlook));
         self.pending.review(outlook).iter().for_each(|covered| self.watch.on_episode(state, time, covered));
         self.note_debt(time.mono);
@@ -322,7 +336,7 @@ impl Region {
         self.pending.ask(state, time)
     }
 
-    pub(crate) fn tick(&mut self, state: &RegionState, time: Time, is_in_touch: bool) {
+    pub(crate) fn tick(&mut self, state: &RegionState, time: Time, contact: Contact) {
         self.links.expire(time);
         self.links.settle().into_iter().for_each(|until| self.pending.on_links_calm(until));
         self.heard_since = self.links.are_heard(time).then(|| self.heard_since.unwrap_or(time.mono));
@@ -345,7 +359,7 @@ impl Region {
             let quiet = Quiet { since: time.best, until: time.best, said: time.best };
             state.open().keys().take(MAX_WORD).for_each(|&key| self.watch.on_explained(key, quiet));
         }
-        self.review(state, time, is_in_touch);
+        self.review(state, time, contact);
     }
 
     /// Begins and ends the attack with no victim. A victim's attack that began at another time explains the
@@ -379,10 +393,17 @@ impl Region {
             self.on_episode(state, time, Episode { is_unexplained: true, knew, ..episode });
         }
         let Some(key) = open else { return self.links.forget_hits() };
+        let begin = &state.open()[&key];
+        if self.links.over_since(time).is_some() {
+            self.links_lull = Some((self.watch.last_seen(key, begin), time.best));
+        }
         if let Some(flood) = flood.filter(|_| is_replaced) {
-            self.watch.on_explained(key, Quiet { since: flood.seen, until: flood.seen, said: time.best });
+            // Another cell's silence may have held it open until the victim's flood came.
+            let lull = self.links_lull.filter(|it| it.0 >= begin.began && flood.seen <= it.1 + COINCIDENCE);
+            let over = lull.map_or(flood.seen, |(seen, _)| seen);
+            self.watch.on_explained(key, Quiet { since: over, until: over, said: time.best });
         } else if let Some((since, until)) = self.links.long_calm(time) {
-            self.watch.on_quiet(key, &state.open()[&key], Quiet { since, until, said: time.best });
+            self.watch.on_quiet(key, begin, Quiet { since, until, said: time.best });
         }
     }
 
@@ -473,7 +494,7 @@ impl Region {
         if self.next_turn(state, time) > time.mono || (self.owed_since.is_none() && !is_rested(self.ended)) {
             return None;
         }
-        let Outlook { has_heard_all, .. } = outlook(state, &self.watch, time, self.in_touch_since);
+        let Outlook { has_heard_all, .. } = outlook(state, &self.watch, time, self.touch);
         let is_awaited = |episode: &Episode| {
             let asked = self.pending.asked_since(episode).unwrap_or(time.mono);
             time.mono.since(asked) < HEARING
@@ -523,7 +544,7 @@ impl Region {
             }
         } else if let Some(owed) = self.owed_since {
             // To a server that has just come back, the flood may be as old as its absence.
-            let saw_onset = self.in_touch_since.is_some_and(|since| owed.since(since) >= LEASE);
+            let saw_onset = self.touch.since.is_some_and(|since| owed.since(since) >= LEASE);
             let grace = saw_onset.then(|| time.earliest + RECORDING_GRACE - self.stalled_for(time.mono));
             calm.ok().min(grace).filter(|&until| until > time.latest).ok_or(Reason::AlarmPending)?
         } else {
@@ -540,10 +561,31 @@ fn outlook<'a>(
     state: &'a RegionState,
     watch: &'a Watch,
     time: Time,
-    in_touch_since: Option<Mono>,
+    Touch { contact, since }: Touch,
 ) -> Outlook<'a> {
-    let has_heard_all = in_touch_since.is_some_and(|since| time.mono.since(since) >= HEARING);
-    Outlook { state, watch, time, is_in_touch: in_touch_since.is_some(), has_heard_all }
+    let has_heard_all = since.is_some_and(|since| time.mono.since(since) >= HEARING);
+    Outlook { state, watch, time, contact, has_heard_all }
+}
+
+/// The open attacks on wider prefixes that had begun when it was last seen.
+fn carpets_around(state: &RegionState, watch: &Watch, part: &Episode) -> Vec<Key> {
+    let around = part.begin.victim.into_iter().flat_map(|victim| watch.cover().open(state, victim));
+    let is_wider =
+        |key: &Key| state.open()[key].victim != part.begin.victim && part.seen >= state.open()[key].began;
+    around.filter(is_wider).collect()
+}
+
+/// Of a flood that has no attack of its own. A carpet stays open after its flood, and what begins then is no part of it.
+fn tell_carpets(state: &RegionState, watch: &mut Watch, holds: &Holds<Key>, part: &Episode) {
+    for key in carpets_around(state, watch, part) {
+        let carpet = &state.open()[&key];
+        let last = watch.last_news(key, carpet);
+        // Its judges hold it while they await its calm. If that is overdue, no other attack can have the vectors.
+        let is_held_open = part.seen > last + GAP + LEASE && holds.has_silent_witnesses(key);
+        if part.start() <= last || is_held_open {
+            watch.on_part(key, carpet, &part.begin.profile);
+        }
+    }
 }
 
 /// The finding as a flood with no victim.

@@ -14,6 +14,7 @@ use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_record::RegionState;
 use ipnet::IpNet;
 
+use super::Contact;
 use super::early::Early;
 use super::episode::{Episode, GAP, Outlook, Standing};
 use super::holds::Holds;
@@ -41,7 +42,8 @@ impl Pending {
     /// Takes what a judge has just said. Returns whether it is owed, and was not known.
     pub(super) fn add(&mut self, episode: Episode, outlook: Outlook) -> bool {
         let ahead = outlook.time.is_ahead_of_carried(episode.seen).then_some(outlook.time.mono);
-        self.insert(Episode { ahead, ..episode }, outlook)
+        let is_unvouched = ahead.is_some() || outlook.time.carried.is_none();
+        self.insert(Episode { ahead, is_unvouched, ..episode }, outlook)
     }
 
     /// The same for one from a disk, a peer or an attack that has ended, whose arrival says nothing of its date.
@@ -80,7 +82,7 @@ impl Pending {
 
     /// Returns the floods that the ledger now covers.
     pub(super) fn review(&mut self, outlook: Outlook) -> Vec<Episode> {
-        self.early.take_past(outlook.time).into_iter().for_each(|episode| _ = self.insert(episode, outlook));
+        self.early.take_past(outlook).into_iter().for_each(|episode| _ = self.insert(episode, outlook));
         let mut covered = Vec::new();
         self.floods.retain(|_, floods| {
             settle(floods, outlook, &self.holds, &mut self.early);
@@ -104,13 +106,18 @@ impl Pending {
     }
 
     /// A judge that is cut off may speak of an earlier attack, which came through other routers.
-    pub(super) fn on_calm(&mut self, time: Time, calm: &Calm) {
+    pub(super) fn on_calm(&mut self, state: &RegionState, time: Time, calm: &Calm) {
         if self.floods.contains_key(&Some(calm.victim)) {
             self.holds.on_calm(time.mono, calm.victim, &calm.vouches);
         }
         let is_held = self.holds.is_held(calm.victim);
         let Some(own) = self.last_before(Some(calm.victim), calm.seen) else { return };
         let has_seen_it = calm.was_seen && calm.since >= own.begin.began;
+        // That flood has returned since, and its open attack notes when.
+        let is_later = own.is_calm() && calm.since > own.reach() && state.key_of(Some(calm.victim)).is_some();
+        if is_later {
+            return;
+        }
         if has_seen_it && calm.began <= own.reach() && calm.since < calm.seen && time.allows(calm.seen) {
             own.seen = own.seen.max(calm.since);
         }
@@ -206,7 +213,7 @@ fn is_unended((episode, standing): &(Episode, Standing)) -> bool {
 fn settle(floods: &mut Vec<(Episode, Standing)>, outlook: Outlook, holds: &Holds<IpNet>, early: &mut Early) {
     let time = outlook.time;
     // Without a quorum the time may come from messages that waited out a pause of this machine.
-    if outlook.is_in_touch {
+    if outlook.contact != Contact::Lost {
         for (own, _) in floods.iter_mut() {
             own.check_arrival(outlook);
             own.mend(time);

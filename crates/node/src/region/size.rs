@@ -47,7 +47,6 @@ impl Size {
         self.add_up();
     }
 
-    /// It counts from the next word on the carpet.
     pub(super) fn add_inner(&mut self, flood: &Flood, said: UnixMs) {
         for (&part, victim) in flood.cells.iter().filter_map(|part| Some((part, flood.victim?))) {
             if self.inner.len() < MAX_INNER || self.inner.contains_key(&(part.cell, victim)) {

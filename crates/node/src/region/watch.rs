@@ -90,7 +90,8 @@ impl Watched {
     fn last_word(&self) -> Option<Episode> {
         let recent = self.recent.clone()?;
         let (begin, seen) = (Begin { began: self.resumed, ..recent.begin }, self.newest());
-        Some(Episode { begin, seen, said: recent.said.max(seen), ..recent })
+        let confirmed = recent.confirmed.max(self.resumed);
+        Some(Episode { begin, seen, said: recent.said.max(seen), confirmed, ..recent })
     }
 }
 
@@ -180,12 +181,16 @@ impl Watch {
     }
 
     /// A flood inside a carpet gets no attack of its own, so the carpet's must have its vectors and its size.
-    pub(super) fn on_part(&mut self, key: Key, begin: &Begin, flood: &Flood, said: UnixMs) {
-        let (vectors, source_ports) = (flood.vectors.clone(), flood.source_ports.clone());
-        let Watched { profile, size, .. } = self.entry(key, begin);
-        Arc::make_mut(profile).merge(&Profile { vectors, source_ports, ..Profile::default() });
-        size.add_inner(flood, said);
+    pub(super) fn on_part(&mut self, key: Key, begin: &Begin, part: &Profile) {
+        let (vectors, source_ports) = (part.vectors.clone(), part.source_ports.clone());
+        let profile = Arc::make_mut(&mut self.entry(key, begin).profile);
+        profile.merge(&Profile { vectors, source_ports, ..Profile::default() });
         self.compare(key, &begin.profile);
+    }
+
+    /// It counts from the next word on the carpet.
+    pub(super) fn on_parts_size(&mut self, key: Key, begin: &Begin, flood: &Flood, said: UnixMs) {
+        self.entry(key, begin).size.add_inner(flood, said);
     }
 
     /// Takes a pending flood, if an open attack is its own.
@@ -345,10 +350,10 @@ impl Watch {
         self.attacks.get(&key).map_or(begin.began, Watched::newest)
     }
 
-    /// Until when a flood that begins is one with the attack's.
-    pub(super) fn reach(&self, key: Key, begin: &Begin) -> UnixMs {
+    /// Until when its flood is known to have gone on, or may have in a cache.
+    pub(super) fn last_news(&self, key: Key, begin: &Begin) -> UnixMs {
         let recent = self.attacks.get(&key).and_then(|watched| watched.recent.as_ref());
-        recent.map(Episode::reach).unwrap_or_default().max(self.last_seen(key, begin) + GAP)
+        recent.map(Episode::last_news).unwrap_or_default().max(self.last_seen(key, begin))
     }
 
     /// A restarted judge's calm dates from its start, so it dates an end only if nobody remembers the flood.

@@ -382,6 +382,55 @@ fn what_a_peer_keeps_under_a_later_date_is_not_dated_by_its_arrival() {
     assert_eq!(cluster.story(), story(&[]));
 }
 
+/// `s0` restarts alone, and hears a flood by a clock that is 20 s ahead, as its site's is.
+fn keep_wrong_stamps() -> Cluster {
+    let mut cluster = Cluster::calm();
+    cluster.cut_off(&[0]);
+    set_site(&mut cluster, 0, 20_000);
+    cluster.restart(0);
+    cluster.pulse(0, A, 500);
+    set_site(&mut cluster, 0, 0);
+    cluster
+}
+
+fn assert_stamps_never_come_true(mut cluster: Cluster) {
+    cluster.cut_off(&[0, 1, 2]);
+    (0..4).for_each(|host| cluster.restart(host));
+    cluster.run(30_000);
+    cluster.cut_off(&[]);
+    cluster.run(20_000);
+    assert_eq!(cluster.story(), story(&[]), "it is recorded under its wrong stamps");
+}
+
+#[test]
+fn stamps_that_a_known_time_has_shown_to_be_wrong_do_not_come_true_across_a_restart() {
+    let mut cluster = keep_wrong_stamps();
+    cluster.cut_off(&[]);
+    cluster.run(3000);
+    assert_stamps_never_come_true(cluster);
+}
+
+#[test]
+#[should_panic(expected = "it is recorded under its wrong stamps")]
+fn known_bug_wrong_stamps_come_true_if_their_server_has_no_time_until_then() {
+    assert_stamps_never_come_true(keep_wrong_stamps());
+}
+
+#[test]
+#[should_panic(expected = "they are joined")]
+fn known_bug_two_floods_are_one_attack_if_the_quorum_is_lost_between_them() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, A, 100_000);
+    cluster.run(2000);
+    cluster.cut_off(&[1, 2]);
+    cluster.stop(0, A);
+    cluster.run(7000);
+    cluster.pulse(0, A, 2000);
+    cluster.cut_off(&[]);
+    cluster.run(5000);
+    assert_eq!(dates(&cluster, A).len(), 2, "they are joined");
+}
+
 #[test]
 fn a_carpet_covers_no_flood_in_a_prefix_that_is_listed_apart() {
     for is_kept in [false, true] {
@@ -477,23 +526,105 @@ fn an_attack_that_a_wrong_clock_dated_stands_for_a_kept_flood_that_was_never_cal
 }
 
 #[test]
-#[should_panic(expected = "its start is lost")]
-fn known_bug_a_carpet_stands_for_a_kept_flood_that_began_up_to_two_seconds_before_it() {
-    let mut cluster = in_outage();
-    cluster.flood(0, A, 100_000);
-    cluster.run(1000);
-    cluster.flood(0, NET, 200_000);
-    cluster.run(1000);
-    cluster.cut_off(&[]);
-    cluster.run(500);
-    [A, NET].into_iter().for_each(|victim| cluster.stop(0, victim));
-    cluster.run(20_000);
-    assert!(!dates(&cluster, A).is_empty(), "its start is lost");
+fn a_carpet_does_not_stand_for_a_kept_flood_that_was_confirmed_before_it_began() {
+    for (lead_ms, restarts, outlasts_the_outage) in
+        [(1000, false, true), (100, false, false), (1000, true, false)]
+    {
+        let mut cluster = in_outage();
+        let onset = cluster.time();
+        cluster.flood(0, A, 100_000);
+        cluster.run(lead_ms);
+        cluster.flood(0, NET, 200_000);
+        cluster.run(1000);
+        if outlasts_the_outage {
+            cluster.cut_off(&[]);
+        }
+        cluster.run(500);
+        [A, NET].into_iter().for_each(|victim| cluster.stop(0, victim));
+        cluster.run(3000);
+        (0..4).filter(|_| restarts).for_each(|host| cluster.restart(host));
+        cluster.cut_off(&[]);
+        cluster.run(20_000);
+        let end = Some(onset + ms(lead_ms + 1500));
+        assert_eq!(dates(&cluster, A), [(onset, end)], "{lead_ms} {restarts}");
+        assert_eq!(dates(&cluster, NET), [(onset + ms(lead_ms), end)]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "it has the wrong date")]
-fn known_bug_a_flood_that_goes_on_while_the_clocks_disagree_is_recorded_under_its_wrong_stamps() {
+fn but_for_a_part_that_is_only_dated_a_little_earlier() {
+    for is_kept in [false, true] {
+        let mut cluster = Cluster::calm();
+        cluster.cut_off(if is_kept { &[3] } else { &[] });
+        let early = flood(net(A), 100_000, cluster.time());
+        cluster.run(300);
+        cluster.flood(0, NET, 200_000);
+        cluster.hosts[3].judge.floods.insert(net(A), early);
+        cluster.run(1000);
+        cluster.stop(0, NET);
+        cluster.pulse(3, A, 0);
+        cluster.cut_off(&[]);
+        cluster.run(5000);
+        assert_eq!(cluster.story().join(" "), story(&["+NET -NET clear"])[0], "{is_kept}");
+    }
+}
+
+#[test]
+fn a_flood_that_begins_after_a_carpet_has_stopped_is_no_part_of_it() {
+    for (pause_ms, lasts_ms) in [(200, 500), (200, 5000), (1500, 200)] {
+        let mut cluster = Cluster::calm();
+        cluster.flood(0, NET, 100_000);
+        cluster.run(3000);
+        cluster.stop(0, NET);
+        cluster.run(pause_ms);
+        let onset = cluster.time();
+        let inside = Flood { vectors: vec![Vector::Ntp], ..flood(net(A), 100_000, onset) };
+        cluster.hosts[0].judge.floods.insert(net(A), inside);
+        cluster.hosts[0].judge.held_by = Some("e1");
+        cluster.run(200);
+        (cluster.hosts[0].judge.held_by, cluster.hosts[0].judge.hears) = (None, Some("e1"));
+        cluster.run(lasts_ms - 200);
+        cluster.stop(0, A);
+        cluster.run(6000);
+        let ends = cluster.records().into_iter().flat_map(|record| record.ended);
+        let vectors: Vec<_> = ends.map(|end| end.last.profile.vectors).collect();
+        assert_eq!(vectors, [[Vector::Syn], [Vector::Ntp]], "{pause_ms} {lasts_ms}");
+        assert_eq!(dates(&cluster, A), [(onset, Some(onset + ms(lasts_ms)))]);
+    }
+}
+
+#[test]
+fn unless_silent_witnesses_hold_the_carpet_open() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, NET, 100_000);
+    cluster.run(3000);
+    cluster.stop(0, NET);
+    cluster.hosts[0].judge.held_by = Some("e1");
+    cluster.run(500);
+    let inside = Flood { vectors: vec![Vector::Ntp], ..flood(net(A), 100_000, cluster.time()) };
+    cluster.hosts[0].judge.floods.insert(net(A), inside);
+    cluster.run(3000);
+    assert_eq!(cluster.history().last().unwrap().changed[0].vectors, [Vector::Syn, Vector::Ntp]);
+}
+
+#[test]
+fn a_flood_between_two_words_on_its_carpet_adds_its_vector() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, NET, 100_000);
+    cluster.run(1100);
+    let inside = Flood { vectors: vec![Vector::Ntp], ..flood(net(A), 100_000, cluster.time()) };
+    cluster.hosts[0].judge.floods.insert(net(A), inside);
+    cluster.run(100);
+    cluster.stop(0, A);
+    cluster.run(100);
+    cluster.stop(0, NET);
+    cluster.run(5000);
+    let ends: Vec<_> = cluster.records().into_iter().flat_map(|record| record.ended).collect();
+    assert!(ends.len() == 1 && ends[0].last.profile.vectors.contains(&Vector::Ntp), "{ends:?}");
+}
+
+#[test]
+fn a_flood_that_goes_on_while_the_clocks_disagree_is_dated_by_its_arrival() {
     let mut cluster = Cluster::calm();
     cluster.hosts[1].clock_error_ms = -60_000;
     cluster.restart(1);
@@ -501,7 +632,8 @@ fn known_bug_a_flood_that_goes_on_while_the_clocks_disagree_is_recorded_under_it
     cluster.cut_off(&[2, 3]);
     cluster.run(1500);
     set_site(&mut cluster, 0, 5000);
+    let onset = cluster.time();
     cluster.flood(0, A, 100_000);
     cluster.run(1000);
-    assert!(dates(&cluster, A)[0].0 <= cluster.time(), "it has the wrong date");
+    assert!(dates(&cluster, A)[0].0.0.abs_diff(onset.0) <= 50, "{:?}", dates(&cluster, A));
 }

@@ -3,7 +3,7 @@
 use floodwatch_model::status::Status;
 use floodwatch_model::verdict::Ruling::{Attack, Clear};
 
-use crate::cluster::{A, B, Cluster, NET, ms, revised_with, story};
+use crate::cluster::{A, B, C, Cluster, NET, ms, revised_with, story};
 use crate::judge::{flood, net};
 
 /// `s0` judges alone, and has only just lost its quorum.
@@ -304,6 +304,30 @@ fn a_return_that_is_known_only_by_its_end_is_not_dated_by_the_last_attack() {
 }
 
 #[test]
+fn floods_that_return_while_an_end_waits_for_the_disks_are_all_recorded() {
+    for (is_one_dead, goes_on) in [(false, false), (false, true), (true, false)] {
+        let mut cluster = Cluster::calm();
+        cluster.cut_off(if is_one_dead { &[2] } else { &[] });
+        cluster.flood(0, A, 100_000);
+        cluster.run(500);
+        cluster.stop(0, A);
+        cluster.are_disks_stuck = true;
+        cluster.run(2700);
+        let onsets = [0; 3].map(|_| (cluster.time(), cluster.pulse(0, A, 500), cluster.run(2000)).0);
+        if goes_on {
+            cluster.flood(0, A, 100_000);
+        }
+        cluster.free_disks();
+        cluster.run(4000);
+        let history = cluster.history();
+        let ends: Vec<_> = history.iter().flat_map(|it| &it.ended).map(|end| end.ended_ms).collect();
+        let starts: Vec<_> = history.iter().flat_map(|it| &it.began).map(|it| it.began_ms).collect();
+        assert_eq!(starts.len(), 4 + usize::from(goes_on), "{:?}", cluster.story());
+        assert!(onsets.iter().all(|&onset| starts.contains(&onset) && ends.contains(&(onset + ms(500)))));
+    }
+}
+
+#[test]
 fn a_carpet_ends_after_an_outage_only_once_what_is_left_of_it_can_have_been_told() {
     let mut cluster = Cluster::calm();
     cluster.flood(0, NET, 100_000);
@@ -334,6 +358,22 @@ fn a_kept_flood_outlasts_clocks_that_are_set_back_together_as_the_quorum_returns
         assert_eq!(cluster.story(), story(&["+A -A clear"]));
         assert_eq!(cluster.history()[0].began[0].began_ms, onset);
     }
+}
+
+#[test]
+fn a_flood_that_was_kept_in_format_3_is_recorded() {
+    let mut cluster = in_outage();
+    // As in the next test, with no vouches and no plateaus.
+    let time = |millis| postcard::to_stdvec(&(crate::cluster::START + ms(millis))).unwrap();
+    let (head, profile) =
+        (b"\x02\x01\x04east\x01\x00\xc0\x00\x02\x01\x20\x00\x01\x00", b"\x01\x00\x00\x02\x00\x09\x09");
+    let dates = [time(1500), time(1500), vec![0], time(3500), vec![0; 6]].concat();
+    cluster.run(3000);
+    cluster.hosts[0].kept = [&head[..], &time(1000), profile, &dates].concat().into();
+    cluster.restart(0);
+    cluster.cut_off(&[]);
+    cluster.run(1000);
+    assert_eq!(cluster.story(), story(&["+A -A clear"]));
 }
 
 #[test]
@@ -369,13 +409,34 @@ fn known_bug_a_flood_that_only_a_removed_server_kept_is_lost() {
 }
 
 #[test]
-#[should_panic(expected = "it is lost")]
-fn known_bug_a_flood_is_lost_if_its_only_server_dies_before_it_has_written_it() {
+fn a_flood_is_written_within_a_quarter_of_a_second_whatever_was_written_before() {
+    // How long the quorum has been lost, and how long ago another attack's peak rose.
+    let peaks = (0..250).step_by(50).map(|before_ms| (0, before_ms));
+    for (lost_ms, before_ms) in peaks.chain([(1500, 1000), (1500, 50)]) {
+        let mut cluster = Cluster::calm();
+        cluster.flood(0, C, 100_000);
+        cluster.run(500);
+        cluster.cut_off(&[0]);
+        cluster.run(lost_ms);
+        cluster.flood(0, C, 150_000);
+        cluster.run(before_ms);
+        cluster.flood(0, A, 100_000);
+        cluster.run(250);
+        [A, C].into_iter().for_each(|victim| cluster.stop(0, victim));
+        cluster.restart(0);
+        cluster.cut_off(&[]);
+        cluster.run(20_000);
+        assert!(cluster.story().concat().contains(A), "{lost_ms} {before_ms}");
+    }
+}
+
+#[test]
+fn the_first_of_an_outage_is_written_in_its_tick() {
     let mut cluster = Cluster::calm();
     cluster.cut_off(&[0]);
     cluster.run(1500);
     cluster.flood(0, A, 100_000);
-    cluster.run(100);
+    cluster.run(50);
     cluster.stop(0, A);
     cluster.restart(0);
     cluster.cut_off(&[]);

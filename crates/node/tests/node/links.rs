@@ -138,7 +138,32 @@ fn a_cell_that_was_never_flooded_may_learn_once_the_flood_is_over_and_does_not_d
 }
 
 #[test]
-fn a_flooded_cell_that_falls_silent_may_not() {
+fn nor_does_a_victims_later_flood_that_takes_its_place() {
+    // A flood that returns and goes without a name for long is its own.
+    for (named_after_ms, is_its_own) in [(0, false), (300, false), (8000, true)] {
+        let mut cluster = Cluster::calm();
+        cluster.find(0, "e1", Some(Attack));
+        cluster.find(0, "e2", None);
+        cluster.run(2000);
+        cluster.find(0, "e1", Some(Clear));
+        let stopped = cluster.time();
+        cluster.run(8000);
+        cluster.find(0, "e1", Some(Attack));
+        cluster.run(named_after_ms);
+        let named = cluster.time();
+        cluster.hosts[0].judge.floods.insert(net(A), Flood { routers: 90, ..flood(net(A), 100_000, named) });
+        cluster.run(4000);
+        cluster.stop(0, A);
+        ["e1", "e2"].into_iter().for_each(|cell| cluster.find(0, cell, Some(Clear)));
+        cluster.run(4000);
+        assert_eq!(cluster.story(), story(&["+links", "+A", "-links", "-A clear"]));
+        let ended = cluster.history()[2].ended[0].ended_ms;
+        assert!(if is_its_own { ended >= named } else { ended == stopped }, "{named_after_ms}");
+    }
+}
+
+#[test]
+fn a_flooded_cell_that_falls_silent_may_not_learn() {
     let mut cluster = Cluster::calm();
     cluster.find(0, "e1", Some(Attack));
     cluster.find(0, "e1", None);

@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 
 use floodwatch_judge::victims::carpet::{self, block_lengths};
-use floodwatch_judge::victims::rule::join;
+use floodwatch_judge::victims::rule::add_vectors;
 use floodwatch_model::claim::Part;
 use ipnet::IpNet;
 
@@ -121,14 +121,14 @@ impl Assessor<'_> {
 /// The `part` that named a carpet, with what its `own` addresses show.
 fn refined(mut part: Part, mut own: Part, is_alone: bool, has_loud_hosts: bool) -> Part {
     if let Some((named, own)) = part.finding.as_mut().zip(own.finding.take()) {
+        let is_as_sure = own.is_confirmed == named.is_confirmed;
         if !is_alone {
-            (named.vectors, named.source_ports) = Default::default();
             (named.first_ms, named.latest_ms) =
                 (named.first_ms.min(own.first_ms), named.latest_ms.max(own.latest_ms));
-        }
-        if own.is_confirmed == named.is_confirmed {
-            join(&mut named.vectors, &own.vectors);
-            join(&mut named.source_ports, &own.source_ports);
+            (named.vectors, named.source_ports) =
+                if is_as_sure { (own.vectors, own.source_ports) } else { Default::default() };
+        } else if is_as_sure {
+            add_vectors(named, &own);
         }
     }
     if has_loud_hosts {

@@ -1,5 +1,6 @@
 //! Silence is not calm, and a flood is never normal.
 
+use floodwatch_model::attack::Vector;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::wire::note::{Kinds, Note};
 
@@ -15,6 +16,17 @@ fn a_flood_of_twenty_minutes_is_not_learned_and_its_return_is_found() {
         let mut network = Network::new(setup, [flood(WARM..1200.0), flood(1230.0..1240.0)]);
         network.run(1225.0).assert_one(HOST, WARM..31.0, 1202.0..1203.0);
         assert_eq!(network.run(1231.0).attacks.len(), 2);
+    }
+}
+
+#[test]
+fn a_carpet_that_has_stopped_takes_no_vector_from_a_flood_on_its_host() {
+    for (setup, pause_s) in layouts().into_iter().flat_map(|it| [(it.clone(), 0.3), (it, 1.2)]) {
+        let carpet = stream(SYN, "10.1.2.0/24", 8e5, 0..8, WARM..34.0);
+        let mut network =
+            Network::new(setup.clone(), [carpet, stream(ICMP, HOST, 1e6, 0..8, 34.0 + pause_s..40.0)]);
+        let vectors: Vec<_> = network.run(45.0).attacks.iter().map(|it| it.flood.vectors.clone()).collect();
+        assert_eq!(vectors, [[Vector::Syn], [Vector::Icmp]], "{setup:?} {pause_s}");
     }
 }
 

@@ -18,8 +18,10 @@ use super::Insider;
 use crate::plan::Script;
 use crate::time::ms;
 
-/// A flood is on its server's disk a quarter of a second after it was seen, or at the next rewrite.
-const KEPT_WITHIN: Duration = ms(600);
+/// A flood is written within a quarter of a second, and a sound disk takes a few milliseconds.
+const KEPT_WITHIN: Duration = ms(260);
+/// What was seen this long before most clocks went wrong has a right date.
+const DATED_WITHIN: Duration = ms(600);
 /// The calm, half a second's wait for a verdict, and as much for the judges' and the members' words.
 const ENDED_WITHIN: Duration = ms(3000);
 /// A victim's attack that begins this soon after a flood on whole links stands for it.
@@ -101,7 +103,7 @@ impl Insider {
 
     pub fn on_time_lost(&mut self, at: UnixUs) {
         let first = *self.first_lost.get_or_insert(at);
-        self.sightings.retain(|it| it.told + KEPT_WITHIN < first);
+        self.sightings.retain(|it| it.told + DATED_WITHIN < first);
         self.time_lost = at;
     }
 
@@ -184,15 +186,15 @@ impl Insider {
                 };
                 Span::new(start.min(attack.opened), reach.end.max(until(attack) + slack))
             };
-            // An attack that begins just after a flood on its own victim has stopped stands for both.
+            // An attack that begins just after a flood on its own victim has stopped stands for both. A wider one must
+            // have begun when it was seen.
             let own =
                 floods.iter().filter(|it| Some(it.net) == sighting.victim && it.span.contains(sighting.seen));
             let last = own.map(|flood| flood.span.end).fold(sighting.seen, UnixUs::max);
-            attacks
-                .iter()
-                .filter(names)
-                .map(reach)
-                .any(|reach| reach.start <= last && sighting.seen < reach.end)
+            attacks.iter().filter(names).any(|attack| {
+                let by = if attack.victim == sighting.victim { last } else { sighting.seen };
+                reach(attack).start <= by && sighting.seen < reach(attack).end
+            })
         };
         if let Some(it) = self.sightings.iter().find(|it| it.region == *region && !is_recorded(it)) {
             let what = format!(

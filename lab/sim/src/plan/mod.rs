@@ -126,7 +126,7 @@ impl Plan {
         };
         let shape = Shape::draw(weather, rng);
         let (scenario, trouble) = traffic::draw(shape, weather, rng);
-        let world = World::new(&Scenario::parse(&scenario).expect("a valid scenario"));
+        let world = traffic::world(Scenario::parse(&scenario).expect("a valid scenario"), weather);
         let topology = Arc::new(world.topology(shape.members).expect("a valid topology"));
         let run = Span::new(T0, T0 + shape.duration);
         let mut plan = Self {

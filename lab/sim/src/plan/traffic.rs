@@ -8,14 +8,14 @@ use floodwatch_judge::victims::tiers;
 use floodwatch_model::claim::WINDOWS_MS;
 use floodwatch_model::groups::Limits;
 use floodwatch_model::time::TICK;
-use floodwatch_synth::World;
-use floodwatch_synth::scenario::Kind;
+use floodwatch_synth::scenario::{Kind, Scenario};
+use floodwatch_synth::{TrueFlood, World};
 use ipnet::IpNet;
 use rand::Rng;
 
 use super::change::{Change, STEP};
 use super::{Shape, Weather};
-use crate::time::{ms, pick};
+use crate::time::{T0, ms, pick};
 
 const KINDS: &[&str] = &["udp", "syn", "amplification", "carpet"];
 const STRATEGIES: &[&str] =
@@ -50,29 +50,51 @@ pub(super) fn draw(shape: Shape, weather: Weather, rng: &mut impl Rng) -> (Strin
     (text, trouble)
 }
 
+/// No sender speaks for a router that has left the roster. So a flood that would be owed its name only with that router
+/// is raised until it is without. The scenario's text keeps the intensity that was drawn.
+pub(super) fn world(mut scenario: Scenario, weather: Weather) -> World {
+    let drawn = World::new(&scenario);
+    if weather != Weather::Change(Change::RemoveVantage) {
+        return drawn;
+    }
+    for (flood, table) in drawn.floods().zip(&mut scenario.floods) {
+        let [whole, left] = [false, true].map(|lacks_the_last| margin(&drawn, &flood, lacks_the_last));
+        if let Some((whole, left)) = whole.zip(left).filter(|&(whole, left)| whole > 1.0 && left <= 1.0) {
+            table.intensity *= whole.min(1.01) / left;
+        }
+    }
+    World::new(&scenario)
+}
+
 /// Short UDP packets of one length could be voice, so the real detector names their victim only above its ceiling.
 /// It tests that over a window, without the liars and the loudest. So few samples fall in one that chance can hide
-/// 1.7 times the ceiling.
+/// 1.7 times the ceiling. Such a flood is owed its name if this is over 1.
+fn margin(world: &World, flood: &TrueFlood, lacks_the_last: bool) -> Option<f64> {
+    let victim = match flood.kind {
+        Kind::Udp => IpNet::from(flood.targets[0].addr()),
+        Kind::Carpet => flood.targets[0],
+        _ => return None,
+    };
+    let cell =
+        world.cells().iter().position(|cell| cell.name == flood.cells[0]).expect("a cell of this world");
+    let mut rates: Vec<_> = world.normal_rates(cell).collect();
+    rates.truncate(rates.len() - usize::from(lacks_the_last));
+    rates.sort_by(f64::total_cmp);
+    let quiet: f64 = rates[..rates.len() - 2 * (rates.len() / 4)].iter().sum();
+    let ceiling = f64::from(tiers::ceiling(victim, &Limits::default()).pps);
+    let filled = (Span::of(flood.spell, T0).length().as_secs_f64() * 1e3 / f64::from(WINDOWS_MS[1])).min(1.0);
+    Some(filled * quiet * flood.intensity / flood.targets.len() as f64 / (2.0 * ceiling))
+}
+
 pub(super) fn add_to_truth(world: &World, weather: Weather, longer_calm: Duration, truth: &mut Truth) {
     world.floods().zip(&mut truth.floods).for_each(|(flood, owed)| owed.targets = flood.victims);
     let lingering = |it: Victim| Victim { linger: it.linger + longer_calm, is_plain: false, ..it };
     truth.victims.extend(truth.all_victims().into_iter().map(lingering).filter(|_| !longer_calm.is_zero()));
     for (flood, owed) in world.floods().zip(&mut truth.floods) {
-        let victim = match flood.kind {
-            Kind::Udp => IpNet::from(flood.targets[0].addr()),
-            Kind::Carpet => flood.targets[0],
-            _ => continue,
+        let Some(margin) = margin(world, &flood, weather == Weather::Change(Change::RemoveVantage)) else {
+            continue;
         };
-        let cell =
-            world.cells().iter().position(|cell| cell.name == flood.cells[0]).expect("a cell of this world");
-        let mut rates: Vec<_> = world.normal_rates(cell).collect();
-        // No sender speaks for a router that has left the roster.
-        rates.truncate(rates.len() - usize::from(weather == Weather::Change(Change::RemoveVantage)));
-        rates.sort_by(f64::total_cmp);
-        let quiet: f64 = rates[..rates.len() - 2 * (rates.len() / 4)].iter().sum();
-        let ceiling = f64::from(tiers::ceiling(victim, &Limits::default()).pps);
-        let filled = (owed.span.length().as_secs_f64() * 1e3 / f64::from(WINDOWS_MS[1])).min(1.0);
-        owed.aimed &= filled * quiet * flood.intensity / flood.targets.len() as f64 > 2.0 * ceiling;
+        owed.aimed &= margin > 1.0;
         // The window may fill after the deadline, so an outage until the name is due excuses it.
         let named_within = ms(WINDOWS_MS[1].into()) + 3 * TICK + truth.network_delay;
         let wait = owed.span.overlap(Span::new(owed.span.start, owed.span.start + named_within));
