@@ -219,3 +219,29 @@ fn a_prefix_list_reaches_a_reader_though_its_answer_is_larger_than_any_file() {
     let page = tokio::runtime::Runtime::new().unwrap().block_on(client.fetch::<PrefixPage>("/v1/prefixes"));
     assert_eq!(page.unwrap().prefixes.unwrap().len(), COUNT as usize);
 }
+
+#[test]
+fn a_server_that_has_missed_a_revocation_lets_the_token_change_nothing() {
+    let mut site = start();
+    site.run("token add . alice --role operator", 0);
+    site.apply(0);
+    let (alice, before) =
+        (token(&site, "tokens/alice.toml"), std::fs::read(site.path("cluster.toml")).unwrap());
+    site.kill(&[0]);
+    site.run("token revoke . alice", 0);
+    site.apply(0);
+    site.kill(&TRIO);
+    std::fs::write(site.path("cluster.toml"), before).unwrap();
+    site.start(&[0]);
+    wait_for("its start", || site.get(0, "/healthz").is_some());
+    let asked = [
+        (Method::POST, "v1/admin/cells/c0/relearn?force=true", ""),
+        (Method::POST, "v1/admin/orders", ORDER),
+        (Method::POST, "v1/admin/maintenance", r#"{"vantages": "1", "for_s": 60}"#),
+        (Method::DELETE, "v1/admin/controllers/c", ""),
+    ];
+    assert_eq!(
+        asked.map(|(method, path, body)| status(request(&site, &alice, method, path).body(body))),
+        [503; 4]
+    );
+}

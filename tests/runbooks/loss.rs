@@ -239,3 +239,23 @@ fn a_backup_is_restored_though_its_last_revision_dropped_a_member() {
     site.alarm_after(&past);
     site.apply(0);
 }
+
+#[test]
+fn a_restore_names_the_orders_and_the_maintenance_that_stand_again() {
+    let (mut site, _) = Site::with_history();
+    let asked = [
+        ("orders", r#"{"kind": "blackhole", "prefix": "203.0.113.7/32"}"#),
+        ("orders", r#"{"kind": "divert", "prefix": "198.51.100.0/24"}"#),
+        ("orders", r#"{"kind": "release", "prefix": "198.51.100.0/24"}"#),
+        ("maintenance", r#"{"vantages": "7", "for_s": 3600}"#),
+    ];
+    for (path, body) in asked {
+        let request = site.http().post(format!("{}v1/admin/{path}", site.api(0))).bearer_auth(&site.token);
+        request.body(body).send().unwrap().error_for_status().unwrap();
+    }
+    site.run("backup --config admin.toml b", 0);
+    site.wipe(&TRIO);
+    let said = site.ledger(0, "restore b", 0);
+    assert!(said.contains("blackhole 203.0.113.7/32") && said.contains("maintenance of 7,"), "{said}");
+    assert!(!said.contains("divert 198") && said.contains("before you start the controllers"), "{said}");
+}

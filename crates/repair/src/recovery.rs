@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::ExitCode;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use floodwatch_config::ServerConfig;
 use floodwatch_ledger::Write;
+use floodwatch_model::mitigation::{Order, OrderPage};
 use floodwatch_model::names::{ServerName, list};
 use floodwatch_model::time::UnixMs;
-use floodwatch_record::{Entry, Revision};
+use floodwatch_record::{Entry, Revision, State, Window};
 use floodwatch_store::{Founding, RevisionFile, Store, StoreError, Upkeep, digest_of};
 
 use crate::disk::{Disk, Holds};
@@ -17,8 +19,9 @@ use crate::history::{
     open_backup, print_heads, print_holes, print_old_heads, print_skipped, print_what_is_left,
 };
 
-const NEXT: &str = "Empty the data folder of every other server, and then start all the members. If the \
-                    deployment's folder has a later revision, apply it at once.";
+const NEXT: &str = "Stop the controllers, empty the data folder of every other server, and then start all the \
+                    members. If the deployment's folder has a later revision, apply it at once. Later orders are \
+                    lost: give them again, releases too, before you start the controllers.";
 
 pub fn start_without(config: &ServerConfig, dead: BTreeSet<ServerName>, accepted: bool) -> Result<ExitCode> {
     let disk = if accepted { Disk::write(config) } else { Disk::read(config) }?;
@@ -153,12 +156,31 @@ fn found(config: &ServerConfig, store: &Store, mut founding: Founding) -> Result
         // With a date, so that no server's file takes its place. With an old one, so that its routers are not new.
         founding.push(&Entry::Revised(revision.clone(), UnixMs(0)))?;
     }
+    print_what_stands(founding.state());
     founding.finish(revision.members)?;
     Upkeep::finish(store)?;
     println!(
         "Founded a new ledger on this history, with revision {number} and the members {members}. {NEXT}"
     );
     Ok(ExitCode::SUCCESS)
+}
+
+/// Whatever has ended them since is lost with the rest, and controllers obey them as soon as the servers run.
+fn print_what_stands(state: &State) {
+    let now = UnixMs(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+    let OrderPage { orders, replaced, .. } = state.orders().standing(now, |attack| state.is_open(attack));
+    let order = |it: &Order| {
+        let subject =
+            it.prefix.map(|net| format!(" {net}")).or(it.attack.as_ref().map(|id| format!(" {id}")));
+        let kind = format!("{:?}", it.kind).to_lowercase();
+        format!("order {}: {kind}{}, given at {}", it.id, subject.unwrap_or_default(), it.given_ms.plain())
+    };
+    let window = |it: &Window| format!("maintenance of {}, until {}", list(&it.vantages), it.until.plain());
+    let lines = orders.iter().chain(&replaced).map(order).chain(state.maintenance().open(now).map(window));
+    let lines: String = lines.map(|line| format!("\n  {line}")).collect();
+    if !lines.is_empty() {
+        println!("These stand in this history, even if they have been ended since:{lines}");
+    }
 }
 
 fn confirm(risk: &str, accepted: bool) -> bool {

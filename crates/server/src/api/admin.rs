@@ -2,18 +2,19 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
+use axum::{Extension, Json};
 use floodwatch_model::names::{CellName, ServerName};
 use floodwatch_node::RelearnError;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
+use super::access::Permit;
 use super::error::{Answer, Refusal};
 
 #[derive(Serialize, ToSchema)]
@@ -40,17 +41,16 @@ pub struct Insistence {
         (status = 202, description = "The order was sent to the cell's judges", body = Relearning),
         (status = 404, description = "No such cell", body = Refusal),
         (status = 409, description = "The region's links show a flood", body = Refusal),
-        (status = 503, description = "No judge is in reach", body = Refusal),
+        (status = 503, description = "This server has no quorum, or no judge is in reach", body = Refusal),
     ))]
 pub async fn relearn(
     State(api): State<Arc<Api>>,
     cell: Result<Path<CellName>, PathRejection>,
     query: Result<Query<Insistence>, QueryRejection>,
+    Extension(permit): Extension<Permit>,
 ) -> Answer<impl IntoResponse> {
     let (Path(cell), Query(Insistence { force })) = (cell?, query?);
-    if api.call(|node, now| node.lacked_revision(now.mono)).await?.is_some() {
-        return Err(Refusal::unavailable("this server does not run the revision in force: ask another"));
-    }
+    permit.caller_in(&*api.confirmed_read().await?).await?;
     let sent = api
         .call(move |node, now| node.relearn(now, &cell, force).map(|judges| Relearning { cell, judges }))
         .await?;
@@ -72,8 +72,13 @@ pub async fn relearn(
     (status = 200, description = "The backup", content_type = "application/jsonl"),
     (status = 503, description = "Another backup is running, or this server is behind", body = Refusal),
 ))]
-pub async fn backup(State(api): State<Arc<Api>>) -> Answer<impl IntoResponse> {
-    api.stored_up_to(api.confirmed_read().await?.last_slot()).await?;
+pub async fn backup(
+    State(api): State<Arc<Api>>,
+    Extension(permit): Extension<Permit>,
+) -> Answer<impl IntoResponse> {
+    let feed = api.confirmed_read().await?;
+    permit.caller_in(&feed).await?;
+    api.stored_up_to(feed.last_slot()).await?;
     let chunks = api.archive.backup().map_err(Refusal::unavailable)?;
     Ok(([(header::CONTENT_TYPE, "application/jsonl")], Body::from_stream(chunks)))
 }

@@ -194,12 +194,14 @@ pub async fn report(
 #[utoipa::path(delete, path = "/v1/admin/controllers/{name}", params(("name" = String, Path)),
     security(("operator" = [])), responses(
         (status = 204, description = "This server does not list it now, nor after a restart"),
-        (status = 503, description = "This server could not save that", body = Refusal),
+        (status = 503, description = "This server has no quorum, or could not save that", body = Refusal),
     ))]
 pub async fn forget(
     State(api): State<Arc<Api>>,
     name: Result<Path<String>, PathRejection>,
+    Extension(permit): Extension<Permit>,
 ) -> Answer<StatusCode> {
+    permit.caller_in(&*api.confirmed_read().await?).await?;
     api.controllers.heard.lock().remove(&name?.0);
     let saved = spawn_blocking(move || api.controllers.save()).await.unwrap_or_else(|why| Err(why.into()));
     saved
