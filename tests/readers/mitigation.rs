@@ -5,7 +5,8 @@ use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::Duration;
 
-use axum::{Json, Router, routing::post};
+use axum::routing::{post, put};
+use axum::{Json, Router};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
@@ -260,6 +261,34 @@ fn a_pause_that_was_ordered_while_it_was_down_holds_from_the_start() {
     assert_eq!(count(&bench, "divert"), 0);
     bench.cluster.world().orders.clear();
     bench.until("A is diverted", || routes(&bench) == [A]);
+}
+
+#[test]
+fn a_pause_that_was_ordered_while_its_requests_hung_holds_when_the_streams_are_back() {
+    let bench = with_logger("");
+    let _controller = bench.controller("state");
+    bench.until("it has read r0 and r1", || count(&bench, "verdict") == 2);
+    bench.cluster.world().modes = [Mode::Stalled; 3];
+    sleep(Duration::from_secs(2));
+    bench.cluster.world().orders =
+        vec![json!({"id": 1, "kind": "pause", "by": "noc", "given_ms": 1, "up_to": {}})];
+    bench.cluster.world().modes = [Mode::Up; 3];
+    bench.cluster.attack("r0", &[A]);
+    bench.until("it refuses", || bench.read("state.err").contains("paused by noc"));
+    assert_eq!(count(&bench, "divert"), 0);
+}
+
+#[test]
+fn it_takes_up_a_new_file_when_a_server_that_it_does_not_follow_is_gone() {
+    let bench = with_logger("");
+    bench.cluster.world().modes[2] = Mode::Down;
+    let _controller = bench.controller("state");
+    bench.until("it has read r0 and r1", || count(&bench, "verdict") == 2);
+    let (url, reports) = (bench.cluster.urls[2].clone(), Arc::new(Mutex::new(0)));
+    let counted = reports.clone();
+    let new = bench.cluster.serve(Router::new().fallback(put(async move || *counted.lock().unwrap() += 1)));
+    bench.write("reader.toml", &bench.read("reader.toml").replace(&url, &new));
+    bench.until("the new server has a report", || *reports.lock().unwrap() > 0);
 }
 
 #[test]

@@ -183,10 +183,15 @@ fn takes_up_a_new_file_when_its_token_and_servers_are_replaced_and_misses_nothin
     bench.cluster.world().token = Some("second");
     bench.cluster.attack("r0", &[A]);
     bench.cluster.clear("r0");
+    bench.cluster.attack("r2", &[A]);
+    bench.cluster.clear("r2");
     list(&bench.cluster.urls[1..], "second");
     until_r0_reads(&bench, "clear", 3);
     let seqs =
         || Vec::from_iter(lines_of_r0(&bench, "verdict").iter().filter_map(|line| line["seq"].as_u64()));
     bench.until("the last verdict is printed", || seqs().last() == Some(&3));
     assert_eq!(seqs(), [1, 2, 3]);
+    bench.until("the new region's attack is printed", || {
+        bench.read("watch.out").contains(r#""began":[{"id":"r2-1-1""#)
+    });
 }

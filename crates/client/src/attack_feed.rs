@@ -48,6 +48,8 @@ pub struct AttackFeed {
     client: Client,
     subscription: Subscription,
     open: Option<OpenAttacks>,
+    /// Of the open attacks that have begun since the snapshot.
+    ages: BTreeMap<AttackId, Duration>,
     /// Each region's last verdict since the snapshot.
     applied: BTreeMap<RegionName, u64>,
     streams: [Stream; 2],
@@ -80,10 +82,20 @@ impl AttackFeed {
     pub fn knowing(client: &Client, seen: impl IntoIterator<Item = Seen>) -> Self {
         let mut board = Board::default();
         seen.into_iter().for_each(|seen| board.on_seen(seen));
-        let (open, applied, streams, behind_since, patience, snapshot, told) = Default::default();
+        let (open, ages, applied, streams, behind_since, patience, snapshot, told) = Default::default();
         let (subscription, client) = (Subscription::knowing(client, board), client.clone());
-        let mut feed =
-            Self { client, subscription, open, applied, streams, behind_since, patience, snapshot, told };
+        let mut feed = Self {
+            client,
+            subscription,
+            open,
+            ages,
+            applied,
+            streams,
+            behind_since,
+            patience,
+            snapshot,
+            told,
+        };
         feed.fetch_snapshot(Duration::ZERO);
         feed
     }
@@ -91,6 +103,11 @@ impl AttackFeed {
     /// None until the first snapshot. Sizes are those of the snapshot or the first verdict, and peaks are current.
     pub fn open(&self) -> Option<&OpenAttacks> {
         self.open.as_ref()
+    }
+
+    /// How old an open attack's first verdict was when it came. Zero if the snapshot had the attack.
+    pub fn age(&self, id: &AttackId) -> Duration {
+        self.ages.get(id).copied().unwrap_or_default()
     }
 
     /// It may be ahead of `open`.
@@ -136,7 +153,7 @@ impl AttackFeed {
         match snapshot {
             Ok((attacks, cursor)) => {
                 self.open = Some(attacks.into_iter().map(|attack| (attack.id.clone(), attack)).collect());
-                self.applied.clear();
+                (self.ages, self.applied) = Default::default();
                 self.streams = Default::default();
                 (self.behind_since, self.patience) = (None, REPLAY_PATIENCE + 2 * took);
                 self.subscription.resume(Some(&cursor));
@@ -177,7 +194,8 @@ impl AttackFeed {
                 let due: Vec<_> =
                     self.streams[lane].held.extract_if(.., |v| live.contains(&v.region)).collect();
                 (self.streams[lane].live, self.streams[lane].heard) = (live, at.mono);
-                let news = due.iter().filter(|verdict| self.apply(verdict)).count();
+                let age = |verdict: &Verdict| statuses.now_ms.since(verdict.epoch.start());
+                let news = due.iter().filter(|verdict| self.apply(verdict, age(verdict))).count();
                 self.review_replays();
                 Some(if news > 0 { AttackUpdate::Replaced } else { AttackUpdate::Statuses })
             }
@@ -190,7 +208,7 @@ impl AttackFeed {
                 }
                 let update = if stream.live.contains(&verdict.region) {
                     let age = (stream.stamp + silence).since(verdict.epoch.start());
-                    self.apply(&verdict).then_some(AttackUpdate::Verdict { verdict, age })
+                    self.apply(&verdict, age).then_some(AttackUpdate::Verdict { verdict, age })
                 } else {
                     stream.held.push(verdict);
                     None
@@ -214,7 +232,7 @@ impl AttackFeed {
     }
 
     /// Returns whether it was new.
-    fn apply(&mut self, verdict: &Verdict) -> bool {
+    fn apply(&mut self, verdict: &Verdict, age: Duration) -> bool {
         let applied = self.applied.entry(verdict.region.clone()).or_default();
         let Some(open) = self.open.as_mut().filter(|_| *applied < verdict.seq) else { return false };
         *applied = verdict.seq;
@@ -227,7 +245,11 @@ impl AttackFeed {
             (attack.routers, attack.peak_pps, attack.peak_bps) =
                 (changed.routers, changed.peak_pps, changed.peak_bps);
         }
-        verdict.ended.iter().for_each(|ended| _ = open.remove(&ended.id));
+        self.ages.extend(verdict.began.iter().map(|began| (began.id.clone(), age)));
+        for ended in &verdict.ended {
+            open.remove(&ended.id);
+            self.ages.remove(&ended.id);
+        }
         true
     }
 }

@@ -12,7 +12,7 @@ use floodwatch_model::verdict::Verdict;
 use tokio::task::JoinSet;
 
 use crate::subscription::Told;
-use crate::{Arrival, Board, Client, Error, Event, Seen, Subscription};
+use crate::{Arrival, Board, Client, Error, Event, Seen, Subscription, is_confirmed};
 
 /// What does not fit is read from the history when there is room.
 const MAX_READY: usize = 4_000;
@@ -37,6 +37,8 @@ pub struct Feed {
     client: Client,
     subscription: Subscription,
     regions: BTreeMap<RegionName, Progress>,
+    /// The regions that had or may have had verdicts at the start. Any other is read from its first.
+    older: Option<BTreeSet<RegionName>>,
     ready: VecDeque<Verdict>,
     /// Whether each stream has sent a status since it connected.
     live: [bool; 2],
@@ -59,16 +61,17 @@ struct Progress {
 }
 
 impl Feed {
-    /// The region of each verdict in `after` goes on from there. Any other starts with its latest verdict.
+    /// The region of each verdict in `after` goes on from there. Any other starts with its latest verdict,
+    /// or with its first if that comes later.
     pub fn new<'a>(client: &Client, after: impl IntoIterator<Item = &'a Verdict>) -> Self {
         let (mut board, mut regions) = (Board::default(), BTreeMap::new());
         for verdict in after {
             regions.insert(verdict.region.clone(), Progress { queued: verdict.seq, head: verdict.seq });
             board.on_verdict(verdict);
         }
-        let (ready, live, replaying_since, reading, reads, told) = Default::default();
+        let (older, ready, live, replaying_since, reading, reads, told) = Default::default();
         let (subscription, client) = (Subscription::knowing(client, board), client.clone());
-        Self { client, subscription, regions, ready, live, replaying_since, reading, reads, told }
+        Self { client, subscription, regions, older, ready, live, replaying_since, reading, reads, told }
     }
 
     /// Safe to cancel.
@@ -119,7 +122,7 @@ impl Feed {
                     self.regions.remove(region);
                     self.ready.retain(|verdict| verdict.region != *region);
                 }
-                (self.reading, self.reads) = Default::default();
+                (self.older, self.reading, self.reads) = Default::default();
                 Some(Update::Restored(gone))
             }
             Event::Verdict(verdict) => {
@@ -130,6 +133,10 @@ impl Feed {
             }
             Event::Statuses(statuses) => {
                 (self.live[lane], self.replaying_since) = (true, None);
+                if self.older.is_none() && statuses.regions.iter().any(is_confirmed) {
+                    let older = statuses.regions.iter().filter(|own| own.seq.is_some() || !is_confirmed(own));
+                    self.older = Some(older.map(|own| own.region.clone()).collect());
+                }
                 for status in &statuses.regions {
                     if let Some(seq) = status.seq {
                         self.progress(&status.region, seq);
@@ -176,7 +183,8 @@ impl Feed {
 
     /// Notes that verdict `seq` exists.
     fn progress(&mut self, region: &RegionName, seq: u64) -> &mut Progress {
-        let start = Progress { queued: seq.saturating_sub(1), head: seq };
+        let is_new = self.older.as_ref().is_some_and(|older| !older.contains(region));
+        let start = Progress { queued: if is_new { 0 } else { seq.saturating_sub(1) }, head: seq };
         let progress = self.regions.entry(region.clone()).or_insert(start);
         progress.head = progress.head.max(seq);
         progress

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -50,7 +51,12 @@ pub struct Intake {
     behind_since: Option<Instant>,
     orders_read: Option<Instant>,
     in_touch: Instant,
+    /// Whether a server with a quorum was heard at the last review.
+    was_heard: bool,
+    orders: JoinSet<Input>,
     tasks: JoinSet<Input>,
+    /// Set when a report has not reached its server, which the streams may not be following.
+    pub has_missed_a_server: Arc<AtomicBool>,
     reading: BTreeSet<(RegionName, u64)>,
     /// Since when those reads have failed.
     unread: BTreeMap<(RegionName, u64), Instant>,
@@ -80,6 +86,9 @@ impl Intake {
             behind_since,
             orders_read,
             in_touch,
+            was_heard: false,
+            orders: JoinSet::new(),
+            has_missed_a_server: Arc::default(),
             tasks,
             reading,
             is_sizing,
@@ -105,6 +114,7 @@ impl Intake {
     pub async fn next(&mut self) -> Input {
         tokio::select! {
             update = self.feed.next() => Input::Feed(update),
+            Some(input) = self.orders.join_next() => input.expect("a read does not panic"),
             Some(input) = self.tasks.join_next() => input.expect("a read does not panic"),
         }
     }
@@ -215,13 +225,21 @@ impl Intake {
     pub fn review(&mut self, plan: &mut Plan) -> bool {
         let statuses = if self.has_statuses { self.feed.board().statuses(clock::now()) } else { Vec::new() };
         let knows_orders = self.orders_read.is_some_and(|read| read.elapsed() < WAIT_FOR_ORDERS);
+        // A read from the time of a cut may wait for seconds on a dead connection.
+        let is_heard = self.feed.board().is_in_touch(clock::now());
+        if !std::mem::replace(&mut self.was_heard, is_heard) && is_heard && !knows_orders {
+            self.read_orders(Duration::ZERO);
+        }
+        if self.has_missed_a_server.swap(false, Ordering::Relaxed) {
+            self.reread_files();
+        }
         let is_due = |since: &mut Instant| {
             (knows_orders && !statuses.is_empty()) || since.elapsed() >= WAIT_FOR_ORDERS
         };
         if let Some(open) = self.feed.open()
             && self.behind_since.take_if(is_due).is_some()
         {
-            plan.on_open_attacks(open.values());
+            plan.on_open_attacks(open.values(), |id| self.feed.age(id));
         }
         let is_current = self.feed.is_current() && self.behind_since.is_none();
         plan.on_statuses(&statuses, is_current);
@@ -247,12 +265,13 @@ impl Intake {
         }
     }
 
+    /// It takes the place of any read that is under way.
     fn read_orders(&mut self, pause: Duration) {
         let client = self.client.clone();
-        self.tasks.spawn(async move {
+        self.orders = JoinSet::from_iter([async move {
             sleep(pause).await;
             Input::Orders(client.fetch("/v1/orders").await)
-        });
+        }]);
     }
 
     fn read_past_orders(&mut self) {
@@ -314,12 +333,17 @@ impl Intake {
     }
 
     fn check_access(&mut self, error: &Error) {
-        let (args, old) = (self.args.clone(), self.client.clone());
-        if is_refused_with(error, &[401, 403]) {
-            if !std::mem::replace(&mut self.is_refused, true) {
-                self.tasks.spawn(async move { Input::Access(regain_access(&args, &old).await) });
-            }
-        } else if !std::mem::replace(&mut self.is_rereading, true) {
+        if !is_refused_with(error, &[401, 403]) {
+            self.reread_files();
+        } else if !std::mem::replace(&mut self.is_refused, true) {
+            let (args, old) = (self.args.clone(), self.client.clone());
+            self.tasks.spawn(async move { Input::Access(regain_access(&args, &old).await) });
+        }
+    }
+
+    fn reread_files(&mut self) {
+        if !std::mem::replace(&mut self.is_rereading, true) {
+            let (args, old) = (self.args.clone(), self.client.clone());
             self.tasks.spawn(async move { Input::Files(args.reread(old).await) });
         }
     }

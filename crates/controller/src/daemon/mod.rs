@@ -248,7 +248,7 @@ impl Controller {
         if let Memory::Disk { .. } = self.memory {
             self.reports = start_reports(
                 &self.settings.cluster,
-                &self.intake.client,
+                &self.intake,
                 &self.settings.name,
                 &self.status.subscribe(),
             );

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use floodwatch_client::cli::ClusterArgs;
@@ -12,7 +13,7 @@ use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep};
 
-use super::intake::is_refused_with;
+use super::intake::{Intake, is_refused_with};
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// After a report, the next waits this many times as long as that took, so that long lists cost a server little.
@@ -34,12 +35,21 @@ pub struct Status {
 /// They end with the set.
 pub fn start_reports(
     args: &Arc<ClusterArgs>,
-    client: &Client,
+    Intake { client, has_missed_a_server, .. }: &Intake,
     name: &str,
     status: &watch::Receiver<Status>,
 ) -> JoinSet<()> {
     (0..client.servers().len())
-        .map(|server| report(args.clone(), client.clone(), server, name.into(), status.clone()))
+        .map(|server| {
+            report(
+                args.clone(),
+                client.clone(),
+                server,
+                name.into(),
+                status.clone(),
+                has_missed_a_server.clone(),
+            )
+        })
         .collect()
 }
 
@@ -50,6 +60,7 @@ async fn report(
     server: usize,
     name: String,
     mut statuses: watch::Receiver<Status>,
+    has_missed: Arc<AtomicBool>,
 ) {
     let (mut taken, mut tried) = (None, None::<Instant>);
     while statuses.changed().await.is_ok() {
@@ -76,8 +87,9 @@ async fn report(
             Err(Error::Refused { .. }) if !is_new => {}
             Err(error) => {
                 // The feed tells of servers that are down.
-                if !error.is_transient() {
-                    tracing::warn!("cannot report what is diverted: {error}");
+                match error.is_transient() {
+                    true => has_missed.store(true, Ordering::Relaxed),
+                    false => tracing::warn!("cannot report what is diverted: {error}"),
                 }
                 sleep(REPORT_EVERY).await;
                 // Where reading needs no token, only a report shows that it has been replaced.

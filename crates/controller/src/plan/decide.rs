@@ -70,7 +70,8 @@ pub fn for_claim(
             let mut want = Want { only_keeps: true, by, ..head.clone() };
             // A route serves any flood, but a rule only the kind that it was made for.
             if place.1.filter.is_some() && !is_alike {
-                (want.attack, want.is_over) = (None, true);
+                (want.unmatched, want.is_over) = (want.attack.take(), true);
+                want.rank.class = want.rank.class.min(Class::Held);
             }
             decision.wants.entry(place).or_insert(want);
         }
@@ -93,6 +94,7 @@ fn want_of(victim: &Victim, claim: &Claim) -> Want {
         is_extension: false,
         is_spent: matches!(claim.phase, Phase::Released(_)),
         attack: claim.attack.clone().filter(|_| !claim.is_of_old_ledger),
+        unmatched: None,
         customer: claim.customer.clone(),
         by: None,
     }
@@ -127,9 +129,12 @@ pub fn for_attack(victim: &Victim, claim: &Claim, rules: &Rules, orders: &[Order
                     &parts.flat_map(|net| case.prefixes(net, &step, profile, is_confirmed)).collect(),
                 )
             };
-            // A confirmation also lets a route widen over neighbours whose policies ask for one.
-            let once_confirmed = LazyCell::new(|| widened(true));
-            for prefix in widened(claim.confirmed.is_some()) {
+            // A confirmation also lets what was proposed widen over neighbours whose policies ask for one.
+            let (unasked, once_confirmed) = (widened(false), LazyCell::new(|| widened(true)));
+            let is_confirmed = claim.confirmed.is_some()
+                && (step.doubt.is_some()
+                    || unasked.iter().any(|&own| case.doubt_of_width(action, own).is_some()));
+            for prefix in if is_confirmed { once_confirmed.clone() } else { unasked } {
                 let covers = |net: IpNet| net.contains(&victim.net) || net.contains(&prefix);
                 let doubt = step.doubt.clone().or_else(|| case.doubt_of_width(action, prefix));
                 if let Some(order) = releases.iter().find(|order| order.prefix.is_none_or(covers)) {
@@ -178,6 +183,7 @@ pub fn for_order(order: &Order, action: Action, rules: &Rules) -> Decision {
         is_extension: false,
         is_spent: false,
         attack: None,
+        unmatched: None,
         customer: None,
         by: Some(order.by.clone()),
     };

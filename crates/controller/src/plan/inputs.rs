@@ -37,8 +37,12 @@ const WAIT_FOR_HISTORY: Duration = Duration::from_secs(60);
 const LOOK_AT_REMOVED_EVERY: Duration = Duration::from_secs(600);
 
 impl Plan {
-    /// All the open attacks. Any other has ended.
-    pub fn on_open_attacks<'a>(&mut self, open: impl Iterator<Item = &'a Attack>) {
+    /// All the open attacks, and the `age` at which each one's size arrived. Any other has ended.
+    pub fn on_open_attacks<'a>(
+        &mut self,
+        open: impl Iterator<Item = &'a Attack>,
+        age: impl Fn(&AttackId) -> Duration,
+    ) {
         let now = self.effects.now.mono;
         self.catches_up_until = Some(now + WAIT_FOR_HISTORY);
         let open: BTreeMap<_, _> =
@@ -56,9 +60,9 @@ impl Plan {
             let claim = Claim { is_undated: true, is_unseen: self.is_starting, ..claim };
             if self.is_news(&victim, &claim) {
                 // One that no judge sees may be long over, as in a ledger that was restored from a backup.
-                let wait = match (attack.pps, attack.bps) {
-                    (0, 0) => Wait::ForEnd(now + WAIT_FOR_END),
-                    _ => Wait::ForNews(now + WAIT_FOR_VERDICT),
+                let wait = match (attack.pps, attack.bps) == (0, 0) || age(&attack.id) > HELD_UP_AFTER {
+                    true => Wait::ForEnd(now + WAIT_FOR_END),
+                    false => Wait::ForNews(now + WAIT_FOR_VERDICT),
                 };
                 self.held_up.insert(victim.clone(), wait);
             }

@@ -325,6 +325,7 @@ impl Plan {
     pub fn on_output_reset(&mut self, output: &str, is_lost: bool) {
         if let Some(outlet) = self.outlets.get_mut(output) {
             outlet.table.forget(is_lost, &mut self.effects);
+            outlet.reports.iter_mut().for_each(|reports| reports.forget(self.effects.now.mono));
         }
     }
 

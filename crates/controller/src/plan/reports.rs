@@ -94,6 +94,12 @@ impl Reports {
         }
     }
 
+    /// The output may not have what it was told, so its reminders start over.
+    pub fn forget(&mut self, now: Mono) {
+        let told = self.regions.values_mut().filter_map(|region| region.told.as_mut());
+        told.for_each(|(_, told)| *told = Told::again(None, now));
+    }
+
     pub fn is_failing(&self) -> bool {
         self.regions.values().any(|region| region.retry.is_some())
     }

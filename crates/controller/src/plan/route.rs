@@ -67,6 +67,8 @@ pub struct Want {
     /// Whether its hold is over, so that the key of its cause may have been used.
     pub is_spent: bool,
     pub attack: Option<AttackId>,
+    /// An attack that keeps a rule which does not match all of it. The rule is not listed for that.
+    pub unmatched: Option<AttackId>,
     pub customer: Option<SmolStr>,
     pub by: Option<SmolStr>,
 }
@@ -265,6 +267,7 @@ impl Entry {
         let causes = self.counted().filter(|(_, want)| !want.is_spent);
         let causes = causes.map(|(_, want)| &want.cause).chain(sent.map(|sent| &sent.cause));
         let mut attacks = sent.map(|sent| sent.attacks.clone()).unwrap_or_default();
+        attacks.retain(|id| self.wants.values().all(|want| want.unmatched.as_ref() != Some(id)));
         attacks.extend(self.wants.values().filter_map(|want| want.attack.clone()));
         attacks.sort_by(|a, b| (a.seq, a).cmp(&(b.seq, b)));
         attacks.dedup();

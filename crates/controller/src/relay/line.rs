@@ -381,6 +381,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the other's repeat will bring it back")]
+    fn known_bug_the_end_of_one_controllers_hold_withdraws_a_route_that_another_still_holds() {
+        let (mut fence, announced) = (Fence::default(), VERSION_1.parse::<Line>().unwrap());
+        [1, 2].into_iter().for_each(|number| _ = fence.pass(from(number), &announced));
+        let (lines, _) = fence.pass(from(1), &Line { announce: false, ..announced });
+        assert!(lines.is_empty(), "the other's repeat will bring it back");
+    }
+
+    #[test]
     fn a_route_that_is_kept_gets_its_keepers_attributes_back() {
         let line = |text: &str| format!("v1 {text}").parse::<Line>().unwrap();
         let (mut fence, diverted) =

@@ -207,12 +207,13 @@ impl Policies {
     }
 
     /// The policies of all of `net`, which is `victim` or lies in it or beside it: those of the longest prefix that
-    /// has one; or else the customer's; or else those for everybody. The victim's attack says who its `customer` is.
+    /// has one; or else the customer's; or else those for everybody. Where the list names none, the victim's attack says
+    /// who its `customer` is, since it may be the newer.
     pub fn of(&self, net: IpNet, victim: IpNet, customer: Option<&str>) -> Zone<'_> {
         let listed = self.listed.around(net).next_back();
         let is_victims = victim.contains(&net) && listed.is_none_or(|(own, _)| own.contains(&victim));
         let named = customer.filter(|_| is_victims).map(str::to_ascii_lowercase_smolstr);
-        let name = named.as_ref().or_else(|| listed?.1.as_ref());
+        let name = listed.and_then(|(_, name)| name.as_ref()).or(named.as_ref());
         let own = self.by_prefix.around(net).next_back().map(|(_, places)| places);
         let own = own.or_else(|| self.by_customer.get(name?));
         Zone { net, is_general: own.is_none(), places: own.unwrap_or(&self.general), all: &self.all }

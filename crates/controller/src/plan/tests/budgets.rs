@@ -153,3 +153,13 @@ fn a_route_that_is_kept_for_a_twin_frees_its_place_and_is_not_forgotten() {
         rig.has(&[B]);
     }
 }
+
+#[test]
+fn a_rule_that_is_only_held_yields_to_the_same_victims_next_flood() {
+    let mut rig = Rig::new("max_rules = 2\n[[policy]]\naction = 'flowspec'");
+    let ntp = rig.begin_with("r0", "10.0.1.7", |began| began.vectors = vec![Vector::Ntp]);
+    rig.end(&ntp);
+    rig.begin_with("r0", "10.0.1.7", |began| began.vectors = vec![Vector::Memcached]);
+    let ports = rig.in_force.keys().filter_map(|own| own.filter.unwrap().source_port);
+    assert_eq!(Vec::from_iter(ports), [11_211]);
+}

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use floodwatch_model::verdict::Ruling;
 
-use super::rig::{COMMAND, Rig};
+use super::rig::{COMMAND, Rig, rules};
 use super::{A, B};
 use crate::event::News;
 use crate::plan::Failure;
@@ -178,7 +178,7 @@ fn after_an_outage_a_route_still_comes_before_its_verdict() {
     rig.plan.on_statuses(&rig.statuses(), false);
     rig.read_history();
     rig.flush();
-    rig.plan.on_open_attacks(rig.open.values());
+    rig.list_open_attacks();
     rig.settle();
     assert_eq!(rig.told, [&format!("divert {A}"), "verdict r0 1"]);
 }
@@ -309,4 +309,24 @@ fn a_new_output_gets_nothing_of_a_region_that_was_removed_before() {
     rig.reload(&format!("{COMMAND}[output.new]\nkind = 'command'\nprogram = 'y'\nactions = []"));
     rig.wait(60);
     assert_eq!(rig.count("verdict"), 0);
+}
+
+#[test]
+fn an_alertmanager_at_a_new_address_hears_of_an_open_alarm_within_a_second() {
+    let mut rig = Rig::new("[output.out]\nkind = 'alertmanager'\nurl = 'http://localhost'");
+    rig.begin("10.0.1.7");
+    rig.wait(20);
+    let tries = rig.tries;
+    rig.plan.on_output_reset("out", false);
+    rig.wait(1);
+    assert_eq!(rig.tries, tries + 1);
+}
+
+#[test]
+#[should_panic(expected = "its alert is left behind")]
+fn known_bug_an_alertmanager_with_an_open_alert_can_be_replaced() {
+    let at = |host| format!("[output.out]\nkind = 'alertmanager'\nurl = 'http://{host}'");
+    let mut rig = Rig::new(&at("old"));
+    rig.begin("10.0.1.7");
+    assert!(rig.plan.set_rules(rules(&at("new"))).is_err(), "its alert is left behind");
 }

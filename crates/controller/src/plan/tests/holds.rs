@@ -67,7 +67,7 @@ fn nothing_is_released_while_the_plan_is_behind() {
     let mut rig = Rig::new("hold_s = 0");
     let attack = rig.begin("10.0.1.7");
     rig.open.remove(&attack);
-    rig.plan.on_open_attacks(rig.open.values());
+    rig.list_open_attacks();
     rig.plan.on_statuses(&rig.statuses(), false);
     assert_eq!(rig.plan.deliveries(), []);
     rig.settle();
@@ -161,6 +161,22 @@ fn an_attack_that_was_recorded_late_is_diverted_only_if_it_goes_on() {
     assert_eq!(rig.count("divert"), 1);
     rig.begin("10.0.1.7");
     rig.has(&[A, B]);
+}
+
+#[test]
+fn an_attack_that_a_replay_brings_late_is_diverted_only_if_it_goes_on() {
+    let mut rig = Rig::new("");
+    rig.is_up = false;
+    let over = rig.begin("10.0.1.7");
+    rig.begin("10.0.2.7");
+    rig.wait(8);
+    rig.is_up = true;
+    rig.plan.on_open_attacks(rig.open.values(), |_| Duration::from_secs(8));
+    rig.wait(2);
+    rig.end(&over);
+    rig.wait(1);
+    rig.has(&[B]);
+    assert_eq!(rig.count("divert"), 1);
 }
 
 #[test]
@@ -296,4 +312,17 @@ fn known_bug_a_flood_that_its_route_hides_is_let_through_when_its_hold_ends() {
     rig.end(&attack);
     rig.wait(11);
     assert!(!rig.in_force.is_empty(), "the flood is let through");
+}
+
+#[test]
+#[should_panic(expected = "its route goes after the alarm")]
+fn known_bug_a_release_crosses_an_alarm_that_begins_just_after_the_hold() {
+    let mut rig = Rig::new("");
+    let attack = rig.begin("10.0.1.7");
+    rig.end(&attack);
+    rig.hangs = vec!["release"];
+    rig.wait_ms(10_100);
+    rig.begin("10.0.1.7");
+    std::mem::take(&mut rig.hung).iter().for_each(|release| rig.obey(release));
+    assert!(!rig.in_force.is_empty(), "its route goes after the alarm");
 }

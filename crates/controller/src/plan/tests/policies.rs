@@ -219,3 +219,46 @@ fn a_proposal_names_the_route_that_confirming_it_sends() {
         assert_eq!(listed(&rig), [(net(prefix), Announced)]);
     }
 }
+
+#[test]
+fn an_open_attack_gets_the_policies_of_the_customer_that_the_list_names_now() {
+    let policies = |names| format!("[[policy]]\naction = 'blackhole'\n[[policy]]\ncustomers = {names}");
+    for before in ["acme", "retail"] {
+        let mut rig = Rig::new(&policies("['acme', 'corp']"));
+        rig.list(&[(A, before)]);
+        rig.begin_with("r0", "10.0.1.7", |began| began.customer = Some(before.into()));
+        rig.list(&[(A, "corp")]);
+        rig.has(&[A]);
+        rig.reload(&policies("['corp']"));
+        rig.restart();
+        rig.has(&[A]);
+    }
+}
+
+#[test]
+fn a_confirmation_widens_no_route_that_was_not_proposed() {
+    let mut rig = Rig::new(
+        "[[policy]]\n[[policy]]\naction = 'blackhole'\nconfirm = true
+        [[policy]]\nprefixes = ['10.0.1.128/25']\nconfirm = true",
+    );
+    let attack = rig.begin("10.0.1.7");
+    rig.order(Confirm, &attack.to_string());
+    rig.has(&["10.0.1.0/25", "10.0.1.7/32 blackhole"]);
+}
+
+#[test]
+fn a_held_rule_is_no_longer_listed_for_a_flood_that_has_outgrown_it() {
+    let mut rig = Rig::new("[[policy]]\naction = 'flowspec'\nfrom_bps = 5");
+    let [_, small] = [9, 1].map(|bps| {
+        rig.open.clone().keys().for_each(|id| rig.end(id));
+        rig.begin_with("r0", "10.0.1.7", |began| (began.vectors, began.bps) = (vec![Vector::Ntp], bps))
+    });
+    let is_listed = |rig: &Rig| rig.plan.diversions().iter().any(|own| own.attacks.contains(&small));
+    assert!(is_listed(&rig));
+    let changed = serde_json::json!({"id": small, "victim": "10.0.1.7/32", "vectors": ["ntp", "syn"], "source_ports": [],
+        "routers": 2, "entrances": [], "peak_pps": 1, "peak_bps": 1});
+    rig.record(small.region.clone(), |verdict| {
+        verdict.changed.push(serde_json::from_value(changed).unwrap())
+    });
+    assert!(!is_listed(&rig) && rig.in_force.len() == 2);
+}

@@ -128,7 +128,7 @@ impl Rig {
             is_kept_for_twin: false,
             victims: Vec::new(),
         };
-        rig.plan.on_open_attacks(rig.open.values());
+        rig.list_open_attacks();
         rig.settle();
         rig
     }
@@ -195,7 +195,7 @@ impl Rig {
     pub fn restore(&mut self, verdicts: usize) {
         self.ledger.truncate(verdicts);
         self.plan.on_rewound(&"r0".parse().unwrap());
-        self.plan.on_open_attacks(self.open.values());
+        self.list_open_attacks();
         self.settle();
     }
 
@@ -324,6 +324,10 @@ impl Rig {
         }
     }
 
+    pub fn list_open_attacks(&mut self) {
+        self.plan.on_open_attacks(self.open.values(), |_| Duration::ZERO);
+    }
+
     fn read_orders(&mut self) {
         self.orders.retain(|order| order.expires_ms.is_none_or(|expires| self.now.wall < expires));
         self.plan.on_orders(self.orders.clone(), Some(self.now.wall));
@@ -446,7 +450,7 @@ impl Rig {
     pub fn restart(&mut self) {
         self.restart_without_cluster();
         self.read_orders();
-        self.plan.on_open_attacks(self.open.values());
+        self.list_open_attacks();
         self.settle();
     }
 

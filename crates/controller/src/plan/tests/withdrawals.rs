@@ -386,7 +386,7 @@ fn new_rules_narrow_a_held_diversion_and_put_nothing_else_in_force() {
             true => rig.plan = Plan::new(rig.now, "test".into(), narrower, rig.saved.clone()).unwrap(),
             false => rig.plan.set_rules(narrower).unwrap(),
         }
-        rig.plan.on_open_attacks(rig.open.values());
+        rig.list_open_attacks();
         rig.wait(9);
         rig.has(&["10.0.1.0/25"]);
         rig.wait(2);
@@ -528,7 +528,7 @@ fn a_route_whose_claim_was_lost_to_damage_stays_while_the_cluster_is_out_of_reac
     rig.flush();
     rig.has(&[A]);
     rig.end(&attack);
-    rig.plan.on_open_attacks(rig.open.values());
+    rig.list_open_attacks();
     rig.is_up = true;
     rig.wait(9);
     rig.has(&[A]);
@@ -685,4 +685,18 @@ fn an_unconfirmed_flood_ends_with_its_region() {
     rig.has(&[A]);
     (0..3_600).for_each(|_| rig.leap(Duration::from_secs(1)));
     rig.has(&[]);
+}
+
+#[test]
+#[should_panic(expected = "its route is left behind")]
+fn known_bug_damage_to_both_state_files_strands_the_route_of_an_unconfirmed_flood() {
+    let mut rig = Rig::new("[[policy]]\nunconfirmed = true");
+    rig.unconfirmed.push(Unconfirmed { victim: net("10.0.1.7"), vantages: 1, bps: 1 });
+    rig.wait(1);
+    rig.has(&[A]);
+    (rig.saved, rig.unconfirmed) = Default::default();
+    rig.saved.note_damage();
+    rig.restart();
+    rig.wait(60);
+    assert!(rig.in_force.is_empty(), "its route is left behind");
 }
