@@ -10,6 +10,6 @@
 
 **What did not work** Applying the usual rule to every attack was rejected on paper: a small attack that began by chance as the mark was made would hide the flood.
 
-**Cost** The kept floods' format is now 3. The ledger does not remember an ended attack's routers. So a large one that began over 5 s before the links' flood, and ended before the server returned, does not explain it.
+**Cost** The kept floods' format is now 3. The ledger's state does not remember an ended attack's routers, so each server notes them as it reads the end. One that skips that end for a checkpoint cannot tell that a large attack which began over 5 s earlier explains the links.
 
-**Test** `a_server_that_was_cut_off_records_no_flood_that_a_victims_attack_has_explained_meanwhile`.
+**Test** `a_server_that_was_cut_off_records_no_flood_that_a_victims_attack_has_explained_meanwhile` and `a_server_that_was_cut_off_records_no_flood_that_an_earlier_large_attack_explained`.

@@ -10,6 +10,6 @@
 
 **What did not work** Adding only the freshest figures was rejected on paper, since a thinly sampled cell would drop in and out.
 
-**Cost** Twelve bytes for each cell in a flood's news. A cell that joins is added a report later. A flood that returns to a cell which still dates it by its first visit can be added as before.
+**Cost** Twelve bytes for each cell in a flood's news. A cell that joins is added a report later. A judge carried each cell's first date forward, so a flood that came back within seconds was still added to itself. It now dates a cell anew after half a second without the flood.
 
-**Test** `a_flood_that_moves_between_cells_is_not_added_to_itself`.
+**Test** `a_flood_that_moves_between_cells_is_not_added_to_itself` and `nor_is_one_that_comes_back`.

@@ -14,7 +14,7 @@
 | A verdict that was proposed as the quorum went is shown later, as open | A vote that was cast may be part of a majority that has shown the verdict | No fix. To drop it could lose a shown verdict. Its old `epoch` tells readers |
 | An end is dated by the restart, if all servers and collectors restart | Whoever saw the end had not written it down | No fix for an end while all are down: nobody saw it. For one just before, it would take a sync for each sighting |
 | Most members' clocks jump together | The time is what a majority says | No fix in general: that cannot be told from a pause of all their machines. A kept flood is no longer ended by the time alone |
-| A server dies within 0.6 s of a flood in an outage | It had not reached the disk | No fix: some window remains with any disk. The collector repeats a flood that goes on |
+| A server dies within 0.6 s of a flood in an outage | It had not reached the disk | [Cut to the promised quarter of a second](kept-flood-written-late.md). Some window remains with any disk. The collector repeats a flood that goes on |
 | More than 16,384 victims wait in a region, or one that only a cut-off judge saw waits for 4,096 later ends | Memory and the checkpoint are bounded, and an outage is not | No fix without some bound. A seventeenth flood on one victim lengthens the last, and is not dropped |
 | An end takes up to 4.2 s if a collector falls silent just after the flood | Silence is not calm | No fix: until it is heard again, nothing tells this from a flood that goes on. The end has the right date |
 | An upgrade in mid-flood recorded a short attack on whole links | The converted /24 gave way to its host | [Fixed](nameless-attack-as-a-carpet-narrows.md). In a large cell the links show a flood [before any victim can](../onset-to-reader.md), so only a missed deadline would spare that record |

@@ -9,9 +9,13 @@
 **Fix.** Servers tell each other of peaks that the ledger lacks: in the tick in which one rises, with their word on an end, when a peer returns, and 16 a tick in turn. They also keep
 them on disk, with the kept floods. No verdict is added.
 
-**What did not work.** Nothing else was tried. Any server can die between hearing of a size and syncing it, so the rest can be closed only by showing no size before it is on disk. That was not built: every size would then lag, and a full disk would freeze it at down to half.
+A peak that rose in the last quarter of a second before every server died was then still lost. So a server now shows a size, and tells the others of it, only once it is
+on its disk, on a peer's or in the ledger.
 
-**Cost.** While some peak rises, a server rewrites the kept file up to five times a second, off the path of verdicts. A peak that rose in the last quarter of a second before every
-server died is still lost.
+**What did not work.** On paper, waiting for the server's own disk alone. Their writes are up to 200 ms apart, so a reader of two servers would often see a peak fall. And waiting without a
+limit, since full disks would freeze a size at down to half. After a second it is shown anyway.
 
-**Test.** `a_peak_that_was_shown_outlasts_restarts_and_gets_no_verdict_of_its_own`, in `crates/node/tests/node/sizes.rs`.
+**Cost.** While some peak rises, a server rewrites the kept file up to five times a second, off the path of verdicts. A size above all earlier ones is shown up to a quarter of a second
+and a sync later. It can still be lost if every server dies while no disk takes writes, or if the only one that has it is still down when the attack ends.
+
+**Test.** `a_peak_that_was_shown_outlasts_restarts_and_gets_no_verdict_of_its_own` and `no_size_is_shown_that_the_death_of_every_server_could_take_back`, in `crates/node/tests/node/sizes.rs`.

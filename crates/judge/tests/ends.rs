@@ -315,7 +315,11 @@ fn a_new_judge_holds_an_attack_before_its_server_may_end_it() {
 
 /// Of the cells `a`, which has the routers below `border`, and `b`, which has the rest of eight.
 fn judge_of_two_cells(border: u32) -> Judge {
-    let cells = [("a", 0..border), ("b", border..8)].map(|(name, routers)| Cell {
+    judge_of_cells(0..border, border..8)
+}
+
+fn judge_of_cells(a: Range<u32>, b: Range<u32>) -> Judge {
+    let cells = [("a", a), ("b", b)].map(|(name, routers)| Cell {
         name: name.parse().unwrap(),
         region: "r".parse().unwrap(),
         roster: routers.map(VantageId).map(Seat::new).collect(),
@@ -420,6 +424,39 @@ fn a_flood_that_moves_between_cells_is_not_added_to_itself() {
         judge.poll(at(TICK * 108)).unwrap().floods[0].rate.pps
     };
     assert_eq!([false, true].map(size).map(|pps| (pps as f64 / 1e6).round()), [1.0, 2.0]);
+}
+
+#[test]
+fn nor_is_one_that_comes_back() {
+    let mut judge = judge_of_two_cells(4);
+    let rates = (100..200).step_by(5).filter_map(|tick: u32| {
+        // It leaves `a` for `b` at tick 120, and is back at 140. A sender dates it by a window of 400 ms.
+        for (ids, visits) in [(0..4, &[(80, 120), (140, 200)][..]), (4..8, &[(120, 140)])] {
+            let Some(&(from, until)) = visits.iter().rfind(|visit| visit.0 < tick) else { continue };
+            let first_ms = if tick <= until { (50 * (tick - from)).min(400) } else { 50 * (tick - from) };
+            let mut claim = flood_claim(&Vec::from_iter(ids.clone().map(VantageId)), first_ms);
+            claim.parts[0].finding.as_mut().unwrap().latest_ms = 20 + 50 * tick.saturating_sub(until) as u16;
+            if tick <= until + 35 {
+                send(&mut judge, at(TICK * tick), ids.clone(), ids, &claim);
+            }
+        }
+        Some(judge.poll(at(TICK * tick))?.floods.first()?.rate.pps)
+    });
+    assert_eq!(rates.max().map(|pps| (pps as f64 / 1e6).round()), Some(1.0));
+}
+
+#[test]
+fn a_quiet_cell_keeps_its_place_among_the_entrances_of_a_loud_one() {
+    let mut judge = judge_of_cells(0..32, 32..36);
+    for (ids, pps) in [(0..32, 1e6), (32..36, 1e4)] {
+        let mut claim = flood_claim(&Vec::from_iter(ids.clone().map(VantageId)), 400);
+        claim.parts[0].entrances.iter_mut().for_each(|entrance| entrance.1.pps = pps);
+        send(&mut judge, at(TICK * 100), ids.clone(), ids, &claim);
+    }
+    let entrances = judge.poll(at(TICK * 100)).unwrap().floods.remove(0).entrances;
+    let quiet = entrances.iter().filter(|entrance| entrance.vantage.0 >= 32).count();
+    assert_eq!((entrances.len(), quiet), (32, 2));
+    assert!(entrances.is_sorted_by(|a, b| a.pps >= b.pps));
 }
 
 #[test]

@@ -23,7 +23,8 @@ pub enum Action {
     Write(Write),
     /// Read those slots for a peer, and give them to `on_loaded`. May be dropped.
     Load { to: ServerName, range: RangeInclusive<u64> },
-    /// Floods that cannot be recorded yet. Store them in place of the last, for the next start.
+    /// Floods and peaks that are not recorded yet. Store them in place of the last, for the next start, and then call
+    /// `on_kept`. One that a later one has overtaken may be skipped.
     Keep(Bytes),
     /// Give it to every subscriber, in place of the last one.
     Publish(Arc<Feed>),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use floodwatch_model::attack::{Attack, AttackId, Flood};
+use floodwatch_model::attack::{Attack, AttackId, Flood, Rate};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::{Begin, Key, Profile};
@@ -17,6 +17,8 @@ pub(crate) struct Open {
     pub begin: Arc<Begin>,
     /// With what has not been worth a verdict yet.
     pub profile: Option<Arc<Profile>>,
+    /// As far as it is on a disk. No size above it is shown.
+    pub peak: Rate,
     /// The newest word on it, if a judge still sees it.
     pub flood: Option<Arc<Flood>>,
 }
@@ -31,9 +33,10 @@ pub struct OpenAttacks {
 impl Open {
     fn to_attack(&self, region: &RegionName) -> Attack {
         let profile = self.profile.as_deref().unwrap_or(&self.begin.profile).clone();
-        let attack = self.begin.to_attack(self.key.id(region), profile, None);
+        let attack = self.begin.to_attack(self.key.id(region), Profile { peak: self.peak, ..profile }, None);
         let Some(flood) = &self.flood else { return attack };
-        Attack { pps: flood.rate.pps, bps: flood.rate.bps, entrance_rates: flood.entrances.clone(), ..attack }
+        let (pps, bps) = (flood.rate.pps.min(self.peak.pps), flood.rate.bps.min(self.peak.bps));
+        Attack { pps, bps, entrance_rates: flood.entrances.clone(), ..attack }
     }
 }
 

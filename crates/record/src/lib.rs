@@ -16,6 +16,6 @@ pub use entry::{BadBytes, Entry, Revision};
 pub use maintenance::{Absences, Schedule, Window};
 pub use orders::{Given, MOST_ROUTES, MOST_STANDING, Orders};
 pub use record::{Begin, Change, End, Key, Profile, Record, Summary, attack};
-pub use region::{Head, RegionState, Span};
+pub use region::{Head, MAX_SPANS, RegionState, Span};
 pub use state::{Revised, State};
 pub use targets::target_of;

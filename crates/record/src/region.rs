@@ -16,7 +16,7 @@ use crate::record::{Begin, End, Key, Record, Summary};
 use crate::targets::target_of;
 
 /// How many ended attacks are remembered, so that a judge that was cut off does not begin them again.
-const MAX_SPANS: usize = 4096;
+pub const MAX_SPANS: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {

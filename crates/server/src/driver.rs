@@ -163,6 +163,7 @@ impl Driver {
                 self.node.on_states(now, &cell, &states);
             }
             Input::Disk(DiskEvent::Synced) => self.node.on_synced(),
+            Input::Disk(DiskEvent::Kept(bytes)) => self.node.on_kept(&bytes),
             Input::Disk(DiskEvent::Loaded(to, range, slots)) => self.node.on_loaded(&to, range, slots),
             Input::Disk(DiskEvent::Damaged(gap)) => self.node.on_damaged(gap),
             Input::Disk(DiskEvent::Failed(error)) => return Err(error),

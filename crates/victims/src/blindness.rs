@@ -168,6 +168,15 @@ mod tests {
         }
     }
 
+    /// With no state file, nothing tells that the flood was seen through that fault before the restart.
+    #[test]
+    #[should_panic(expected = "still held")]
+    fn known_bug_a_template_that_never_comes_holds_an_attack_that_is_older_than_the_tracker() {
+        let mut blindness = Blindness::default();
+        (1000..=60_000).step_by(1000).for_each(|at| blindness.on_fault(at, Cause::Unread, 0.0));
+        assert!(!blindness.may_miss(60_000, false, Sight::default(), 2000), "still held");
+    }
+
     #[test]
     fn lateness_hides_a_thin_flood_afterwards_for_as_long_as_it_took() {
         let sight = Sight { at: 48_000, window_ms: 9600 };

@@ -1,6 +1,6 @@
 //! All that a judge holds on one key, and what it has to say about it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwatch_model::attack::{Calm, Entrance, Flood, Hold, MAX_ENTRANCES, Rate, Unconfirmed, Vector};
@@ -11,7 +11,7 @@ use ipnet::IpNet;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::ends::{Hearing, Trace};
-use super::groups::{Groups, Owner};
+use super::groups::{Groups, Members, Owner};
 use super::rule::{Case, RECENT_MS};
 use super::words::{self, FRESH, Sighting, Word};
 
@@ -249,7 +249,7 @@ impl Dossier {
             source_ports: finding.source_ports.clone(),
             basis: sighting.basis,
             routers: sighting.routers,
-            entrances: sighting.entrances.iter().take(MAX_ENTRANCES).copied().collect(),
+            entrances: listed(sighting, groups),
             rate: Rate { pps: sighting.size.pps as u64, bps: sighting.size.bps as u64 },
             cells: sighting.cells.clone(),
             is_slow: sighting.is_slow,
@@ -328,6 +328,25 @@ impl Dossier {
         self.ended = Some((victim, at));
         self.told.clear();
     }
+}
+
+/// The loudest entrances, with room for more than f of each cell that confirms the flood. After a restart the judges
+/// know only from these whose silence holds its attack.
+fn listed(sighting: &Sighting, groups: &Groups) -> Vec<Entrance> {
+    let all = &sighting.entrances;
+    if all.len() <= MAX_ENTRANCES {
+        return all.clone();
+    }
+    let firsts = sighting.holds_ms.iter().filter(|it| it.0.0 == Group::Cell).map(|it| it.0.1);
+    let cells = groups.of(Owner::NONE, firsts);
+    let places = |cell: &Members| {
+        let own = (0..all.len()).filter(|&place| cell.has(all[place].vantage));
+        own.take((cell.liars + 1).min(MAX_ENTRANCES / cells.len())).collect::<Vec<_>>()
+    };
+    let mut kept: BTreeSet<_> = cells.iter().flat_map(places).collect();
+    let others = (0..all.len()).filter(|place| !kept.contains(place)).take(MAX_ENTRANCES - kept.len());
+    kept.extend(others.collect::<Vec<_>>());
+    kept.into_iter().map(|place| all[place]).collect()
 }
 
 #[cfg(test)]

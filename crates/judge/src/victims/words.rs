@@ -13,7 +13,7 @@ use floodwatch_model::claim::{
 };
 
 use floodwatch_model::names::VantageId;
-use floodwatch_model::time::{Mono, UnixMs};
+use floodwatch_model::time::{LEASE, Mono, UnixMs};
 use ipnet::IpNet;
 
 use super::groups::{Members, holds};
@@ -170,12 +170,13 @@ impl Sighting {
             all.add(other.finding, other.at);
         }
         all.cells.retain(|_| are_cells_sure || !is_guard_sure);
-        // A finding dates a lasting flood by the start of its window, which slides.
+        // A finding dates a lasting flood by the start of its window, which slides. One that has left a cell and come
+        // back is dated anew.
         let earlier = earlier.iter().filter(|it| carpet::overlap(victim, it.finding.victim));
         for known in earlier.flat_map(|it| &it.cells) {
             all.cells
                 .iter_mut()
-                .filter(|it| it.cell == known.cell)
+                .filter(|it| it.cell == known.cell && it.since <= known.seen + LEASE / 2)
                 .for_each(|it| it.since = it.since.min(known.since));
         }
         let (Rate { pps, bps }, routers) = CellSize::sum(&all.cells);

@@ -1,12 +1,13 @@
 //! Keeps on disk the floods that cannot be recorded, and the peaks that are not yet, so that they outlast a restart
 //! of every server.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use floodwatch_model::attack::{CellSize, Vouch};
 use floodwatch_model::names::RegionName;
-use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_record::Begin;
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,16 @@ pub(super) struct Keeper {
     on_disk: Bytes,
     has_floods: bool,
     next_write: Mono,
+    /// Oldest first.
+    writing: VecDeque<Writing>,
+}
+
+/// A peak is shown only once it is on a disk, so that no restart lowers it.
+#[derive(Clone, Debug)]
+struct Writing {
+    since: Mono,
+    bytes: Bytes,
+    peaks: Vec<(RegionName, Vec<Peak>)>,
 }
 
 impl Node {
@@ -77,7 +88,23 @@ impl Node {
         peaks.iter().for_each(|(name, peaks)| self.take_peaks(time, name, peaks));
     }
 
+    /// These bytes of an [`Action::Keep`] are durable.
+    pub fn on_kept(&mut self, bytes: &Bytes) {
+        let written = self.keeper.writing.iter().position(|it| it.bytes == *bytes);
+        self.show_peaks(written.map_or(0, |place| place + 1));
+    }
+
+    /// Of so many of the oldest writes.
+    fn show_peaks(&mut self, writes: usize) {
+        for (name, peaks) in self.keeper.writing.drain(..writes).flat_map(|it| it.peaks) {
+            let region = self.regions.get_mut(&name);
+            region.into_iter().for_each(|region| region.on_peaks(self.state.region(&name), &peaks));
+        }
+    }
+
     pub(super) fn keep_pending(&mut self, time: Time) {
+        // A disk that is stuck must not hide a flood's size.
+        self.show_peaks(self.keeper.writing.partition_point(|it| time.mono.since(it.since) >= LEASE));
         let wait = if self.contact(time.mono) == Contact::Current { KEEP_AFTER } else { Duration::ZERO };
         let is_stuck = |region: &Region| region.is_owed() && region.stalled_for(time.mono) >= wait;
         let keeps_floods = self.keeper.has_floods
@@ -96,13 +123,16 @@ impl Node {
         self.keeper.has_floods = !floods.is_empty();
         let bytes = match floods.is_empty() && peaks.is_empty() {
             true => Bytes::new(),
-            false => postcard::to_stdvec(&Kept::V4(floods, peaks)).expect("floods are plain data").into(),
+            false => {
+                postcard::to_stdvec(&Kept::V4(floods, peaks.clone())).expect("floods are plain data").into()
+            }
         };
         if !bytes.is_empty() {
             self.keeper.next_write = time.mono + REWRITE_EVERY;
         }
         if bytes != self.keeper.on_disk {
             self.keeper.on_disk = bytes.clone();
+            self.keeper.writing.push_back(Writing { since: time.mono, bytes: bytes.clone(), peaks });
             self.actions.push_back(Action::Keep(bytes));
         }
     }

@@ -226,7 +226,7 @@ impl Node {
         let mut items: Vec<_> = kept.take(GREETED_WITH).collect();
         for (name, region) in &self.regions {
             items.extend(region.kept_holds().take(GREETED_WITH).map(|hold| Item::Hold(name.clone(), hold)));
-            items.extend(to_peaks(name, &region.peaks(self.state.region(name))));
+            items.extend(to_peaks(name, &region.shown_peaks(self.state.region(name))));
         }
         if !items.is_empty() {
             self.send_items(now, time, std::slice::from_ref(peer), items, Body::Urgent);

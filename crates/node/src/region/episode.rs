@@ -367,7 +367,7 @@ impl Episode {
             let is_beside = was_there && (is_large || self.start() <= began + COINCIDENCE);
             !self.is_unexplained || began > self.knew && (is_beside || Some(began) <= replaced)
         };
-        let counts = |span: &Span| span.victim.is_none() || explains(span.from, 0);
+        let counts = |span: &Span| span.victim.is_none() || explains(span.from, watch.routers_of(*span));
         if state.spans().filter(counts).any(|span| self.is_of(span, time)) {
             return None;
         }

@@ -287,6 +287,7 @@ impl Region {
         record.changed.iter().for_each(|change| self.watch.on_changed(change.key, &change.profile));
         for end in &record.ended {
             self.ended = Some(now);
+            self.watch.note_routers(end);
             let is_newer = |last: &Episode| last.seen > end.calm_until.min(end.ended + GAP);
             self.orphans.extend(self.watch.on_ended(end.last.key).filter(is_newer));
         }
@@ -438,7 +439,12 @@ impl Region {
 
     /// All that the ledger does not hold.
     pub(crate) fn peaks(&self, state: &RegionState) -> Vec<Peak> {
-        self.peaks.all(state, &self.watch)
+        self.peaks.all(state, |key, begin| self.watch.profile(key, begin).peak)
+    }
+
+    /// As far as some disk has them.
+    pub(crate) fn shown_peaks(&self, state: &RegionState) -> Vec<Peak> {
+        self.peaks.all(state, |key, begin| self.watch.shown(key, begin))
     }
 
     /// Those for this tick's news.

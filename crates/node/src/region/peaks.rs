@@ -1,14 +1,15 @@
-//! Peaks that the ledger does not hold. One gets a verdict only once it has doubled, but readers are shown it at
-//! once. So servers tell each other of it, and keep it on disk.
+//! Peaks that the ledger does not hold. One gets a verdict only once it has doubled, but readers are shown it
+//! sooner. So each server keeps it on disk, and then shows it and tells the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use floodwatch_model::attack::Rate;
 use floodwatch_model::time::UnixMs;
-use floodwatch_record::{Key, RegionState};
+use floodwatch_record::{Begin, Key, RegionState};
 use serde::{Deserialize, Serialize};
 
+use super::size::higher;
 use super::watch::Watch;
 
 /// How many open attacks have their peaks repeated in a tick, in turn, in case a message was lost.
@@ -34,8 +35,7 @@ impl Peaks {
         if state.head().is_none_or(|head| head.seq < peak.key.seq) {
             let held = self.early.entry(peak.key).or_insert(peak);
             let known = if held.began == peak.began { held.rate } else { peak.rate };
-            let rate = Rate { pps: known.pps.max(peak.rate.pps), bps: known.bps.max(peak.rate.bps) };
-            *held = Peak { rate, ..peak };
+            *held = Peak { rate: higher(known, peak.rate), ..peak };
         } else if let Some(begin) = state.open().get(&peak.key).filter(|begin| begin.began == peak.began) {
             watch.on_peak(peak.key, begin, peak.rate);
         }
@@ -46,8 +46,8 @@ impl Peaks {
         std::mem::replace(&mut self.early, later).into_values().for_each(|peak| self.add(state, watch, peak));
     }
 
-    pub(super) fn all(&self, state: &RegionState, watch: &Watch) -> Vec<Peak> {
-        let open = state.open().keys().filter_map(|&key| unrecorded(state, watch, key));
+    pub(super) fn all(&self, state: &RegionState, rate: impl Fn(Key, &Begin) -> Rate) -> Vec<Peak> {
+        let open = state.open().keys().filter_map(|&key| unrecorded(state, key, &rate));
         open.chain(self.early.values().copied()).collect()
     }
 
@@ -60,12 +60,14 @@ impl Peaks {
             keys.insert(key);
             self.last_repeated = key;
         }
-        keys.into_iter().filter_map(|key| unrecorded(state, watch, key)).collect()
+        keys.into_iter()
+            .filter_map(|key| unrecorded(state, key, |key, begin| watch.shown(key, begin)))
+            .collect()
     }
 }
 
-fn unrecorded(state: &RegionState, watch: &Watch, key: Key) -> Option<Peak> {
+fn unrecorded(state: &RegionState, key: Key, rate: impl Fn(Key, &Begin) -> Rate) -> Option<Peak> {
     let begin = state.open().get(&key)?;
-    let rate = watch.profile(key, begin).peak;
+    let rate = rate(key, begin);
     (rate != begin.profile.peak).then_some(Peak { key, began: begin.began, rate })
 }

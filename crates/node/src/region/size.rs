@@ -102,6 +102,11 @@ impl Size {
     }
 }
 
+/// Of each figure.
+pub(super) fn higher(one: Rate, other: Rate) -> Rate {
+    Rate { pps: one.pps.max(other.pps), bps: one.bps.max(other.bps) }
+}
+
 /// For a moment after a revision, judges speak of the cells before it and after it.
 pub(super) fn sum_of(parts: &[CellSize]) -> (Rate, u32) {
     let divisions: BTreeSet<_> = parts.iter().map(|part| part.division).collect();

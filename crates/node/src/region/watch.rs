@@ -7,13 +7,13 @@ use std::time::Duration;
 use floodwatch_model::attack::{Flood, Rate};
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
 use floodwatch_model::topology::Topology;
-use floodwatch_record::{Begin, Change, End, Key, Profile, RegionState};
+use floodwatch_record::{Begin, Change, End, Key, MAX_SPANS, Profile, RegionState, Span};
 use ipnet::IpNet;
 
 use super::cover::Cover;
 use super::entrances;
 use super::episode::{Episode, GAP};
-use super::size::Size;
+use super::size::{Size, higher};
 use crate::attacks::Open;
 use crate::clock::Time;
 
@@ -24,6 +24,8 @@ pub(super) const VETO: Duration = Duration::from_millis(1500);
 #[derive(Clone, Debug)]
 struct Watched {
     profile: Arc<Profile>,
+    /// The highest peak that some server has on its disk, beside the ledger.
+    saved: Rate,
     /// The end of the newest evidence of the flood.
     seen: UnixMs,
     /// When the flood last came back after a pause in which the attack may have ended, unknown to this server.
@@ -59,6 +61,8 @@ pub(super) struct Watch {
     risen: BTreeSet<Key>,
     quiet: BTreeMap<Key, Quiet>,
     total: Total,
+    /// How many routers the last attacks came through, by their spans' ends and victims. No checkpoint has this.
+    routers: BTreeMap<(UnixMs, Option<IpNet>), u32>,
     /// The newest evidence of any victim's flood.
     seen: UnixMs,
 }
@@ -105,8 +109,8 @@ impl Total {
 
 impl Watch {
     pub(super) fn new(topology: Arc<Topology>) -> Self {
-        let (attacks, changed, risen, quiet, total, seen) = Default::default();
-        Self { topology, attacks, changed, risen, quiet, total, seen }
+        let (attacks, changed, risen, quiet, total, routers, seen) = Default::default();
+        Self { topology, attacks, changed, risen, quiet, total, routers, seen }
     }
 
     pub(super) fn cover(&self) -> Cover<'_> {
@@ -128,6 +132,7 @@ impl Watch {
     fn entry(&mut self, key: Key, begin: &Begin) -> &mut Watched {
         self.attacks.entry(key).or_insert_with(|| Watched {
             profile: Arc::new(begin.profile.clone()),
+            saved: Rate::default(),
             seen: begin.began,
             resumed: begin.began,
             unchecked: None,
@@ -139,7 +144,6 @@ impl Watch {
     fn update(&mut self, key: Key, begin: &Begin, time: Time, news: &Episode) {
         let topology = self.topology.clone();
         let (watched, seen) = (self.entry(key, begin), news.seen);
-        let peak = watched.profile.peak;
         entrances::merge(&topology, Arc::make_mut(&mut watched.profile), &news.begin.profile);
         watched.note_return(news.begin.began, seen);
         if seen >= watched.resumed {
@@ -151,11 +155,7 @@ impl Watch {
             true => watched.seen = watched.seen.max(seen),
             false => watched.unchecked = Some((watched.newest().max(seen), time.mono)),
         }
-        let has_risen = watched.profile.peak != peak;
         self.compare(key, &begin.profile);
-        if has_risen {
-            self.risen.insert(key);
-        }
         if self.quiet.get(&key).is_some_and(|quiet| quiet.until < seen + VETO) {
             self.quiet.remove(&key);
         }
@@ -212,9 +212,19 @@ impl Watch {
         self.update(key, begin, time, episode);
     }
 
-    /// Another server has shown it, or this one before a restart.
+    /// Some server has it on its disk.
     pub(super) fn on_peak(&mut self, key: Key, begin: &Begin, peak: Rate) {
-        Arc::make_mut(&mut self.entry(key, begin).profile).raise(peak);
+        let watched = self.entry(key, begin);
+        if higher(watched.saved, peak) != watched.saved {
+            watched.saved = higher(watched.saved, peak);
+            Arc::make_mut(&mut watched.profile).raise(peak);
+            self.risen.insert(key);
+        }
+    }
+
+    /// The peak that readers are shown.
+    pub(super) fn shown(&self, key: Key, begin: &Begin) -> Rate {
+        shown(self.attacks.get(&key), begin)
     }
 
     pub(super) fn take_risen(&mut self) -> BTreeSet<Key> {
@@ -261,6 +271,18 @@ impl Watch {
         if !self.compare(key, recorded) {
             self.changed.remove(&key);
         }
+    }
+
+    pub(super) fn note_routers(&mut self, end: &End) {
+        self.routers.insert((end.calm_until, end.last.victim), end.last.profile.routers);
+        if self.routers.len() > MAX_SPANS {
+            self.routers.pop_first();
+        }
+    }
+
+    /// Zero if this server has not read its end.
+    pub(super) fn routers_of(&self, span: Span) -> u32 {
+        self.routers.get(&(span.to, span.victim)).copied().unwrap_or(0)
     }
 
     /// Returns the last word on its flood, which may be newer than the end.
@@ -381,7 +403,8 @@ impl Watch {
         let open = state.open().iter().map(|(&key, begin)| {
             let own = watched.next_if(|(own, _)| **own == key).map(|(_, own)| own);
             let flood = own.and_then(|own| own.size.get()).cloned();
-            Open { key, begin: begin.clone(), profile: own.map(|own| own.profile.clone()), flood }
+            let (profile, peak) = (own.map(|own| own.profile.clone()), shown(own, begin));
+            Open { key, begin: begin.clone(), profile, peak, flood }
         });
         open.collect()
     }
@@ -395,6 +418,10 @@ impl Watch {
             .filter(|key| !state.open().contains_key(key))
             .collect()
     }
+}
+
+fn shown(watched: Option<&Watched>, begin: &Begin) -> Rate {
+    higher(begin.profile.peak, watched.map_or(Rate::default(), |watched| watched.saved))
 }
 
 /// The open attack that news of that date belongs to. Older news is of an earlier flood, unless a wrong clock dated

@@ -57,6 +57,8 @@ pub struct Cluster {
     pub unheard: Option<usize>,
     /// No write finishes any more.
     pub are_disks_stuck: bool,
+    /// Likewise for kept floods and peaks.
+    pub are_keeps_stuck: bool,
     /// Every message so far, while this is some.
     pub tap: Option<Vec<Message>>,
     wire: VecDeque<(Duration, usize, usize, Message)>,
@@ -130,7 +132,19 @@ impl Cluster {
         };
         let hosts = topology.servers().iter().zip(1..).map(host).collect();
         let (delay, cut_link, deaf_to_all, unheard, are_disks_stuck, tap, wire, elapsed) = Default::default();
-        Self { hosts, topology, delay, cut_link, deaf_to_all, unheard, are_disks_stuck, tap, wire, elapsed }
+        Self {
+            are_keeps_stuck: false,
+            hosts,
+            topology,
+            delay,
+            cut_link,
+            deaf_to_all,
+            unheard,
+            are_disks_stuck,
+            tap,
+            wire,
+            elapsed,
+        }
     }
 
     pub fn calmed(mut self) -> Self {
@@ -277,7 +291,11 @@ impl Cluster {
                     host.node.on_synced();
                 }
                 Action::Load { to, range } => host.node.on_loaded(&to, range.clone(), host.store.load(range)),
-                Action::Keep(bytes) => host.kept = bytes,
+                Action::Keep(_) if self.are_keeps_stuck => {}
+                Action::Keep(bytes) => {
+                    host.node.on_kept(&bytes);
+                    host.kept = bytes;
+                }
                 Action::Publish(feed) => host.published.push((time, feed)),
                 Action::Answer { up_to, feed } => host.answer = Some((up_to, feed)),
                 Action::Relearn(_, order) => host.relearned.push(order.at),

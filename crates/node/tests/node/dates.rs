@@ -209,3 +209,29 @@ fn a_time_that_no_quorum_confirms_drops_no_kept_flood() {
     cluster.run(500);
     assert_eq!(cluster.story(), story(&["+A"]));
 }
+
+#[test]
+#[should_panic(expected = "it is misdated")]
+fn known_bug_clocks_that_are_wrong_together_date_an_attack() {
+    let mut cluster = Cluster::calm();
+    (0..4).for_each(|host| set_site(&mut cluster, host, 60_000));
+    cluster.run(2000);
+    let onset = cluster.time();
+    cluster.flood(0, A, 100_000);
+    cluster.run(500);
+    assert_eq!(cluster.history()[0].began[0].began_ms, onset, "it is misdated");
+}
+
+#[test]
+#[should_panic(expected = "it is misdated")]
+fn known_bug_an_end_that_nobody_remembers_is_dated_by_the_restart() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, A, 100_000);
+    cluster.run(2000);
+    cluster.stop(0, A);
+    let stopped = cluster.time();
+    cluster.run(1500);
+    (0..4).for_each(|host| cluster.restart(host));
+    cluster.run(5000);
+    assert!(cluster.history()[1].ended[0].ended_ms.0.abs_diff(stopped.0) < 1000, "it is misdated");
+}

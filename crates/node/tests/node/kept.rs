@@ -361,6 +361,19 @@ fn a_kept_flood_outlasts_clocks_that_are_set_back_together_as_the_quorum_returns
 }
 
 #[test]
+#[should_panic(expected = "it is lost")]
+fn known_bug_a_kept_flood_is_lost_if_the_clocks_stay_set_back_for_ten_minutes() {
+    let mut cluster = in_outage();
+    cluster.pulse(0, A, 500);
+    for (error_ms, millis) in [(-3_600_000, 610_000), (0, 10_000)] {
+        cluster.hosts.iter_mut().for_each(|host| host.clock_error_ms = error_ms);
+        cluster.cut_off(&[]);
+        cluster.run(millis);
+    }
+    assert!(!cluster.history().is_empty(), "it is lost");
+}
+
+#[test]
 fn a_flood_that_was_kept_in_format_3_is_recorded() {
     let mut cluster = in_outage();
     // As in the next test, with no vouches and no plateaus.

@@ -283,8 +283,7 @@ fn a_server_that_was_cut_off_records_no_flood_that_a_victims_attack_has_explaine
 }
 
 #[test]
-#[should_panic(expected = "it was explained")]
-fn known_bug_a_server_that_was_cut_off_records_a_flood_that_an_earlier_large_attack_explained() {
+fn a_server_that_was_cut_off_records_no_flood_that_an_earlier_large_attack_explained() {
     let mut cluster = Cluster::calm();
     cluster.cut_off(&[0]);
     cluster.find(3, "e2", Some(Clear));

@@ -244,20 +244,51 @@ fn a_carpets_size_takes_in_its_hosts_floods_through_other_cells() {
 }
 
 #[test]
-#[should_panic(expected = "the peak has fallen")]
-fn known_bug_a_peak_that_rose_just_before_every_server_died_is_lost() {
+fn no_size_is_shown_that_the_death_of_every_server_could_take_back() {
+    for (dies_after_ms, least) in (0..300).step_by(10).map(|millis| (millis, 150_000)).chain([(300, 170_000)])
+    {
+        let mut cluster = Cluster::calm();
+        cluster.flood(0, A, 100_000);
+        cluster.run(1000);
+        for (pps, millis) in [(150_000, 60), (170_000, dies_after_ms)] {
+            let risen = flood(net(A), pps, cluster.time());
+            tell(&mut cluster, 0, vec![risen], None);
+            cluster.run(millis);
+        }
+        let shown =
+            (0..4).map(|host| open_on(&cluster, host)).map(|it| it.pps.max(it.peak_pps)).max().unwrap();
+        (0..4).for_each(|host| cluster.restart(host));
+        cluster.run(1000);
+        assert!(shown >= least && open_on(&cluster, 1).peak_pps >= shown, "{dies_after_ms} {shown}");
+    }
+}
+
+#[test]
+fn but_disks_that_are_stuck_hide_it_only_for_a_second() {
     let mut cluster = Cluster::calm();
     cluster.flood(0, A, 100_000);
     cluster.run(1000);
-    for pps in [150_000, 170_000] {
-        let risen = flood(net(A), pps, cluster.time());
-        tell(&mut cluster, 0, vec![risen], None);
-        cluster.run(60);
-    }
-    assert_eq!(open_on(&cluster, 0).peak_pps, 170_000);
-    (0..4).for_each(|host| cluster.restart(host));
-    cluster.run(1000);
-    assert_eq!(open_on(&cluster, 0).peak_pps, 170_000, "the peak has fallen");
+    cluster.are_keeps_stuck = true;
+    cluster.flood(0, A, 150_000);
+    cluster.run(1100);
+    assert_eq!((open_on(&cluster, 0).pps, open_on(&cluster, 0).peak_pps), (150_000, 150_000));
+}
+
+#[test]
+#[should_panic(expected = "it has no size")]
+fn known_bug_a_return_that_is_known_only_by_its_calm_has_no_size() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, A, 100_000);
+    cluster.run(500);
+    cluster.stop(0, A);
+    cluster.are_disks_stuck = true;
+    cluster.run(6000);
+    let last_seen = cluster.time() - ms(2000);
+    cluster.hosts[0].judge.open.insert(net(A), last_seen);
+    cluster.run(300);
+    cluster.free_disks();
+    cluster.run(3000);
+    assert!(cluster.history()[2].ended[0].peak_pps > 0, "it has no size");
 }
 
 #[test]

@@ -91,7 +91,10 @@ impl Cluster {
                 self.ambush(server);
                 self.strike_at_write(server);
             }
-            Input::Own(_, Own::Kept(bytes)) => machine.disk.kept = bytes,
+            Input::Own(_, Own::Kept(bytes)) => {
+                process.node.on_kept(&bytes);
+                machine.disk.kept = bytes;
+            }
             Input::Own(_, Own::Loaded(to, range)) => {
                 process.node.on_loaded(&to, range.clone(), machine.disk.load(range))
             }
