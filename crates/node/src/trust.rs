@@ -1,5 +1,8 @@
 //! Holds a flood against a revision that its judges did not know of, because their server was cut off.
 
+use std::collections::BTreeSet;
+
+use floodwatch_judge::links::Bounds;
 use floodwatch_model::attack::Entrance;
 use floodwatch_model::groups::Guard;
 use floodwatch_model::names::{RegionName, VantageId};
@@ -31,12 +34,29 @@ impl Trust<'_> {
             && list.prefixes.iter().flat_map(|prefix| list.guards_of(prefix)).all(is_guard_alike))
     }
 
-    /// Whether the routers that `next` trusts carry half or more of what confirmed the flood.
-    pub(crate) fn still_shows(&self, episode: &Episode) -> bool {
+    /// Whether the routers that `next` trusts carry half or more of what confirmed the flood, or are witnesses enough.
+    pub(crate) fn still_shows(&self, region: &RegionName, episode: &Episode) -> bool {
+        if episode.begin.victim.is_none() {
+            return episode.begin.profile.routers as usize > self.most_idle_witnesses(region);
+        }
         let trusted: Vec<_> =
             episode.entrances.iter().filter(|it| self.keeps_keys(it.vantage)).copied().collect();
         let left = honest_pps(self.next, episode, &trusted);
         left > 0 && left >= honest_pps(self.before, episode, &episode.entrances) / 2
+    }
+
+    /// How many witnesses the region's whole links may have while `next` finds no cell flooded. A flood does not say
+    /// which routers they were.
+    fn most_idle_witnesses(&self, region: &RegionName) -> usize {
+        let of_cell = |cell: &Cell| {
+            let trusted = cell.roster.iter().filter(|it| self.keeps_keys(it.vantage));
+            let homes: Vec<_> = trusted.filter_map(|it| Some(self.next.place_of(it.vantage)?.0)).collect();
+            let too_few = |&home: &usize| {
+                Bounds::new(self.next.cells()[home].roster.len(), self.next.tolerance()).witnesses_needed - 1
+            };
+            cell.roster.len() - homes.len() + BTreeSet::from_iter(homes).iter().map(too_few).sum::<usize>()
+        };
+        self.before.cells_of(region).map(of_cell).sum()
     }
 
     /// Whether `next` has every key that could speak for the router.

@@ -94,7 +94,7 @@ impl Node {
             let is_distrusted = trust.is_less_in(name);
             let is_listed_otherwise = |victim| listings(next, victim).ne(listings(&self.topology, victim));
             region.retain(now, |episode| {
-                let is_doubtful = is_distrusted && !trust.still_shows(episode)
+                let is_doubtful = is_distrusted && !trust.still_shows(name, episode)
                     || is_unapplied && episode.begin.victim.is_some_and(is_listed_otherwise);
                 episode.begin.began < since || !is_doubtful
             });

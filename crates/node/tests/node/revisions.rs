@@ -7,6 +7,7 @@ use floodwatch_model::groups::{Listing, PrefixList};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::status::Status;
 use floodwatch_model::topology::{Seat, Topology};
+use floodwatch_model::verdict::Ruling;
 use floodwatch_record::Revision;
 
 use crate::cluster::{A, Cluster, NET, ms, revised_with, story};
@@ -238,4 +239,46 @@ fn a_flood_that_was_found_by_an_old_revision_counts_if_routers_that_are_still_tr
         cluster.run(3000);
         assert_eq!(!cluster.story().is_empty(), expected);
     }
+}
+
+/// Whether a flood that 90 whole links of `e1` showed is recorded, if its server had missed a rise in f.
+fn is_recorded_after_f_was_raised(rosters: [u32; 2]) -> bool {
+    let [first, next] = [(1, 0.25), (2, 0.4)].map(|(number, share)| {
+        revised_with(number, |parts| {
+            parts.tolerance.share = share;
+            for ((cell, size), from) in parts.cells.iter_mut().zip(rosters).zip([1000, 2000]) {
+                cell.roster = (from..from + size).map(VantageId).map(Seat::new).collect();
+            }
+        })
+    });
+    let mut cluster = Cluster::on(first, &Default::default()).calmed();
+    let take = |cluster: &mut Cluster, host: usize| {
+        let now = cluster.now(host);
+        cluster.hosts[host].node.set_topology(now, next.clone());
+    };
+    log(&mut cluster, 1);
+    cluster.cut_off(&[0]);
+    log(&mut cluster, 2);
+    (1..4).for_each(|host| take(&mut cluster, host));
+    cluster.run(5000);
+    cluster.find(0, "e1", Some(Ruling::Attack));
+    cluster.run(1000);
+    cluster.find(0, "e1", Some(Ruling::Clear));
+    cluster.run(4000);
+    cluster.cut_off(&[]);
+    cluster.run(1500);
+    take(&mut cluster, 0);
+    cluster.run(20_000);
+    !cluster.story().is_empty()
+}
+
+#[test]
+fn a_flood_on_whole_links_that_was_found_by_an_old_revision_counts_if_it_has_witnesses_enough_for_the_new() {
+    assert_eq!([[100, 20], [250, 20]].map(is_recorded_after_f_was_raised), [true, false]);
+}
+
+#[test]
+#[should_panic(expected = "the real flood is recorded")]
+fn known_bug_it_is_lost_if_the_liars_of_all_cells_together_could_be_as_many() {
+    assert!(is_recorded_after_f_was_raised([100, 100]), "the real flood is recorded");
 }
