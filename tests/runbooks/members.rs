@@ -291,3 +291,16 @@ fn servers_link_where_no_large_packet_passes() {
     site.start(&[2]);
     site.wait_until_logged(2, "driver: ready");
 }
+
+#[test]
+fn a_cells_last_judge_moves_only_once_another_listens_at_its_new_address() {
+    let (mut site, _) = Site::with_history();
+    let moved = |k: usize| move |file: &mut ClusterFile| file.servers[k].reports = server(k, "http").reports;
+    [0, 1].into_iter().for_each(|k| site.revise(moved(k)));
+    assert!(site.apply(0).contains("restart it"));
+    site.revise(moved(2));
+    assert!(site.apply(2).contains("s0 does not listen at its address"));
+    site.start(&[1]);
+    wait_for("s1 to be ready", || site.get(1, "/readyz").is_some());
+    site.apply(0);
+}

@@ -19,7 +19,7 @@ pub fn desk(
 ) -> impl Desk {
     move |errand| {
         Ok(match errand {
-            Errand::HoldRevision(revision) => revisions.hold(&revision).map(|()| Outcome::Held)?,
+            Errand::HoldRevision(revision) => Outcome::Held(revisions.hold(&revision)?),
             Errand::FetchRevision { number, digest } => {
                 Outcome::Revision(revisions.held(number, &digest).context("it does not hold that revision")?)
             }

@@ -30,7 +30,7 @@ use super::Api;
 use super::access::{Permit, large_body};
 use super::callers::Callers;
 use super::error::{Answer, Refusal};
-use crate::peers::Errand;
+use crate::peers::{Errand, Outcome};
 
 pub const PATH: &str = "/v1/admin/cluster";
 /// For each of the three steps: reaching the servers, logging the file, and changing the members. A file that is on
@@ -104,8 +104,8 @@ pub async fn apply(
     }
 
     if last.is_none_or(|last| last.number < number) {
-        hold_here(&api, &config.name, &draft).await?;
-        hand_out(&api, &config.name, &draft, &members).await.map_err(conflict)?;
+        let listens = hold_here(&api, &config.name, &draft).await?;
+        hand_out(&api, &config.name, listens, &draft, &members).await.map_err(conflict)?;
         permit.caller()?;
         info!("an operator is applying revision {number}");
         api.call(move |node, _| node.propose_revision(draft.revision)).await?;
@@ -154,7 +154,7 @@ struct Draft {
     newcomers: BTreeSet<ServerName>,
     /// Members that stay at another address. Nothing in the log would show that they cannot vote from there.
     moved: BTreeSet<ServerName>,
-    /// For each cell that loses a judge, those that it keeps. One must be up, to tell its collectors.
+    /// For each cell that loses a judge, those that it keeps. One must listen, to tell its collectors.
     guides: BTreeSet<BTreeSet<ServerName>>,
 }
 
@@ -222,7 +222,8 @@ fn check_succession(old: &ServerConfig, cluster: &ClusterFile) -> Result<()> {
     ensure!(
         cluster.revision > number || *cluster == old.cluster,
         "revision {number} is in force, and this is another file with that number: make your change in the \
-         folder from which {number} was applied, and run `floodwatch init --update` there"
+         folder from which {number} was applied, and run `floodwatch init --update` there. If this is a copy of \
+         that folder without its hidden files, raise `revision` in cluster.toml"
     );
     for retired in old.cluster.collectors.iter().filter(|collector| collector.is_retired()) {
         ensure!(
@@ -276,14 +277,17 @@ fn describe(old: &ServerConfig, cluster: &ClusterFile, topology: &Topology) -> V
             (entry.peer.clone(), entry.reports.clone(), entry.api.clone())
         };
         if old.cluster.server(&new.name).is_ok_and(|was| addresses(was) != addresses(new)) {
-            changes.push(format!("changes the addresses of server {}", new.name));
+            changes.push(format!(
+                "changes the addresses of server {}: restart it if it listens at the old",
+                new.name
+            ));
         }
     }
     changes
 }
 
 /// A failing disk is no fault of the revision's, so another member may apply it.
-async fn hold_here(api: &Api, me: &ServerName, draft: &Draft) -> Answer<()> {
+async fn hold_here(api: &Api, me: &ServerName, draft: &Draft) -> Answer<bool> {
     let (revisions, bytes) = (api.revisions.clone(), draft.bytes.clone());
     let held = timeout(PATIENCE, spawn_blocking(move || revisions.hold(&bytes))).await;
     let held = held.map_err(|_| Refusal::unavailable("this server's disk is too slow"))?;
@@ -295,23 +299,30 @@ async fn hold_here(api: &Api, me: &ServerName, draft: &Draft) -> Answer<()> {
 
 /// Has a majority of the old members and of the new hold the revision, and every newcomer. A newcomer that
 /// does not answer is most likely a wrong address, and would leave the cluster with less room for a failure.
-async fn hand_out(api: &Api, me: &ServerName, draft: &Draft, members: &BTreeSet<ServerName>) -> Result<()> {
+async fn hand_out(
+    api: &Api,
+    me: &ServerName,
+    listens: bool,
+    draft: &Draft,
+    members: &BTreeSet<ServerName>,
+) -> Result<()> {
     let (errand, give_up) = (Errand::HoldRevision(draft.bytes.clone()), Instant::now() + PATIENCE);
     let insist = async |peer: &ServerName, errand: &Errand, give_up: Instant| loop {
         match api.peers.ask(peer, &draft.servers[peer], errand).await {
             Err(_) if Instant::now() < give_up => sleep(RETRY).await,
-            answer => return answer.map(drop),
+            answer => return answer,
         }
     };
     let ask = async |peer: ServerName| {
         let mut answer = insist(&peer, &errand, give_up).await;
         if answer.is_ok() && draft.moved.contains(&peer) {
-            answer = insist(&peer, &Errand::CheckReady, Instant::now() + PATIENCE).await;
+            answer = insist(&peer, &Errand::CheckReady, Instant::now() + PATIENCE).await.and(answer);
         }
         (answer, peer)
     };
     let mut asked: FuturesUnordered<_> = draft.servers.keys().cloned().map(ask).collect();
     let (mut holders, mut troubles) = (BTreeSet::from([me.clone()]), BTreeMap::new());
+    let mut listeners = BTreeSet::from_iter(listens.then(|| me.clone()));
     loop {
         let mut needed = &draft.newcomers - &holders;
         for members in [members, &draft.revision.members] {
@@ -319,11 +330,17 @@ async fn hand_out(api: &Api, me: &ServerName, draft: &Draft, members: &BTreeSet<
                 needed.extend(members - &holders);
             }
         }
-        needed.extend(draft.guides.iter().filter(|kept| kept.is_disjoint(&holders)).flatten().cloned());
+        needed.extend(draft.guides.iter().filter(|kept| kept.is_disjoint(&listeners)).flatten().cloned());
         let Some(first) = needed.first() else { return Ok(()) };
         match asked.next().await {
-            Some((Ok(()), peer)) => _ = holders.insert(peer),
+            Some((Ok(outcome), peer)) => {
+                listeners.extend(matches!(outcome, Outcome::Held(true)).then(|| peer.clone()));
+                holders.insert(peer);
+            }
             Some((Err(error), peer)) => _ = troubles.insert(peer, format!("{error:#}")),
+            None if holders.contains(first) => anyhow::bail!(
+                "nothing was changed: {first} does not listen at its address for reports yet. Restart it, and apply again"
+            ),
             None => anyhow::bail!(
                 "nothing was changed, for want of {}: start them before you apply. {first}: {}",
                 list(&needed),

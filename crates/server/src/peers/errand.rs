@@ -38,7 +38,8 @@ pub enum Errand {
 
 #[derive(Serialize, Deserialize)]
 pub enum Outcome {
-    Held,
+    /// With whether the server listens for reports where that revision says.
+    Held(bool),
     Revision(Bytes),
     /// It belongs to a ledger of a later format than 1. With the founding slot, while that is its last.
     NewDisk(Option<Slot>),

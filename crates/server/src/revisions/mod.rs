@@ -7,6 +7,7 @@
 mod follow;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -79,6 +80,8 @@ fn removal(name: &ServerName, number: u64) -> anyhow::Error {
 
 pub struct Revisions {
     store: Store,
+    /// Where it listens for reports, until a restart.
+    reports: SocketAddr,
     /// What it judges by, and whom its API lets in.
     config: watch::Sender<Arc<ServerConfig>>,
     /// How it meets its peers. It is the same as `config`, or else its file.
@@ -120,6 +123,7 @@ impl Revisions {
         }
         Ok(Self {
             store,
+            reports: config.listen.reports,
             config: watch::Sender::new(config),
             links: watch::Sender::new(links),
             changing: Mutex::default(),
@@ -174,14 +178,16 @@ impl Revisions {
         self.applied.clone()
     }
 
-    /// Keeps a revision on disk, unless this server could not run with it. It waits for the disk.
-    pub fn hold(&self, revision: &[u8]) -> Result<()> {
+    /// Keeps a revision on disk, unless this server could not run with it. Returns whether it listens for reports where
+    /// that says. It waits for the disk.
+    pub fn hold(&self, revision: &[u8]) -> Result<bool> {
         let (parsed, own) = (Parsed::of(revision)?, self.links());
         let (cluster, number) = (&parsed.cluster, parsed.cluster.revision);
         ensure!(
             number != own.cluster.revision || *cluster == own.cluster,
             "it runs with another cluster.toml that also says revision {number}"
         );
+        let mut listens = false;
         if cluster.server(&own.name).is_ok() {
             let secrets = |cluster: &ClusterFile| (cluster.newest_generation(), cluster.secret_mark.clone());
             let needs_more = secrets(cluster) != secrets(&own.cluster);
@@ -193,10 +199,12 @@ impl Revisions {
             if needs_check {
                 tls::check(&next)?;
             }
+            listens = next.listen.reports == self.reports;
         }
         self.expect_moves(cluster);
         *self.prepared.lock() = Some((digest_of(revision), parsed));
-        Ok(self.store.hold_revision(number, revision)?)
+        self.store.hold_revision(number, revision)?;
+        Ok(listens)
     }
 
     /// Until the next revision is held, or put in force.
