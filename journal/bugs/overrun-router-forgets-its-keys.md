@@ -10,6 +10,6 @@
 
 **What did not work.** The sketch alone named floods from 100 kpps, since the smaller ones lost their trials. Starting it at the first key that was turned away raised 524 false attacks: keys had been waiting for their turn before that. Turning the counts into normals was dropped on paper. A flood that waits for its trial is in them, and a web server's requests would no longer explain its SYNs.
 
-**Cost.** Up to 16 MB for a cell whose routers all have keys on trial, and half as many keys on trial again. For 8 s after the room fills, and after a restart, only the old bound holds. A key that shares its counts with services at most of its routers still needs three times their rate. No bounded memory can avoid that for any number of keys.
+**Cost.** Up to 16 MB for a cell whose routers all have keys on trial, and half as many keys on trial again. For 8 s after the room fills, and [once after a restart](restart-of-an-overrun-router.md), only the old bound holds. A key that shares its counts with services at most of its routers still needs three times their rate. No bounded memory can avoid that for any number of keys.
 
 **Test.** `an_overrun_router_names_floods_that_are_smaller_than_its_services_and_is_calm_beside_those`, in `lab/replay/tests/traps/bounds.rs`.

@@ -4,11 +4,12 @@
 //! Both bounds rest on that router's samples alone, so no liar can raise another's. Keys share the counts, which can
 //! only add to a normal. Each router shares them out in its own way, so a key is seldom unlucky at several.
 
-use floodwatch_model::claim::Class;
+use floodwatch_model::claim::{Class, LONGEST_MS};
+use serde::{Deserialize, Serialize};
 
 use crate::classes::Care;
 use crate::key::Key;
-use crate::routers::{MEMORY_MS, Millis, PICKED_MS};
+use crate::routers::{FOLD_MS, MEMORY_MS, Millis, PICKED_MS};
 
 /// By then a key that had no room has been picked again, and has learned its normal.
 const MISSED_MS: u64 = PICKED_MS + MEMORY_MS;
@@ -17,6 +18,25 @@ const COUNTS_SHARED: usize = 1 << 22;
 const COUNTS_EACH: usize = 2048;
 /// What is left of a count after a second.
 const KEPT: f32 = 1.0 - 1e3 / MEMORY_MS as f32;
+
+/// A saved count is the top of its bits as a float, from this least one on. So it is good to an eighth.
+const LEAST_SAVED: u32 = (1.0f32 / 128.0).to_bits();
+const UNSAVED_BITS: u32 = 20;
+
+/// The counts, as they outlast a restart.
+#[derive(Serialize, Deserialize)]
+pub struct Sketch {
+    counts: Vec<u8>,
+    weight: f32,
+    seed: u64,
+    watched_s: f32,
+}
+
+impl Sketch {
+    pub fn is_sane(&self) -> bool {
+        !self.counts.is_empty() && [self.weight, self.watched_s].iter().all(|it| (0.0..1e15).contains(it))
+    }
+}
 
 pub struct Overrun {
     /// The first and last of the times at which a key had to go on trial, or lost its room.
@@ -37,6 +57,30 @@ impl Overrun {
     pub fn new(now: Millis, routers: usize, weight: f32, seed: u64) -> Self {
         let counts = vec![0.0; (COUNTS_SHARED / routers).max(COUNTS_EACH)].into();
         Self { first: now, last: now, busiest: [0.0; 2], counts, weight, seed, watched_s: 0.0 }
+    }
+
+    pub fn save(&self) -> Sketch {
+        let byte = |count: &f32| {
+            count.to_bits().saturating_sub(LEAST_SAVED).div_ceil(1 << UNSAVED_BITS).min(255) as u8
+        };
+        // The latest samples of a key that is followed are in neither the counts nor a normal.
+        let watched_s = (self.watched_s - (u64::from(LONGEST_MS) + FOLD_MS) as f32 / 1e3).max(0.0);
+        Sketch {
+            counts: self.counts.iter().map(byte).collect(),
+            weight: self.weight,
+            seed: self.seed,
+            watched_s,
+        }
+    }
+
+    /// The keys that are taken up `now` may have waited for their room too.
+    pub fn restore(&mut self, now: Millis, saved: &Sketch) {
+        let count = |&byte: &u8| f32::from_bits(LEAST_SAVED + (u32::from(byte) << UNSAVED_BITS));
+        self.counts = saved.counts.iter().map(count).collect();
+        (self.weight, self.seed, self.watched_s) = (saved.weight, saved.seed, saved.watched_s);
+        if self.watched_until(0).is_some() {
+            self.first = now;
+        }
     }
 
     /// There is no room for a key to which it gave `counts` a second, of the count that picks one.

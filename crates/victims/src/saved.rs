@@ -9,6 +9,7 @@ use crate::fineness::Fineness;
 use crate::intake::Intake;
 use crate::key::Key;
 use crate::lengths::Lengths;
+use crate::overrun::Sketch;
 use crate::routers::{MEMORY_MS, Millis};
 use crate::watch::{Normal, SELDOM};
 
@@ -21,7 +22,11 @@ pub struct Unreadable;
 enum Saved {
     First(Normals),
     Second(Normals, Circumstances),
+    Third(Normals, Circumstances, Sketches),
 }
+
+/// Those of the routers that lack room.
+type Sketches = Vec<(VantageId, Sketch)>;
 
 #[derive(Serialize, Deserialize)]
 struct Normals {
@@ -73,28 +78,37 @@ pub fn save(intake: &Intake, now: Millis, from: Millis) -> Vec<u8> {
     let routers = intake.routers.iter();
     let routers =
         routers.map(|it| SavedRouter { vantage: it.vantage, weight: it.weight, heard_ms: it.heard_ms });
-    let held = intake.watches.iter().enumerate().filter(|&(place, _)| !intake.room.is_on_trial(place));
-    let keys = held.filter(|(_, watch)| watch.has_normal() || !watch.is_warm()).map(|(_, watch)| {
-        let shared = Class::ALL.into_iter().zip(&watch.shared).map(|(class, it)| (class, it.prior, it.pool));
-        let normals =
-            watch.normals.iter().map(|own| (intake.routers[own.router as usize].vantage, own.class, own.pps));
-        SavedKey {
-            net: watch.key.net(),
-            exposure_ms: watch.exposure_ms,
-            shared: shared.filter(|it| it.1 + it.2 > 0.0).collect(),
-            normals: normals.collect(),
-        }
-    });
+    // Those on trial come last, so that they take no other's room.
+    let (tried, held): (Vec<_>, Vec<_>) =
+        intake.watches.iter().enumerate().partition(|&(place, _)| intake.room.is_on_trial(place));
+    let keys = held.into_iter().chain(tried).filter(|(_, watch)| watch.has_normal() || !watch.is_warm()).map(
+        |(_, watch)| {
+            let shared =
+                Class::ALL.into_iter().zip(&watch.shared).map(|(class, it)| (class, it.prior, it.pool));
+            let normals = watch
+                .normals
+                .iter()
+                .map(|own| (intake.routers[own.router as usize].vantage, own.class, own.pps));
+            SavedKey {
+                net: watch.key.net(),
+                exposure_ms: watch.exposure_ms,
+                shared: shared.filter(|it| it.1 + it.2 > 0.0).collect(),
+                normals: normals.collect(),
+            }
+        },
+    );
     let normals =
         Normals { routers: routers.collect(), keys: keys.collect(), unseen_ms: intake.counters.unseen_ms() };
     let circumstances = Circumstances { list: Some(intake.prefixes.digest()), troubles };
-    postcard::to_stdvec(&Saved::Second(normals, circumstances)).expect("all of it can be encoded")
+    let sketches = intake.routers.iter().filter_map(|it| Some((it.vantage, it.overrun.as_ref()?.save())));
+    postcard::to_stdvec(&Saved::Third(normals, circumstances, sketches.collect()))
+        .expect("all of it can be encoded")
 }
 
 pub fn restore(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unreadable> {
-    let (Normals { routers, keys, unseen_ms }, Circumstances { troubles, .. }) = read(saved)?;
+    let (Normals { routers, keys, unseen_ms }, Circumstances { troubles, .. }, sketches) = read(saved)?;
     intake.counters.inherit(unseen_ms.min(MEMORY_MS));
-    take_routers(intake, now, &routers, &troubles);
+    take_routers(intake, now, &routers, &troubles, &sketches);
     for saved in keys {
         let key = Key::of(saved.net);
         let owner =
@@ -109,7 +123,7 @@ pub fn restore(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unr
             watch.add_normals(normals, learning);
             watch.forget_lengths();
         });
-        intake.on_restored(place);
+        intake.on_restored(now, place);
     }
     Ok(())
 }
@@ -117,8 +131,8 @@ pub fn restore(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unr
 /// Adds to what the other routers have learned. Those that move bring as much of a pool as can be theirs,
 /// and an even part of a prior.
 pub fn adopt(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unreadable> {
-    let (Normals { routers, keys, .. }, Circumstances { troubles, .. }) = read(saved)?;
-    let movers = take_routers(intake, now, &routers, &troubles) as f32;
+    let (Normals { routers, keys, .. }, Circumstances { troubles, .. }, sketches) = read(saved)?;
+    let movers = take_routers(intake, now, &routers, &troubles, &sketches) as f32;
     let part = movers / routers.len().max(1) as f32;
     for saved in keys {
         let key = Key::of(saved.net);
@@ -144,24 +158,25 @@ pub fn adopt(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unrea
             }
         });
         if held.is_none() {
-            intake.on_restored(place);
+            intake.on_restored(now, place);
         }
     }
     Ok(())
 }
 
-fn read(bytes: &[u8]) -> Result<(Normals, Circumstances), Unreadable> {
+fn read(bytes: &[u8]) -> Result<(Normals, Circumstances, Sketches), Unreadable> {
     let saved = match postcard::from_bytes(bytes).map_err(|_| Unreadable)? {
-        Saved::First(normals) => (normals, Circumstances::default()),
-        Saved::Second(normals, circumstances) => (normals, circumstances),
+        Saved::First(normals) => (normals, Circumstances::default(), Vec::new()),
+        Saved::Second(normals, circumstances) => (normals, circumstances, Vec::new()),
+        Saved::Third(normals, circumstances, sketches) => (normals, circumstances, sketches),
     };
-    let (Normals { routers, keys, .. }, Circumstances { troubles, .. }) = &saved;
+    let (Normals { routers, keys, .. }, Circumstances { troubles, .. }, sketches) = &saved;
     let shared = keys.iter().flat_map(|key| &key.shared).flat_map(|shared| [shared.1, shared.2]);
     let normals = keys.iter().flat_map(|key| &key.normals).map(|own| own.2);
     let figures = shared.chain(normals).chain(routers.iter().map(|router| router.weight));
     let is_sane =
         figures.chain(troubles.iter().flat_map(Trouble::figures)).all(|figure| (0.0..1e15).contains(&figure));
-    if is_sane { Ok(saved) } else { Err(Unreadable) }
+    if is_sane && sketches.iter().all(|it| it.1.is_sane()) { Ok(saved) } else { Err(Unreadable) }
 }
 
 fn place_of(intake: &Intake, vantage: VantageId) -> Option<usize> {
@@ -169,7 +184,13 @@ fn place_of(intake: &Intake, vantage: VantageId) -> Option<usize> {
 }
 
 /// Returns how many of them are here.
-fn take_routers(intake: &mut Intake, now: Millis, routers: &[SavedRouter], troubles: &[Trouble]) -> usize {
+fn take_routers(
+    intake: &mut Intake,
+    now: Millis,
+    routers: &[SavedRouter],
+    troubles: &[Trouble],
+    sketches: &Sketches,
+) -> usize {
     let here: Vec<_> = routers.iter().filter_map(|it| Some((place_of(intake, it.vantage)?, it))).collect();
     for &(place, saved) in &here {
         let router = &mut intake.routers[place];
@@ -181,6 +202,10 @@ fn take_routers(intake: &mut Intake, now: Millis, routers: &[SavedRouter], troub
         intake.routers[place].blindness.inherit(now, trouble.harmless_faults);
         // The keys that are taken up now have their normals.
         trouble.busiest.into_iter().for_each(|counts| intake.on_overrun(now + 1, place, counts));
+    }
+    for (vantage, sketch) in sketches {
+        let overrun = place_of(intake, *vantage).and_then(|place| intake.routers[place].overrun.as_mut());
+        overrun.into_iter().for_each(|overrun| overrun.restore(now, sketch));
     }
     here.len()
 }

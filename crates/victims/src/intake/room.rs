@@ -69,6 +69,10 @@ impl Room {
         KEYS_EACH + KEYS_SHARED / self.accounts.len().max(1)
     }
 
+    fn has_share(&self, router: u32) -> bool {
+        self.accounts[router as usize].held < self.share()
+    }
+
     /// The chance that a router's sample counts towards a pick. It falls to zero as its trials run out, so the keys
     /// with the most samples go first, in whatever order those come, and it cannot fill the counters for all.
     #[inline]
@@ -132,12 +136,19 @@ impl Intake {
         if !self.room.is_full() {
             return self.room.charge(place, Charge::Held(Some(router)));
         }
+        let share = self.room.share();
+        let account = &mut self.room.accounts[router as usize];
+        account.paid = account.paid.max(now as f64) + TRIALS_MS / share as f64;
+        self.try_out(now, place, router);
+    }
+
+    /// Puts a key on trial, and ends the router's oldest trials to make room for it.
+    fn try_out(&mut self, now: Millis, place: usize, router: u32) {
         self.room.charge(place, Charge::Trial(router));
         // From now on its keys may wait for their turn.
         self.on_overrun(now, router as usize, 0.0);
         let share = self.room.share();
         let account = &mut self.room.accounts[router as usize];
-        account.paid = account.paid.max(now as f64) + TRIALS_MS / share as f64;
         account.trials.push_back(self.watches[place].key);
         let over: Vec<_> = account.trials.drain(..account.trials.len().saturating_sub(share)).collect();
         let tried = |intake: &Self, key| {
@@ -184,10 +195,14 @@ impl Intake {
         })
     }
 
-    /// It had room before the restart.
-    pub fn on_restored(&mut self, place: usize) {
-        let payer = self.room.least_burdened(&self.bearers(&self.watches[place]));
-        self.room.charge(place, Charge::Held(payer));
+    /// It had room before the restart, or was on trial. That can move any key.
+    pub fn on_restored(&mut self, now: Millis, place: usize) {
+        match self.room.least_burdened(&self.bearers(&self.watches[place])) {
+            Some(payer) if self.room.is_full() && !self.room.has_share(payer) => {
+                self.try_out(now, place, payer)
+            }
+            payer => self.room.charge(place, Charge::Held(payer)),
+        }
     }
 
     /// Charges a key to a router that makes it busy, since liars can get one picked by anybody's stray sample.
@@ -205,7 +220,7 @@ impl Intake {
             return true;
         }
         let payer = self.room.least_burdened(&bearers);
-        let has_share = payer.is_some_and(|it| self.room.accounts[it as usize].held < self.room.share());
+        let has_share = payer.is_some_and(|it| self.room.has_share(it));
         if has_share || !self.room.is_full() {
             self.room.charge(place, Charge::Held(payer));
         } else if !self.room.is_on_trial(place) {

@@ -131,6 +131,28 @@ fn services_that_had_no_room_are_no_attacks_after_a_restart() {
     Network::new(Setup::default(), [services(), busy]).run(30.0).restart(true).run(40.0).assert_calm();
 }
 
+/// 16,384 hosts and their blocks, which just fill the room.
+fn fillers() -> Stream {
+    Stream {
+        stride: 16,
+        weight: Some(8192),
+        ..stream(GRE_HUB, "10.64.0.0/14", 16_384.0 * 1.2e4, 1..5, ALWAYS)
+    }
+}
+
+#[test]
+fn nor_are_those_whose_trial_never_ended() {
+    let late = Stream { stride: 1024, ..stream(GRE_HUB, "10.1.0.0/16", 64.0 * 1e5, 1..5, 6.0..99.0) };
+    Network::new(Setup::default(), [fillers(), late]).run(30.0).restart(true).run(45.0).assert_calm();
+}
+
+#[test]
+fn an_overrun_router_names_a_small_flood_that_begins_as_its_collector_restarts() {
+    let streams = [services(), stream(GRE_HUB, HOST, 6e4, 1..5, 39.0..f64::MAX)];
+    let mut network = Network::new(Setup::default(), streams);
+    assert_eq!(network.run(40.0).restart(true).run(50.0).victims(), [net(HOST)]);
+}
+
 #[test]
 fn a_router_with_four_times_its_share_of_normals_raises_no_attack() {
     // 9,216 hosts with four classes each. A router's share is 9,216 normals.

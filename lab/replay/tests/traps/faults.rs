@@ -85,6 +85,16 @@ fn normals_of_the_second_format_open_whole() {
     network.assert_one(HOST, 1.0..1.15, 5.0..7.0);
 }
 
+/// The same, but its last router lacks room, and has a sketch of 64 counts.
+#[test]
+fn so_do_those_of_the_third() {
+    let mut network = Network::new(Setup::default(), [stream(GRE_HUB, "10.1.9.9", 2e5, 0..8, ALWAYS)]);
+    let tracker = &mut network.region.trackers[0].1;
+    tracker.restore(Mono::default(), include_bytes!("third.normals")).unwrap();
+    assert!(tracker.save().windows(64).any(|counts| counts.iter().copied().eq(0..64)));
+    network.run(30.0).assert_calm();
+}
+
 #[test]
 fn but_one_that_held_an_attack_before_a_restart_still_does() {
     let mut network = Network::new(Setup::default(), [stream(NTP, HOST, 1e6, 0..8, WARM..40.0)]);

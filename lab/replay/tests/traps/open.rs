@@ -32,9 +32,9 @@ fn known_bug_so_is_one_through_routers_that_are_new_to_their_collector() {
 #[test]
 #[should_panic(expected = "it has no name")]
 fn known_bug_a_flood_that_begins_as_its_routers_run_out_of_room_has_no_name() {
-    let streams = [services(), stream(GRE_HUB, HOST, 6e4, 1..5, 29.0..FOREVER)];
+    let streams = [services(), stream(GRE_HUB, HOST, 6e4, 1..5, 13.0..FOREVER)];
     let mut network = Network::new(Setup::default(), streams);
-    assert!(network.run(30.0).restart(true).run(45.0).victims() == [net(HOST)], "it has no name");
+    assert!(network.run(14.0).restart(true).run(30.0).victims() == [net(HOST)], "it has no name");
 }
 
 #[test]
