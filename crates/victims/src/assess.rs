@@ -15,7 +15,6 @@ use floodwatch_model::claim::{Class, Finding, Group, Part, Shape, Size, Table, W
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::wire::note::Kinds;
-use ipnet::IpNet;
 
 use crate::classes::Care;
 use crate::key::Key;
@@ -229,14 +228,14 @@ impl Assessor<'_> {
         strands.len() > most && strands.iter().filter(is_filled).count() > most
     }
 
-    /// None if the team shows nothing. `inside` is as in a [`Case`].
+    /// None if the team shows nothing. `inside` is a carpet that has all of the samples.
     fn part(
         &self,
         watch: &Watch,
         team: &Team,
         strands: &[Strand],
         candidates: &[u32],
-        inside: Option<IpNet>,
+        inside: Option<&Finding>,
     ) -> Option<Part> {
         let open: Vec<_> = watch.lately_named(self.now).map(Key::net).collect();
         let limits = &self.prefixes.owner(watch.owner).limits;
@@ -247,7 +246,7 @@ impl Assessor<'_> {
             selection: 0.0,
             is_ongoing: watch.is_attacked,
             open: &open,
-            inside,
+            inside: inside.map(|carpet| carpet.victim),
         };
         let is_limited = watch.key.is_host() && watch.owner.has_ceiling;
         let is_spread = team.here < team.roster && tables_add_up(team.here, team.roster, case.liars);
@@ -276,6 +275,7 @@ impl Assessor<'_> {
                 let is_open = watch.open.is_some();
                 let is_told = kinds.any(|it| is_among(shape, risen, it));
                 let presumed = (!is_told).then(|| tiers::presumed(shape, case.key, limits));
+                let is_wide = inside.is_none_or(|carpet| is_vector_of(shape, carpet));
                 let mut is_doubted = false;
                 // Among so many keys with no normal, some always fill a short window by chance.
                 let is_long = window + 1 == WINDOWS_MS.len();
@@ -289,7 +289,7 @@ impl Assessor<'_> {
                     let is_wary = may_suspect && watch.key.is_host();
                     let demand = if is_wary { lowest } else { demand };
                     if self.doubted_ms.get().is_none() && case.could_stand(&table, case.liars, demand) {
-                        view.complete(&mut table);
+                        view.complete(&mut table, is_wide);
                         self.is_suspect.set(self.is_suspect.get() || is_wary && case.is_suspect(&table));
                         is_doubted = case.weigh(&table).is_some_and(|found| found.is_confirmed);
                     }
@@ -299,7 +299,7 @@ impl Assessor<'_> {
                 let own_liars = case.liars.min(team.here - 1);
                 let stands_here = is_spread && table.iter().any(|it| case.could_stand(it, own_liars, demand));
                 let table = table.map(|mut table| {
-                    view.complete(&mut table);
+                    view.complete(&mut table, is_wide);
                     table
                 });
                 let found = table.as_ref().and_then(|table| case.weigh_part(table, &depths));
@@ -338,7 +338,8 @@ impl Assessor<'_> {
                     confirmed.extend(is_confirmed.then_some(shape));
                     combine(&mut finding, found);
                 }
-                if found.is_some() && !is_confirmed && inside.is_none() {
+                // One router may need a longer window than all of them do.
+                if finding.as_ref().is_some_and(|it| !it.is_confirmed) && inside.is_none() {
                     self.note_flooded(&case, &table);
                 }
                 if window == 0 && !is_confirmed {
@@ -405,6 +406,11 @@ fn is_among(shape: Shape, risen: u32, kinds: Kinds) -> bool {
     let has_answers = risen >> Class::Service as u32 & 1 == 1;
     let is_answers = has_answers && matches!(shape, Shape::Surge | Shape::OneSize(Class::Service, _));
     kinds.has(tiers::vector(shape)) || is_answers && kinds.has(Vector::Dns)
+}
+
+fn is_vector_of(shape: Shape, flood: &Finding) -> bool {
+    let is_reflected = |vector: &Vector| shape.is_amplified() && *vector > Vector::Reflection;
+    flood.vectors.iter().any(|vector| *vector == tiers::vector(shape) || is_reflected(vector))
 }
 
 /// A flood's age, with the strays that were skipped. One that fills its window may be of any age.

@@ -17,6 +17,8 @@ use super::trim::trimmed;
 const LEAST_BITS: u8 = 3;
 /// A flood on this share of a prefix is a carpet, however loud each host is.
 const DENSITY: f32 = 0.125;
+/// So many destinations of an even carpet hardly ever look like a narrower one.
+const TELLING: f32 = 24.0;
 /// The most carpets that are told apart in one block. More would be spread over it.
 pub const MOST: usize = 8;
 
@@ -89,6 +91,27 @@ pub(super) fn share(key: IpNet, victim: IpNet, part: &Part) -> f32 {
     listed.clone().filter(|host| own.contains(host)).count() as f32 / listed.count() as f32
 }
 
+/// How many of the destinations that a table lists are in a set, without the loudest rows.
+fn listed(table: &Table, loudest: usize, is_in: &dyn Fn(u16) -> bool) -> f32 {
+    trimmed(
+        table.rows.iter().map(|row| row.hosts.iter().filter(|&&host| is_in(host)).count() as f32),
+        loudest,
+    )
+}
+
+/// The share of a table's samples that went to its commonest host, without the loudest rows.
+pub(super) fn share_of_one_host(table: &Table, loudest: usize) -> f32 {
+    let count = |is_in: &dyn Fn(u16) -> bool| listed(table, loudest, is_in);
+    // Only a host that has most of some row can have most of all, and it is that row's median.
+    let median = |row: &Row| {
+        let mut hosts = row.hosts.clone();
+        hosts.sort_unstable();
+        hosts.get(hosts.len() / 2).copied()
+    };
+    let medians: BTreeSet<_> = table.rows.iter().filter_map(median).take(super::rule::ROWS).collect();
+    medians.into_iter().map(|it| count(&|host| host == it)).fold(0.0, f32::max) / count(&|_| true).max(1.0)
+}
+
 /// The part of a table that went to some of its hosts. What is normal or explained may all belong to that part.
 pub(super) fn cut(table: &Table, is_kept: impl Fn(u16) -> bool) -> Table {
     let distinct = |hosts: &[u16]| hosts.iter().collect::<BTreeSet<_>>().len() as f32;
@@ -127,10 +150,7 @@ pub(super) fn extent(
     loudest: usize,
     floors: f32,
 ) -> Option<Extent> {
-    let count = |is_in: &dyn Fn(u16) -> bool| {
-        let each = table.rows.iter().map(|row| row.hosts.iter().filter(|&&host| is_in(host)).count() as f32);
-        trimmed(each, loudest)
-    };
+    let count = |is_in: &dyn Fn(u16) -> bool| listed(table, loudest, is_in);
     let samples = trimmed(table.rows.iter().map(|row| row.samples as f32), loudest);
     let spread = trimmed(table.rows.iter().map(|row| row.spread as f32), loudest);
     let normal = table.normal + trimmed(table.rows.iter().map(|row| row.normal.max(0.0)), loudest);
@@ -143,11 +163,14 @@ pub(super) fn extent(
     let deepest =
         next.map_or(16, |next| next - key.prefix_len() - 1).min(bits.checked_sub(LEAST_BITS)?).min(12);
     let deepest = if is_hashed(key) { 0 } else { deepest };
-    let mut path = 0u32;
+    let (mut path, mut is_apart) = (0u32, true);
     for depth in 0..=deepest {
         let half_of = |host: u16| u32::from(host) >> (15 - depth);
         let halves = [0, 1].map(|side| count(&|host| half_of(host) == 2 * path + side));
         if !halves.into_iter().all(stands) {
+            // A few samples of an even carpet can fall nearly all in one half.
+            let strays = halves[0].min(halves[1]) - calm - 2.0 * calm.sqrt();
+            is_apart = strays <= 0.0 || halves[0].max(halves[1]) >= TELLING;
             path = 2 * path + u32::from(halves[1] > halves[0]);
             continue;
         }
@@ -160,6 +183,9 @@ pub(super) fn extent(
             count(&|host| half_of(host) == 2 * path + side && Some(part_of(host) % 16) != loudest)
         });
         let is_open = open.contains(&prefix);
+        if !(is_apart || is_open) {
+            return None;
+        }
         let is_wide = if is_open { quiet.into_iter().any(stands) } else { quiet.into_iter().all(stands) };
         let is_lopsided = |side: u32| {
             let [a, b] = [0, 1].map(|at| count(&|host| part_of(host) / 4 == 4 * path + 2 * side + at));
@@ -169,7 +195,10 @@ pub(super) fn extent(
             is_wide && is_spread(samples, normal, spread, (1u32 << (bits - depth)) as f32, floors);
         let may_be_two = match is_carpet {
             true => !is_open && is_lopsided(0) && is_lopsided(1),
-            false => !is_wide || parts.iter().filter(|&&hosts| hosts == 0.0).count() >= 8,
+            false => {
+                halves[0] + halves[1] >= TELLING
+                    && (!is_wide || parts.iter().filter(|&&hosts| hosts == 0.0).count() >= 8)
+            }
         };
         let louder = u32::from(halves[1] > halves[0]);
         let sides = [louder, 1 - louder].into_iter().filter(|_| may_be_two && depth < deepest);

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use floodwatch_judge::victims::carpet::{self, block_lengths};
 use floodwatch_judge::victims::rule::add_vectors;
-use floodwatch_model::claim::Part;
+use floodwatch_model::claim::{Finding, Part};
 use ipnet::IpNet;
 
 use super::{Assessor, Team};
@@ -36,7 +36,7 @@ impl Assessor<'_> {
             self.backdate(&mut entries);
             entries
         };
-        let weigh = |entries: &[Entry], inside: Option<IpNet>| {
+        let weigh = |entries: &[Entry], inside: Option<&Finding>| {
             let all = inside.map(|_| self.candidates(watch, candidates.len(), false));
             let candidates = all.as_ref().map_or(candidates, |all| &all[..candidates.len()]);
             self.part(watch, team, &self.strands(watch, entries), candidates, inside)
@@ -100,7 +100,7 @@ impl Assessor<'_> {
         found.sort_by_key(|it| it.0);
         let by_itself = |(victim, part): (IpNet, Part)| {
             let hosts = carpet::hosts(key, victim);
-            let own = weigh(&gather(&|host| hosts.contains(&host)), Some(victim));
+            let own = weigh(&gather(&|host| hosts.contains(&host)), part.finding.as_ref());
             let is_as_sure = |own: &Part| {
                 own.finding
                     .as_ref()

@@ -26,8 +26,8 @@ const CONNECTION_PPS: f32 = 2e3;
 const LONG_FOR_EACH_SHORT: f32 = 8.0;
 
 impl View<'_> {
-    /// Fills in the rest of a table whose figures are promising.
-    pub fn complete(&self, table: &mut Table) {
+    /// Fills in the rest of a table whose figures are promising. In a block, a flood that `is_wide` lasts only while it is.
+    pub fn complete(&self, table: &mut Table, is_wide: bool) {
         let (sieve, mut shaped, rows) = (self.sieve(table.shape), Vec::new(), &mut table.rows);
         let shared = table.normal / rows.iter().filter(|row| row.samples > 0).count() as f32;
         let mut strands = self.strands.iter();
@@ -38,7 +38,7 @@ impl View<'_> {
             shaped.clear();
             shaped.extend(strand.entries.iter().filter(|entry| sieve.passes(entry)));
 
-            self.describe(row, &shaped, shared);
+            self.describe(row, &shaped, shared, is_wide);
             row.reflectors = reflectors(&shaped, strand.entries);
             row.lacks_flags = strand.router.lacks_flags;
             // Uploads show by their pushes, but not in cached flows.
@@ -59,7 +59,7 @@ impl View<'_> {
     }
 
     /// Fills in when the samples came, from where, and to whom. `shared` is its part of the normal of no row.
-    fn describe(&self, row: &mut Row, shaped: &[&Entry], shared: f32) {
+    fn describe(&self, row: &mut Row, shaped: &[&Entry], shared: f32, is_wide: bool) {
         // Only the first few are sent. Steps of a large prime spread those over the window.
         let scattered = || (0..shaped.len()).map(|at| shaped[at * 1_000_003 % shaped.len()]);
         // A flood's samples are thinned where they are many, and the calm ones around it are not. So strays are
@@ -80,7 +80,7 @@ impl View<'_> {
             row.hosts = scattered().map(|entry| entry.host).collect();
             // A carpet that has narrowed to a few hosts is over.
             let mut distinct = Vec::new();
-            let wanted = (shaped.len() / 32).min(8);
+            let wanted = if is_wide { (shaped.len() / 32).min(8) } else { 0 };
             let has_enough = |entry: &&&Entry| {
                 if !distinct.contains(&entry.host) {
                     distinct.push(entry.host);

@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::network::{ALWAYS, Network, Setup, Stream, WARM, layouts, net, stream};
-use crate::packets::{GRE_HUB, ICMP, NTP, Packet, SYN, WEB};
+use crate::packets::{GAME, GRE_HUB, ICMP, NTP, Packet, SYN, WEB};
 
 pub fn seeds() -> std::ops::Range<u64> {
     0..std::env::var("CARPET_SEEDS").map_or(40, |count| count.parse().unwrap())
@@ -96,6 +96,17 @@ fn a_carpet_on_any_run_of_addresses_is_named_throughout() {
 }
 
 #[test]
+fn a_thin_carpet_is_not_first_named_by_one_of_its_halves() {
+    for setup in layouts() {
+        for seed in 0..100 {
+            let streams = [stream([SYN, NTP][seed as usize % 2], "10.1.0.0/24", 3e5, 0..8, 17.0..24.0)];
+            let mut network = Network::new(Setup { seed, weight: 8192, ..setup.clone() }, streams);
+            assert_eq!(network.run(24.0).victims(), [net("10.1.0.0/24")], "{:?}", network.setup);
+        }
+    }
+}
+
+#[test]
 fn two_carpets_far_apart_keep_their_own_names_vectors_sizes_and_ends() {
     let pairs = [
         ["10.1.0.0/18", "10.1.192.0/19"],
@@ -155,6 +166,38 @@ fn a_flood_on_one_host_of_a_carpet_is_among_its_vectors() {
             let mut network = Network::new(setup.clone(), streams);
             let flood = network.run(45.0).assert_one(carpet, WARM..30.5, 40.0..41.0);
             assert_eq!(flood.vectors, [Vector::Syn, Vector::Ntp], "{setup:?}");
+        }
+    }
+}
+
+#[test]
+fn so_is_a_very_heavy_one() {
+    for setup in layouts() {
+        for (packet, vector) in [(SYN, Vector::Syn), (GAME, Vector::Udp)] {
+            let streams = [
+                stream(NTP, "10.1.2.0/24", 1.6e5, 0..8, WARM..38.0),
+                stream(packet, "10.1.2.9", 2e7, 0..8, 33.0..37.0),
+            ];
+            let mut network = Network::new(setup.clone(), streams);
+            let flood = network.run(45.0).assert_one("10.1.2.0/24", WARM..32.0, 39.0..41.0);
+            assert_eq!(flood.vectors, [vector, Vector::Ntp], "{setup:?}");
+        }
+    }
+}
+
+#[test]
+fn so_is_one_under_the_carpets_limits_unless_it_is_spread_too() {
+    for setup in layouts() {
+        for (packet, vector, pps) in [(GAME, Vector::Udp, 7.5e5), (SYN, Vector::Syn, 3.8e4)] {
+            for (to, is_named) in [("10.1.2.9", true), ("10.1.0.0/16", false)] {
+                let streams = [
+                    stream(NTP, "10.1.0.0/16", 8e5, 0..8, WARM..45.0),
+                    stream(packet, to, pps, 0..8, 33.0..44.0),
+                ];
+                let mut network = Network::new(setup.clone(), streams);
+                let flood = network.run(50.0).assert_one("10.1.0.0/16", WARM..30.5, 47.0..48.0);
+                assert_eq!(flood.vectors.contains(&vector), is_named, "{setup:?}: {vector:?} to {to}");
+            }
         }
     }
 }

@@ -1,9 +1,9 @@
 //! A service that does not change stays normal, whenever its routers are heard.
 
-use floodwatch_model::sample::Delivery;
+use floodwatch_model::sample::{Delivery, Sample};
 
-use crate::network::{ALWAYS, Network, Setup, layouts, stream};
-use crate::packets::{GRE_HUB, SYN};
+use crate::network::{ALWAYS, Network, Setup, WARM, layouts, stream};
+use crate::packets::{GRE_HUB, Packet, SPRAY, SYN};
 
 const HOST: &str = "10.1.2.3";
 
@@ -64,4 +64,13 @@ fn the_eldest_router_cannot_make_the_others_cold() {
         }
         network.run(75.0).assert_calm();
     }
+}
+
+#[test]
+fn an_unconfirmed_flood_through_several_routers_is_not_learned() {
+    let tunnels: Packet = |rng| Sample { destination_port: 51_820, ..SPRAY(rng) };
+    let streams =
+        [stream(tunnels, HOST, 3.6e4, 0..3, WARM..90.0), stream(tunnels, HOST, 6e4, 0..5, 90.0..120.0)];
+    let mut network = Network::new(Setup { routers: 12, liars: 3, ..Setup::default() }, streams);
+    network.run(140.0).assert_one(HOST, 90.0..96.0, 120.0..136.0);
 }
