@@ -423,23 +423,16 @@ fn known_bug_a_flood_that_only_a_removed_server_kept_is_lost() {
 
 #[test]
 fn a_flood_is_written_within_a_quarter_of_a_second_whatever_was_written_before() {
-    // How long the quorum has been lost, and how long ago another attack's peak rose.
-    let peaks = (0..250).step_by(50).map(|before_ms| (0, before_ms));
-    for (lost_ms, before_ms) in peaks.chain([(1500, 1000), (1500, 50)]) {
+    for peak_after_ms in (0..250).step_by(50) {
         let mut cluster = Cluster::calm();
         cluster.flood(0, C, 100_000);
-        cluster.run(500);
-        cluster.cut_off(&[0]);
-        cluster.run(lost_ms);
-        cluster.flood(0, C, 150_000);
-        cluster.run(before_ms);
+        cluster.run(520);
+        cluster.are_disks_stuck = true;
         cluster.flood(0, A, 100_000);
-        cluster.run(250);
-        [A, C].into_iter().for_each(|victim| cluster.stop(0, victim));
-        cluster.restart(0);
-        cluster.cut_off(&[]);
-        cluster.run(20_000);
-        assert!(cluster.story().concat().contains(A), "{lost_ms} {before_ms}");
+        cluster.run(peak_after_ms);
+        cluster.flood(0, C, 150_000);
+        cluster.run(250 - peak_after_ms);
+        assert!(cluster.hosts[0].kept.windows(4).any(|it| it == [192, 0, 2, 1]), "{peak_after_ms}");
     }
 }
 

@@ -5,7 +5,7 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::wire::note::{Kinds, Note};
 
 use crate::network::{Network, Setup, Stream, WARM, layouts, net, stream};
-use crate::packets::{ACK, GAME, ICMP, SYN, WEB};
+use crate::packets::{ACK, GAME, ICMP, NTP, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
 
@@ -27,6 +27,21 @@ fn a_carpet_that_has_stopped_takes_no_vector_from_a_flood_on_its_host() {
             Network::new(setup.clone(), [carpet, stream(ICMP, HOST, 1e6, 0..8, 34.0 + pause_s..40.0)]);
         let vectors: Vec<_> = network.run(45.0).attacks.iter().map(|it| it.flood.vectors.clone()).collect();
         assert_eq!(vectors, [[Vector::Syn], [Vector::Icmp]], "{setup:?} {pause_s}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it has the earlier vector")]
+fn known_bug_a_narrower_carpet_takes_the_vector_of_one_that_has_just_stopped() {
+    let (wide, narrow) = ("10.1.0.0/22", "10.1.2.0/24");
+    // The narrow one was attacked lately, so its sender finds it within the wide one too.
+    let floods = [(NTP, narrow, WARM..33.0), (NTP, wide, 41.0..43.0), (SYN, narrow, 43.75..50.0)];
+    let streams = floods.map(|(packet, victim, when)| stream(packet, victim, 3.5e5, 1..6, when));
+    let mut network = Network::new(Setup { seed: 0, weight: 512, ..Setup::default() }, streams);
+    for step in 4375..4500 {
+        let told = network.run(f64::from(step) / 100.0).region.latest.take();
+        let vectors = told.filter(|it| it.victim == Some(net(narrow))).map(|it| it.vectors);
+        assert_ne!(vectors, Some(vec![Vector::Syn, Vector::Ntp]), "it has the earlier vector");
     }
 }
 

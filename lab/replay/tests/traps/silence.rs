@@ -7,7 +7,7 @@ use floodwatch_model::time::Mono;
 use rand::SeedableRng;
 
 use crate::network::{Attack, Cache, Network, Setup, WARM, layouts, net, stream};
-use crate::packets::{ACK, NTP, SYN};
+use crate::packets::{NTP, SYN};
 
 const HOST: &str = "10.1.2.3";
 
@@ -118,10 +118,10 @@ fn witnesses_whose_samples_come_late_or_blurred_neither_end_an_attack_nor_learn_
 fn stalls_that_lose_nothing_neither_end_a_thin_floods_attack_nor_hold_it() {
     for senders in [1, 2] {
         let setup = Setup { senders, weight: 4096, ..Setup::default() };
-        let mut network = Network::new(setup, [stream(ACK, HOST, 2.4e5, 0..8, WARM..90.0)]);
+        let mut network = Network::new(setup, [stream(NTP, HOST, 4e4, 0..8, WARM..90.0)]);
         for at in (12..130).step_by(10).map(f64::from) {
             let [from, to] = [at - 2.0, at - 1.9].map(|at| Mono(Duration::from_secs_f64(at)));
-            let samples = &[Sample { weight: 4096, ..ACK(&mut SeedableRng::seed_from_u64(1)) }];
+            let samples = &[Sample { weight: 4096, ..NTP(&mut SeedableRng::seed_from_u64(1)) }];
             for (routers, tracker) in &mut network.run(at).region.trackers {
                 let late = Delivery { from, to, samples, is_slow: false };
                 (0..routers.len()).for_each(|router| tracker.on_delivery(router, &late));
