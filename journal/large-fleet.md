@@ -66,7 +66,7 @@ Now they go together. A region's first alarm never waits, other new attacks wait
 On 32 cores all 960 attacks with a deadline met it, in all three runs, at a median of 87 to 89 ms, and the three servers took 2.6 cores.
 
 Availability there was 99.0 and 99.1%. The drill timed a verdict and the status behind it apart, and took the union of those microseconds over 1,000 readers. We took that for most of what was missing.
-It was a quarter: with one time for both, the figure is 99.25%. The rest is not explained. A reader's two streams may be read one after the other, or a chunk may end before its status.
+It was a quarter: with one time for both, the figure is 99.25%. [The rest](bugs/busy-readers-read-unknown.md) lies between a verdict and its status too.
 With 10 readers the same scenario gives 99.98%, in three runs on 32 cores. The figure counts a moment as lost if any one reader has no status, so it falls with their number.
 
 With 22,400 attacks open, `attacks --json` once printed nothing. It does so again with 24 busy loops on the four cores of its only server. It then exits 2, and says on standard error that the server is stalled.

@@ -306,18 +306,52 @@ fn a_collector_whose_key_was_replaced_is_heard_by_a_server_that_has_no_revision_
     wait_for("a note for its reports", || network.collector_log(0).contains(" answers\n"));
 }
 
-#[test]
-fn a_collector_whose_key_a_restore_has_lost_goes_back_to_the_key_in_its_file() {
+/// The collectors get a new key, and `meanwhile` acts. Then the servers are restored from before.
+fn restored_from_before_a_new_key(meanwhile: impl FnOnce(&mut Network)) -> Network {
     let mut network = Network::start("http");
     network.site.run("backup --config admin.toml early.backup", 0);
     let early = fs::read(network.site.path("cluster.toml")).unwrap();
     network.site.edit(|file| file.collectors.iter_mut().for_each(|it| it.generations = Some(vec![0, 1])));
     network.change("");
+    meanwhile(&mut network);
     network.site.wipe(&TRIO);
     fs::write(network.site.path("cluster.toml"), early).unwrap();
     network.site.ledger(0, "restore early.backup", 0);
     network.site.start(&TRIO);
-    network.site.wait_until_reading(Status::Clear);
+    network
+}
+
+#[test]
+fn a_collector_whose_key_a_restore_has_lost_goes_back_to_the_key_in_its_file() {
+    restored_from_before_a_new_key(|_| {}).site.wait_until_reading(Status::Clear);
+}
+
+#[test]
+#[should_panic(expected = "they are heard")]
+fn known_bug_collectors_that_have_no_key_of_a_restored_revision_need_their_files() {
+    let network = restored_from_before_a_new_key(|network| {
+        network.stop_collectors();
+        Site::copy(network.site.path("collectors"), network.site.path("far"));
+        network.restart_collectors();
+    });
+    wait_for("the new ledger", || network.site.get(0, "/readyz").is_some());
+    std::thread::sleep(3 * SETTLE);
+    assert!(network.site.status(0).is_some_and(|it| it.status == Status::Clear), "they are heard");
+}
+
+#[test]
+#[should_panic(expected = "it stays clear")]
+fn known_bug_a_cell_of_new_routers_makes_its_region_unknown_until_they_have_learned() {
+    let network = Network::start("http");
+    network.traffic.lock().unwrap().routers.extend(111..=116);
+    network.write_roster(&[("c0", 101..=106), ("c1", 111..=116)]);
+    network.change("--roster roster.csv");
+    let began = std::time::Instant::now();
+    while began.elapsed() < SETTLE {
+        let status = network.site.status(0).expect("it answers");
+        assert!(status.status == Status::Clear, "it stays clear: {:?}", status.reason);
+        std::thread::sleep(crate::support::PAUSE);
+    }
 }
 
 #[test]

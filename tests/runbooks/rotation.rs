@@ -266,19 +266,37 @@ fn known_bug_under_a_companys_authority_a_member_whose_peers_were_all_replaced_n
     assert!(is_ready(), "it needs no file");
 }
 
-#[test]
-fn under_a_companys_authority_a_dead_member_is_replaced_on_another_host() {
-    let (mut site, company, host) = under_a_company();
-    let past = site.alarm_after(&[]);
-
+/// Empties its disk, and gives it the files for another host.
+fn move_s2(site: &mut Site, company: &Company, host: &str) {
     site.wipe(&[2]);
     let other = host.replacen("127.1", "127.", 1);
     site.revise(|file| {
         let moved = &mut file.servers[2];
-        moved.peer = moved.peer.to_string().replace(&host, &other).parse().unwrap();
-        moved.api = moved.api.as_str().replace(&host, &other).parse().unwrap();
+        moved.peer = moved.peer.to_string().replace(host, &other).parse().unwrap();
+        moved.api = moved.api.as_str().replace(host, &other).parse().unwrap();
     });
-    company.issue(&site, 2, &[&other], 365);
+    company.issue(site, 2, &[&other], 365);
+}
+
+#[test]
+#[should_panic(expected = "they need no file")]
+fn known_bug_under_a_companys_authority_members_with_no_quorum_need_the_file_that_moves_a_member() {
+    let (mut site, company, host) = under_a_company();
+    site.kill(&[2]);
+    site.start(&[1]);
+    site.wait_for_reason(1, "waiting for ledger members s2");
+    move_s2(&mut site, &company, &host);
+    site.start(&[2]);
+    let is_ready = || site.get(1, "/readyz").is_some();
+    wait_for("their answer to it", || is_ready() || site.log(1).contains("certificate is not that of"));
+    assert!(is_ready(), "they need no file");
+}
+
+#[test]
+fn under_a_companys_authority_a_dead_member_is_replaced_on_another_host() {
+    let (mut site, company, host) = under_a_company();
+    let past = site.alarm_after(&[]);
+    move_s2(&mut site, &company, &host);
     site.start(&[2]);
     site.apply(0);
     site.kill(&[0]);

@@ -161,3 +161,13 @@ fn known_bug_a_new_reader_shows_an_alarm_on_the_lease_of_a_server_that_is_behind
 fn known_bug_a_new_reader_shows_clear_on_the_leases_of_servers_that_are_behind() {
     assert_eq!(beside_servers_that_are_behind(1, 1_000), Status::Unknown, "its lease has run out");
 }
+
+#[test]
+#[should_panic(expected = "it is known")]
+fn known_bug_a_busy_reader_reads_unknown_between_a_verdict_and_its_status() {
+    let mut board = Board::default();
+    board.on_statuses(at(0, 0), 0, &statuses(0, 2, 0));
+    assert_eq!(read(&board, at(10, 0)).status, Status::Attack);
+    board.on_verdict(&attack(4));
+    assert_eq!(read(&board, at(10, 0)).status, Status::Attack, "it is known");
+}

@@ -3,6 +3,7 @@
 #[expect(dead_code, reason = "the other test programs use the rest")]
 mod stage;
 
+use floodwatch_modelcheck::cluster::{Cluster, Pace};
 use floodwatch_modelcheck::server::{Input, Shape};
 use stage::*;
 
@@ -38,4 +39,15 @@ fn known_bug_a_fenced_member_cannot_stand_in_for_one_that_fails() {
     cluster.run_for(65 * SECOND);
     cut_off(&mut cluster, &[0]);
     assert!(commits(&mut cluster, 1, 5 * SECOND), "two of three go on");
+}
+
+#[test]
+#[should_panic(expected = "they are ready in five round trips")]
+fn known_bug_five_members_that_start_at_once_across_a_continent_take_longer_than_three() {
+    let is_ready_in_time = |members, seed| {
+        let mut cluster = Cluster::new(Shape::new(members, 0), wan(), Pace::new(MS, MS), seed);
+        cluster.run_until(5 * 64 * MS, Cluster::is_at_rest)
+    };
+    assert!((0..20).all(|seed| is_ready_in_time(3, seed)), "three are");
+    assert!((0..20).all(|seed| is_ready_in_time(5, seed)), "they are ready in five round trips");
 }

@@ -338,6 +338,16 @@ fn machines_that_show_nothing_and_lost_the_same_time_count_as_restored_together(
     assert_eq!([bereaved.0.promises.breach.is_some(), restored.0.promises.breach.is_some()], [false, true]);
 }
 
+#[test]
+#[should_panic(expected = "a shown slot stays")]
+fn known_bug_a_snapshot_that_is_resumed_with_no_sign_loses_a_shown_slot() {
+    let mut script = Script::new(3, None);
+    restore_beside_a_pause(&mut script);
+    script.propose(2, 9);
+    script.meet(&[2, 1]);
+    assert_eq!(script.0.promises.breach, None, "a shown slot stays");
+}
+
 /// Of five, 0, 1 and 4 commit. Restored, 1 promises a rival, which lets 2 and 3 vote, and 4 follow them.
 fn promise_before_hearing(script: &mut Script) {
     let machine = script.0.snapshot(1);
