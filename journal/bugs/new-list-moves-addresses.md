@@ -16,6 +16,6 @@ It also let any cold key under a longer listed prefix take the kinds of an attac
 
 **Still open.** A new prefix's standing traffic can be named if the collector restarts from normals that were saved before it had picked that traffic. Two `known_bug_` tests show it. The first fix also caused [a third regression](relisted-part-stays-an-attack.md).
 
-**Cost.** A block that gains addresses is cold for 11 s, unless it is under attack. A router that is silent at such a revision learns anew when it returns. Long cached flows whose first record comes over 8 s after the revision can still be named.
+**Cost.** A block that gains addresses is cold for 11 s, unless it is under attack. A router that is silent at such a revision learns anew when it returns.
 
 **Test.** `traffic_that_a_new_list_counts_for_another_key_is_no_rise`, the tests after it and `a_carpet_whose_prefix_is_listed_in_parts_stays_an_attack`, in `lab/replay/tests/traps/revisions.rs`.

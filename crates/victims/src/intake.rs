@@ -58,7 +58,7 @@ struct Step {
 pub struct Intake {
     pub routers: Vec<Router>,
     pub prefixes: Arc<Prefixes>,
-    /// Those that recent revisions have added to, and when.
+    /// Those that recent revisions have added to or lowered, and when.
     former_lists: Vec<(Millis, Arc<Prefixes>)>,
     pub cares: [Care; CLASSES],
     pub counters: Counters,

@@ -6,6 +6,7 @@ mod sizes;
 use floodwatch_judge::victims::rule;
 use floodwatch_judge::victims::tiers::{self, Demand};
 use floodwatch_judge::victims::trim::trimmed;
+use floodwatch_model::attack::Vector;
 use floodwatch_model::claim::Class::{self, *};
 use floodwatch_model::claim::{CLASSES, Row, Shape, Size, Table, WINDOWS_MS};
 
@@ -292,11 +293,16 @@ impl View<'_> {
     fn sieve(&self, shape: Shape) -> Sieve {
         let (classes, demand) = (classes(shape), Demand::of(shape));
         let is_volume = shape == Shape::Volume;
+        // A service of UDP can bring some handshakes with it, but a flood of UDP is no service.
+        let is_beside_udp = matches!(shape, Shape::Only(Syn | SynAck | Rst | OddFlags))
+            && self.watch.open.is_some_and(|kinds| kinds.has(Vector::Udp));
+        let explains_nothing = |class| is_volume || is_beside_udp && matches!(class, Udp | Service | Quic);
         Sieve {
             shape,
             class: classes[0],
             is_of: Class::ALL.map(|class| classes.contains(&class)),
-            explains: Class::ALL.map(|class| if is_volume { 0.0 } else { demand.explained_by(class) }),
+            explains: Class::ALL
+                .map(|class| if explains_nothing(class) { 0.0 } else { demand.explained_by(class) }),
             served: matches!(shape, Shape::Spray(_))
                 .then(|| self.commonest(Udp, |entry| entry.port.into()))
                 .flatten(),

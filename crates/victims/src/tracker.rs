@@ -177,7 +177,9 @@ impl Tracker {
         }
         self.notice_stall();
         let sender = &mut self.intake.routers[router];
-        if self.in_maintenance.contains(&sender.vantage) {
+        // Headers that cannot be read show no lull at any destination.
+        let is_blank = !delivery.samples.is_empty() && delivery.samples.iter().all(|it| it.destination == 0);
+        if is_blank || self.in_maintenance.contains(&sender.vantage) {
             return;
         }
         if std::mem::replace(&mut sender.is_slow, delivery.is_slow) != delivery.is_slow {

@@ -64,12 +64,12 @@ impl Intake {
         let guards = self.prefixes.guard_places();
         let moved = |((guard, vantage), at)| Some(((*guards.get(&before.guard(guard).0)?, vantage), at));
         self.active = mem::take(&mut self.active).into_iter().filter_map(moved).collect();
-        if self.prefixes.has_added(&before) {
+        if self.prefixes.has_added(&before) || self.prefixes.is_finer_than(&before) {
             self.on_added(now, before);
         }
     }
 
-    /// Some keys have addresses that they lacked under the `former` list.
+    /// Some keys have addresses that they lacked under the `former` list, or much lower limits.
     fn on_added(&mut self, now: Millis, former: Arc<Prefixes>) {
         for watch in self.watches.iter_mut().filter(|watch| !watch.key.is_host() && !watch.is_attacked) {
             if self.prefixes.has_added_to(watch.key, &former) {
@@ -94,9 +94,10 @@ impl Intake {
         owners.any(|owner| !owner.is_exempt && owner.length <= block.length())
     }
 
-    /// Whether a recent revision has given it addresses.
+    /// Whether a recent revision has given it addresses, or a count that its usual traffic may pass.
     pub(super) fn is_new(&self, key: Key) -> bool {
-        self.former_lists.iter().any(|(_, former)| self.prefixes.has_added_to(key, former))
+        let mut lists = self.former_lists.iter().map(|it| &it.1);
+        lists.any(|former| self.prefixes.has_added_to(key, former) || self.prefixes.has_lowered(key, former))
     }
 
     /// A part that leaves an attacked block cannot learn until its flood is over, and could not tell when that is.

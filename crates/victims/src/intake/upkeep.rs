@@ -30,7 +30,7 @@ impl Intake {
     }
 
     /// For how long a key that is picked now is known to have stayed under the count. One that has only just got its
-    /// addresses may always have been busy. So may one that a carpet has covered since before busy keys were picked.
+    /// addresses or limits may always have been busy. So may one that a carpet has covered since before busy keys were picked.
     fn unseen_ms(&self, now: Millis, key: Key, owner: Match) -> u64 {
         let unseen_ms = self.counters.unseen_ms();
         let mut blocks = key.blocks(owner.length).filter_map(|block| Some(&self.watches[self.place(block)?]));

@@ -306,3 +306,15 @@ fn an_ntp_flood_is_also_udp_only_if_much_of_it_is_short() {
         );
     }
 }
+
+#[test]
+fn a_flood_of_udp_explains_no_flood_of_handshakes() {
+    for setup in layouts() {
+        let streams = [stream(SPRAY, HOST, 3e6, 0..8, WARM..40.0), stream(SYN, HOST, 2e5, 0..8, 32.0..40.0)];
+        let mut network = Network::new(setup, streams);
+        assert_eq!(
+            network.run(45.0).assert_one(HOST, WARM..30.2, 41.0..43.0).vectors,
+            [Vector::Syn, Vector::Udp]
+        );
+    }
+}

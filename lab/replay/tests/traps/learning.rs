@@ -74,3 +74,21 @@ fn an_unconfirmed_flood_through_several_routers_is_not_learned() {
     let mut network = Network::new(Setup { routers: 12, liars: 3, ..Setup::default() }, streams);
     network.run(140.0).assert_one(HOST, 90.0..96.0, 120.0..136.0);
 }
+
+#[test]
+fn headers_that_could_not_be_read_were_no_lull() {
+    for from in [0.0, WARM] {
+        let streams =
+            [stream(GRE_HUB, HOST, 1e5, 1..4, 0.0..from), stream(GRE_HUB, HOST, 1e5, 1..4, 150.0..f64::MAX)];
+        let mut network = Network::new(Setup::default(), streams);
+        network.run(from).silent = 1..4;
+        let samples = [Sample { weight: 1024, length: 600, ..Sample::default() }; 3];
+        for tenths in (10.0 * from) as u32..1500 {
+            let (from, to) = (network.now(), network.run(f64::from(tenths + 1) / 10.0).now());
+            let delivery = Delivery { from, to, samples: &samples, is_slow: false };
+            (1..4).for_each(|router| network.region.on_delivery(0, router, &delivery));
+        }
+        network.silent = 0..0;
+        network.run(180.0).assert_calm();
+    }
+}

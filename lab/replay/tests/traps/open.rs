@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use floodwatch_model::groups::Listing;
 use floodwatch_model::sample::{Delivery, Sample};
 use floodwatch_model::time::Mono;
 use rand::SeedableRng;
@@ -117,4 +118,87 @@ fn known_bug_a_flood_whose_samples_are_all_seconds_late_has_no_name() {
         (0..3).for_each(|router| network.region.on_delivery(0, router, &delivery));
     }
     assert!(!network.attacks.is_empty(), "it has no name");
+}
+
+#[test]
+#[should_panic(expected = "it has no name")]
+fn known_bug_a_carpet_of_bare_acks_is_thinned_away() {
+    let mut network =
+        Network::new(Setup::default(), [stream(ACK, "10.1.2.0/24", 2.8e5, 0..8, WARM..FOREVER)]);
+    assert!(!network.run(60.0).attacks.is_empty(), "it has no name");
+}
+
+#[test]
+#[should_panic(expected = "it ended")]
+fn known_bug_a_carpet_that_weakens_to_a_thin_one_ends_and_begins_again() {
+    let spray = |pps, when| stream(SPRAY, "10.1.2.0/24", pps, 0..8, when);
+    let streams = [spray(9e5, WARM..40.0), spray(3.6e4, WARM..FOREVER)];
+    let mut network = Network::new(Setup { weight: 4096, ..Setup::default() }, streams);
+    assert!(network.run(60.0).attacks.iter().all(|attack| attack.ended.is_none()), "it ended");
+}
+
+#[test]
+#[should_panic(expected = "it ended")]
+fn known_bug_the_sites_of_a_thin_ipv6_carpet_end_in_mid_flood() {
+    for seed in 0..16 {
+        let setup = Setup { routers: 24, senders: 2, weight: 8192, seed, ..Setup::default() };
+        let flood = stream([SYN, NTP][seed as usize % 2], "2001:db8:10::/46", 3e5, 0..24, 17.0..FOREVER);
+        assert!(
+            Network::new(setup, [flood]).run(45.0).attacks.iter().all(|it| it.ended.is_none()),
+            "it ended"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "it has two names")]
+fn known_bug_a_very_thin_carpet_is_now_and_then_named_by_its_half_first() {
+    for seed in 0..400 {
+        let flood = stream([SYN, NTP][seed as usize % 2], "10.1.0.0/26", 2e5, 0..8, 17.0..FOREVER);
+        let mut network = Network::new(Setup { weight: 8192, seed, ..Setup::default() }, [flood]);
+        assert!(network.run(24.0).attacks.len() < 2, "it has two names");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it has no name")]
+fn known_bug_a_short_thin_carpet_has_no_name() {
+    let flood = stream(SYN, "10.1.0.0/16", 1e6, 0..8, WARM..30.3);
+    let mut network = Network::new(Setup { weight: 16_384, ..Setup::default() }, [flood]);
+    assert!(!network.run(40.0).attacks.is_empty(), "it has no name");
+}
+
+#[test]
+#[should_panic(expected = "it stays open")]
+fn known_bug_a_service_that_is_larger_than_the_flood_on_its_new_row_stays_an_attack() {
+    let list = |prefixes: &[&str]| {
+        prefixes.iter().map(|it| Listing { net: net(it), ..Listing::default() }).collect()
+    };
+    let streams = [
+        stream(SPRAY, "10.1.4.0/28", 8e4, 0..8, ALWAYS),
+        stream(SPRAY, "10.1.4.0/24", 3.2e5, 0..8, WARM..45.0),
+    ];
+    let mut network = Network::new(Setup { listings: list(&["10.1.0.0/16"]), ..Setup::default() }, streams);
+    network.run(35.0).relist(list(&["10.1.0.0/16", "10.1.4.0/28"])).run(90.0);
+    assert_eq!(network.region.open().count(), 0, "it stays open");
+}
+
+#[test]
+#[should_panic(expected = "it stays open")]
+fn known_bug_so_does_a_service_of_its_floods_kind_after_a_cold_start() {
+    let streams = [stream(SPRAY, HOST, 8e4, 0..8, ALWAYS), stream(SPRAY, HOST, 2e6, 0..8, WARM..45.0)];
+    let mut network = Network::new(Setup::default(), streams);
+    assert_eq!(network.run(35.0).restart(false).run(90.0).region.open().count(), 0, "it stays open");
+}
+
+#[test]
+#[should_panic(expected = "it stays open")]
+fn known_bug_and_one_that_had_no_room_until_its_flood() {
+    let streams = [
+        services(),
+        stream(GRE_HUB, HOST, 2e4, 1..5, 6.0..FOREVER),
+        stream(GRE_HUB, HOST, 2e6, 1..5, WARM..33.0),
+    ];
+    let mut network = Network::new(Setup::default(), streams);
+    assert_eq!(network.run(55.0).region.open().count(), 0, "it stays open");
 }

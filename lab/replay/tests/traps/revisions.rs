@@ -4,7 +4,7 @@ use floodwatch_model::groups::{Limits, Listing};
 use floodwatch_model::names::VantageId;
 
 use crate::carpets::covered;
-use crate::network::{ALWAYS, Network, Setup, WARM, layouts, net, stream};
+use crate::network::{ALWAYS, Cache, Network, Setup, WARM, layouts, net, stream};
 use crate::packets::{GAME, GRE_HUB, ICMP, NTP, SPRAY, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
@@ -286,5 +286,31 @@ fn usual_traffic_above_a_new_ceiling_has_a_size_and_witnesses() {
         assert!(flood.entrances.len() == 3 && (130_000..260_000).contains(&flood.rate.pps), "{flood:?}");
         network.run(62.0).silent = 0..0;
         network.run(99.0).assert_one(HOST, 40.0..43.0, 81.0..96.0);
+    }
+}
+
+#[test]
+fn a_much_lower_floor_names_no_standing_traffic_and_hides_no_flood_elsewhere() {
+    let list = listed(&["10.1.0.0/16", "10.2.0.0/16"]);
+    let mut lowered = list.clone();
+    lowered[0].limits.floor_pps = Some(300);
+    let streams = [
+        stream(ICMP, HOST, 900.0, 1..6, ALWAYS),
+        stream(SPRAY, "10.2.0.1", 1e5, 0..8, 42.0..90.0),
+        stream(ICMP, "10.1.9.9", 2e3, 1..6, 60.0..90.0),
+    ];
+    let mut network = Network::new(Setup { weight: 64, listings: list, ..Setup::default() }, streams);
+    assert_eq!(network.run(40.0).relist(lowered).run(80.0).victims(), ["10.2.0.1", "10.1.9.9"].map(net));
+}
+
+#[test]
+fn a_new_prefixs_cached_flows_are_no_rise_however_long_after_the_revision_they_are_exported() {
+    for (sweep_ms, has_long_flows) in [(15_000, false), (30_000, true), (60_000, true), (60_000, false)] {
+        for at in [181.0, 190.0, 205.0] {
+            let cache = Some(Cache { sweep_ms, has_long_flows });
+            let setup = Setup { cache, listings: listed(&["10.2.0.0/16"]), ..Setup::default() };
+            let mut network = Network::new(setup, [stream(GRE_HUB, HOST, 2e5, 0..8, ALWAYS)]);
+            network.run(at).relist(listed(&["10.0.0.0/8"])).run(320.0).assert_calm();
+        }
     }
 }
