@@ -59,8 +59,15 @@ impl Size {
     pub(super) fn complete(&mut self, flood: &Flood, news: &mut Episode) {
         // The other words may be of the flood before a pause.
         self.retain(|held, _| held.seen + VETO > flood.seen || flood.is_slow);
+        // Or this one is, and has been long on its way.
+        let is_late = self.words.iter().any(|(held, said)| match flood.is_slow {
+            true => *said >= news.said + VETO,
+            false => held.seen >= flood.seen + VETO,
+        });
         self.add(flood, news.said);
-        if let Some(whole) = self.get().filter(|whole| whole.rate > flood.rate && !flood.cells.is_empty()) {
+        if let Some(whole) =
+            self.get().filter(|whole| whole.rate > flood.rate && !flood.cells.is_empty() && !is_late)
+        {
             news.begin.profile.merge(&Profile::of(whole));
         }
     }

@@ -46,6 +46,24 @@ fn late_news_of_the_last_flood_is_not_added_to_the_next_attack() {
 }
 
 #[test]
+fn nor_does_late_news_of_a_kept_flood_take_anything_from_the_next() {
+    let mut cluster = in_outage();
+    flood_through(&mut cluster, 0, A, 0, 100_000);
+    cluster.run(1000);
+    let mut old = cluster.hosts[0].judge.floods.remove(&net(A)).unwrap();
+    (old.seen, old.cells[0].seen) = (cluster.time(), cluster.time());
+    cluster.run(8000);
+    flood_through(&mut cluster, 0, A, 1, 900_000);
+    cluster.hosts[0].judge.floods.values_mut().for_each(|it| it.vectors = vec![Vector::Ntp]);
+    cluster.run(100);
+    tell(&mut cluster, 0, vec![old], None);
+    cluster.cut_off(&[]);
+    cluster.run(2000);
+    let first = cluster.records().into_iter().flat_map(|record| record.ended).next().unwrap().last.profile;
+    assert_eq!((first.vectors, first.peak.pps), (vec![Vector::Syn], 100_000));
+}
+
+#[test]
 fn a_server_that_missed_an_end_hands_the_next_attack_nothing_of_the_last() {
     for restarts in [false, true] {
         let mut cluster = Cluster::calm();
