@@ -100,6 +100,9 @@ struct Attack {
     hold_s: Option<u32>,
     /// What it has earned, and has been in force ever since.
     keeps: Vec<Route>,
+    /// What it has earned of the diversions that some attack has had beneath an ordered blackhole, while that prefix
+    /// stays blackholed. It need not keep them, unless `keeps` has them too.
+    may_keep: Vec<Route>,
     /// Whether the controller has been up since it began.
     is_known: bool,
 }
@@ -115,9 +118,11 @@ struct Model {
     earned: BTreeSet<Route>,
     /// Those that one must have, since no order names them.
     unordered: Vec<Route>,
-    /// The prefixes that have been blackholed ever since an order stood in for their diversion, or that a reload has
+    /// The prefixes that have been blackholed ever since an order replaced their diversion, or that a reload has
     /// just cut out of one.
     covered: BTreeSet<IpNet>,
+    /// Those whose diversion an attack has earned beneath an ordered blackhole.
+    beneath: BTreeSet<IpNet>,
 }
 
 impl Model {
@@ -166,7 +171,11 @@ impl Model {
                 self.policies = *Policies::ALL.choose(random).unwrap();
                 // A hold may be left a part of a diversion that new rules take away.
                 let (wide, rest) = (net("10.0.1.0/24"), net("10.0.1.128/25"));
-                if self.earned.contains(&(wide, Divert)) || self.covered.contains(&wide) {
+                let mut beneath = self.attacks.iter().flat_map(|own| &own.may_keep);
+                if self.earned.contains(&(wide, Divert))
+                    || self.covered.contains(&wide)
+                    || beneath.any(|own| *own == (wide, Divert))
+                {
                     self.covered.insert(rest);
                 }
                 rig.reload(&self.policies.text(self.is_bgp));
@@ -198,7 +207,7 @@ impl Model {
                 let id =
                     self.rig.begin_with(region, victim, |began| (began.bps, began.routers) = (bps, routers));
                 let (victim, after_order) = (net(victim), self.orders);
-                let (confirmed, hold_s, keeps, is_known) = Default::default();
+                let (confirmed, hold_s, keeps, may_keep, is_known) = Default::default();
                 self.attacks.push(Attack {
                     id,
                     victim,
@@ -208,6 +217,7 @@ impl Model {
                     confirmed,
                     hold_s,
                     keeps,
+                    may_keep,
                     is_known,
                 });
                 format!("{} on {victim}: {bps} bit/s, {routers} routers", self.attacks.last().unwrap().id)
@@ -283,6 +293,7 @@ impl Model {
         let was_in_force = |&&(prefix, action): &&Route| {
             before.contains(&(prefix, action)) || (action == Divert && self.covered.contains(&prefix))
         };
+        let uncertain = BTreeSet::from_iter(self.attacks.iter().flat_map(|own| own.may_keep.clone()));
         let (mut must, mut may) = (Vec::new(), Vec::new());
         for place in 0..self.attacks.len() {
             let mut earned = self.unreleased(&self.attacks[place]);
@@ -294,6 +305,7 @@ impl Model {
                 .iter()
                 .any(|own| (&own.id.region, own.victim) == (&id.region, *victim));
             let attack = &mut self.attacks[place];
+            attack.may_keep.clone_from(&earned);
             if attack.hold_s.is_some() {
                 let unwidened =
                     earned.iter().filter(|route| !widened.iter().flatten().any(|own| own == *route));
@@ -301,6 +313,8 @@ impl Model {
                     .filter(|(wide, _)| *wide == net("10.0.1.0/24") && attack.victim != net("10.0.1.7/32"));
                 let narrower = Vec::from_iter(narrower.map(|&(_, action)| (net("10.0.1.128/25"), action)));
                 may.extend(earned.iter().chain(&narrower).filter(was_in_force).copied());
+                may.extend(earned.iter().chain(&narrower).filter(|route| uncertain.contains(route)));
+                attack.may_keep = earned.iter().chain(&narrower).copied().collect();
                 let is_cut_out = |(prefix, action): Route| {
                     action == Divert
                         && prefix == net("10.0.1.128/25")
@@ -310,6 +324,10 @@ impl Model {
                 earned.retain(|route| {
                     attack.keeps.contains(route)
                         || is_cut_out(*route)
+                        || (is_newest
+                            && attack.is_known
+                            && route.1 == Divert
+                            && self.beneath.contains(&route.0))
                         || (is_newest && attack.is_known && before.contains(route) && kept.contains(route))
                 });
                 earned.extend(narrower.into_iter().filter(|route| attack.keeps.contains(route)));
@@ -321,11 +339,14 @@ impl Model {
             });
             (attack.keeps, attack.is_known) = (earned, true);
         }
-        self.covered.extend(
-            covering
-                .iter()
-                .filter(|&&own| must.iter().chain(&may).chain(&before).any(|route| *route == (own, Divert))),
-        );
+        self.covered.extend(covering.iter().filter(|&&own| before.contains(&(own, Divert))));
+        self.beneath = covering.iter().copied().filter(|&own| must.contains(&(own, Divert))).collect();
+        for attack in &mut self.attacks {
+            attack.may_keep.retain(|route @ (prefix, action)| {
+                let is_beneath = *action == Divert && self.beneath.contains(prefix);
+                is_beneath || (uncertain.contains(route) && self.in_force.get(prefix) == Some(&Blackhole))
+            });
+        }
         let routes = self.in_force.iter().map(|(&prefix, &action)| (prefix, action));
         self.earned = routes.filter(|route| must.contains(route) || may.contains(route)).collect();
         self.unordered = self.earned.iter().copied().filter(|own| self.ordered(own.0).is_none()).collect();
@@ -377,6 +398,7 @@ fn start(seed: u64) -> (Model, StdRng) {
         earned: BTreeSet::new(),
         unordered: Vec::new(),
         covered: BTreeSet::new(),
+        beneath: BTreeSet::new(),
     };
     (model, random)
 }
