@@ -68,6 +68,7 @@ On 32 cores all 960 attacks with a deadline met it, in all three runs, at a medi
 Availability there was 99.0 and 99.1%. The drill timed a verdict and the status behind it apart, and took the union of those microseconds over 1,000 readers. We took that for most of what was missing.
 It was a quarter: with one time for both, the figure is 99.25%. [The rest](bugs/busy-readers-read-unknown.md) lies between a verdict and its status too.
 With 10 readers the same scenario gives 99.98%, in three runs on 32 cores. The figure counts a moment as lost if any one reader has no status, so it falls with their number.
+`known_bug_a_busy_reader_reads_unknown_between_a_verdict_and_its_status` shows the one gap that is known. Showing the old status through it would put a reader behind a verdict that it has handed out.
 
 With 22,400 attacks open, `attacks --json` once printed nothing. It does so again with 24 busy loops on the four cores of its only server. It then exits 2, and says on standard error that the server is stalled.
 

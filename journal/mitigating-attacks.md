@@ -68,6 +68,9 @@ vectors, peak and confirmation, which [earned blackholes that nobody had allowed
   A shared relay could count for both. Three ways were worked through, and none was built, since each gives another wrong answer once the twins disagree. If the relay refuses a route beyond the budget, a twin that is
   cut off from the cluster blocks every new flood, because its holds stand still. That was [reported as a bug](bugs/paused-twin-blocked-a-route.md) when a paused twin did it. If the relay drops the other's route, a flood is let through
   while its controller lists it as announced, and the two take turns at each repeat. If the refused controller takes the other's choice, both go back to the old route at each displacement.
+- **Make a blackhole win at a receiver that it does not reach.** A command or webhook does not say which routers it drives. To withdraw another output's diversion for a wide blackhole would let the flood through
+  wherever the two lead to different routers, as an upstream's blackhole and a scrubber do. At one BGP peer the blackhole is put on the diversion, but that needs a place: taking one [cost another attack its own](bugs/wide-blackhole-ate-a-budget.md).
+- **Withdraw what no file and no ledger names.** An unconfirmed flood is in no ledger, so its route is lost with both state files. So is the way to a receiver whose output was replaced while nothing could be saved.
 - **List, at one server, the reports that it has missed.** A controller may reach only one server, and both may die. Only a report that waits for a quorum would always be known, and reports must go on without one. Readers
   [take the newest of all the servers'](bugs/missed-reports-listed-as-whole.md). Passing reports between servers would narrow the gap, and was not built.
 
@@ -75,6 +78,9 @@ vectors, peak and confirmation, which [earned blackholes that nobody had allowed
 
 `plan/tests/model.rs` says in four rules what must be in force, and the plan is held against it after each step of 2,000 seeded histories (`SEEDS` sets the number, and `FIRST_SEED` where they begin). It has attacks, orders,
 reloads, crashes and unknown regions. Budgets and failing outputs are left to `random.rs`. It found four faults in the first version of the fixes, which had passed the tests written for the reported bugs.
+
+A review by a model found that it allowed either answer for any held attack whose diversion lay beneath an ordered blackhole. A victim's newest attack now must keep that. Allowing it to no other attack failed at 7 of 6,000 seeds.
+Those traced were the cases that are open for a route in force too, such as an older attack, or one beneath a policy's blackhole. They stay open only while an attack that earned the diversion lasts.
 
 ## Flowspec that spares the victim
 

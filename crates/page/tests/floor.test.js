@@ -87,7 +87,8 @@ test("a flood is acknowledged, confirmed, released and looked up afterwards", { 
   await phone.getByLabel("An operator's token").fill(site.noorsToken);
   await phone.click("#order-give");
   await shows(desk, "#attacks tr", "diverted");
-  assert.match(await tile(desk, "ams").innerText(), /1 of 1 mitigated/);
+  // On a busy machine a lease can run out, and the tile then rightly counts nothing.
+  assert.match(await tile(desk, "ams").and(desk.locator(".attack")).innerText(), /1 of 1 mitigated/);
   await assertTheDashboardIsFilled(site);
 
   await press(desk, "link", /^10.0.0.77$/);
