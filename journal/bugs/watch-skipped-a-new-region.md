@@ -8,8 +8,8 @@
 
 **Fix** Only the regions that had verdicts at the start do. Any other is read from its first.
 
-**What did not work** Nothing else was tried.
+**What did not work** I first took any region for new that was not listed at the start. The last verdict of one that had just been removed would have brought its whole history.
 
-**Cost** None known.
+**Cost** A region that gets a former name back has that name's old verdicts printed too.
 
 **Test** `takes_up_a_new_file_when_its_token_and_servers_are_replaced_and_misses_nothing`.

@@ -37,7 +37,7 @@ pub struct Feed {
     client: Client,
     subscription: Subscription,
     regions: BTreeMap<RegionName, Progress>,
-    /// The regions that had or may have had verdicts at the start. Any other is read from its first.
+    /// The regions that had or may have had verdicts at the start. Any other that is listed is read from its first.
     older: Option<BTreeSet<RegionName>>,
     ready: VecDeque<Verdict>,
     /// Whether each stream has sent a status since it connected.
@@ -138,6 +138,9 @@ impl Feed {
                     self.older = Some(older.map(|own| own.region.clone()).collect());
                 }
                 for status in &statuses.regions {
+                    if self.older.as_ref().is_some_and(|older| !older.contains(&status.region)) {
+                        self.progress(&status.region, 0);
+                    }
                     if let Some(seq) = status.seq {
                         self.progress(&status.region, seq);
                     }
@@ -183,8 +186,7 @@ impl Feed {
 
     /// Notes that verdict `seq` exists.
     fn progress(&mut self, region: &RegionName, seq: u64) -> &mut Progress {
-        let is_new = self.older.as_ref().is_some_and(|older| !older.contains(region));
-        let start = Progress { queued: if is_new { 0 } else { seq.saturating_sub(1) }, head: seq };
+        let start = Progress { queued: seq.saturating_sub(1), head: seq };
         let progress = self.regions.entry(region.clone()).or_insert(start);
         progress.head = progress.head.max(seq);
         progress
