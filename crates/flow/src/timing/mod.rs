@@ -3,6 +3,7 @@
 mod lag;
 mod numbers;
 mod pace;
+mod slew;
 mod uptime;
 
 use std::time::Duration;

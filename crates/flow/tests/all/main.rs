@@ -8,6 +8,7 @@ mod long_flows;
 mod missing;
 mod sessions;
 mod sflow_wire;
+mod slews;
 mod templates;
 mod timing;
 mod trace;

@@ -207,13 +207,17 @@ fn a_flood_that_dilutes_the_unread_records_leaves_the_normals() {
 
 /// IPFIX with no cache for 40 s, whose clock is `behind_ms` at each time.
 fn ipfix_at_once(behind_ms: impl Fn(u64) -> u64) -> Vec<Arrival> {
+    ipfix_until(40_000, behind_ms)
+}
+
+fn ipfix_until(end_ms: u64, behind_ms: impl Fn(u64) -> u64) -> Vec<Arrival> {
     let mut exporter = Exporter::new(Ipfix);
     let export = |ms: u64| {
         let record = flow(9, 1, &[number(34, 4, 1000)]);
         let sets = [exporter.template(300, &record), data(300, &vec![record; 4])].concat();
         (ms * 1000, exporter.message(ms - behind_ms(ms), 4, &[&sets]))
     };
-    (0..40_000).step_by(10).map(export).collect()
+    (0..end_ms).step_by(10).map(export).collect()
 }
 
 #[test]
@@ -277,6 +281,16 @@ fn an_ipfix_clock_that_is_slewed_back_is_no_queue() {
         for arrivals in [slewed(), stalled] {
             play_ahead(arrivals, |_| ahead_ms as i64).assert_status(35_000..40_000, Ok(()));
         }
+    }
+}
+
+#[test]
+fn an_ipfix_clock_that_is_slewed_to_a_wrong_time_is_no_queue() {
+    for ahead_ms in [0, 1000, 60_000, -5000] {
+        let lost = |ms: u64| (ms.saturating_sub(10_000) / 12).min(2500);
+        play_ahead(ipfix_until(90_000, lost), |_| ahead_ms).assert_status(56_000..90_000, Ok(()));
+        play_ahead(delayed(ipfix_until(90_000, |_| 0), lost), |_| ahead_ms)
+            .assert_status(43_000..90_000, Err(NoSamples));
     }
 }
 

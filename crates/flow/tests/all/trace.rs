@@ -138,6 +138,14 @@ impl Trace {
         }
     }
 
+    #[track_caller]
+    pub fn assert_never_known(&self, span_ms: Range<u64>) {
+        self.assert_in_quorum(span_ms.clone());
+        for ms in span_ms.step_by(10) {
+            assert!(self.statuses[ms as usize / 10].is_err(), "known at {ms} ms");
+        }
+    }
+
     /// A judge leaves a sparse or slow router out of the quorum for clear.
     #[track_caller]
     pub fn assert_in_quorum(&self, span_ms: Range<u64>) {

@@ -1,0 +1,83 @@
+//! A clock that is slewed back, and the queues that look most like one.
+
+use floodwatch_model::link::Abstention::NoSamples;
+
+use crate::agent::Agent;
+use crate::timing::delayed;
+use crate::trace::{Arrival, play};
+
+/// From 30 s on, one part in `one_in` of the time, up to `most_ms`.
+fn ramp(one_in: u64, most_ms: u64) -> impl Fn(u64) -> u64 {
+    move |ms| (ms.saturating_sub(30_000) / one_in).min(most_ms)
+}
+
+fn slewed(agent: &Agent, end_ms: u64, lost_ms: impl Fn(u64) -> u64) -> Vec<Arrival> {
+    let mut arrivals = agent.run(0..end_ms);
+    for (micros, bytes) in &mut arrivals {
+        let uptime =
+            (*micros / 1000 - lost_ms(*micros / 1000)) / agent.uptime_grain_ms * agent.uptime_grain_ms;
+        bytes[20..24].copy_from_slice(&(uptime as u32).to_be_bytes());
+    }
+    arrivals
+}
+
+#[test]
+fn an_uptime_that_was_slewed_back_is_no_queue() {
+    for (seed, uptime_grain_ms) in (0..6).zip([1, 10, 1000].into_iter().cycle()) {
+        for (one_in, most_ms) in [(12, 3000), (10, 1500), (12, 20_000), (30, 5000)] {
+            println!("{seed} {one_in} {most_ms}");
+            let known_ms = 50_000 + one_in * most_ms;
+            let agent = Agent { seed, uptime_grain_ms, ..Agent::default() };
+            play(slewed(&agent, known_ms + 20_000, ramp(one_in, most_ms)))
+                .assert_status(known_ms..known_ms + 20_000, Ok(()));
+        }
+    }
+}
+
+#[test]
+fn a_slew_in_which_the_traffic_fell_as_behind_a_queue_costs_ten_minutes() {
+    let agent = Agent { calm_pps: 100_000.0, flood: (0..30_000, 30_000.0), ..Agent::default() };
+    play(slewed(&agent, 700_000, ramp(12, 3000))).assert_status(675_000..700_000, Ok(()));
+}
+
+#[test]
+fn a_stall_or_jitter_does_not_keep_a_slew_from_being_known() {
+    let stall = |ms: u64| 54_000_u64.saturating_sub(ms) * u64::from(ms > 50_000);
+    let arrivals =
+        delayed(slewed(&Agent::default(), 110_000, ramp(12, 3000)), |ms| stall(ms) + (ms % 30).abs_diff(15));
+    play(arrivals).assert_status(90_000..110_000, Ok(()));
+}
+
+#[test]
+fn a_queue_that_follows_a_slew_is_still_seen() {
+    for from_ms in [50_000, 68_000, 100_000] {
+        let arrivals = slewed(&Agent::default(), 150_000, ramp(12, 3000));
+        play(delayed(arrivals, |ms| 1500 * u64::from(ms > from_ms)))
+            .assert_status(from_ms + 3000..150_000, Err(NoSamples));
+    }
+}
+
+#[test]
+fn a_delay_that_came_at_once_is_never_taken_for_a_slew() {
+    for uptime_grain_ms in [1, 1000] {
+        let agent = Agent { calm_pps: 100_000.0, uptime_grain_ms, ..Agent::default() };
+        play(delayed(agent.run(0..1_400_000), |ms| 2000 * u64::from(ms > 30_000)))
+            .assert_status(34_000..1_400_000, Err(NoSamples));
+    }
+}
+
+#[test]
+fn a_link_that_is_a_little_too_slow_supports_no_clear_whether_its_buffer_fills_or_overflows() {
+    for (seed, excess, buffer_ms) in [(1, 0.1, 3000), (2, 0.04, 2000), (3, 0.1, 60_000), (4, 0.04, 60_000)] {
+        let agent = Agent { seed, flood: (30_000..900_000, 400_000.0), ..Agent::default() };
+        let (each, mut free) = ((7e6 / 800.0 * (1.0 + excess)) as u64, 0);
+        let mut arrivals = agent.run(0..900_000);
+        arrivals.retain_mut(|(micros, _)| {
+            let fits = free < *micros + buffer_ms * 1000;
+            free = free.max(*micros) + each * u64::from(fits);
+            *micros = free;
+            fits
+        });
+        play(arrivals).assert_never_known(100_000..900_000);
+    }
+}
