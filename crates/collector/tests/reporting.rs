@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_collector::{Reporter, Setup};
+use floodwatch_collector::{Arrival, Reporter, Setup};
 use floodwatch_judge::{Judges, Output};
 use floodwatch_model::attack::{Flood, Recorded};
 use floodwatch_model::claim::Page;
@@ -643,7 +643,7 @@ fn a_routers_share_is_counted_in_samples() {
             let at = Mono(Duration::from_secs(1000) + STEP * turn);
             for (router, records) in [(0, 2000), (1, 20)] {
                 let bytes = &export(turn * u32::from(records), records);
-                let arrival = floodwatch_collector::Arrival { router, at, port: 1, bytes };
+                let arrival = Arrival { router, at, port: 1, bytes };
                 taken[router] += usize::from(cell.on_datagram(at + 3 * STEP, arrival, &mut scratch));
             }
         }
@@ -653,6 +653,59 @@ fn a_routers_share_is_counted_in_samples() {
     assert_eq!(taken(7000, sections), ([28 + 3, 100], 0));
     // Each flow counts as 16 samples. Five datagrams are played, and 66 fill the router's room to wait.
     assert_eq!(taken(100_000, ipfix), ([5 + 66, 100], 66 * 2000));
+}
+
+/// What the first router's vantage last says in that time. `answer` is given each datagram, and gives a note.
+fn says_after(
+    time: Duration,
+    cell: &mut floodwatch_collector::Cell,
+    now: &mut Now,
+    mut answer: impl FnMut(Now, &[u8], &mut Vec<Vec<u8>>),
+) -> Option<LinkReport> {
+    let (mut latest, mut notes) = (None, Vec::new());
+    for _ in 0..time.as_millis() {
+        *now = *now + STEP / 10;
+        cell.poll(*now, |datagram| {
+            answer(*now, datagram, &mut notes);
+            let (envelope, key) =
+                (Envelope::parse(datagram).unwrap(), SECRET.collector_key(CollectorId(1), 0));
+            if envelope.header.kind == Kind::Links {
+                let page = envelope.open(&key.into()).unwrap();
+                let each = |vantage, _, it| latest = latest.filter(|_| vantage != VantageId(0)).or(Some(it));
+                links::read(page, each).unwrap();
+            }
+        });
+        notes.drain(..).for_each(|note| cell.reporter.on_note(*now, &note).unwrap());
+    }
+    latest
+}
+
+#[test]
+fn a_lumpy_router_is_back_in_the_quorum_for_a_flood_but_not_for_a_crowd() {
+    for lump_ms in [1000, 2000, 2800] {
+        let (mut cell, Rig { mut judges, mut now, .. }) =
+            (two_routers(1_000_000), Rig::new(2, 2, Budget::MOST));
+        let (mut sequence, mut scratch) = (0, Default::default());
+        let mut lump = |tenths: u64| {
+            for _ in 0..tenths * lump_ms / 200 {
+                let arrival = Arrival { router: 0, at: now.mono, port: 1, bytes: &sections(sequence, 4) };
+                cell.on_datagram(now.mono, arrival, &mut scratch);
+                sequence += 4;
+            }
+            says_after(Duration::from_millis(lump_ms), &mut cell, &mut now, |now, page, notes| {
+                _ = judges.on_datagram(now, page, |note| notes.push(note.to_vec()));
+            })
+        };
+        (0..20).for_each(|_| _ = lump(10));
+        for tenths in [20, 20, 10, 10, 26, 26, 26, 10, 10, 40, 10, 10, 100, 10] {
+            let why = if tenths < 30 { Abstention::Slow } else { Abstention::NoSamples };
+            assert_eq!(
+                lump(tenths),
+                Some(LinkReport::Abstaining(why)),
+                "{tenths} tenths, every {lump_ms} ms"
+            );
+        }
+    }
 }
 
 #[test]
@@ -667,26 +720,12 @@ fn a_cache_whose_flows_are_dropped_stays_in_the_quorum_for_clear() {
         for second in 0..70 {
             for flows in if second == 0 { vec![2000; datagrams] } else { vec![1; 2] } {
                 let bytes = &ipfix(sequence, flows);
-                let arrival = floodwatch_collector::Arrival { router: 0, at: now.mono, port: 1, bytes };
+                let arrival = Arrival { router: 0, at: now.mono, port: 1, bytes };
                 cell.on_datagram(now.mono + STEP * if second == 0 { 3 } else { 0 }, arrival, &mut scratch);
                 sequence += u32::from(flows);
             }
             now = now + Duration::from_secs(if second == 0 { stall_s } else { 0 });
-            let mut latest = None;
-            for _ in 0..1000 {
-                now = now + STEP / 10;
-                cell.poll(now, |datagram| {
-                    let (envelope, key) =
-                        (Envelope::parse(datagram).unwrap(), SECRET.collector_key(CollectorId(1), 0));
-                    if envelope.header.kind == Kind::Links {
-                        let page = envelope.open(&key.into()).unwrap();
-                        let each =
-                            |vantage, _, it| latest = latest.filter(|_| vantage != VantageId(0)).or(Some(it));
-                        links::read(page, each).unwrap();
-                    }
-                });
-            }
-            said.extend(latest);
+            said.extend(says_after(Duration::from_secs(1), &mut cell, &mut now, |_, _, _| ()));
         }
         assert_eq!(said[5..60], [LinkReport::Abstaining(why); 55], "{datagrams} datagrams, {stall_s} s");
         assert_eq!(said[69], LinkReport::Abstaining(Abstention::Slow));
@@ -698,7 +737,7 @@ fn a_caches_sweep_is_taken_whole_by_a_collector_that_is_behind() {
     let (mut cell, mut scratch) = (two_routers(7000), Default::default());
     let at = Mono(Duration::from_secs(1000));
     for turn in 0..3000 {
-        let arrival = floodwatch_collector::Arrival { router: 0, at, port: 1, bytes: &ipfix(turn * 30, 30) };
+        let arrival = Arrival { router: 0, at, port: 1, bytes: &ipfix(turn * 30, 30) };
         assert!(cell.on_datagram(at + 3 * STEP, arrival, &mut scratch), "datagram {turn}");
     }
     assert!(cell.deferred() > 80_000);
@@ -716,7 +755,7 @@ fn a_flood_at_the_end_of_a_long_sweep_is_claimed_by_a_collector_that_is_behind()
         {
             let sequence = (step * 3 + turn) * 30;
             let bytes = if turn < 590 { ipfix(sequence, 30) } else { ntp_flood(sequence) };
-            let arrival = floodwatch_collector::Arrival { router, at: now.mono, port: 1, bytes: &bytes };
+            let arrival = Arrival { router, at: now.mono, port: 1, bytes: &bytes };
             cell.on_datagram(now.mono + 3 * STEP, arrival, &mut scratch);
         }
         for _ in 0..5 {
@@ -762,7 +801,7 @@ fn a_cache_that_first_shows_itself_in_a_flood_gives_that_its_size_at_once() {
         if ms % 250 == 0 {
             let bytes = &timed(sequence, host, 40, packets, lasted_ms);
             for router in 0..2 {
-                let arrival = floodwatch_collector::Arrival { router, at: now.mono, port: 1, bytes };
+                let arrival = Arrival { router, at: now.mono, port: 1, bytes };
                 cell.on_datagram(now.mono, arrival, &mut scratch);
             }
             sequence += 40;
