@@ -295,6 +295,13 @@ fn an_ipfix_clock_that_is_slewed_to_a_wrong_time_is_no_queue() {
 }
 
 #[test]
+#[should_panic(expected = "at 37000 ms")]
+fn known_bug_a_queue_that_slowly_fills_to_just_what_the_clock_is_ahead_is_seen() {
+    let queue = |ms: u64| (ms.saturating_sub(4000) / 12).min(2500);
+    play_ahead(delayed(ipfix_at_once(|_| 0), queue), |_| 2500).assert_status(37_000..42_000, Err(NoSamples));
+}
+
+#[test]
 fn a_queue_is_not_hidden_by_a_clock_that_is_ahead() {
     // It fills as slowly as a slew, or is as long as the clock is ahead.
     for (ahead_ms, one_in) in [(0, 12), (1000, 12), (60_000, 12), (2500, 0), (2500, 2)] {
