@@ -161,7 +161,9 @@ impl Cell {
         if exporter.router.is_impaired() {
             self.reporter.on_impaired(router, arrived);
         }
-        if let Some(kept) = exporter.router.kept_in_loss() {
+        // One lost record of a long flow hides it for a whole timeout, however few of the datagrams that was.
+        let lost = exporter.router.just_lost() * u32::from(exporter.has_cache);
+        if let Some(kept) = exporter.router.kept_in_loss().or((lost > 0).then(|| 1.0 / (lost + 1) as f32)) {
             self.reporter.on_loss(router, arrived, kept);
         }
         if exporter.router.is_partial() {
@@ -174,7 +176,7 @@ impl Cell {
     }
 
     /// Takes a router's decoder and link from a cell of the revision before.
-    pub(crate) fn take_router(&mut self, place: usize, old: &mut Self, from: usize, ends: &Arc<TunnelEnds>) {
+    pub fn take_router(&mut self, place: usize, old: &mut Self, from: usize, ends: &Arc<TunnelEnds>) {
         self.reporter.take_router(place, &mut old.reporter, from);
         self.deferred.take_router(place, &mut old.deferred, from);
         let (own, other) = (&mut self.exporters[place], &mut old.exporters[from]);

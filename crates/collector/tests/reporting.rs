@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_collector::{Arrival, Reporter, Setup};
+use floodwatch_flow::TunnelEnds;
 use floodwatch_judge::{Judges, Output};
 use floodwatch_model::attack::{Flood, Recorded};
 use floodwatch_model::claim::Page;
@@ -818,6 +819,74 @@ fn a_cache_that_first_shows_itself_in_a_flood_gives_that_its_size_at_once() {
     }
     let peak = |sizes: &[f32]| sizes.iter().copied().fold(0.0, f32::max);
     assert!(peak(&sizes[..sizes.len() / 8]) > 0.9 && peak(&sizes) < 1.1, "{sizes:.2?}");
+}
+
+/// Plays a quarter of a second to a judge whose ledger records at once. Gives how many floods it told of, and how many ends.
+fn judged(cell: &mut floodwatch_collector::Cell, judges: &mut Judges, now: &mut Now) -> (usize, usize) {
+    let (mut floods, mut ends) = (Vec::new(), 0);
+    says_after(25 * STEP, cell, now, |now, page, notes| {
+        _ = judges.on_datagram(now, page, |note| notes.push(note.to_vec()));
+        judges.poll(now, |output| {
+            if let Output::Victims(news) = output {
+                floods.extend(news.floods);
+                ends += news.calms.len();
+            }
+        });
+    });
+    floods.iter().for_each(|flood| judges.regions()[0].on_recorded(&Recorded::Open(flood.clone())));
+    (floods.len(), ends)
+}
+
+#[test]
+fn one_lost_datagram_of_long_flows_ends_no_attack_and_losses_do_not_keep_it_open() {
+    let loses: [fn(u32) -> bool; 2] = [|ms| ms == 120_000, |ms| ms % 7000 == 250];
+    for is_lost in loses {
+        let (mut cell, Rig { mut judges, mut now, .. }) = (two_routers(7000), Rig::new(2, 2, Budget::MOST));
+        let (mut sequence, mut scratch) = (0, Default::default());
+        let ended_ms = (0..200_000).step_by(250).find(|&ms| {
+            let is_flooded = (80_000..=150_000).contains(&ms) && ms % 10_000 == 0;
+            let (host, packets, lasted_ms) = if is_flooded { (9, 50, 10_000) } else { (1, 2, 100) };
+            let bytes = &timed(sequence, host, 40, packets, lasted_ms);
+            sequence += 40;
+            for router in (0..2).filter(|_| !is_lost(ms)) {
+                cell.on_datagram(now.mono, Arrival { router, at: now.mono, port: 1, bytes }, &mut scratch);
+            }
+            judged(&mut cell, &mut judges, &mut now).1 > 0
+        });
+        assert!(ended_ms.is_some_and(|ms| (150_000..175_000).contains(&ms)), "{ended_ms:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "was named")]
+fn known_bug_new_tunnel_ends_make_no_flood_of_what_the_tunnels_always_held() {
+    // UDP of one length to 10.1.4.9, inside IP to 192.0.2.2.
+    let tunnelled = |sequence: u32| {
+        let outer = [0x4500, 1420, 0, 0, 0x4004, 0, 0xc000, 0x0201, 0xc000, 0x0202];
+        let packet = |port: u16| {
+            let inner = [0x4500, 1400, 0, 0, 0x4011, 0, 0xc612, port, 0x0a01, 0x0409, port, 4500, 1380, 0];
+            words(&[&outer[..], &inner, &[1000]].concat())
+        };
+        let packets = (0..4).flat_map(|it| packet(40_000 + (sequence as u16 + it) % 9973));
+        let data = [words(&[258, 4 + 50 * 4]), packets.collect()].concat();
+        message(sequence, words(&[2, 16, 258, 2, 313, 48, 34, 2]), data)
+    };
+    let (mut cell, Rig { mut judges, mut now, .. }) = (two_routers(7000), Rig::new(2, 2, Budget::MOST));
+    let ends = Arc::new(TunnelEnds::new(["192.0.2.0/24".parse().unwrap()]));
+    for turn in 0..400 {
+        if turn == 200 {
+            let mut old = std::mem::replace(&mut cell, two_routers(7000));
+            cell.reporter.succeed(&mut old.reporter);
+            (0..2).for_each(|place| cell.take_router(place, &mut old, place, &ends));
+        }
+        for router in 0..2 {
+            let arrival = Arrival { router, at: now.mono, port: 1, bytes: &tunnelled(4 * turn) };
+            cell.on_datagram(now.mono, arrival, &mut Default::default());
+        }
+        let (floods, _) = judged(&mut cell, &mut judges, &mut now);
+        assert!(floods == 0 || turn >= 200, "a flood before the revision");
+        assert_eq!(floods, 0, "the tunnel's traffic was named");
+    }
 }
 
 #[test]

@@ -22,6 +22,8 @@ pub struct Quality {
     short: Share,
     /// Whether the latest datagram had records with no template, or the recent ones lack rates.
     pub is_impaired: bool,
+    /// The datagrams that were lost just before the latest.
+    pub just_lost: u32,
 }
 
 #[derive(Default)]
@@ -37,6 +39,7 @@ impl Quality {
         // A record with no rate or no template may stand for any number of packets.
         self.unrated.add(batch.unrated + batch.unread, batch.read + batch.unread, 0.125);
         let lost = batch.lost_datagrams.min(MOST_LOST);
+        self.just_lost = lost;
         self.lost.add(DATAGRAM_SAMPLES * lost, DATAGRAM_SAMPLES * (lost + 1), 0.5);
         let short = lost * u32::from(batch.made_up == 0.0);
         self.short.add(DATAGRAM_SAMPLES * short, DATAGRAM_SAMPLES * (lost + 1), 0.25);

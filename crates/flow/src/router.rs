@@ -222,6 +222,12 @@ impl Router {
         self.quality.kept_in_loss()
     }
 
+    /// How many datagrams were lost just before its latest.
+    #[inline]
+    pub fn just_lost(&self) -> u32 {
+        self.quality.just_lost
+    }
+
     pub fn counters(&self) -> &Counters {
         &self.counters
     }
