@@ -7,10 +7,8 @@
 | 50202002 | A kept flood was never recorded | Its machine was restored, and nobody could tell the time. By its clock the flood still went on, so it took a later attack for that flood's | Fixed: such a flood is doubtful until the time is known. Only the seed shows it. My test of the node passed without the fix, and was dropped |
 | 50251522, 50260225, 50311241 | A flood on a /24 has no record, and the /20 around it is dated 0.4 to 0.6 s later | A wider attack covered a flood that began up to 2 s before it | [Fixed](carpet-stood-for-an-earlier-flood.md) |
 | 50334104 | A flood was recorded twice | A site and a member were 5 s ahead as others restarted. The flood went on, so it was proposed under its stamps. Its other part had the right ones | Fixed: evidence that is ahead of the time which the members carry begins an attack at its arrival. We had thought that either clock could be the right one. But a proposal needs a majority, and that shows a pause of the proposer's machine |
-| 60200898 | A flood was recorded again, 5 s after it | A site and its server were 5 s ahead. The server wrote the flood, restarted, and reached no quorum until the stamps had come true | Partly fixed: stamps that no time ever allowed are dropped once a quorum's time shows them to be ahead. Before that they cannot be told from right stamps on a machine that was paused, and dropping those would lose a flood |
+| 60200898 | A flood was recorded again, 5 s after it | A site and its server were 5 s ahead. The server wrote the flood, restarted, and reached no quorum until the stamps had come true | Open. We dropped a flood that no known time had ever allowed, once a quorum's time showed it to be ahead. An independent test, run by a model, then lost a real flood: after a power cut the first server kept it, and the others booted with slow clocks. The two cases look the same, so that was undone. It had not cured this seed either |
 | 40098994 | Five new members read unknown for 0.08 s too long | Founding took some 14 round trips | Open. No promise bounds a start |
 
-**Cost** If most members' clocks are behind, a flood is lost that only a server with no time heard.
-
 **Test** `a_restored_machine_takes_no_later_attack_for_its_kept_flood`, `a_flood_that_goes_on_while_the_clocks_disagree_is_dated_by_its_arrival`,
-`stamps_that_a_known_time_has_shown_to_be_wrong_do_not_come_true_across_a_restart` and `known_bug_wrong_stamps_come_true_if_their_server_has_no_time_until_then`.
+`a_flood_that_the_first_server_to_boot_has_kept_outlasts_the_slow_clocks_of_the_others` and `known_bug_wrong_stamps_come_true_across_a_restart`.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 
-use super::episode::{Episode, Outlook};
+use super::episode::Episode;
 use super::pending::MAX_VICTIMS;
 use crate::clock::Time;
 
@@ -30,12 +30,9 @@ impl Early {
     }
 
     /// Those that have turned out to be of the past.
-    pub(super) fn take_past(&mut self, Outlook { time, has_heard_all, .. }: Outlook) -> Vec<Episode> {
+    pub(super) fn take_past(&mut self, time: Time) -> Vec<Episode> {
         let wait = |own: &Episode| time.mono.since(own.ahead.unwrap_or(time.mono));
-        // No majority has ever had a time that allowed it, so none can have been set back from there.
-        let is_wrong =
-            |own: &Episode| own.is_unvouched && has_heard_all && time.is_known() && time.is_future(own.seen);
-        self.0.retain(|_, own| wait(own) < LONGEST_WAIT && !is_wrong(own));
+        self.0.retain(|_, own| wait(own) < LONGEST_WAIT);
         let past = self.0.extract_if(.., |_, own| time.is_known() && own.seen + wait(own) <= time.latest);
         past.map(|(_, own)| Episode { ahead: None, ..own }).collect()
     }

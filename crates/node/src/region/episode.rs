@@ -46,8 +46,6 @@ pub(crate) struct Episode {
     pub plateaus: Vec<CellSize>,
     /// The `last_news` of the first word on it. With a quorum it would have had its attack by then.
     pub confirmed: UnixMs,
-    /// Whether `seen` came to a server that had no time which allowed it, and none has allowed it since.
-    pub is_unvouched: bool,
     /// As they were at its peak.
     #[serde(skip)]
     pub entrances: Vec<Entrance>,
@@ -94,7 +92,6 @@ impl Episode {
             seen,
             said,
             is_unexplained: false,
-            is_unvouched: false,
             calm: UnixMs(0),
             schedule,
             checked: None,
@@ -129,7 +126,6 @@ impl Episode {
             self.move_back(time.best - age);
             (self.begin.began, self.said) = (self.begin.began.min(self.seen), self.seen);
         }
-        self.is_unvouched &= self.ahead.is_some() || !(has_heard_all && time.allows(self.seen));
     }
 
     /// `said` comes from a server's clock, which may have run ahead while it was alone. That is no reason to
@@ -221,7 +217,7 @@ impl Episode {
         self.begin.profile.merge(&other.begin.profile);
         other.plateaus.iter().for_each(|&part| add_plateau(&mut self.plateaus, part));
         if other.seen > self.seen {
-            (self.seen, self.ahead, self.is_unvouched) = (other.seen, other.ahead, other.is_unvouched);
+            (self.seen, self.ahead) = (other.seen, other.ahead);
         }
         self.on_vouches(&[]);
         (self.said, self.calm) = (self.said.max(other.said), self.calm.max(other.calm));

@@ -42,8 +42,7 @@ impl Pending {
     /// Takes what a judge has just said. Returns whether it is owed, and was not known.
     pub(super) fn add(&mut self, episode: Episode, outlook: Outlook) -> bool {
         let ahead = outlook.time.is_ahead_of_carried(episode.seen).then_some(outlook.time.mono);
-        let is_unvouched = ahead.is_some() || outlook.time.carried.is_none();
-        self.insert(Episode { ahead, is_unvouched, ..episode }, outlook)
+        self.insert(Episode { ahead, ..episode }, outlook)
     }
 
     /// The same for one from a disk, a peer or an attack that has ended, whose arrival says nothing of its date.
@@ -82,7 +81,7 @@ impl Pending {
 
     /// Returns the floods that the ledger now covers.
     pub(super) fn review(&mut self, outlook: Outlook) -> Vec<Episode> {
-        self.early.take_past(outlook).into_iter().for_each(|episode| _ = self.insert(episode, outlook));
+        self.early.take_past(outlook.time).into_iter().for_each(|episode| _ = self.insert(episode, outlook));
         let mut covered = Vec::new();
         self.floods.retain(|_, floods| {
             settle(floods, outlook, &self.holds, &mut self.early);

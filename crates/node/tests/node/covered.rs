@@ -382,18 +382,15 @@ fn what_a_peer_keeps_under_a_later_date_is_not_dated_by_its_arrival() {
     assert_eq!(cluster.story(), story(&[]));
 }
 
-/// `s0` restarts alone, and hears a flood by a clock that is 20 s ahead, as its site's is.
-fn keep_wrong_stamps() -> Cluster {
+#[test]
+#[should_panic(expected = "it is recorded under its wrong stamps")]
+fn known_bug_wrong_stamps_come_true_across_a_restart() {
     let mut cluster = Cluster::calm();
     cluster.cut_off(&[0]);
     set_site(&mut cluster, 0, 20_000);
     cluster.restart(0);
     cluster.pulse(0, A, 500);
     set_site(&mut cluster, 0, 0);
-    cluster
-}
-
-fn assert_stamps_never_come_true(mut cluster: Cluster) {
     cluster.cut_off(&[0, 1, 2]);
     (0..4).for_each(|host| cluster.restart(host));
     cluster.run(30_000);
@@ -403,17 +400,20 @@ fn assert_stamps_never_come_true(mut cluster: Cluster) {
 }
 
 #[test]
-fn stamps_that_a_known_time_has_shown_to_be_wrong_do_not_come_true_across_a_restart() {
-    let mut cluster = keep_wrong_stamps();
+fn a_flood_that_the_first_server_to_boot_has_kept_outlasts_the_slow_clocks_of_the_others() {
+    let mut cluster = Cluster::calm();
+    cluster.cut_off(&[0, 1, 2, 3]);
+    cluster.run(40_000);
+    cluster.restart(0);
+    let onset = cluster.time();
+    cluster.pulse(0, A, 500);
+    (1..4).for_each(|host| cluster.hosts[host].clock_error_ms = -30_000);
+    (1..4).for_each(|host| cluster.restart(host));
     cluster.cut_off(&[]);
-    cluster.run(3000);
-    assert_stamps_never_come_true(cluster);
-}
-
-#[test]
-#[should_panic(expected = "it is recorded under its wrong stamps")]
-fn known_bug_wrong_stamps_come_true_if_their_server_has_no_time_until_then() {
-    assert_stamps_never_come_true(keep_wrong_stamps());
+    cluster.run(4000);
+    cluster.hosts.iter_mut().for_each(|host| host.clock_error_ms = 0);
+    cluster.run(5000);
+    assert_eq!(dates(&cluster, A), [(onset, Some(onset + ms(500)))]);
 }
 
 #[test]
