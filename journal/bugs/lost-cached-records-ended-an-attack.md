@@ -12,4 +12,4 @@
 
 **Cost.** After a loss, an attack through caches can end one timeout later. If its flood stops within a timeout of the first loss and losses go on, it is held for up to ten minutes. On a path that loses datagrams all the time, one more such loss still hides a flood.
 
-**Test.** `one_lost_datagram_of_long_flows_ends_no_attack_and_losses_do_not_keep_it_open` in `crates/collector/tests/reporting.rs`.
+**Test.** `one_lost_datagram_of_long_flows_ends_no_attack_and_losses_do_not_keep_it_open` in `crates/collector/tests/reporting.rs`, and the two after it. The last is expected to fail.

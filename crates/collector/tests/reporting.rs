@@ -745,6 +745,17 @@ fn a_caches_sweep_is_taken_whole_by_a_collector_that_is_behind() {
 }
 
 #[test]
+#[should_panic(expected = "was dropped")]
+fn known_bug_a_sweep_of_200_000_flows_is_taken_whole_by_a_collector_that_is_behind() {
+    let (mut cell, mut scratch) = (two_routers(7000), Default::default());
+    let at = Mono(Duration::from_secs(1000));
+    for turn in 0..100 {
+        let arrival = Arrival { router: 0, at, port: 1, bytes: &ipfix(turn * 2000, 2000) };
+        assert!(cell.on_datagram(at + 3 * STEP, arrival, &mut scratch), "datagram {turn} was dropped");
+    }
+}
+
+#[test]
 fn a_flood_at_the_end_of_a_long_sweep_is_claimed_by_a_collector_that_is_behind() {
     let (mut cell, mut scratch) = (two_routers(7000), Default::default());
     let (mut now, mut claimed) =
@@ -837,24 +848,40 @@ fn judged(cell: &mut floodwatch_collector::Cell, judges: &mut Judges, now: &mut 
     (floods.len(), ends)
 }
 
+/// When a judge first finds calm. The flood's flows are exported every 10 s, from 80 s to 150 s.
+fn end_of_long_flows_ms(is_lost: fn(u32) -> bool) -> Option<u32> {
+    let (mut cell, Rig { mut judges, mut now, .. }) = (two_routers(7000), Rig::new(2, 2, Budget::MOST));
+    let (mut sequence, mut scratch) = (0, Default::default());
+    (0..200_000).step_by(250).find(|&ms| {
+        let is_flooded = (80_000..=150_000).contains(&ms) && ms % 10_000 == 0;
+        let (host, packets, lasted_ms) = if is_flooded { (9, 50, 10_000) } else { (1, 2, 100) };
+        let bytes = &timed(sequence, host, 40, packets, lasted_ms);
+        sequence += 40;
+        for router in (0..2).filter(|_| !is_lost(ms)) {
+            cell.on_datagram(now.mono, Arrival { router, at: now.mono, port: 1, bytes }, &mut scratch);
+        }
+        judged(&mut cell, &mut judges, &mut now).1 > 0
+    })
+}
+
 #[test]
 fn one_lost_datagram_of_long_flows_ends_no_attack_and_losses_do_not_keep_it_open() {
-    let loses: [fn(u32) -> bool; 2] = [|ms| ms == 120_000, |ms| ms % 7000 == 250];
-    for is_lost in loses {
-        let (mut cell, Rig { mut judges, mut now, .. }) = (two_routers(7000), Rig::new(2, 2, Budget::MOST));
-        let (mut sequence, mut scratch) = (0, Default::default());
-        let ended_ms = (0..200_000).step_by(250).find(|&ms| {
-            let is_flooded = (80_000..=150_000).contains(&ms) && ms % 10_000 == 0;
-            let (host, packets, lasted_ms) = if is_flooded { (9, 50, 10_000) } else { (1, 2, 100) };
-            let bytes = &timed(sequence, host, 40, packets, lasted_ms);
-            sequence += 40;
-            for router in (0..2).filter(|_| !is_lost(ms)) {
-                cell.on_datagram(now.mono, Arrival { router, at: now.mono, port: 1, bytes }, &mut scratch);
-            }
-            judged(&mut cell, &mut judges, &mut now).1 > 0
-        });
+    for ended_ms in [end_of_long_flows_ms(|ms| ms == 120_000), end_of_long_flows_ms(|ms| ms % 7000 == 250)] {
         assert!(ended_ms.is_some_and(|ms| (150_000..175_000).contains(&ms)), "{ended_ms:?}");
     }
+}
+
+#[test]
+fn nor_does_a_longer_gap_on_a_path_that_always_loses_some() {
+    let ended_ms = end_of_long_flows_ms(|ms| ms % 7000 == 250 || (119_500..121_000).contains(&ms));
+    assert!(ended_ms.is_none_or(|ms| ms >= 150_000), "{ended_ms:?}");
+}
+
+#[test]
+#[should_panic(expected = "in mid-flood")]
+fn known_bug_nor_does_one_more_lost_datagram_on_such_a_path() {
+    let ended_ms = end_of_long_flows_ms(|ms| ms % 7000 == 250 || ms == 120_000);
+    assert!(ended_ms.is_none_or(|ms| ms >= 150_000), "it ended in mid-flood, at {ended_ms:?}");
 }
 
 #[test]

@@ -343,3 +343,12 @@ fn known_bug_a_ramp_that_wavers_just_under_its_limit_closes_its_alarm() {
     assert_eq!(court.hear(0..100, level(10)).ruling(), Some(Ruling::Attack));
     assert_ne!(court.hear(0..100, level(8)).ruling(), Some(Ruling::Clear), "a ramp read clear");
 }
+
+/// With one liar tolerated and a margin of seven, twenty honest witnesses are more than f + e.
+#[test]
+#[should_panic(expected = "was missed")]
+fn known_bug_a_flood_on_under_a_quarter_of_the_links_is_missed_however_few_may_lie() {
+    let mut court = Court::of(100, Tolerance { most: Some(1), ..QUARTER });
+    let ruling = court.hear(0..20, witness(Axis::Syn)).hear(20..100, CALM).ruling();
+    assert_eq!(ruling, Some(Ruling::Attack), "the flood was missed");
+}
