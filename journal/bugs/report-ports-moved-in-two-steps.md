@@ -8,7 +8,7 @@
 
 **Fix** A server that holds a revision says whether it listens for reports where that revision says. Only such a one counts as the judge that a cell keeps. `apply` also says that a moved server needs a restart.
 
-**What did not work** On paper, refusing to hold any revision until the restart: that would hold up a token's revocation too.
+**What did not work** On paper, refusing to hold any revision until the restart: that would hold up a token's revocation too. My first version compared the sockets exactly, and the next tester was refused for writing a name in place of the same address. Now a name counts by its port alone, so one for another of the host's addresses is not caught.
 
 **Cost** One byte more in an answer between servers.
 

@@ -71,6 +71,13 @@ fn is_newcomer(own: &ServerConfig, cluster: &ClusterFile) -> bool {
     addresses(cluster) != addresses(&own.cluster)
 }
 
+/// Whether a socket that is `bound` there gets what one at `wanted` would. A name, which is listened for on every
+/// address, is taken to stand for that one.
+fn is_served(wanted: SocketAddr, bound: SocketAddr) -> bool {
+    let (a, b) = (wanted.ip(), bound.ip());
+    wanted.port() == bound.port() && (a == b || a.is_unspecified() || b.is_unspecified())
+}
+
 fn removal(name: &ServerName, number: u64) -> anyhow::Error {
     anyhow::anyhow!(
         "revision {number} of cluster.toml no longer lists {name}: erase its data folder. To bring it back, add it \
@@ -199,7 +206,7 @@ impl Revisions {
             if needs_check {
                 tls::check(&next)?;
             }
-            listens = next.listen.reports == self.reports;
+            listens = is_served(next.listen.reports, self.reports);
         }
         self.expect_moves(cluster);
         *self.prepared.lock() = Some((digest_of(revision), parsed));
@@ -248,4 +255,13 @@ impl Revisions {
     pub fn held(&self, number: u64, digest: &[u8; 32]) -> Option<Bytes> {
         self.store.revision(number, digest).map(Bytes::from)
     }
+}
+
+#[test]
+fn a_name_for_the_same_port_needs_no_restart_and_another_port_or_address_does() {
+    let is_served =
+        |(wanted, bound): (&str, &str)| is_served(wanted.parse().unwrap(), bound.parse().unwrap());
+    let (own, any) = ("192.0.2.1:7400", "0.0.0.0:7400");
+    let asked = [(own, own), (any, own), (own, any), ("192.0.2.1:7500", any), ("192.0.2.2:7400", own)];
+    assert_eq!(asked.map(is_served), [true, true, true, false, false]);
 }
