@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use floodwatch_model::attack::{CellSize, Vouch};
 use floodwatch_model::names::RegionName;
-use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, UnixMs};
 use floodwatch_record::Begin;
 use serde::{Deserialize, Serialize};
 
@@ -74,7 +74,7 @@ impl Node {
             from_v2((name, (begin, seen, said, is_unexplained, UnixMs(0), u64::MAX, None)))
         };
         let (floods, peaks) = match postcard::from_bytes(&kept) {
-            Ok(Kept::V1(floods)) => (floods.into_iter().map(from_v1).collect(), Vec::new()),
+            Ok(Kept::V1(floods)) => (parted(floods.into_iter().map(from_v1).collect()), Vec::new()),
             Ok(Kept::V2(floods, peaks)) => (floods.into_iter().map(from_v2).collect(), peaks),
             Ok(Kept::V3(floods, peaks)) => (floods.into_iter().map(from_v3).collect(), peaks),
             Ok(Kept::V4(floods, peaks)) => (floods, peaks),
@@ -136,4 +136,12 @@ impl Node {
             self.actions.push_back(Action::Keep(bytes));
         }
     }
+}
+
+/// The first format has no calm. It lists each victim's floods in order, and those that it keeps apart stay so.
+fn parted(mut floods: Vec<(RegionName, Episode)>) -> Vec<(RegionName, Episode)> {
+    for same in floods.chunk_by_mut(|a, b| a.0 == b.0 && a.1.begin.victim == b.1.begin.victim) {
+        same.iter_mut().rev().skip(1).for_each(|(_, own)| own.calm = own.seen + CALM_BEFORE_CLEAR);
+    }
+    floods
 }

@@ -13,7 +13,7 @@ use ipnet::IpNet;
 use super::episode::{Episode, Standing};
 use super::links::{self, Links};
 use super::pending::{ASK_AFTER, Pending};
-use super::watch::Watch;
+use super::watch::{Watch, vectors_of};
 use crate::clock::Time;
 
 /// About how much JSON a verdict's begins may take, and all its lists. The difference keeps a storm of
@@ -118,15 +118,29 @@ impl<'a> Draft<'a> {
         let mut taken: Vec<&Episode> = Vec::new();
         // The time can come back between two reviews.
         let time = self.time;
-        for episode in episodes.into_iter().filter(|episode| !time.is_future(episode.seen)) {
+        for &episode in episodes.iter().filter(|episode| !time.is_future(episode.seen)) {
             if self.bytes + json_bytes(&episode.begin.profile) > most_bytes {
                 break;
             }
             if !taken.iter().any(|wider| self.holds(wider, episode) && (are_live || wider.touches(episode))) {
                 taken.push(episode);
-                self.add(episode, are_live);
+                // An open attack is told of its parts afterwards.
+                self.add(&self.with_parts(episode, if are_live { &[] } else { &episodes }), are_live);
             }
         }
+    }
+
+    /// With the vectors of those of `others` that it will stand for.
+    fn with_parts(&self, wider: &Episode, others: &[&Episode]) -> Episode {
+        let mut whole = wider.clone();
+        let is_part = |part: &&&Episode| {
+            self.holds(wider, part) && wider.start() <= part.confirmed && part.start() <= wider.seen
+        };
+        others
+            .iter()
+            .filter(is_part)
+            .for_each(|part| whole.begin.profile.merge(&vectors_of(&part.begin.profile)));
+        whole
     }
 
     fn holds(&self, wider: &Episode, inner: &Episode) -> bool {

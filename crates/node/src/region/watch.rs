@@ -182,9 +182,7 @@ impl Watch {
 
     /// A flood inside a carpet gets no attack of its own, so the carpet's must have its vectors and its size.
     pub(super) fn on_part(&mut self, key: Key, begin: &Begin, part: &Profile) {
-        let (vectors, source_ports) = (part.vectors.clone(), part.source_ports.clone());
-        let profile = Arc::make_mut(&mut self.entry(key, begin).profile);
-        profile.merge(&Profile { vectors, source_ports, ..Profile::default() });
+        Arc::make_mut(&mut self.entry(key, begin).profile).merge(&vectors_of(part));
         self.compare(key, &begin.profile);
     }
 
@@ -418,6 +416,11 @@ impl Watch {
             .filter(|key| !state.open().contains_key(key))
             .collect()
     }
+}
+
+/// With its source ports, and nothing else.
+pub(super) fn vectors_of(part: &Profile) -> Profile {
+    Profile { vectors: part.vectors.clone(), source_ports: part.source_ports.clone(), ..Profile::default() }
 }
 
 fn shown(watched: Option<&Watched>, begin: &Begin) -> Rate {

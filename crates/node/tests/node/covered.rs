@@ -239,6 +239,21 @@ fn a_flood_that_release_0_4_kept_is_recorded() {
 }
 
 #[test]
+fn and_two_on_one_victim_stay_two() {
+    let mut cluster = in_outage();
+    let time = |millis| postcard::to_stdvec(&(crate::cluster::START + ms(millis))).unwrap();
+    let (head, profile) =
+        (b"\x04east\x01\x00\xc0\x00\x02\x01\x20\x00\x01\x00", b"\x01\x00\x00\x02\x00\x09\x09");
+    let flood = |at| [&head[..], &time(at), profile, &time(at + 500), &time(at + 500), &[0]].concat();
+    cluster.run(10_000);
+    cluster.hosts[0].kept = [vec![0, 2], flood(1000), flood(8000)].concat().into();
+    cluster.restart(0);
+    cluster.cut_off(&[]);
+    cluster.run(3000);
+    assert_eq!(dates(&cluster, A).len(), 2);
+}
+
+#[test]
 fn routers_in_maintenance_raise_nothing_through_a_server_that_was_cut_off() {
     // Vantage 0 is the one router of `e1`, and 1 that of `e2`.
     for (is_heard, outlasts_the_window) in [(false, false), (false, true), (true, false)] {
@@ -605,6 +620,25 @@ fn unless_silent_witnesses_hold_the_carpet_open() {
     cluster.hosts[0].judge.floods.insert(net(A), inside);
     cluster.run(3000);
     assert_eq!(cluster.history().last().unwrap().changed[0].vectors, [Vector::Syn, Vector::Ntp]);
+}
+
+#[test]
+fn a_kept_carpet_has_the_vectors_of_the_floods_that_it_stands_for() {
+    let mut cluster = in_outage();
+    cluster.flood(0, NET, 100_000);
+    for (victim, vector, is_inside) in [(A, Vector::Ntp, true), (B, Vector::Icmp, false)] {
+        cluster.run(500);
+        let part = Flood { vectors: vec![vector], ..flood(net(victim), 100_000, cluster.time()) };
+        cluster.hosts[0].judge.floods.insert(net(victim), part);
+        cluster.run(800);
+        [victim, NET].into_iter().take(1 + usize::from(is_inside)).for_each(|it| cluster.stop(0, it));
+    }
+    cluster.run(3000);
+    cluster.cut_off(&[]);
+    cluster.run(3000);
+    let vectors: Vec<_> =
+        cluster.history().into_iter().flat_map(|it| it.began).map(|it| it.vectors).collect();
+    assert_eq!(vectors, [vec![Vector::Syn, Vector::Ntp], vec![Vector::Icmp]]);
 }
 
 #[test]
