@@ -10,6 +10,8 @@
 
 **What did not work** I weighed a new snapshot after such a replay, which has true sizes. On a slow link its own replay is old again, so that need never end.
 
-**Cost** A flood that began over 2 s before the controller's return, and goes on, is mitigated 3 s after it.
+With the first fix, such an attack's verdict reached the outputs [before its route](verdict-before-its-divert.md). The verdicts now wait as long.
+
+**Cost** A flood that began over 2 s before the controller's return, and goes on, is mitigated and reported 3 s after it.
 
 **Test** `an_attack_that_a_replay_brings_late_is_diverted_only_if_it_goes_on`. Only the find's script shows that the feed gives the age.

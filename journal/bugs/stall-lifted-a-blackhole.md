@@ -10,6 +10,8 @@
 
 **What did not work** I weighed having the controller send its blackholes first. The outputs learn of the hang-up one by one, so the diversion can have left by then.
 
+A test of this fix, run by a model, gave up the blackholing output, whose blackhole then came back at each diversion and release. A controller's name now covers its BGP outputs too, and changes when one is given up.
+
 **Cost** The relay runs until ExaBGP restarts, and has the fault until then. If a state folder is emptied with a blackhole in force, that outlasts the same controller's diversion of the prefix, until it is ordered and released.
 
 **Test** `a_blackhole_outlasts_its_connection_for_its_own_controller_alone_until_its_output_has_spoken`, and with ExaBGP and BIRD `neither_a_stall_of_exabgp_nor_a_restart_puts_a_diversion_in_a_blackholes_place`.

@@ -10,6 +10,8 @@
 
 **What did not work** I weighed dating each verdict. At a slow receiver all repeats are overdue, so each verdict would wait for a whole round of them.
 
+A test of this fix, run by a model, had two routes time out at an output with `max_parallel = 1`. Turns were counted in deliveries, so one verdict passed for each timeout. Verdicts now first get as much time as the last route took.
+
 **Cost** While routes are due, verdicts get half of an output's time.
 
 **Test** `a_route_is_tried_again_while_verdicts_come_faster_than_the_output_takes_them`.

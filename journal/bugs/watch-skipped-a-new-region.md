@@ -10,6 +10,8 @@
 
 **What did not work** I first took any region for new that was not listed at the start. The last verdict of one that had just been removed would have brought its whole history.
 
-**Cost** A region that gets a former name back has that name's old verdicts printed too.
+A test of this fix, run by a model, gave a region its former name back, and got that name's old history. Verdicts from before the start are now left out, but for the latest.
+
+**Cost** None known.
 
 **Test** `takes_up_a_new_file_when_its_token_and_servers_are_replaced_and_misses_nothing`.

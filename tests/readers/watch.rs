@@ -69,6 +69,20 @@ fn warns_of_a_verdict_that_every_server_has_lost_and_goes_on() {
 }
 
 #[test]
+fn a_region_whose_name_comes_back_starts_with_its_latest_verdict() {
+    let bench = Bench::new();
+    bench.cluster.attack("r0", &[A]);
+    bench.cluster.clear("r0");
+    bench.cluster.world().ledger.iter_mut().zip(1..).for_each(|(verdict, epoch)| verdict.epoch.0 = epoch);
+    bench.cluster.world().lacks_r0 = [true; 3];
+    let _watch = bench.spawn("watch", &mut bench.command(FLOODWATCH, "watch --json"));
+    bench.until("r1 is printed", || bench.read("watch.out").contains("verdict"));
+    bench.cluster.world().lacks_r0 = [false; 3];
+    bench.until("r0 is printed", || !lines_of_r0(&bench, "verdict").is_empty());
+    assert_eq!(lines_of_r0(&bench, "verdict")[0]["seq"], 3);
+}
+
+#[test]
 fn finds_the_one_server_that_does_not_say_unknown() {
     let bench = Bench::new();
     bench.cluster.world().modes = [Mode::Unsure, Mode::Unsure, Mode::Up];

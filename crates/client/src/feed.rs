@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::VerdictPage;
+use floodwatch_model::time::Epoch;
 use floodwatch_model::verdict::Verdict;
 use tokio::task::JoinSet;
 
@@ -37,8 +38,9 @@ pub struct Feed {
     client: Client,
     subscription: Subscription,
     regions: BTreeMap<RegionName, Progress>,
-    /// The regions that had or may have had verdicts at the start. Any other that is listed is read from its first.
-    older: Option<BTreeSet<RegionName>>,
+    /// The regions that had or may have had verdicts at the start, and when that was. Any other that is listed is
+    /// read from then on.
+    older: Option<(BTreeSet<RegionName>, Epoch)>,
     ready: VecDeque<Verdict>,
     /// Whether each stream has sent a status since it connected.
     live: [bool; 2],
@@ -135,10 +137,11 @@ impl Feed {
                 (self.live[lane], self.replaying_since) = (true, None);
                 if self.older.is_none() && statuses.regions.iter().any(is_confirmed) {
                     let older = statuses.regions.iter().filter(|own| own.seq.is_some() || !is_confirmed(own));
-                    self.older = Some(older.map(|own| own.region.clone()).collect());
+                    let older = older.map(|own| &own.region).chain(self.regions.keys());
+                    self.older = Some((older.cloned().collect(), statuses.now_ms.epoch()));
                 }
                 for status in &statuses.regions {
-                    if self.older.as_ref().is_some_and(|older| !older.contains(&status.region)) {
+                    if self.older.as_ref().is_some_and(|(older, _)| !older.contains(&status.region)) {
                         self.progress(&status.region, 0);
                     }
                     if let Some(seq) = status.seq {
@@ -159,7 +162,14 @@ impl Feed {
                 if let Some((progress, count)) = self.regions.get_mut(&region).zip(page.lost) {
                     progress.queued = progress.queued.max(after.saturating_add(count));
                 }
+                let since =
+                    self.older.as_ref().filter(|(older, _)| !older.contains(&region)).map(|own| own.1);
                 for verdict in page.verdicts {
+                    // Its name has been used before.
+                    let progress = self.progress(&region, verdict.seq);
+                    if Some(verdict.epoch) < since && verdict.seq < progress.head {
+                        progress.queued = progress.queued.max(verdict.seq);
+                    }
                     self.subscription.board_mut().on_verdict(&verdict);
                     self.offer(verdict);
                 }

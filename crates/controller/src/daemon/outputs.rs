@@ -61,13 +61,25 @@ impl Outputs {
     /// Checks every output, even in a dry run. Nothing changes until `install`.
     pub fn build(&self, rules: &Rules) -> Result<Built> {
         let mut built = Built::new();
+        let known = self.built.values().find_map(|(_, output)| match &**output {
+            Output::ExaBgp(own) => Some(own.identity.controller),
+            _ => None,
+        });
+        let bgp =
+            rules.profiles.iter().filter(|(_, own)| own.replaces).map(|(name, own)| (name, &own.receiver));
+        let new = Identity::of_controller(self.place, Vec::from_iter(bgp));
+        let controller = known.filter(|_| rules.give_up.is_empty()).unwrap_or(new);
         for (name, destination) in &rules.destinations {
             let (resets, own) = (self.resets.0.clone(), SmolStr::from(name));
             let output = match self.built.get(&own) {
                 // Its connection tells when ExaBGP has lost its routes, so that must not lapse.
-                Some((Some(old @ Destination::ExaBgp(_)), output)) if old == destination => output.clone(),
+                Some((Some(old @ Destination::ExaBgp(_)), output))
+                    if old == destination && known == Some(controller) =>
+                {
+                    output.clone()
+                }
                 _ => {
-                    let identity = Identity::new(self.place, name);
+                    let identity = Identity::new(controller, name);
                     let output = Output::new(destination, &self.folder, identity, move || {
                         _ = resets.send(own.clone())
                     });
@@ -85,8 +97,10 @@ impl Outputs {
     /// Returns the outputs that now lead elsewhere, or say things differently.
     pub fn install(&mut self, built: Built) -> Vec<SmolStr> {
         let old = std::mem::replace(&mut self.built, built);
-        let has_changed =
-            |(name, (new, _)): (&SmolStr, &(_, _))| old.get(name).is_some_and(|(old, _)| old != new);
+        let has_changed = |(name, (new, output)): (&SmolStr, &(_, Arc<Output>))| {
+            let is_bgp = matches!(**output, Output::ExaBgp(_));
+            old.get(name).is_some_and(|(old, before)| old != new || (is_bgp && !Arc::ptr_eq(before, output)))
+        };
         self.built.iter().filter(|&own| has_changed(own)).map(|(name, _)| name.clone()).collect()
     }
 

@@ -21,6 +21,7 @@ use crate::rules::{Community, Peering};
 type Request = (Line, oneshot::Sender<Result<String>>);
 
 pub struct ExaBgp {
+    pub identity: Identity,
     peering: Peering,
     requests: mpsc::Sender<Request>,
 }
@@ -35,7 +36,7 @@ impl ExaBgp {
     ) -> Self {
         let (requests, queue) = mpsc::channel(1);
         tokio::spawn(converse(folder.join(&peering.socket), identity, queue, on_reset));
-        Self { peering: peering.clone(), requests }
+        Self { identity, peering: peering.clone(), requests }
     }
 
     pub async fn deliver(&self, Event { news, yields, .. }: &Event) -> Result<()> {

@@ -131,8 +131,15 @@ pub fn for_attack(victim: &Victim, claim: &Claim, rules: &Rules, orders: &[Order
             };
             // A confirmation also lets what was proposed widen over neighbours whose policies ask for one.
             let (unasked, once_confirmed) = (widened(false), LazyCell::new(|| widened(true)));
+            // That doubt goes as the flood spreads, and what was confirmed must stay.
+            let counts_routers = |policy: &Policy| {
+                let mut done =
+                    policy.action().into_iter().chain(policy.otherwise).filter_map(|own| profile.does(own));
+                done.any(|(own, _)| own == action) && policy.min_routers(action) > 1
+            };
             let is_confirmed = claim.confirmed.is_some()
                 && (step.doubt.is_some()
+                    || zones.iter().flat_map(Zone::policies).any(counts_routers)
                     || unasked.iter().any(|&own| case.doubt_of_width(action, own).is_some()));
             for prefix in if is_confirmed { once_confirmed.clone() } else { unasked } {
                 let covers = |net: IpNet| net.contains(&victim.net) || net.contains(&prefix);

@@ -64,6 +64,9 @@ impl Plan {
                     true => Wait::ForEnd(now + WAIT_FOR_END),
                     false => Wait::ForNews(now + WAIT_FOR_VERDICT),
                 };
+                if age(&attack.id) > HELD_UP_AFTER {
+                    self.history_from = now + WAIT_FOR_END;
+                }
                 self.held_up.insert(victim.clone(), wait);
             }
             self.begin(&victim, claim);
@@ -179,7 +182,8 @@ impl Plan {
     }
 
     fn follows_history(&self) -> bool {
-        self.behind_since.is_none_or(|since| self.effects.now.mono.since(since) >= WAIT_FOR_PLAN)
+        let now = self.effects.now.mono;
+        self.history_from <= now && self.behind_since.is_none_or(|since| now.since(since) >= WAIT_FOR_PLAN)
     }
 
     /// The ledger no longer holds what was read of this region. Its claims stay until their attacks are seen gone.

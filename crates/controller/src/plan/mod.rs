@@ -85,6 +85,8 @@ pub struct Plan {
     extended: (u64, u64),
     /// Since when the cluster has told of verdicts that the plan has not acted on.
     behind_since: Option<Mono>,
+    /// Until then a replayed attack may be waiting for its end, and its verdict must not pass its route.
+    history_from: Mono,
     reviewed: Option<Mono>,
     tickets: u64,
     /// After a start with withdrawals left over, nothing is sent until the plan has caught up, or until then.
@@ -153,6 +155,7 @@ impl Plan {
             is_incomplete,
             extended: (0, 0),
             behind_since: Some(now.mono),
+            history_from: now.mono,
             reviewed: None,
             tickets: 0,
             waits_until: None,

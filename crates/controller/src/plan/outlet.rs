@@ -85,6 +85,8 @@ pub struct Outlet {
     flights: BTreeMap<u64, Flight>,
     /// Whether the last delivery was. The next then goes last, since verdicts may come faster than they are taken.
     was_verdict: bool,
+    /// But not before they have had as much time as the last route took.
+    verdicts_until: Mono,
     /// Until when retries must wait, until when all that is not new must, and until when everything must.
     retries_from: Mono,
     paused_until: Mono,
@@ -106,6 +108,7 @@ impl Outlet {
             reports,
             flights,
             was_verdict: false,
+            verdicts_until: paused_until,
             retries_from: paused_until,
             paused_until,
             closed_until,
@@ -134,7 +137,9 @@ impl Outlet {
         let now = effects.now.mono;
         let ready = |turn| Some((turn, self.due(turn).filter(|due| due.at <= now)?));
         let first = TURNS.into_iter().find_map(|rank| {
-            let turns = rank.iter().filter(|&&turn| turn != Turn::Verdict || !self.was_verdict);
+            let turns = rank
+                .iter()
+                .filter(|&&turn| turn != Turn::Verdict || !self.was_verdict || now < self.verdicts_until);
             turns.filter_map(|&turn| ready(turn)).min_by_key(|(_, due)| due.since)
         });
         let (turn, Due { is_retry, .. }) = first.or_else(|| ready(Turn::Verdict))?;
@@ -193,7 +198,10 @@ impl Outlet {
         let (Some(flight), now) = (self.flights.remove(&delivery.ticket), effects.now.mono) else { return };
         match (&delivery.event.news, &mut self.reports) {
             (News::Verdict(verdict), Some(reports)) => reports.on_outcome(verdict, outcome.is_ok(), effects),
-            (news, _) => self.table.on_outcome(news, outcome.as_ref().err(), effects),
+            (news, _) => {
+                self.verdicts_until = now + now.since(flight.began);
+                self.table.on_outcome(news, outcome.as_ref().err(), effects);
+            }
         }
         let Err(Failure { why, retry_after, is_down, is_kept, .. }) = outcome else { return };
         // One that hung has had its pause already.

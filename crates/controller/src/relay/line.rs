@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::net::IpAddr;
 use std::str::FromStr;
 
@@ -109,10 +109,14 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// A controller is known by the `place` of its state folder, which no other on the machine has.
-    pub fn new(place: [u64; 2], output: &str) -> Self {
-        let hasher = BuildHasherDefault::<DefaultHasher>::default();
-        Self { controller: hasher.hash_one(place), output: hasher.hash_one(output) }
+    /// A controller is known by the `place` of its state folder, which no other on the machine has, and by its
+    /// `outputs`. So what an output has left counts for nothing once that is given up.
+    pub fn of_controller(place: [u64; 2], outputs: impl Hash) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::default().hash_one((place, outputs))
+    }
+
+    pub fn new(controller: u64, output: &str) -> Self {
+        Self { controller, output: BuildHasherDefault::<DefaultHasher>::default().hash_one(output) }
     }
 }
 

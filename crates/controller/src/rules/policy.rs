@@ -207,13 +207,14 @@ impl Policies {
     }
 
     /// The policies of all of `net`, which is `victim` or lies in it or beside it: those of the longest prefix that
-    /// has one; or else the customer's; or else those for everybody. Where the list names none, the victim's attack says
+    /// has one; or else the customer's; or else those for everybody. Where the list names none that has one, the victim's attack says
     /// who its `customer` is, since it may be the newer.
     pub fn of(&self, net: IpNet, victim: IpNet, customer: Option<&str>) -> Zone<'_> {
         let listed = self.listed.around(net).next_back();
         let is_victims = victim.contains(&net) && listed.is_none_or(|(own, _)| own.contains(&victim));
         let named = customer.filter(|_| is_victims).map(str::to_ascii_lowercase_smolstr);
-        let name = listed.and_then(|(_, name)| name.as_ref()).or(named.as_ref());
+        let has_policy = |name: &&SmolStr| self.by_customer.contains_key(*name);
+        let name = listed.and_then(|(_, name)| name.as_ref()).filter(has_policy).or(named.as_ref());
         let own = self.by_prefix.around(net).next_back().map(|(_, places)| places);
         let own = own.or_else(|| self.by_customer.get(name?));
         Zone { net, is_general: own.is_none(), places: own.unwrap_or(&self.general), all: &self.all }

@@ -330,3 +330,17 @@ fn known_bug_an_alertmanager_with_an_open_alert_can_be_replaced() {
     rig.begin("10.0.1.7");
     assert!(rig.plan.set_rules(rules(&at("new"))).is_err(), "its alert is left behind");
 }
+
+#[test]
+fn routes_that_time_out_at_an_output_with_no_company_leave_verdicts_as_much_time() {
+    let mut rig = Rig::new(&format!("{COMMAND}max_parallel = 1"));
+    rig.hangs = vec!["divert"];
+    let [first, _] = ["10.0.1.7", "10.0.2.7"].map(|victim| rig.begin(victim));
+    (0..58).for_each(|_| rig.record(first.region.clone(), |_| {}));
+    for _ in 0..3 {
+        rig.wait(10);
+        rig.plan.on_outcome(&rig.hung.remove(0), Err(Failure::default()));
+        rig.settle();
+    }
+    assert_eq!(rig.count("verdict"), 60);
+}

@@ -175,8 +175,7 @@ fn an_attack_that_a_replay_brings_late_is_diverted_only_if_it_goes_on() {
     rig.wait(2);
     rig.end(&over);
     rig.wait(1);
-    rig.has(&[B]);
-    assert_eq!(rig.count("divert"), 1);
+    assert_eq!(rig.told, [&format!("divert {B}"), "verdict r0 1", "verdict r0 2", "verdict r0 3"]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-use floodwatch_model::attack::{Unconfirmed, Vector};
+use floodwatch_model::attack::{Attack, Unconfirmed, Vector};
 use floodwatch_model::mitigation::DiversionState::{Announced, Held, Proposed, Refused, Withdrawn};
 use floodwatch_model::mitigation::OrderKind::{Blackhole, Confirm, Divert, Pause, Release};
 use floodwatch_model::verdict::Changed;
@@ -261,4 +261,35 @@ fn a_held_rule_is_no_longer_listed_for_a_flood_that_has_outgrown_it() {
         verdict.changed.push(serde_json::from_value(changed).unwrap())
     });
     assert!(!is_listed(&rig) && rig.in_force.len() == 2);
+}
+
+#[test]
+fn an_open_attack_keeps_its_policies_if_its_prefix_passes_to_a_customer_with_none() {
+    let mut rig = Rig::new("[[policy]]\naction = 'blackhole'\n[[policy]]\ncustomers = ['acme']");
+    rig.list(&[("10.0.0.0/23", "acme")]);
+    rig.begin_with("r0", "10.0.1.7", |began| began.customer = Some("acme".into()));
+    rig.list(&[("10.0.0.0/23", "acme"), (A, "shop")]);
+    rig.has(&[A]);
+}
+
+const BESIDE_ONE_TO_CONFIRM: &str =
+    "[[policy]]\nmin_routers = 5\n[[policy]]\nprefixes = ['10.0.1.128/25']\nconfirm = true";
+
+#[test]
+fn a_confirmed_route_stays_whole_when_enough_routers_see_its_flood() {
+    let mut rig = Rig::new(BESIDE_ONE_TO_CONFIRM);
+    let attack = rig.begin("10.0.1.7");
+    rig.order(Confirm, &attack.to_string());
+    rig.plan.on_sizes(&[Attack { routers: 8, ..rig.open[&attack].clone() }]);
+    rig.wait(1);
+    rig.has(&[A]);
+}
+
+#[test]
+#[should_panic(expected = "nobody proposed its neighbour")]
+fn known_bug_a_confirmation_widens_a_route_whose_policy_counts_routers_though_it_had_enough() {
+    let mut rig = Rig::new(BESIDE_ONE_TO_CONFIRM);
+    let attack = rig.begin_with("r0", "10.0.1.7", |began| began.routers = 8);
+    rig.order(Confirm, &attack.to_string());
+    assert!(rig.in_force.keys().all(|own| own.prefix != net(A)), "nobody proposed its neighbour");
 }
