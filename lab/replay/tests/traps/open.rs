@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
+use floodwatch_model::attack::Vector;
 use floodwatch_model::groups::Listing;
 use floodwatch_model::sample::{Delivery, Sample};
 use floodwatch_model::time::Mono;
 use rand::SeedableRng;
 
 use crate::bounds::services;
-use crate::network::{ALWAYS, Network, Setup, WARM, net, stream};
-use crate::packets::{ACK, GRE_HUB, NTP, Packet, SPRAY, SYN, WEB};
+use crate::network::{ALWAYS, Cache, Network, Setup, Stream, WARM, net, stream};
+use crate::packets::{ACK, FLOODS, GRE_HUB, NTP, Packet, SPRAY, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
 const FOREVER: f64 = ALWAYS.end;
@@ -104,20 +105,31 @@ fn known_bug_no_sender_withholds_calm_from_a_flood_that_only_the_judges_sum_conf
     assert!(trackers.iter().any(|(_, tracker)| tracker.suspects_since().is_some()), "all vouch for calm");
 }
 
-#[test]
-#[should_panic(expected = "it has no name")]
-fn known_bug_a_flood_whose_samples_are_all_seconds_late_has_no_name() {
+/// Three routers deliver a flood's samples 2.6 s late, in lumps of so many tenths of a second.
+fn assert_named_though_late(lump: u32, until_s: u32) {
     let (mut network, mut rng) = (Network::new(Setup::default(), []), SeedableRng::seed_from_u64(1));
     let destination = Sample::destination_of(net(HOST).addr());
     network.run(WARM).silent = 0..3;
-    for tenths in 300..380 {
-        network.run(f64::from(tenths) / 10.0 + 2.6);
+    for tenths in 300..10 * until_s {
+        network.run(f64::from(tenths.next_multiple_of(lump)) / 10.0 + 2.6);
         let [from, to] = [tenths, tenths + 1].map(|at| Mono(Duration::from_millis(100) * at));
         let samples = [(); 20].map(|()| Sample { destination, weight: 1024, ..NTP(&mut rng) });
         let delivery = Delivery { from, to, samples: &samples, is_slow: false };
         (0..3).for_each(|router| network.region.on_delivery(0, router, &delivery));
     }
     assert!(!network.attacks.is_empty(), "it has no name");
+}
+
+#[test]
+#[should_panic(expected = "it has no name")]
+fn known_bug_a_flood_whose_samples_are_all_seconds_late_has_no_name() {
+    assert_named_though_late(1, 38);
+}
+
+#[test]
+#[should_panic(expected = "it has no name")]
+fn known_bug_in_lumps_it_never_gets_one() {
+    assert_named_though_late(50, 80);
 }
 
 #[test]
@@ -201,4 +213,49 @@ fn known_bug_and_one_that_had_no_room_until_its_flood() {
     ];
     let mut network = Network::new(Setup::default(), streams);
     assert_eq!(network.run(55.0).region.open().count(), 0, "it stays open");
+}
+
+#[test]
+#[should_panic(expected = "some have no name")]
+fn known_bug_an_overrun_router_misses_some_floods_of_under_twice_its_services() {
+    let floods = Stream { stride: 256, ..stream(GRE_HUB, "10.1.0.0/18", 64.0 * 2.4e4, 1..5, 22.0..FOREVER) };
+    assert_eq!(
+        Network::new(Setup::default(), [services(), floods]).run(40.0).attacks.len(),
+        64,
+        "some have no name"
+    );
+}
+
+#[test]
+#[should_panic(expected = "it was late")]
+fn known_bug_a_table_for_each_of_many_liars_keeps_a_floods_off_the_page() {
+    for seed in 0..12 {
+        let lies = (0..).step_by(2).zip([0, 1, 2, 3, 4, 5, 6, 7, 9, 12, 13]);
+        let lies =
+            lies.map(|(liar, shape)| stream(FLOODS[shape].0, HOST, 3e5, liar..liar + 1, 27.0..FOREVER));
+        let setup = Setup { seed, routers: 44, liars: 11, senders: 2, ..Setup::default() };
+        let mut network = Network::new(setup, lies.chain([stream(SPRAY, HOST, 2e6, 22..38, WARM..FOREVER)]));
+        assert!(!network.run(31.0).attacks.is_empty(), "it was late");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it began again")]
+fn known_bug_a_caches_last_sweep_can_begin_a_second_attack() {
+    for (seed, (sweep_ms, has_long_flows, pps)) in
+        (0..12).flat_map(|seed| [(seed, (15_000, false, 3e5)), (seed, (30_000, true, 3e4))])
+    {
+        let setup = Setup { seed, cache: Some(Cache { sweep_ms, has_long_flows }), ..Setup::default() };
+        let flood = stream(NTP, HOST, pps, 0..8, 130.0..150.0 + 1.3 * seed as f64);
+        assert!(Network::new(setup, [flood]).run(240.0).attacks.len() < 2, "it began again");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is also udp")]
+fn known_bug_an_ntp_flood_with_a_twelfth_of_short_packets_is_also_udp() {
+    let short: Packet = |rng| Sample { length: 200, ..NTP(rng) };
+    let streams = [stream(NTP, HOST, 6e7, 0..8, WARM..35.0), stream(short, HOST, 5e6, 0..8, WARM..35.0)];
+    let mut network = Network::new(Setup { weight: 16_384, ..Setup::default() }, streams);
+    assert_eq!(network.run(39.0).attacks[0].flood.vectors, [Vector::Ntp], "it is also udp");
 }
