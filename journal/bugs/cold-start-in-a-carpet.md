@@ -8,10 +8,10 @@
 
 The second came from the rule that finds the flooded host in [a /24 that 0.3.0 named](../upgrade-rehearsal.md). It weighed every shape with no normal, on every host of the block. A lone vantage never confirms a carpet, so it applied that rule to its own too.
 
-**Fix.** A key is cold if a carpet has covered it since the tracker's first 8 s. The rule for hosts takes only those inside the victim, only the attack's kinds, and no block that has covered its parts.
+**Fix.** A key is cold if a carpet has covered it since the tracker's first 8 s. It still weighs the carpet's kinds with no normal. The rule for hosts takes only those inside the victim, only the attack's kinds, and no block that has covered its parts.
 
-**What did not work.** Nothing else was built.
+**What did not work.** At first such a key was cold for all kinds. An independent test of detection, run by a model, showed that the host to which the carpet narrowed was then learned.
 
-**Cost.** After such a start, a small flood that outlasts the carpet is learned, as at any cold start. A service of the attack's own kind inside another cell's carpet is still named: its samples are those of the flooded host.
+**Cost.** After such a start, a small flood of another kind that begins as the carpet ends is learned, as at any cold start. A service of the carpet's own kind inside it is still named: its samples are those of the flooded host.
 
 **Test.** `nor_does_a_cold_start_in_a_carpet_name_a_service_that_it_covered` in `lab/replay/tests/traps/revisions.rs`, and the last test in `restarts.rs`.

@@ -4,12 +4,12 @@
 
 **How it showed.** An operator lowered a floor to 300 packets a second. Five hosts with standing pings were named, and stayed attacks.
 
-**Cause.** They had been under the old count that picks a key. That time was taken to show that they had been under the new one.
+**Cause.** They had been under the old count that picks a key. What the shared counters held of them was read by the new count, and so came out many times too low.
 
-**Fix.** If a prefix's limits fall to under half of the lowest before, its keys that are picked in the next 8 s are cold. A key is picked from about a quarter of the floor, so a smaller step needs nothing.
+**Fix.** For 8 s after the limits are lowered, a new key's prior is read by the former count.
 
-**What did not work.** Scaling the shared counters was dropped on paper. A prior is bounded by the count so that liars cannot raise it, and the old bound would let them hide floods far above the new floor.
+**What did not work.** The first fix made such keys cold. An independent test of detection, run by a model, showed that a flood of 60 times the old floor was then learned.
 
-**Cost.** On that prefix, a small flood that is there within 8 s of the revision is learned. Other prefixes are not touched.
+**Cost.** In those 8 s, liars can raise a prior as far as they could before the revision. A restart in them loses the counters, so such traffic can still be named.
 
-**Test.** `a_much_lower_floor_names_no_standing_traffic_and_hides_no_flood_elsewhere`, in `lab/replay/tests/traps/revisions.rs`.
+**Test.** `a_much_lower_floor_names_no_standing_traffic_and_hides_no_flood`, in `lab/replay/tests/traps/revisions.rs`.

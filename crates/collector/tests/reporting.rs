@@ -953,8 +953,13 @@ fn a_note_tells_of_a_twin_only_while_that_has_long_heard_the_routers() {
         for _ in 0..10 * seconds {
             rig.step(10, 0);
             let now = rig.now;
-            let known =
-                |router| Err(if Some(router) < heard { Abstention::Slow } else { Abstention::NoSamples });
+            let known = |router| {
+                Err(if Some(router) < heard {
+                    Abstention::Slow
+                } else {
+                    [Abstention::NoSamples, Abstention::Unreadable][router % 2]
+                })
+            };
             twin.poll(now, known, |page| {
                 assert!(heard.is_none() || rig.judges.on_datagram(now, page, |_| {}).is_ok())
             });

@@ -271,7 +271,7 @@ impl Assessor<'_> {
                 let (least, unexplained) =
                     if is_spread { (2.0, f32::MIN) } else { (3.0, lowest.samples - 0.5) };
                 // A cold tracker must not call an open attack calm, so it weighs its kinds with no normal.
-                let mut kinds = watch.open.into_iter().chain(self.around);
+                let mut kinds = [watch.open, watch.outlasted, self.around].into_iter().flatten();
                 let is_open = watch.open.is_some();
                 let is_told = kinds.any(|it| is_among(shape, risen, it));
                 let presumed = (!is_told).then(|| tiers::presumed(shape, case.key, limits));

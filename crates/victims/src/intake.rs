@@ -58,9 +58,11 @@ struct Step {
 pub struct Intake {
     pub routers: Vec<Router>,
     pub prefixes: Arc<Prefixes>,
-    /// Those that recent revisions have added to or lowered, and when.
+    /// Those that recent revisions have added to, and when.
     former_lists: Vec<(Millis, Arc<Prefixes>)>,
     pub cares: [Care; CLASSES],
+    /// Those from before the limits were last lowered, and when that was.
+    former_cares: Option<(Millis, [Care; CLASSES])>,
     pub counters: Counters,
     pub watches: Vec<Watch>,
     pub room: Room,
@@ -112,6 +114,7 @@ impl Intake {
                 .map(|class| Care::of(class, prefixes.fineness(), routers.len() as f32 / roster as f32)),
             prefixes,
             former_lists: Vec::new(),
+            former_cares: None,
             counters: Counters::default(),
             watches: Vec::new(),
             room: Room::new(routers.len()),
@@ -360,17 +363,16 @@ impl Intake {
     }
 
     #[cold]
-    fn pick(&mut self, now: Millis, &Step { key, digest, owner, entry, .. }: &Step) -> Option<usize> {
+    fn pick(&mut self, now: Millis, &Step { key, owner, entry, .. }: &Step) -> Option<usize> {
         let owner = owner.or_else(|| self.prefixes.find(key.first())).filter(|owner| !owner.is_exempt)?;
         // The hosts of a large carpet would fill the table.
         if self.room.chance(now, entry.router) <= 0.0 || self.is_covered(key, owner) {
             return None;
         }
-        let (place, care) = (self.watch(now, key, owner), &self.cares[entry.class as usize]);
+        let place = self.watch(now, key, owner);
         // This sample tells the length of its class here. Its weight is not taken, since a liar's has no bound.
-        let share = care.share(care.thinned(self.weight, key.is_host()), entry.length, key.is_host());
-        self.watches[place].shared[entry.class as usize].prior =
-            self.counters.prior(digest, entry.class, share);
+        let share = |care: &Care, weight| care.share(weight, entry.length, key.is_host());
+        self.watches[place].shared[entry.class as usize].prior = self.prior(now, key, entry.class, share);
         self.on_picked(now, place, entry.router);
         self.place(key)
     }

@@ -166,18 +166,6 @@ impl Prefixes {
         })
     }
 
-    /// Whether the key's limits are so far below all of the `former` list's that traffic which passes them may not
-    /// have been followed.
-    pub(crate) fn has_lowered(&self, key: Key, former: &Self) -> bool {
-        self.is_finer_than(former)
-            && self.owner_of(key).is_some_and(|it| 2.0 * fineness(&self.owner(it).limits) < former.fineness)
-    }
-
-    /// Whether that is so for any key.
-    pub(crate) fn is_finer_than(&self, former: &Self) -> bool {
-        2.0 * self.fineness < former.fineness
-    }
-
     /// The same for lists under which each key has the same addresses. It is stored.
     pub(crate) fn digest(&self) -> u64 {
         self.digest

@@ -177,6 +177,7 @@ impl Tracker {
         }
         self.notice_stall();
         let sender = &mut self.intake.routers[router];
+        self.absence.on_delivery(self.now, sender);
         // Headers that cannot be read show no lull at any destination.
         let is_blank = !delivery.samples.is_empty() && delivery.samples.iter().all(|it| it.destination == 0);
         if is_blank || self.in_maintenance.contains(&sender.vantage) {
@@ -186,7 +187,6 @@ impl Tracker {
             self.intake.on_changed(self.now, router);
         }
         let sender = &mut self.intake.routers[router];
-        self.absence.on_delivery(self.now, sender);
         if let Some(tcp) = delivery.samples.iter().find(|sample| sample.protocol == Sample::TCP) {
             sender.lacks_flags = tcp.flags & Sample::GUESSED != 0;
         }
@@ -263,6 +263,9 @@ impl Tracker {
         if now >= self.polled + 20 {
             self.intake.fold(now, now - self.polled);
             self.polled = now;
+        }
+        for key in self.absence.take_back(now) {
+            self.intake.place(key).into_iter().for_each(|place| self.intake.watches[place].make_warm());
         }
         self.suspicions.retain(|&since| now < since + SUSPICION_MS);
         (self.next_look, self.work) = (now + SOONEST_MS, 0);
@@ -389,6 +392,7 @@ impl Tracker {
         // It is weighed again with no normal, unless the judges say that it is attacked.
         if !(parts.is_empty() || is_cold || is_open || state.has_claim) && self.absence.defers(now) {
             self.intake.watches[place].make_cold(now);
+            self.absence.on_deferred(self.intake.watches[place].key);
             (state.sights, state.waiting) = (None, waiting);
             return true;
         }

@@ -131,6 +131,8 @@ pub struct Watch {
     pub carpets: Vec<(Key, Millis)>,
     /// Whether a carpet in it has ever kept its parts from being followed.
     pub has_covered: bool,
+    /// The kinds of the carpet that hid it since a cold start. It may be what is left of that.
+    pub outlasted: Option<Kinds>,
     /// The victims in it that judges have lately named, and when.
     named: Vec<(Key, Millis)>,
     /// When each of these routers last showed a flood all by itself.
@@ -163,6 +165,7 @@ impl Watch {
             flooded: None,
             carpets: Vec::new(),
             has_covered: false,
+            outlasted: None,
             named: Vec::new(),
             distrusted: Vec::new(),
             is_attacked: false,
@@ -178,6 +181,11 @@ impl Watch {
     /// Its normals may be too low, and are learned anew. Until then they are the least that it has had.
     pub fn make_cold(&mut self, now: Millis) {
         (self.exposure_ms, self.learned) = (0, now);
+    }
+
+    /// It goes by the normals that it had, after all.
+    pub fn make_warm(&mut self) {
+        self.exposure_ms = self.exposure_ms.max(FOLD_MS);
     }
 
     /// Asks for the fields that a sample of `class` will need.

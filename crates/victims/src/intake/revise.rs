@@ -23,6 +23,10 @@ impl Intake {
     /// `next` is new, and gives the routers and the settings. All that was learned stays.
     pub fn revise(&mut self, now: Millis, next: &mut Self) {
         self.flush(now);
+        if next.prefixes.fineness() < self.prefixes.fineness() {
+            let recent = self.former_cares.filter(|(since, _)| now < since + PICKED_MS);
+            self.former_cares = Some((now, recent.map_or(self.cares, |it| it.1)));
+        }
         (self.cares, self.liars, self.part, self.share) = (next.cares, next.liars, next.part, next.share);
         let before = mem::replace(&mut self.routers, mem::take(&mut next.routers));
         let place_of = |vantage: VantageId| self.routers.binary_search_by_key(&vantage, |it| it.vantage).ok();
@@ -64,12 +68,12 @@ impl Intake {
         let guards = self.prefixes.guard_places();
         let moved = |((guard, vantage), at)| Some(((*guards.get(&before.guard(guard).0)?, vantage), at));
         self.active = mem::take(&mut self.active).into_iter().filter_map(moved).collect();
-        if self.prefixes.has_added(&before) || self.prefixes.is_finer_than(&before) {
+        if self.prefixes.has_added(&before) {
             self.on_added(now, before);
         }
     }
 
-    /// Some keys have addresses that they lacked under the `former` list, or much lower limits.
+    /// Some keys have addresses that they lacked under the `former` list.
     fn on_added(&mut self, now: Millis, former: Arc<Prefixes>) {
         for watch in self.watches.iter_mut().filter(|watch| !watch.key.is_host() && !watch.is_attacked) {
             if self.prefixes.has_added_to(watch.key, &former) {
@@ -94,10 +98,9 @@ impl Intake {
         owners.any(|owner| !owner.is_exempt && owner.length <= block.length())
     }
 
-    /// Whether a recent revision has given it addresses, or a count that its usual traffic may pass.
+    /// Whether a recent revision has given it addresses.
     pub(super) fn is_new(&self, key: Key) -> bool {
-        let mut lists = self.former_lists.iter().map(|it| &it.1);
-        lists.any(|former| self.prefixes.has_added_to(key, former) || self.prefixes.has_lowered(key, former))
+        self.former_lists.iter().any(|(_, former)| self.prefixes.has_added_to(key, former))
     }
 
     /// A part that leaves an attacked block cannot learn until its flood is over, and could not tell when that is.

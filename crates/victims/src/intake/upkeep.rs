@@ -3,11 +3,12 @@
 use floodwatch_model::claim::{CLASSES, Class, LONGEST_MS};
 
 use super::{BUSY_KEY, Intake};
+use crate::classes::Care;
 use crate::counters::RECENT_S;
 use crate::fineness;
 use crate::key::Key;
 use crate::prefixes::Match;
-use crate::routers::{FOLD_MS, Millis, Router};
+use crate::routers::{FOLD_MS, Millis, PICKED_MS, Router};
 use crate::watch::{Learning, Watch};
 
 /// The samples and normals that are folded at once, beyond what keeps pace with the traffic. The busiest keys are
@@ -17,9 +18,14 @@ const FOLD_WORK: usize = 16_384;
 impl Intake {
     /// Follows a key that is not followed yet. It is charged to nobody so far.
     pub fn watch(&mut self, now: Millis, key: Key, owner: Match) -> usize {
-        let mut watch = Watch::new(key, owner, now, self.unseen_ms(now, key, owner));
+        // One that has only just got its addresses may always have been busy, and so may one that was hidden.
+        let hidden_by = self.hidden_by(now, key, owner);
+        let is_unknown = self.is_new(key) || hidden_by.is_some();
+        let mut watch = Watch::new(key, owner, now, if is_unknown { 0 } else { self.counters.unseen_ms() });
+        watch.outlasted = hidden_by.filter(|_| self.counters.unseen_ms() > 0).and_then(|block| block.open);
         for (class, shared) in Class::ALL.into_iter().zip(&mut watch.shared) {
-            shared.prior = self.counters.prior(key.digest(self.seed), class, self.usual_share(key, class));
+            shared.prior =
+                self.prior(now, key, class, |care, weight| care.usual_share(weight, key.is_host()));
         }
         self.places.insert(key.digest(self.seed), self.watches.len() as u32);
         self.watches.push(watch);
@@ -29,18 +35,28 @@ impl Intake {
         place
     }
 
-    /// For how long a key that is picked now is known to have stayed under the count. One that has only just got its
-    /// addresses or limits may always have been busy. So may one that a carpet has covered since before busy keys were picked.
-    fn unseen_ms(&self, now: Millis, key: Key, owner: Match) -> u64 {
-        let unseen_ms = self.counters.unseen_ms();
+    /// The block whose carpet has covered the key since before busy keys were picked.
+    fn hidden_by(&self, now: Millis, key: Key, owner: Match) -> Option<&Watch> {
+        let is_early = |block: &Watch| block.picked + self.counters.unseen_ms() <= now;
         let mut blocks = key.blocks(owner.length).filter_map(|block| Some(&self.watches[self.place(block)?]));
-        let has_hidden = |block: &Watch| {
-            block.has_covered
-                && !block.is_warm()
-                && block.picked + unseen_ms <= now
-                && block.was_named_at(key)
-        };
-        if self.is_new(key) || blocks.any(has_hidden) { 0 } else { unseen_ms }
+        blocks
+            .find(|block| block.has_covered && !block.is_warm() && is_early(block) && block.was_named_at(key))
+    }
+
+    /// A class's normal from before the key was picked, in samples a second. `share` is how much of the count a sample
+    /// of some weight is. Just after the limits were lowered, most of the key's past was counted by the former ones.
+    pub(super) fn prior(
+        &self,
+        now: Millis,
+        key: Key,
+        class: Class,
+        share: impl Fn(&Care, f32) -> f32,
+    ) -> f32 {
+        let former = self.former_cares.as_ref().filter(|(since, _)| now < since + PICKED_MS);
+        let (care, then) =
+            (&self.cares[class as usize], &former.map_or(&self.cares, |it| &it.1)[class as usize]);
+        let [weight, weight_then] = [care, then].map(|it| it.thinned(self.weight, key.is_host()));
+        self.counters.prior(key.digest(self.seed), class, share(then, weight_then)) * (weight_then / weight)
     }
 
     fn usual_share(&self, key: Key, class: Class) -> f32 {

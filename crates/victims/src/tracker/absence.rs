@@ -4,6 +4,7 @@
 use floodwatch_model::wire::note::Note;
 
 use super::WAKING_MS;
+use crate::key::Key;
 use crate::routers::{MEMORY_MS, Millis, Router, WARM_MS};
 
 /// In less time, a twin's normals cannot have moved far.
@@ -21,6 +22,8 @@ pub struct Absence {
     /// When a note last came, and when one last said that a twin watches and that its floods are recorded.
     noted: Option<Millis>,
     twinned: Option<Millis>,
+    /// The keys whose rises it has left to the twin.
+    deferred: Vec<Key>,
 }
 
 impl Absence {
@@ -49,6 +52,18 @@ impl Absence {
     /// Whether a rise above its old normals is for the twin to name.
     pub fn defers(&self, now: Millis) -> bool {
         self.returned.is_some_and(|(_, until)| now < until) && is_recent(self.twinned, now)
+    }
+
+    pub fn on_deferred(&mut self, key: Key) {
+        self.deferred.push(key);
+    }
+
+    /// A twin that is gone may not have named them. From then on it is on its own, or two could wait for each other.
+    pub fn take_back(&mut self, now: Millis) -> Vec<Key> {
+        let is_over = self.returned.is_some_and(|(at, _)| now >= at + WAKING_MS) && !self.defers(now);
+        let Some((_, until)) = self.returned.take_if(|_| is_over) else { return Vec::new() };
+        let deferred = std::mem::take(&mut self.deferred);
+        if now < until { deferred } else { Vec::new() }
     }
 }
 

@@ -290,17 +290,17 @@ fn usual_traffic_above_a_new_ceiling_has_a_size_and_witnesses() {
 }
 
 #[test]
-fn a_much_lower_floor_names_no_standing_traffic_and_hides_no_flood_elsewhere() {
+fn a_much_lower_floor_names_no_standing_traffic_and_hides_no_flood() {
     let list = listed(&["10.1.0.0/16", "10.2.0.0/16"]);
     let mut lowered = list.clone();
     lowered[0].limits.floor_pps = Some(300);
     let streams = [
         stream(ICMP, HOST, 900.0, 1..6, ALWAYS),
-        stream(SPRAY, "10.2.0.1", 1e5, 0..8, 42.0..90.0),
+        stream(SPRAY, "10.1.0.1", 1e5, 0..8, 42.0..90.0),
         stream(ICMP, "10.1.9.9", 2e3, 1..6, 60.0..90.0),
     ];
     let mut network = Network::new(Setup { weight: 64, listings: list, ..Setup::default() }, streams);
-    assert_eq!(network.run(40.0).relist(lowered).run(80.0).victims(), ["10.2.0.1", "10.1.9.9"].map(net));
+    assert_eq!(network.run(40.0).relist(lowered).run(80.0).victims(), ["10.1.0.1", "10.1.9.9"].map(net));
 }
 
 #[test]
@@ -312,5 +312,19 @@ fn a_new_prefixs_cached_flows_are_no_rise_however_long_after_the_revision_they_a
             let mut network = Network::new(setup, [stream(GRE_HUB, HOST, 2e5, 0..8, ALWAYS)]);
             network.run(at).relist(listed(&["10.0.0.0/8"])).run(320.0).assert_calm();
         }
+    }
+}
+
+#[test]
+fn a_cold_start_in_a_carpet_names_the_host_to_which_it_narrows() {
+    for setup in layouts() {
+        let streams = [
+            stream(SPRAY, "10.1.2.0/24", 8e5, 0..8, WARM..65.0),
+            stream(SPRAY, HOST, 1.6e5, 0..8, 65.0..99.0),
+        ];
+        let mut network = Network::new(setup, streams);
+        network.run(35.0).restart(false).run(90.0);
+        let open: Vec<_> = network.region.open().filter_map(|flood| flood.victim).collect();
+        assert_eq!(open, [net(HOST)], "{:?}", network.setup);
     }
 }

@@ -65,6 +65,25 @@ fn it_can_carry_on_an_attack_that_its_twin_began_before_or_after_its_return() {
 }
 
 #[test]
+fn a_small_flood_is_named_if_the_twin_dies_before_it_can() {
+    for start in [BACK, 134.0] {
+        let mut network = returning(twins(1), [stream(SPRAY, HOST, 8e4, 0..8, start..170.0)], true);
+        network.run(start).deaf = Some(1);
+        // The judges have yet to notice.
+        network.run(135.0).region.has_twins = false;
+        network.run(180.0).assert_one(HOST, BACK..137.0, 171.0..177.0);
+    }
+}
+
+#[test]
+fn routers_that_were_in_maintenance_make_neither_twin_wait_for_the_other() {
+    let mut network = Network::new(twins(1), [stream(SPRAY, HOST, 8e4, 0..8, 83.0..100.0)]);
+    network.region.has_twins = true;
+    network.run(40.0).take_out(0..8).run(80.0).take_out(0..0);
+    network.run(110.0).assert_one(HOST, 83.0..84.0, 101.0..107.0);
+}
+
+#[test]
 fn its_twin_may_die_as_soon_as_it_is_back() {
     let streams =
         [stream(SYN, "10.9.9.9", 1e6, 0..8, 132.0..160.0), stream(SPRAY, HOST, 1e5, 0..8, 134.0..160.0)];
