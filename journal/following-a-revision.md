@@ -35,7 +35,7 @@ Each mechanism was switched off alone, with real processes on loopback:
 | Replaced judges work on for 2 s | A flood that began as all three judges moved was named after 137 to 202 ms | 136 to 160 ms |
 
 I expected more of the last. The six runs each way hardly differ, since that flood takes about 130 ms to confirm in any case, and a collector asks every 250 ms. It stays because nothing else covers
-a slower fetch, and because a new judge has none of the claims that the old one held. A changed list of 200,000 prefixes takes 2.3 to 2.6 s to arrive, so a sender [takes the rest of that revision first](bugs/judges-move-behind-a-long-list.md).
+a slower fetch, and because a new judge has none of the claims that the old one held. A changed list of 200,000 prefixes takes 2.3 to 2.6 s to arrive, so a sender [takes the new judges first](bugs/judges-move-behind-a-long-list.md).
 [collector.md](../docs/collector.md#following-the-cluster) has the times. They were taken with no traffic, so a full tracker's longer pause is not measured.
 
 **Left open.** A cell of wholly new routers makes its region unknown until they have learned. Leaving such a cell out of the status would call a region clear on no evidence for part of it.

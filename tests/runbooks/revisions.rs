@@ -413,11 +413,12 @@ fn known_bug_a_server_with_an_empty_disk_runs_its_file_until_it_reaches_a_quorum
     assert!(running < 2.0, "it judges by no file that was never applied");
 }
 
-#[test]
-fn judges_that_move_are_reported_to_while_the_prefix_list_of_that_revision_is_on_its_way() {
+/// s0 alone judges, and the next revision's `prefixes.csv` is slow to fetch.
+fn with_a_slow_list() -> Network {
     let mut network = Network::start("http");
     network.site.edit(|file| file.cells[0].judges = vec!["s0".parse().unwrap()]);
-    network.change("");
+    fs::write(network.site.path("prefixes.csv"), "prefix,ceiling_pps\n203.0.113.0/24,100000\n").unwrap();
+    network.change("--prefixes prefixes.csv");
     network.stop_collectors();
     // With the budget of a large fleet, 600 KB take 7 s.
     for issued in fs::read_dir(network.site.path("collectors")).unwrap().map(Result::unwrap) {
@@ -427,14 +428,46 @@ fn judges_that_move_are_reported_to_while_the_prefix_list_of_that_revision_is_on
     network.restart_collectors();
     std::thread::sleep(SETTLE);
     network.site.wait_until_reading(Status::Clear);
-    network.watch(2);
-
-    let row = |n: u32| format!("{}/32,{n:0>100}\n", std::net::Ipv4Addr::from(n + (11 << 24)));
+    let row = |n: u32| format!("{}/32,{n:0>100},\n", std::net::Ipv4Addr::from(n + (11 << 24)));
     let rows = String::from_iter((0..4000).map(row));
-    fs::write(network.site.path("prefixes.csv"), format!("prefix,customer\n{rows}")).unwrap();
+    fs::write(
+        network.site.path("prefixes.csv"),
+        format!("prefix,customer,exempt\n203.0.113.0/24,own,true\n{rows}"),
+    )
+    .unwrap();
+    network
+}
+
+#[test]
+fn judges_that_move_are_reported_to_while_the_prefix_list_of_that_revision_is_on_its_way() {
+    let network = with_a_slow_list();
+    network.watch(2);
     network.site.edit(|file| file.cells[0].judges = vec!["s1".parse().unwrap()]);
     network.change("--prefixes prefixes.csv");
     std::thread::sleep(SETTLE);
     network.assert_never_unknown();
     network.flood("11.0.0.7", 101..=106);
+}
+
+#[test]
+fn routers_that_a_revision_adds_are_not_judged_by_the_list_that_it_replaces() {
+    let network = with_a_slow_list();
+    network.write_roster(&[("c0", 101..=110)]);
+    let mut traffic = network.traffic.lock().unwrap();
+    traffic.routers.extend(107..=110);
+    traffic.floods.push(("203.0.113.9".parse().unwrap(), 107..=110));
+    drop(traffic);
+    network.site.edit(|file| file.cells[0].judges = vec!["s1".parse().unwrap()]);
+    network.change("--roster roster.csv --prefixes prefixes.csv");
+    assert_eq!(network.attacks(""), [""; 0], "the revision that has those routers exempts that prefix");
+}
+
+#[test]
+#[should_panic(expected = "status: Unknown")]
+fn known_bug_a_cell_that_is_renamed_is_unheard_until_the_prefix_list_of_that_revision_has_come() {
+    let network = with_a_slow_list();
+    network.watch(2);
+    network.write_roster(&[("c1", 101..=106)]);
+    network.change("--roster roster.csv --prefixes prefixes.csv");
+    network.assert_never_unknown();
 }

@@ -154,7 +154,7 @@ impl Follower {
     async fn take(&mut self, fetcher: &Fetcher<'_>, offer: Offer) -> Result<()> {
         let own = fetcher.text(offer.revision, Section::Own, offer.own).await?;
         if offer.revision != self.in_use().0.revision && !fetcher.is_one_round(offer.prefixes) {
-            self.take_all_but_the_list(&own).await?;
+            self.take_judges(&own).await?;
         }
         let (old, mut prefixes, known) = self.in_use();
         let list = match self.prefixes.clone() {
@@ -194,20 +194,15 @@ impl Follower {
         Ok(())
     }
 
-    /// A long list takes longer to fetch and read than replaced judges work on. So routers and judges change first,
-    /// under the old number, and the list follows as if it were a revision of its own.
-    async fn take_all_but_the_list(&mut self, own: &str) -> Result<()> {
+    /// A long list takes longer to fetch and read than replaced judges work on, so reports go to the new ones at once.
+    /// All else waits: the new routers under the old list would be a configuration that nobody has applied.
+    async fn take_judges(&mut self, own: &str) -> Result<()> {
         let (old, prefixes, known) = self.in_use();
         let (local, threads, text) = (self.local.clone(), self.threads, Arc::<str>::from(own));
         let part = text.clone();
         let build = move || {
-            let (source, metrics, list) = (old.source.clone(), old.metrics, old.prefixes.clone());
-            let plan =
-                Plan { revision: old.revision, source, metrics, prefixes: list, ..local.role.plan(&part)? };
-            let has_the_judges =
-                plan.cells.iter().map(|it| &it.judges).eq(old.cells.iter().map(|it| &it.judges));
-            let is_news = !(has_the_judges && plan.does_the_work_of(&old));
-            anyhow::Ok(is_news.then(|| Revision::new(plan.into(), threads, prefixes, &known)))
+            let plan = old.with_judges_of(&local.role.plan(&part)?);
+            anyhow::Ok(plan.map(|plan| Revision::new(plan.into(), threads, prefixes, &known)))
         };
         if let Some(next) = spawn_blocking(build).await?? {
             self.exchange(next).await;

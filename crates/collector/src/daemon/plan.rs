@@ -15,6 +15,7 @@ use ipnet::IpNet;
 
 use super::Forwarding;
 
+#[derive(Clone)]
 pub(crate) struct Plan {
     pub(super) revision: u64,
     pub(super) source: Source,
@@ -35,6 +36,7 @@ pub(crate) enum Source {
     Interface(String),
 }
 
+#[derive(Clone)]
 pub(super) struct CellPlan {
     pub(super) tag: CellTag,
     pub(super) roster: usize,
@@ -113,6 +115,18 @@ impl Plan {
                 cell.judges.extend(twin.into_iter().flat_map(|twin| &twin.judges).cloned());
             }
         }
+    }
+
+    /// The same work, reported to the judges that its cells have in `next`. None if it has those already.
+    pub(super) fn with_judges_of(&self, next: &Self) -> Option<Self> {
+        let (mut plan, mut is_news) = (self.clone(), false);
+        for cell in &mut plan.cells {
+            if let Some(twin) = next.cells.iter().find(|twin| twin.tag == cell.tag) {
+                is_news |= cell.judges != twin.judges;
+                cell.judges.clone_from(&twin.judges);
+            }
+        }
+        is_news.then_some(plan)
     }
 
     fn collector(file: CollectorFile) -> Self {
