@@ -6,9 +6,9 @@
 
 **Cause** Three places joined the two. A sender or judge goes on finding a carpet for 2 s after its last samples, and added whatever it found on its hosts. The node added any flood that began within 2 s. And it added any flood while a judge held the carpet, which each judge does until it has heard calm.
 
-**Fix** Everywhere, a flood is part of a carpet only if the carpet was seen after it began. One that began later keeps its own date, and gets its own attack when the carpet ends. A carpet that is still held 3 s after its flood takes the vectors all the same, since no other attack can have them while it is open.
+**Fix** Everywhere, a flood is part of a carpet only if the carpet was seen after it began. One that began later with another vector keeps its own date, and gets its own attack when the carpet ends. A carpet that is still held 3 s after its flood takes the vectors all the same, since no other attack can have them while it is open.
 
-**What did not work** The node's rule alone passed its tests, and changed no vector on real processes. Nor did the senders' rule beside it, until the hold was found.
+**What did not work** The node's rule alone passed its tests, and changed no vector on real processes. Nor did the senders' rule beside it, until the hold was found. At first any flood that began later got its own attack. An independent test, run by a model, showed that to be a carpet's own tail where one cell's exports are later: it is told only once the carpet has faded, and dated by a short window. `nor_is_a_carpets_tail_in_a_cell_whose_exports_are_later_an_attack` guards that.
 
 **Cost** A vector that only a host's own finding shows waits for the next word on the carpet, which is up to 450 ms.
 

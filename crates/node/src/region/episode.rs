@@ -263,19 +263,32 @@ impl Episode {
     ) -> Option<UnixMs> {
         let ended = watch.cover().ended(state, victim).filter(|&span| !self.is_void(span, time));
         let open = watch.cover().open(state, victim).map(|key| (key, &state.open()[&key]));
-        let mut stretches: Vec<_> =
-            ended.map(|span| (span.from, span.to - span.calm, speaks_until(span), span.victim)).collect();
+        // What begins after a carpet has stopped may be its tail in a cell whose exports are later, but not with a new vector.
+        let may_be_part = |seen, whole: Option<&Profile>| {
+            let has_all =
+                |whole: &Profile| self.begin.profile.vectors.iter().all(|it| whole.vectors.contains(it));
+            self.start() <= seen || whole.is_none_or(has_all)
+        };
+        let stretch = |span: Span| {
+            (
+                span.from,
+                speaks_until(span),
+                may_be_part(span.to - span.calm, watch.profile_of(span)),
+                span.victim,
+            )
+        };
+        let mut stretches: Vec<_> = ended.map(stretch).collect();
         stretches.extend(open.map(|(key, begin)| {
             let seen = watch.last_seen(key, begin);
-            (begin.began, seen, seen + GAP, begin.victim)
+            (begin.began, seen + GAP, may_be_part(seen, Some(watch.profile(key, begin))), begin.victim)
         }));
         stretches.sort_unstable();
-        stretches.into_iter().fold(None, |covered, (from, seen, until, attacked)| {
+        stretches.into_iter().fold(None, |covered, (from, until, may_be_part, attacked)| {
             let at = covered.unwrap_or(self.start());
             // A gap joins floods on one victim only.
             let meets = match attacked == self.begin.victim {
                 true => from <= at + GAP,
-                false => from <= self.wider_by(covered) && self.start() <= seen,
+                false => from <= self.wider_by(covered) && may_be_part,
             };
             if meets && until >= at { Some(until) } else { covered }
         })
@@ -363,7 +376,9 @@ impl Episode {
             let is_beside = was_there && (is_large || self.start() <= began + COINCIDENCE);
             !self.is_unexplained || began > self.knew && (is_beside || Some(began) <= replaced)
         };
-        let counts = |span: &Span| span.victim.is_none() || explains(span.from, watch.routers_of(*span));
+        let counts = |span: &Span| {
+            span.victim.is_none() || explains(span.from, watch.profile_of(*span).map_or(0, |it| it.routers))
+        };
         if state.spans().filter(counts).any(|span| self.is_of(span, time)) {
             return None;
         }

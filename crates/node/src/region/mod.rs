@@ -287,7 +287,7 @@ impl Region {
         record.changed.iter().for_each(|change| self.watch.on_changed(change.key, &change.profile));
         for end in &record.ended {
             self.ended = Some(now);
-            self.watch.note_routers(end);
+            self.watch.remember(end);
             let is_newer = |last: &Episode| last.seen > end.calm_until.min(end.ended + GAP);
             self.orphans.extend(self.watch.on_ended(end.last.key).filter(is_newer));
         }

@@ -61,8 +61,8 @@ pub(super) struct Watch {
     risen: BTreeSet<Key>,
     quiet: BTreeMap<Key, Quiet>,
     total: Total,
-    /// How many routers the last attacks came through, by their spans' ends and victims. No checkpoint has this.
-    routers: BTreeMap<(UnixMs, Option<IpNet>), u32>,
+    /// Of the last attacks, by their spans' ends and victims. No checkpoint has this.
+    ended: BTreeMap<(UnixMs, Option<IpNet>), Profile>,
     /// The newest evidence of any victim's flood.
     seen: UnixMs,
 }
@@ -109,8 +109,8 @@ impl Total {
 
 impl Watch {
     pub(super) fn new(topology: Arc<Topology>) -> Self {
-        let (attacks, changed, risen, quiet, total, routers, seen) = Default::default();
-        Self { topology, attacks, changed, risen, quiet, total, routers, seen }
+        let (attacks, changed, risen, quiet, total, ended, seen) = Default::default();
+        Self { topology, attacks, changed, risen, quiet, total, ended, seen }
     }
 
     pub(super) fn cover(&self) -> Cover<'_> {
@@ -271,16 +271,17 @@ impl Watch {
         }
     }
 
-    pub(super) fn note_routers(&mut self, end: &End) {
-        self.routers.insert((end.calm_until, end.last.victim), end.last.profile.routers);
-        if self.routers.len() > MAX_SPANS {
-            self.routers.pop_first();
+    pub(super) fn remember(&mut self, End { last, calm_until, .. }: &End) {
+        let profile = Profile { routers: last.profile.routers, ..vectors_of(&last.profile) };
+        self.ended.insert((*calm_until, last.victim), profile);
+        if self.ended.len() > MAX_SPANS {
+            self.ended.pop_first();
         }
     }
 
-    /// Zero if this server has not read its end.
-    pub(super) fn routers_of(&self, span: Span) -> u32 {
-        self.routers.get(&(span.to, span.victim)).copied().unwrap_or(0)
+    /// Its vectors and how many routers it came through, if this server has read its end.
+    pub(super) fn profile_of(&self, span: Span) -> Option<&Profile> {
+        self.ended.get(&(span.to, span.victim))
     }
 
     /// Returns the last word on its flood, which may be newer than the end.

@@ -623,6 +623,18 @@ fn unless_silent_witnesses_hold_the_carpet_open() {
 }
 
 #[test]
+fn nor_is_a_carpets_tail_in_a_cell_whose_exports_are_later_an_attack() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, NET, 100_000);
+    cluster.run(3000);
+    cluster.stop(0, NET);
+    cluster.run(400);
+    cluster.pulse(0, A, 500);
+    cluster.run(3000);
+    assert_eq!(cluster.story(), story(&["+NET", "-NET clear"]));
+}
+
+#[test]
 fn a_kept_carpet_has_the_vectors_of_the_floods_that_it_stands_for() {
     let mut cluster = in_outage();
     cluster.flood(0, NET, 100_000);
