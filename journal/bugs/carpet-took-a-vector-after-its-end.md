@@ -14,4 +14,4 @@
 
 **What is left** A thin carpet is held for up to 15 s, and takes the vector of a flood that lasts into that. Two carpets in one block within 2 s are one attack, with both vectors. And a prefix that was attacked lately is found within a wider carpet, so a flood on it just after that has the wider one's vector too. On paper, dropping the vectors of a shape that stopped before another began: a short window dates every flood late, so thin vectors would be lost beside heavy ones.
 
-**Test** `a_flood_that_begins_after_a_carpet_has_stopped_is_no_part_of_it` and the two after it, in `crates/node/tests/node/covered.rs`, and `a_carpet_that_has_stopped_takes_no_vector_from_a_flood_on_its_host`, in `lab/replay/tests/traps/ends.rs`, with `known_bug_a_narrower_carpet_takes_the_vector_of_one_that_has_just_stopped`.
+**Test** `a_flood_that_begins_after_a_carpet_has_stopped_is_no_part_of_it` and the two after it, in `crates/node/tests/node/covered.rs`, and `a_carpet_that_has_stopped_takes_no_vector_from_a_flood_on_its_host`, in `lab/replay/tests/traps/ends.rs`, with `known_bug_a_narrower_carpet_takes_the_vector_of_one_that_has_just_stopped` and `known_bug_a_carpet_whose_calm_takes_long_gains_the_vector_of_a_later_flood`.

@@ -12,4 +12,4 @@
 
 **Cost** None measured. The carpet's size still leaves out such a flood.
 
-**Test** `a_kept_carpet_has_the_vectors_of_the_floods_that_it_stands_for`, in `crates/node/tests/node/covered.rs`.
+**Test** `a_kept_carpet_has_the_vectors_of_the_floods_that_it_stands_for`, in `crates/node/tests/node/covered.rs`, and `known_bug_a_kept_carpets_size_lacks_a_hosts_flood_through_another_cell`.

@@ -12,4 +12,4 @@
 
 **Cost** The kept floods' format is now 3. The ledger's state does not remember an ended attack's routers, so each server notes them as it reads the end. One that skips that end for a checkpoint cannot tell that a large attack which began over 5 s earlier explains the links.
 
-**Test** `a_server_that_was_cut_off_records_no_flood_that_a_victims_attack_has_explained_meanwhile` and `a_server_that_was_cut_off_records_no_flood_that_an_earlier_large_attack_explained`.
+**Test** `a_server_that_was_cut_off_records_no_flood_that_a_victims_attack_has_explained_meanwhile` and `a_server_that_was_cut_off_records_no_flood_that_an_earlier_large_attack_explained`, with `known_bug_it_does_if_it_catches_up_from_a_checkpoint`.

@@ -435,6 +435,18 @@ fn a_new_judge_hears_a_floods_victim_before_it_tells_of_the_links() {
 }
 
 #[test]
+#[should_panic(expected = "it is late")]
+fn known_bug_a_new_judge_tells_of_the_links_only_after_450_ms() {
+    let mut rig = Rig::new(8, 8, Budget::MOST);
+    rig.play(20, 0);
+    rig.play(1, 1);
+    rig.restart_judge();
+    rig.step(25, 1);
+    let is_of_links = |it: &Output| matches!(it, Output::Finding(it) if it.ruling == Ruling::Attack);
+    assert!(rig.outputs.iter().any(is_of_links), "it is late");
+}
+
+#[test]
 fn a_judge_without_a_quorum_is_believed_only_while_no_other_answers() {
     for (has_others, is_named) in [(true, true), (false, false)] {
         let mut rig = narrow_flood();

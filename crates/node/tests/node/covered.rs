@@ -635,6 +635,24 @@ fn nor_is_a_carpets_tail_in_a_cell_whose_exports_are_later_an_attack() {
 }
 
 #[test]
+#[should_panic(expected = "it has the later vector")]
+fn known_bug_a_carpet_whose_calm_takes_long_gains_the_vector_of_a_later_flood() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, NET, 100_000);
+    cluster.run(3000);
+    cluster.stop(0, NET);
+    cluster.hosts[0].judge.held_by = Some("e1");
+    cluster.run(5000);
+    let inside = Flood { vectors: vec![Vector::Ntp], ..flood(net(A), 100_000, cluster.time()) };
+    cluster.hosts[0].judge.floods.insert(net(A), inside);
+    cluster.run(5000);
+    (cluster.hosts[0].judge.held_by, cluster.hosts[0].judge.hears) = (None, Some("e1"));
+    cluster.run(2000);
+    let end = cluster.records().into_iter().flat_map(|record| record.ended).next().unwrap();
+    assert_eq!(end.last.profile.vectors, [Vector::Syn], "it has the later vector");
+}
+
+#[test]
 fn a_kept_carpet_has_the_vectors_of_the_floods_that_it_stands_for() {
     let mut cluster = in_outage();
     cluster.flood(0, NET, 100_000);

@@ -284,7 +284,19 @@ fn a_server_that_was_cut_off_records_no_flood_that_a_victims_attack_has_explaine
 
 #[test]
 fn a_server_that_was_cut_off_records_no_flood_that_an_earlier_large_attack_explained() {
+    assert_an_earlier_large_attack_explains(0);
+}
+
+#[test]
+#[should_panic(expected = "it was explained")]
+fn known_bug_it_does_if_it_catches_up_from_a_checkpoint() {
+    assert_an_earlier_large_attack_explains(10);
+}
+
+/// So many other attacks follow it before the server returns.
+fn assert_an_earlier_large_attack_explains(others: usize) {
     let mut cluster = Cluster::calm();
+    cluster.hosts.iter_mut().filter(|_| others > 0).for_each(|host| host.node.checkpoint_every(2));
     cluster.cut_off(&[0]);
     cluster.find(3, "e2", Some(Clear));
     cluster.run(1500);
@@ -296,7 +308,12 @@ fn a_server_that_was_cut_off_records_no_flood_that_an_earlier_large_attack_expla
     }
     cluster.stop(3, A);
     cluster.run(4000);
+    (0..others).for_each(|_| cluster.pulse(3, B, 100));
     cluster.cut_off(&[]);
     cluster.run(4000);
-    assert_eq!(cluster.story(), story(&["+A", "-A clear"]), "it was explained");
+    assert_eq!(
+        cluster.story(),
+        story(&[["+A", "-A clear"].into(), ["+B", "-B clear"].repeat(others)].concat()),
+        "it was explained"
+    );
 }

@@ -326,3 +326,18 @@ fn known_bug_judges_that_were_cut_off_from_each_other_add_no_parts_that_peaked_a
     cluster.run(3000);
     assert_eq!(cluster.history()[0].ended[0].peak_pps, 400_000, "a part is left out");
 }
+
+#[test]
+#[should_panic(expected = "the host's flood is left out")]
+fn known_bug_a_kept_carpets_size_lacks_a_hosts_flood_through_another_cell() {
+    let mut cluster = in_outage();
+    flood_through(&mut cluster, 0, NET, 0, 300_000);
+    cluster.run(500);
+    flood_through(&mut cluster, 0, A, 1, 200_000);
+    cluster.run(1000);
+    cluster.hosts[0].judge.floods.clear();
+    cluster.run(3000);
+    cluster.cut_off(&[]);
+    cluster.run(3000);
+    assert_eq!(cluster.history()[0].ended[0].peak_pps, 500_000, "the host's flood is left out");
+}
