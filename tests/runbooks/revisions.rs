@@ -413,11 +413,13 @@ fn known_bug_a_server_with_an_empty_disk_runs_its_file_until_it_reaches_a_quorum
     assert!(running < 2.0, "it judges by no file that was never applied");
 }
 
-/// s0 alone judges, and the next revision's `prefixes.csv` is slow to fetch.
+/// s0 alone judges, and the next revision's `prefixes.csv` is slow to fetch. A host takes 100,000 packets a second
+/// through each router.
 fn with_a_slow_list() -> Network {
     let mut network = Network::start("http");
+    network.traffic.lock().unwrap().busy = Some("203.0.113.9".parse().unwrap());
     network.site.edit(|file| file.cells[0].judges = vec!["s0".parse().unwrap()]);
-    fs::write(network.site.path("prefixes.csv"), "prefix,ceiling_pps\n203.0.113.0/24,100000\n").unwrap();
+    fs::write(network.site.path("prefixes.csv"), "prefix,ceiling_pps\n203.0.113.0/24,2000000\n").unwrap();
     network.change("--prefixes prefixes.csv");
     network.stop_collectors();
     // With the budget of a large fleet, 600 KB take 7 s.
@@ -432,7 +434,7 @@ fn with_a_slow_list() -> Network {
     let rows = String::from_iter((0..4000).map(row));
     fs::write(
         network.site.path("prefixes.csv"),
-        format!("prefix,customer,exempt\n203.0.113.0/24,own,true\n{rows}"),
+        format!("prefix,customer,ceiling_pps\n203.0.113.0/24,own,20000000\n{rows}"),
     )
     .unwrap();
     network
@@ -452,14 +454,11 @@ fn judges_that_move_are_reported_to_while_the_prefix_list_of_that_revision_is_on
 #[test]
 fn routers_that_a_revision_adds_are_not_judged_by_the_list_that_it_replaces() {
     let network = with_a_slow_list();
-    network.write_roster(&[("c0", 101..=110)]);
-    let mut traffic = network.traffic.lock().unwrap();
-    traffic.routers.extend(107..=110);
-    traffic.floods.push(("203.0.113.9".parse().unwrap(), 107..=110));
-    drop(traffic);
+    network.write_roster(&[("c0", 101..=130)]);
+    network.traffic.lock().unwrap().routers.extend(107..=130);
     network.site.edit(|file| file.cells[0].judges = vec!["s1".parse().unwrap()]);
     network.change("--roster roster.csv --prefixes prefixes.csv");
-    assert_eq!(network.attacks(""), [""; 0], "the revision that has those routers exempts that prefix");
+    assert_eq!(network.attacks(""), [""; 0], "the revision that has those routers has a higher ceiling");
 }
 
 #[test]
