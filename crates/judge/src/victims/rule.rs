@@ -91,7 +91,7 @@ impl Case<'_> {
     /// Whether the table could be `share` of a flood. It ignores what other traffic explains: if only the
     /// senders whose samples happen to look hostile spoke up, their sum would look hostile too.
     pub fn is_promising(&self, table: &Table, share: f32) -> bool {
-        let limit = times(self.limit(self.key, table, 0), share);
+        let limit = times(self.limit(self.key, table, 0).0, share);
         self.rise(0, table) >= PROMISING_NATS
             && Timing::of(table, 0).is_some_and(|timing| timing.reaches(limit, table, 0))
     }
@@ -149,14 +149,16 @@ impl Case<'_> {
     }
 
     /// A host inside a carpet is not followed by itself, so a table must only put that host above its own limit.
-    fn limit(&self, victim: IpNet, table: &Table, loudest: usize) -> Size {
+    /// With whose limit it is.
+    fn limit(&self, victim: IpNet, table: &Table, loudest: usize) -> (Size, IpNet) {
         let limit = tiers::limit(table.shape, victim, self.limits);
         let share = self.inside.map_or(0.0, |_| carpet::share_of_one_host(table, loudest));
         if share <= 0.5 {
-            return limit;
+            return (limit, victim);
         }
-        let own = times(tiers::limit(table.shape, victim.addr().into(), self.limits), share.recip());
-        Size { pps: limit.pps.min(own.pps), bps: limit.bps.min(own.bps) }
+        let host = victim.addr().into();
+        let own = times(tiers::limit(table.shape, host, self.limits), share.recip());
+        (Size { pps: limit.pps.min(own.pps), bps: limit.bps.min(own.bps) }, host)
     }
 
     fn weigh_as(
@@ -170,10 +172,10 @@ impl Case<'_> {
         let is_host = self.is_host();
         let reaches = |limit| timing.reaches(limit, table, loudest);
         let normal = table.normal + trimmed(table.rows.iter().map(|row| row.normal.max(0.0)), loudest);
-        let limit = self.limit(victim, table, loudest);
+        let (limit, limited) = self.limit(victim, table, loudest);
         let usual =
             timing.multiple_of(limit, table, loudest) * timing.share_of_window(table) * normal / samples;
-        let limit = times(limit, tiers::headroom(table.shape, victim, self.limits, usual));
+        let limit = times(limit, tiers::headroom(table.shape, limited, self.limits, usual));
         let share = if self.is_ongoing {
             LASTING_SHARE
         } else {

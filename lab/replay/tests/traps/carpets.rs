@@ -203,6 +203,20 @@ fn so_is_one_under_the_carpets_limits_unless_it_is_spread_too() {
 }
 
 #[test]
+fn but_not_a_crowd_that_its_host_is_allowed() {
+    for setup in layouts() {
+        let game = |pps, when| stream(GAME, "10.1.2.9", pps, 0..8, when);
+        let streams =
+            [game(8e4, ALWAYS), game(5.2e5, 34.0..50.0), stream(SYN, "10.1.2.0/24", 4e5, 0..8, WARM..50.0)];
+        let mut network = Network::new(setup, streams);
+        assert_eq!(
+            network.run(56.0).assert_one("10.1.2.0/24", WARM..31.0, 51.0..54.0).vectors,
+            [Vector::Syn]
+        );
+    }
+}
+
+#[test]
 fn a_crowd_at_one_host_hides_no_carpet_around_it() {
     let streams =
         [stream(WEB, "10.1.2.9", 3e6, 0..8, WARM..40.0), stream(SYN, "10.1.2.0/24", 4e5, 0..8, 32.0..40.0)];
