@@ -10,7 +10,7 @@
 
 **What did not work.** Three ways were dropped on paper. Calling old normals cold would learn the floods that began while both collectors were down. Marking only the claims as cold lets the attack begin, and the collector would never learn. Making the whole tracker cold on the note's word would blind a cell whose second collector is taken down next.
 
-The first fix caused two regressions, which an independent test of detection, run by a model, found. A key stayed cold though the twin had died just before its flood. And twins waited for each other after their routers' headers had been unreadable: that counted as an absence at the collector, and as watching at the judge.
+The first fix caused three regressions, which an independent test of detection, run by a model, found. A key stayed cold though the twin had died just before its flood. And twins waited for each other after their routers' headers had been unreadable: that counted as an absence at the collector, and as watching at the judge. An unconfirmed flood was left to the twin too, and learned. In a split cell it still is, since a sender cannot tell there what the judges will confirm.
 
 **Cost.** A byte in each note. After such an absence a new victim waits for the first note, for 0.6 s at most. If the twin dies in those 17 s, a small flood is named up to 3 s late, and a grown service is named as before. A key that is made cold is still named if it is above what a cold start allows. A judge knows of no twin in its first 25 s, nor in those after a revision, and an absence of only some routers is not covered.
 

@@ -21,7 +21,7 @@ use crate::assess::{Assessor, strength};
 use crate::blindness::{Cause, Sight, Sights};
 use crate::intake::Intake;
 use crate::key::Key;
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, adds_up};
 use crate::prefixes::Prefixes;
 use crate::routers::{Millis, Unheard};
 use crate::saved::{self, Unreadable};
@@ -390,7 +390,8 @@ impl Tracker {
         let weighed = if short.is_some() { enough } else { windows };
         let (parts, unripe_ms) = short.unwrap_or_else(|| self.assess(place, state, windows, is_probing));
         // It is weighed again with no normal, unless the judges say that it is attacked.
-        if !(parts.is_empty() || is_cold || is_open || state.has_claim) && self.absence.defers(now) {
+        let may_begin = || strength(&parts).0 > 0 || adds_up(&parts);
+        if !(is_cold || is_open || state.is_confirmed) && self.absence.defers(now) && may_begin() {
             self.intake.watches[place].make_cold(now);
             self.absence.on_deferred(self.intake.watches[place].key);
             (state.sights, state.waiting) = (None, waiting);

@@ -10,6 +10,8 @@ use crate::watch::Entry;
 
 /// A size is taken from the shortest window with this many samples, which makes it good to 6%.
 const SIZE_SAMPLES: usize = 256;
+/// So this many times the normal is no chance.
+const LEAST_RISE: f32 = 1.25;
 
 impl View<'_> {
     /// Whether it has the samples of these classes for a good size, at more than `fewest` routers.
@@ -23,8 +25,8 @@ impl View<'_> {
     }
 
     /// Each router's rise in the classes of the flood's shapes, and in any other that has doubled with them.
-    /// The flood began at most `first_ms` ago. Unless it `is_rise`, its normal is a part of it.
-    pub fn sizes(&self, shaped: u32, first_ms: u16, is_rise: bool) -> Vec<(VantageId, Size)> {
+    /// The flood began at most `first_ms` ago. One that need not be a rise, and is none, includes its normal.
+    pub fn sizes(&self, shaped: u32, first_ms: u16, must_rise: bool) -> Vec<(VantageId, Size)> {
         // Few samples date the start too loosely to divide by, and a size that is too large would stay as the peak.
         let samples: usize = self.strands.iter().map(|strand| of(strand, shaped).count()).sum();
         let slack = 1.0 + 3.0 / (samples as f32).sqrt();
@@ -36,6 +38,10 @@ impl View<'_> {
             shaped >> class as u32 & 1 == 1
                 || self.watch.risen >> class as u32 & 1 == 1 && sum(|it| it.0.pps) > 2.0 * sum(|it| it.1)
         });
+        let all = |figure: fn(&(Size, f32)) -> f32| {
+            trimmed(loads.iter().map(|loads| loads.iter().map(figure).sum::<f32>()), self.most_trimmed)
+        };
+        let is_rise = must_rise || all(|it| it.0.pps) > LEAST_RISE * all(|it| it.1);
         let size = |(strand, loads): (&Strand, &[(Size, f32); CLASSES])| {
             let mut size = Size::default();
             for (&(Size { pps, bps }, normal), _) in loads.iter().zip(is_counted).filter(|it| it.1) {

@@ -328,3 +328,30 @@ fn a_cold_start_in_a_carpet_names_the_host_to_which_it_narrows() {
         assert_eq!(open, [net(HOST)], "{:?}", network.setup);
     }
 }
+
+#[test]
+fn a_flood_that_takes_a_busy_host_over_its_ceiling_is_sized_by_its_rise() {
+    for seed in 0..8 {
+        let limits = Limits { ceiling_pps: Some(300_000), ..Limits::default() };
+        let listings = vec![Listing { net: net("10.1.0.0/16"), limits, ..Listing::default() }];
+        let streams = [stream(WEB, HOST, 2.1e5, 0..12, ALWAYS), stream(GAME, HOST, 3e5, 1..4, WARM..36.0)];
+        let mut network =
+            Network::new(Setup { routers: 12, weight: 512, listings, seed, ..Setup::default() }, streams);
+        let flood = network.run(55.0).assert_one(HOST, WARM..34.0, 36.0..52.0);
+        assert!(flood.rate.pps < 450_000, "{flood:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it ended")]
+fn known_bug_a_new_row_beside_a_busy_neighbour_loses_its_attack_if_its_flood_halves() {
+    let spray = |to, pps, when| stream(SPRAY, to, pps, 0..8, when);
+    let streams = [
+        spray("10.1.4.200", 8e4, ALWAYS),
+        spray("10.1.4.0/24", 3.6e5, WARM..45.0),
+        spray("10.1.4.0/24", 2.8e5, WARM..99.0),
+    ];
+    let mut network = Network::new(Setup { listings: listed(&["10.1.0.0/16"]), ..Setup::default() }, streams);
+    network.run(35.0).relist(listed(&["10.1.0.0/16", "10.1.4.0/26"])).run(80.0);
+    assert!(network.region.open().any(|flood| flood.victim == Some(net("10.1.4.0/26"))), "it ended");
+}

@@ -84,6 +84,15 @@ fn routers_that_were_in_maintenance_make_neither_twin_wait_for_the_other() {
 }
 
 #[test]
+fn it_leaves_no_unconfirmed_flood_to_its_twin() {
+    let streams =
+        [stream(SPRAY, HOST, 4e4, 1..2, 100.0..190.0), stream(SPRAY, HOST, 4e4, 2..3, 170.0..190.0)];
+    let mut network = returning(twins(1), streams, true);
+    network.run(160.0).deaf = Some(1);
+    network.run(210.0).assert_one(HOST, 170.0..172.0, 190.0..206.0);
+}
+
+#[test]
 fn its_twin_may_die_as_soon_as_it_is_back() {
     let streams =
         [stream(SYN, "10.9.9.9", 1e6, 0..8, 132.0..160.0), stream(SPRAY, HOST, 1e5, 0..8, 134.0..160.0)];
