@@ -8,6 +8,8 @@
 | 50251522, 50260225, 50311241 | A flood on a /24 has no record, and the /20 around it is dated 0.4 to 0.6 s later | A wider attack covered a flood that began up to 2 s before it | [Fixed](carpet-stood-for-an-earlier-flood.md) |
 | 50334104 | A flood was recorded twice | A site and a member were 5 s ahead as others restarted. The flood went on, so it was proposed under its stamps. Its other part had the right ones | Fixed: evidence that is ahead of the time which the members carry begins an attack at its arrival. We had thought that either clock could be the right one. But a proposal needs a majority, and that shows a pause of the proposer's machine |
 | 60200898 | A flood was recorded again, 5 s after it | A site and its server were 5 s ahead. The server wrote the flood, restarted, and reached no quorum until the stamps had come true | Open. We dropped a flood that no known time had ever allowed, once a quorum's time showed it to be ahead. An independent test, run by a model, then lost a real flood: after a power cut the first server kept it, and the others booted with slow clocks. The two cases look the same, so that was undone. It had not cured this seed either |
+| 63032138 | Two kept floods, 2.2 s apart, were recorded as one | Not traced. Probably no calm was noted in the 0.2 s in which it was due, and a flood with no calm is joined to the next | Open. It fails at 31c581a too |
+| 63035221 | An alarm took 296 ms | Not traced. It has the marks of [the quiet link](old-entries-of-the-record.md): a cell of five, a liar and a weak flood | Open. It fails at 31c581a too |
 | 40098994 | Five new members read unknown for 0.08 s too long | Founding took some 14 round trips | Open. No promise bounds a start |
 
 **Test** `a_restored_machine_takes_no_later_attack_for_its_kept_flood`, `a_flood_that_goes_on_while_the_clocks_disagree_is_dated_by_its_arrival`,

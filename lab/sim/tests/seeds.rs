@@ -37,6 +37,14 @@ fn known_bug_a_quiet_link_in_a_small_cell_delays_the_alarm() {
     assert!(breaches.is_empty(), "{breaches:?}");
 }
 
+/// They are 2.2 s apart, and no server can reach another.
+#[test]
+#[should_panic(expected = "merges two floods")]
+fn known_bug_two_kept_floods_that_are_just_over_two_seconds_apart_are_recorded_as_one() {
+    let breaches: Vec<_> = run(63_032_138).breaches.iter().map(ToString::to_string).collect();
+    assert!(breaches.is_empty(), "{breaches:?}");
+}
+
 /// A seed fixes the plan, but the course of a run shifts with the code. So each of these bugs also has
 /// a direct test in the crate that had it.
 macro_rules! once_failed {
