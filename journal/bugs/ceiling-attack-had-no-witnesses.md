@@ -6,7 +6,7 @@
 
 **Cause.** Entrances were the routers whose traffic had risen, and a ceiling needs no rise.
 
-**Fix.** Where the ceiling is the only shape that stands and the traffic has risen by under a quarter, each router's size is all of its traffic to the host.
+**Fix.** Where the ceiling is the only shape that stands, the attack has no other kind, and the traffic has risen by under a quarter, each router's size is all of its traffic to the host.
 
 **What did not work.** Doing so whenever a ceiling is passed was dropped on paper: a host's own traffic would count in the size of a SYN flood on it. The first fix did not ask whether it had risen. A ceiling is often passed before a shape stands, so peaks on busy hosts read up to three times too high, as an independent test of detection, run by a model, found. Asking whether a class had doubled failed: that is measured without the largest routers' normals.
 

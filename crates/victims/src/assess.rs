@@ -371,7 +371,8 @@ impl Assessor<'_> {
         let view = views.find(|view| view.is_sized(shaped, fewest) || view.window + 1 == candidates.len())?;
         let first_ms = first_ms[..=view.window].iter().rev().find_map(|&first| first);
         // An operator's ceiling is on all traffic, which need not have risen.
-        let must_rise = shapes.iter().any(|&shape| shape != Shape::Volume);
+        let must_rise = shapes.iter().any(|&shape| shape != Shape::Volume)
+            || watch.open.is_some_and(|kinds| kinds != Kinds::of(&[Vector::Volume]));
         let mut entrances = view.sizes(shaped, first_ms.unwrap_or(u16::MAX), must_rise);
         let routers = entrances.len() as u32;
         let is_slow = view.strands.iter().all(|strand| strand.entries.is_empty() || strand.router.is_slow);

@@ -343,6 +343,19 @@ fn a_flood_that_takes_a_busy_host_over_its_ceiling_is_sized_by_its_rise() {
 }
 
 #[test]
+fn so_is_one_whose_host_stays_near_its_ceiling_afterwards() {
+    let limits = Limits { ceiling_pps: Some(300_000), ..Limits::default() };
+    let listings = vec![Listing { net: net("10.1.0.0/16"), limits, ..Listing::default() }];
+    let streams = [stream(WEB, HOST, 2.6e5, 0..12, ALWAYS), stream(NTP, HOST, 9e4, 1..4, WARM..36.0)];
+    let mut network = Network::new(Setup { routers: 12, weight: 512, listings, ..Setup::default() }, streams);
+    network.run(38.0);
+    for half in 77..84 {
+        let flood = network.run(f64::from(half) / 2.0).region.latest.clone().unwrap();
+        assert!(flood.rate.pps < 150_000, "{flood:?}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "it ended")]
 fn known_bug_a_new_row_beside_a_busy_neighbour_loses_its_attack_if_its_flood_halves() {
     let spray = |to, pps, when| stream(SPRAY, to, pps, 0..8, when);
