@@ -6,10 +6,10 @@
 
 **Cause.** A router that is over its share of memory has its samples thinned, unless the key has few recent ones. Their age was taken from the time of the new sample. When another router's later samples had been read first, that age wrapped round, so none seemed recent and nothing was thinned. The router then went far over its share, and its next samples were thinned so hard that one could make a peak.
 
-**Fix.** None stands. Counting a sample that is ahead of the new one as recent, in `on_entry` of `crates/victims/src/intake.rs`, gave 1.03 times, but came too late for the release.
+**Fix.** A sample that is ahead of the new one is recent.
 
 **What did not work.** Routers' own drops, the collector's share of samples and the sum over cells were suspected first. With a limit of 1,500 samples a second both versions read alike, and the sockets lost nothing.
 
 **Cost.** None.
 
-**Test.** `known_bug_a_backlog_does_not_raise_the_peak_of_a_flood_whose_routers_are_over_their_share_of_memory` in `lab/replay/tests/traps/pauses.rs`, which is expected to fail.
+**Test.** `a_backlog_does_not_raise_the_peak_of_a_flood_whose_routers_are_over_their_share_of_memory` in `lab/replay/tests/traps/pauses.rs`.

@@ -328,7 +328,10 @@ impl Intake {
         });
         if over > 0 {
             // But no class of a key is left blind, or the largest floods would be the first to pass for over.
-            let recent = watch.log.iter().rev().take(BUSY_KEY).take_while(|it| it.age(now) < SPARED_MS);
+            // A backlog is read router by router, so the log can be ahead of this sample.
+            let is_recent =
+                |it: &&Entry| (now as u32).wrapping_sub(it.at).cast_signed() < SPARED_MS.cast_signed();
+            let recent = watch.log.iter().rev().take(BUSY_KEY).take_while(is_recent);
             let recent = recent
                 .filter(|it| it.class == entry.class)
                 .step_by(SPARED[usize::from(!key.is_host())])

@@ -35,8 +35,7 @@ fn a_backlog_makes_no_flood_of_standing_traffic() {
 }
 
 #[test]
-#[should_panic(expected = "with a pause of")]
-fn known_bug_a_backlog_does_not_raise_the_peak_of_a_flood_whose_routers_are_over_their_share_of_memory() {
+fn a_backlog_does_not_raise_the_peak_of_a_flood_whose_routers_are_over_their_share_of_memory() {
     for (pps, pause_s) in [8e7, 1.6e8].into_iter().flat_map(|it| [(it, 0.5), (it, 1.0), (it, 2.0)]) {
         let mut network = Network::new(Setup::default(), [stream(NTP, HOST, pps, 0..8, WARM..37.0)]);
         network.run(33.0).fall_behind(33.0 + pause_s).run(41.0);
