@@ -6,9 +6,9 @@
 
 **Cause** A rule that a new attack only kept had that attack's rank.
 
-**Fix** It ranks as held, unless it matches all of the new attack.
+**Fix** It ranks as held, unless the two attacks share a vector.
 
-**What did not work** Nothing else was tried.
+**What did not work** It first ranked as held unless it matched all of the new attack. A test of that fix, run by a model, had NTP return with SYNs, and a far smaller attack took the NTP rules' places.
 
 **Cost** None known.
 

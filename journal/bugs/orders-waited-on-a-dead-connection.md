@@ -6,9 +6,9 @@
 
 **Cause** The one read of the orders waited 8 s for its answer. The streams were back sooner, and attacks wait only 1 s for the orders.
 
-**Fix** When a stream is heard again and the orders are stale, a new read takes the place of the old.
+**Fix** When a stream is heard again and the orders are stale, a new read races the old.
 
-**What did not work** I weighed a shorter limit for that read. A dead first name server or a slow link would then never let one finish.
+**What did not work** I weighed a shorter limit for that read. A dead first name server or a slow link would then never let one finish. The new read first replaced the old. A test of that fix, run by a model, had a link deliver every 1.2 s, and orders took up to 13 s. Only its script shows that.
 
 **Cost** None known.
 

@@ -225,10 +225,10 @@ impl Intake {
     pub fn review(&mut self, plan: &mut Plan) -> bool {
         let statuses = if self.has_statuses { self.feed.board().statuses(clock::now()) } else { Vec::new() };
         let knows_orders = self.orders_read.is_some_and(|read| read.elapsed() < WAIT_FOR_ORDERS);
-        // A read from the time of a cut may wait for seconds on a dead connection.
+        // A read from the time of a cut may wait for seconds on a dead connection. Or it is only slow, so it stays.
         let is_heard = self.feed.board().is_in_touch(clock::now());
         if !std::mem::replace(&mut self.was_heard, is_heard) && is_heard && !knows_orders {
-            self.read_orders(Duration::ZERO);
+            self.orders.spawn(fetch_orders(self.client.clone(), Duration::ZERO));
         }
         if self.has_missed_a_server.swap(false, Ordering::Relaxed) {
             self.reread_files();
@@ -267,11 +267,7 @@ impl Intake {
 
     /// It takes the place of any read that is under way.
     fn read_orders(&mut self, pause: Duration) {
-        let client = self.client.clone();
-        self.orders = JoinSet::from_iter([async move {
-            sleep(pause).await;
-            Input::Orders(client.fetch("/v1/orders").await)
-        }]);
+        self.orders = JoinSet::from_iter([fetch_orders(self.client.clone(), pause)]);
     }
 
     fn read_past_orders(&mut self) {
@@ -347,6 +343,11 @@ impl Intake {
             self.tasks.spawn(async move { Input::Files(args.reread(old).await) });
         }
     }
+}
+
+async fn fetch_orders(client: Client, pause: Duration) -> Input {
+    sleep(pause).await;
+    Input::Orders(client.fetch("/v1/orders").await)
 }
 
 pub fn is_refused_with(error: &Error, statuses: &[u16]) -> bool {

@@ -71,7 +71,9 @@ pub fn for_claim(
             // A route serves any flood, but a rule only the kind that it was made for.
             if place.1.filter.is_some() && !is_alike {
                 (want.unmatched, want.is_over) = (want.attack.take(), true);
-                want.rank.class = want.rank.class.min(Class::Held);
+                if !claim.vectors.iter().any(|own| earlier.vectors.contains(own)) {
+                    want.rank.class = want.rank.class.min(Class::Held);
+                }
             }
             decision.wants.entry(place).or_insert(want);
         }

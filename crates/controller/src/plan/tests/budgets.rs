@@ -163,3 +163,15 @@ fn a_rule_that_is_only_held_yields_to_the_same_victims_next_flood() {
     let ports = rig.in_force.keys().filter_map(|own| own.filter.unwrap().source_port);
     assert_eq!(Vec::from_iter(ports), [11_211]);
 }
+
+#[test]
+fn a_kept_rule_that_matches_a_part_of_the_next_flood_has_its_rank() {
+    let mut rig = Rig::new("max_rules = 2\n[[policy]]\naction = 'flowspec'\nfrom_pps = 5");
+    let ntp = rig.begin_with("r0", "10.0.1.7", |began| began.vectors = vec![Vector::Ntp]);
+    rig.end(&ntp);
+    rig.begin_with("r0", "10.0.1.7", |began| {
+        (began.vectors, began.pps) = (vec![Vector::Syn, Vector::Ntp], 1)
+    });
+    rig.begin_with("r0", "10.0.2.7", |began| (began.vectors, began.bps) = (vec![Vector::Ntp], 1));
+    assert!(rig.in_force.keys().map(|own| own.prefix).eq([net("10.0.1.7"); 2]));
+}
