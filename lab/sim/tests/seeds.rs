@@ -45,6 +45,38 @@ fn known_bug_two_kept_floods_that_are_just_over_two_seconds_apart_are_recorded_a
     assert!(breaches.is_empty(), "{breaches:?}");
 }
 
+/// The carpet's end waits for a quorum, and all servers die just as the host's flood stops.
+#[test]
+#[should_panic(expected = "was never recorded")]
+fn known_bug_a_flood_that_outlasts_its_open_carpet_is_lost_with_all_servers() {
+    let breaches: Vec<_> = run(70_012_707).breaches.iter().map(ToString::to_string).collect();
+    assert!(breaches.is_empty(), "{breaches:?}");
+}
+
+/// It stops 0.6 s before the carpet begins, and the servers restart while it waits for calm.
+#[test]
+#[should_panic(expected = "was never recorded")]
+fn known_bug_a_kept_flood_before_a_carpet_is_lost_in_restarts() {
+    let breaches: Vec<_> = run(70_074_581).breaches.iter().map(ToString::to_string).collect();
+    assert!(breaches.is_empty(), "{breaches:?}");
+}
+
+/// It was confirmed before the carpet, and is recorded 3 s after that.
+#[test]
+#[should_panic(expected = "covers")]
+fn known_bug_a_kept_flood_is_opened_inside_an_open_carpet() {
+    let breaches: Vec<_> = run(70_067_737).breaches.iter().map(ToString::to_string).collect();
+    assert!(breaches.is_empty(), "{breaches:?}");
+}
+
+/// For 0.17 region-seconds of 4, with two faults.
+#[test]
+#[should_panic(expected = "unknown with no cause")]
+fn known_bug_a_region_reads_unknown_with_no_cause() {
+    let breaches: Vec<_> = run(70_035_283).breaches.iter().map(ToString::to_string).collect();
+    assert!(breaches.is_empty(), "{breaches:?}");
+}
+
 /// A seed fixes the plan, but the course of a run shifts with the code. So each of these bugs also has
 /// a direct test in the crate that had it.
 macro_rules! once_failed {
