@@ -77,6 +77,22 @@ fn known_bug_a_region_reads_unknown_with_no_cause() {
     assert!(breaches.is_empty(), "{breaches:?}");
 }
 
+/// One member's clock is a year ahead as it restarts, while another is paused.
+#[test]
+#[should_panic(expected = "records a flood again")]
+fn known_bug_a_wrong_clock_in_an_outage_records_a_flood_twice() {
+    let breaches: Vec<_> = run(70_112_922).breaches.iter().map(ToString::to_string).collect();
+    assert!(breaches.is_empty(), "{breaches:?}");
+}
+
+/// It begins 2 ms into a run, with round trips of 65 ms.
+#[test]
+#[should_panic(expected = "floods are flagged in time")]
+fn known_bug_an_alarm_takes_a_second_and_a_half() {
+    let breaches: Vec<_> = run(70_137_939).breaches.iter().map(ToString::to_string).collect();
+    assert!(breaches.is_empty(), "{breaches:?}");
+}
+
 /// A seed fixes the plan, but the course of a run shifts with the code. So each of these bugs also has
 /// a direct test in the crate that had it.
 macro_rules! once_failed {
