@@ -13,3 +13,5 @@
 **Cost.** After a loss, an attack through caches can end one timeout later. If its flood stops within a timeout of the first loss and losses go on, it is held for up to ten minutes. On a path that loses datagrams all the time, one more such loss still hides a flood.
 
 **Test.** `one_lost_datagram_of_long_flows_ends_no_attack_and_losses_do_not_keep_it_open` in `crates/collector/tests/reporting.rs`, and the two after it. The last is expected to fail.
+
+**Afterwards.** An independent test, run by a model, lost or swapped one datagram in 40. An attack was then still open 70 s after its flood, where it had ended in 10 s. With two outages of 8 s as well, the trickle joined them into one fault, and the second ended the attack in mid-flood. Each ran once, and neither has a test. The fix stays: the old false clear took only one short gap on a clean path.

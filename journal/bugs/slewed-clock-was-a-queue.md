@@ -14,7 +14,7 @@
 
 | what happens | what it is taken for |
 |---|---|
-| A clock is slewed back by a second or more, and is still wrong. Or an uptime is, which has no right value | At first a queue, for three hours for each second. [That has a rule of its own now](slewed-uptime-was-a-queue.md) |
+| A clock is slewed back by a second or more, and is still wrong. Or an uptime is, which has no right value | A queue, for three hours for each second. [A rule for it was undone](slewed-uptime-was-a-queue.md) |
 | A clock is ahead, and a queue slowly fills to just that length | A clock that was corrected |
 
 **Test.** In `crates/flow/tests/all/missing.rs`: `an_ipfix_clock_that_is_slewed_back_is_no_queue`, `ipfix_that_stays_a_second_late_supports_no_clear` and `a_queue_is_not_hidden_by_a_clock_that_is_ahead`.

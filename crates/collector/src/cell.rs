@@ -23,8 +23,6 @@ const LEAST_BURST: u32 = 48_000;
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(62);
 /// How often a cache that passed for none is swept, at the least.
 const SWEEP: Duration = Duration::from_secs(1);
-/// What arrives within this time is one lump. A router whose lumps are no further apart holds a lease.
-const LUMP: Duration = Duration::from_millis(700);
 /// A router's state is fetched from memory while this many datagrams before its own are read.
 const AHEAD: usize = 4;
 
@@ -54,8 +52,6 @@ pub(crate) struct Exporter {
     has_cache: bool,
     /// When some of its cached flows were last dropped.
     cut: Option<Mono>,
-    /// When its latest lump began to arrive.
-    lump: Mono,
     pub(crate) router: Router,
     pub(crate) over_share: u64,
 }
@@ -69,7 +65,6 @@ impl Cell {
             decoding: share.clone(),
             has_cache: false,
             cut: None,
-            lump: Mono::default(),
             router: Router::new(tunnel_ends.clone()),
             over_share: 0,
         };
@@ -137,10 +132,6 @@ impl Cell {
                     &Delivery { from: swept, to: swept, samples: &[], is_slow: true },
                     swept,
                 );
-            }
-            if !delivery.is_slow && arrived.since(exporter.lump) > LUMP {
-                exporter.lump = arrived;
-                self.reporter.begin_lump(router);
             }
             *if delivery.is_slow { &mut cached } else { &mut at_once } += delivery.samples.len();
             match delivery.is_slow {

@@ -184,10 +184,6 @@ impl Reporter {
         }
     }
 
-    pub(crate) fn begin_lump(&mut self, router: usize) {
-        self.vantages[router].link.begin_lump();
-    }
-
     /// For cached flows whose datagram `arrived` earlier.
     pub(crate) fn on_flows(&mut self, router: usize, delivery: &Delivery, arrived: Mono) {
         self.tracker.on_waited(router, delivery, arrived);

@@ -2,12 +2,12 @@
 
 use floodwatch_model::link::{Abstention, Alarm, Axis, FULL_SCORE, Level, LinkReport, pack_scores};
 use floodwatch_model::time::Mono;
-use wide::{CmpGt, f32x8};
+use wide::f32x8;
 
 use crate::average::Average;
 use crate::backlog::Backlog;
 use crate::baseline::{Baseline, CELL_FLOOR_PPS, Limits, all_of};
-use crate::confirm::{Confirmation, Evidence, LONGEST_HOLD, bits, lanes};
+use crate::confirm::{Confirmation, Evidence, LONGEST_HOLD, lanes};
 use crate::counts::Counts;
 use crate::learn::{Learner, Sum};
 
@@ -51,8 +51,6 @@ pub struct Link {
     learner: Learner,
     /// The stricter test that the packets must pass to score in full. It rests while they are under their limit.
     surge: Confirmation,
-    /// The counts that arrived with the newest.
-    lump: Sum,
 }
 
 impl Link {
@@ -87,8 +85,6 @@ impl Link {
         if counts.samples > 0.0 {
             self.weight = (all / counts.samples).max(1.0);
         }
-        let sum = Sum { packets, samples: counts.samples, seconds };
-        self.lump.add(&sum);
         let (was_confirmed, was_full) = (self.confirmation.confirmed, self.full_axes());
         if self.is_warm {
             let borrowed = self.backlog.add(gap.as_secs_f32() + seconds, all, self.weight);
@@ -102,7 +98,7 @@ impl Link {
                 return false;
             }
         }
-        self.block.add(&sum);
+        self.block.add(&Sum { packets, samples: counts.samples, seconds });
         if self.block.seconds > 0.999 * BLOCK_S {
             self.end_block();
         }
@@ -187,17 +183,9 @@ impl Link {
         }
     }
 
-    /// The next counts do not arrive with the last.
-    pub fn begin_lump(&mut self) {
-        self.lump = Sum::default();
-    }
-
     /// Whether its newest traffic was over a limit by more than chance. Exports that come in lumps may never confirm that.
-    /// Whatever a lump holds beyond the usual is placed as one burst, so the lump must be over the limit as a whole too.
     pub fn may_be_flooded(&self) -> bool {
-        let Sum { packets, seconds, .. } = self.lump;
-        let over = bits(packets.cmp_gt(self.limits.over(seconds, all_of(packets))));
-        self.confirmation.confirmed | self.confirmation.armed & over != 0
+        self.confirmation.armed != 0
     }
 
     /// The judges' word, about once a second. A link with no baseline abstains until it has had one.

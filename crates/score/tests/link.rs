@@ -165,7 +165,6 @@ fn a_flood_that_comes_in_one_lump_is_suspected_until_calm_samples_follow() {
     assert!(!player.link.may_be_flooded());
     let counts = player.counts(5000.0, MIMIC);
     player.ms += 5000;
-    player.link.begin_lump();
     player.link.on_counts(at(player.ms - 1), at(player.ms), &counts);
     assert!(player.link.may_be_flooded());
     player.play(500, CALM);

@@ -135,8 +135,8 @@ impl Feed {
             },
         );
         lacks.on_templates(now, message.domain, |id| self.decoder.templates.has((admitted.id, id)));
-        let lost = stream.lost_before(now, &decoded);
-        let lag = stream.lag(now, self.clock, &message, &decoded).of(at_once, decoded.step.follows_loss);
+        let (lost, lag) =
+            (stream.lost_before(now, &decoded), stream.lag(now, self.clock, &message, &decoded));
         batch.lost_datagrams = if decoded.step.follows_loss { decoded.step.lost_datagrams.max(1) } else { 0 };
         let follows_loss = stream.has_skipped || decoded.step.follows_loss;
         (stream.heard, stream.has_skipped) = (now, follows_loss && batch.read == 0);

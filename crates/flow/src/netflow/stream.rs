@@ -64,22 +64,17 @@ impl Stream {
         self.singles > SINGLES && !self.has_cache(now) && now <= self.heard + MAX_GAP
     }
 
-    /// Reads the datagram's clock. IPFIX has no uptime, so the time of its export serves. `clock` is ours.
+    /// How late the datagram is. IPFIX has no uptime, so the time of its export serves. `clock` is ours.
     #[inline]
-    pub fn lag(&mut self, now: Micros, clock: Now, message: &Message, decoded: &Decoded) -> &mut Lag {
+    pub fn lag(&mut self, now: Micros, clock: Now, message: &Message, decoded: &Decoded) -> Micros {
         if let Some(uptime) = message.uptime_ms {
-            let lag = self.lag.get_or_insert_with(|| Lag::new(now, uptime));
-            lag.read(now, uptime);
-            return lag;
+            return self.lag.get_or_insert_with(|| Lag::new(now, uptime)).of(now, uptime);
         }
         let time = message.unix_s.wrapping_mul(1000);
         let lag = self.lag.get_or_insert_with(|| Lag::by_wall_clock(now, time));
         let own = clock.wall.0.wrapping_add(now / MILLISECOND).wrapping_sub(micros(clock.mono) / MILLISECOND);
         // It may be of the second before, and would pass for a clock that was set back.
-        if !decoded.step.is_overtaken {
-            lag.read_beside(now, time, own as u32);
-        }
-        lag
+        if decoded.step.is_overtaken { lag.latest() } else { lag.beside(now, time, own as u32) }
     }
 
     /// The records that were lost just before this datagram.

@@ -60,7 +60,7 @@ impl Feed {
             Arrival::Next(lost) => Some(lost),
         };
         let sent = stream.uptime.sent(now, datagram.uptime_ms);
-        stream.lag.read(now, datagram.uptime_ms);
+        let lag = stream.lag.of(now, datagram.uptime_ms);
         let rate = stream.pace.weight().max(1.0);
         let decoded = read_samples(&datagram, tunnels, scratch, batch, &mut |count| {
             let sampled = self.samplers.on_count(now, stream.id, count);
@@ -94,7 +94,6 @@ impl Feed {
         // Some agents' datagram numbers skip with nothing lost.
         stream.has_skipped |= lost > Some(0);
         let follows_loss = stream.has_skipped && !self.samplers.are_unbroken(&scratch.samplers);
-        let lag = stream.lag.of(read, follows_loss);
         // After a long outage the numbers are so far on that they begin a new stream.
         let is_new =
             stream.id > 1 && stream.heard == now && stream.pace.fill() == 0.0 && datagram.sequence > 1;

@@ -3,24 +3,23 @@
 //! A standing queue looks just like a clock that has lost as much time at once. It is taken for the queue, which
 //! costs that router's calm, where the other guess would vouch for traffic that nobody has seen yet. Only a wall
 //! clock that now shows the right time is taken to have been corrected, or one whose long second held more
-//! datagrams than those around it. A queue only spaces them out. A lag that grew slowly is left to [`Slew`].
+//! datagrams than those around it. A queue only spaces them out.
 
-use super::slew::Slew;
 use super::{MILLISECOND, Micros, SECOND};
 
 /// A clock is believed once it has run this long, and is surely slower than ours by no more than `PROVEN`.
 const PROBATION: Micros = 3 * SECOND;
-pub(super) const PROVEN: f64 = 1.0 / 128.0;
+const PROVEN: f64 = 1.0 / 128.0;
 /// A lag that a lease can spare may be drift or a longer path, and fades at `FADING`. That outruns any believed clock.
-pub(super) const SPARE: Micros = 250 * MILLISECOND;
+const SPARE: Micros = 250 * MILLISECOND;
 const FADING: f64 = 2.0 * PROVEN;
 /// A longer one fades only by the clock's measured drift, and by what a crystal can wander.
-pub(super) const WANDER: f64 = 1e-4;
+const WANDER: f64 = 1e-4;
 /// A wall clock that never goes back can be slewed by up to a tenth, and lose a second at once, as at a leap second.
-pub(super) const SLEW: f64 = 1.0 / 8.0;
+const SLEW: f64 = 1.0 / 8.0;
 const LEAP: Micros = 1100 * MILLISECOND;
 /// With less lag than this, the clock's drift is being measured.
-pub(super) const IN_STEP: Micros = 12 * MILLISECOND;
+const IN_STEP: Micros = 12 * MILLISECOND;
 /// No network holds a datagram for longer (RFC 793), so the clock has stood still.
 const LONGEST: Micros = 120 * SECOND;
 
@@ -47,7 +46,6 @@ pub struct Lag {
     doubt: Micros,
     is_believed: bool,
     lag: Micros,
-    slew: Slew,
 }
 
 impl Lag {
@@ -70,7 +68,6 @@ impl Lag {
             doubt,
             is_believed,
             lag,
-            slew: Slew::default(),
         }
     }
 
@@ -79,21 +76,14 @@ impl Lag {
         Self { is_wall_clock: true, ..Self::new(now, time_ms) }
     }
 
-    /// How late the latest datagram was at least. Call it once for each, with its samples.
-    #[inline]
-    pub fn of(&mut self, samples: usize, follows_loss: bool) -> Micros {
-        let behind = if self.is_believed { self.behind } else { 0.0 };
-        let slewed = self.slew.add(self.arrived, behind, self.unsure, samples, follows_loss);
-        if slewed > 0.0 {
-            (self.behind, self.lag) = (self.behind - slewed, self.lag.saturating_sub(slewed as Micros));
-            self.sudden = self.sudden.min(self.behind);
-        }
+    /// How late the latest datagram was at least.
+    pub fn latest(&self) -> Micros {
         self.lag
     }
 
-    /// Takes the clock of the next datagram.
+    /// How late this datagram is at least.
     #[inline]
-    pub fn read(&mut self, now: Micros, uptime_ms: u32) {
+    pub fn of(&mut self, now: Micros, uptime_ms: u32) -> Micros {
         let step_ms = uptime_ms.wrapping_sub(self.uptime_ms).cast_signed();
         let gap = now - std::mem::replace(&mut self.arrived, now);
         if step_ms > 0 {
@@ -108,18 +98,20 @@ impl Lag {
         if step_ms < -((SPARE / MILLISECOND) as i32) || self.lag > LONGEST {
             *self = Self { is_wall_clock: self.is_wall_clock, ..Self::new(now, uptime_ms) };
         }
+        self.lag
     }
 
-    /// As [`Self::read`], for a wall clock. `own_ms` is ours.
+    /// As [`Self::of`], for a wall clock. `own_ms` is ours.
     #[inline]
-    pub fn read_beside(&mut self, now: Micros, time_ms: u32, own_ms: u32) {
-        self.read(now, time_ms);
+    pub fn beside(&mut self, now: Micros, time_ms: u32, own_ms: u32) -> Micros {
+        self.of(now, time_ms);
         let apart = f64::from(own_ms.wrapping_sub(time_ms).cast_signed()) * MILLISECOND as f64;
         let is_right = (-(SPARE as f64)..(SPARE + self.unsure) as f64).contains(&apart);
         if self.stepped == Some(now) && is_right && self.sudden < (LEAP + self.unsure) as f64 {
             self.behind = self.behind.min(apart.max(0.0));
             self.lag = self.lag.min((self.behind as Micros).saturating_sub(self.unsure));
         }
+        self.lag
     }
 
     #[inline]

@@ -3,7 +3,6 @@
 mod lag;
 mod numbers;
 mod pace;
-mod slew;
 mod uptime;
 
 use std::time::Duration;
