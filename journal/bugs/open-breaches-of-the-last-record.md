@@ -6,15 +6,15 @@
 
 | what | faults |
 |---|---|
-| A flood of 1 s on an IPv6 host has no attack | Five servers were split three from two |
-| An end came 8 to 15 s late, with the right date, four times | A deaf server, an emptied one, or the death of all |
-| An end on whole links was dated 12 s late | One server stopped, one was paused, and one cut off |
+| A flood of 1 s has no attack. It repeats: 7 of 16 were lost, and 3 of 16 at `31c581a` | No quorum, a flood on that host about 2 s before, and a third afterwards through another cell. None is lost without the third, or with a quorum |
+| An end came 8 to 15 s late, with the right date, four times | A deaf server. The others followed restarts of servers or a collector, and are known |
+| An end on whole links was dated 12 s late | A restart of all servers, which is known |
 | A carpet's end was dated 2 s late | Moved routers and judges, maintenance and a pause |
-| A UDP carpet gained `syn` | A twin lost its state |
+| A UDP carpet gained `syn` | A /26 inside it had stopped 0.8 s before |
 | A carpet of 1 s had a wrong size | A twin was paused |
 | A /26 was also recorded as a /27 | A dead server. This one is [known](open-faults-of-victims.md) |
 
-**Cause.** Not traced, and none was held against an earlier build.
+**Cause.** Not traced. Only the lost flood was held against an earlier build.
 
 **Fix.** None.
 
