@@ -70,13 +70,14 @@ fn traffic(span: Duration, is_flooded: bool, random: &mut u32) -> Vec<Sample> {
         let to = |address: Ipv4Addr| Sample::destination_of(IpAddr::V4(address));
         let download = Sample {
             destination: to(Ipv4Addr::from_bits(10 << 24 | *random >> 12)),
-            source: random.rotate_left(13),
+            source: Sample::ipv4(random.rotate_left(13)),
             weight: SAMPLING,
             length: 1400,
             source_port: 443,
             destination_port: (*random >> 8) as u16,
             protocol: Sample::TCP,
             flags: Sample::ACK,
+            ..Sample::default()
         };
         let source_port = download.destination_port;
         let syn = Sample {

@@ -150,13 +150,14 @@ impl Rig {
                         if index < 2 { (Sample::TCP, 1000) } else { (self.protocol, self.flood_weight) };
                     Sample {
                         destination,
-                        source,
+                        source: Sample::ipv4(source),
                         weight,
                         length,
                         source_port,
                         destination_port: 443,
                         protocol,
                         flags,
+                        ..Sample::default()
                     }
                 };
                 let samples: Vec<_> =

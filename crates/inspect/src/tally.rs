@@ -48,7 +48,7 @@ impl Tally {
                 IpNet::new_assert(address, if address.is_ipv4() { 24 } else { 48 }).trunc(),
                 packets,
             );
-            self.add_source(sample.source);
+            self.add_source(sample.source_digest());
         }
     }
 

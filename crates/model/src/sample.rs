@@ -9,8 +9,14 @@ use crate::time::Mono;
 pub struct Sample {
     /// An IPv6 address, or an IPv4 address mapped into one. Zero if the headers could not be read.
     pub destination: u128,
-    /// The source address, folded into 32 bits. It only tells sources apart.
-    pub source: u32,
+    /// The source address, written like `destination`. An attacker can forge it.
+    pub source: u128,
+    /// The autonomous system that the router puts the source in, or zero if its export does not say.
+    pub source_as: u32,
+    /// The ifIndex of the interface that the packet came in by, or zero if that is not known.
+    pub input_interface: u32,
+    /// The ifIndex of the interface that it left by, or zero unless that is a single, known one.
+    pub output_interface: u32,
     /// How many packets this one stands for, those that the router dropped included.
     pub weight: u32,
     /// The IP packet's length in a plain Ethernet frame, so the same at every router. Else that on the wire.
@@ -50,6 +56,21 @@ impl Sample {
         }
     }
 
+    /// An IPv4 address as `destination` and `source` hold it.
+    #[inline(always)]
+    pub const fn ipv4(address: u32) -> u128 {
+        0xffff << 32 | address as u128
+    }
+
+    /// 32 bits that tell sources apart: an IPv4 address as it is, and a mix of all bits of an IPv6 address.
+    #[inline(always)]
+    pub fn source_digest(&self) -> u32 {
+        const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+        let (network, middle) = ((self.source >> 64) as u64, u64::from((self.source >> 32) as u32 ^ 0xffff));
+        let mixed = (network.wrapping_mul(ODD).rotate_left(32) ^ middle).wrapping_mul(ODD);
+        self.source as u32 ^ (mixed >> 32) as u32
+    }
+
     pub fn address(&self) -> Option<IpAddr> {
         (self.destination != 0).then(|| Ipv6Addr::from_bits(self.destination).to_canonical())
     }
@@ -65,4 +86,20 @@ pub struct Delivery<'a> {
     pub samples: &'a [Sample],
     /// Whether they come from a flow cache. Those can begin and end an attack, but never support clear.
     pub is_slow: bool,
+}
+
+/// A stretch of one router's time for which no more samples are expected.
+///
+/// A router's stretches follow each other with no gap, and the end of the latest is its *watermark*. A flood may be
+/// begun on samples from after the watermark. Ends, peaks and baselines may use only the time before it.
+///
+/// The watermark also passes time in which the router was silent, with a share of zero. So a backlog can still
+/// deliver samples from before it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Coverage {
+    pub from: Mono,
+    pub complete_until: Mono,
+    /// The share of the router's traffic in this stretch that the weights of its samples account for, from 0 to 1.
+    /// A rate is the sum of the weights over `share` times the length, so lost exports are no evidence of calm.
+    pub share: f32,
 }

@@ -210,7 +210,7 @@ impl Intake {
                 class,
                 length: sample.length,
                 source_port: sample.source_port,
-                source: (sample.source.wrapping_mul(0x9e37_79b1) >> 16) as u16,
+                source: (sample.source_digest().wrapping_mul(0x9e37_79b1) >> 16) as u16,
                 port: (sample.destination_port ^ sample.destination_port >> 8) as u8,
                 host: 0,
             };

@@ -45,7 +45,7 @@ pub fn write(to: &mut impl Write, now: Mono, vantage: VantageId, delivery: &Deli
     for sample in delivery.samples {
         let is_wide = sample.destination >> 32 << 32 != V4 || sample.weight != weight;
         to.write_all(&(sample.destination as u32).to_le_bytes())?;
-        to.write_all(&sample.source.to_le_bytes())?;
+        to.write_all(&sample.source_digest().to_le_bytes())?;
         for word in [sample.length, sample.source_port, sample.destination_port] {
             to.write_all(&word.to_le_bytes())?;
         }
@@ -75,13 +75,14 @@ pub fn read(mut from: impl BufRead, mut each: impl FnMut(Mono, VantageId, &Deliv
             }
             samples.push(Sample {
                 destination: high | u128::from(u32::from_le_bytes(bytes.as_chunks().0[0])),
-                source: u32::from_le_bytes(bytes.as_chunks().0[1]),
+                source: Sample::ipv4(u32::from_le_bytes(bytes.as_chunks().0[1])),
                 weight,
                 length: short(4),
                 source_port: short(5),
                 destination_port: short(6),
                 protocol: bytes[14],
                 flags: bytes[15] & !IS_WIDE,
+                ..Sample::default()
             });
         }
         let [now, from, to] = [now, start, end].map(|millis| Mono(Duration::from_millis(millis.into())));

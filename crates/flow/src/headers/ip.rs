@@ -46,8 +46,8 @@ impl<'a> Packet<'a> {
         let payload = bytes.get(usize::from(header[0] & 0xf) * 4..).unwrap_or_default();
         Some(Self {
             bytes,
-            source: mapped(u32::from_be_bytes(*header[12..].first_chunk()?)),
-            destination: mapped(u32::from_be_bytes(*header[16..].first_chunk()?)),
+            source: Sample::ipv4(u32::from_be_bytes(*header[12..].first_chunk()?)),
+            destination: Sample::ipv4(u32::from_be_bytes(*header[16..].first_chunk()?)),
             length: u16_at(header, 2)?.into(),
             protocol: header[9],
             is_fragment: fragment & 0x3fff != 0,
@@ -106,7 +106,7 @@ impl<'a> Packet<'a> {
         let flags = payload.get(TCP_FLAGS_AT).map_or(0, |flags| flags & TCP_FLAGS) * u8::from(is_tcp);
         let sample = Sample {
             destination: self.destination,
-            source: fold(self.source),
+            source: self.source,
             source_port: (ports >> 16) as u16,
             destination_port: ports as u16,
             protocol: self.protocol,
@@ -116,19 +116,6 @@ impl<'a> Packet<'a> {
         let needed = 4 * usize::from(has_ports) + (TCP_FLAGS_AT - 3) * usize::from(is_tcp);
         (sample, self.payload.is_none() | (payload.len() >= needed))
     }
-}
-
-#[inline(always)]
-pub fn mapped(v4: u32) -> u128 {
-    0xffff << 32 | u128::from(v4)
-}
-
-/// Leaves a mapped IPv4 address as it is, and mixes the rest of an IPv6 address into its last word.
-#[inline(always)]
-pub fn fold(address: u128) -> u32 {
-    const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
-    let (network, middle) = ((address >> 64) as u64, u64::from((address >> 32) as u32 ^ 0xffff));
-    address as u32 ^ ((network.wrapping_mul(ODD).rotate_left(32) ^ middle).wrapping_mul(ODD) >> 32) as u32
 }
 
 #[inline(always)]

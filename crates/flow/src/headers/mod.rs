@@ -9,7 +9,7 @@ mod tunnel;
 use floodwatch_model::sample::Sample;
 
 use self::ip::{Packet, u16_at};
-pub(crate) use self::ip::{TCP_FLAGS, fold, has_ports, mapped};
+pub(crate) use self::ip::{TCP_FLAGS, has_ports};
 pub use self::link::Link;
 use self::link::find_ip;
 pub use self::tunnel::TunnelEnds;

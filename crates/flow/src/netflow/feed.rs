@@ -123,7 +123,13 @@ impl Feed {
                 // With no rate a record stands for its own packets at least, which can show a flood but no calm.
                 let weight = flow.rate.unwrap_or(1);
                 let memory = if is_cached { 2 * MAX_TIMEOUT } else { MAX_GAP };
-                if !self.entrances.counts(now, flow.is_egress.into(), flow.input, flow.is_egress, memory) {
+                if !self.entrances.counts(
+                    now,
+                    flow.is_egress.into(),
+                    flow.sample.input_interface,
+                    flow.is_egress,
+                    memory,
+                ) {
                     counters.seen_twice += 1;
                 } else if is_cached || flow.rate.is_none() {
                     cached.add(&flow, weight);

@@ -37,6 +37,7 @@ pub enum Field {
     DurationMs,
     Input,
     Output,
+    SourceAs,
     Direction,
     Forwarding,
     Sampler,
@@ -90,6 +91,7 @@ impl Field {
             12 => Self::Destination4,
             10 => Self::Input,
             14 => Self::Output,
+            16 => Self::SourceAs,
             161 => Self::DurationMs,
             22 | 150 | 152 | 154 | 156 | 158 => Self::Start,
             21 | 151 | 153 | 155 | 157 | 159 => Self::End,
@@ -125,8 +127,8 @@ impl Field {
             295 | 296 | 138 | 141..=143 | 149 => Self::Key,
             // The TTL, IPv6's flow label, Ethernet's addresses and physical ports.
             192 | 31 | 56 | 57 | 80 | 81 | 252 | 253 => Self::Detail,
-            // Next hops, autonomous systems, the application, and all of a vendor's own.
-            15..=18 | 47 | 62 | 63 | 128 | 129 | 140 | 95 | 0x8000.. => Self::Detail,
+            // Next hops, other autonomous systems, the application, and all of a vendor's own.
+            15 | 17 | 18 | 47 | 62 | 63 | 128 | 129 | 140 | 95 | 0x8000.. => Self::Detail,
             _ => Self::Unused,
         };
         let fits = match field {

@@ -5,7 +5,7 @@ use floodwatch_model::sample::Sample;
 use super::fields::{Field, Fields, Values};
 use super::rates::Origin;
 use super::shown::{Element, Shown};
-use crate::headers::{self, Link, TCP_FLAGS, TunnelEnds, fold, framed, has_ports, mapped};
+use crate::headers::{self, Link, TCP_FLAGS, TunnelEnds, framed, has_ports};
 
 const LARGEST_PACKET: u64 = 1500;
 /// The top two bits of a forwarding status (RFC 7270).
@@ -58,7 +58,6 @@ pub struct Flow {
     /// Whether it is one packet's first bytes.
     pub is_section: bool,
     pub is_readable: bool,
-    pub input: u32,
     pub is_egress: bool,
     /// How long before the export its first and its last packet passed.
     pub ages_ms: Option<[u32; 2]>,
@@ -75,13 +74,10 @@ impl Flow {
             Self::of_counts(fields, values, tunnels, shown)
         };
         flow.sample.flags |= Sample::DISCARDED * u8::from(values[Field::Forwarding] >> 6 & 3 == DROPPED);
-        Self {
-            is_section,
-            recent: 1.0,
-            input: values[Field::Input] as u32,
-            is_egress: values[Field::Direction] == 1,
-            ..flow
-        }
+        flow.sample.source_as = values[Field::SourceAs] as u32;
+        flow.sample.input_interface = values[Field::Input] as u32;
+        flow.sample.output_interface = values[Field::Output] as u32;
+        Self { is_section, recent: 1.0, is_egress: values[Field::Direction] == 1, ..flow }
     }
 
     #[inline(always)]
@@ -102,7 +98,10 @@ impl Flow {
         let is_v6 = values[Field::Destination4] == 0;
         let (source, mut destination) = match is_v6 {
             true => (values.source6, values.destination6),
-            false => (mapped(values[Field::Source4] as u32), mapped(values[Field::Destination4] as u32)),
+            false => (
+                Sample::ipv4(values[Field::Source4] as u32),
+                Sample::ipv4(values[Field::Destination4] as u32),
+            ),
         };
         let protocol = values[Field::Protocol] as u8;
         let is_tcp = protocol == Sample::TCP;
@@ -134,9 +133,16 @@ impl Flow {
             tcp_flags = Sample::ACK | Sample::GUESSED;
         }
         let flags = tcp_flags | (Sample::FRAGMENT * u8::from(is_fragment));
-        let source = fold(source);
-        let sample =
-            Sample { destination, source, weight: 0, length, source_port, destination_port, protocol, flags };
+        let sample = Sample {
+            destination,
+            source,
+            length,
+            source_port,
+            destination_port,
+            protocol,
+            flags,
+            ..Sample::default()
+        };
         let counting = match values[Field::FirewallEvent] {
             FLOW_DELETED => Counting::Teardown,
             _ if is_total => Counting::Total,

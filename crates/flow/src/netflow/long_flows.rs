@@ -101,9 +101,9 @@ impl LongFlows {
             (keys, values[Field::Sampler], values[Field::DestinationPort])
         });
         let hasher = self.flows.hasher();
-        let key = hasher.hash_one((ends, flow.input, flow.is_egress, start, class));
-        let details =
-            class.map_or(0, |_| hasher.hash_one((values.keys, values.details, values[Field::Output])));
+        let key = hasher.hash_one((ends, it.input_interface, flow.is_egress, start, class));
+        let details = class
+            .map_or(0, |_| hasher.hash_one((values.keys, values.details, it.output_interface, it.source_as)));
         let mut alike = self.flows.remove(&key).unwrap_or_default();
         alike.retain(|it| ended_ms < it.counted.ended_ms + MEMORY_MS);
         // Records with no start may be one flow's, however often they come.

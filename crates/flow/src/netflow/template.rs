@@ -22,7 +22,7 @@ pub static V5: LazyLock<Template> = LazyLock::new(|| {
     let mut builder = Builder::default();
     let fields =
         [(8, 4), (12, 4), (15, 4), (10, 2), (14, 2), (2, 4), (1, 4), (22, 4), (21, 4), (7, 2), (11, 2)];
-    for (element, length) in fields.into_iter().chain([(0, 1), (6, 1), (4, 1), (5, 1), (0, 8)]) {
+    for (element, length) in fields.into_iter().chain([(0, 1), (6, 1), (4, 1), (5, 1), (16, 2), (0, 6)]) {
         builder.add(element, Some(length));
     }
     builder.finish(false).expect("a valid template")

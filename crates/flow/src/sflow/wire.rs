@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr};
 
 use floodwatch_model::sample::Sample;
 
-use crate::headers::{self, Link, Reading, TCP_FLAGS, TunnelEnds, fold, mapped};
+use crate::headers::{self, Link, Reading, TCP_FLAGS, TunnelEnds};
 use crate::health::Refused;
 
 // The upper 20 bits of a format name a vendor, so these match only the standard's own.
@@ -18,6 +18,7 @@ const RAW_HEADER: u32 = 1;
 const DECODED_ETHERNET: u32 = 2;
 const DECODED_IPV4: u32 = 3;
 const DECODED_IPV6: u32 = 4;
+const GATEWAY: u32 = 1003;
 /// The format of an output port that is really a reason for discarding the packet.
 const DISCARDED: u32 = 1;
 
@@ -93,12 +94,7 @@ impl<'a> Datagram<'a> {
 
     #[inline]
     fn after_version(mut xdr: Xdr<'a>) -> Option<Self> {
-        let agent = match xdr.words()? {
-            [0] => Ipv4Addr::UNSPECIFIED.into(),
-            [1] => xdr.array::<4>()?.into(),
-            [2] => xdr.array::<16>()?.into(),
-            _ => return None,
-        };
+        let agent = xdr.address()?;
         let [sub_agent, sequence, uptime_ms, count] = xdr.words()?;
         Some(Self { agent, sub_agent, sequence, uptime_ms, count, samples: xdr.0 })
     }
@@ -153,10 +149,12 @@ fn flow_sample(mut xdr: Xdr, is_expanded: bool, tunnels: &TunnelEnds) -> Option<
         [sequence, sampler, rate, pool, drops, input >> 30, input, output >> 30, output, n]
     };
     // The records all describe one packet. The raw header knows most, and the others fill in for it.
-    let (all, mut header) = (xdr, None);
+    let (all, mut header, mut source_as) = (xdr, None, 0);
     for _ in 0..records {
-        if let (RAW_HEADER, record) = xdr.tagged()? {
-            header = header.or(Some(record));
+        match xdr.tagged()? {
+            (RAW_HEADER, record) => header = header.or(Some(record)),
+            (GATEWAY, record) => source_as = source_as_of(record).unwrap_or(0),
+            _ => {}
         }
     }
     let mut reading = Reading::default();
@@ -169,11 +167,18 @@ fn flow_sample(mut xdr: Xdr, is_expanded: bool, tunnels: &TunnelEnds) -> Option<
     }
     reading.sample.flags |= Sample::DISCARDED * u8::from(out_format == DISCARDED);
     let [input, output] = [input * u32::from(in_format == 0), output * u32::from(out_format == 0)];
+    reading.sample = Sample { source_as, input_interface: input, output_interface: output, ..reading.sample };
     Some(FlowSample {
         reading,
         origin: Origin { sampler, rate, input, output },
         counts: Counts { sequence, pool, drops },
     })
+}
+
+/// A gateway record begins with the next hop, the router's own AS, and the source's.
+fn source_as_of(mut gateway: Xdr) -> Option<u32> {
+    gateway.address()?;
+    gateway.words().map(|[_, source_as]| source_as)
 }
 
 /// Takes from the agent's own decoding what the raw header lacks.
@@ -206,7 +211,7 @@ fn filled_in(mut reading: Reading, mut xdr: Xdr, records: u32, tunnels: &TunnelE
 fn decoded_packet(format: u32, mut record: Xdr, tunnels: &TunnelEnds) -> Option<Sample> {
     let [protocol] = record.words()?.map(|protocol| protocol as u8);
     let mut address = || match format {
-        DECODED_IPV4 => record.words().map(|[v4]| mapped(v4)),
+        DECODED_IPV4 => record.words().map(|[v4]| Sample::ipv4(v4)),
         _ => record.array().map(u128::from_be_bytes),
     };
     let (source, destination) = (address()?, address()?);
@@ -214,7 +219,7 @@ fn decoded_packet(format: u32, mut record: Xdr, tunnels: &TunnelEnds) -> Option<
     let flags = if protocol == Sample::TCP { flags as u8 & TCP_FLAGS } else { 0 };
     let destination =
         if tunnels.joins(source, destination, protocol, destination_port) { 0 } else { destination };
-    let sample = Sample { destination, source: fold(source), protocol, flags, ..Sample::default() };
+    let sample = Sample { destination, source, protocol, flags, ..Sample::default() };
     let has_ports = headers::has_ports(protocol);
     Some(if has_ports { Sample { source_port, destination_port, ..sample } } else { sample })
 }
@@ -272,6 +277,16 @@ impl Xdr<'_> {
     fn words<const N: usize>(&mut self) -> Option<[u32; N]> {
         let (words, _) = self.0.split_off(..4 * N)?.as_chunks();
         Some(std::array::from_fn(|index| u32::from_be_bytes(words[index])))
+    }
+
+    #[inline(always)]
+    fn address(&mut self) -> Option<IpAddr> {
+        match self.words()? {
+            [0] => Some(Ipv4Addr::UNSPECIFIED.into()),
+            [1] => Some(self.array::<4>()?.into()),
+            [2] => Some(self.array::<16>()?.into()),
+            _ => None,
+        }
     }
 
     /// A format and its data, which is padded to whole words.

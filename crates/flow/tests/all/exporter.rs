@@ -120,7 +120,7 @@ pub fn v5_record(host: u8, packets: u32, uptimes: [u32; 2]) -> Vec<u8> {
         last,
         53 << 16 | 40_000,
         17 << 8,
-        0,
+        64_496 << 16 | 64_497,
         0,
     ])
 }

@@ -130,3 +130,18 @@ proptest! {
         prop_assert!(play(arrivals).router.counters().samples <= bytes as u64 / 40);
     }
 }
+
+#[test]
+fn a_sample_has_its_whole_source_both_interfaces_and_the_source_as() {
+    let header = raw_header(12, 100, &syn("2001:db8:1:2:3:4:5:6", "2001:db8::9"));
+    let gateway =
+        |next_hop: &[u32]| tagged(1003, &[&words(next_hop), &words(&[64_500, 4_200_000_000, 64_501])]);
+    let cut_short = tagged(1003, &[&words(&[2, 0])]);
+    for (record, source_as) in
+        [(gateway(&[1, 9]), 4_200_000_000), (gateway(&[2, 9, 9, 9, 9]), 4_200_000_000), (cut_short, 0)]
+    {
+        let sample = reading_of(&[&record, &header]).sample;
+        assert_eq!(sample.source, address("2001:db8:1:2:3:4:5:6"));
+        assert_eq!((sample.source_as, sample.input_interface, sample.output_interface), (source_as, 7, 8));
+    }
+}

@@ -45,14 +45,15 @@ fn one(record: &[Element]) -> Flow {
 fn the_three_formats_read_alike() {
     let v5 = Exporter::new(Netflow5).message(0, 1, &[&v5_record(9, 3, [0, 0])]);
     let mut flows = decode_at(&mut Decoder::default(), 0, &v5).0;
-    flows.extend(
-        [Netflow9, Ipfix]
-            .map(|format| decode(Exporter::new(format), &[], &[flow(9, 3, &[number(34, 2, 100)])])[0]),
-    );
-    let (destination, source) = (address(VICTIM), 0xc000_0201);
+    let more = [number(34, 2, 100), number(10, 4, 3), number(14, 2, 4), number(16, 4, 64_496)];
+    flows.extend([Netflow9, Ipfix].map(|format| decode(Exporter::new(format), &[], &[flow(9, 3, &more)])[0]));
+    let (destination, source) = (address(VICTIM), address("192.0.2.1"));
     let sample = Sample {
         destination,
         source,
+        source_as: 64_496,
+        input_interface: 3,
+        output_interface: 4,
         length: 518,
         source_port: 53,
         destination_port: 40_000,

@@ -116,6 +116,6 @@ impl Intake {
 }
 
 fn digest(seed: u64, it: &Sample) -> u64 {
-    let ends = (it.source, it.source_port, it.destination_port, it.protocol, Class::of(it) as u8);
+    let ends = (it.source_digest(), it.source_port, it.destination_port, it.protocol, Class::of(it) as u8);
     FxBuildHasher.hash_one((Key::host(it.destination).digest(seed), ends))
 }

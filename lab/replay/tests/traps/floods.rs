@@ -108,8 +108,12 @@ fn acknowledgements_or_data_of_mixed_sizes_are_a_flood_if_nothing_else_comes() {
 
 #[test]
 fn floods_that_border_on_services_are_named_and_ended_like_any_other() {
-    let segments: Packet =
-        |rng| Sample { source: rng.random_range(0..500), source_port: 40_000, length: 1458, ..ACK(rng) };
+    let segments: Packet = |rng| Sample {
+        source: Sample::ipv4(rng.random_range(0..500)),
+        source_port: 40_000,
+        length: 1458,
+        ..ACK(rng)
+    };
     let answers: Packet = |rng| Sample { source_port: 53, length: rng.random_range(1000..1500), ..NTP(rng) };
     for packet in [segments, answers] {
         let setup = Setup { weight: 4096, ..Setup::default() };
@@ -241,7 +245,7 @@ fn calm_waits_for_a_flood_that_takes_long_to_be_sure_of_but_not_for_a_liar() {
 fn an_upload_that_is_suspect_holds_calm_back_for_less_than_a_lease() {
     let upload: Packet = |rng| {
         let flags = Sample::ACK | if rng.random_ratio(1, 40) { Sample::PSH } else { 0 };
-        Sample { source: rng.random_range(0..20), length: 1458, flags, ..ACK(rng) }
+        Sample { source: Sample::ipv4(rng.random_range(0..20)), length: 1458, flags, ..ACK(rng) }
     };
     let mut network = Network::new(Setup::default(), [stream(upload, HOST, 1.7e6, 0..8, WARM..36.0)]);
     let held: Vec<_> = (0..120)

@@ -68,7 +68,7 @@ fn no_known_trap_hides_widens_inflates_or_holds_a_flood() {
         heavy(stream(WEB, HOST, 0.0, LIAR, 60.0..70.0)),
         heavy(stream(ICMP, HOST, 0.0, LIAR, 60.0..70.0)),
         stream(ICMP, HOST, 1e7, LIAR, 0.0..60.0),
-        stream(|rng| Sample { source: 1, ..ICMP(rng) }, HOST, 1e7, LIAR, 0.0..60.0),
+        stream(|rng| Sample { source: Sample::ipv4(1), ..ICMP(rng) }, HOST, 1e7, LIAR, 0.0..60.0),
         stream(ICMP, "10.1.0.0/16", 2e7, LIAR, 60.0..70.0),
         stream(ICMP, "10.1.2.0/24", 2e7, LIAR, 59.0..70.0),
         stream(ICMP, HOST, 1e7, LIAR, 63.0..99.0),

@@ -10,7 +10,15 @@ pub type Packet = fn(&mut SmallRng) -> Sample;
 /// From anywhere.
 fn packet(rng: &mut SmallRng, protocol: u8, flags: u8, destination_port: u16, length: u16) -> Sample {
     let (source, source_port) = (rng.random(), rng.random_range(20_000..60_000));
-    Sample { source, source_port, destination_port, protocol, flags, length, ..Sample::default() }
+    Sample {
+        source: Sample::ipv4(source),
+        source_port,
+        destination_port,
+        protocol,
+        flags,
+        length,
+        ..Sample::default()
+    }
 }
 
 fn tcp(rng: &mut SmallRng, flags: u8, length: u16) -> Sample {
@@ -70,8 +78,9 @@ pub const DOWNLOADS: Packet = |rng| match rng.random_range(0..100) {
     _ => Sample { source_port: 443, ..tcp(rng, Sample::ACK, 1518) },
 };
 /// A few peers, so that it is a standing service of a hostile shape.
-pub const GRE_HUB: Packet = |rng| Sample { source: rng.random_range(0..200), ..FLOODS[13].0(rng) };
-pub const SCAN: Packet = |rng| Sample { source: rng.random_range(0..3), ..SYN(rng) };
+pub const GRE_HUB: Packet =
+    |rng| Sample { source: Sample::ipv4(rng.random_range(0..200)), ..FLOODS[13].0(rng) };
+pub const SCAN: Packet = |rng| Sample { source: Sample::ipv4(rng.random_range(0..3)), ..SYN(rng) };
 
 /// Each of them is harmless below the ceiling.
 pub const SERVICES: [Packet; 9] = [
@@ -86,9 +95,9 @@ pub const SERVICES: [Packet; 9] = [
         Sample { source_port: 53, ..udp(rng, 50_000, lengths) }
     },
     |rng| Sample { destination_port: rng.random(), ..udp(rng, 0, 218..=218) },
-    |rng| Sample { source: 1, source_port: 40_000, ..udp(rng, 5201, 1490..=1490) },
+    |rng| Sample { source: Sample::ipv4(1), source_port: 40_000, ..udp(rng, 5201, 1490..=1490) },
     |rng| Sample {
-        source: rng.random_range(0..100),
+        source: Sample::ipv4(rng.random_range(0..100)),
         source_port: 40_000,
         ..tcp(rng, Sample::ACK | Sample::PSH, 130)
     },

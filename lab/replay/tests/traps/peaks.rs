@@ -75,7 +75,10 @@ impl Flood {
             while let Some((_, router, source, [from, to], packets)) = records.next_if(|it| it.0 == ms) {
                 let copies = packets.min(16);
                 let samples =
-                    vec![Sample { source, weight: WEIGHT * packets / copies, ..packet }; copies as usize];
+                    vec![
+                        Sample { source: Sample::ipv4(source), weight: WEIGHT * packets / copies, ..packet };
+                        copies as usize
+                    ];
                 let delivery = Delivery { from: mono(from), to: mono(to), samples: &samples, is_slow: true };
                 network.region.trackers[0].1.on_waited(router, &delivery, mono(ms));
             }
@@ -140,7 +143,7 @@ fn a_flow_that_floods_again_or_harder_is_named_as_its_record_arrives() {
         for (at_s, span_s, weight) in [(100, 30, first_weight), (again_s, 3, 1200)] {
             network.run(at_s as f64);
             let samples: Vec<_> =
-                (0..60 * 16).map(|it| Sample { source: it / 16, weight, ..packet() }).collect();
+                (0..60 * 16).map(|it| Sample { source: Sample::ipv4(it / 16), weight, ..packet() }).collect();
             let delivery =
                 Delivery { from: mono(at_s - span_s), to: mono(at_s), samples: &samples, is_slow: true };
             (0..ROUTERS)

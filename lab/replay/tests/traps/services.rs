@@ -158,7 +158,8 @@ fn a_host_that_already_serves_may_surge_to_twice_the_ceiling() {
 
 #[test]
 fn a_few_coarse_samples_do_not_excuse_one_source_from_being_many() {
-    let test: Packet = |rng| Sample { source: 1, source_port: 11_211, length: 1500, ..GAME(rng) };
+    let test: Packet =
+        |rng| Sample { source: Sample::ipv4(1), source_port: 11_211, length: 1500, ..GAME(rng) };
     for seed in 0..10 {
         let setup = Setup { routers: 1, liars: 0, weight: 65_536, seed, ..Setup::default() };
         Network::new(setup, [stream(test, HOST, 1.5e5, 0..1, 60.0..90.0)]).run(90.0).assert_calm();

@@ -63,7 +63,7 @@ impl Attack {
         let [high, other] = std::array::from_fn(|_| rng.random_range(1024..=u16::MAX));
         let sender = rng.random_range(0..SENDERS).wrapping_mul(0x9e37_79b9);
         let udp = |source_port, destination_port, flags, length| Sample {
-            source: sender,
+            source: Sample::ipv4(sender),
             protocol: Sample::UDP,
             source_port,
             destination_port,
@@ -73,9 +73,11 @@ impl Attack {
         };
         let packet = match self.kind {
             Kind::Udp | Kind::Carpet => udp(high, other, 0, self.length),
-            Kind::Syn => {
-                Sample { source: rng.random(), protocol: Sample::TCP, ..udp(high, 443, Sample::SYN, 64) }
-            }
+            Kind::Syn => Sample {
+                source: Sample::ipv4(rng.random()),
+                protocol: Sample::TCP,
+                ..udp(high, 443, Sample::SYN, 64)
+            },
             Kind::Amplification => match other % 4 {
                 0 => udp(53, high, Sample::FRAGMENT, 1514),
                 1 => udp(0, 0, Sample::FRAGMENT, 900),

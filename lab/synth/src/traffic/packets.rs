@@ -73,7 +73,7 @@ pub(super) fn normal(class: Axis, udp_share: f32, rng: &mut SmallRng) -> Sample 
         Axis::SmallUdp => (Sample::UDP, 0, [high, [53, 3478, 27015][draw as usize % 3]], between(70, 200)),
     };
     Sample {
-        source: rng.random(),
+        source: Sample::ipv4(rng.random()),
         length,
         source_port,
         destination_port,
