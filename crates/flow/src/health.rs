@@ -136,3 +136,9 @@ impl Description {
         Some(f64::from(samples) * f64::from(self.sampling_rate) / left.as_secs_f64())
     }
 }
+
+impl Description {
+    pub(crate) fn packets_per_second(self) -> f32 {
+        self.samples_per_second as f32 * self.sampling_rate as f32
+    }
+}

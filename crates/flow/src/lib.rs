@@ -2,7 +2,7 @@
 //!
 //! A [`Router`] takes one router's datagrams and gives weighted samples with a span of time. It does no I/O
 //! and reads no clock. A datagram's way: `sflow` or `netflow` decodes it and weighs its samples, `headers` finds each
-//! sample's victim, and `timing` gives them their span.
+//! sample's victim, `timing` gives them their span, and `watermark` says which time is complete.
 
 mod background;
 mod batch;
@@ -17,6 +17,7 @@ mod router;
 mod scratch;
 pub mod sflow;
 mod timing;
+mod watermark;
 
 pub use headers::TunnelEnds;
 pub use health::{Counters, Description, Format, Refused};

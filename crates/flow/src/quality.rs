@@ -50,6 +50,11 @@ impl Quality {
         self.lost.is_high.then_some(if self.short.is_high { 0.0 } else { 1.0 - self.lost.share })
     }
 
+    /// The share of the recent records that had a template, a rate and a destination.
+    pub fn usable_share(&self) -> f32 {
+        (1.0 - self.unrated.share) * (1.0 - self.unreadable.share)
+    }
+
     pub fn is_unscaled(&self) -> bool {
         self.unrated.is_high
     }

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::link::Abstention;
-use floodwatch_model::sample::Delivery;
+use floodwatch_model::sample::{Coverage, Delivery};
 use floodwatch_model::time::{Mono, Now};
+use smallvec::SmallVec;
 
 use crate::background::Background;
 use crate::batch::Batch;
@@ -18,10 +19,8 @@ use crate::prefetch::prefetch;
 use crate::quality::Quality;
 use crate::scratch::Scratch;
 use crate::timing::{Micros, Pace, micros, mono};
+use crate::watermark::{MAJOR_SHARE, Sender, Watermark};
 use crate::{netflow, sflow};
-
-/// Only a line card with this share of the busiest one's traffic can vouch for the router.
-const MAJOR_SHARE: f32 = 1.0 / 8.0;
 
 /// The agent's address in an sFlow datagram, which tells routers apart behind a replicator or NAT.
 pub fn agent_of(datagram: &[u8]) -> Option<IpAddr> {
@@ -40,12 +39,23 @@ pub struct Router {
     netflow: Option<Box<netflow::Feed>>,
     sflow: sflow::Feed,
     counters: Counters,
+    watermark: Watermark,
 }
 
 impl Router {
     pub fn new(tunnels: Arc<TunnelEnds>) -> Self {
         let (quality, background, evenness, netflow, sflow, counters) = Default::default();
-        Self { tunnels, now: 0, quality, background, evenness, netflow, sflow, counters }
+        Self {
+            tunnels,
+            now: 0,
+            quality,
+            background,
+            evenness,
+            netflow,
+            sflow,
+            counters,
+            watermark: Watermark::default(),
+        }
     }
 
     pub fn set_tunnel_ends(&mut self, tunnels: Arc<TunnelEnds>) {
@@ -142,6 +152,15 @@ impl Router {
             batch.span.take_if(|_| scratch.samples.is_empty());
         }
         (batch.span, result.inspect_err(|&reason| counters.refuse(reason)))
+    }
+
+    /// The time that has become complete since the last call. Call it on every tick, also while the router is silent.
+    pub fn poll_coverage(&mut self, now: Mono) -> Option<Coverage> {
+        let now = self.now.max(micros(now));
+        let netflow = self.netflow.iter_mut().flat_map(|feed| feed.senders(now));
+        let mut senders: SmallVec<[_; 4]> = self.sflow.senders().chain(netflow).collect();
+        let coverage = self.watermark.advance(now, &mut senders)?;
+        Some(Coverage { share: coverage.share * self.quality.usable_share(), ..coverage })
     }
 
     /// The time up to which the deliveries would have shown a flood, or why their calm proves nothing.
@@ -266,5 +285,5 @@ impl Router {
 
 /// Packets a second.
 fn volume(description: Option<Description>) -> f32 {
-    description.map_or(0.0, |it| it.samples_per_second as f32 * it.sampling_rate as f32)
+    description.map_or(0.0, Description::packets_per_second)
 }

@@ -4,27 +4,25 @@
 //! spread over its own start and end, so that a long one exported in a lump is no spike.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use floodwatch_model::sample::Sample;
 use floodwatch_model::time::Now;
 use smallvec::SmallVec;
 
+use super::cache::{Cache, MAX_TIMEOUT, Window};
 use super::coverage::Coverage;
 use super::decoder::{Decoder, Part};
 use super::flow::Flow;
-use super::long_flows::MAX_TIMEOUT_MS;
 use super::message::Message;
 use super::stream::Stream;
 use crate::batch::Batch;
 use crate::entrances::Entrances;
 use crate::headers::TunnelEnds;
 use crate::health::{Counters, Description, Format, Refused};
-
 use crate::scratch::Scratch;
-use crate::timing::{Came, MAX_GAP, MILLISECOND, Micros, Pace, SECOND, seconds};
+use crate::timing::{Came, MAX_GAP, MILLISECOND, Micros, Pace, SECOND};
+use crate::watermark::Sender;
 
-const MAX_TIMEOUT: Micros = MAX_TIMEOUT_MS as Micros * MILLISECOND;
 /// A flow of many sampled packets is given as up to this many samples, since their number is evidence.
 const MAX_COPIES: u64 = 16;
 /// A usual length of a record, for sets that cannot be read.
@@ -41,23 +39,6 @@ pub struct Feed {
     streams: SmallVec<[Stream; 1]>,
     entrances: Entrances,
     cache: Option<Cache>,
-}
-
-/// What the cached records of the present window of `MAX_TIMEOUT`, and of the one before, came to.
-struct Cache {
-    format: Format,
-    heard: Micros,
-    /// Whether datagrams were lost just before its latest.
-    follows_loss: bool,
-    windows: [Window; 2],
-}
-
-#[derive(Clone, Copy, Default)]
-struct Window {
-    from: Micros,
-    sampled: f32,
-    packets: f32,
-    oldest_ms: u32,
 }
 
 impl Feed {
@@ -171,20 +152,13 @@ impl Feed {
             );
         }
         if at_once < batch.read as usize {
-            self.note_cached(now, message.domain.format, follows_loss, cached);
+            let format = message.domain.format;
+            self.cache.take_if(|cache| cache.is_forgotten(now));
+            let cache = self.cache.get_or_insert_with(|| Cache::new(now, format));
+            cache.on_datagram(now, format, cached, batch.lost_datagrams);
+            cache.follows_loss = follows_loss;
         }
         decoded.records.map(drop)
-    }
-
-    fn note_cached(&mut self, now: Micros, format: Format, follows_loss: bool, more: Window) {
-        let empty = Window { from: now, ..Window::default() };
-        self.cache.take_if(|cache| now > cache.heard + 2 * MAX_TIMEOUT);
-        let cache = self.cache.get_or_insert(Cache { format, heard: now, follows_loss, windows: [empty; 2] });
-        if now > cache.windows[0].from + MAX_TIMEOUT {
-            cache.windows = [empty, cache.windows[0]];
-        }
-        (cache.format, cache.heard, cache.follows_loss) = (format, now, follows_loss);
-        cache.windows[0] = cache.windows[0].and(more);
     }
 
     pub fn is_prompt(&self, now: Micros, port: u16) -> bool {
@@ -199,44 +173,18 @@ impl Feed {
 
     /// What its cache shows, if it has one that is still exporting.
     pub fn describe_cache(&self, now: Micros) -> Option<Description> {
-        let has_cache = self.streams.iter().any(|stream| stream.has_cache(now));
-        let cache = self.cache.as_ref().filter(|cache| has_cache && now <= cache.heard + cache.patience())?;
-        let all = cache.windows[1].and(cache.windows[0]);
-        Some(Description {
-            format: cache.format,
-            is_cached: true,
-            sampling_rate: (all.packets / all.sampled).round() as u32,
-            samples_per_second: (all.sampled / seconds(now - all.from).max(1.0)).into(),
-            delay: Duration::from_millis(all.oldest_ms.into()),
-        })
-    }
-}
-
-impl Cache {
-    /// A cache that holds any traffic exports within its timeouts.
-    fn patience(&self) -> Micros {
-        let oldest = self.windows[0].oldest_ms.max(self.windows[1].oldest_ms);
-        (Micros::from(oldest) * MILLISECOND).min(MAX_TIMEOUT) + 5 * SECOND
-    }
-}
-
-impl Window {
-    #[inline(always)]
-    fn add(&mut self, flow: &Flow, rate: u32) {
-        let sampled = flow.packets.min(u32::MAX.into()) as u32 as f32 * flow.recent;
-        let oldest_ms = flow.ages_ms.map_or(MAX_TIMEOUT_MS, |[start, _]| start);
-        *self = self.and(Self { from: 0, sampled, packets: sampled * rate as f32, oldest_ms });
+        let cache = self.cache.as_ref().filter(|cache| self.has_cache(now) && !cache.is_overdue(now))?;
+        Some(cache.describe(now))
     }
 
-    #[inline(always)]
-    fn and(self, later: Self) -> Self {
-        let oldest_ms = self.oldest_ms.max(later.oldest_ms);
-        Self {
-            from: self.from,
-            sampled: self.sampled + later.sampled,
-            packets: self.packets + later.packets,
-            oldest_ms,
-        }
+    fn has_cache(&self, now: Micros) -> bool {
+        self.streams.iter().any(|stream| stream.has_cache(now))
+    }
+
+    pub fn senders(&mut self, now: Micros) -> impl Iterator<Item = &mut dyn Sender> {
+        let has_cache = self.has_cache(now);
+        let cache = self.cache.as_mut().filter(|_| has_cache);
+        self.streams.iter_mut().map(|stream| &mut stream.pace as _).chain(cache.map(|cache| cache as _))
     }
 }
 

@@ -1,5 +1,6 @@
 //! NetFlow 5 and 9 (RFC 3954) and IPFIX (RFC 7011), which differ in little but their headers.
 
+mod cache;
 mod clock;
 mod coverage;
 mod decoder;

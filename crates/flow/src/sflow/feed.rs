@@ -15,6 +15,7 @@ use crate::health::{Counters, Refused};
 use crate::quality::MOST_LOST;
 use crate::scratch::Scratch;
 use crate::timing::{Arrival, Came, MAX_GAP, Micros, Pace};
+use crate::watermark::Sender;
 
 #[derive(Default)]
 pub struct Feed {
@@ -29,6 +30,10 @@ pub struct Feed {
 impl Feed {
     pub fn paces(&self) -> impl Iterator<Item = &Pace> + Clone {
         self.streams.iter().map(|stream| &stream.pace)
+    }
+
+    pub fn senders(&mut self) -> impl Iterator<Item = &mut dyn Sender> {
+        self.streams.iter_mut().map(|stream| &mut stream.pace as _)
     }
 
     #[inline]

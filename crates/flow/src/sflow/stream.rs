@@ -42,6 +42,10 @@ impl Streams {
         self.all.iter()
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Stream> {
+        self.all.iter_mut()
+    }
+
     /// The stream that the datagram continues best. One that restarts, or whose numbers jump, is a new one.
     #[inline]
     pub fn of(&mut self, now: Micros, datagram: &Datagram) -> Result<&mut Stream, Refused> {

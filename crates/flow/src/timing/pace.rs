@@ -14,6 +14,7 @@ use std::ops::Range;
 use floodwatch_model::link::Abstention;
 
 use super::{MAX_GAP, MILLISECOND, Micros, SECOND, TICK, seconds};
+use crate::watermark::Sender;
 
 /// The usual rate is that of about this many seconds.
 const MEMORY_S: f32 = 2.0;
@@ -60,6 +61,8 @@ pub struct Pace {
     /// Lapses of the lease in a row, and when the last one ended.
     lapses: (u8, Micros),
     held_down: Option<(Micros, Abstention)>,
+    /// How much of the time between the router's watermark and `last` its samples cover.
+    covered: Micros,
 }
 
 /// How a datagram came, and what it holds.
@@ -136,7 +139,11 @@ impl Pace {
         let (last, before) = (std::mem::replace(&mut self.last, at), self.lump.samples);
         self.lump.samples += samples;
         self.lump.datagrams = self.lump.datagrams.saturating_add(1);
-        (!self.lump.gap.is_empty()).then(|| self.span(last..at, before))
+        if self.lump.gap.is_empty() {
+            return None;
+        }
+        self.covered += at - last.max(self.lump.gap.start);
+        Some(self.span(last..at, before))
     }
 
     /// Nothing was lost in the pause, so the sender or its path held the samples back, or it has too few
@@ -243,12 +250,6 @@ impl Pace {
         self.weight
     }
 
-    /// Packets a second, fading while the sender is silent.
-    pub fn volume(&self, now: Micros) -> f32 {
-        let fading = 1.0 + seconds(self.gap(now).saturating_sub(MAX_GAP)) / DEAD_MEMORY_S;
-        self.rate().unwrap_or(0.0) * self.weight / fading.powi(4)
-    }
-
     /// How long it holds a sample even in a flood. A sender that does not lump sends each datagram when it is full.
     pub fn delay(&self) -> Micros {
         let own = if self.lumpy_rate.is_some() { self.lump.gap.end - self.lump.gap.start } else { 0 };
@@ -273,6 +274,34 @@ impl Pace {
             _ if self.lump.gap.is_empty() || self.gap(now) > MAX_GAP => Err(Abstention::NoSamples),
             _ => Ok(now.min(self.last).min(self.arrived.saturating_sub(self.lag))),
         }
+    }
+}
+
+impl Sender for Pace {
+    /// It fades while the sender is silent.
+    fn volume(&self, now: Micros) -> f32 {
+        let fading = 1.0 + seconds(self.gap(now).saturating_sub(MAX_GAP)) / DEAD_MEMORY_S;
+        self.rate().unwrap_or(0.0) * self.weight / fading.powi(4)
+    }
+
+    fn is_starting(&self) -> bool {
+        self.lump.datagrams > 0 && self.rate().is_none()
+    }
+
+    /// Datagrams that follow closely still fill the gap before their lump, and no gap is over `MAX_SILENCE`.
+    fn complete_until(&self, now: Micros) -> Micros {
+        let silence = now.saturating_sub(self.arrived);
+        match self.lump.takes(self.last + silence, self.last) {
+            true => self.lump.gap.start,
+            false => self.last + silence.saturating_sub(MAX_SILENCE),
+        }
+    }
+
+    /// The covered time is taken to lie as late as it can, so a loss counts no later than it happened.
+    fn take_share(&mut self, stretch: &Range<Micros>) -> f32 {
+        let taken = self.covered.saturating_sub(self.last.saturating_sub(stretch.end));
+        self.covered -= taken;
+        (seconds(taken) / seconds(stretch.end - stretch.start)).min(1.0)
     }
 }
 

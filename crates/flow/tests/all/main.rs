@@ -12,4 +12,5 @@ mod slews;
 mod templates;
 mod timing;
 mod trace;
+mod watermark;
 mod weights;

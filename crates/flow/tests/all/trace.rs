@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use floodwatch_flow::{Router, Scratch};
 use floodwatch_model::link::Abstention;
-use floodwatch_model::sample::Sample;
+use floodwatch_model::sample::{Coverage, Sample};
 use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 
 use crate::build::{VICTIM, address};
@@ -34,6 +34,8 @@ pub struct Given {
 pub struct Trace {
     pub router: Router,
     pub given: Vec<Given>,
+    /// Each stretch, with the time in milliseconds at which it became complete.
+    pub coverage: Vec<(u64, Coverage)>,
     /// For each 10 ms, whether a report could support clear for another tick.
     statuses: Vec<Result<(), Abstention>>,
 }
@@ -65,6 +67,7 @@ pub fn play_by_clock(
     let (victim, until_ms) = (address(VICTIM), arrivals.last().map_or(0, |(_, last)| last.0 / 1000) + 5000);
     let ms_of = |time: Mono| (time.0.as_secs_f64() - START.as_secs_f64()) * 1000.0;
     let mut arrivals = arrivals.into_iter().peekable();
+    let mut coverage = Vec::new();
     for ms in (0..until_ms).step_by(10) {
         while let Some((port, (micros, bytes))) = arrivals.next_if(|(_, arrival)| arrival.0 <= ms * 1000) {
             let now = at(0) + Duration::from_micros(micros);
@@ -88,12 +91,13 @@ pub fn play_by_clock(
                 });
             });
         }
+        coverage.extend(router.poll_coverage(at(ms)).map(|stretch| (ms, stretch)));
         let is_fresh = |&until: &Mono| until <= at(ms) && until + LEASE > at(ms) + TICK;
         let known = router.known_until(at(ms));
         statuses
             .push(known.and_then(|until| if is_fresh(&until) { Ok(()) } else { Err(Abstention::NoSamples) }));
     }
-    Trace { router, given, statuses }
+    Trace { router, given, coverage, statuses }
 }
 
 impl Trace {

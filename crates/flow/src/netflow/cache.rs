@@ -1,0 +1,158 @@
+//! What a router's cached records show of the cache itself: its traffic, its timeout, and what was lost on the way.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::flow::Flow;
+use super::long_flows::MAX_TIMEOUT_MS;
+use crate::health::{Description, Format};
+use crate::timing::{MILLISECOND, Micros, SECOND, seconds};
+use crate::watermark::Sender;
+
+pub const MAX_TIMEOUT: Micros = MAX_TIMEOUT_MS as Micros * MILLISECOND;
+/// A cache that holds any traffic exports within its timeout and this much more.
+const GRACE: Micros = 5 * SECOND;
+
+pub struct Cache {
+    format: Format,
+    /// When its first records came, or the first after an outage. Earlier flows may have been exported unheard.
+    heard_since: Micros,
+    last_heard: Micros,
+    /// Whether datagrams were lost just before its latest.
+    pub follows_loss: bool,
+    /// The records of the present window of `MAX_TIMEOUT`, and those of the one before.
+    windows: [Window; 2],
+    /// Oldest first, as far back as a record can still belong to incomplete time.
+    arrivals: VecDeque<Arrivals>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Window {
+    from: Micros,
+    sampled: f32,
+    packets: f32,
+    oldest_ms: u32,
+}
+
+/// The datagrams of the second that ends at `until`.
+struct Arrivals {
+    until: Micros,
+    came: f32,
+    lost: f32,
+}
+
+impl Cache {
+    pub fn new(now: Micros, format: Format) -> Self {
+        let windows = [Window { from: now, ..Window::default() }; 2];
+        Self {
+            format,
+            heard_since: now,
+            last_heard: now,
+            follows_loss: false,
+            windows,
+            arrivals: VecDeque::new(),
+        }
+    }
+
+    pub fn on_datagram(&mut self, now: Micros, format: Format, records: Window, lost_datagrams: u32) {
+        if self.is_overdue(now) {
+            // The outage costs the time before it all its coverage, so its loss is not counted again.
+            self.heard_since = now;
+            self.arrivals.clear();
+        } else {
+            self.count_arrival(now, lost_datagrams);
+        }
+        if now > self.windows[0].from + MAX_TIMEOUT {
+            self.windows = [Window { from: now, ..Window::default() }, self.windows[0]];
+        }
+        (self.format, self.last_heard) = (format, now);
+        self.windows[0] = self.windows[0].and(records);
+    }
+
+    fn count_arrival(&mut self, now: Micros, lost_datagrams: u32) {
+        let lost = lost_datagrams as f32;
+        match self.arrivals.back_mut() {
+            Some(second) if now < second.until => {
+                second.came += 1.0;
+                second.lost += lost;
+            }
+            _ => {
+                self.forget_arrivals_until(now.saturating_sub(2 * MAX_TIMEOUT));
+                self.arrivals.push_back(Arrivals { until: now + SECOND, came: 1.0, lost });
+            }
+        }
+    }
+
+    fn forget_arrivals_until(&mut self, time: Micros) {
+        while self.arrivals.pop_front_if(|second| second.until <= time).is_some() {}
+    }
+
+    /// How far back its recent records have reached.
+    fn timeout(&self) -> Micros {
+        (Micros::from(self.both_windows().oldest_ms) * MILLISECOND).min(MAX_TIMEOUT)
+    }
+
+    fn both_windows(&self) -> Window {
+        self.windows[1].and(self.windows[0])
+    }
+
+    pub fn is_overdue(&self, now: Micros) -> bool {
+        now > self.last_heard + self.timeout() + GRACE
+    }
+
+    pub fn is_forgotten(&self, now: Micros) -> bool {
+        now > self.last_heard + 2 * MAX_TIMEOUT
+    }
+
+    pub fn describe(&self, now: Micros) -> Description {
+        let all = self.both_windows();
+        Description {
+            format: self.format,
+            is_cached: true,
+            sampling_rate: (all.packets / all.sampled).round() as u32,
+            samples_per_second: (all.sampled / seconds(now - all.from).max(1.0)).into(),
+            delay: Duration::from_millis(all.oldest_ms.into()),
+        }
+    }
+}
+
+impl Sender for Cache {
+    fn volume(&self, now: Micros) -> f32 {
+        self.describe(now).packets_per_second()
+    }
+
+    fn complete_until(&self, now: Micros) -> Micros {
+        let overdue_at = now.saturating_sub(self.timeout() + GRACE);
+        self.last_heard.max(overdue_at).saturating_sub(self.timeout())
+    }
+
+    /// Any datagram since the stretch began may have held its flows, and no weight makes up for a lost record.
+    fn take_share(&mut self, stretch: &Range<Micros>) -> f32 {
+        self.forget_arrivals_until(stretch.start);
+        let came: f32 = self.arrivals.iter().map(|second| second.came).sum();
+        let lost: f32 = self.arrivals.iter().map(|second| second.lost).sum();
+        let exported_until = stretch.end.min(self.last_heard.saturating_sub(self.timeout()));
+        let heard = exported_until.saturating_sub(stretch.start.max(self.heard_since));
+        came / (came + lost).max(1.0) * seconds(heard) / seconds(stretch.end - stretch.start)
+    }
+}
+
+impl Window {
+    #[inline(always)]
+    pub fn add(&mut self, flow: &Flow, rate: u32) {
+        let sampled = flow.packets.min(u32::MAX.into()) as u32 as f32 * flow.recent;
+        let oldest_ms = flow.ages_ms.map_or(MAX_TIMEOUT_MS, |[start, _]| start);
+        *self = self.and(Self { from: 0, sampled, packets: sampled * rate as f32, oldest_ms });
+    }
+
+    #[inline(always)]
+    fn and(self, later: Self) -> Self {
+        Self {
+            from: self.from,
+            sampled: self.sampled + later.sampled,
+            packets: self.packets + later.packets,
+            oldest_ms: self.oldest_ms.max(later.oldest_ms),
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Until when a router's deliveries are complete, and how much of its traffic they account for.
+//!
+//! A router may have several senders: line cards, export processes and a flow cache. It is complete only as far as
+//! the slowest of them, and each counts in its coverage by the traffic that it usually carries.
+
+use std::ops::Range;
+
+use floodwatch_model::sample::Coverage;
+
+use crate::timing::{Micros, mono};
+
+/// Only a sender with this share of the busiest one's traffic can vouch for the router, or hold its watermark back.
+pub const MAJOR_SHARE: f32 = 1.0 / 8.0;
+
+pub trait Sender {
+    /// The packets a second that it usually reports.
+    fn volume(&self, now: Micros) -> f32;
+
+    /// Whether it is too new for its volume to be known.
+    fn is_starting(&self) -> bool {
+        false
+    }
+
+    /// No more of its samples are expected from before this time.
+    fn complete_until(&self, now: Micros) -> Micros;
+
+    /// The share of its traffic in the stretch that was delivered. Stretches are taken once each, in order.
+    fn take_share(&mut self, stretch: &Range<Micros>) -> f32;
+}
+
+#[derive(Default)]
+pub struct Watermark {
+    /// `None` until the first poll. No time before that is ever covered.
+    complete_until: Option<Micros>,
+}
+
+impl Watermark {
+    /// The stretch that has become complete since the last call, if any.
+    pub fn advance(&mut self, now: Micros, senders: &mut [&mut dyn Sender]) -> Option<Coverage> {
+        let from = *self.complete_until.get_or_insert(now);
+        let volumes = || senders.iter().map(|sender| sender.volume(now));
+        let (total, major) = (volumes().sum::<f32>(), MAJOR_SHARE * volumes().fold(0.0, f32::max));
+        let majors = senders.iter().filter(|sender| sender.is_starting() || sender.volume(now) >= major);
+        let stretch = from..majors.map(|sender| sender.complete_until(now)).min().unwrap_or(now);
+        if stretch.is_empty() {
+            return None;
+        }
+        self.complete_until = Some(stretch.end);
+        // The senders of an idle link carry nothing, and count alike.
+        let even = 1.0 / senders.len() as f32;
+        let mut share = 0.0;
+        for sender in senders {
+            let part = if total > 0.0 { sender.volume(now) / total } else { even };
+            share += part * sender.take_share(&stretch);
+        }
+        Some(Coverage { from: mono(from), complete_until: mono(stretch.end), share: share.min(1.0) })
+    }
+}
