@@ -149,9 +149,7 @@ fn a_retired_collectors_id_is_not_given_out_again() {
         });
     };
     let exporter = "127.0.0.9".parse().ok();
-    site.edit(|file| {
-        file.routers = vec![RouterEntry { vantage: VantageId(1), name: None, exporter, agent: None }]
-    });
+    site.edit(|file| file.routers = vec![RouterEntry { exporter, ..RouterEntry::new(VantageId(1)) }]);
     revise("");
     site.apply(0);
     revise("1");

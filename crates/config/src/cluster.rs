@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::net::{IpAddr, SocketAddr};
+use std::num::{NonZeroU16, NonZeroU32};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use floodwatch_model::export::{Direction, ExportSettings};
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::keys::CollectorId;
 use floodwatch_model::names::{CellName, ClusterName, RegionName, ServerName, VantageId, check_label};
@@ -55,7 +57,7 @@ pub struct ClusterFile {
     pub keys: Vec<KeyEntry>,
     #[serde(rename = "collector", default, skip_serializing_if = "Vec::is_empty")]
     pub collectors: Vec<CollectorEntry>,
-    /// Only those that have a name or an address.
+    /// Only those that have a name, an address or a setting.
     #[serde(rename = "router", default, skip_serializing_if = "Vec::is_empty")]
     pub routers: Vec<RouterEntry>,
     #[serde(rename = "customer", default, with = "prefixes", skip_serializing_if = "PrefixList::is_empty")]
@@ -136,7 +138,7 @@ pub struct KeyEntry {
 }
 
 /// The router behind a vantage.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RouterEntry {
     pub vantage: VantageId,
@@ -145,11 +147,29 @@ pub struct RouterEntry {
     pub exporter: Option<IpAddr>,
     /// Its sFlow agent address, where routers share an exporter.
     pub agent: Option<IpAddr>,
+    /// These three are its [`ExportSettings`].
+    pub sampling_rate: Option<NonZeroU32>,
+    pub active_timeout_s: Option<NonZeroU16>,
+    pub direction: Option<Direction>,
+}
+
+impl RouterEntry {
+    /// With nothing but its number.
+    pub fn new(vantage: VantageId) -> Self {
+        Self { vantage, ..Self::default() }
+    }
+
+    pub fn export(&self) -> ExportSettings {
+        let &Self { sampling_rate, active_timeout_s, direction, .. } = self;
+        ExportSettings { sampling_rate, active_timeout_s, direction }
+    }
 }
 
 impl From<&Seat> for RouterEntry {
     fn from(seat: &Seat) -> Self {
-        Self { vantage: seat.vantage, name: seat.name.clone(), exporter: seat.exporter, agent: seat.agent }
+        let &Seat { vantage, ref name, exporter, agent, export, .. } = seat;
+        let ExportSettings { sampling_rate, active_timeout_s, direction } = export;
+        Self { vantage, name: name.clone(), exporter, agent, sampling_rate, active_timeout_s, direction }
     }
 }
 
@@ -351,6 +371,7 @@ impl ClusterFile {
                 name: router.and_then(|router| router.name.clone()),
                 exporter: router.and_then(|router| router.exporter).map(|ip| ip.to_canonical()),
                 agent: router.and_then(|router| router.agent),
+                export: router.map(RouterEntry::export).unwrap_or_default(),
             }
         };
         let cells = (self.cells.iter())

@@ -1,10 +1,12 @@
 //! What a vantage is issued: its key, and where its judges are.
 
 use std::net::IpAddr;
+use std::num::{NonZeroU16, NonZeroU32};
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use floodwatch_model::export::Direction;
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::keys::VantageKey;
 use floodwatch_model::topology::JUDGES_PER_CELL;
@@ -35,6 +37,9 @@ pub struct VantageFile {
     /// From the roster. The command line overrides these two.
     pub exporter: Option<IpAddr>,
     pub agent: Option<IpAddr>,
+    pub sampling_rate: Option<NonZeroU32>,
+    pub active_timeout_s: Option<NonZeroU16>,
+    pub direction: Option<Direction>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tunnel_ends: Vec<IpNet>,
     pub key: VantageKey,

@@ -6,6 +6,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use crate::ids::GuardId;
 use crate::names::VantageId;
 
 /// How many members of a cell or a guard may lie.
@@ -29,6 +30,12 @@ impl Tolerance {
 pub struct Guard {
     /// Sorted, without repeats.
     pub vantages: Vec<VantageId>,
+}
+
+impl Guard {
+    pub fn id(&self) -> GuardId {
+        GuardId::of(&self.vantages)
+    }
 }
 
 /// A customer's own limits. A missing one is the default.

@@ -3,8 +3,10 @@
 pub mod attack;
 mod calendar;
 pub mod claim;
+pub mod export;
 pub mod finding;
 pub mod groups;
+pub mod ids;
 pub mod keys;
 pub mod link;
 pub mod listed;

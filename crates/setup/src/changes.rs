@@ -73,6 +73,7 @@ pub fn changes(old: &Topology, new: &Topology) -> Vec<String> {
     say("names", |a, b| Some(a.name.as_ref()? != b.name.as_ref()?));
     say("exporters", |a, b| Some(a.exporter? != b.exporter?));
     say("agents", |a, b| Some(a.agent? != b.agent?));
+    say("export settings", |a, b| Some(a.export != b.export));
     say("keys", |a, b| a.keys.first().and(b.keys.first()).map(|_| a.keys != b.keys));
     let collectors = pairs(old.collectors(), new.collectors(), |collector| collector.address);
     lines.extend(altered("the routers of collectors", &collectors, |it| it.vantages.clone()));

@@ -39,7 +39,8 @@ pub struct Args {
     /// Without --hosts: this many servers on loopback
     #[arg(long, default_value_t = 3, conflicts_with = "hosts", value_parser = up_to(MAX_SERVERS))]
     servers: u32,
-    /// A CSV file with the columns vantage, region and, optionally, cell, name, exporter, agent and collectors
+    /// A CSV file with the columns vantage, region and, optionally, cell, name, exporter, agent, collectors,
+    /// sampling_rate, active_timeout_s and direction
     #[arg(long, value_name = "FILE")]
     roster: Option<PathBuf>,
     /// A CSV file with the column prefix and, optionally, customer, vantages (a guard), floor_pps, floor_bps,

@@ -2,16 +2,18 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::{IpAddr, SocketAddr};
+use std::num::{NonZeroU16, NonZeroU32};
 
 use anyhow::{Context, Result, bail, ensure};
 use floodwatch_config::{CellEntry, ClusterFile, CollectorEntry, RouterEntry};
+use floodwatch_model::export::Direction;
 use floodwatch_model::keys::CollectorId;
 use floodwatch_model::names::{CellName, RegionName, VantageId, check_label};
 use floodwatch_model::topology::COLLECTORS_PER_ROUTER;
 
-use crate::table::{self, Column, Row, optional, whole};
+use crate::table::{self, Column, Row, is_digits, optional, whole};
 
-const COLUMNS: [Column; 7] = [
+const COLUMNS: [Column; 10] = [
     Column { name: "vantage", is_required: true, mistaken_for: &[], joins: None },
     Column { name: "region", is_required: true, mistaken_for: &[], joins: None },
     Column {
@@ -29,6 +31,9 @@ const COLUMNS: [Column; 7] = [
         mistaken_for: &["collector", "collectors"],
         joins: None,
     },
+    Column { name: "sampling_rate", is_required: false, mistaken_for: &[], joins: Some(is_one_number) },
+    Column { name: "active_timeout_s", is_required: false, mistaken_for: &[], joins: Some(is_one_number) },
+    Column { name: "direction", is_required: false, mistaken_for: &[], joins: None },
 ];
 
 /// One row of a roster.
@@ -63,8 +68,40 @@ fn vantage(field: &str) -> Result<VantageId> {
     number.map(VantageId).with_context(|| format!("vantage is {field:?}: write digits only, such as 1250"))
 }
 
+/// As `1` and `000` are. A second field with no leading zero may be the next column's own value.
+fn is_one_number(first: &str, rest: &str) -> bool {
+    first.len() <= 3 && is_digits(first) && rest.len() == 3 && is_digits(rest) && rest.starts_with('0')
+}
+
+/// Routers print a rate as `1000`, `1:1000`, `1/1000` or `1 in 1000`.
+fn sampling_rate(field: &str) -> Result<NonZeroU32> {
+    let packed = field.to_lowercase().replace(' ', "");
+    let rate = ["1:", "1/", "1in"].iter().find_map(|one_in| packed.strip_prefix(one_in)).unwrap_or(field);
+    whole(rate).parse().ok().with_context(|| {
+        format!("sampling_rate is {field:?}: for 1 packet in 1000 write 1000, and for every packet 1")
+    })
+}
+
+fn active_timeout_s(field: &str) -> Result<NonZeroU16> {
+    let seconds = field.strip_suffix('s').unwrap_or(field).trim_end();
+    // A leading zero shows the second half of a sampling rate that was written as `1,024`.
+    whole(seconds).parse().ok().filter(|_| !seconds.starts_with('0')).with_context(|| {
+        format!("active_timeout_s is {field:?}: write whole seconds from 1 to {}, such as 60", u16::MAX)
+    })
+}
+
+fn direction(field: &str) -> Result<Direction> {
+    match field.to_lowercase().as_str() {
+        "ingress" => Ok(Direction::Ingress),
+        "egress" => Ok(Direction::Egress),
+        "both" => Ok(Direction::Both),
+        _ => bail!("direction is {field:?}: write ingress, egress or both"),
+    }
+}
+
 impl Router {
-    fn read([number, region, cell, name, exporter, agent, collectors]: &[String; 7]) -> Result<Self> {
+    fn read(fields: &[String; 10]) -> Result<Self> {
+        let [number, region, cell, name, exporter, agent, collectors, rate, timeout, side] = fields;
         let address = |column, field| {
             optional(field, |field| {
                 let address = field.parse::<IpAddr>().ok();
@@ -78,6 +115,9 @@ impl Router {
             name: optional(name, |name| Ok(check_label(name).map(|()| name.into())?))?,
             exporter: address("exporter", exporter)?,
             agent: address("agent", agent)?,
+            sampling_rate: optional(rate, sampling_rate)?,
+            active_timeout_s: optional(timeout, active_timeout_s)?,
+            direction: optional(side, direction)?,
         };
         let collector = |text: &str| {
             let address =
@@ -151,7 +191,7 @@ pub fn set_roster(cluster: &mut ClusterFile, routers: &[Router]) {
         judges: pins.remove(&first.cell).unwrap_or_default(),
     }));
 
-    let is_described = |r: &&RouterEntry| r.name.is_some() || r.exporter.is_some() || r.agent.is_some();
+    let is_described = |r: &&RouterEntry| **r != RouterEntry::new(r.vantage);
     cluster.routers = routers.iter().map(|router| &router.entry).filter(is_described).cloned().collect();
     cluster.routers.sort_by_key(|router| router.vantage);
 
@@ -226,9 +266,30 @@ mod tests {
                 "2 different addresses",
             ),
             ("vantage,region,name\n1,eu,a\u{1b}[2J\n", "no control character"),
+            ("vantage,region,sampling_rate\n1,eu,0\n", "line 2: sampling_rate is \"0\""),
+            ("vantage,region,sampling_rate\n1,eu,1.000\n", "line 2: sampling_rate is \"1.000\""),
+            ("vantage,region,sampling_rate\n1,eu,0.001\n", "for 1 packet in 1000 write 1000"),
+            ("vantage,region,sampling_rate,active_timeout_s\n1,eu,1,024\n", "line 2: "),
+            ("vantage,region,active_timeout_s\n1,eu,1m\n", "line 2: active_timeout_s is \"1m\""),
+            ("vantage,region,direction\n1,eu,north\n", "write ingress, egress or both"),
         ] {
             let error = format!("{:#}", import(text).unwrap_err());
             assert!(error.contains(cause), "{text:?}: {error}");
+        }
+    }
+
+    #[test]
+    fn export_settings_are_read_as_people_write_them() {
+        let header = "vantage,region,Sampling rate,Active timeout (s),direction";
+        let clean = cluster(&format!("{header}\n1,eu,2000,60,egress\n2,eu,,,\n")).routers;
+        let export = clean[0].export();
+        assert_eq!((clean.len(), export.direction), (1, Some(Direction::Egress)));
+        assert_eq!(
+            (export.sampling_rate, export.active_timeout_s),
+            (NonZeroU32::new(2000), NonZeroU16::new(60))
+        );
+        for typed in ["1:2000,60s,Egress", "1 in 2000, 60 s, EGRESS", "2000.0,60.0,egress"] {
+            assert_eq!(cluster(&format!("{header}\n1,eu,{typed}\n2,eu\n")).routers, clean, "{typed}");
         }
     }
 

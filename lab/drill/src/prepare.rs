@@ -91,7 +91,7 @@ fn roster(carrier: &Carrier, collectors: &[SocketAddr]) -> Result<Vec<Router>> {
         Ok(Router {
             region: World::region_name(router.region),
             cell: router.cell.parse()?,
-            entry: RouterEntry { vantage: router.vantage, name, exporter, agent: None },
+            entry: RouterEntry { name, exporter, ..RouterEntry::new(router.vantage) },
             collectors: router.collectors.iter().map(|&k| collectors[k]).collect(),
         })
     };

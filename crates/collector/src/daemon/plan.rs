@@ -152,8 +152,15 @@ impl Plan {
     }
 
     fn lone(file: VantageFile, source: Source) -> Self {
-        let router =
-            RouterEntry { vantage: file.key.vantage, name: None, exporter: file.exporter, agent: file.agent };
+        let router = RouterEntry {
+            vantage: file.key.vantage,
+            name: None,
+            exporter: file.exporter,
+            agent: file.agent,
+            sampling_rate: file.sampling_rate,
+            active_timeout_s: file.active_timeout_s,
+            direction: file.direction,
+        };
         // A file of 0.3.0 does not say, and a cell of this size is put forward as readily as any.
         let roster = file.roster.unwrap_or(usize::from(u16::MAX));
         Self {

@@ -8,8 +8,10 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 pub use self::parts::*;
+use crate::export::ExportSettings;
 use crate::groups::{Prefix, PrefixList, Tolerance};
-use crate::names::{ClusterName, RegionName, ServerName, VantageId, list};
+use crate::ids::CellId;
+use crate::names::{CellName, ClusterName, RegionName, ServerName, VantageId, list};
 use crate::wire::budget::Budget;
 use crate::wire::links::pages;
 
@@ -204,6 +206,10 @@ impl Topology {
         &self.cells
     }
 
+    pub fn cell_id(&self, cell: &CellName) -> CellId {
+        CellId::first_named(cell)
+    }
+
     pub fn cells_of(&self, region: &RegionName) -> impl Iterator<Item = &Cell> {
         self.cells.iter().filter(move |cell| cell.region == *region)
     }
@@ -257,8 +263,11 @@ impl Topology {
         }
         for cell in &self.cells {
             line(format_args!("cell {} {} {}", cell.name, cell.region, list(&cell.judges)));
-            for Seat { vantage, keys, name, exporter, agent } in &cell.roster {
+            for Seat { vantage, keys, name, exporter, agent, export } in &cell.roster {
                 line(format_args!("{vantage} {keys:?} {name:?} {exporter:?} {agent:?}"));
+                if *export != ExportSettings::default() {
+                    line(format_args!("{export:?}"));
+                }
             }
         }
         for Collector { id, keys, address, vantages } in &self.collectors {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use ipnet::IpNet;
 use smol_str::SmolStr;
 
+use crate::export::ExportSettings;
 use crate::groups::{PrefixList, Tolerance};
 use crate::keys::CollectorId;
 use crate::names::{CellName, ClusterName, RegionName, ServerName, VantageId};
@@ -40,11 +41,19 @@ pub struct Seat {
     pub exporter: Option<IpAddr>,
     /// Its sFlow agent address, which tells apart routers that share an exporter.
     pub agent: Option<IpAddr>,
+    pub export: ExportSettings,
 }
 
 impl Seat {
     pub fn new(vantage: VantageId) -> Self {
-        Self { vantage, keys: vec![0], name: None, exporter: None, agent: None }
+        Self {
+            vantage,
+            keys: vec![0],
+            name: None,
+            exporter: None,
+            agent: None,
+            export: ExportSettings::default(),
+        }
     }
 }
 
