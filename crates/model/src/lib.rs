@@ -12,6 +12,7 @@ pub mod link;
 pub mod listed;
 pub mod mitigation;
 pub mod names;
+pub mod run;
 pub mod sample;
 pub mod status;
 pub mod time;

@@ -1,0 +1,90 @@
+//! Who owns a run, and how it names and dates its runs.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::keys::CollectorId;
+use crate::names::ServerName;
+use crate::time::{Mono, Now, UnixMs};
+
+/// A process that is trusted to say that there is a flood. A lone vantage may lie, so it is never one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Owner {
+    Collector(CollectorId),
+    /// The judges of one server, and the trackers inside them.
+    Judge(JudgeId),
+}
+
+/// Stands for a server's name. Two names that share one are still told apart by their [`Boot`]s.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct JudgeId(pub u16);
+
+impl JudgeId {
+    pub fn of(server: &ServerName) -> Self {
+        let [low, high, ..] = *blake3::hash(server.as_str().as_bytes()).as_bytes();
+        Self(u16::from_le_bytes([low, high]))
+    }
+}
+
+/// Drawn at random at each start. A counter would repeat after a disk was restored, and new runs would then be taken
+/// for old ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Boot(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// An owner, from one start to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation {
+    pub owner: Owner,
+    pub boot: Boot,
+}
+
+/// Names a run for good. A run that is sent again after a restart keeps its id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RunId {
+    pub by: Incarnation,
+    pub number: u64,
+}
+
+/// Gives out the ids of one process. All its trackers share it.
+#[derive(Clone, Debug)]
+pub struct RunIds {
+    last: RunId,
+}
+
+impl RunIds {
+    pub fn new(by: Incarnation) -> Self {
+        Self { last: RunId { by, number: 0 } }
+    }
+
+    pub fn next_id(&mut self) -> RunId {
+        self.last.number += 1;
+        self.last
+    }
+}
+
+/// The wall clock as it stood at the owner's start, carried on by the monotonic clock. A step of the wall clock does
+/// not move it, so all the dates in a batch have the same error as the batch's own stamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct OwnerClock {
+    start: Now,
+}
+
+impl OwnerClock {
+    pub fn new(start: Now) -> Self {
+        Self { start }
+    }
+
+    pub fn date(self, at: Mono) -> UnixMs {
+        self.start.wall + at.since(self.start.mono) - self.start.mono.since(at)
+    }
+}
+
+impl fmt::Display for Owner {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Collector(collector) => write!(f, "collector {collector}"),
+            Self::Judge(JudgeId(judge)) => write!(f, "judge {judge:04x}"),
+        }
+    }
+}

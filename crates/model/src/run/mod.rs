@@ -1,0 +1,200 @@
+//! Runs: what an owner says of one flood that it follows, and the messages that carry them to the ledger.
+//!
+//! An owner is a tracker, or a judge for floods on whole links. It begins, grows and closes a [`Run`] with no word
+//! from the ledger, and hands each new version to its outbox. The outbox sends [`Batch`]es until the ledger's
+//! [`Marks`] have passed them, and the fold turns the runs of all owners into attacks.
+//!
+//! Every date in a run is by its owner's [`OwnerClock`], which never steps. The fold corrects that clock's error.
+
+mod batch;
+mod ids;
+mod size;
+mod vectors;
+
+use std::time::Duration;
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+pub use self::batch::{Batch, BatchId, Heartbeat, Lane, Marks, Receipt, SenderClock, SizeNow, Watched};
+pub use self::ids::{Boot, Incarnation, JudgeId, Owner, OwnerClock, RunId, RunIds};
+pub use self::size::{Curve, Size};
+pub use self::vectors::VectorSet;
+use crate::attack::Rate;
+pub use crate::ids::GroupId;
+use crate::names::VantageId;
+use crate::time::UnixMs;
+
+/// The most witnesses that a run lists.
+pub const MAX_WITNESSES: usize = crate::attack::MAX_ENTRANCES;
+/// The most source ports that a run or an attack lists. A flood could hop through all of them.
+pub const MAX_SOURCE_PORTS: usize = 32;
+
+/// One owner's account of one flood. It covers only time that the owner heard: after a silence, a flood that is
+/// still there gets a new run.
+///
+/// A run has no version number. Its state only advances and its sizes only add up, so two versions can be merged in
+/// either order, even if one of them comes from a restored disk.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Run {
+    pub id: RunId,
+    pub group: GroupId,
+    /// None for a flood on a cell's whole links. It has no host bits, and never changes: a new name is a new run.
+    pub victim: Option<IpNet>,
+    /// Usually the one vector of its track. The set only grows.
+    pub vectors: VectorSet,
+    /// The source ports of the reflectors among `vectors`, sorted.
+    pub source_ports: Vec<u16>,
+    /// When the flood began.
+    pub first_seen_at: UnixMs,
+    /// The end of the newest evidence. While the run is active, a change in this alone is not sent.
+    pub last_seen_at: UnixMs,
+    /// How long the run may stay active after the flood's last packet: the calm that an end needs, and the lag of
+    /// the watermark. So a run that is active at one time was flooded at most this long before.
+    pub end_delay_ms: u32,
+    pub state: RunState,
+    pub sizes: Curve,
+    /// How many routers see the flood.
+    pub routers: u32,
+    /// The loudest of them first, and [`MAX_WITNESSES`] at most.
+    pub witnesses: Vec<Witness>,
+    /// The victim's normal traffic of this kind in the whole group, from before the flood. None if the owner is cold:
+    /// it has no baseline, and may take a standing service for a flood.
+    pub baseline: Option<Rate>,
+    /// Whether only cached flows show it.
+    pub is_slow: bool,
+    /// What the owner knew when it last confirmed the flood.
+    pub judged_under: Versions,
+}
+
+/// A run's states, in the only order in which it can pass through them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum RunState {
+    /// The owner hears the witnesses, and has not found the flood to be over.
+    Active,
+    /// The owner stopped hearing the flood's witnesses, was restarted, or lost the group. That is no end. If it later
+    /// hears them calm, it closes this run. If it hears the flood again, it leaves this run and begins another.
+    Unheard,
+    /// The owner heard calm after the flood. A run whose flood goes on under another name is closed with an empty
+    /// span, at its last sight.
+    Closed { calm: Period },
+    /// The owner took a [`Handover`], and heard only calm. Such a run can end an attack, but never begins or
+    /// lengthens one, so its sights and sizes mean nothing.
+    Absent { calm: Period },
+}
+
+/// A stretch of time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Period {
+    pub from: UnixMs,
+    pub until: UnixMs,
+}
+
+/// A router that sees a flood.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Witness {
+    pub vantage: VantageId,
+    /// Its own figure for the flood.
+    pub pps: u64,
+    /// Its part of the run's baseline.
+    pub baseline_pps: u64,
+}
+
+/// The numbers of a configuration and of a maintenance schedule. An owner that was cut off may have judged by old ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Versions {
+    pub config: u64,
+    pub maintenance: u64,
+}
+
+/// What a group's trackers are told about a flood of an open attack, when no live owner follows it or a cold one does.
+///
+/// - A tracker with no track for it adopts it: it listens to these witnesses, against this baseline. If it finds the
+///   flood it begins an ordinary run, and if it hears calm it reports a run that is [`RunState::Absent`].
+/// - A tracker whose track is cold takes the baseline. Its run has a baseline only once the flood has been seen
+///   against it.
+/// - Any other tracker ignores it. It is repeated for as long as it holds.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Handover {
+    pub group: GroupId,
+    pub victim: Option<IpNet>,
+    /// The runs that answer must have all of these between them.
+    pub vectors: VectorSet,
+    pub source_ports: Vec<u16>,
+    pub end_delay_ms: u32,
+    pub peak: Size,
+    pub routers: u32,
+    pub witnesses: Vec<Witness>,
+    pub baseline: Option<Rate>,
+    pub is_slow: bool,
+}
+
+impl Run {
+    /// An active run with no vector, size, witness or baseline yet.
+    pub fn new(id: RunId, group: GroupId, victim: Option<IpNet>, first_seen_at: UnixMs) -> Self {
+        Self {
+            id,
+            group,
+            victim,
+            vectors: VectorSet::default(),
+            source_ports: Vec::new(),
+            first_seen_at,
+            last_seen_at: first_seen_at,
+            end_delay_ms: crate::time::CALM_BEFORE_CLEAR.as_millis() as u32,
+            state: RunState::Active,
+            sizes: Curve::default(),
+            routers: 0,
+            witnesses: Vec::new(),
+            baseline: None,
+            is_slow: false,
+            judged_under: Versions::default(),
+        }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.state == RunState::Active
+    }
+
+    pub fn is_cold(&self) -> bool {
+        self.baseline.is_none()
+    }
+
+    pub fn end_delay(&self) -> Duration {
+        Duration::from_millis(self.end_delay_ms.into())
+    }
+
+    /// The calm that its owner heard, if it is over.
+    pub fn calm(&self) -> Option<Period> {
+        match self.state {
+            RunState::Active | RunState::Unheard => None,
+            RunState::Closed { calm } | RunState::Absent { calm } => Some(calm),
+        }
+    }
+
+    pub fn to_handover(&self) -> Handover {
+        Handover {
+            group: self.group,
+            victim: self.victim,
+            vectors: self.vectors,
+            source_ports: self.source_ports.clone(),
+            end_delay_ms: self.end_delay_ms,
+            peak: self.sizes.peak(),
+            routers: self.routers,
+            witnesses: self.witnesses.clone(),
+            baseline: self.baseline,
+            is_slow: self.is_slow,
+        }
+    }
+}
+
+impl Handover {
+    /// The answer of a tracker that heard the witnesses calm.
+    pub fn absent(&self, id: RunId, calm: Period) -> Run {
+        Run {
+            vectors: self.vectors,
+            state: RunState::Absent { calm },
+            baseline: self.baseline,
+            ..Run::new(id, self.group, self.victim, calm.from)
+        }
+    }
+}
