@@ -10,9 +10,7 @@ mod groups;
 mod room;
 pub mod rule;
 pub mod split;
-pub mod tiers;
 mod timing;
-pub mod trim;
 mod words;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +23,7 @@ use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
+pub use floodwatch_rule::{tiers, trim};
 use ipnet::IpNet;
 use rustc_hash::{FxHashMap, FxHashSet};
 

@@ -5,12 +5,13 @@
 use floodwatch_model::attack::{REFLECTORS, Vector};
 use floodwatch_model::claim::{Finding, Row, Shape, Size, Table, WINDOWS_MS};
 use floodwatch_model::groups::Limits;
+use floodwatch_rule::poisson::{Count, by_chance, rise_nats};
 use ipnet::IpNet;
 
 use super::carpet;
 use super::tiers::{self, Demand, times};
+use super::timing::Timing;
 pub use super::timing::{BURST_MS, RECENT_MS, strays};
-use super::timing::{Timing, by_chance};
 use super::trim::{excess, share_out, trimmed};
 
 /// Each window is this many times as long as the one before.
@@ -19,9 +20,6 @@ const SHORTER: f32 = (WINDOWS_MS[3] / WINDOWS_MS[2]) as f32;
 /// A flood goes on while it has this share of the rate that began it. Otherwise one at the limit would flap.
 const LASTING_SHARE: f32 = 0.75;
 
-/// The rises that are tested for, as multiples of the normal. The first breaks even at three times the normal;
-/// the others need fewer samples where the normal is near nothing.
-const RISES: [f32; 3] = [7.0, 30.0, 300.0];
 /// What a sender with only some of a group's members needs before it asks the judges to add them up.
 const PROMISING_NATS: f32 = 6.0;
 
@@ -225,17 +223,9 @@ impl Case<'_> {
         })
     }
 
-    /// Poisson's log-likelihood ratio for the likeliest of the rises.
-    ///
-    /// It is a sum of each router's excess over its own normal, trimmed as such. So a liar that repeats a busy
-    /// router's traffic adds nothing, and one that poisons its normal takes away one sample.
     fn rise(&self, loudest: usize, table: &Table) -> f32 {
-        let nats = |rise: f32| {
-            let even = (rise - 1.0) / rise.ln();
-            let each = table.rows.iter().map(|row| row.samples as f32 - even * row.normal.max(0.0));
-            rise.ln() * (excess(each, loudest, self.liars, 1.0) - even * table.normal)
-        };
-        RISES.into_iter().map(nats).fold(f32::MIN, f32::max)
+        let counts = table.rows.iter().map(|row| Count { samples: row.samples as f32, expected: row.normal });
+        rise_nats(counts, table.normal, loudest, self.liars)
     }
 }
 

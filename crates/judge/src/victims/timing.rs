@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use floodwatch_model::claim::{LONGEST_MS, Row, Size, Table, WINDOWS_MS};
+use floodwatch_rule::poisson::by_chance;
 
 use super::tiers;
 use super::trim::trimmed;
@@ -15,11 +16,6 @@ pub const RECENT_MS: u16 = 2000;
 
 /// Up to this many in a window, calm samples come by chance alone. More of them swing with their traffic.
 const SPARSE: f32 = 6.0;
-
-/// The most samples that are likely where `normal` are expected. Under a quarter of a sample that is less than one.
-pub fn by_chance(normal: f32) -> f32 {
-    (normal + 3.0 * normal.sqrt() - 0.75).max(0.0)
-}
 
 /// How many of a flood's earliest and of its latest samples may be strays, given the calm traffic in its window.
 /// Only recent samples can be its latest, so only that time's calm is among those, as far as calm is sparse.

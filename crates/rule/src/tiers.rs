@@ -213,7 +213,7 @@ fn breadth(victim: IpNet) -> f32 {
     1.0 + f32::from((victim.max_prefix_len() - victim.prefix_len()).min(16)) / 8.0
 }
 
-pub(super) fn times(size: Size, factor: f32) -> Size {
+pub fn times(size: Size, factor: f32) -> Size {
     Size { pps: size.pps * factor, bps: size.bps * factor }
 }
 
