@@ -516,15 +516,17 @@ fn neither_a_stall_of_exabgp_nor_a_restart_puts_a_diversion_in_a_blackholes_plac
 fn the_blackhole_of_an_output_that_is_given_up_yields_to_a_diversion() {
     let discard = "[output.discard]\nkind = 'exabgp'\nsocket = 'relay.sock'
         blackhole = {next_hop_v4 = '192.0.2.99', next_hop_v6 = '100::1'}";
-    let lab = Lab::new(discard);
+    let lab = Lab::new("");
     let (_daemons, controller) = ((lab.bird(), lab.exabgp()), lab.bench.controller("state"));
+    lab.bench.write("rules.toml", &(lab.bench.read("rules.toml") + discard));
+    signal(&controller, Signal::SIGHUP);
     let order = serde_json::json!({"id": 1, "kind": "blackhole", "prefix": A, "by": "noc", "given_ms": 1, "up_to": {}});
     lab.bench.cluster.world().orders = vec![order];
     lab.until_the_states_are(&["announced"]);
     lab.edit("rules.toml", discard, "");
     lab.edit("rules.toml", "hold_s", "give_up = ['discard']\nhold_s");
     signal(&controller, Signal::SIGHUP);
-    lab.bench.until("it is given up", || lab.bench.read("state.err").contains("the new rules are in force"));
+    lab.bench.until("it is given up", || lab.bench.read("state.err").contains("giving up"));
     lab.bench.cluster.attack("r0", &[A]);
     lab.bench.until("it is diverted", || lab.table().contains("192.0.2.66"));
     lab.bench.cluster.clear("r0");

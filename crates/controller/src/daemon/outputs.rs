@@ -67,8 +67,8 @@ impl Outputs {
         });
         let bgp =
             rules.profiles.iter().filter(|(_, own)| own.replaces).map(|(name, own)| (name, &own.receiver));
-        let new = Identity::of_controller(self.place, Vec::from_iter(bgp));
-        let controller = known.filter(|_| rules.give_up.is_empty()).unwrap_or(new);
+        // An output speaks only under identities that name it, so the relay recalls nothing of one that is gone.
+        let controller = Identity::of_controller(self.place, Vec::from_iter(bgp));
         for (name, destination) in &rules.destinations {
             let (resets, own) = (self.resets.0.clone(), SmolStr::from(name));
             let output = match self.built.get(&own) {
