@@ -9,20 +9,10 @@ use floodwatch_model::mitigation::Action;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Epoch, UnixMs};
 use floodwatch_model::verdict::{FloodKind, Verdict};
+pub use floodwatch_routes::Target;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize, Serializer};
 use smol_str::SmolStr;
-
-use crate::flowspec::Match;
-
-/// What BGP knows a route or a rule by. A prefix can be diverted or blackholed, but not both.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Target {
-    pub prefix: IpNet,
-    /// Some for a Flowspec rule.
-    #[serde(rename = "match", default, skip_serializing_if = "Option::is_none")]
-    pub filter: Option<Match>,
-}
 
 /// What is done to a target's traffic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -1,10 +1,9 @@
 //! The Flowspec rules (RFC 8955) that match an attack's vectors.
 
 use std::collections::BTreeSet;
-use std::fmt;
 
 use floodwatch_model::attack::{REFLECTORS, Vector};
-use serde::{Deserialize, Serialize};
+use floodwatch_routes::{Match, Protocol, TcpFlags};
 
 /// Resolvers ask for answers of at most 1,232 bytes, which is 1,280 with the IPv6 and UDP headers.
 const LONGEST_ORDINARY_DNS: u16 = 1_280;
@@ -12,40 +11,6 @@ const LONGEST_ORDINARY_DNS: u16 = 1_280;
 const LONGEST_ORDINARY_NTP: u16 = 300;
 /// A tunnel that overflows the MTU makes two fragments, and even halves have under 850 bytes each.
 const LONGEST_ORDINARY_LATER_FRAGMENT: u16 = 900;
-
-/// What a packet to the victim must be, besides.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Match {
-    /// First, so that a vector's own rule sorts, and is sent, ahead of the one for its fragments.
-    pub fragment: bool,
-    pub protocol: Option<Protocol>,
-    pub source_port: Option<u16>,
-    pub longer_than: Option<u16>,
-    pub tcp_flags: Option<TcpFlags>,
-    /// As against `fragment`, which is any later one.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub first_fragment: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Protocol {
-    Tcp,
-    Udp,
-    Icmp,
-    Gre,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum TcpFlags {
-    Syn,
-    SynAck,
-    Ack,
-    Rst,
-    /// SYN or RST, with flags that they never come with.
-    Odd,
-}
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Cover {
@@ -121,21 +86,6 @@ fn udp_fragments() -> Match {
     Match { fragment: true, ..all(Protocol::Udp) }
 }
 
-impl fmt::Display for Match {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        use floodwatch_client::words::word;
-        let words = [
-            self.protocol.as_ref().map(word),
-            self.tcp_flags.as_ref().map(word),
-            self.source_port.map(|port| format!("from port {port}")),
-            self.fragment.then(|| "fragments".into()),
-            self.first_fragment.then(|| "first fragments".into()),
-            self.longer_than.map(|bytes| format!("over {bytes} bytes")),
-        ];
-        f.write_str(&words.into_iter().flatten().collect::<Vec<_>>().join(" "))
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use Vector::*;
@@ -152,15 +102,8 @@ mod tests {
     fn matches(rule: &Match, packet: &Sample) -> bool {
         let has = |flags: u8| packet.flags & flags == flags;
         let is_later = has(Sample::FRAGMENT) && packet.source_port == 0;
-        let flags = |flags| match flags {
-            TcpFlags::Syn => has(Sample::SYN) && !has(Sample::ACK),
-            TcpFlags::SynAck => has(Sample::SYN | Sample::ACK),
-            TcpFlags::Ack => has(Sample::ACK) && !has(Sample::SYN) && !has(Sample::RST),
-            TcpFlags::Rst => has(Sample::RST),
-            TcpFlags::Odd => {
-                let with_syn = [Sample::PSH, Sample::FIN, Sample::RST].map(|other| Sample::SYN | other);
-                with_syn.into_iter().any(has) || has(Sample::PSH | Sample::RST)
-            }
+        let flags = |flags: TcpFlags| {
+            flags.tests().iter().any(|test| has(test.set) && packet.flags & test.unset == 0)
         };
         rule.protocol.is_none_or(|own| {
             [Sample::TCP, Sample::UDP, Sample::ICMP, Sample::GRE][own as usize] == packet.protocol

@@ -8,15 +8,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail};
 use floodwatch_model::mitigation::Action;
+use floodwatch_routes::{Community, Match, TcpFlags};
 use futures_util::{SinkExt, StreamExt};
 use ipnet::IpNet;
 use tokio::sync::{mpsc, oneshot};
 
 use super::{Down, Kept, Refused};
 use crate::event::{Event, News, Route};
-use crate::flowspec::{Match, Protocol, TcpFlags};
 use crate::relay::{Connection, DONE, DOWN, ERROR, HERE, Identity, KEPT, Line, NAMED_BLACKHOLE, connect};
-use crate::rules::{Community, Peering};
+use crate::rules::Peering;
 
 type Request = (Line, oneshot::Sender<Result<String>>);
 
@@ -97,13 +97,6 @@ impl ExaBgp {
 fn flow(prefix: IpNet, filter: Match) -> String {
     let Match { protocol, source_port, longer_than, tcp_flags, fragment, first_fragment } = filter;
     let is_v4 = prefix.addr().is_ipv4();
-    let number = |protocol| match protocol {
-        Protocol::Icmp if is_v4 => 1,
-        Protocol::Icmp => 58,
-        Protocol::Tcp => 6,
-        Protocol::Udp => 17,
-        Protocol::Gre => 47,
-    };
     let flags = |flags| match flags {
         TcpFlags::Syn => "syn&!ack",
         TcpFlags::SynAck => "syn&ack",
@@ -113,7 +106,8 @@ fn flow(prefix: IpNet, filter: Match) -> String {
     };
     let words = [
         Some(format!("flow route destination {prefix}")),
-        protocol.map(|own| format!("{} {}", if is_v4 { "protocol" } else { "next-header" }, number(own))),
+        protocol
+            .map(|own| format!("{} {}", if is_v4 { "protocol" } else { "next-header" }, own.number(prefix))),
         source_port.map(|port| format!("source-port ={port}")),
         tcp_flags.map(|own| format!("tcp-flags [ {} ]", flags(own))),
         longer_than.map(|bytes| format!("packet-length >{bytes}")),

@@ -8,12 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodwatch_client::words;
 use floodwatch_model::mitigation::{Action, DiversionState, Order, OrderKind};
 use floodwatch_model::time::LEASE;
+use floodwatch_routes::Match;
 use ipnet::IpNet;
 use smol_str::SmolStr;
 
 use super::route::{Class, Rank, Reason, Want};
 use crate::event::{Cause, Ending, Measure, Target};
-use crate::flowspec::{self, Match};
+use crate::flowspec;
 use crate::rules::{Lengths, Policy, Profile, Rules, Zone, halves, overlaps};
 use crate::state::{Claim, Phase, Victim};
 

@@ -1,7 +1,6 @@
 //! The controller's file: what it may touch, its policies and its outputs.
 
 mod bounds;
-mod community;
 mod outputs;
 mod policy;
 mod prefix_map;
@@ -18,7 +17,6 @@ use ipnet::IpNet;
 use serde::Deserialize;
 
 pub use self::bounds::{Bounds, Lengths};
-pub use self::community::Community;
 use self::outputs::OutputEntry;
 pub use self::outputs::{Destination, Hook, Peering, Profile, Verdicts};
 pub use self::policy::{Policies, Policy, Zone};

@@ -7,12 +7,12 @@ use std::path::PathBuf;
 use anyhow::{Result, bail, ensure};
 use floodwatch_config::{Address, Url};
 use floodwatch_model::mitigation::Action;
+use floodwatch_routes::{BLACKHOLE, Community};
 use ipnet::IpNet;
 use serde::Deserialize;
 use smol_str::SmolStr;
 
 use super::bounds::{Bounds, Lengths};
-use super::community::{BLACKHOLE, Community};
 
 const ACTIONS: [Action; 3] = [Action::Divert, Action::Blackhole, Action::Flowspec];
 const BGP_PACE: u32 = 200;

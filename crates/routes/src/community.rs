@@ -3,12 +3,12 @@
 use std::fmt;
 
 use anyhow::{Result, bail};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize, Serializer};
 
 /// RFC 7999: the BLACKHOLE community, and NO_EXPORT to keep the route from spreading.
 pub const BLACKHOLE: [Community; 2] = [Community::Standard(65_535, 666), Community::Standard(65_535, 65_281)];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 #[serde(try_from = "String")]
 pub enum Community {
     Standard(u16, u16),
@@ -34,6 +34,12 @@ impl fmt::Display for Community {
             Self::Standard(a, b) => write!(f, "{a}:{b}"),
             Self::Large(a, b, c) => write!(f, "{a}:{b}:{c}"),
         }
+    }
+}
+
+impl Serialize for Community {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
     }
 }
 
