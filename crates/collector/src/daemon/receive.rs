@@ -36,7 +36,8 @@ pub(super) fn start(
         step: Duration::from_millis(5),
         longest: u16::MAX.into(),
     };
-    let reader = |_| Reader {
+    let reader = |rank| Reader {
+        is_lead: rank == 0,
         shared: shared.clone(),
         port: port.clone(),
         overflowed: 0,
@@ -53,6 +54,9 @@ pub(super) fn start(
 }
 
 struct Reader {
+    /// Only the first thread weighs. The others are woken because reading is behind, and if they weighed too, they
+    /// would all queue for one cell's lock while the sockets overflow. The lead's next step weighs what they read.
+    is_lead: bool,
     shared: Arc<Shared>,
     port: Arc<Port>,
     /// The kernel's wrapping count, as last read.
@@ -107,6 +111,9 @@ impl floodwatch_udp::Reader for Reader {
     }
 
     fn swept(&mut self) {
+        if !self.is_lead {
+            return;
+        }
         let revision = self.shared.revision.read();
         let poll = || {
             let is_step = std::mem::take(&mut self.is_step_due);
