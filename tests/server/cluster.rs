@@ -64,6 +64,7 @@ fn made_up(seq: u64) -> Record {
             is_slow: false,
             began: at,
             profile,
+            within: None,
         });
     } else {
         let last = Change { key: Key { seq: seq - 1, place: 1 }, victim, profile };

@@ -269,6 +269,7 @@ pub fn begun(began: Began) -> Attack {
         pps,
         bps,
         slow,
+        ..
     } = began;
     Attack {
         region: id.region.clone(),

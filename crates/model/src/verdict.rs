@@ -63,6 +63,14 @@ pub struct Began {
     pub bps: u64,
     /// Whether only cached flows showed it.
     pub slow: bool,
+    /// The plain sum of what its entrances report. Absent if that was not recorded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reported_pps: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reported_bps: Option<u64>,
+    /// The attack on a wider prefix inside which it began, if one was recorded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub within: Option<AttackId>,
 }
 
 /// An open attack has a new vector, has reached another cell, or its peak has doubled.
@@ -78,6 +86,11 @@ pub struct Changed {
     pub entrances: Vec<VantageId>,
     pub peak_pps: u64,
     pub peak_bps: u64,
+    /// The peak of the plain sum of what its entrances report. Absent if that was not recorded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peak_reported_pps: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peak_reported_bps: Option<u64>,
 }
 
 /// The end of an attack.
@@ -90,6 +103,11 @@ pub struct Ended {
     pub ended_ms: UnixMs,
     pub peak_pps: u64,
     pub peak_bps: u64,
+    /// The peak of the plain sum of what its entrances report. Absent if that was not recorded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peak_reported_pps: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peak_reported_bps: Option<u64>,
 }
 
 /// What a verdict says. Unknown is never recorded.

@@ -32,7 +32,11 @@ pub struct Profile {
     pub source_ports: Vec<u16>,
     pub routers: u32,
     pub entrances: Vec<VantageId>,
+    /// The figure that the tolerated liars cannot inflate.
     pub peak: Rate,
+    /// The peak of the plain sum. Only a fold records it, behind the fields that earlier formats have.
+    #[serde(skip)]
+    pub reported_peak: Option<Rate>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +47,9 @@ pub struct Begin {
     pub is_slow: bool,
     pub began: UnixMs,
     pub profile: Profile,
+    /// The attack on a wider prefix inside which it began. It is stored as [`Profile::reported_peak`] is.
+    #[serde(skip)]
+    pub within: Option<Key>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,8 +139,8 @@ impl Record {
 
     pub fn to_verdict(&self) -> Verdict {
         let began = self.keyed_begins().map(|(key, begin)| {
-            let Begin { victim, customer, basis, is_slow, began, profile } = begin.clone();
-            let Profile { vectors, source_ports, routers, entrances, peak } = profile;
+            let Begin { victim, customer, basis, is_slow, began, profile, within } = begin.clone();
+            let Profile { vectors, source_ports, routers, entrances, peak, reported_peak } = profile;
             Began {
                 id: key.id(&self.region),
                 victim,
@@ -147,12 +154,26 @@ impl Record {
                 pps: peak.pps,
                 bps: peak.bps,
                 slow: is_slow,
+                reported_pps: reported_peak.map(|rate| rate.pps),
+                reported_bps: reported_peak.map(|rate| rate.bps),
+                within: within.map(|key| key.id(&self.region)),
             }
         });
         let changed = self.changed.iter().map(|Change { key, victim, profile }| {
-            let Profile { vectors, source_ports, routers, entrances, peak } = profile.clone();
+            let Profile { vectors, source_ports, routers, entrances, peak, reported_peak } = profile.clone();
             let (id, peak_pps, peak_bps) = (key.id(&self.region), peak.pps, peak.bps);
-            Changed { id, victim: *victim, vectors, source_ports, routers, entrances, peak_pps, peak_bps }
+            Changed {
+                id,
+                victim: *victim,
+                vectors,
+                source_ports,
+                routers,
+                entrances,
+                peak_pps,
+                peak_bps,
+                peak_reported_pps: reported_peak.map(|rate| rate.pps),
+                peak_reported_bps: reported_peak.map(|rate| rate.bps),
+            }
         });
         let ended = self.ended.iter().map(|End { last, ended, .. }| Ended {
             id: last.key.id(&self.region),
@@ -160,6 +181,8 @@ impl Record {
             ended_ms: *ended,
             peak_pps: last.profile.peak.pps,
             peak_bps: last.profile.peak.bps,
+            peak_reported_pps: last.profile.reported_peak.map(|rate| rate.pps),
+            peak_reported_bps: last.profile.reported_peak.map(|rate| rate.bps),
         });
         Verdict {
             region: self.region.clone(),
@@ -183,12 +206,13 @@ impl Begin {
             is_slow: flood.is_slow,
             began: flood.since,
             profile: Profile::of(flood),
+            within: None,
         }
     }
 
     /// For a judge that was restarted. The entrances' own rates are not recorded, and read zero.
     pub fn to_flood(&self) -> Flood {
-        let Profile { vectors, source_ports, routers, entrances, peak } = self.profile.clone();
+        let Profile { vectors, source_ports, routers, entrances, peak, .. } = self.profile.clone();
         Flood {
             victim: self.victim,
             customer: self.customer.clone(),
@@ -207,7 +231,7 @@ impl Begin {
 
     /// As readers are sent it, but without a size now.
     pub fn to_attack(&self, id: AttackId, profile: Profile, ended_ms: Option<UnixMs>) -> Attack {
-        let Profile { vectors, source_ports, routers, entrances, peak } = profile;
+        let Profile { vectors, source_ports, routers, entrances, peak, .. } = profile;
         Attack {
             region: id.region.clone(),
             id,

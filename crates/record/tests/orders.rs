@@ -24,6 +24,7 @@ impl Log {
             is_slow: false,
             began: UnixMs(1),
             profile: Default::default(),
+            within: None,
         };
         let (region, began) = ("r".parse().unwrap(), vec![begin("10.9.0.1/32"), begin("10.9.0.2/32")]);
         let (changed, ended, summary) = Default::default();

@@ -23,9 +23,18 @@ fn begin(victim: Option<IpNet>) -> Begin {
         routers: 3,
         entrances: vec![VantageId(7), VantageId(300)],
         peak: Rate { pps: 2_100_000, bps: 1_100_000_000 },
+        reported_peak: None,
     };
     let began = UnixMs(1_799_145_600_190);
-    Begin { victim, customer: Some("acme".into()), basis: Basis::Guard, is_slow: false, began, profile }
+    Begin {
+        victim,
+        customer: Some("acme".into()),
+        basis: Basis::Guard,
+        is_slow: false,
+        began,
+        profile,
+        within: None,
+    }
 }
 
 /// The verdict that follows `state`.

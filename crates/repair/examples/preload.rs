@@ -47,7 +47,8 @@ fn with_attack(mut record: Record, region: usize) -> Record {
     let victim = Some(IpAddr::from(Ipv4Addr::from(10 << 24 | host)).into());
     let (vectors, entrances) = (vec![Vector::Ntp], vec![VantageId(1), VantageId(2)]);
     let peak = Rate { pps: 2_000_000, bps: 8_000_000_000 };
-    let profile = Profile { vectors, source_ports: vec![123], routers: 2, entrances, peak };
+    let profile =
+        Profile { vectors, source_ports: vec![123], routers: 2, entrances, peak, reported_peak: None };
     record.epoch = Epoch(34_000_000_000 + 1200 * record.seq);
     let at = record.epoch.start();
     if seq == record.seq {
@@ -59,6 +60,7 @@ fn with_attack(mut record: Record, region: usize) -> Record {
             is_slow: false,
             began: at,
             profile,
+            within: None,
         });
     } else {
         let last = Change { key: Key { seq, place: 1 }, victim, profile };

@@ -53,12 +53,23 @@ fn begin(seq: u64, place: u32, ms: u64, victim: &str) -> Began {
         pps: 500,
         bps: 500_000,
         slow: false,
+        within: None,
+        reported_pps: None,
+        reported_bps: None,
     }
 }
 
 fn end(seq: u64, place: u32, ms: u64) -> Ended {
     let id = AttackId { region: region(), seq, place };
-    Ended { id, victim: None, ended_ms: UnixMs(T0 + ms), peak_pps: 1000, peak_bps: 1_000_000 }
+    Ended {
+        id,
+        victim: None,
+        ended_ms: UnixMs(T0 + ms),
+        peak_pps: 1000,
+        peak_bps: 1_000_000,
+        peak_reported_pps: None,
+        peak_reported_bps: None,
+    }
 }
 
 /// Gives an alarm's attack another victim.

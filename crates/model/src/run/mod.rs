@@ -47,6 +47,8 @@ pub struct Run {
     pub source_ports: Vec<u16>,
     /// When the flood began.
     pub first_seen_at: UnixMs,
+    /// When the owner could first tell. For a thin flood or a ramp, that is seconds after it began.
+    pub confirmed_at: UnixMs,
     /// The end of the newest evidence. While the run is active, a change in this alone is not sent.
     pub last_seen_at: UnixMs,
     /// How long the run may stay active after the flood's last packet: the calm that an end needs, and the lag of
@@ -139,6 +141,7 @@ impl Run {
             vectors: VectorSet::default(),
             source_ports: Vec::new(),
             first_seen_at,
+            confirmed_at: first_seen_at,
             last_seen_at: first_seen_at,
             end_delay_ms: crate::time::CALM_BEFORE_CLEAR.as_millis() as u32,
             state: RunState::Active,

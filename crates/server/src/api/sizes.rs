@@ -288,8 +288,15 @@ mod tests {
 
     fn attack(seq: usize, pps: u64) -> Attack {
         let (victim, profile) = ("192.0.2.1/32".parse().ok(), Profile::default());
-        let begin =
-            Begin { victim, customer: None, basis: Basis::Cell, is_slow: false, began: UnixMs(0), profile };
+        let begin = Begin {
+            victim,
+            customer: None,
+            basis: Basis::Cell,
+            is_slow: false,
+            began: UnixMs(0),
+            profile,
+            within: None,
+        };
         let entrance_rates = vec![Entrance { vantage: VantageId(pps as u32 % 100), pps, bps: 8 * pps }];
         let plain = begin.to_attack(format!("r0-{seq}-1").parse().unwrap(), Profile::default(), None);
         Attack { pps, bps: 8 * pps, entrance_rates, ..plain }

@@ -40,6 +40,7 @@ pub fn record(name: &str, seq: u64) -> Record {
         is_slow: false,
         began: at,
         profile: profile.clone(),
+        within: None,
     };
     let end = |place| {
         let last =

@@ -51,7 +51,18 @@ fn an_attack_climbs_its_policies_as_it_grows_and_loses_no_rule_when_its_vectors_
     rig.has(&[A, NTP, FRAGMENTS]);
     let (source_ports, entrances, victim) = (Vec::new(), Vec::new(), Some(net("10.0.1.7")));
     let (id, vectors, peak_bps) = (attack.clone(), vec![Vector::Ntp], 200_000_000_000);
-    let changed = Changed { id, victim, vectors, source_ports, routers: 2, entrances, peak_pps: 0, peak_bps };
+    let changed = Changed {
+        id,
+        victim,
+        vectors,
+        source_ports,
+        routers: 2,
+        entrances,
+        peak_pps: 0,
+        peak_bps,
+        peak_reported_pps: None,
+        peak_reported_bps: None,
+    };
     rig.record(attack.region.clone(), |verdict| verdict.changed.push(changed));
     assert_eq!(rig.reasons(Proposed), ["its policy asks for a person"]);
     rig.order(Confirm, &attack.to_string());

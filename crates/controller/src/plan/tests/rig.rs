@@ -158,6 +158,9 @@ impl Rig {
             pps: 1_000_000,
             bps: 1_000_000_000,
             slow: false,
+            within: None,
+            reported_pps: None,
+            reported_bps: None,
         };
         change(&mut began);
         self.open.insert(id.clone(), begun(began.clone()));
@@ -167,7 +170,15 @@ impl Rig {
 
     pub fn end(&mut self, id: &AttackId) {
         let Attack { victim, peak_pps, peak_bps, .. } = self.open.remove(id).unwrap();
-        let ended = Ended { id: id.clone(), victim, ended_ms: self.now.wall, peak_pps, peak_bps };
+        let ended = Ended {
+            id: id.clone(),
+            victim,
+            ended_ms: self.now.wall,
+            peak_pps,
+            peak_bps,
+            peak_reported_pps: None,
+            peak_reported_bps: None,
+        };
         self.record(id.region.clone(), |verdict| verdict.ended.push(ended));
     }
 
