@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::maintenance::Schedule;
 use crate::orders::Given;
 use crate::record::Record;
+use crate::version::ConfigVersion;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
@@ -28,6 +29,8 @@ pub enum Entry {
     Expired(UnixMs),
     /// A revision, and when it came into force.
     Revised(Revision, UnixMs),
+    /// A version of the configuration, and when it came into force.
+    Configured(ConfigVersion, UnixMs),
 }
 
 /// A configuration that is put in force. The file itself, which names keys, stays out of the log.

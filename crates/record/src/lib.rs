@@ -11,6 +11,7 @@ mod record;
 mod region;
 mod state;
 mod targets;
+mod version;
 
 pub use entry::{BadBytes, Entry, Revision};
 pub use maintenance::{Absences, Schedule, Window};
@@ -19,3 +20,4 @@ pub use record::{Begin, Change, End, Key, Profile, Record, Summary, attack};
 pub use region::{Head, MAX_SPANS, RegionState, Span};
 pub use state::{Revised, State};
 pub use targets::target_of;
+pub use version::{ConfigChange, ConfigVersion};

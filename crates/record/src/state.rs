@@ -18,6 +18,8 @@ use crate::region::{Core, Ends, RegionState};
 #[derive(Clone, Debug, Default)]
 pub struct State {
     revision: Option<Revision>,
+    /// The number of the version in force, or 0.
+    version: u64,
     revised: Option<Revised>,
     regions: BTreeMap<RegionName, RegionState>,
     orders: Orders,
@@ -30,7 +32,7 @@ pub struct State {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revised {
     pub at: UnixMs,
-    /// The number of the one before.
+    /// The number of the version before.
     pub from: Option<u64>,
 }
 
@@ -48,6 +50,8 @@ enum Part<C> {
         absences: Absences,
     },
     Revised(Revised),
+    /// Left out while it is the number of the revision.
+    Version(u64),
 }
 
 impl State {
@@ -72,17 +76,23 @@ impl State {
                 self.maintenance.windows.retain(|window| *at < window.until);
             }
             Entry::Format3 => self.is_format_3 = true,
-            Entry::Revision(revision) => self.revise(revision, None),
-            Entry::Revised(revision, at) => self.revise(revision, Some(*at)),
+            Entry::Revision(revision) => self.revise(revision.number, revision, None),
+            Entry::Revised(revision, at) => self.revise(revision.number, revision, Some(*at)),
+            Entry::Configured(version, at) => self.revise(version.number, &version.revision, Some(*at)),
         }
     }
 
-    fn revise(&mut self, revision: &Revision, at: Option<UnixMs>) {
-        // Only a recovery records a number twice, when no server is left that holds its file.
-        if self.revision().is_none_or(|last| revision.number >= last.number) {
-            let last = self.revision.replace(revision.clone());
-            self.revised = at.map(|at| Revised { at, from: last.map(|last| last.number) });
+    fn revise(&mut self, version: u64, revision: &Revision, at: Option<UnixMs>) {
+        // A number is recorded twice only to date it, or by a recovery of a release up to 0.5.0.
+        if version >= self.version {
+            self.revised = at.map(|at| Revised { at, from: self.version() });
+            (self.version, self.revision) = (version, Some(revision.clone()));
         }
+    }
+
+    /// The number of the configuration's version in force. None until one has been recorded.
+    pub fn version(&self) -> Option<u64> {
+        self.revision().map(|_| self.version)
     }
 
     /// None for a revision with no date.
@@ -141,6 +151,8 @@ impl State {
             orders: self.orders.to_notes(),
             absences: self.absences.clone(),
         });
+        let version =
+            self.revision().filter(|it| it.number != self.version).map(|_| Part::Version(self.version));
         entry::encode(
             &regions
                 .chain(self.revision.clone().map(Part::Revision))
@@ -148,6 +160,7 @@ impl State {
                 .chain(maintenance)
                 .chain(format_3)
                 .chain(self.revised.map(Part::Revised))
+                .chain(version)
                 .collect::<Vec<_>>(),
         )
     }
@@ -162,7 +175,10 @@ impl State {
                 Part::Region(name, core) => _ = state.regions.insert(name, core.into()),
                 Part::Orders(orders) => state.orders = orders,
                 Part::Maintenance(schedule) => state.maintenance = schedule,
-                Part::Revision(revision) => state.revision = Some(revision),
+                Part::Revision(revision) => {
+                    (state.version, state.revision) = (revision.number, Some(revision))
+                }
+                Part::Version(number) => state.version = number,
                 Part::Revised(revised) => state.revised = Some(revised),
                 Part::Format3 { ends, orders, absences } => {
                     for (name, ends) in ends {
