@@ -205,7 +205,7 @@ fn a_roster_with_collectors_gives_each_its_file_and_needs_a_choice_of_liars() {
     assert_eq!(ams.judges, fra.judges, "a guard joins them");
     let topology = ServerConfig::load(&site.join("server-s0.toml")).unwrap().topology;
     assert_eq!((&second.prefixes, second.tolerance.most), (topology.prefixes(), Some(1)));
-    assert_eq!(second.prefixes.prefixes[0].limits.ceiling_bps, Some(4_000_000_000));
+    assert_eq!(second.prefixes.iter().next().unwrap().limits.ceiling_bps, Some(4_000_000_000));
     assert!(second.tunnel_ends.contains(&"10.0.0.2/31".parse().unwrap()));
 }
 

@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use floodwatch_model::groups::{Limits, Listing, PrefixList};
+use floodwatch_model::groups::{Limits, Prefix, PrefixList, Terms};
 use floodwatch_model::names::check_label;
 use ipnet::IpNet;
 use serde::de::Error;
@@ -36,11 +36,10 @@ pub fn prefixes_to_toml(list: &PrefixList) -> anyhow::Result<String> {
 
 fn customers(list: &PrefixList) -> Vec<Customer> {
     let (mut tables, mut places) = (Vec::new(), HashMap::new());
-    for prefix in &list.prefixes {
-        let place = *places.entry((&prefix.customer, &prefix.guards, prefix.limits)).or_insert_with(|| {
+    for prefix in list.iter() {
+        let place = *places.entry(Arc::as_ptr(&prefix.value)).or_insert_with(|| {
             let Limits { floor_pps, floor_bps, ceiling_pps, ceiling_bps, is_exempt: exempt } = prefix.limits;
-            let guards =
-                list.guards_of(prefix).map(|guard| guard.vantages.iter().copied().collect()).collect();
+            let guards = prefix.guards.iter().map(|guard| guard.vantages.iter().copied().collect()).collect();
             let (name, prefixes) = (prefix.customer.clone(), Vec::new());
             tables.push(Customer {
                 name,
@@ -64,15 +63,15 @@ pub(crate) fn serialize<S: Serializer>(list: &PrefixList, serializer: S) -> Resu
 }
 
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<PrefixList>, D::Error> {
-    let mut listings = Vec::new();
+    let mut rows = Vec::new();
     for table in Vec::<Customer>::deserialize(deserializer)? {
         let Customer { floor_pps, floor_bps, ceiling_pps, ceiling_bps, exempt: is_exempt, .. } = table;
         let limits = Limits { floor_pps, floor_bps, ceiling_pps, ceiling_bps, is_exempt };
         table.name.as_deref().map(check_label).transpose().map_err(D::Error::custom)?;
         let guards: Vec<_> =
             table.guards.iter().map(VantageIds::guard).collect::<Result<_, _>>().map_err(D::Error::custom)?;
-        let listing = |net| Listing { net, customer: table.name.clone(), guards: guards.clone(), limits };
-        listings.extend(table.prefixes.iter().copied().map(listing));
+        let terms = Arc::new(Terms::new(table.name, guards, limits));
+        rows.extend(table.prefixes.into_iter().map(|net| Prefix { net, value: terms.clone() }));
     }
-    PrefixList::new(listings).map(Arc::new).map_err(D::Error::custom)
+    PrefixList::of_rows(rows).map(Arc::new).map_err(D::Error::custom)
 }

@@ -1,12 +1,15 @@
 //! Who speaks for which addresses, and how many of them may lie.
 
-use std::collections::HashMap;
+use std::collections::BTreeSet;
+use std::ops::Deref;
+use std::sync::Arc;
 
+use floodwatch_tables::{Row, Table};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::ids::GuardId;
+use crate::ids::{CustomerId, GuardId};
 use crate::names::VantageId;
 
 /// How many members of a cell or a guard may lie.
@@ -26,7 +29,7 @@ impl Tolerance {
 }
 
 /// The edge routers, side by side, that one exit to a customer attaches to. All are in one region.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Guard {
     /// Sorted, without repeats.
     pub vantages: Vec<VantageId>,
@@ -51,21 +54,28 @@ pub struct Limits {
     pub is_exempt: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Prefix {
-    pub net: IpNet,
+/// What the list says about the addresses whose longest prefix has these terms.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Terms {
     pub customer: Option<SmolStr>,
-    /// Places in [`PrefixList::guards`]. They speak for the addresses whose longest prefix this is.
-    pub guards: Vec<u32>,
+    /// Sorted, without repeats.
+    pub guards: Vec<Guard>,
     pub limits: Limits,
 }
 
-/// The addresses that the network protects. If there are none, it protects all.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PrefixList {
-    /// Sorted by `net`, without repeats.
-    pub prefixes: Vec<Prefix>,
-    pub guards: Vec<Guard>,
+/// One row of the list. It has the fields of its [`Terms`] too.
+pub type Prefix = Row<Terms>;
+
+/// The addresses that the network protects. If there are none, it protects all. It is read as a [`Table`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PrefixList(pub Table<Terms>);
+
+impl Deref for PrefixList {
+    type Target = Table<Terms>;
+
+    fn deref(&self) -> &Table<Terms> {
+        &self.0
+    }
 }
 
 /// One prefix as an operator lists it. A prefix with several guards may be listed once for each.
@@ -91,57 +101,83 @@ pub enum ListingError {
 
 impl Listing {
     pub fn check(&self) -> Result<(), ListingError> {
-        let Limits { floor_pps, floor_bps, ceiling_pps, ceiling_bps, .. } = self.limits;
-        if self.net != self.net.trunc() {
-            return Err(ListingError::HostBits(self.net));
+        check(self.net, self.limits)
+    }
+}
+
+fn check(net: IpNet, limits: Limits) -> Result<(), ListingError> {
+    let Limits { floor_pps, floor_bps, ceiling_pps, ceiling_bps, .. } = limits;
+    if net != net.trunc() {
+        return Err(ListingError::HostBits(net));
+    }
+    for (floor, ceiling) in [(floor_pps, ceiling_pps), (floor_bps, ceiling_bps)] {
+        match ceiling {
+            Some(0) => return Err(ListingError::NoCeiling(net)),
+            Some(_) if floor > ceiling => return Err(ListingError::FloorAboveCeiling(net)),
+            _ => {}
         }
-        for (floor, ceiling) in [(floor_pps, ceiling_pps), (floor_bps, ceiling_bps)] {
-            match ceiling {
-                Some(0) => return Err(ListingError::NoCeiling(self.net)),
-                Some(_) if floor > ceiling => return Err(ListingError::FloorAboveCeiling(self.net)),
-                _ => {}
-            }
-        }
-        Ok(())
+    }
+    Ok(())
+}
+
+impl Terms {
+    /// Puts the guards in order, and drops those that are empty or repeated.
+    pub fn new(customer: Option<SmolStr>, guards: Vec<Vec<VantageId>>, limits: Limits) -> Self {
+        let guard = |vantages| Guard { vantages: BTreeSet::from_iter(vantages).into_iter().collect() };
+        let guards: BTreeSet<_> = guards.into_iter().filter(|it| !it.is_empty()).map(guard).collect();
+        Self { customer, guards: guards.into_iter().collect(), limits }
+    }
+
+    pub fn customer_id(&self) -> Option<CustomerId> {
+        self.customer.as_deref().map(CustomerId::of)
+    }
+}
+
+impl From<&Prefix> for Listing {
+    fn from(prefix: &Prefix) -> Self {
+        let guards = prefix.guards.iter().map(|guard| guard.vantages.clone()).collect();
+        Self { net: prefix.net, customer: prefix.customer.clone(), guards, limits: prefix.limits }
     }
 }
 
 impl PrefixList {
     /// The same listings give the same list, in whatever order they come.
-    pub fn new(mut listings: Vec<Listing>) -> Result<Self, ListingError> {
-        listings.iter().try_for_each(Listing::check)?;
-        listings.sort_by_key(|listing| listing.net);
-        let (mut list, mut places) = (Self::default(), HashMap::new());
-        for same in listings.chunk_by_mut(|a, b| a.net == b.net) {
-            let mut guards: Vec<_> = same.iter_mut().flat_map(|listing| listing.guards.drain(..)).collect();
-            let Listing { net, ref customer, limits, .. } = same[0];
-            if same.iter().any(|other| (&other.customer, other.limits) != (customer, limits)) {
-                return Err(ListingError::Twice(net));
-            }
-            for vantages in &mut guards {
-                vantages.sort_unstable();
-                vantages.dedup();
-            }
-            guards.retain(|vantages| !vantages.is_empty());
-            guards.sort_unstable();
-            guards.dedup();
-            let place = |vantages| {
-                *places.entry(vantages).or_insert_with_key(|vantages: &Vec<_>| {
-                    list.guards.push(Guard { vantages: vantages.clone() });
-                    list.guards.len() as u32 - 1
-                })
-            };
-            let guards = guards.into_iter().map(place).collect();
-            list.prefixes.push(Prefix { net, customer: customer.clone(), guards, limits });
-        }
-        Ok(list)
+    pub fn new(listings: Vec<Listing>) -> Result<Self, ListingError> {
+        let row = |Listing { net, customer, guards, limits }| Prefix {
+            net,
+            value: Terms::new(customer, guards, limits).into(),
+        };
+        Self::of_rows(listings.into_iter().map(row).collect())
+    }
+
+    /// A prefix that has several rows gets the guards of all.
+    pub fn of_rows(mut rows: Vec<Prefix>) -> Result<Self, ListingError> {
+        rows.iter().try_for_each(|row| check(row.net, row.limits))?;
+        rows.sort_by_key(|row| row.net);
+        let patch = rows.chunk_by(|a, b| a.net == b.net).map(|same| Ok((same[0].net, Some(joined(same)?))));
+        Ok(Self(Table::default().patched(&patch.collect::<Result<_, _>>()?)))
     }
 
     pub fn is_empty(&self) -> bool {
-        self.prefixes.is_empty()
+        self.0.is_empty()
     }
 
-    pub fn guards_of<'a>(&'a self, prefix: &'a Prefix) -> impl Iterator<Item = &'a Guard> {
-        prefix.guards.iter().map(|&place| &self.guards[place as usize])
+    /// Every guard of the list, sorted, without repeats.
+    pub fn guards(&self) -> Vec<&Guard> {
+        let guards: BTreeSet<_> = self.values().flat_map(|terms| &terms.guards).collect();
+        guards.into_iter().collect()
     }
+}
+
+/// The terms that all the rows of one prefix add up to.
+fn joined(same: &[Prefix]) -> Result<Arc<Terms>, ListingError> {
+    let first = &same[0];
+    if same.len() == 1 {
+        return Ok(first.value.clone());
+    }
+    if same.iter().any(|other| (&other.customer, other.limits) != (&first.customer, first.limits)) {
+        return Err(ListingError::Twice(first.net));
+    }
+    let guards = same.iter().flat_map(|row| &row.guards).map(|guard| guard.vantages.clone()).collect();
+    Ok(Terms::new(first.customer.clone(), guards, first.limits).into())
 }

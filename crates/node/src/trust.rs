@@ -29,9 +29,8 @@ impl Trust<'_> {
         let is_guard_alike = |guard: &Guard| {
             next.tolerance().liars(guard.vantages.len()) <= before.tolerance().liars(guard.vantages.len())
         };
-        let list = before.prefixes();
         !(before.cells_of(region).all(is_trusted)
-            && list.prefixes.iter().flat_map(|prefix| list.guards_of(prefix)).all(is_guard_alike))
+            && before.prefixes().guards().into_iter().all(is_guard_alike))
     }
 
     /// Whether the routers that `next` trusts carry half or more of what confirmed the flood, or are witnesses enough.

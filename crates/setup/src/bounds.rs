@@ -77,17 +77,17 @@ impl<'a> Groups<'a> {
             }
         });
         let mut sizes = BTreeMap::new();
-        list.guards.iter().for_each(|guard| *sizes.entry(guard.vantages.len()).or_default() += 1);
+        list.guards().iter().for_each(|guard| *sizes.entry(guard.vantages.len()).or_default() += 1);
         let guards = sizes.into_iter().map(|(routers, guards)| {
             let liars = tolerance.liars(routers);
             GuardBounds { routers, guards, liars_tolerated: liars, active_needed: 2 * liars + 1 }
         });
-        let protected = || list.prefixes.iter().filter(|prefix| !prefix.limits.is_exempt);
+        let protected = || list.iter().filter(|prefix| !prefix.limits.is_exempt);
         Self {
             cells: cells.collect(),
             guards: guards.collect(),
-            prefixes: list.prefixes.len(),
-            exempt_prefixes: list.prefixes.len() - protected().count(),
+            prefixes: list.len(),
+            exempt_prefixes: list.len() - protected().count(),
             unguarded_prefixes: protected().filter(|prefix| prefix.guards.is_empty()).count(),
             trusted_alone: trusted_alone(topology),
         }
@@ -161,8 +161,8 @@ fn trusted_alone(topology: &Topology) -> Vec<Trusted> {
     for cell in topology.cells().iter().filter(|cell| is_trusting(cell.roster.len())) {
         reach.extend(cell.roster.iter().map(|seat| (seat.vantage, None)));
     }
-    for prefix in list.prefixes.iter().filter(|prefix| !prefix.limits.is_exempt) {
-        let guards = list.guards_of(prefix).filter(|guard| is_trusting(guard.vantages.len()));
+    for prefix in list.iter().filter(|prefix| !prefix.limits.is_exempt) {
+        let guards = prefix.guards.iter().filter(|guard| is_trusting(guard.vantages.len()));
         for &vantage in guards.flat_map(|guard| &guard.vantages) {
             if let Some(nets) = reach.entry(vantage).or_insert(Some(Vec::new()))
                 && nets.last() != Some(&prefix.net)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use floodwatch_config::{ClusterFile, TokenEntry, VantageIds};
-use floodwatch_model::groups::{Limits, Prefix};
+use floodwatch_model::groups::{Limits, Terms};
 use floodwatch_model::names::{VantageId, list};
 use floodwatch_model::topology::{Cell, Seat, Topology};
 
@@ -40,12 +40,14 @@ pub fn changes(old: &Topology, new: &Topology) -> Vec<String> {
         let fewer =
             had.iter().filter(|&(v, count)| to.seat(*v).is_some() && has.get(v).unwrap_or(&0) < count);
         say("a collector of vantages", ranges(fewer.map(|(&vantage, _)| vantage)));
-        say("prefixes", missing(from, to, |t| t.prefixes().prefixes.iter().map(|p| p.net).collect()));
-        let differ = |differs: &dyn Fn(&Prefix, &Prefix) -> bool| {
-            twins(from, to).filter(|(a, b)| differs(a, b)).map(|(prefix, _)| prefix.net.to_string()).collect()
+        let differences = from.prefixes().diff(to.prefixes());
+        let gone = differences.iter().filter(|it| it.new.is_none());
+        say("prefixes", gone.map(|it| it.net.to_string()).collect());
+        let differ = |differs: &dyn Fn(&Terms, &Terms) -> bool| {
+            let both = differences.iter().filter(|it| it.old.zip(it.new).is_some_and(|(a, b)| differs(a, b)));
+            both.map(|it| it.net.to_string()).collect()
         };
-        let (before, after) = (from.prefixes(), to.prefixes());
-        say("a guard of", differ(&|a, b| before.guards_of(a).any(|g| after.guards_of(b).all(|h| g != h))));
+        say("a guard of", differ(&|a, b| a.guards.iter().any(|guard| !b.guards.contains(guard))));
         say("the customer of", differ(&|a, b| a.customer.is_some() && a.customer != b.customer));
         let rates = |l: Limits| [l.floor_pps, l.floor_bps, l.ceiling_pps, l.ceiling_bps];
         let lost = |(a, b): (Option<u64>, Option<u64>)| a.is_some() && a != b;
@@ -170,11 +172,4 @@ fn copies(topology: &Topology) -> BTreeMap<VantageId, usize> {
         *copies.entry(vantage).or_default() += 1;
     }
     copies
-}
-
-/// The prefixes that both have.
-fn twins<'a>(from: &'a Topology, to: &'a Topology) -> impl Iterator<Item = (&'a Prefix, &'a Prefix)> {
-    let others = &to.prefixes().prefixes;
-    let twin = |prefix: &Prefix| others.binary_search_by_key(&prefix.net, |other| other.net).ok();
-    from.prefixes().prefixes.iter().filter_map(move |prefix| Some((prefix, &others[twin(prefix)?])))
 }

@@ -151,11 +151,11 @@ mod tests {
             203.0.113.0/24;acme;1-3 7;1.5G;;\n2001:db8::1;;;;;yes\n203.0.113.0/24;;9;;5e4;no\n\
             198.51.100.0/24;Müller & Co;7, 3, 2, 1\n";
         let (list, ignored) = import(text).unwrap();
-        let [muller, acme, host] = &list.prefixes[..] else { panic!("{list:?}") };
+        let [muller, acme, host] = Vec::from_iter(list.iter())[..] else { panic!("{list:?}") };
         let guards: Vec<Vec<_>> =
-            list.guards_of(acme).map(|g| g.vantages.iter().map(|v| v.0).collect()).collect();
+            acme.guards.iter().map(|g| g.vantages.iter().map(|v| v.0).collect()).collect();
         assert_eq!(guards, [vec![1, 2, 3, 7], vec![9]]);
-        assert_eq!((&muller.guards[..], list.guards.len()), (&acme.guards[..1], 2));
+        assert_eq!((&muller.guards[..], list.guards().len()), (&acme.guards[..1], 2));
         assert_eq!((acme.limits.ceiling_bps, acme.limits.floor_pps), (Some(1_500_000_000), Some(50_000)));
         assert_eq!(
             (acme.customer.as_deref(), muller.customer.as_deref()),

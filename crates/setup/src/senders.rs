@@ -83,8 +83,7 @@ impl Deployment {
 
     pub(crate) fn check_room_for_vantages(&self) -> Result<()> {
         const BYTES_A_PREFIX: usize = 24;
-        let (lone, each) =
-            (self.topology().lone_vantages().count(), self.topology().prefixes().prefixes.len());
+        let (lone, each) = (self.topology().lone_vantages().count(), self.topology().prefixes().len());
         let each = each + self.tunnel_ends.len();
         ensure!(
             lone * each * BYTES_A_PREFIX <= MAX_REPEATED_BYTES,

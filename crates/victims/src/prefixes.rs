@@ -50,8 +50,10 @@ pub struct Prefixes {
 
 impl Prefixes {
     pub fn new(list: &PrefixList) -> Self {
-        let guards = list.guards.iter().map(|guard| (Group::of(guard), guard.vantages.clone())).collect();
-        let mut keys: Vec<_> = list.prefixes.iter().map(|prefix| (Key::of(prefix.net), prefix)).collect();
+        let listed = list.guards();
+        let place_of = |guard| listed.partition_point(|&other| other < guard) as u32;
+        let guards = listed.iter().map(|guard| (Group::of(guard), guard.vantages.clone())).collect();
+        let mut keys: Vec<_> = list.iter().map(|prefix| (Key::of(prefix.net), prefix)).collect();
         keys.sort_by_key(|listed| listed.0);
         // The first has all addresses if there is no list, and otherwise the open attacks that the list leaves out.
         let limits = Limits { is_exempt: !list.is_empty(), ..Limits::default() };
@@ -74,7 +76,7 @@ impl Prefixes {
                 is_guarded,
                 has_ceiling,
             };
-            let (limits, guards) = (prefix.limits, prefix.guards.clone());
+            let (limits, guards) = (prefix.limits, prefix.guards.iter().map(place_of).collect());
             owners.push(Owner { limits, guards, around: around.last().map(|open| open.1) });
             ranges.push((key.first(), Some(found)));
             around.push((key, found));
@@ -86,7 +88,7 @@ impl Prefixes {
         let start = |block: u128| firsts.partition_point(|&first| first <= V4 + (block << 16)) as u32 - 1;
         let starts = if firsts.len() > 256 { (0..=1 << 16).map(start).collect() } else { Vec::new() };
         let befores = firsts.iter().map(|first| first.wrapping_sub(1) as u32).collect();
-        let guarding = list.guards.iter().flat_map(|guard| &guard.vantages).copied().collect();
+        let guarding = listed.iter().flat_map(|guard| &guard.vantages).copied().collect();
         let fineness = owners.iter().map(|owner| fineness(&owner.limits)).fold(1.0, f32::min);
         let counted =
             |found: &Option<Match>| found.filter(|it| !it.is_exempt).map_or(0, |it| 1 + u64::from(it.length));

@@ -64,9 +64,9 @@ pub fn holds(sorted: &[VantageId], vantage: VantageId) -> bool {
     }
 }
 
-/// The longest listed prefix of some addresses, as a place in the list. None if there is no list.
+/// The longest listed prefix of some addresses. None if there is no list.
 #[derive(Clone, Copy, Debug)]
-pub struct Owner(Option<usize>);
+pub struct Owner(Option<IpNet>);
 
 impl Groups {
     pub fn new(cells: &[&Cell], tolerance: Tolerance, list: Arc<PrefixList>) -> Self {
@@ -94,18 +94,15 @@ impl Groups {
         if self.list.is_empty() {
             return Some(Owner(None));
         }
-        let mut covering = std::iter::successors(Some(net), IpNet::supernet);
-        let place =
-            covering.find_map(|net| self.list.prefixes.binary_search_by_key(&net, |prefix| prefix.net).ok());
-        place.map(|place| Owner(Some(place)))
+        self.list.longest(net).map(|prefix| Owner(Some(prefix.net)))
     }
 
     pub fn prefix(&self, owner: Owner) -> Option<&Prefix> {
-        owner.0.map(|place| &self.list.prefixes[place])
+        self.list.get(owner.0?)
     }
 
     pub fn listed_length(&self, owner: Owner) -> u8 {
-        self.prefix(owner).map_or(0, |prefix| prefix.net.prefix_len())
+        owner.0.map_or(0, |net| net.prefix_len())
     }
 
     pub fn limits(&self, owner: Owner) -> Limits {
@@ -129,7 +126,7 @@ impl Groups {
 
     /// The owner's guards in this region, and then the cells of `vantages`.
     pub fn of(&self, owner: Owner, vantages: impl Iterator<Item = VantageId>) -> Vec<Members<'_>> {
-        let guards = self.prefix(owner).into_iter().flat_map(|prefix| self.list.guards_of(prefix));
+        let guards = self.prefix(owner).into_iter().flat_map(|prefix| &prefix.guards);
         let guards = guards.filter(|guard| guard.vantages.iter().any(|id| self.cell_of.contains_key(id)));
         let mut cells: Vec<_> = vantages.filter_map(|id| self.cell_of.get(&id)).collect();
         cells.sort_unstable();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 pub use self::parts::*;
 use crate::export::ExportSettings;
-use crate::groups::{Prefix, PrefixList, Tolerance};
+use crate::groups::{PrefixList, Tolerance};
 use crate::ids::CellId;
 use crate::names::{CellName, ClusterName, RegionName, ServerName, VantageId, list};
 use crate::wire::budget::Budget;
@@ -126,9 +126,9 @@ impl Topology {
     /// Pairs of places in `cells`.
     fn cells_joined_by_guards(&self) -> Result<Vec<(usize, usize)>, TopologyError> {
         let mut joins = Vec::new();
-        for (index, guard) in (0..).zip(&self.prefixes.guards) {
+        for guard in self.prefixes.guards() {
             let net = || {
-                let guarded = self.prefixes.prefixes.iter().find(|prefix| prefix.guards.contains(&index));
+                let guarded = self.prefixes.iter().find(|prefix| prefix.guards.contains(guard));
                 guarded.map(|prefix| prefix.net).unwrap_or_default()
             };
             let mut first = None;
@@ -273,12 +273,8 @@ impl Topology {
         for Collector { id, keys, address, vantages } in &self.collectors {
             line(format_args!("collector {} {keys:?} {address} {}", id.0, list(vantages)));
         }
-        for guard in &self.prefixes.guards {
-            line(format_args!("guard {}", list(&guard.vantages)));
-        }
-        for Prefix { net, customer, guards, limits: l } in &self.prefixes.prefixes {
-            let limits = [l.floor_pps, l.floor_bps, l.ceiling_pps, l.ceiling_bps];
-            line(format_args!("{net} {customer:?} {guards:?} {limits:?} {}", l.is_exempt));
+        if !self.prefixes.is_empty() {
+            line(format_args!("prefixes {}", hex::encode(self.prefixes.digest())));
         }
         hasher.finalize().into()
     }

@@ -119,9 +119,6 @@ impl Node {
 }
 
 /// The listed prefixes around a victim, with what decides whether it is flooded.
-fn listings(topology: &Topology, victim: IpNet) -> impl Iterator<Item = (IpNet, Limits, Vec<&Guard>)> {
-    let list = topology.prefixes();
-    let place = |net| list.prefixes.binary_search_by_key(&net, |prefix| prefix.net).ok();
-    let around = std::iter::successors(Some(victim), IpNet::supernet).filter_map(place);
-    around.map(|place| &list.prefixes[place]).map(|it| (it.net, it.limits, list.guards_of(it).collect()))
+fn listings(topology: &Topology, victim: IpNet) -> impl Iterator<Item = (IpNet, Limits, &[Guard])> {
+    topology.prefixes().around(victim).map(|prefix| (prefix.net, prefix.limits, &prefix.guards[..]))
 }

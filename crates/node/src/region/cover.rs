@@ -10,7 +10,7 @@ pub(super) struct Cover<'a>(pub &'a PrefixList);
 
 impl Cover<'_> {
     pub(super) fn holds(self, wider: IpNet, inner: IpNet) -> bool {
-        let is_listed = |net| self.0.prefixes.binary_search_by_key(&net, |prefix| prefix.net).is_ok();
+        let is_listed = |net| self.0.get(net).is_some();
         let mut between = std::iter::successors(Some(inner), IpNet::supernet).take_while(|&net| net != wider);
         wider.contains(&inner) && !between.any(is_listed)
     }

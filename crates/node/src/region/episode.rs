@@ -229,9 +229,8 @@ impl Episode {
 
     /// Those of its victim's longest prefix.
     pub(crate) fn guards<'a>(&self, list: &'a PrefixList) -> impl Iterator<Item = &'a Guard> + use<'a> {
-        let owner =
-            list.prefixes.iter().rfind(|it| self.begin.victim.is_some_and(|victim| it.net.contains(&victim)));
-        owner.into_iter().flat_map(|prefix| list.guards_of(prefix))
+        let owner = self.begin.victim.and_then(|victim| list.longest(victim));
+        owner.into_iter().flat_map(|prefix| &prefix.guards)
     }
 
     pub(super) fn start(&self) -> UnixMs {

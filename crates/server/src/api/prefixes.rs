@@ -29,7 +29,7 @@ pub async fn list(
     query: Result<Query<Selection>, QueryRejection>,
 ) -> Answer<Json<PrefixPage>> {
     let (Query(Selection { after }), config) = (query?, api.revisions.config());
-    let (revision, all) = (config.cluster.revision, config.cluster.prefixes.prefixes.iter());
+    let (revision, all) = (config.cluster.revision, config.cluster.prefixes.iter());
     let all = all.map(|own| Listed { prefix: own.net, customer: own.customer.clone() });
     Ok(Json(PrefixPage { revision, prefixes: (after < Some(revision)).then(|| all.collect()) }))
 }

@@ -61,7 +61,7 @@ pub struct Selection<'a> {
 
 impl<'a> Selection<'a> {
     pub fn new(communities: &'a [String], within: &[IpNet], list: &PrefixList) -> Self {
-        let listed = || list.prefixes.iter().map(|prefix| prefix.net);
+        let listed = || list.iter().map(|prefix| prefix.net);
         let within = within.iter().map(IpNet::trunc).chain(listed()).collect();
         Self { communities, within, around_listed: listed().flat_map(outwards).collect() }
     }

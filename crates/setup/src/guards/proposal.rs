@@ -33,10 +33,8 @@ fn exits(route: &Route, addresses: &Addresses) -> (BTreeSet<VantageId>, Vec<IpAd
 /// Every prefix of the list, and each route that needs a row of its own.
 pub fn propose(routes: &Routes, today: &PrefixList, addresses: &Addresses) -> Vec<Row> {
     let mut rows = BTreeMap::<IpNet, Row>::new();
-    for prefix in &today.prefixes {
-        let guards = today.guards_of(prefix).map(|guard| guard.vantages.clone()).collect();
-        let listing =
-            Listing { net: prefix.net, customer: prefix.customer.clone(), guards, limits: prefix.limits };
+    for prefix in today.iter() {
+        let listing = Listing::from(prefix);
         let row = match outwards(prefix.net).find_map(|net| routes.get(&net)) {
             Some(route) => revise(listing, route, addresses),
             None => {
