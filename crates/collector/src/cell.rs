@@ -176,6 +176,11 @@ impl Cell {
         (own.over_share, own.cut, self.captured) = (other.over_share, other.cut, old.captured);
     }
 
+    /// A router's decoder, whose templates are kept across a restart.
+    pub fn decoder(&mut self, router: usize) -> &mut Router {
+        &mut self.exporters[router].router
+    }
+
     /// How many cached flows wait for their turn.
     pub fn deferred(&self) -> usize {
         self.deferred.flows

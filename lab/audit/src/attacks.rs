@@ -138,7 +138,7 @@ fn misdescribed(attack: &Attack, floods: &[&Victim], truth: &Truth) -> Vec<Strin
 }
 
 /// Besides a flood's own vectors, the names of the packets that come with them.
-fn may_be_called(vectors: &[Vector], name: Vector) -> bool {
+pub fn may_be_called(vectors: &[Vector], name: Vector) -> bool {
     let also = |vector: &Vector| match vector {
         Vector::Volume => true,
         Vector::SynAck => matches!(name, Vector::Rst | Vector::Reflection),

@@ -16,7 +16,7 @@ mod report;
 mod time;
 mod truth;
 
-pub use attacks::{Attack, Flaw, GRACE, Review, review};
+pub use attacks::{Attack, Flaw, GRACE, Review, may_be_called, review};
 pub use record::{Record, StatusesId, StreamId, VerdictId};
 pub use report::{Breaches, Onset, Promise, Report, TimesToAlarm};
 pub use time::{Span, UnixUs};

@@ -35,6 +35,8 @@ pub struct Router {
     /// It samples one packet in this many.
     pub sampling: u32,
     pub format: Format,
+    /// The active timeout of its flow cache, if its format has one.
+    pub timeout_s: f64,
     pub lies: bool,
     /// Places in the list of collectors.
     pub collectors: Vec<usize>,
@@ -110,6 +112,8 @@ impl Carrier {
         let (number, table) = (self.routers.len() as u32 + 1, &self.table);
         let power_of_two = || 1 << (pps / table.samples_per_s).log2().clamp(0.0, 20.0) as u32;
         let format = table.formats[self.routers.len() % table.formats.len()];
+        let round = self.routers.len() / table.formats.len();
+        let timeout_s = table.timeouts_s.iter().cycle().nth(round).copied().unwrap_or(table.timeout_s);
         // NetFlow 5 has 14 bits for the rate.
         let most = if format == Format::Netflow5 { 1 << 13 } else { u32::MAX };
         let site = match region / CITIES.len() {
@@ -127,6 +131,7 @@ impl Carrier {
             pps,
             sampling: table.sampling.unwrap_or_else(power_of_two).min(most),
             format,
+            timeout_s,
             lies: false,
             collectors,
         });
@@ -139,7 +144,8 @@ impl Carrier {
 
     /// The longest that a flow cache keeps a sample.
     pub fn cache_s(&self) -> f64 {
-        if self.table.formats.iter().any(|format| format.is_cached()) { self.table.timeout_s } else { 0.0 }
+        let cached = self.routers.iter().filter(|router| router.format.is_cached());
+        cached.map(|router| router.timeout_s).fold(0.0, f64::max)
     }
 
     pub fn region_pps(&self, region: usize) -> f64 {
@@ -156,8 +162,12 @@ impl Carrier {
 
     /// A checked scenario names only customers' addresses.
     pub(crate) fn owner(&self, net: IpNet) -> &Customer {
+        self.customer_of(net).expect("a customer's address")
+    }
+
+    pub(crate) fn customer_of(&self, net: IpNet) -> Option<&Customer> {
         let owns = |customer: &&Customer| customer.prefixes.iter().any(|prefix| prefix.contains(&net));
-        self.customers.iter().find(owns).expect("a customer's address")
+        self.customers.iter().find(owns)
     }
 
     pub fn prefix_list(&self) -> PrefixList {

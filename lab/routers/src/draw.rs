@@ -18,6 +18,7 @@ pub(crate) enum Subject {
     Script,
     Router,
     Elephants,
+    Written,
 }
 
 pub(crate) fn generator(seed: u64, subject: Subject, number: usize) -> SmallRng {

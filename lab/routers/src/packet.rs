@@ -2,20 +2,20 @@
 
 use std::net::IpAddr;
 
-pub(crate) const ICMP: u8 = 1;
-pub(crate) const TCP: u8 = 6;
-pub(crate) const UDP: u8 = 17;
-pub(crate) const GRE: u8 = 47;
-pub(crate) const ESP: u8 = 50;
+pub const ICMP: u8 = 1;
+pub const TCP: u8 = 6;
+pub const UDP: u8 = 17;
+pub const GRE: u8 = 47;
+pub const ESP: u8 = 50;
 const FRAGMENT_HEADER: u8 = 44;
 const ICMPV6: u8 = 58;
 
-pub(crate) const FIN: u8 = 0x01;
-pub(crate) const SYN: u8 = 0x02;
-pub(crate) const RST: u8 = 0x04;
-pub(crate) const PSH: u8 = 0x08;
-pub(crate) const ACK: u8 = 0x10;
-pub(crate) const URG: u8 = 0x20;
+pub const FIN: u8 = 0x01;
+pub const SYN: u8 = 0x02;
+pub const RST: u8 = 0x04;
+pub const PSH: u8 = 0x08;
+pub const ACK: u8 = 0x10;
+pub const URG: u8 = 0x20;
 
 /// How much of a frame routers export.
 pub(crate) const HEAD: usize = 128;
@@ -25,7 +25,7 @@ const ETHERNET: usize = 14;
 const LEAST_FRAME: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Fragment {
+pub enum Fragment {
     Whole,
     First,
     /// It has no ports.

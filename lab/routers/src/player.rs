@@ -159,7 +159,8 @@ impl Player {
             let start_s = frame.start_s.max(leg.spell.start_s + zero_s);
             let length_s = frame.end_s.min(leg.spell.end_s + zero_s) - start_s;
             let middle_s = start_s + length_s / 2.0;
-            let packets = leg.stream.pps_at(middle_s - zero_s, middle_s) * length_s.max(0.0);
+            let packets = leg.stream.pps_at(middle_s - zero_s, middle_s) * length_s.max(0.0)
+                / f64::from(leg.stream.coarseness);
             let first = leg.routes.partition_point(|&(router, _)| router < self.range.start);
             for &(router, part) in leg.routes[first..].iter().take_while(|it| it.0 < self.range.end) {
                 let sampler = &mut self.samplers[router - self.range.start];
@@ -206,7 +207,7 @@ impl Player {
                 *full_s = full_s.max(at_s) + cost_s;
                 let leg =
                     self.legs.get(place).unwrap_or_else(|| &self.elephants.legs[place - self.legs.len()]);
-                let inflation = in_force(at_s).fold(1, |most, effect| match effect {
+                let inflation = in_force(at_s).fold(leg.stream.coarseness, |most, effect| match effect {
                     Effect::Inflating(times) => times.max(most),
                     Effect::Drowning { .. } => most,
                 });

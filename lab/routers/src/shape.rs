@@ -8,9 +8,10 @@ use rand::{Rng, RngCore};
 
 use crate::draw::hash;
 use crate::packet::{Fragment, Packet, TCP, UDP, frame_length};
+use crate::traffic::{Changes, Scatter};
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Port {
+pub enum Port {
     Is(u16),
     /// Each source keeps one from this range.
     Kept(u16, u16),
@@ -18,7 +19,7 @@ pub(crate) enum Port {
     Any,
 }
 
-pub(crate) const EPHEMERAL: Port = Port::Kept(1024, 65535);
+pub const EPHEMERAL: Port = Port::Kept(1024, 65535);
 
 impl Port {
     fn of(self, source_bits: u16, packet_bits: u16) -> u16 {
@@ -36,7 +37,7 @@ fn scale(bits: u16, least: u16, most: u16) -> u16 {
 
 /// One kind of packet.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Shape {
+pub struct Shape {
     pub protocol: u8,
     pub tcp_flags: u8,
     pub source_port: Port,
@@ -46,22 +47,22 @@ pub(crate) struct Shape {
     pub bytes: [u16; 2],
 }
 
-pub(crate) fn bare(protocol: u8, bytes: [u16; 2]) -> Shape {
+pub fn bare(protocol: u8, bytes: [u16; 2]) -> Shape {
     let (source_port, destination_port) = (Port::Is(0), Port::Is(0));
     Shape { protocol, tcp_flags: 0, source_port, destination_port, fragment: Fragment::Whole, bytes }
 }
 
-pub(crate) fn udp(source_port: Port, destination_port: Port, bytes: [u16; 2]) -> Shape {
+pub fn udp(source_port: Port, destination_port: Port, bytes: [u16; 2]) -> Shape {
     Shape { source_port, destination_port, ..bare(UDP, bytes) }
 }
 
-pub(crate) fn tcp(tcp_flags: u8, source_port: Port, destination_port: Port, bytes: [u16; 2]) -> Shape {
+pub fn tcp(tcp_flags: u8, source_port: Port, destination_port: Port, bytes: [u16; 2]) -> Shape {
     Shape { tcp_flags, source_port, destination_port, ..bare(TCP, bytes) }
 }
 
 /// Shapes with their shares of the packets, and who sends them.
 #[derive(Clone, Debug)]
-pub(crate) struct Blend {
+pub struct Blend {
     /// The shares add up to 1.
     pub shapes: Vec<(f64, Shape)>,
     /// How many addresses send it. A few send far more than the rest.
@@ -75,13 +76,23 @@ impl Blend {
         Self { shapes, sources: (sources as u32).max(1) }
     }
 
+    pub(crate) fn with(mut self, changes: Changes) -> Self {
+        for (_, shape) in &mut self.shapes {
+            let least = if shape.protocol == TCP { 40 } else { 28 };
+            shape.bytes = changes.bytes.map_or(shape.bytes, |bytes| bytes.map(|b| b.max(least)));
+            shape.destination_port = changes.port.map_or(shape.destination_port, Port::Is);
+            shape.source_port = changes.source_port.map_or(shape.source_port, Port::Is);
+        }
+        Self { sources: changes.sources.unwrap_or(self.sources), ..self }
+    }
+
     pub fn mean_frame_bits(&self, is_v6: bool) -> f64 {
         let mean = |[least, most]: [u16; 2]| frame_length(least, is_v6) + frame_length(most, is_v6);
         self.shapes.iter().map(|(share, shape)| share * mean(shape.bytes) as f64 * 4.0).sum()
     }
 
     /// `key` tells one stream's sources from another's.
-    pub fn draw(&self, key: u64, destination: IpAddr, rng: &mut SmallRng) -> Packet {
+    pub(crate) fn draw(&self, key: u64, destination: IpAddr, rng: &mut SmallRng) -> Packet {
         let (bits, more) = (rng.next_u64(), rng.next_u64());
         let unit = |bits: u32| f64::from(bits) / (1u64 << 32) as f64;
         let mut left = unit(bits as u32);
@@ -117,6 +128,8 @@ pub(crate) enum Target {
     Prefix(IpNet),
     /// Evenly to this many of its addresses.
     Hosts(IpNet, u32),
+    /// Evenly to the victims of a campaign.
+    Scattered(IpNet, Scatter),
     /// To a customer's hosts, as popular as Zipf's law makes them, and a fifth of it by IPv6.
     Customer([IpNet; 2]),
     /// To other networks.
@@ -125,7 +138,10 @@ pub(crate) enum Target {
 
 impl Target {
     pub fn is_v6(self) -> bool {
-        matches!(self, Self::Prefix(IpNet::V6(_)) | Self::Hosts(IpNet::V6(_), _))
+        matches!(
+            self,
+            Self::Prefix(IpNet::V6(_)) | Self::Hosts(IpNet::V6(_), _) | Self::Scattered(IpNet::V6(_), _)
+        )
     }
 
     pub fn draw(self, key: u64, rng: &mut SmallRng) -> IpAddr {
@@ -133,6 +149,9 @@ impl Target {
             Self::Prefix(net) if net.prefix_len() == net.max_prefix_len() => net.addr(),
             Self::Prefix(net) => address_in(net, rng.next_u64()),
             Self::Hosts(net, count) => address_in(net, hash(key, rng.random_range(0..count).into())),
+            Self::Scattered(net, scatter) => {
+                address_in(scattered(net, scatter, key, rng.random_range(0..scatter.count)), rng.next_u64())
+            }
             Self::Customer(prefixes) => {
                 // Each octave of ranks gets as much as the next. The busiest host gets about 0.2%.
                 let bits = rng.next_u64();
@@ -143,6 +162,19 @@ impl Target {
             Self::Transit => Ipv4Addr::from_bits(public_address(rng.next_u32())).into(),
         }
     }
+}
+
+/// The victim with this `number`, of a campaign on `net`.
+pub(crate) fn scattered(net: IpNet, Scatter { count, prefix_len }: Scatter, key: u64, number: u32) -> IpNet {
+    let slice = (1u128 << (prefix_len - net.prefix_len())) / u128::from(count);
+    assert!(slice > 0, "{net} has no room for {count} prefixes of length {prefix_len}");
+    let place = u128::from(number) * slice + u128::from(hash(key, number.into())) % slice;
+    let offset = place << (net.max_prefix_len() - prefix_len);
+    let address = match net.network() {
+        IpAddr::V4(first) => IpAddr::V4((first.to_bits() + offset as u32).into()),
+        IpAddr::V6(first) => IpAddr::V6((first.to_bits() + offset).into()),
+    };
+    IpNet::new_assert(address, prefix_len)
 }
 
 pub(crate) fn address_in(net: IpNet, bits: u64) -> IpAddr {

@@ -21,6 +21,10 @@ pub(crate) struct Stream {
     pub pps: f64,
     /// It grows in a line from nothing to its full rate.
     pub rise: Spell,
+    /// If this is set, it doubles this often during its rise instead.
+    pub doubling_s: Option<f64>,
+    /// How many times less often than other traffic it is sampled.
+    pub coarseness: u32,
     pub swing: f64,
     pub is_discarded: bool,
 }
@@ -28,7 +32,17 @@ pub(crate) struct Stream {
 impl Stream {
     pub fn new(key: u64, blend: Blend, target: Target, pps: f64) -> Self {
         let rise = Spell { end_s: ALWAYS.start_s, ..ALWAYS };
-        Self { key, blend, target, pps, rise, swing: 0.0, is_discarded: false }
+        Self {
+            key,
+            blend,
+            target,
+            pps,
+            rise,
+            doubling_s: None,
+            coarseness: 1,
+            swing: 0.0,
+            is_discarded: false,
+        }
     }
 
     pub fn of_gbps(key: u64, blend: Blend, target: Target, gbps: f64) -> Self {
@@ -47,7 +61,11 @@ impl Stream {
     /// `at_s` is the scenario's time, and `clock_s` the player's, which runs before t0 is known.
     pub fn pps_at(&self, at_s: f64, clock_s: f64) -> f64 {
         let Spell { start_s, end_s } = self.rise;
-        let risen = if at_s >= end_s { 1.0 } else { ((at_s - start_s) / (end_s - start_s)).max(0.0) };
+        let risen = match self.doubling_s {
+            _ if at_s >= end_s => 1.0,
+            Some(doubling_s) => ((at_s - end_s) / doubling_s).exp2(),
+            None => ((at_s - start_s) / (end_s - start_s)).max(0.0),
+        };
         self.pps * risen * if self.swing > 0.0 { wander(self.key, clock_s, self.swing) } else { 1.0 }
     }
 

@@ -1,5 +1,7 @@
 //! What really happens in a scenario. Detection never sees it.
 
+use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_audit::{GRACE, Span, UnixUs, Victim};
@@ -43,7 +45,7 @@ pub enum EventKind {
     Forgery,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct TrueAttack {
     pub expect: Owed,
     pub within_ms: Option<f64>,
@@ -51,15 +53,21 @@ pub struct TrueAttack {
     /// Every region with a router on its path.
     pub regions: Vec<usize>,
     /// The routers that it enters by.
-    pub entrances: Vec<usize>,
+    pub entrances: Arc<[usize]>,
     /// The samples a second that a cell's honest routers deliver, without their own f loudest.
     pub cell_samples: f64,
     /// The same for its guard.
     pub guard_samples: f64,
     /// The least part of it that a group on its path has without its f loudest, which are not believed.
     pub believed: f64,
-    /// Whether it keeps one size, and every router on its path tells of it at once.
-    pub is_steady: bool,
+    /// The times for which it is on. A flood that does not pause has one.
+    pub pulses: Vec<Spell>,
+    /// Whether it is scrubbed or discarded before its end.
+    pub is_mitigated: bool,
+    /// Whether it takes a router on its path to its limit of samples.
+    pub is_limited: bool,
+    /// The longest that a flow cache of the carrier keeps a sample.
+    pub cache_s: f64,
     /// How many routers of one group misstate it, at most.
     pub liars: usize,
 }
@@ -70,10 +78,15 @@ impl TrueAttack {
         self.cell_samples.max(self.guard_samples)
     }
 
+    /// Whether it keeps one size, and is told of at once and often.
     pub fn is_plain(&self) -> bool {
+        self.pulses.len() == 1 && !self.is_mitigated && self.cache_s == 0.0 && self.is_often_sampled()
+    }
+
+    pub fn is_often_sampled(&self) -> bool {
         // A guard in another region makes a second attack, and each must be plain.
         let least = self.cell_samples.min(self.guard_samples);
-        self.is_steady && PLAIN <= if self.regions.len() > 1 { least } else { self.samples_per_s() }
+        PLAIN <= if self.regions.len() > 1 { least } else { self.samples_per_s() }
     }
 }
 
@@ -83,6 +96,18 @@ impl Event {
             EventKind::Attack(attack) => Some(attack),
             _ => None,
         }
+    }
+}
+
+impl fmt::Display for Event {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { label, region, spell: Spell { start_s, end_s }, ramp_s, pps, .. } = self;
+        let (target, gbps) = (self.target.map_or(String::new(), |net| format!(" on {net}")), self.bps / 1e9);
+        write!(f, "{label}{target}, r{region} {start_s:.1} to {end_s:.1} s, ")?;
+        write!(f, "ramp {ramp_s:.1} s, {pps:.0} pps, {gbps:.2} Gbit/s")?;
+        self.attack().map_or(Ok(()), |TrueAttack { cell_samples, guard_samples, .. }| {
+            write!(f, ", {cell_samples:.0} samples/s in the cell and {guard_samples:.0} in the guard")
+        })
     }
 }
 

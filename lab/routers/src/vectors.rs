@@ -11,6 +11,7 @@ use crate::draw::Draw;
 use crate::packet::{ACK, ESP, FIN, Fragment, GRE, ICMP, PSH, RST, SYN, UDP, URG};
 use crate::roles;
 use crate::shape::{Blend, EPHEMERAL, Port, Shape, bare, tcp, udp};
+use crate::traffic::Changes;
 
 const SPOOFED: f64 = 4e9;
 
@@ -45,19 +46,10 @@ pub(crate) const COMMON: [(f64, Vector); 25] = [
 
 /// The flood of one vector, with what its table says in place of the draws.
 pub(crate) fn flood_of(vector: Vector, table: &Attack, rng: &mut SmallRng) -> Blend {
-    let mut blend = flood(vector, rng);
-    for (_, shape) in &mut blend.shapes {
-        shape.bytes = table.packet_bytes.map_or(shape.bytes, |bytes| bytes.map(|b| b.max(least(shape))));
-        shape.destination_port = table.port.map_or(shape.destination_port, Port::Is);
-        if vector == Vector::Reflection {
-            shape.source_port = table.source_port.map_or(shape.source_port, Port::Is);
-        }
-    }
-    Blend { sources: table.sources.unwrap_or(blend.sources), ..blend }
-}
-
-fn least(shape: &Shape) -> u16 {
-    if shape.protocol == crate::packet::TCP { 40 } else { 28 }
+    let source_port = table.source_port.filter(|_| vector == Vector::Reflection);
+    let changes =
+        Changes { bytes: table.packet_bytes, port: table.port, source_port, sources: table.sources };
+    flood(vector, rng).with(changes)
 }
 
 pub(crate) fn flood(vector: Vector, rng: &mut SmallRng) -> Blend {

@@ -18,16 +18,16 @@ impl Reporter {
     }
 
     /// For a new cell: starts from the normals of a cell that had its routers.
-    pub(crate) fn inherit(&mut self, now: Mono, saved: &[u8]) {
+    pub fn inherit(&mut self, now: Mono, saved: &[u8]) {
         self.tracker.restore(now, saved).expect("it has just been saved");
     }
 
     /// Takes the normals of the routers that have moved here. `saved` is from their old cell's [`Self::normals`].
-    pub(crate) fn adopt(&mut self, now: Mono, saved: &[u8]) {
+    pub fn adopt(&mut self, now: Mono, saved: &[u8]) {
         self.tracker.adopt(now, saved).expect("it has just been saved");
     }
 
-    pub(crate) fn normals(&self) -> Vec<u8> {
+    pub fn normals(&self) -> Vec<u8> {
         self.tracker.save()
     }
 

@@ -21,6 +21,11 @@ fn pieces(spell: Spell, for_s: f64, every_s: f64) -> impl Iterator<Item = Spell>
     Schedule { at_s: spell.start_s, for_s, repeat: u32::MAX, every_s, until_s: spell.end_s }.spells()
 }
 
+/// The times in `spell` for which traffic is on, if it is on and off for these times in turn.
+pub(super) fn pulses(spell: Spell, pulse_s: Option<[f64; 2]>) -> Vec<Spell> {
+    pulse_s.map_or(vec![spell], |[on_s, off_s]| pieces(spell, on_s, on_s + off_s).collect())
+}
+
 impl Writer<'_> {
     pub fn attack(&mut self, table: &Attack, region: usize, spell: Spell) {
         let hops: Vec<_> = table.hop_s.map_or(vec![spell], |hop_s| pieces(spell, hop_s, hop_s).collect());
@@ -54,8 +59,7 @@ impl Writer<'_> {
                 Stream { swing: SWING, ..stream }.rising(spell.start_s, table.ramp_s)
             })
             .collect();
-        let pulses: Vec<_> =
-            table.pulse_s.map_or(vec![spell], |[on_s, off_s]| pieces(spell, on_s, on_s + off_s).collect());
+        let pulses = pulses(spell, table.pulse_s);
         let spell = Spell { end_s: pulses.last().map_or(spell.end_s, |last| last.end_s), ..spell };
         self.route_flood(table, &streams, &pulses, entrances, guard);
         if let Some(lie) = table.lie {
@@ -69,13 +73,6 @@ impl Writer<'_> {
             self.troubles.push(Trouble { spell, routers, effect });
         }
         let pps = streams.iter().map(|stream| stream.pps).sum();
-        let samples = |parts: &[(usize, f64)], roster| self.trimmed(parts, roster, pps) * (1.0 - table.loss);
-        let in_cell = |cell: &std::ops::Range<usize>| {
-            let parts: Vec<_> = entrances.iter().copied().filter(|(k, _)| cell.contains(k)).collect();
-            samples(&parts, cell.len())
-        };
-        let mut regions: Vec<_> = path().map(|k| carrier.routers[k].region).collect();
-        regions.dedup();
         let lying =
             |group: &mut dyn Iterator<Item = usize>| group.filter(|&k| carrier.routers[k].lies).count();
         let is_mitigated = table.scrubbed_after_s.or(table.discarded_after_s).is_some();
@@ -83,6 +80,37 @@ impl Writer<'_> {
             expect: table.expect,
             within_ms: table.within_ms,
             vectors: table.vectors.clone(),
+            pulses,
+            is_mitigated,
+            liars: table.lie.map_or(0, |_| {
+                lying(&mut carrier.entrances(region)).max(lying(&mut guard.iter().map(|it| it.0)))
+            }),
+            ..self.on_path(region, entrances, guard, pps, table.loss)
+        };
+        let (kind, label) = (EventKind::Attack(attack), label(table, &streams, entrances.len()));
+        let (ramp_s, target, bps) = (table.ramp_s, Some(victim), table.gbps * 1e9);
+        self.events.push(Event { kind, label, region, spell, ramp_s, target, pps, bps });
+    }
+
+    /// What follows from the path of a flood of `pps`, whose routers lose the share `loss` of their datagrams.
+    pub fn on_path(
+        &self,
+        region: usize,
+        entrances: &[(usize, f64)],
+        guard: &[(usize, f64)],
+        pps: f64,
+        loss: f64,
+    ) -> TrueAttack {
+        let carrier = self.carrier;
+        let samples = |parts: &[(usize, f64)], roster| self.trimmed(parts, roster, pps) * (1.0 - loss);
+        let in_cell = |cell: &std::ops::Range<usize>| {
+            let parts: Vec<_> = entrances.iter().copied().filter(|(k, _)| cell.contains(k)).collect();
+            samples(&parts, cell.len())
+        };
+        let path = entrances.iter().chain(guard).filter(|(_, part)| *part > 0.0);
+        let mut regions: Vec<_> = path.map(|&(k, _)| carrier.routers[k].region).collect();
+        regions.dedup();
+        TrueAttack {
             regions,
             entrances: entrances.iter().map(|&(k, _)| k).collect(),
             cell_samples: carrier.cells[region].iter().map(in_cell).fold(0.0, f64::max),
@@ -92,14 +120,13 @@ impl Writer<'_> {
                 .filter(|(parts, _)| !parts.is_empty())
                 .map(|(parts, roster)| self.without_loudest(parts.iter().map(|it| it.1), roster))
                 .fold(1.0, f64::min),
-            is_steady: table.pulse_s.is_none() && !is_mitigated && carrier.cache_s() == 0.0,
-            liars: table.lie.map_or(0, |_| {
-                lying(&mut carrier.entrances(region)).max(lying(&mut guard.iter().map(|it| it.0)))
+            is_limited: entrances.iter().chain(guard).any(|&(k, part)| {
+                let router = &carrier.routers[k];
+                (pps * part + router.pps) / f64::from(router.sampling) > carrier.table.limit
             }),
-        };
-        let (kind, label) = (EventKind::Attack(attack), label(table, &streams, entrances.len()));
-        let (ramp_s, target, bps) = (table.ramp_s, Some(victim), table.gbps * 1e9);
-        self.events.push(Event { kind, label, region, spell, ramp_s, target, pps, bps });
+            cache_s: carrier.cache_s(),
+            ..TrueAttack::default()
+        }
     }
 
     fn route_flood(

@@ -5,13 +5,15 @@ mod calm;
 mod lies;
 mod mix;
 mod writer;
+mod written;
 
 use floodwatch_audit::{Span, Truth, UnixUs};
-use floodwatch_synth::{Scenario, World};
+use floodwatch_synth::{Scenario, Spell, World};
 
 use self::writer::Writer;
 use crate::carrier::Carrier;
 use crate::stream::{Effect, Leg, Trouble};
+use crate::traffic::Traffic;
 use crate::truth::{Event, victim};
 
 #[derive(Debug)]
@@ -27,7 +29,11 @@ pub struct Script {
 impl Script {
     /// `None` if the scenario has no `[routers]`.
     pub fn new(scenario: &Scenario) -> Option<Self> {
-        let carrier = Carrier::new(scenario)?;
+        Some(Self::with(scenario, Carrier::new(scenario)?, &[]))
+    }
+
+    /// Plays the scenario on `carrier`, whose routers the caller may have changed, and adds `traffic`.
+    pub fn with(scenario: &Scenario, carrier: Carrier, traffic: &[Traffic]) -> Self {
         let mut writer = Writer::new(&carrier, scenario.seed);
         let scenario = &mix::drawn_into(scenario, &carrier, &mut writer.rng);
         let (until_s, regions) = (scenario.duration_s, 0..scenario.fleet.regions);
@@ -46,11 +52,15 @@ impl Script {
         play!(attacks => attack, services => service, reroutes => reroute, forgeries => forgery);
         play!(drowning => drown);
         writer.route_standing();
+        let run = Spell { start_s: -carrier.table.warm_up_s, end_s: until_s };
+        for (number, traffic) in traffic.iter().enumerate() {
+            writer.written(traffic, scenario.seed, number, run);
+        }
         let Writer { mut events, mut legs, mut troubles, .. } = writer;
         events.sort_by(|a, b| a.spell.start_s.total_cmp(&b.spell.start_s));
         legs.sort_by(|a, b| a.spell.start_s.total_cmp(&b.spell.start_s));
         troubles.sort_by(|a, b| a.spell.start_s.total_cmp(&b.spell.start_s));
-        Some(Self { carrier, events, seed: scenario.seed, legs, troubles })
+        Self { carrier, events, seed: scenario.seed, legs, troubles }
     }
 
     /// Tells an audit of the floods, in the order of the events, and of the exports that are hindered.

@@ -76,6 +76,7 @@ fn check_table(routers: &Routers, scenario: &Scenario) -> Checked {
     at.within("flush_ms", routers.flush_ms, 0.0..=10_000.0)?;
     at.require(!routers.formats.is_empty(), "formats", "is empty: list at least one")?;
     at.within("timeout_s", routers.timeout_s, 1.0..=300.0)?;
+    routers.timeouts_s.iter().try_for_each(|&timeout_s| at.within("timeouts_s", timeout_s, 1.0..=300.0))?;
     at.within("customers", routers.customers, 1..=MAX_CUSTOMERS / fleet.regions)?;
     at.within("guards", routers.guards, 0..=64)?;
     at.within("standby", routers.standby, 0..=routers.guards.saturating_sub(1))?;

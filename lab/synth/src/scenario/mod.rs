@@ -12,6 +12,7 @@ use floodwatch_model::groups::Tolerance;
 use floodwatch_model::verdict::FloodKind;
 use ipnet::IpNet;
 use serde::Deserialize;
+use toml::{Table, Value};
 
 pub use self::routers::*;
 pub use self::selection::{Regions, Servers};
@@ -60,6 +61,17 @@ impl Scenario {
         Self::parse(&floodwatch_config::read_text(path)?).with_context(|| format!("in {}", path.display()))
     }
 
+    /// With the keys of `changes` in place of the file's own.
+    pub fn load_with(path: &Path, changes: &[Table]) -> anyhow::Result<Self> {
+        let scenario = Self::load(path)?;
+        if changes.is_empty() {
+            return Ok(scenario);
+        }
+        let mut table: Table = floodwatch_config::read_text(path)?.parse()?;
+        changes.iter().for_each(|change| merge(&mut table, change));
+        Self::parse(&table.to_string()).context("after --set")
+    }
+
     /// Refuses unknown keys and impossible values, naming the key and its line.
     pub fn parse(text: &str) -> anyhow::Result<Self> {
         let scenario: Self = floodwatch_config::parse_toml(text)?;
@@ -70,6 +82,15 @@ impl Scenario {
 
     pub fn has_fault(&self, actions: &[Action]) -> bool {
         self.faults.iter().any(|fault| actions.contains(&fault.action))
+    }
+}
+
+fn merge(table: &mut Table, change: &Table) {
+    for (key, new) in change {
+        match (table.get_mut(key), new) {
+            (Some(Value::Table(old)), Value::Table(new)) => merge(old, new),
+            _ => _ = table.insert(key.clone(), new.clone()),
+        }
     }
 }
 

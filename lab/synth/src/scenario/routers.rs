@@ -40,6 +40,8 @@ pub struct Routers {
     pub formats: Vec<Format>,
     /// The active timeout of a flow cache. The inactive one is the same, or 15 s if that is less.
     pub timeout_s: f64,
+    /// The routers of each format take these in turn, in place of `timeout_s`.
+    pub timeouts_s: Vec<f64>,
     /// In each region, each with a /16 and a /40.
     pub customers: usize,
     /// Routers in each customer's guard.
@@ -72,6 +74,7 @@ impl Default for Routers {
             flush_ms: 250.0,
             formats: vec![Format::Sflow],
             timeout_s: 10.0,
+            timeouts_s: Vec::new(),
             customers: 4,
             guards: 0,
             standby: 0,

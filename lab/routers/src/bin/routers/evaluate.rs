@@ -75,27 +75,12 @@ pub fn run(options: &Options) -> Result<()> {
     Ok(())
 }
 
-fn describe(event: &Event) -> String {
-    let Event { label, region, spell, ramp_s, pps, bps, .. } = event;
-    let target = event.target.map_or(String::new(), |net| format!(" on {net}"));
-    let samples = event.attack().map_or(String::new(), |attack| {
-        format!(
-            ", {:.0} samples/s in the cell and {:.0} in the guard",
-            attack.cell_samples, attack.guard_samples
-        )
-    });
-    let (from_s, until_s, gbps) = (spell.start_s, spell.end_s, bps / 1e9);
-    format!(
-        "{label}{target}, r{region} {from_s:.1} to {until_s:.1} s, ramp {ramp_s} s, {pps:.0} pps, {gbps:.2} Gbit/s{samples}"
-    )
-}
-
 fn remarks(trial: &Trial, misses_from: f64) -> impl Iterator<Item = String> {
     let flaws = trial.flaws.iter().map(|flaw| {
         let attack @ Attack { region, victim, vectors, shown, ended, peak, .. } = &trial.attacks[flaw.attack];
         let victim = victim.map_or("whole links".into(), |net| net.to_string());
         let [from_s, until_s] = [Some(*shown), *ended].map(|at| at.map_or(f64::INFINITY, |at| at.seconds_from(trial.t0)));
-        let cause = trial.cause(attack).map_or("calm".into(), describe);
+        let cause = trial.cause(attack).map_or("calm".into(), Event::to_string);
         let (what, pps) = (&flaw.what, peak.pps);
         format!("WRONG: {what}: {vectors:?} on {victim}, {region} {from_s:.1} to {until_s:.1} s, {pps} pps | {cause}")
     });
@@ -103,7 +88,7 @@ fn remarks(trial: &Trial, misses_from: f64) -> impl Iterator<Item = String> {
         outcome.took.is_none() && event.attack().is_some_and(|attack| attack.samples_per_s() >= misses_from)
     };
     let misses = trial.script.events.iter().zip(&trial.outcomes).filter(is_missed);
-    flaws.chain(misses.map(|(event, _)| format!("MISSED: {}", describe(event))))
+    flaws.chain(misses.map(|(event, _)| format!("MISSED: {event}")))
 }
 
 impl Tally {

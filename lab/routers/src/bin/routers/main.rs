@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use floodwatch_routers::Script;
 use floodwatch_synth::Scenario;
-use toml::{Table, Value};
+use toml::Table;
 
 #[derive(Parser)]
 enum Command {
@@ -49,21 +49,7 @@ fn main() -> Result<()> {
 
 impl Changes {
     fn load(&self, file: &Path) -> Result<Scenario> {
-        let mut scenario = Scenario::load(file)?;
-        if !self.set.is_empty() {
-            let mut table: Table = std::fs::read_to_string(file)?.parse()?;
-            self.set.iter().for_each(|change| merge(&mut table, change));
-            scenario = Scenario::parse(&table.to_string()).context("after --set")?;
-        }
+        let scenario = Scenario::load_with(file, &self.set)?;
         Ok(Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario })
-    }
-}
-
-fn merge(table: &mut Table, change: &Table) {
-    for (key, new) in change {
-        match (table.get_mut(key), new) {
-            (Some(Value::Table(old)), Value::Table(new)) => merge(old, new),
-            _ => _ = table.insert(key.clone(), new.clone()),
-        }
     }
 }

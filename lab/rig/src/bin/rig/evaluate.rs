@@ -1,0 +1,53 @@
+//! Plays scenario files on several seeds.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use floodwatch_rig::{Layout, Outcome, Scene};
+use floodwatch_synth::Scenario;
+use rayon::prelude::*;
+
+use crate::table::{self, Row};
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    #[command(flatten)]
+    runs: crate::Runs,
+    /// In place of a key of the scenarios, as in --set routers.guards=2
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<toml::Table>,
+    /// In place of a pair of collectors for each region
+    #[arg(long, value_enum)]
+    layout: Option<Layout>,
+    /// List this many wrong answers of each run, and as many missed floods that gave 15 samples
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    list: usize,
+}
+
+pub fn run(options: &Options) -> Result<()> {
+    let (seeds, pipelines) = (options.runs.seeds(), &options.runs.pipelines);
+    table::print_heading();
+    for file in &options.files {
+        let name = file.file_stem().unwrap_or_default().to_string_lossy();
+        let scene = Scene::of(Scenario::load_with(file, &options.set)?)
+            .with_context(|| format!("in {}", file.display()))?;
+        let scene = options.layout.into_iter().fold(scene, Scene::layout);
+        let run = |&seed: &u64| {
+            let outcomes = scene.clone().seed(seed).run_each(pipelines);
+            outcomes.iter().map(|outcome| listed(&name, outcome, options.list)).collect()
+        };
+        table::print(&name, pipelines, seeds.par_iter().map(run).collect());
+    }
+    Ok(())
+}
+
+pub fn listed(name: &str, outcome: &Outcome, most: usize) -> Row {
+    let (row, title) = (Row::of(outcome), &outcome.title);
+    row.score.wrong.iter().take(most).for_each(|wrong| println!("{name}, {title}: {wrong}"));
+    let misses =
+        row.score.floods.iter().filter(|it| it.took_s.is_none() && it.samples >= table::ENOUGH_SAMPLES);
+    misses.take(most).for_each(|flood| println!("{name}, {title}: not caught: {}", flood.what));
+    row
+}

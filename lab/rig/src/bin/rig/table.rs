@@ -1,0 +1,89 @@
+//! The table of figures, with a row for each workload and pipeline.
+
+use std::collections::BTreeMap;
+
+use floodwatch_rig::score::{Catch, Flaw, Score};
+use floodwatch_rig::{Outcome, Pipeline};
+
+/// A flood that gives this many samples beyond its f loudest routers should be caught.
+pub const ENOUGH_SAMPLES: f64 = 15.0;
+
+#[derive(Default)]
+pub struct Row {
+    pub score: Score,
+    collectors_s: f64,
+    servers_s: f64,
+}
+
+impl Row {
+    pub fn of(outcome: &Outcome) -> Self {
+        Self {
+            score: outcome.score(),
+            collectors_s: outcome.work.iter().map(|work| work.collectors.as_secs_f64()).sum(),
+            servers_s: outcome.work.iter().map(|work| work.servers.as_secs_f64()).sum(),
+        }
+    }
+
+    /// The share of the floods that pass `test`, of those to which it applies.
+    fn share(&self, test: impl Fn(&Catch) -> Option<bool>) -> String {
+        let results: Vec<_> = self.score.floods.iter().filter_map(test).collect();
+        let passed = results.iter().filter(|&&has_passed| has_passed).count();
+        if results.is_empty() {
+            "-".into()
+        } else {
+            format!("{:.1}%", 100.0 * passed as f64 / results.len() as f64)
+        }
+    }
+
+    /// A miss counts as infinite.
+    fn quantile_ms(&self, share: f64) -> String {
+        let mut times: Vec<_> =
+            self.score.floods.iter().map(|it| it.took_s.unwrap_or(f64::INFINITY)).collect();
+        times.sort_by(f64::total_cmp);
+        let rank = (share * times.len() as f64).ceil() as usize;
+        times.get(rank.saturating_sub(1)).map_or("-".into(), |took_s| format!("{:.0}", took_s * 1e3))
+    }
+
+    fn cells(&self) -> [(&'static str, String); 14] {
+        let score = &self.score;
+        [
+            ("floods", score.floods.len().to_string()),
+            ("caught", self.share(|it| Some(it.took_s.is_some()))),
+            ("15 smp", self.share(|it| (it.samples >= ENOUGH_SAMPLES).then_some(it.took_s.is_some()))),
+            ("1 Gbit", self.share(|it| (it.bps >= 1e9).then_some(it.took_s.is_some()))),
+            ("noticed", self.share(|it| Some(it.is_noticed))),
+            ("exact", self.share(|it| it.took_s.map(|_| it.is_exact))),
+            ("sized", self.share(|it| it.size.map(|size| (size - 1.0).abs() <= 0.25))),
+            ("p50 ms", self.quantile_ms(0.5)),
+            ("p99 ms", self.quantile_ms(0.99)),
+            ("unknown", format!("{:.2}%", 100.0 * score.unknown_s / score.region_s)),
+            ("coll. s", format!("{:.1}", self.collectors_s)),
+            ("serv. s", format!("{:.1}", self.servers_s)),
+            ("false", score.count(Flaw::False).to_string()),
+            ("wide", score.count(Flaw::Wide).to_string()),
+        ]
+    }
+}
+
+pub fn print_heading() {
+    let headings = Row::default().cells().map(|(heading, _)| format!("{heading:>7}"));
+    println!("{:22} {}  otherwise wrong", "", headings.join(" "));
+}
+
+/// `runs` has a row for each pipeline, for each seed.
+pub fn print(name: &str, pipelines: &[Pipeline], runs: Vec<Vec<Row>>) {
+    let mut sums: Vec<_> = pipelines.iter().map(|_| Row::default()).collect();
+    for (place, row) in runs.into_iter().flat_map(|rows| rows.into_iter().enumerate()) {
+        sums[place].score.add(row.score);
+        sums[place].collectors_s += row.collectors_s;
+        sums[place].servers_s += row.servers_s;
+    }
+    for (pipeline, row) in pipelines.iter().zip(sums) {
+        let mut others = BTreeMap::<_, usize>::new();
+        let flaws =
+            row.score.wrong.iter().map(|it| it.flaw).filter(|it| !matches!(it, Flaw::False | Flaw::Wide));
+        flaws.for_each(|flaw| *others.entry(flaw).or_default() += 1);
+        let cells = row.cells().map(|(_, cell)| format!("{cell:>7}"));
+        println!("{name:15} {:6} {}  {others:?}", format!("{pipeline:?}"), cells.join(" "));
+    }
+}

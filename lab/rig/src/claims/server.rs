@@ -1,0 +1,195 @@
+//! A server: the real judges, node and ledger.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use floodwatch_judge::{Judges, Output, RegionJudge};
+use floodwatch_ledger::{LedgerId, MemoryStore};
+use floodwatch_model::attack::Recorded;
+use floodwatch_model::link::Alarm;
+use floodwatch_model::names::{RegionName, VantageId};
+use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_node::{Action, Feed, Node, Start};
+use floodwatch_record::{Schedule, Window};
+use ipnet::IpNet;
+
+use crate::program::{Machine, Message, Program, SECRET, Shell};
+
+const VIEWS_EVERY: Duration = Duration::from_millis(400);
+
+pub(crate) struct Server {
+    node: Node,
+    judges: Judges,
+    /// When the monotonic clock read zero, by a majority's clocks. The judges go by it.
+    origin: Option<UnixMs>,
+    polled_at: Mono,
+    views_due: Mono,
+    /// What the node has told the judges, for those that a revision brings.
+    told: BTreeMap<RegionName, Told>,
+    maintenance: Arc<BTreeSet<VantageId>>,
+    /// The `seq` of each region's last verdict that the reader was given.
+    shown: BTreeMap<RegionName, u64>,
+}
+
+#[derive(Default)]
+struct Told {
+    alarm: Option<Alarm>,
+    open: BTreeMap<IpNet, Recorded>,
+}
+
+#[derive(Default)]
+struct Files {
+    store: MemoryStore,
+    kept: Bytes,
+}
+
+impl Server {
+    pub fn start(place: usize, shell: &mut Shell, nonce: u64) -> Self {
+        let (topology, name) = (&shell.config.topology, shell.config.name_of(Machine::Server(place)));
+        let Files { store, kept } = shell.disk.files();
+        // The founding token is spent once the ledger has shown anything.
+        let token = shell.reader.history.verdicts.is_empty().then_some(LedgerId([7; 16]));
+        let start = Start { stored: store.stored(), kept: kept.clone(), token, nonce };
+        Self {
+            node: Node::new(topology.clone(), name.clone(), start, shell.now),
+            judges: Judges::new(topology, name, &SECRET),
+            origin: None,
+            polled_at: Mono::default(),
+            views_due: Mono::default(),
+            told: BTreeMap::new(),
+            maintenance: Arc::default(),
+            shown: BTreeMap::new(),
+        }
+    }
+
+    fn judges_clock(&self, now: Now) -> Now {
+        Now { wall: self.origin.map_or(now.wall, |origin| origin + now.mono.0), ..now }
+    }
+
+    fn poll_judges(&mut self, own: Now) {
+        let now = self.judges_clock(own);
+        self.judges.poll(now, |output| match output {
+            Output::Finding(finding) => self.node.on_finding(own, finding),
+            Output::Victims(news) => self.node.on_victims(own, news),
+        });
+        if now.mono >= self.views_due {
+            self.views_due = now.mono + VIEWS_EVERY;
+            let views = self.judges.regions().iter_mut().flat_map(|judge| judge.views(now));
+            views.for_each(|view| self.node.on_view(own, view));
+        }
+    }
+
+    /// Proposes what the operator wants, and tells the judges what the ledger holds.
+    fn follow_maintenance(&mut self, shell: &Shell) {
+        let (schedule, wanted) = (self.node.maintenance(), &shell.config.maintenance);
+        let out: BTreeSet<_> = schedule.out(shell.now.wall).collect();
+        if out != *wanted {
+            let window =
+                Window { vantages: wanted.clone(), until: UnixMs(u64::MAX), by: "rig".into(), note: None };
+            let windows = Vec::from_iter((!wanted.is_empty()).then_some(window));
+            self.node.propose_maintenance(shell.now, Schedule { number: schedule.number + 1, windows });
+        }
+        if out != *self.maintenance {
+            self.maintenance = out.into();
+            self.judges.regions().iter_mut().for_each(|judge| judge.set_maintenance(&self.maintenance));
+        }
+    }
+
+    fn act(&mut self, shell: &mut Shell, action: Action) {
+        let Files { store, kept } = shell.disk.files();
+        match action {
+            Action::Send { to, message } => shell.tell(shell.config.server(&to), message),
+            Action::Write(write) => {
+                store.write(&write);
+                self.node.on_synced();
+            }
+            Action::Load { to, range } => self.node.on_loaded(&to, range.clone(), store.load(range)),
+            Action::Keep(bytes) => {
+                self.node.on_kept(&bytes);
+                *kept = bytes;
+            }
+            Action::Publish(feed) => self.publish(shell, &feed),
+            Action::Recorded(region, recorded) => {
+                self.tell_judge(&region, |judge| judge.on_recorded(&recorded));
+                let open = &mut self.told.entry(region).or_default().open;
+                match &recorded {
+                    Recorded::Open(flood) => open.extend(flood.victim.map(|victim| (victim, recorded))),
+                    Recorded::Ended { victim, .. } => _ = open.remove(victim),
+                }
+            }
+            Action::Alarm(region, alarm) => {
+                self.tell_judge(&region, |judge| judge.set_alarm(alarm));
+                self.told.entry(region).or_default().alarm = Some(alarm);
+            }
+            // The rig asks for no read, gives no order to relearn, and logs no revision.
+            _ => {}
+        }
+    }
+
+    fn tell_judge(&mut self, region: &RegionName, tell: impl FnMut(&mut RegionJudge)) {
+        self.judges.region(region).into_iter().for_each(tell);
+    }
+
+    fn publish(&mut self, shell: &mut Shell, feed: &Feed) {
+        self.judges.regions().iter_mut().for_each(|judge| judge.set_cut_off(!feed.is_confirmed()));
+        for status in &feed.statuses().regions {
+            let shown = self.shown.insert(status.region.clone(), feed.head(&status.region)).unwrap_or(0);
+            // What is only in the store, some server has shown before. If not, the reader finds a gap.
+            let verdicts = (shown..).find_map(|after| feed.verdicts_after(&status.region, after));
+            verdicts.iter().flatten().for_each(|verdict| shell.reader.on_verdict(verdict));
+            shell.reader.on_status(status);
+        }
+    }
+}
+
+impl Program for Server {
+    fn on_message(&mut self, shell: &mut Shell, _: Mono, message: Message) {
+        match message {
+            Message::Datagram { from, bytes } => {
+                _ = self
+                    .judges
+                    .on_datagram(self.judges_clock(shell.now), &bytes, |note| shell.send(&[from], note));
+            }
+            Message::Own { from, body } => {
+                let message = body.downcast().expect("servers tell each other only their nodes' messages");
+                self.node.on_message(shell.now, shell.config.name_of(from), *message);
+            }
+            Message::Export { .. } => unreachable!("routers send to no server"),
+        }
+    }
+
+    fn poll(&mut self, shell: &mut Shell) {
+        if std::mem::replace(&mut self.polled_at, shell.now.mono) != shell.now.mono {
+            self.poll_judges(shell.now);
+            self.follow_maintenance(shell);
+        }
+        while let Some(action) = self.node.poll(shell.now) {
+            self.act(shell, action);
+        }
+        let time = self.node.time(shell.now);
+        self.origin = time.is_known().then(|| time.best - time.mono.0);
+    }
+
+    fn revise(&mut self, shell: &mut Shell, _: u64) {
+        let topology = &shell.config.topology;
+        let mut old = std::mem::replace(
+            &mut self.judges,
+            Judges::new(topology, shell.config.name_of(shell.me), &SECRET),
+        );
+        for judge in self.judges.regions() {
+            let region = judge.assignment().region.clone();
+            if let Some(same) = old.region(&region).filter(|old| old.assignment() == judge.assignment()) {
+                std::mem::swap(judge, same);
+                continue;
+            }
+            let told = self.told.entry(region.clone()).or_default();
+            told.open.values().for_each(|recorded| judge.on_recorded(recorded));
+            told.alarm.into_iter().for_each(|alarm| judge.set_alarm(alarm));
+            judge.set_maintenance(&self.maintenance);
+            old.region(&region).into_iter().for_each(|old| judge.succeed(old));
+        }
+        self.node.set_topology(shell.now, topology.clone());
+    }
+}

@@ -1,0 +1,275 @@
+//! Collectors and servers, joined in memory, on a clock that jumps from step to step.
+
+mod network;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use floodwatch_flow::TunnelEnds;
+use floodwatch_model::time::{Mono, Now, UnixMs};
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
+
+use self::network::{Letter, Network};
+use crate::history::Reader;
+use crate::program::{Config, Disk, Machine, Program, Shell};
+use crate::{Change, Deployment, Fault, History, Pipeline, Plot};
+
+/// The true time at the start of the warm-up. The generator's routers keep the same time.
+const START: UnixMs = UnixMs(1_800_000_000_000);
+/// The daemons do their timed work this often. They also poll after each batch, so they are a little faster.
+const STEP: Duration = Duration::from_millis(5);
+/// About as many datagrams as a collector's sockets hold while it is paused.
+const SOCKET_ROOM: usize = 28_000;
+
+pub struct Cluster {
+    pipeline: Pipeline,
+    deployment: Deployment,
+    config: Config,
+    plot: Plot,
+    /// The servers, and then the senders.
+    hosts: Vec<Host>,
+    network: Network,
+    reader: Reader,
+    /// For what the daemons draw at each start.
+    rng: SmallRng,
+    warm_up_s: f64,
+    elapsed: Duration,
+    work: Vec<Work>,
+}
+
+/// The real time that the programs took in one second of virtual time. It alone does not follow from the seed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Work {
+    pub collectors: Duration,
+    pub servers: Duration,
+}
+
+struct Host {
+    machine: Machine,
+    /// None while it is down.
+    program: Option<Box<dyn Program>>,
+    disk: Disk,
+    inbox: VecDeque<Letter>,
+    /// The revision that its program runs.
+    revision: u64,
+    is_paused: bool,
+    clock_error_ms: i64,
+    /// Its monotonic clock read this at the start. No two agree, so a program cannot rely on that.
+    uptime: Duration,
+}
+
+impl Cluster {
+    pub fn new(
+        pipeline: Pipeline,
+        mut deployment: Deployment,
+        mut plot: Plot,
+        warm_up_s: f64,
+        seed: u64,
+    ) -> Self {
+        plot.changes.sort_by(|a, b| b.0.total_cmp(&a.0));
+        for (_, change) in &plot.changes {
+            if let Change::Move { collectors, .. } = change {
+                deployment.collectors =
+                    collectors.iter().map(|last| last + 1).fold(deployment.collectors, usize::max);
+            }
+        }
+        let has_lone = deployment.routers.iter().any(|router| router.collectors.is_empty());
+        let senders = deployment.collectors + if has_lone { deployment.routers.len() } else { 0 };
+        let machines = (0..deployment.servers).map(Machine::Server).chain((0..senders).map(Machine::Sender));
+        let mut rng = SmallRng::seed_from_u64(seed);
+        Self {
+            pipeline,
+            config: config(&deployment, 1),
+            plot,
+            hosts: machines.map(|machine| Host::new(machine, &mut rng)).collect(),
+            network: Network::new(deployment.rtt_ms, rng.next_u64()),
+            reader: Reader::new(START + Duration::from_secs_f64(warm_up_s)),
+            deployment,
+            rng,
+            warm_up_s,
+            elapsed: Duration::ZERO,
+            work: Vec::new(),
+        }
+    }
+
+    /// A router's datagram leaves, `elapsed_s` after the start of the warm-up. Datagrams must come in order.
+    pub fn on_datagram(&mut self, elapsed_s: f64, router: usize, bytes: &[u8]) {
+        self.advance(elapsed_s);
+        self.network.export(Duration::from_secs_f64(elapsed_s), &self.deployment, router, bytes);
+    }
+
+    /// Runs until `elapsed_s` after the start of the warm-up.
+    pub fn advance(&mut self, elapsed_s: f64) {
+        while (self.elapsed + STEP).as_secs_f64() <= elapsed_s {
+            self.elapsed += STEP;
+            self.step();
+        }
+    }
+
+    /// What the reader saw, and the work of each second from the start of the warm-up.
+    pub fn finish(self) -> (History, Vec<Work>) {
+        (self.reader.history, self.work)
+    }
+
+    fn step(&mut self) {
+        let at_s = self.elapsed.as_secs_f64() - self.warm_up_s;
+        self.reader.advance(at_s);
+        self.work.resize(self.elapsed.as_secs() as usize + 1, Work::default());
+        self.follow_plot(at_s);
+        self.deliver();
+        let (servers, began) = (self.deployment.servers, Instant::now());
+        (servers..self.hosts.len()).for_each(|host| self.run(host));
+        let between = Instant::now();
+        self.deliver();
+        (0..servers).for_each(|host| self.run(host));
+        // With no delay between them, servers finish a whole exchange within the step.
+        while self.deliver() {
+            for host in 0..servers {
+                if !self.hosts[host].inbox.is_empty() {
+                    self.run(host);
+                }
+            }
+        }
+        let work = self.work.last_mut().expect("it has just been resized");
+        work.collectors += between - began;
+        work.servers += between.elapsed();
+    }
+
+    fn follow_plot(&mut self, at_s: f64) {
+        let mut is_news = self.elapsed == STEP;
+        while let Some((_, change)) = self.plot.changes.pop_if(|(due_s, _)| *due_s <= at_s) {
+            change.apply(&mut self.deployment);
+            self.config = config(&self.deployment, self.config.topology.revision() + 1);
+            is_news = true;
+        }
+        let in_force =
+            self.plot.faults.iter().filter(|(span, _)| span.contains(&at_s)).map(|(_, fault)| fault);
+        if !is_news && in_force.clone().eq(&self.network.faults) {
+            return;
+        }
+        self.network.faults = in_force.cloned().collect();
+        self.config.maintenance.clear();
+        for fault in &self.network.faults {
+            if let Fault::Maintenance(routers) = fault {
+                self.config
+                    .maintenance
+                    .extend(self.deployment.routers[routers.clone()].iter().map(|it| it.vantage));
+            }
+        }
+        for host in 0..self.hosts.len() {
+            if self.hosts[host].suffer(&self.network.faults) {
+                self.start(host);
+            }
+        }
+    }
+
+    /// Puts what is due into the inboxes, and says whether there was any.
+    fn deliver(&mut self) -> bool {
+        let mut has_delivered = false;
+        while let Some(letter) = self.network.next_due(self.elapsed) {
+            let host = match letter.to {
+                Machine::Server(place) => &mut self.hosts[place],
+                Machine::Sender(place) => &mut self.hosts[self.deployment.servers + place],
+            };
+            if host.program.is_some() && !(host.is_paused && host.inbox.len() >= SOCKET_ROOM) {
+                host.inbox.push_back(letter);
+                has_delivered = true;
+            }
+        }
+        has_delivered
+    }
+
+    fn start(&mut self, host: usize) {
+        let (pipeline, seed) = (self.pipeline, self.rng.next_u64());
+        self.hosts[host].revision = self.config.topology.revision();
+        self.hosts[host].program = match self.hosts[host].machine {
+            Machine::Server(place) => {
+                Some(self.in_shell(host, |shell| pipeline.start_server(place, shell, seed)))
+            }
+            Machine::Sender(place) => {
+                let sender = self.deployment.sender(place);
+                sender.map(|sender| self.in_shell(host, |shell| pipeline.start_sender(sender, shell, seed)))
+            }
+        };
+    }
+
+    fn run(&mut self, place: usize) {
+        let (host, revision) = (&mut self.hosts[place], self.config.topology.revision());
+        let Some(mut program) = host.program.take_if(|_| !host.is_paused) else { return };
+        let (mut inbox, uptime) = (std::mem::take(&mut host.inbox), host.uptime);
+        let seed = (std::mem::replace(&mut host.revision, revision) != revision).then(|| self.rng.next_u64());
+        self.in_shell(place, |shell| {
+            seed.into_iter().for_each(|seed| program.revise(shell, seed));
+            for Letter { due, message, .. } in inbox.drain(..) {
+                program.on_message(shell, Mono(uptime + due), message);
+            }
+            program.poll(shell);
+        });
+        (self.hosts[place].program, self.hosts[place].inbox) = (Some(program), inbox);
+    }
+
+    fn in_shell<T>(&mut self, host: usize, work: impl FnOnce(&mut Shell) -> T) -> T {
+        let Host { machine, disk, clock_error_ms, uptime, .. } = &mut self.hosts[host];
+        let wall = UnixMs((START + self.elapsed).0.saturating_add_signed(*clock_error_ms));
+        let (now, sent) = (Now { wall, mono: Mono(*uptime + self.elapsed) }, &mut Vec::new());
+        let result = work(&mut Shell {
+            me: *machine,
+            now,
+            config: &self.config,
+            disk,
+            sent,
+            reader: &mut self.reader,
+        });
+        sent.drain(..).for_each(|(to, message)| self.network.send(self.elapsed, Some(*machine), to, message));
+        result
+    }
+}
+
+fn config(deployment: &Deployment, revision: u64) -> Config {
+    Config {
+        topology: Arc::new(deployment.topology(revision).expect("a valid deployment")),
+        tunnel_ends: Arc::new(TunnelEnds::new(deployment.tunnel_ends.iter().copied())),
+        maintenance: Default::default(),
+    }
+}
+
+impl Host {
+    fn new(machine: Machine, rng: &mut SmallRng) -> Self {
+        Self {
+            machine,
+            program: None,
+            disk: Disk::default(),
+            inbox: VecDeque::new(),
+            revision: 0,
+            is_paused: false,
+            clock_error_ms: 0,
+            uptime: Duration::from_millis(rng.next_u32().into()),
+        }
+    }
+
+    /// Takes the faults that are in force from now on, and says whether its program must be started.
+    fn suffer(&mut self, faults: &[Fault]) -> bool {
+        let mut is_down = false;
+        (self.is_paused, self.clock_error_ms) = (false, 0);
+        for fault in faults {
+            match fault {
+                Fault::Kill(machines) if machines.contains(self.machine) => is_down = true,
+                Fault::Wipe(machines) if machines.contains(self.machine) => {
+                    (is_down, self.disk) = (true, Disk::default())
+                }
+                Fault::Pause(machines) if machines.contains(self.machine) => self.is_paused = true,
+                Fault::Clock(machines, ahead_s) if machines.contains(self.machine) => {
+                    self.clock_error_ms += (ahead_s * 1e3) as i64
+                }
+                _ => {}
+            }
+        }
+        if is_down {
+            self.program = None;
+            self.inbox.clear();
+        }
+        !is_down && self.program.is_none()
+    }
+}

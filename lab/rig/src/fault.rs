@@ -1,0 +1,136 @@
+//! What goes wrong in a scene, and what its operators change.
+
+use std::ops::Range;
+
+use floodwatch_model::groups::{Listing, PrefixList};
+use ipnet::IpNet;
+
+use crate::Deployment;
+use crate::program::Machine;
+use crate::spans::Span;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Machines {
+    Servers(Range<usize>),
+    Collectors(Range<usize>),
+}
+
+/// Something that is wrong for a time.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Fault {
+    /// They crash, and start again from their disks.
+    Kill(Machines),
+    /// They crash, and start again with empty disks.
+    Wipe(Machines),
+    /// They stand still, while their clocks run on and their sockets fill.
+    Pause(Machines),
+    /// They reach no other server or collector. A collector still hears its routers.
+    Isolate(Machines),
+    /// They lose this share of what they should judge, each by its own luck: a collector of its routers'
+    /// datagrams, and a server of what passes between it and the collectors.
+    Lossy(Machines, f64),
+    /// That same traffic reaches them this many seconds late.
+    Lagging(Machines, f64),
+    /// Their wall clocks are this many seconds ahead, or behind if that is negative.
+    Clock(Machines, f64),
+    /// No collector hears these routers.
+    Silence(Range<usize>),
+    /// These routers' datagrams are lost or late, and alike for every collector.
+    Exports { routers: Range<usize>, loss: f64, delay_s: f64 },
+    /// An operator has taken these routers out of service.
+    Maintenance(Range<usize>),
+}
+
+/// A revision of the configuration. Every running machine takes it at once, and any other when it starts.
+#[derive(Clone, Debug)]
+pub enum Change {
+    /// The routers export to these collectors from now on.
+    Move {
+        routers: Range<usize>,
+        collectors: Vec<usize>,
+    },
+    /// The routers belong to the cell with this name from now on. The first cell is `r0-c0`.
+    Recell {
+        routers: Range<usize>,
+        cell: &'static str,
+    },
+    /// The prefix list is replaced.
+    Relist(Vec<Listing>),
+    TunnelEnds(Vec<IpNet>),
+}
+
+/// All that happens to a cluster, apart from its traffic.
+#[derive(Clone, Debug, Default)]
+pub struct Plot {
+    pub faults: Vec<(Span, Fault)>,
+    pub changes: Vec<(f64, Change)>,
+}
+
+impl Machines {
+    pub(crate) fn contains(&self, machine: Machine) -> bool {
+        match (self, machine) {
+            (Self::Servers(places), Machine::Server(place))
+            | (Self::Collectors(places), Machine::Sender(place)) => places.contains(&place),
+            _ => false,
+        }
+    }
+}
+
+/// What a fault does to a message.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Damage {
+    pub loss: f64,
+    pub delay_s: f64,
+}
+
+impl Fault {
+    /// On the way out of a router.
+    pub(crate) fn on_export(&self, router: usize) -> Damage {
+        match self {
+            Self::Silence(routers) if routers.contains(&router) => Damage { loss: 1.0, delay_s: 0.0 },
+            &Self::Exports { ref routers, loss, delay_s } if routers.contains(&router) => {
+                Damage { loss, delay_s }
+            }
+            _ => Damage::default(),
+        }
+    }
+
+    /// On the way to a machine, from another or from a router.
+    pub(crate) fn on_message(&self, from: Option<Machine>, to: Machine) -> Damage {
+        let judge = match (from, to) {
+            (Some(Machine::Server(_)), Machine::Server(_)) => None,
+            (Some(server @ Machine::Server(_)), _) => Some(server),
+            _ => Some(to),
+        };
+        let is_judged_by = |machines: &Machines| judge.is_some_and(|judge| machines.contains(judge));
+        match self {
+            Self::Isolate(machines)
+                if from.is_some_and(|from| machines.contains(from) || machines.contains(to)) =>
+            {
+                Damage { loss: 1.0, delay_s: 0.0 }
+            }
+            &Self::Lossy(ref machines, loss) if is_judged_by(machines) => Damage { loss, delay_s: 0.0 },
+            &Self::Lagging(ref machines, delay_s) if is_judged_by(machines) => Damage { loss: 0.0, delay_s },
+            _ => Damage::default(),
+        }
+    }
+}
+
+impl Change {
+    pub(crate) fn apply(&self, deployment: &mut Deployment) {
+        match self.clone() {
+            Self::Move { routers, collectors } => {
+                deployment.routers[routers].iter_mut().for_each(|it| it.collectors.clone_from(&collectors));
+            }
+            Self::Recell { routers, cell } => {
+                deployment.routers[routers]
+                    .iter_mut()
+                    .for_each(|it| it.cell = cell.parse().expect("a valid name"));
+            }
+            Self::Relist(listings) => {
+                deployment.prefixes = PrefixList::new(listings).expect("a valid list").into()
+            }
+            Self::TunnelEnds(ends) => deployment.tunnel_ends = ends,
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! What runs on a machine of the rig, and all that it can reach.
+
+use std::any::Any;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use floodwatch_flow::TunnelEnds;
+use floodwatch_model::keys::{FleetSecret, Sender};
+use floodwatch_model::names::{ServerName, VantageId};
+use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::topology::{Cell, Topology};
+use floodwatch_model::wire::CellTag;
+
+use crate::claims;
+use crate::history::Reader;
+
+pub(crate) const SECRET: FleetSecret = FleetSecret([7; 32]);
+
+/// Which design finds the victims and records them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Pipeline {
+    /// What the daemons run: collectors claim floods, and judges confirm them.
+    Claims,
+}
+
+impl Pipeline {
+    pub const ALL: [Self; 1] = [Self::Claims];
+
+    pub(crate) fn start_sender(self, sender: Sender, shell: &mut Shell, seed: u64) -> Box<dyn Program> {
+        match self {
+            Self::Claims => Box::new(claims::Collector::start(sender, shell, seed)),
+        }
+    }
+
+    pub(crate) fn start_server(self, place: usize, shell: &mut Shell, seed: u64) -> Box<dyn Program> {
+        match self {
+            Self::Claims => Box::new(claims::Server::start(place, shell, seed)),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Machine {
+    Server(usize),
+    /// A collector or a lone vantage.
+    Sender(usize),
+}
+
+pub(crate) enum Message {
+    /// A router's datagram.
+    Export { vantage: VantageId, bytes: Rc<[u8]> },
+    /// A sender's page, or a judge's answer.
+    Datagram { from: Machine, bytes: Rc<[u8]> },
+    /// Whatever else the programs of one pipeline tell each other.
+    Own { from: Machine, body: Box<dyn Any> },
+}
+
+/// One life of a daemon.
+pub(crate) trait Program {
+    fn on_message(&mut self, shell: &mut Shell, arrived: Mono, message: Message);
+    /// It is called once in each step, and for a server again after each batch of messages.
+    fn poll(&mut self, shell: &mut Shell);
+    /// The shell has a new configuration.
+    fn revise(&mut self, shell: &mut Shell, seed: u64);
+}
+
+/// The configuration that is in force.
+pub(crate) struct Config {
+    pub topology: Arc<Topology>,
+    pub tunnel_ends: Arc<TunnelEnds>,
+    /// The vantages that an operator wants out of service.
+    pub maintenance: BTreeSet<VantageId>,
+}
+
+/// One sender's part of one cell.
+pub(crate) struct Share<'a> {
+    pub cell: &'a Cell,
+    pub tag: CellTag,
+    pub routers: Vec<VantageId>,
+    pub judges: Vec<Machine>,
+}
+
+impl Config {
+    pub fn server(&self, name: &ServerName) -> Machine {
+        Machine::Server(
+            self.topology.servers().iter().position(|it| it.name == *name).expect("a known server"),
+        )
+    }
+
+    pub fn name_of(&self, machine: Machine) -> &ServerName {
+        let Machine::Server(place) = machine else { panic!("{machine:?} is no server") };
+        &self.topology.servers()[place].name
+    }
+
+    pub fn shares_of(&self, sender: Sender) -> Vec<Share<'_>> {
+        let topology = &self.topology;
+        let by_cell: Vec<_> = match sender {
+            Sender::Vantage(vantage) => {
+                Vec::from_iter(topology.place_of(vantage).map(|(cell, _)| (cell, vec![vantage])))
+            }
+            Sender::Collector(id) => {
+                let own = topology.collectors().iter().filter(|collector| collector.id == id);
+                own.flat_map(|collector| topology.vantages_by_cell(collector)).collect()
+            }
+        };
+        let share = |(place, routers): (usize, _)| {
+            let cell = &topology.cells()[place];
+            // A lone vantage's key says which cell it is in.
+            let tag = if matches!(sender, Sender::Vantage(_)) {
+                CellTag::default()
+            } else {
+                CellTag::of(&cell.name)
+            };
+            Share { cell, tag, routers, judges: cell.judges.iter().map(|name| self.server(name)).collect() }
+        };
+        by_cell.into_iter().map(share).collect()
+    }
+}
+
+/// It holds one value, of whichever type its program keeps.
+#[derive(Default)]
+pub(crate) struct Disk(Option<Box<dyn Any>>);
+
+impl Disk {
+    pub fn files<T: Any + Default>(&mut self) -> &mut T {
+        self.0.get_or_insert_with(|| Box::new(T::default())).downcast_mut().expect("one program uses a disk")
+    }
+}
+
+/// A program's clocks, disk, sockets and readers.
+pub(crate) struct Shell<'a> {
+    pub me: Machine,
+    pub now: Now,
+    pub config: &'a Config,
+    pub disk: &'a mut Disk,
+    pub sent: &'a mut Vec<(Machine, Message)>,
+    pub reader: &'a mut Reader,
+}
+
+impl Shell<'_> {
+    pub fn send(&mut self, to: &[Machine], bytes: &[u8]) {
+        let (from, bytes) = (self.me, Rc::<[u8]>::from(bytes));
+        self.sent.extend(to.iter().map(|&to| (to, Message::Datagram { from, bytes: bytes.clone() })));
+    }
+
+    pub fn tell(&mut self, to: Machine, body: impl Any) {
+        self.sent.push((to, Message::Own { from: self.me, body: Box::new(body) }));
+    }
+}

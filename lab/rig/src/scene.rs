@@ -1,0 +1,227 @@
+//! A scene: routers, their traffic, and what fails.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use floodwatch_model::groups::{Listing, PrefixList};
+use floodwatch_routers::traffic::Traffic;
+use floodwatch_routers::{Carrier, Player, Script};
+use floodwatch_synth::Scenario;
+use floodwatch_synth::scenario::{Format, Routers};
+
+use crate::spans::Span;
+use crate::{Change, Cluster, Deployment, Fault, Layout, Outcome, Pipeline, Plot};
+
+/// By this second of a [`Scene::new`], every baseline is warm.
+pub const WARM: f64 = 30.0;
+/// The calm after a scenario, in which its last attacks can end. Flow caches add three timeouts.
+const SETTLE_S: f64 = 25.0;
+
+/// Eight like routers, each with 100 calm samples a second, and nothing that stands out.
+const PLAIN: &str = "
+seed = 1
+duration_s = 1
+fleet = { regions = 1, vantages = 8, max_liars = 1 }
+
+[routers]
+median_gbps = 0.7
+size_sigma = 0
+elephants_per_s = 0
+busy_hosts = 0
+sampling = 1024
+limit = 1e6
+flush_ms = 20
+customers = 1
+warm_up_s = 0
+";
+
+#[derive(Clone, Debug)]
+pub struct Scene {
+    scenario: Scenario,
+    until_s: f64,
+    traffic: Vec<Traffic>,
+    settings: Vec<(Range<usize>, Setting)>,
+    /// None keeps the scenario's own, here and for the listings.
+    layout: Option<Layout>,
+    listings: Option<Vec<Listing>>,
+    plot: Plot,
+}
+
+/// How some routers differ from the rest.
+#[derive(Clone, Copy, Debug)]
+enum Setting {
+    Export { format: Format, timeout_s: f64 },
+    Sampling(u32),
+    Lying,
+}
+
+impl Scene {
+    /// One cell of eight sFlow routers, numbered from 0, which sample 1 in 1,024 and of which one may lie. Twin
+    /// collectors hear them, and report to three servers. No prefix is listed, so all are protected. The calm
+    /// traffic goes to 10.0.0.0/16 and 2001:db8::/40, and thinly to the addresses from 11.0.0.0 on.
+    pub fn new(until_s: f64) -> Self {
+        let scenario = Scenario { duration_s: until_s, ..Scenario::parse(PLAIN).expect("a valid scenario") };
+        let scene = Self::of(scenario).expect("it has routers, and no fault");
+        Self { until_s, layout: Some(Layout::Twins), listings: Some(Vec::new()), ..scene }
+    }
+
+    /// A scenario's carrier and traffic, and then calm for as long as its last attacks take to end.
+    pub fn of(scenario: Scenario) -> Result<Self> {
+        ensure!(
+            scenario.faults.is_empty() && scenario.junk.is_empty(),
+            "only a drill plays [[fault]] and [[junk]]"
+        );
+        let carrier = Carrier::new(&scenario).ok_or_else(|| anyhow::anyhow!("it has no [routers]"))?;
+        Ok(Self {
+            until_s: scenario.duration_s + SETTLE_S + 3.0 * carrier.cache_s(),
+            scenario,
+            traffic: Vec::new(),
+            settings: Vec::new(),
+            layout: None,
+            listings: None,
+            plot: Plot::default(),
+        })
+    }
+
+    pub fn seed(self, seed: u64) -> Self {
+        self.scenario(|scenario| scenario.seed = seed)
+    }
+
+    pub fn routers(self, count: usize) -> Self {
+        self.scenario(|scenario| scenario.fleet.vantages = count)
+    }
+
+    /// One server makes a long scene about twice as fast.
+    pub fn servers(self, count: usize) -> Self {
+        self.scenario(|scenario| scenario.fleet.servers = count)
+    }
+
+    /// Sets f, which is also at most a quarter of a group.
+    pub fn tolerating(self, liars: u32) -> Self {
+        self.scenario(|scenario| scenario.fleet.max_liars = Some(liars))
+    }
+
+    /// Changes any key of the scenario.
+    pub fn scenario(mut self, change: impl FnOnce(&mut Scenario)) -> Self {
+        change(&mut self.scenario);
+        self
+    }
+
+    /// Changes any key of the scenario's `[routers]`, such as `guards`, `busy_hosts` or `flush_ms`.
+    pub fn carrier(self, change: impl FnOnce(&mut Routers)) -> Self {
+        self.scenario(|scenario| change(scenario.routers.get_or_insert_default()))
+    }
+
+    /// These routers sample one packet in `sampling`. Their load stays the same.
+    pub fn sampling(self, routers: Range<usize>, sampling: u32) -> Self {
+        self.set(routers, Setting::Sampling(sampling))
+    }
+
+    /// These routers export in `format`. If that has a flow cache, `timeout_s` is its active timeout.
+    pub fn exporting(self, routers: Range<usize>, format: Format, timeout_s: f64) -> Self {
+        self.set(routers, Setting::Export { format, timeout_s })
+    }
+
+    /// These routers leave out every real flood that [`Self::with`] adds.
+    pub fn hiding(self, routers: Range<usize>) -> Self {
+        self.set(routers, Setting::Lying)
+    }
+
+    fn set(mut self, routers: Range<usize>, setting: Setting) -> Self {
+        self.settings.push((routers, setting));
+        self
+    }
+
+    pub fn layout(self, layout: Layout) -> Self {
+        Self { layout: Some(layout), ..self }
+    }
+
+    pub fn listing(self, listings: impl IntoIterator<Item = Listing>) -> Self {
+        Self { listings: Some(listings.into_iter().collect()), ..self }
+    }
+
+    pub fn with(self, traffic: Traffic) -> Self {
+        self.with_all([traffic])
+    }
+
+    pub fn with_all(mut self, traffic: impl IntoIterator<Item = Traffic>) -> Self {
+        self.traffic.extend(traffic);
+        self
+    }
+
+    /// No fault changes the datagrams that the routers make.
+    pub fn fault(mut self, seconds: Span, fault: Fault) -> Self {
+        self.plot.faults.push((seconds, fault));
+        self
+    }
+
+    pub fn change(mut self, at_s: f64, change: Change) -> Self {
+        self.plot.changes.push((at_s, change));
+        self
+    }
+
+    pub fn run(&self, pipeline: Pipeline) -> Outcome {
+        self.run_each(&[pipeline]).remove(0)
+    }
+
+    /// Gives the same datagrams to each pipeline.
+    pub fn run_each(&self, pipelines: &[Pipeline]) -> Vec<Outcome> {
+        self.run_variants(pipelines.iter().map(|&pipeline| (pipeline, self.plot.clone())).collect())
+    }
+
+    /// Gives the same datagrams to several clusters, each with its own plot in place of the scene's.
+    pub fn run_variants(&self, variants: Vec<(Pipeline, Plot)>) -> Vec<Outcome> {
+        let script = Arc::new(Script::with(&self.scenario, self.build_carrier(), &self.traffic));
+        let (deployment, seed) = (self.deployment(&script.carrier), self.scenario.seed);
+        let warm_up_s = script.carrier.table.warm_up_s;
+        let cluster = |(pipeline, plot)| Cluster::new(pipeline, deployment.clone(), plot, warm_up_s, seed);
+        let mut clusters: Vec<_> = variants.iter().cloned().map(cluster).collect();
+        let mut player = Player::whole(script.clone());
+        while player.clock_s() < warm_up_s + self.until_s {
+            player.step(|it| {
+                clusters.iter_mut().for_each(|cluster| cluster.on_datagram(it.at_s, it.router, it.bytes))
+            });
+            clusters.iter_mut().for_each(|cluster| cluster.advance(player.clock_s()));
+        }
+        let outcome = |(cluster, (pipeline, plot)): (Cluster, _)| {
+            let (history, work) = cluster.finish();
+            let layout = self.layout.map_or(String::new(), |layout| format!(", {layout:?}"));
+            Outcome {
+                title: format!("{pipeline:?}{layout}, seed {seed}"),
+                script: script.clone(),
+                plot,
+                history,
+                work,
+            }
+        };
+        clusters.into_iter().zip(variants).map(outcome).collect()
+    }
+
+    fn build_carrier(&self) -> Carrier {
+        let mut carrier = Carrier::new(&self.scenario).expect("a scene has routers");
+        for (routers, setting) in &self.settings {
+            for router in &mut carrier.routers[routers.clone()] {
+                match *setting {
+                    Setting::Export { format, timeout_s } => {
+                        (router.format, router.timeout_s) = (format, timeout_s)
+                    }
+                    Setting::Sampling(sampling) => router.sampling = sampling,
+                    Setting::Lying => router.lies = true,
+                }
+            }
+        }
+        carrier
+    }
+
+    fn deployment(&self, carrier: &Carrier) -> Deployment {
+        let mut deployment = Deployment::of(&self.scenario, carrier);
+        if let Some(layout) = self.layout {
+            deployment.lay_out(layout);
+        }
+        if let Some(listings) = self.listings.clone() {
+            deployment.prefixes = PrefixList::new(listings).expect("a valid prefix list").into();
+        }
+        deployment
+    }
+}
