@@ -7,6 +7,7 @@ use floodwatch_model::time::UnixMs;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::folded::Fold;
 use crate::maintenance::Schedule;
 use crate::orders::Given;
 use crate::record::Record;
@@ -31,6 +32,8 @@ pub enum Entry {
     Revised(Revision, UnixMs),
     /// A version of the configuration, and when it came into force.
     Configured(ConfigVersion, UnixMs),
+    /// What the fold made of some batches of runs, with the verdict if there is one.
+    Folded(Box<Fold>),
 }
 
 /// A configuration that is put in force. The file itself, which names keys, stays out of the log.
@@ -56,7 +59,19 @@ impl Entry {
     }
 
     pub fn into_verdict(self) -> Option<Record> {
-        if let Self::Verdict(record) = self { Some(record) } else { None }
+        match self {
+            Self::Verdict(record) => Some(record),
+            Self::Folded(fold) => fold.verdict,
+            _ => None,
+        }
+    }
+
+    pub fn verdict(&self) -> Option<&Record> {
+        match self {
+            Self::Verdict(record) => Some(record),
+            Self::Folded(fold) => fold.verdict.as_ref(),
+            _ => None,
+        }
     }
 }
 

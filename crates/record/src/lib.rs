@@ -4,6 +4,7 @@
 //! is a new variant at the end. Readers are sent the types of `floodwatch_model::verdict` instead.
 
 mod entry;
+pub mod folded;
 mod maintenance;
 mod net_index;
 mod orders;
@@ -15,6 +16,7 @@ mod version;
 
 pub use entry::{BadBytes, Entry, Revision};
 pub use maintenance::{Absences, Schedule, Window};
+pub use net_index::NetIndex;
 pub use orders::{Given, MOST_ROUTES, MOST_STANDING, Orders};
 pub use record::{Begin, Change, End, Key, Profile, Record, Summary, attack};
 pub use region::{Head, MAX_SPANS, RegionState, Span};

@@ -6,7 +6,7 @@ use ipnet::IpNet;
 
 /// Prefixes have no host bits.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct NetIndex<T> {
+pub struct NetIndex<T> {
     items: BTreeMap<IpNet, Vec<T>>,
     /// How many prefixes have each family and length. Few are in use, so a search tries only those.
     lengths: BTreeMap<(bool, u8), usize>,
@@ -23,12 +23,12 @@ fn length(net: IpNet) -> (bool, u8) {
 }
 
 impl<T: Copy + PartialEq> NetIndex<T> {
-    pub(crate) fn insert(&mut self, net: IpNet, item: T) {
+    pub fn insert(&mut self, net: IpNet, item: T) {
         self.items.entry(net).or_default().push(item);
         *self.lengths.entry(length(net)).or_default() += 1;
     }
 
-    pub(crate) fn remove(&mut self, net: IpNet, item: T) {
+    pub fn remove(&mut self, net: IpNet, item: T) {
         let Some(items) = self.items.get_mut(&net) else { return };
         let Some(place) = items.iter().position(|own| *own == item) else { return };
         items.remove(place);
@@ -39,18 +39,18 @@ impl<T: Copy + PartialEq> NetIndex<T> {
         self.lengths.retain(|_, count| *count > 0);
     }
 
-    pub(crate) fn at(&self, net: IpNet) -> impl Iterator<Item = T> + use<'_, T> {
+    pub fn at(&self, net: IpNet) -> impl Iterator<Item = T> + use<'_, T> {
         self.items.get(&net).into_iter().flatten().copied()
     }
 
     /// Those of `net` itself too.
-    pub(crate) fn around(&self, net: IpNet) -> impl Iterator<Item = T> {
+    pub fn around(&self, net: IpNet) -> impl Iterator<Item = T> {
         let lengths = self.lengths.range((length(net).0, 0)..=length(net));
         lengths.flat_map(move |(&(_, len), _)| self.at(IpNet::new_assert(net.addr(), len).trunc()))
     }
 
     /// Only those of longer prefixes.
-    pub(crate) fn inside(&self, net: IpNet) -> impl Iterator<Item = T> {
+    pub fn inside(&self, net: IpNet) -> impl Iterator<Item = T> {
         let longer = self.items.range(net..).skip_while(move |(own, _)| **own == net);
         longer.take_while(move |(own, _)| net.contains(*own)).flat_map(|(_, items)| items).copied()
     }

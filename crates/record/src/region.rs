@@ -11,6 +11,8 @@ use floodwatch_model::verdict::{MAX_TARGETS, Ruling};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use crate::folded::verdict::BeginExtras;
+use crate::folded::{Fold, FoldState, OpenIndex};
 use crate::net_index::NetIndex;
 use crate::record::{Begin, End, Key, Record, Summary};
 use crate::targets::target_of;
@@ -74,12 +76,14 @@ pub struct RegionState {
     by_target: BTreeMap<IpNet, BTreeSet<Key>>,
     /// Each target, under its oldest open attack.
     targets: BTreeMap<Key, IpNet>,
+    open_index: OpenIndex,
+    folds: FoldState,
 }
 
 impl From<Core> for RegionState {
     fn from(core: Core) -> Self {
         let mut region = Self::default();
-        core.open.iter().for_each(|(key, begin)| region.index(*key, begin.victim));
+        core.open.iter().for_each(|(key, begin)| region.index(*key, begin));
         core.spans.iter().for_each(|span| region.index_span(*span));
         Self { core, ..region }
     }
@@ -102,6 +106,14 @@ impl RegionState {
     /// Each with its latest profile.
     pub fn open(&self) -> &BTreeMap<Key, Arc<Begin>> {
         &self.core.open
+    }
+
+    pub fn open_index(&self) -> &OpenIndex {
+        &self.open_index
+    }
+
+    pub fn folds(&self) -> &FoldState {
+        &self.folds
     }
 
     /// The open attack on exactly this victim.
@@ -153,9 +165,10 @@ impl RegionState {
     /// listed stays for as long as it is attacked, and the oldest of the others fill the room.
     pub fn targets_after(&self, ending: &BTreeSet<Key>, opening: impl Iterator<Item = IpNet>) -> Vec<IpNet> {
         let opening: Vec<_> = opening.map(target_of).collect();
+        let opened = BTreeSet::from_iter(&opening);
         let stays = |target: &IpNet| {
             self.by_target.get(target).is_some_and(|keys| keys.iter().any(|key| !ending.contains(key)))
-                || opening.contains(target)
+                || opened.contains(target)
         };
         let listed = self.head().map_or(&[][..], |head| head.summary.targets());
         let mut targets: BTreeSet<_> = listed.iter().copied().filter(stays).collect();
@@ -168,23 +181,58 @@ impl RegionState {
         targets.into_iter().collect()
     }
 
+    pub(crate) fn apply_fold(&mut self, fold: &Fold) {
+        if let Some(record) = &fold.verdict {
+            self.apply(record, true);
+        }
+        self.folds.apply(fold);
+    }
+
+    pub(crate) fn to_extras(&self) -> Vec<BeginExtras> {
+        self.core.open.values().map(|begin| BeginExtras::of(begin)).collect()
+    }
+
+    pub(crate) fn restore_folds(&mut self, folds: FoldState, extras: Vec<BeginExtras>) {
+        self.folds = folds.indexed();
+        for (begin, extras) in self.core.open.values_mut().zip(extras) {
+            extras.put_into(Arc::make_mut(begin));
+        }
+    }
+
+    /// Panics if the folds and the verdicts disagree. It walks the whole state, so it is for simulations.
+    pub fn check_invariants(&self) {
+        self.folds.check_invariants();
+        for (&victim, state) in self.folds.victims() {
+            assert_eq!(
+                state.progress.attack.is_some(),
+                self.key_of(victim).is_some(),
+                "{victim:?}: {state:?}"
+            );
+        }
+        assert_eq!(self.folds.attacks(), self.open().len(), "each open attack has a victim of its own");
+        assert_eq!(self.is_alarm_open(), !self.open().is_empty());
+    }
+
     pub(crate) fn apply(&mut self, record: &Record, is_format_3: bool) {
         let Record { seq, epoch, status, .. } = *record;
         self.core.head = Some(Head { seq, epoch, status, summary: record.summary.clone() });
         for (key, begin) in record.keyed_begins() {
             self.core.open.insert(key, Arc::new(begin.clone()));
-            self.index(key, begin.victim);
+            self.index(key, begin);
         }
         for change in &record.changed {
             if let Some(begin) = self.core.open.get_mut(&change.key) {
+                self.open_index.remove(change.key, begin);
                 Arc::make_mut(begin).profile = change.profile.clone();
+                self.open_index.insert(change.key, begin);
             }
         }
         record.ended.iter().for_each(|end| self.end(end, is_format_3));
     }
 
-    fn index(&mut self, key: Key, victim: Option<IpNet>) {
-        let Some(victim) = victim else {
+    fn index(&mut self, key: Key, begin: &Begin) {
+        self.open_index.insert(key, begin);
+        let Some(victim) = begin.victim else {
             // One that is over already may be recorded beside the open one, and must not take its place.
             self.without_victim.get_or_insert(key);
             return;
@@ -206,6 +254,7 @@ impl RegionState {
     fn end(&mut self, end: &End, is_format_3: bool) {
         let key = end.last.key;
         let Some(begin) = self.core.open.remove(&key) else { return };
+        self.open_index.remove(key, &begin);
         match begin.victim {
             Some(victim) => self.forget_victim(key, victim),
             None if self.without_victim == Some(key) => {

@@ -9,6 +9,8 @@ use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{self, BadBytes, Entry, Revision};
+use crate::folded::FoldState;
+use crate::folded::verdict::BeginExtras;
 use crate::maintenance::{Absences, Schedule};
 use crate::orders::{Notes, Orders};
 use crate::record::Key;
@@ -38,7 +40,7 @@ pub struct Revised {
 
 /// A checkpoint is a list of these, so that a later release can add a kind and still read the old.
 #[derive(Serialize, Deserialize)]
-enum Part<C> {
+enum Part<C, F> {
     Region(RegionName, C),
     Revision(Revision),
     Orders(Orders),
@@ -52,6 +54,8 @@ enum Part<C> {
     Revised(Revised),
     /// Left out while it is the number of the revision.
     Version(u64),
+    /// What a region's folds add up to, and the new fields of each of its open attacks.
+    Folds(RegionName, F, Vec<BeginExtras>),
 }
 
 impl State {
@@ -60,6 +64,7 @@ impl State {
             Entry::Verdict(record) => {
                 self.regions.entry(record.region.clone()).or_default().apply(record, self.is_format_3)
             }
+            Entry::Folded(fold) => self.regions.entry(fold.region.clone()).or_default().apply_fold(fold),
             Entry::Order(given) if self.is_format_3 => {
                 self.orders.apply(given, |id| is_open(&self.regions, id))
             }
@@ -137,7 +142,7 @@ impl State {
         self.regions.get(name).unwrap_or(&EMPTY)
     }
 
-    /// Those that have a verdict.
+    /// Those that have a verdict or a fold.
     pub fn regions(&self) -> impl Iterator<Item = (&RegionName, &RegionState)> {
         self.regions.iter()
     }
@@ -153,6 +158,9 @@ impl State {
         });
         let version =
             self.revision().filter(|it| it.number != self.version).map(|_| Part::Version(self.version));
+        let folded = self.regions.iter().filter(|(_, region)| region.folds().position().number > 0);
+        let folds =
+            folded.map(|(name, region)| Part::Folds(name.clone(), region.folds(), region.to_extras()));
         entry::encode(
             &regions
                 .chain(self.revision.clone().map(Part::Revision))
@@ -161,6 +169,7 @@ impl State {
                 .chain(format_3)
                 .chain(self.revised.map(Part::Revised))
                 .chain(version)
+                .chain(folds)
                 .collect::<Vec<_>>(),
         )
     }
@@ -168,11 +177,14 @@ impl State {
     /// No bytes are the state before the first entry.
     pub fn restore(checkpoint: &[u8]) -> Result<Self, BadBytes> {
         let mut state = Self::default();
-        let parts: Vec<Part<Core>> =
+        let parts: Vec<Part<Core, FoldState>> =
             if checkpoint.is_empty() { Vec::new() } else { entry::decode(checkpoint)? };
         for part in parts {
             match part {
                 Part::Region(name, core) => _ = state.regions.insert(name, core.into()),
+                Part::Folds(name, folds, extras) => {
+                    state.regions.get_mut(&name).ok_or(BadBytes)?.restore_folds(folds, extras)
+                }
                 Part::Orders(orders) => state.orders = orders,
                 Part::Maintenance(schedule) => state.maintenance = schedule,
                 Part::Revision(revision) => {

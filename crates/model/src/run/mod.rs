@@ -10,6 +10,7 @@ mod batch;
 mod ids;
 mod size;
 mod vectors;
+mod witness;
 
 use std::time::Duration;
 
@@ -20,9 +21,9 @@ pub use self::batch::{Batch, BatchId, Heartbeat, Lane, Marks, Receipt, SenderClo
 pub use self::ids::{Boot, Incarnation, JudgeId, Owner, OwnerClock, RunId, RunIds};
 pub use self::size::{Curve, Size};
 pub use self::vectors::VectorSet;
+pub use self::witness::Witness;
 use crate::attack::Rate;
 pub use crate::ids::GroupId;
-use crate::names::VantageId;
 use crate::time::UnixMs;
 
 /// The most witnesses that a run lists.
@@ -92,14 +93,23 @@ pub struct Period {
     pub until: UnixMs,
 }
 
-/// A router that sees a flood.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Witness {
-    pub vantage: VantageId,
-    /// Its own figure for the flood.
-    pub pps: u64,
-    /// Its part of the run's baseline.
-    pub baseline_pps: u64,
+impl Period {
+    pub fn length(self) -> Duration {
+        self.until.since(self.from)
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.from <= other.until && other.from <= self.until
+    }
+
+    /// The shortest period that holds both.
+    pub fn hull(self, other: Self) -> Self {
+        Self { from: self.from.min(other.from), until: self.until.max(other.until) }
+    }
+
+    pub fn map(self, redate: impl Fn(UnixMs) -> UnixMs) -> Self {
+        Self { from: redate(self.from), until: redate(self.until) }
+    }
 }
 
 /// The numbers of a configuration and of a maintenance schedule. An owner that was cut off may have judged by old ones.
@@ -172,6 +182,39 @@ impl Run {
             RunState::Active | RunState::Unheard => None,
             RunState::Closed { calm } | RunState::Absent { calm } => Some(calm),
         }
+    }
+
+    /// Puts all its dates on another clock. `redate` must keep their order.
+    pub fn redate(&mut self, redate: impl Fn(UnixMs) -> UnixMs) {
+        for date in [&mut self.first_seen_at, &mut self.confirmed_at, &mut self.last_seen_at] {
+            *date = redate(*date);
+        }
+        if let RunState::Closed { calm } | RunState::Absent { calm } = &mut self.state {
+            *calm = calm.map(&redate);
+        }
+        self.sizes.redate(redate);
+    }
+
+    /// Servers take no batch with a run that is not.
+    pub fn is_well_formed(&self) -> bool {
+        self.victim.is_none_or(|victim| victim == victim.trunc())
+            && self.first_seen_at <= self.last_seen_at
+            && self.calm().is_none_or(|calm| calm.from <= calm.until)
+            && self.source_ports.len() <= MAX_SOURCE_PORTS
+            && self.witnesses.len() <= MAX_WITNESSES
+            && self.sizes.is_well_formed()
+    }
+
+    /// The nearest run that is well formed.
+    pub fn into_well_formed(mut self) -> Self {
+        self.victim = self.victim.map(|victim| victim.trunc());
+        self.last_seen_at = self.last_seen_at.max(self.first_seen_at);
+        if let RunState::Closed { calm } | RunState::Absent { calm } = &mut self.state {
+            calm.until = calm.until.max(calm.from);
+        }
+        self.source_ports.truncate(MAX_SOURCE_PORTS);
+        self.witnesses.truncate(MAX_WITNESSES);
+        self
     }
 
     pub fn to_handover(&self) -> Handover {

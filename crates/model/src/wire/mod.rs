@@ -4,6 +4,7 @@ pub mod budget;
 pub mod links;
 pub mod note;
 mod reason;
+pub mod runs;
 
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher24;

@@ -1,0 +1,106 @@
+//! The attacks that ended lately. Late evidence inside one of them changes nothing.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use floodwatch_model::run::{Period, RunId};
+use floodwatch_model::time::UnixMs;
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize, Serializer};
+
+use super::Victim;
+use crate::net_index::NetIndex;
+use crate::record::Key;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EndedAttack {
+    pub key: Key,
+    pub victim: Victim,
+    pub flooded: Period,
+    /// For how long calm was heard after that.
+    pub calm_ms: u32,
+    pub routers: u32,
+    /// The runs of cold owners that went on when a warm one heard calm.
+    pub overruled: Vec<RunId>,
+}
+
+/// The indexes name an attack by its serial: its place in the queue, plus `forgotten`.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(from = "VecDeque<EndedAttack>")]
+pub struct EndedAttacks {
+    /// In the order in which their ends were recorded.
+    queue: VecDeque<EndedAttack>,
+    forgotten: usize,
+    by_victim_and_end: BTreeSet<(Victim, UnixMs, usize)>,
+    carpets: NetIndex<usize>,
+}
+
+impl EndedAttacks {
+    /// The first to be recorded comes first.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &EndedAttack> + ExactSizeIterator {
+        self.queue.iter()
+    }
+
+    /// Those on exactly this victim that lasted until `since` or later.
+    pub fn on(&self, victim: Victim, since: UnixMs) -> impl Iterator<Item = &EndedAttack> {
+        let later = self.by_victim_and_end.range((victim, since, 0)..);
+        later.take_while(move |(other, ..)| *other == victim).map(|&(.., serial)| self.get(serial))
+    }
+
+    /// Those on the wider prefixes that hold this victim.
+    pub fn around(&self, victim: IpNet) -> impl Iterator<Item = &EndedAttack> {
+        let carpets = self.carpets.around(victim).map(|serial| self.get(serial));
+        carpets.filter(move |attack| attack.victim != Some(victim))
+    }
+
+    fn get(&self, serial: usize) -> &EndedAttack {
+        &self.queue[serial - self.forgotten]
+    }
+
+    pub(super) fn push(&mut self, attack: EndedAttack) {
+        let serial = self.forgotten + self.queue.len();
+        self.by_victim_and_end.insert((attack.victim, attack.flooded.until, serial));
+        if let Some(carpet) = carpet_of(&attack) {
+            self.carpets.insert(carpet, serial);
+        }
+        self.queue.push_back(attack);
+    }
+
+    pub(super) fn forget_oldest(&mut self, count: usize) {
+        for attack in self.queue.drain(..count.min(self.queue.len())) {
+            self.by_victim_and_end.remove(&(attack.victim, attack.flooded.until, self.forgotten));
+            if let Some(carpet) = carpet_of(&attack) {
+                self.carpets.remove(carpet, self.forgotten);
+            }
+            self.forgotten += 1;
+        }
+    }
+
+    pub(super) fn set_back(&mut self, by: Duration) {
+        let mut queue = std::mem::take(&mut self.queue);
+        for attack in &mut queue {
+            attack.flooded = attack.flooded.map(|date| date - by);
+        }
+        *self = queue.into();
+    }
+}
+
+fn carpet_of(attack: &EndedAttack) -> Option<IpNet> {
+    attack.victim.filter(|net| net.prefix_len() < net.max_prefix_len())
+}
+
+impl From<VecDeque<EndedAttack>> for EndedAttacks {
+    fn from(queue: VecDeque<EndedAttack>) -> Self {
+        let mut ended = Self::default();
+        for attack in queue {
+            ended.push(attack);
+        }
+        ended
+    }
+}
+
+impl Serialize for EndedAttacks {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.queue.serialize(serializer)
+    }
+}

@@ -1,0 +1,239 @@
+//! What one region's folds add up to. Applying one costs in proportion to that fold, however many attacks are open,
+//! unless an owner has lapsed or returned, or the clocks were set back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use floodwatch_model::names::VantageId;
+use floodwatch_model::run::{GroupId, Incarnation, Marks, Run, RunId};
+use serde::{Deserialize, Serialize};
+
+use super::{EndedAttacks, Fold, Position, SenderState, Uptime, Victim, VictimEdit, VictimState, WatchLog};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FoldState {
+    position: Position,
+    senders: BTreeMap<Incarnation, SenderState>,
+    victims: BTreeMap<Victim, VictimState>,
+    ended: EndedAttacks,
+    watched: WatchLog,
+    revoked: BTreeMap<VantageId, u64>,
+    #[serde(skip)]
+    index: Index,
+}
+
+/// All of it follows from `victims`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Index {
+    active_runs: BTreeMap<RunId, Victim>,
+    reviews: BTreeSet<(Uptime, Victim)>,
+    handovers: BTreeSet<(GroupId, Victim)>,
+    attacks: usize,
+    waiting: usize,
+}
+
+impl FoldState {
+    /// Of the last fold.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    pub fn senders(&self) -> &BTreeMap<Incarnation, SenderState> {
+        &self.senders
+    }
+
+    /// All zero for a sender that is not known.
+    pub fn marks(&self, sender: Incarnation) -> Marks {
+        self.senders.get(&sender).map(|state| state.marks).unwrap_or_default()
+    }
+
+    pub fn victims(&self) -> &BTreeMap<Victim, VictimState> {
+        &self.victims
+    }
+
+    pub fn ended(&self) -> &EndedAttacks {
+        &self.ended
+    }
+
+    pub fn watched(&self) -> &WatchLog {
+        &self.watched
+    }
+
+    /// The last version of the configuration that withdrew a key which could speak for this router.
+    pub fn revoked_in(&self, vantage: VantageId) -> Option<u64> {
+        self.revoked.get(&vantage).copied()
+    }
+
+    /// The victim of a run that the ledger holds as active.
+    pub fn victim_of(&self, run: RunId) -> Option<Victim> {
+        self.index.active_runs.get(&run).copied()
+    }
+
+    pub fn active_runs_of(&self, owner: Incarnation) -> impl Iterator<Item = (RunId, Victim)> {
+        let runs = self.index.active_runs.range(RunId { by: owner, number: 0 }..);
+        runs.take_while(move |(id, _)| id.by == owner).map(|(&id, &victim)| (id, victim))
+    }
+
+    /// The victims that must be looked at again, the earliest first.
+    pub fn reviews(&self) -> impl Iterator<Item = (Uptime, Victim)> {
+        self.index.reviews.iter().copied()
+    }
+
+    /// The runs that this group's trackers must be told of, for the victims from `first` on.
+    pub fn handovers(&self, group: GroupId, first: Victim) -> impl Iterator<Item = &Run> {
+        let victims =
+            self.index.handovers.range((group, first)..).take_while(move |(other, _)| *other == group);
+        victims.flat_map(|(_, victim)| self.victims[victim].handovers()).filter(move |run| run.group == group)
+    }
+
+    /// How many of the open attacks the fold has begun or taken over.
+    pub fn attacks(&self) -> usize {
+        self.index.attacks
+    }
+
+    /// How many victims have a flood or an end that is not recorded yet. No region reads clear while one has.
+    pub fn waiting(&self) -> usize {
+        self.index.waiting
+    }
+
+    pub(crate) fn apply(&mut self, fold: &Fold) {
+        self.position = fold.position;
+        if fold.set_back_ms > 0 {
+            self.set_back(Duration::from_millis(fold.set_back_ms));
+        }
+        for &(sender, state) in &fold.senders {
+            self.put_sender(sender, state);
+        }
+        for (victim, edit) in &fold.victims {
+            self.edit(*victim, edit);
+        }
+        self.ended.forget_oldest(fold.forgotten as usize);
+        for attack in &fold.ended {
+            self.ended.push(attack.clone());
+        }
+        for &watched in &fold.watched {
+            self.watched.add(watched);
+        }
+        self.revoked.extend(fold.revoked.iter().copied());
+    }
+
+    fn put_sender(&mut self, sender: Incarnation, state: Option<SenderState>) {
+        let Some(new) = state else {
+            self.senders.remove(&sender);
+            return;
+        };
+        let Some(old) = self.senders.insert(sender, new) else { return };
+        if (old.is_live, old.marks.round) == (new.is_live, new.marks.round) {
+            return;
+        }
+        for (id, victim) in self.active_runs_of(sender).collect::<Vec<_>>() {
+            let state = self.victims.get_mut(&victim).expect("an indexed victim is held");
+            // The heartbeats of the old round are about to be forgotten, so the run keeps what they said.
+            for held in
+                state.runs.iter_mut().filter(|held| held.run.id == id && held.round == old.marks.round)
+            {
+                held.told_at = held.told_at.max(old.current_at);
+            }
+            if let Some(planned) = state.progress.review_at.replace(self.position.uptime) {
+                self.index.reviews.remove(&(planned, victim));
+            }
+            self.index.reviews.insert((self.position.uptime, victim));
+        }
+    }
+
+    fn edit(&mut self, victim: Victim, edit: &VictimEdit) {
+        let VictimEdit::Changed { put, removed, progress } = edit else {
+            if let Some(state) = self.victims.remove(&victim) {
+                self.index.remove(victim, &state);
+            }
+            return;
+        };
+        let state = self.victims.entry(victim).or_default();
+        self.index.remove(victim, state);
+        state.runs.retain(|held| !removed.contains(&held.run.id));
+        for new in put {
+            match state.runs.iter_mut().find(|held| held.run.id == new.run.id) {
+                Some(held) => held.clone_from(new),
+                None => {
+                    state.runs.reserve_exact(1);
+                    state.runs.push(new.clone());
+                }
+            }
+        }
+        state.progress.clone_from(progress);
+        self.index.insert(victim, state);
+    }
+
+    fn set_back(&mut self, by: Duration) {
+        for sender in self.senders.values_mut() {
+            sender.current_at = sender.current_at - by;
+        }
+        for state in self.victims.values_mut() {
+            state.progress.attack = state.progress.attack.map(|period| period.map(|date| date - by));
+            for held in &mut state.runs {
+                held.told_at = held.told_at - by;
+                held.run.redate(|date| date - by);
+            }
+        }
+        self.ended.set_back(by);
+        self.watched.forget_after(self.position.at);
+    }
+
+    /// Call it once the state has been read from a checkpoint.
+    pub(crate) fn indexed(self) -> Self {
+        Self { index: Index::of(&self.victims), ..self }
+    }
+
+    pub(crate) fn check_invariants(&self) {
+        assert_eq!(self.index, Index::of(&self.victims), "the index follows from the victims");
+        for (victim, state) in &self.victims {
+            for held in &state.runs {
+                assert_eq!(held.run.victim, *victim);
+                assert!(held.run.is_well_formed(), "{held:?}");
+                assert!(held.run.last_seen_at <= self.position.at, "{held:?} is dated after its fold");
+            }
+            let is_live = |sender| self.senders.get(&sender).is_some_and(|state| state.is_live);
+            let has_owner = state.runs.iter().any(|held| held.run.is_active() && is_live(held.run.id.by));
+            assert!(has_owner || state.progress.review_at.is_some(), "nothing will ever end {state:?}");
+        }
+    }
+}
+
+impl VictimState {
+    fn handovers(&self) -> impl Iterator<Item = &Run> {
+        self.runs.iter().map(|held| &held.run).filter(|run| self.progress.handovers.contains(&run.id))
+    }
+}
+
+impl Index {
+    fn of(victims: &BTreeMap<Victim, VictimState>) -> Self {
+        let mut index = Self::default();
+        for (&victim, state) in victims {
+            index.insert(victim, state);
+        }
+        index
+    }
+
+    fn insert(&mut self, victim: Victim, state: &VictimState) {
+        let active = state.runs.iter().filter(|held| held.run.is_active());
+        self.active_runs.extend(active.map(|held| (held.run.id, victim)));
+        self.reviews.extend(state.progress.review_at.map(|at| (at, victim)));
+        self.handovers.extend(state.handovers().map(|run| (run.group, victim)));
+        self.attacks += usize::from(state.progress.attack.is_some());
+        self.waiting += usize::from(state.progress.waiting_since.is_some());
+    }
+
+    fn remove(&mut self, victim: Victim, state: &VictimState) {
+        for held in state.runs.iter().filter(|held| held.run.is_active()) {
+            self.active_runs.remove(&held.run.id);
+        }
+        if let Some(at) = state.progress.review_at {
+            self.reviews.remove(&(at, victim));
+        }
+        for run in state.handovers() {
+            self.handovers.remove(&(run.group, victim));
+        }
+        self.attacks -= usize::from(state.progress.attack.is_some());
+        self.waiting -= usize::from(state.progress.waiting_since.is_some());
+    }
+}

@@ -1,0 +1,56 @@
+//! All that the fold reads, apart from the batches.
+
+use floodwatch_model::names::RegionName;
+use floodwatch_model::time::{Mono, UnixMs};
+use floodwatch_model::verdict::Evidence;
+use floodwatch_record::folded::FoldState;
+use floodwatch_record::{RegionState, State};
+
+use crate::Roster;
+
+/// The room for one fold, as it is stored. It holds 2,500 new victims that have six witnesses each.
+pub const VERDICT_BYTES: usize = 640 << 10;
+
+#[derive(Clone, Debug)]
+pub struct Context<'a> {
+    pub region: &'a RegionName,
+    pub roster: &'a Roster,
+    pub time: FoldTime,
+    /// What the judges of the region's links say now. It only fills in a verdict's evidence.
+    pub cells: Evidence,
+    /// Whether every cell is calm. A new region gets its first verdict then.
+    pub is_calm: bool,
+    pub room_bytes: usize,
+    pub(super) ledger: &'a State,
+    pub(super) state: &'a RegionState,
+}
+
+/// The time by the clocks of the ledger's members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FoldTime {
+    /// The clock by which the inbox was told of each batch's arrival.
+    pub mono: Mono,
+    pub best: UnixMs,
+    /// The latest that it can be. None if the clocks disagree: attacks still begin then, but none ends.
+    pub latest: Option<UnixMs>,
+}
+
+impl<'a> Context<'a> {
+    /// With the whole room, and no word from the judges of the links.
+    pub fn new(ledger: &'a State, region: &'a RegionName, roster: &'a Roster, time: FoldTime) -> Self {
+        Self {
+            region,
+            roster,
+            time,
+            cells: Evidence::default(),
+            is_calm: false,
+            room_bytes: VERDICT_BYTES,
+            ledger,
+            state: ledger.region(region),
+        }
+    }
+
+    pub(super) fn folds(&self) -> &'a FoldState {
+        self.state.folds()
+    }
+}

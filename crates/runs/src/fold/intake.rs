@@ -1,0 +1,146 @@
+//! Chooses the batches that fit one fold, corrects their dates, and moves their senders' marks.
+
+use std::collections::{BTreeMap, BinaryHeap};
+
+use floodwatch_model::run::{Incarnation, Lane, Marks, RunState, SenderClock, Watched};
+use floodwatch_model::time::{LEASE, UnixMs};
+use floodwatch_record::folded::{Admission, HeldRun, Position, SenderState, Victim};
+
+use super::context::{Context, FoldTime};
+use super::senders::Senders;
+use crate::inbox::Arrival;
+use crate::{IDLE_HEARTBEAT, Inbox, Priority};
+
+/// The most that a held run and its victim's edit take beyond the run itself.
+pub(super) const ROW_BYTES: usize = 64;
+/// About what a begin takes beside its entrances. If it is more, the last victims wait for the next verdict.
+const BEGIN_BYTES: usize = 40;
+/// The lane of changes has this part of the room whatever else waits, so that a campaign starves no heartbeat or end.
+const CHANGES_PART: usize = 4;
+
+/// Which batches to fold, in the order of their numbers in each lane.
+pub(super) fn choose<'a>(context: &Context<'a>, inbox: &'a Inbox, room_bytes: usize) -> Vec<&'a Arrival> {
+    let queues =
+        |lane| -> Vec<Vec<&Arrival>> { foldable(context, inbox, lane).map(Vec::from_iter).collect() };
+    let (new, changes) = (queues(Lane::New), queues(Lane::Changes));
+    let changes_bytes: usize = changes.iter().flatten().map(|arrival| cost_bytes(arrival)).sum();
+    let mut chosen = fitting(largest_first(&new), room_bytes - changes_bytes.min(room_bytes / CHANGES_PART));
+    let left_bytes = room_bytes.saturating_sub(chosen.iter().map(|arrival| cost_bytes(arrival)).sum());
+    chosen.extend(fitting(in_turn(context, changes), left_bytes));
+    chosen
+}
+
+/// For each sender, the batches that could be folded now.
+pub(super) fn foldable<'a>(
+    context: &Context<'a>,
+    inbox: &'a Inbox,
+    lane: Lane,
+) -> impl Iterator<Item = impl Iterator<Item = &'a Arrival>> {
+    let time = context.time;
+    inbox
+        .ready(context.folds(), lane)
+        .map(move |queue| queue.take_while(move |arrival| true_send_time(time, arrival).is_some()))
+}
+
+fn cost_bytes(arrival: &Arrival) -> usize {
+    let runs = arrival.batch.runs.iter();
+    arrival.bytes + runs.map(|run| ROW_BYTES + BEGIN_BYTES + 2 * run.witnesses.len()).sum::<usize>()
+}
+
+/// The first batch, and as many more as fit.
+fn fitting(mut batches: Vec<&Arrival>, room_bytes: usize) -> Vec<&Arrival> {
+    let mut bytes = 0;
+    let fits = |arrival: &&&Arrival| {
+        bytes += cost_bytes(arrival);
+        bytes <= room_bytes
+    };
+    batches.truncate(batches.iter().take_while(fits).count().max(1));
+    batches
+}
+
+/// A batch is as urgent as the most urgent one that waits behind it.
+fn largest_first<'a>(queues: &[Vec<&'a Arrival>]) -> Vec<&'a Arrival> {
+    let mut ranked = BinaryHeap::new();
+    for (sender, queue) in queues.iter().enumerate() {
+        let mut priority = Priority::default();
+        for (place, arrival) in queue.iter().enumerate().rev() {
+            priority = priority.max(arrival.priority);
+            ranked.push((priority, std::cmp::Reverse(place), sender));
+        }
+    }
+    std::iter::from_fn(|| ranked.pop()).map(|(_, place, sender)| queues[sender][place.0]).collect()
+}
+
+/// One batch of each sender in turn, beginning with the sender that has waited longest.
+fn in_turn<'a>(context: &Context, queues: Vec<Vec<&'a Arrival>>) -> Vec<&'a Arrival> {
+    let mut ranked: Vec<_> = queues.into_iter().flat_map(|queue| queue.into_iter().enumerate()).collect();
+    let heard_at = |sender| context.folds().senders().get(&sender).map(|state| state.heard_at);
+    ranked.sort_by_cached_key(|(place, arrival)| (*place, heard_at(arrival.batch.id.sender)));
+    ranked.into_iter().map(|(_, arrival)| arrival).collect()
+}
+
+/// The time nearest to the sender's stamp at which this copy can have left. None if a slow clock cannot be told from a
+/// long delay: the sender's next copy will say, once it has had a receipt.
+fn true_send_time(time: FoldTime, arrival: &Arrival) -> Option<UnixMs> {
+    let SenderClock { sent_at, not_before } = arrival.batch.clock;
+    let Some(latest) = time.latest else { return Some(sent_at) };
+    let arrived_by = latest - time.mono.since(arrival.at);
+    let not_before = not_before.or((sent_at + LEASE >= arrived_by).then_some(sent_at))?;
+    Some(sent_at.max(not_before).min(arrived_by))
+}
+
+/// The date of a fold of these batches. A slow clock can hide in the width of the members' time, so the senders have a
+/// say within that.
+pub(super) fn date(context: &Context, batches: &[&Arrival]) -> UnixMs {
+    let (time, last) = (context.time, context.folds().position().at);
+    let sent_at =
+        batches.iter().filter_map(|arrival| true_send_time(time, arrival)).max().unwrap_or_default();
+    // While the members' clocks disagree, it takes two wrong clocks to date a fold in the future.
+    let is_plausible = sent_at <= time.best.max(last + IDLE_HEARTBEAT + LEASE);
+    match time.latest {
+        Some(_) => last.max(time.best).max(sent_at),
+        None if is_plausible => last.max(sent_at),
+        None => last.max(time.best),
+    }
+}
+
+/// The contents of the chosen batches, on the members' time.
+#[derive(Default)]
+pub(super) struct News {
+    pub runs: BTreeMap<Victim, Vec<HeldRun>>,
+    pub watched: Vec<Watched>,
+}
+
+impl News {
+    pub(super) fn add(&mut self, arrival: &Arrival, time: FoldTime, now: Position, senders: &mut Senders) {
+        let batch = &arrival.batch;
+        let (stamp, truth) =
+            (batch.clock.sent_at, true_send_time(time, arrival).unwrap_or(batch.clock.sent_at));
+        let correct = |date: UnixMs| (date + truth.since(stamp) - stamp.since(truth)).min(now.at);
+        let sender: Incarnation = batch.id.sender;
+
+        let known = senders.get(sender).filter(|state| state.marks.round == batch.id.round);
+        let mut marks =
+            known.map_or(Marks { round: batch.id.round, ..Marks::default() }, |state| state.marks);
+        *marks.of_mut(batch.id.lane) = batch.id.number;
+        let current_at = correct(batch.heartbeat.current_at).max(known.unwrap_or_default().current_at);
+        senders.put(sender, SenderState { marks, heard_at: now.uptime, current_at, is_live: true });
+
+        let watched = batch.heartbeat.watched.iter();
+        self.watched
+            .extend(watched.map(|watched| Watched { period: watched.period.map(correct), ..*watched }));
+        for run in &batch.runs {
+            let mut run = run.clone();
+            if run.id.by == sender {
+                run.redate(correct);
+            } else {
+                // It is from an earlier boot, whose clock had another error. The outbox has corrected that.
+                run.redate(|date| date.min(now.at));
+                run.state = run.state.max(RunState::Unheard);
+            }
+            let told_at = correct(batch.heartbeat.at);
+            let held = HeldRun { run, told_at, round: batch.id.round, admission: Admission::Refused };
+            self.runs.entry(held.run.victim).or_default().push(held);
+        }
+    }
+}

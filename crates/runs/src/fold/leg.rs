@@ -1,0 +1,179 @@
+//! Rules 1 and 2: how long each run's flood lasted, and whether it is over, given the other runs of its leg.
+//!
+//! A run is over when its owner has closed it. One that nobody follows any more is over when any owner of its group has
+//! heard calm after it, for each of its vectors, or after ten minutes. A leg has finished when all its runs are over.
+
+use std::time::Duration;
+
+use floodwatch_model::attack::SILENCE_HOLDS;
+use floodwatch_model::run::{Period, Run, RunState, VectorSet};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, UnixMs};
+use floodwatch_record::folded::{Admission, HeldRun};
+
+use super::senders::Senders;
+use crate::DATING_ERROR;
+
+/// Floods on one victim that lie this close are one attack.
+pub(super) const JOIN_WITHIN: Duration = CALM_BEFORE_CLEAR;
+/// Another run's calm counts only if it reaches this far past a flood, so that an error of dating is no end.
+const CALM_MARGIN: Duration = Duration::from_millis(DATING_ERROR.as_millis() as u64 / 2);
+
+/// In the order in which one holds an attack open against another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    Over,
+    /// Nobody follows the flood, and nobody has heard calm after it.
+    Unowned,
+    /// A live owner follows it.
+    Followed {
+        active_at: UnixMs,
+    },
+}
+
+/// What a run says of the time that its victim was flooded.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Extent {
+    /// The best estimate.
+    pub flooded: Period,
+    /// The flood lasted at least until this.
+    pub sure_until: UnixMs,
+    /// A flood that begins by this is part of the same attack.
+    pub joins_until: UnixMs,
+    /// Zero if no calm was heard.
+    pub calm_until: UnixMs,
+    pub standing: Standing,
+    /// Its owner is cold, and a warm one has heard calm.
+    pub is_overruled: bool,
+}
+
+/// When a run that was still active at `active_at` was last flooded, to within [`DATING_ERROR`] if it ended then.
+pub(crate) fn likely_last_sight(run: &Run, active_at: UnixMs) -> UnixMs {
+    run.last_seen_at.max(active_at - run.end_delay().saturating_sub(DATING_ERROR))
+}
+
+/// The time until which the run's flood is known to have lasted.
+pub(super) fn sure_last_sight(held: &HeldRun, senders: &Senders) -> UnixMs {
+    let run = &held.run;
+    match run.state {
+        RunState::Active => run.last_seen_at.max(senders.active_at(held) - run.end_delay()),
+        // After a restart its last sight is only likely.
+        RunState::Unheard => run.first_seen_at.max(run.last_seen_at - DATING_ERROR),
+        RunState::Closed { .. } | RunState::Absent { .. } => run.last_seen_at,
+    }
+}
+
+impl Extent {
+    /// `all` are the runs on the same victim. A run whose group or prefix has been removed is over at once.
+    pub(super) fn of(
+        held: &HeldRun,
+        all: &[HeldRun],
+        senders: &Senders,
+        now: UnixMs,
+        is_listed: bool,
+    ) -> Self {
+        let run = &held.run;
+        let (active_at, sure_until) = (senders.active_at(held), sure_last_sight(held, senders));
+        let likely_until = if run.is_active() { likely_last_sight(run, active_at) } else { run.last_seen_at };
+        let over = |until: UnixMs, calm_until: UnixMs| {
+            Self::over(Period { from: run.first_seen_at, until }, sure_until, calm_until)
+        };
+        let unfinished =
+            |until, joins_until, standing| Self { joins_until, standing, ..over(until, UnixMs(0)) };
+
+        if let Some(calm) = overruling_calm(run, all) {
+            return Self { is_overruled: true, ..over(likely_until.min(calm.from), calm.until) };
+        }
+        // A tracker that answers a handover was given the baseline, so it is as warm as the run.
+        let may_end =
+            |other: &Run| run.is_cold() || !other.is_cold() || matches!(other.state, RunState::Absent { .. });
+        let calm = first_calm(run, all, likely_until + CALM_MARGIN, may_end);
+        match (run.calm(), calm) {
+            (Some(own), _) => over(likely_until, calm.map_or(own.until, |calm| calm.until.min(own.until))),
+            _ if !is_listed => over(likely_until, UnixMs(0)),
+            _ if senders.follows(held) => {
+                // Its close may be on the way, so another owner's calm limits what it is presumed to reach.
+                let presumed =
+                    calm.map_or(active_at + JOIN_WITHIN, |calm| calm.until.min(active_at + JOIN_WITHIN));
+                unfinished(
+                    sure_until,
+                    presumed.max(sure_until + JOIN_WITHIN),
+                    Standing::Followed { active_at },
+                )
+            }
+            (None, Some(calm)) => over(calm.from.clamp(sure_until, likely_until.max(sure_until)), calm.until),
+            (None, None) if likely_until + SILENCE_HOLDS <= now => {
+                Self { joins_until: likely_until + SILENCE_HOLDS, ..over(likely_until, UnixMs(0)) }
+            }
+            (None, None) => unfinished(likely_until, likely_until + SILENCE_HOLDS, Standing::Unowned),
+        }
+    }
+
+    pub(super) fn over(flooded: Period, sure_until: UnixMs, calm_until: UnixMs) -> Self {
+        let until = flooded.until.max(flooded.from);
+        Self {
+            flooded: Period { until, ..flooded },
+            sure_until: sure_until.min(until),
+            joins_until: calm_until.max(until + JOIN_WITHIN),
+            calm_until,
+            standing: Standing::Over,
+            is_overruled: false,
+        }
+    }
+}
+
+/// The calm that a warm owner heard while this cold one saw a flood.
+fn overruling_calm(run: &Run, all: &[HeldRun]) -> Option<Period> {
+    let is_warm_twin = |other: &Run| run.is_cold() && !other.is_cold() && other.id.by != run.id.by;
+    let calm = first_calm(run, all, run.first_seen_at + CALM_MARGIN, is_warm_twin)?;
+    (run.calm().is_none() || calm.from < run.last_seen_at).then_some(calm)
+}
+
+/// The first calm in the run's group that lasts until `until`, and by which each of its vectors was heard calm.
+fn first_calm(run: &Run, all: &[HeldRun], until: UnixMs, counts: impl Fn(&Run) -> bool) -> Option<Period> {
+    let leg = all.iter().map(|held| &held.run).filter(|other| other.group == run.group && counts(other));
+    let calms = leg.filter_map(|other| Some((other.calm()?, other.vectors)));
+    let mut calms: Vec<_> = calms.filter(|(calm, _)| calm.from < calm.until && until <= calm.until).collect();
+    calms.sort_by_key(|(calm, _)| calm.until);
+    let mut unheard = run.vectors;
+    calms.into_iter().find_map(|(calm, vectors)| {
+        unheard = unheard - vectors;
+        unheard.is_empty().then_some(calm)
+    })
+}
+
+/// Whether the group's trackers must be told of this unfinished run: because nobody as warm follows its flood, or
+/// because a cold owner does, who needs its baseline.
+pub(super) fn needs_handover(held: &HeldRun, all: &[HeldRun], senders: &Senders) -> bool {
+    let run = &held.run;
+    let followers =
+        all.iter().filter(|other| other.admission != Admission::Refused && senders.follows(other));
+    let followers = followers.map(|other| &other.run).filter(|other| other.group == run.group);
+    let as_warm = followers.clone().filter(|other| run.is_cold() || !other.is_cold());
+    let followed: Option<VectorSet> = as_warm.map(|other| other.vectors).reduce(|all, vectors| all | vectors);
+    let lacks_baseline =
+        |other: &Run| other.is_cold() && !run.is_cold() && !(other.vectors & run.vectors).is_empty();
+    followed.is_none_or(|vectors| !(run.vectors - vectors).is_empty())
+        || followers.clone().any(lacks_baseline)
+}
+
+/// The later of two versions of a run, with whatever only the earlier knows.
+pub(super) fn merge(held: &HeldRun, new: HeldRun, senders: &Senders) -> HeldRun {
+    let progress = |held: &HeldRun| match held.run.state {
+        RunState::Active => (0, held.round, held.told_at),
+        RunState::Unheard => (1, 0, held.run.last_seen_at),
+        RunState::Closed { .. } | RunState::Absent { .. } => (2, 0, UnixMs(0)),
+    };
+    if progress(&new) < progress(held) {
+        return held.clone();
+    }
+    let mut merged = HeldRun { admission: held.admission, ..new };
+    if merged.run.state == RunState::Unheard {
+        // It may come from an old disk.
+        if merged.run.last_seen_at < held.run.last_seen_at {
+            merged.run = Run { state: RunState::Unheard, ..held.run.clone() };
+        }
+        merged.run.last_seen_at = merged.run.last_seen_at.max(sure_last_sight(held, senders));
+    }
+    merged.run.first_seen_at = merged.run.first_seen_at.min(held.run.first_seen_at);
+    merged
+}

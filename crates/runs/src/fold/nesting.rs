@@ -1,0 +1,130 @@
+//! Rule 4: how attacks on one victim bear on another's.
+//!
+//! A victim inside a wider attack is an attack of its own, and is only labelled. There are two exceptions, in which
+//! both attacks would be the same packets: another owner's narrower name for a carpet, and a flood on whole links that
+//! victims explain. Those are recorded only for the time that the other attack does not cover.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwatch_model::run::{Period, Run};
+use floodwatch_record::Key;
+use floodwatch_record::folded::{HeldRun, Victim, VictimState};
+use ipnet::IpNet;
+
+use super::context::Context;
+use super::leg::JOIN_WITHIN;
+use super::timeline::{Cover, FOR_EVER};
+use super::verdict::Draft;
+
+/// A victim's attack explains a flood on whole links if they began this close together.
+const COINCIDENCE: Duration = Duration::from_secs(5);
+/// So many of the attacks that ended last, and of the open ones that could explain such a flood, are asked.
+const MAX_ASKED: usize = 4096;
+
+/// What is recorded, with the verdict that is being drafted.
+#[derive(Clone, Copy)]
+pub(super) struct Recorded<'a> {
+    pub context: &'a Context<'a>,
+    pub draft: &'a Draft<'a>,
+}
+
+impl Recorded<'_> {
+    /// Of an attack that was open before this verdict, or begins in it.
+    fn cover(self, key: Key) -> Cover {
+        let open = || Cover {
+            period: Period { from: self.draft.attack(key).began, until: FOR_EVER },
+            calm: Duration::ZERO,
+        };
+        self.draft.ended().get(&key).map_or_else(open, Cover::from)
+    }
+
+    /// The attacks on wider prefixes, open and ended.
+    fn around(self, victim: IpNet) -> impl Iterator<Item = (Victim, Key, Cover)> {
+        let recent =
+            self.draft.around(victim).map(move |key| (self.draft.attack(key).victim, key, self.cover(key)));
+        recent.chain(
+            self.context
+                .folds()
+                .ended()
+                .around(victim)
+                .map(|attack| (attack.victim, attack.key, attack.into())),
+        )
+    }
+
+    /// The narrowest wider attack that went on during this flood.
+    pub(super) fn within(self, victim: Victim, flooded: Period) -> Option<Key> {
+        let victim = victim?;
+        let during = self.around(victim).filter(|(.., cover)| cover.period.overlaps(flooded));
+        let (wider, key, _) =
+            during.max_by_key(|&(wider, key, _)| (wider.map(|net| net.prefix_len()), key))?;
+        self.context.roster.share_a_prefix(wider?, victim).then_some(key)
+    }
+
+    /// The times in which the carpet stands for its narrower name.
+    pub(super) fn covers_of_carpet(self, carpet: IpNet, alias: IpNet) -> Vec<Cover> {
+        self.around(alias).filter(|&(wider, ..)| wider == Some(carpet)).map(|(.., cover)| cover).collect()
+    }
+
+    /// The times in which victims' attacks explain this run on whole links. One that began at another time must come
+    /// through a good share of the links' witnesses: a quarter for their attack not to begin, and half for it to end.
+    pub(super) fn covers_of_links(self, run: &Run, all: &[HeldRun], is_open: bool) -> Vec<Cover> {
+        let mut cells = BTreeMap::new();
+        for other in all {
+            let routers: &mut u32 = cells.entry(other.run.group).or_default();
+            *routers = other.run.routers.max(*routers);
+        }
+        let enough = cells.into_values().fold(0, u32::saturating_add) / if is_open { 2 } else { 4 };
+        let onset = Period { from: run.first_seen_at - COINCIDENCE, until: run.first_seen_at + COINCIDENCE };
+        let coincides = |cover: &Cover| onset.from <= cover.period.from && cover.period.from <= onset.until;
+
+        let index = self.context.state.open_index();
+        let open = index.begun_in(onset).take(MAX_ASKED).chain(index.through(enough).take(MAX_ASKED));
+        let recent = open.chain(self.draft.begun()).filter(|&key| self.is_followed_victim(key));
+        let recent = recent.map(|key| (self.cover(key), self.draft.profile(key).routers));
+        let ended = self
+            .context
+            .folds()
+            .ended()
+            .iter()
+            .rev()
+            .take(MAX_ASKED)
+            .filter(|attack| attack.victim.is_some());
+        let asked = recent.chain(ended.map(|attack| (attack.into(), attack.routers)));
+        let explaining = asked.filter(|(cover, routers)| {
+            cover.period.until >= onset.from && (coincides(cover) || *routers >= enough)
+        });
+        // The victim was only confirmed later, so the time before it is no attack of its own.
+        let from_onset = |(mut cover, _): (Cover, u32)| {
+            if coincides(&cover) && !is_open {
+                cover.period.from = onset.from;
+            }
+            cover
+        };
+        explaining.map(from_onset).collect()
+    }
+
+    /// An attack that only silence holds open explains nothing.
+    fn is_followed_victim(self, key: Key) -> bool {
+        let victim = self.draft.attack(key).victim;
+        let is_followed = |state: &VictimState| {
+            state
+                .runs
+                .iter()
+                .any(|held| held.run.is_active() && !state.progress.handovers.contains(&held.run.id))
+        };
+        let is_old = self.context.state.open().contains_key(&key) && !self.draft.ended().contains_key(&key);
+        victim.is_some() && (!is_old || self.context.folds().victims().get(&victim).is_some_and(is_followed))
+    }
+}
+
+/// Whether the run is a narrower name for the carpet that other owners follow with these runs.
+pub(super) fn is_alias(run: &Run, carpet_runs: &[HeldRun]) -> bool {
+    let leg = || carpet_runs.iter().map(|held| &held.run).filter(|other| other.group == run.group);
+    let is_same_flood = |other: &Run| {
+        !(other.vectors & run.vectors).is_empty()
+            && other.first_seen_at <= run.first_seen_at + JOIN_WITHIN
+            && run.first_seen_at <= other.first_seen_at + JOIN_WITHIN
+    };
+    leg().any(is_same_flood) && leg().all(|other| other.id.by.owner != run.id.by.owner)
+}

@@ -1,0 +1,171 @@
+//! Adds up the runs of one attack: its vectors, its entrances and both its sizes.
+//!
+//! Each sample counts for one run of its owner, so an owner's runs in a group add up. The owners of a group read the
+//! same routers, so the largest counts. Cells share no packet and add up, but a guard sees the cells' packets again.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use floodwatch_model::attack::MAX_ENTRANCES;
+use floodwatch_model::ids::GroupId;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::run::{MAX_SOURCE_PORTS, Period, Run, Size, VectorSet};
+use floodwatch_model::time::UnixMs;
+use floodwatch_record::Profile;
+
+use super::leg::{Extent, Standing};
+
+/// By how much two cells can differ in dating one moment of an abrupt flood.
+const SKEW: Duration = Duration::from_millis(100);
+/// A peak gets a verdict when it has risen by more than this. The outbox limits how often that can be.
+const RECORDED_GROWTH_PERCENT: u64 = 5;
+
+/// The runs of one attack, sorted by group and owner.
+pub(super) struct Parts<'a> {
+    runs: Vec<(&'a Run, Extent)>,
+    flooded: Period,
+}
+
+impl<'a> Parts<'a> {
+    pub(super) fn new(mut runs: Vec<(&'a Run, Extent)>, flooded: Period) -> Self {
+        runs.sort_by_key(|(run, _)| (run.group, run.id));
+        runs.dedup_by_key(|(run, _)| run.id);
+        Self { runs, flooded }
+    }
+
+    pub(super) fn runs(&self) -> impl Iterator<Item = &'a Run> {
+        self.runs.iter().map(|&(run, _)| run)
+    }
+
+    fn groups(&self) -> impl Iterator<Item = &[(&'a Run, Extent)]> {
+        self.runs.chunk_by(|(one, _), (other, _)| one.group == other.group)
+    }
+
+    /// Nothing that has been recorded is taken back.
+    pub(super) fn profile(&self, recorded: &Profile) -> Profile {
+        let known = VectorSet::from_iter(recorded.vectors.iter().copied());
+        let mut source_ports = BTreeSet::from_iter(recorded.source_ports.iter().copied());
+        for &port in self.runs().flat_map(|run| &run.source_ports) {
+            if source_ports.len() < MAX_SOURCE_PORTS {
+                source_ports.insert(port);
+            }
+        }
+        let peak = self.peak(|extent| extent.sure_until).max(size_of(recorded));
+        let routers = |group: &[(&Run, Extent)]| group.iter().map(|(run, _)| run.routers).max().unwrap_or(0);
+        Profile {
+            vectors: self.runs().fold(known, |all, run| all | run.vectors).iter().collect(),
+            source_ports: source_ports.into_iter().collect(),
+            routers: self.over_groups(routers, u32::saturating_add, u32::max).max(recorded.routers),
+            entrances: self.entrances(&recorded.entrances),
+            peak: peak.sure,
+            reported_peak: Some(peak.max(Size { reported: peak.sure, ..peak }).reported),
+        }
+    }
+
+    /// Whether the peak would get a verdict if the followed runs were known to be flooded still. Their owners' next
+    /// heartbeats will tell.
+    pub(super) fn may_outgrow(&self, profile: &Profile) -> bool {
+        let presumed_until = |extent: &Extent| match extent.standing {
+            Standing::Followed { .. } => UnixMs(u64::MAX),
+            Standing::Over | Standing::Unowned => extent.sure_until,
+        };
+        self.runs.len() > 1 && self.peak(presumed_until).exceeds(size_of(profile), RECORDED_GROWTH_PERCENT)
+    }
+
+    /// Whether `profile` is worth a verdict after `recorded`.
+    pub(super) fn outgrows(&self, profile: &Profile, recorded: &Profile) -> bool {
+        let is_among = |group: &[(&Run, Extent)], entrances: &[VantageId]| {
+            group
+                .iter()
+                .flat_map(|(run, _)| &run.witnesses)
+                .any(|witness| entrances.contains(&witness.vantage))
+        };
+        profile.vectors.len() > recorded.vectors.len()
+            || profile.source_ports.len() > recorded.source_ports.len()
+            || profile.routers > recorded.routers
+            || size_of(profile).exceeds(size_of(recorded), RECORDED_GROWTH_PERCENT)
+            || self
+                .groups()
+                .any(|group| is_among(group, &profile.entrances) && !is_among(group, &recorded.entrances))
+    }
+
+    /// The largest sum at one moment. A sum can rise only when a run begins or its size changes.
+    fn peak(&self, until: impl Fn(&Extent) -> UnixMs) -> Size {
+        let moments =
+            self.runs.iter().flat_map(|(run, extent)| run.sizes.changes().chain([extent.flooded.from]));
+        let sums = moments.map(|at| self.size_at(at.clamp(self.flooded.from, self.flooded.until), &until));
+        // A run that another attack shares may have had its peak there.
+        let whole = self.runs.iter().filter(|(_, extent)| self.flooded.hull(extent.flooded) == self.flooded);
+        sums.chain(whole.map(|(run, _)| run.sizes.peak())).fold(Size::default(), Size::max)
+    }
+
+    fn size_at(&self, at: UnixMs, until: impl Fn(&Extent) -> UnixMs) -> Size {
+        // It began about then, or lasted through it. So a flood that moves to another cell is not counted in both.
+        let is_flooded = |extent: &Extent| {
+            extent.flooded.from <= at && (at <= extent.flooded.from + SKEW || at + SKEW < until(extent))
+        };
+        let of_owner = |runs: &[(&Run, Extent)]| {
+            runs.iter()
+                .filter(|(_, extent)| is_flooded(extent))
+                .map(|(run, _)| run.sizes.at(at))
+                .sum::<Size>()
+        };
+        let of_group = |group: &[(&Run, Extent)]| {
+            let owners = group.chunk_by(|(one, _), (other, _)| one.id.by == other.id.by);
+            owners.map(of_owner).fold(Size::default(), Size::max)
+        };
+        let lasting =
+            self.runs.iter().filter(|(_, extent)| extent.flooded.overlaps(Period { from: at, until: at }));
+        lasting
+            .map(|(run, _)| run.sizes.at(at))
+            .fold(self.over_groups(of_group, |sum, size| sum + size, Size::max), Size::max)
+    }
+
+    /// The sum of the cells' figures, or a guard's if that is larger.
+    fn over_groups<T: Default>(
+        &self,
+        figure: impl Fn(&[(&Run, Extent)]) -> T,
+        add: fn(T, T) -> T,
+        max: fn(T, T) -> T,
+    ) -> T {
+        let (mut cells, mut guards) = (T::default(), T::default());
+        for group in self.groups() {
+            match group[0].0.group {
+                GroupId::Cell(_) => cells = add(cells, figure(group)),
+                GroupId::Guard(_) => guards = max(guards, figure(group)),
+            }
+        }
+        max(cells, guards)
+    }
+
+    /// The loudest first. Each group keeps its own loudest, so that every place which the flood reaches is listed.
+    fn entrances(&self, recorded: &[VantageId]) -> Vec<VantageId> {
+        let mut loudness: BTreeMap<_, _> = recorded.iter().map(|&vantage| (vantage, 0)).collect();
+        for witness in self.runs().flat_map(|run| &run.witnesses) {
+            let pps = loudness.entry(witness.vantage).or_default();
+            *pps = witness.pps.max(*pps);
+        }
+        let mut entrances = Vec::from_iter(loudness);
+        if entrances.len() > MAX_ENTRANCES {
+            let loudest = |group: &[(&Run, Extent)]| {
+                Some(
+                    group
+                        .iter()
+                        .flat_map(|(run, _)| &run.witnesses)
+                        .max_by_key(|witness| witness.pps)?
+                        .vantage,
+                )
+            };
+            let kept: Vec<_> = self.groups().filter_map(loudest).collect();
+            entrances.sort_by_key(|&(vantage, pps)| Reverse((kept.contains(&vantage), pps)));
+            entrances.truncate(MAX_ENTRANCES);
+        }
+        entrances.sort_by_key(|&(_, pps)| Reverse(pps));
+        entrances.into_iter().map(|(vantage, _)| vantage).collect()
+    }
+}
+
+fn size_of(profile: &Profile) -> Size {
+    Size { sure: profile.peak, reported: profile.reported_peak.unwrap_or(profile.peak) }
+}

@@ -1,0 +1,357 @@
+//! Decides what to record for one victim, from the runs that are held for it.
+//!
+//! A flood that goes on is recorded at once. All else may wait a little for evidence that is on its way, because a
+//! verdict cannot be taken back.
+
+use std::time::Duration;
+
+use floodwatch_model::attack::Basis;
+use floodwatch_model::ids::GroupId;
+use floodwatch_model::run::{Period, RunId, RunState};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, TICK};
+use floodwatch_record::folded::{Admission, HeldRun, Position, Progress, Victim};
+use floodwatch_record::{Begin, Profile};
+use serde::Serialize;
+
+use super::leg::{Extent, Standing, needs_handover};
+use super::nesting::Recorded;
+use super::profile::Parts;
+use super::senders::Senders;
+use super::timeline::{Cover, FOR_EVER, LONGEST_CALM, Stretch, Timeline};
+use crate::{DATING_ERROR, LIVE_FOR};
+
+/// Word that is older than this comes from an outage or a backlog. If it is younger, no owner can have heard an end since.
+const FRESH_FOR: Duration = CALM_BEFORE_CLEAR;
+/// How long late word of an end waits for that of the other owners, who come back at about the same time.
+const GATHER_FOR: Duration = Duration::from_secs(1);
+/// A victim that waits for a heartbeat, or for another attack's end, is looked at this often.
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
+/// One that waits for its ten minutes, or for the removal of its group or prefix, is looked at this often.
+const UNOWNED_REVIEW_EVERY: Duration = Duration::from_secs(10);
+/// How many past attacks on one victim a verdict takes.
+const MAX_PAST_ATTACKS: usize = 32;
+/// An open attack lets go of its oldest closed runs when it has more than this.
+const MAX_RUNS: usize = 64;
+
+/// What a verdict says of the victim.
+#[derive(Debug)]
+pub(super) enum Event {
+    Opens(Begin),
+    Changes(Profile),
+    Ends(Ending, Profile),
+    /// An attack was over before it could be recorded.
+    Passed(Begin, Ending),
+}
+
+#[derive(Debug, Serialize)]
+pub(super) struct Ending {
+    pub flooded: Period,
+    pub calm_ms: u32,
+    pub overruled: Vec<RunId>,
+}
+
+pub(super) struct Outcome {
+    pub events: Vec<Event>,
+    /// For each run, whether it is still needed.
+    pub keeps: Vec<bool>,
+    pub progress: Progress,
+}
+
+pub(super) struct Review<'a> {
+    recorded: Recorded<'a>,
+    senders: &'a Senders<'a>,
+    now: Position,
+    victim: Victim,
+    runs: &'a [HeldRun],
+    /// For each run. None if it says nothing of a flood.
+    extents: Vec<Option<Extent>>,
+    /// For how long something has waited to be recorded.
+    waited: Duration,
+    is_waiting: bool,
+    review_after: Option<Duration>,
+    outcome: Outcome,
+}
+
+impl<'a> Review<'a> {
+    pub(super) fn decide(
+        recorded: Recorded<'a>,
+        senders: &'a Senders<'a>,
+        now: Position,
+        victim: Victim,
+        runs: &'a [HeldRun],
+        before: &Progress,
+    ) -> Outcome {
+        let waiting_since = before.waiting_since.unwrap_or(now.uptime);
+        // The two disagree only after a slot was lost.
+        let open = recorded.context.state.key_of(victim).map(|key| recorded.draft.attack(key).began);
+        let attack = open.map(|began| before.attack.unwrap_or(Period { from: began, until: began }));
+        let keeps = runs.iter().map(|held| senders.follows(held)).collect();
+        let mut review = Self {
+            recorded,
+            senders,
+            now,
+            victim,
+            runs,
+            extents: Vec::with_capacity(runs.len()),
+            waited: now.uptime.since(waiting_since),
+            is_waiting: false,
+            review_after: None,
+            outcome: Outcome {
+                events: Vec::new(),
+                keeps,
+                progress: Progress { attack, ..Progress::default() },
+            },
+        };
+        let stretches = review.lay_out();
+        review.record(&stretches);
+        review.keep_answers();
+        review.outcome.progress.waiting_since = review.is_waiting.then_some(waiting_since);
+        review.outcome.progress.review_at = review.review_after.map(|wait| now.uptime + wait);
+        review.outcome
+    }
+
+    fn review_in(&mut self, wait: Duration) {
+        self.review_after = Some(self.review_after.map_or(wait, |other| other.min(wait)));
+    }
+
+    /// What is awaited mostly comes within a tick or two, so the reviews begin close together.
+    fn await_evidence(&mut self) {
+        self.is_waiting = true;
+        self.review_in(self.waited.clamp(TICK, REVIEW_EVERY));
+    }
+
+    /// Says whether it has waited that long.
+    fn wait_for(&mut self, wait: Duration) -> bool {
+        if self.waited < wait {
+            self.is_waiting = true;
+            self.review_in(wait - self.waited);
+        }
+        self.waited >= wait
+    }
+
+    fn lay_out(&mut self) -> Vec<Stretch> {
+        let context = self.recorded.context;
+        let first = self.runs.iter().map(|held| held.run.first_seen_at).min().unwrap_or(self.now.at);
+        let ended = context.folds().ended().on(self.victim, first - DATING_ERROR);
+        let (mut covers, mut overruled) = (Vec::new(), Vec::<RunId>::new());
+        for attack in ended {
+            covers.push(Cover::from(attack));
+            overruled.extend(&attack.overruled);
+        }
+        let mut timeline = Timeline::new(self.outcome.progress.attack, covers);
+        for (place, held) in self.runs.iter().enumerate() {
+            let run = &held.run;
+            let is_refused = held.admission == Admission::Refused;
+            if is_refused && self.senders.follows(held) {
+                self.review_in(REVIEW_EVERY);
+            }
+            let is_void = matches!(run.state, RunState::Absent { .. })
+                || (run.is_cold() && overruled.contains(&run.id));
+            let is_listed = context.roster.lists(context.region, run);
+            let extent = (!is_refused && !is_void)
+                .then(|| Extent::of(held, self.runs, self.senders, self.now.at, is_listed));
+            self.extents.push(extent);
+            if let Some(extent) = extent {
+                self.lay_out_run(&mut timeline, place, extent);
+            }
+        }
+        timeline.into_stretches()
+    }
+
+    fn lay_out_run(&mut self, timeline: &mut Timeline, place: usize, mut extent: Extent) {
+        let held = &self.runs[place];
+        let covers = match (self.victim, held.admission) {
+            (None, _) => {
+                self.recorded.covers_of_links(&held.run, self.runs, self.outcome.progress.attack.is_some())
+            }
+            (Some(alias), Admission::AliasOf(carpet)) => self.recorded.covers_of_carpet(carpet, alias),
+            (Some(_), _) => Vec::new(),
+        };
+        let is_under_open_attack = covers.iter().any(|cover| cover.period.until == FOR_EVER);
+        if is_under_open_attack && matches!(extent.standing, Standing::Followed { .. }) {
+            // It gives way at once, without waiting for a heartbeat to show that it lasted until that attack.
+            extent.flooded.until = extent.joins_until.min(self.now.at);
+        }
+        if timeline.add(place, &held.run, extent, covers) {
+            return;
+        }
+        if is_under_open_attack {
+            // That attack may yet turn out to have ended before this flood did.
+            if extent.flooded.until + 2 * LONGEST_CALM > self.now.at || self.outcome.keeps[place] {
+                self.outcome.keeps[place] = true;
+                self.review_in(if self.victim.is_none() { REVIEW_EVERY } else { UNOWNED_REVIEW_EVERY });
+            }
+        } else if matches!(extent.standing, Standing::Followed { .. }) {
+            // Its owner will either close it, or show that the flood has outlasted the ended attack.
+            self.await_evidence();
+        }
+    }
+
+    fn is_fresh(&self, stretch: &Stretch) -> bool {
+        stretch.extent.standing >= Standing::Followed { active_at: self.now.at - FRESH_FOR }
+    }
+
+    fn record(&mut self, stretches: &[Stretch]) {
+        let fresh = stretches.iter().rposition(|stretch| !stretch.is_open && self.is_fresh(stretch));
+        // An unfinished stretch may yet reach the later ones.
+        let unfinished = stretches.iter().position(|stretch| !stretch.is_over()).unwrap_or(stretches.len());
+        let mut unrecorded = Vec::new();
+        for (place, stretch) in stretches.iter().enumerate() {
+            let has_room = self.outcome.events.len() < MAX_PAST_ATTACKS;
+            if stretch.is_open {
+                self.go_on(stretch, fresh.is_some());
+            } else if place < unfinished && has_room && self.may_end(stretch, false) && self.may_begin() {
+                let begin = self.begin_of(stretch);
+                self.outcome.events.push(Event::Passed(begin, self.ending_of(stretch)));
+            } else {
+                unrecorded.push(place);
+            }
+        }
+        let overdue = || unrecorded.iter().copied().find(|&place| self.is_overdue(&stretches[place]));
+        let opening =
+            fresh.or_else(overdue).filter(|_| self.outcome.progress.attack.is_none() && self.may_begin());
+        for place in unrecorded {
+            let stretch = &stretches[place];
+            self.hold(stretch);
+            if Some(place) == opening {
+                self.open(stretch);
+            } else if !stretch.is_over() || !self.is_waiting {
+                self.await_evidence();
+            }
+        }
+    }
+
+    /// A flood that nobody is known to follow may be over, and should then never be open. But silence is no end, so it
+    /// is opened once a tracker has had the time to adopt it and hear calm.
+    fn is_overdue(&self, stretch: &Stretch) -> bool {
+        let end_delay = stretch.runs.iter().map(|&place| self.runs[place].run.end_delay()).max();
+        !stretch.is_over() && self.waited >= LIVE_FOR + end_delay.unwrap_or_default().min(LONGEST_CALM)
+    }
+
+    /// Beside victims' floods, one on whole links waits for the victim that may explain it.
+    fn may_begin(&mut self) -> bool {
+        let folds = self.recorded.context.folds();
+        let has_others =
+            || self.recorded.draft.open_count() > 0 || folds.victims().keys().any(Option::is_some);
+        let is_late = !self.runs.iter().any(|held| self.senders.follows(held));
+        self.victim.is_some() || !has_others() || self.wait_for(GATHER_FOR * if is_late { 2 } else { 1 })
+    }
+
+    fn may_end(&mut self, stretch: &Stretch, is_pressed: bool) -> bool {
+        if self.recorded.context.time.latest.is_none() {
+            self.await_evidence();
+            return false;
+        }
+        is_pressed || stretch.extent.joins_until + FRESH_FOR >= self.now.at || self.wait_for(GATHER_FOR)
+    }
+
+    fn open(&mut self, stretch: &Stretch) {
+        let begin = self.begin_of(stretch);
+        if self.parts(stretch).may_outgrow(&begin.profile) {
+            self.review_in(REVIEW_EVERY);
+        }
+        self.outcome.progress.attack = Some(Period { from: begin.began, until: begin.began });
+        self.outcome.events.push(Event::Opens(begin));
+    }
+
+    /// Ends the open attack, or brings it up to date.
+    fn go_on(&mut self, stretch: &Stretch, is_pressed: bool) {
+        let key = self.recorded.context.state.key_of(self.victim).expect("the stretch is of an open attack");
+        let recorded = self.recorded.draft.profile(key);
+        let parts = self.parts(stretch);
+        let profile = parts.profile(recorded);
+        if stretch.is_over() && self.may_end(stretch, is_pressed) {
+            self.outcome.progress.attack = None;
+            return self.outcome.events.push(Event::Ends(self.ending_of(stretch), profile));
+        }
+        self.hold(stretch);
+        self.let_go_of_old_runs(stretch);
+        if parts.may_outgrow(&profile) {
+            self.review_in(REVIEW_EVERY);
+        }
+        if parts.outgrows(&profile, recorded) {
+            self.outcome.events.push(Event::Changes(profile));
+        }
+    }
+
+    /// Keeps the runs of a stretch that has not been recorded to its end.
+    fn hold(&mut self, stretch: &Stretch) {
+        for &place in &stretch.runs {
+            self.outcome.keeps[place] = true;
+            let (held, standing) = (&self.runs[place], self.extent(place).standing);
+            if standing != Standing::Over && needs_handover(held, self.runs, self.senders) {
+                self.outcome.progress.handovers.push(held.run.id);
+            }
+            if standing == Standing::Unowned {
+                self.review_in(UNOWNED_REVIEW_EVERY);
+            }
+        }
+    }
+
+    /// An attack of days may have any number of runs. While one has no owner, what it joins is not certain yet.
+    fn let_go_of_old_runs(&mut self, stretch: &Stretch) {
+        let is_unowned = |&place: &usize| self.extent(place).standing == Standing::Unowned;
+        if stretch.runs.len() <= MAX_RUNS || stretch.runs.iter().any(is_unowned) {
+            return;
+        }
+        let kept_from = self.extent(stretch.runs[stretch.runs.len() - MAX_RUNS / 2]).flooded.from;
+        for &place in &stretch.runs {
+            let extent = self.extent(place);
+            if extent.standing == Standing::Over && extent.joins_until < kept_from {
+                self.outcome.keeps[place] = self.senders.follows(&self.runs[place]);
+            }
+        }
+        if let Some(attack) = &mut self.outcome.progress.attack {
+            attack.until = attack.until.max(kept_from);
+        }
+    }
+
+    /// The answer to a handover is needed for as long as a run that it has ended.
+    fn keep_answers(&mut self) {
+        let kept = self.runs.iter().zip(&self.outcome.keeps).filter(|(_, is_kept)| **is_kept);
+        let is_needed =
+            kept.into_iter().any(|(held, _)| held.run.calm().is_none() && !self.senders.follows(held));
+        for (held, is_kept) in self.runs.iter().zip(&mut self.outcome.keeps) {
+            *is_kept |= is_needed && matches!(held.run.state, RunState::Absent { .. });
+        }
+    }
+
+    fn extent(&self, place: usize) -> Extent {
+        self.extents[place].expect("each run of a stretch has an extent")
+    }
+
+    fn parts(&self, stretch: &Stretch) -> Parts<'a> {
+        let runs = stretch.runs.iter().map(|&place| (&self.runs[place].run, self.extent(place)));
+        Parts::new(runs.collect(), stretch.extent.flooded)
+    }
+
+    fn ending_of(&self, stretch: &Stretch) -> Ending {
+        let Extent { flooded, calm_until, .. } = stretch.extent;
+        let overruled = stretch.runs.iter().filter(|&&place| self.extent(place).is_overruled);
+        Ending {
+            flooded,
+            calm_ms: calm_until.since(flooded.until).as_millis().try_into().unwrap_or(u32::MAX),
+            overruled: overruled.map(|&place| self.runs[place].run.id).collect(),
+        }
+    }
+
+    fn begin_of(&self, stretch: &Stretch) -> Begin {
+        let (parts, flooded) = (self.parts(stretch), stretch.extent.flooded);
+        let basis = match self.victim {
+            None => Basis::Links,
+            Some(_) if parts.runs().any(|run| matches!(run.group, GroupId::Guard(_))) => Basis::Guard,
+            Some(_) => Basis::Cell,
+        };
+        // A flood that goes on is inside a wider attack only if that one does too.
+        let during = if stretch.is_over() { flooded } else { Period { from: FOR_EVER, until: FOR_EVER } };
+        Begin {
+            victim: self.victim,
+            customer: self.recorded.context.roster.customer(self.victim),
+            basis,
+            is_slow: parts.runs().all(|run| run.is_slow),
+            began: flooded.from,
+            profile: parts.profile(&Profile::default()),
+            within: self.recorded.within(self.victim, during),
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! Which owners are live, and until when their heartbeats speak for their runs.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwatch_model::run::{Incarnation, Marks};
+use floodwatch_model::time::UnixMs;
+use floodwatch_record::folded::{FoldState, HeldRun, Position, SenderState, Uptime};
+
+use crate::LIVE_FOR;
+
+/// A sender with no active run is forgotten after this. If it returns, it only has to start a new round.
+const FORGET_AFTER: Duration = Duration::from_secs(3600);
+
+/// The ledger's senders, with this fold's changes on top.
+pub(super) struct Senders<'a> {
+    state: &'a FoldState,
+    edits: BTreeMap<Incarnation, Option<SenderState>>,
+}
+
+impl<'a> Senders<'a> {
+    pub(super) fn new(state: &'a FoldState) -> Self {
+        Self { state, edits: BTreeMap::new() }
+    }
+
+    pub(super) fn get(&self, sender: Incarnation) -> Option<SenderState> {
+        self.edits.get(&sender).copied().unwrap_or_else(|| self.state.senders().get(&sender).copied())
+    }
+
+    pub(super) fn put(&mut self, sender: Incarnation, state: SenderState) {
+        self.edits.insert(sender, Some(state));
+    }
+
+    /// Call it once the batches have been taken.
+    pub(super) fn expire(&mut self, now: Position) {
+        for (&sender, state) in self.state.senders() {
+            if lapses_at(self.state, sender).is_some_and(|at| at <= now.uptime) {
+                self.edits.entry(sender).or_insert(Some(SenderState { is_live: false, ..*state }));
+            } else if state.current_at + FORGET_AFTER < now.at
+                && self.state.active_runs_of(sender).next().is_none()
+            {
+                self.edits.entry(sender).or_insert(None);
+            }
+        }
+    }
+
+    /// Whether the run is active, and its owner would tell of its end.
+    pub(super) fn follows(&self, held: &HeldRun) -> bool {
+        let sender = self.get(held.run.id.by);
+        held.run.is_active() && sender.is_some_and(|state| state.is_live && state.marks.round == held.round)
+    }
+
+    /// The last time at which an active run is known to have been so.
+    pub(super) fn active_at(&self, held: &HeldRun) -> UnixMs {
+        let states =
+            self.get(held.run.id.by).into_iter().chain(self.state.senders().get(&held.run.id.by).copied());
+        let heartbeats = states.filter(|state| state.marks.round == held.round).map(|state| state.current_at);
+        heartbeats.fold(held.told_at, UnixMs::max)
+    }
+
+    /// The ledger lets go of an active run. Only changes travel, so an owner that was merely cut off would never mention
+    /// it again. A new round makes it.
+    pub(super) fn on_abandoned(&mut self, held: &HeldRun) {
+        if let Some(state) = self.get(held.run.id.by).filter(|state| state.marks.round == held.round) {
+            let marks = Marks { round: held.round.saturating_add(1), ..Marks::default() };
+            self.put(held.run.id.by, SenderState { marks, ..state });
+        }
+    }
+
+    pub(super) fn into_edits(self) -> Vec<(Incarnation, Option<SenderState>)> {
+        self.edits.into_iter().collect()
+    }
+}
+
+/// When the sender's silence begins to matter.
+pub(super) fn lapses_at(state: &FoldState, sender: Incarnation) -> Option<Uptime> {
+    let live = state.senders().get(&sender).filter(|state| state.is_live)?;
+    state.active_runs_of(sender).next().map(|_| live.heard_at + LIVE_FOR)
+}

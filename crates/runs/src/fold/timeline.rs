@@ -1,0 +1,157 @@
+//! Rules 3 and 5: lays one victim's runs out in time, takes away what is recorded already, and joins the rest.
+//!
+//! It is worked out anew from the held runs whenever one of them changes. So the order in which runs arrive decides
+//! nothing until a verdict is written.
+
+use std::time::Duration;
+
+use floodwatch_model::run::{Period, Run};
+use floodwatch_model::time::UnixMs;
+use floodwatch_record::folded::EndedAttack;
+
+use super::leg::{Extent, Standing};
+use crate::DATING_ERROR;
+
+/// The longest calm that an end needs, and so the longest gap between a flood's samples.
+pub(super) const LONGEST_CALM: Duration = Duration::from_secs(15);
+/// The longest window in which a tracker counts samples, and so the furthest that it dates a flood back.
+const LONGEST_WINDOW: Duration = Duration::from_secs(10);
+pub(super) const FOR_EVER: UnixMs = UnixMs(u64::MAX);
+
+/// Time for which a recorded attack already speaks.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Cover {
+    /// It lasts [`FOR_EVER`] while that attack is open.
+    pub period: Period,
+    pub calm: Duration,
+}
+
+impl From<&EndedAttack> for Cover {
+    fn from(attack: &EndedAttack) -> Self {
+        Self { period: attack.flooded, calm: Duration::from_millis(attack.calm_ms.into()) }
+    }
+}
+
+/// A stretch of flooding that is one attack, or will be.
+#[derive(Clone, Debug)]
+pub(super) struct Stretch {
+    pub extent: Extent,
+    /// Places among the victim's runs.
+    pub runs: Vec<usize>,
+    /// Whether it is the victim's open attack.
+    pub is_open: bool,
+}
+
+pub(super) struct Timeline {
+    /// The date of the open attack.
+    open_from: Option<UnixMs>,
+    /// The victim's own ended attacks.
+    ended: Vec<Cover>,
+    parts: Vec<Stretch>,
+}
+
+impl Timeline {
+    pub(super) fn new(open: Option<Period>, ended: Vec<Cover>) -> Self {
+        let part = |open: Period| Stretch {
+            extent: Extent::over(open, open.until, UnixMs(0)),
+            runs: Vec::new(),
+            is_open: true,
+        };
+        Self { open_from: open.map(|open| open.from), ended, parts: open.map(part).into_iter().collect() }
+    }
+
+    /// Adds what is left of a run beside the victim's ended attacks and `covers`. Says whether its end is left.
+    pub(super) fn add(&mut self, place: usize, run: &Run, extent: Extent, mut covers: Vec<Cover>) -> bool {
+        covers.extend(&self.ended);
+        covers.sort_by_key(|cover| cover.period.from);
+        let Some(open_from) = self.open_from else { return self.add_uncovered(place, run, extent, &covers) };
+        // A verdict is never changed, so what lies before the open attack's date is another attack.
+        let reaches_open =
+            extent.flooded.until >= open_from || extent.flooded.from + DATING_ERROR >= open_from;
+        let (earlier, later) =
+            covers.into_iter().partition::<Vec<_>, _>(|cover| cover.period.until <= open_from);
+        let mut is_end_left = false;
+        if extent.flooded.from < open_from {
+            let rest = Cover { period: Period { from: open_from, until: FOR_EVER }, calm: Duration::ZERO };
+            let mut covers = [&earlier[..], &later, &[rest]].concat();
+            covers.sort_by_key(|cover| cover.period.from);
+            is_end_left = self.add_uncovered(place, run, extent, &covers);
+        }
+        if reaches_open {
+            let flooded = extent.flooded.map(|date| date.max(open_from));
+            is_end_left = self.add_uncovered(place, run, Extent { flooded, ..extent }, &later);
+        }
+        is_end_left
+    }
+
+    /// `covers` are in the order of their beginnings. A scrap that is only an error of dating is left out.
+    fn add_uncovered(&mut self, place: usize, run: &Run, mut extent: Extent, covers: &[Cover]) -> bool {
+        // The ends of a thin flood are as uncertain as its samples are far apart. And an owner that was only slow to
+        // confirm a flood dates it earlier than the one that began the attack.
+        let end_error = (run.end_delay().min(LONGEST_CALM) / 2).max(DATING_ERROR);
+        let mut start_error = DATING_ERROR + run.confirmed_at.since(extent.flooded.from).min(LONGEST_WINDOW);
+        for &Cover { period, calm } in covers {
+            let Period { from, until } = extent.flooded;
+            if period.until < from {
+                if extent.sure_until <= period.until + calm.min(DATING_ERROR) {
+                    return false;
+                }
+            } else if until < period.from && from + DATING_ERROR < period.from {
+                break;
+            } else {
+                if from + start_error < period.from {
+                    self.push(
+                        place,
+                        Extent::over(Period { from, until: period.from }, period.from, UnixMs(0)),
+                    );
+                }
+                if extent.sure_until <= period.until + end_error {
+                    return false;
+                }
+                extent.flooded.from = period.until;
+                start_error = DATING_ERROR;
+            }
+        }
+        self.push(place, extent);
+        true
+    }
+
+    fn push(&mut self, place: usize, extent: Extent) {
+        self.parts.push(Stretch { extent, runs: vec![place], is_open: false });
+    }
+
+    /// In order. No stretch reaches across the beginning of a recorded attack.
+    pub(super) fn into_stretches(mut self) -> Vec<Stretch> {
+        self.parts.sort_by_key(|part| part.extent.flooded.from);
+        let beginnings = self.ended.iter().map(|cover| cover.period.from).chain(self.open_from);
+        let mut stretches: Vec<Stretch> = Vec::new();
+        for part in self.parts {
+            let from = part.extent.flooded.from;
+            let joins = |last: &&mut Stretch| {
+                from <= last.extent.joins_until
+                    && !beginnings.clone().any(|began| last.extent.flooded.from < began && began <= from)
+            };
+            match stretches.last_mut().filter(joins) {
+                Some(last) => last.join(part),
+                None => stretches.push(part),
+            }
+        }
+        stretches
+    }
+}
+
+impl Stretch {
+    fn join(&mut self, other: Self) {
+        let extent = &mut self.extent;
+        extent.flooded = extent.flooded.hull(other.extent.flooded);
+        extent.joins_until = extent.joins_until.max(other.extent.joins_until);
+        extent.calm_until = extent.calm_until.max(other.extent.calm_until);
+        extent.standing = extent.standing.max(other.extent.standing);
+        self.runs.extend(other.runs);
+        self.is_open |= other.is_open;
+    }
+
+    pub(super) fn is_over(&self) -> bool {
+        self.extent.standing == Standing::Over
+    }
+}

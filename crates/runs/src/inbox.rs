@@ -1,0 +1,116 @@
+//! The batches of one region that have reached a server, and that the ledger does not hold yet.
+//!
+//! Owners repeat their batches, so anything here may be dropped.
+
+use std::collections::BTreeMap;
+
+use floodwatch_model::attack::SILENCE_HOLDS;
+use floodwatch_model::run::{Batch, BatchId, Incarnation, Lane, Marks, Owner};
+use floodwatch_model::time::Mono;
+use floodwatch_model::wire::runs::encoded_len;
+use floodwatch_record::folded::FoldState;
+
+use crate::Priority;
+use crate::outbox::MAX_IN_FLIGHT;
+
+/// How many boots of one owner may have batches waiting. A later boot sends the runs of the earlier ones again.
+const MAX_BOOTS: usize = 4;
+
+#[derive(Clone, Debug, Default)]
+pub struct Inbox {
+    senders: BTreeMap<Incarnation, Waiting>,
+}
+
+/// The batches of one sender's newest round.
+#[derive(Clone, Debug, Default)]
+struct Waiting {
+    round: u32,
+    lanes: [BTreeMap<u64, Arrival>; 2],
+    heard_at: Mono,
+}
+
+/// The last copy of a batch to come.
+#[derive(Clone, Debug)]
+pub(crate) struct Arrival {
+    pub batch: Batch,
+    pub at: Mono,
+    pub priority: Priority,
+    pub bytes: usize,
+}
+
+impl Inbox {
+    pub fn add(&mut self, now: Mono, state: &FoldState, batch: Batch) {
+        let BatchId { sender, round, lane, number } = batch.id;
+        if !is_wanted(state.marks(sender), batch.id) {
+            return;
+        }
+        self.make_room_for(sender);
+        let waiting = self.senders.entry(sender).or_default();
+        if round > waiting.round {
+            *waiting = Waiting { round, ..Waiting::default() };
+        }
+        if round == waiting.round {
+            waiting.heard_at = now;
+            let (priority, bytes) = (Priority::highest_of(&batch.runs), encoded_len(&batch));
+            let batches = &mut waiting.lanes[lane as usize];
+            batches.insert(number, Arrival { batch, at: now, priority, bytes });
+            if batches.len() > MAX_IN_FLIGHT {
+                batches.pop_last();
+            }
+        }
+    }
+
+    fn make_room_for(&mut self, sender: Incarnation) {
+        if self.senders.contains_key(&sender) {
+            return;
+        }
+        let boots = self.senders.iter().filter(|(other, _)| other.owner == sender.owner);
+        if boots.clone().count() >= MAX_BOOTS
+            && let Some((&oldest, _)) = boots.min_by_key(|(_, waiting)| waiting.heard_at)
+        {
+            self.senders.remove(&oldest);
+        }
+    }
+
+    /// Drops what the marks have passed, and what a dead sender left behind a gap. Call it when a fold was applied.
+    pub fn prune(&mut self, now: Mono, state: &FoldState) {
+        self.senders.retain(|&sender, waiting| {
+            let marks = state.marks(sender);
+            for batches in &mut waiting.lanes {
+                batches.retain(|_, arrival| is_wanted(marks, arrival.batch.id));
+            }
+            now.since(waiting.heard_at) < SILENCE_HOLDS
+                && waiting.lanes.iter().any(|batches| !batches.is_empty())
+        });
+    }
+
+    /// Drops the batches of the owners whose keys may have been revoked.
+    pub fn forget(&mut self, is_doubted: impl Fn(Owner) -> bool) {
+        self.senders.retain(|sender, _| !is_doubted(sender.owner));
+    }
+
+    /// That of the first new run which could be folded now.
+    pub fn highest_priority(&self, state: &FoldState) -> Option<Priority> {
+        self.ready(state, Lane::New).flatten().map(|arrival| arrival.priority).max()
+    }
+
+    /// For each sender, the batches that follow its mark without a gap.
+    pub(crate) fn ready<'a>(
+        &'a self,
+        state: &'a FoldState,
+        lane: Lane,
+    ) -> impl Iterator<Item = impl Iterator<Item = &'a Arrival>> {
+        self.senders.iter().filter_map(move |(&sender, waiting)| {
+            let marks = state.marks(sender);
+            let next = if marks.round == waiting.round { marks.of(lane).checked_add(1)? } else { 1 };
+            let batches = waiting.lanes[lane as usize].range(next..).zip(next..=u64::MAX);
+            let in_order =
+                batches.map_while(|((&number, arrival), next)| (number == next).then_some(arrival));
+            (marks.round <= waiting.round).then_some(in_order)
+        })
+    }
+}
+
+fn is_wanted(marks: Marks, batch: BatchId) -> bool {
+    batch.round >= marks.round && !marks.have_passed(batch)
+}

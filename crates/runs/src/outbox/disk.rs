@@ -1,0 +1,167 @@
+//! An outbox's file: a magic number, and then frames. Each frame has its length, a checksum, and all that has changed
+//! since the last. So any number of whole frames gives the outbox as it was at one moment, and a torn write costs only
+//! the last 200 ms.
+//!
+//! The file is written behind the batches and not ahead of them, or every alarm would wait for a sync. It holds active
+//! runs even when the ledger has them, because only the file can say how long they lasted in an outage.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use floodwatch_model::run::{Incarnation, OwnerClock, Run, RunId, RunState, Watched};
+use floodwatch_model::time::{Mono, UnixMs};
+use serde::{Deserialize, Serialize};
+
+use super::Outbox;
+use crate::fold::likely_last_sight;
+
+/// The last byte is the format's version.
+const MAGIC: [u8; 4] = *b"FWO\x01";
+const CHECKSUM_BYTES: usize = 8;
+/// A change is written this long after it was made, together with all that have followed it.
+const WRITE_AFTER: Duration = Duration::from_millis(200);
+/// How often the file says that its active runs, and the watch over its cells, have gone on.
+const DATE_EVERY: Duration = Duration::from_secs(1);
+/// The file is written anew when it has grown by its own first length and this much.
+const SLACK_BYTES: usize = 256 << 10;
+
+/// What the shell must do with the file. If it cannot, it calls [`Outbox::on_write_failed`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Write {
+    /// Add these bytes at its end, and sync it.
+    Append(Vec<u8>),
+    /// Put these bytes in its place, atomically.
+    Replace(Vec<u8>),
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this is no outbox, or a later release wrote it")]
+pub struct BadOutbox;
+
+#[derive(Serialize, Deserialize)]
+struct Frame<R> {
+    by: Incarnation,
+    at: UnixMs,
+    /// What to add to the dates of the writer's own runs. Those of earlier boots are corrected already.
+    correction_ms: i64,
+    runs: Vec<R>,
+    removed: Vec<RunId>,
+    /// All that the ledger had not acknowledged.
+    watched: Vec<Watched>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Disk {
+    changed: BTreeSet<RunId>,
+    first_changed_at: Option<Mono>,
+    written_at: Mono,
+    /// How much more may be appended. At zero, the next write replaces the file.
+    room_bytes: usize,
+}
+
+impl Disk {
+    pub(super) fn on_changed(&mut self, now: Mono, id: RunId) {
+        self.changed.insert(id);
+        self.first_changed_at.get_or_insert(now);
+    }
+}
+
+/// The witnesses' rates and an active run's last sight change all the time, and are written only with something else.
+pub(super) fn is_worth_writing(old: &Run, new: &Run) -> bool {
+    !new.is_active()
+        || (old.vectors, old.is_cold()) != (new.vectors, new.is_cold())
+        || old.source_ports != new.source_ports
+        || old.sizes.peak() != new.sizes.peak()
+}
+
+impl Outbox {
+    /// The outbox of an owner that has started again, under a new boot. Its runs keep their ids. Nobody has listened
+    /// since the last frame, so those that were active are unheard from then on.
+    pub fn restore(me: Incarnation, clock: OwnerClock, now: Mono, file: &[u8]) -> Result<Self, BadOutbox> {
+        let mut outbox = Self::new(me, clock);
+        let mut frames =
+            if MAGIC.starts_with(file) { &[] } else { file.strip_prefix(&MAGIC).ok_or(BadOutbox)? };
+        let (mut runs, mut last) = (BTreeMap::new(), None);
+        while let Some(mut frame) = take_frame(&mut frames) {
+            runs.extend(frame.runs.drain(..).map(|run| (run.id, run)));
+            for id in &frame.removed {
+                runs.remove(id);
+            }
+            last = Some(frame);
+        }
+        let Some(last) = last else { return Ok(outbox) };
+        for mut run in runs.into_values() {
+            if run.is_active() {
+                run.last_seen_at = likely_last_sight(&run, last.at);
+                run.state = RunState::Unheard;
+            }
+            if run.id.by == last.by {
+                run.redate(|date| UnixMs(date.0.saturating_add_signed(last.correction_ms)));
+            }
+            outbox.put(now, run);
+        }
+        for Watched { cell, period } in last.watched {
+            outbox.watch(cell, period);
+        }
+        Ok(outbox)
+    }
+
+    /// Call it in each tick, unless the last write is still under way.
+    pub fn take_write(&mut self, now: Mono) -> Option<Write> {
+        let has_gone_on = !self.entries.is_empty() || self.untold_watch.iter().next().is_some();
+        let is_due = self.disk.first_changed_at.is_some_and(|at| now.since(at) >= WRITE_AFTER)
+            || (has_gone_on && now.since(self.disk.written_at) >= DATE_EVERY);
+        is_due.then(|| self.write_now(now))
+    }
+
+    /// The write that brings the file up to date. Call it before the process stops.
+    pub fn write_now(&mut self, now: Mono) -> Write {
+        let Disk { changed, room_bytes, .. } = std::mem::take(&mut self.disk);
+        let mut frame = Frame {
+            by: self.me,
+            at: self.clock.date(now),
+            correction_ms: self.clock.correction_ms(),
+            runs: Vec::new(),
+            removed: Vec::new(),
+            watched: self.watched_in_flight().chain(self.untold_watch.iter()).collect(),
+        };
+        let (room_bytes, write) = if room_bytes == 0 {
+            frame.runs.extend(self.runs());
+            let bytes = [&MAGIC[..], &encode(&frame)].concat();
+            (bytes.len() + SLACK_BYTES, Write::Replace(bytes))
+        } else {
+            for id in changed {
+                match self.entries.get(&id) {
+                    Some(entry) => frame.runs.push(&entry.run),
+                    None => frame.removed.push(id),
+                }
+            }
+            let bytes = encode(&frame);
+            (room_bytes.saturating_sub(bytes.len()), Write::Append(bytes))
+        };
+        self.disk = Disk { written_at: now, room_bytes, ..Disk::default() };
+        write
+    }
+
+    /// The file may end in a torn frame, so the next write replaces it.
+    pub fn on_write_failed(&mut self, now: Mono) {
+        self.disk.room_bytes = 0;
+        self.disk.first_changed_at.get_or_insert(now);
+    }
+}
+
+fn checksum(body: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    *blake3::hash(body).as_bytes().first_chunk().expect("a hash is longer than a checksum")
+}
+
+fn encode(frame: &Frame<&Run>) -> Vec<u8> {
+    let body = postcard::to_stdvec(frame).expect("a frame is plain data");
+    [&(body.len() as u32).to_le_bytes()[..], &checksum(&body), &body].concat()
+}
+
+/// None at the end of the file, and at a frame that is torn or damaged.
+fn take_frame(bytes: &mut &[u8]) -> Option<Frame<Run>> {
+    let length = u32::from_le_bytes(*bytes.split_off(..4)?.first_chunk()?);
+    let (expected, body) = (bytes.split_off(..CHECKSUM_BYTES)?, bytes.split_off(..length as usize)?);
+    postcard::from_bytes(body).ok().filter(|_| checksum(body) == expected)
+}

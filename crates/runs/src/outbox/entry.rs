@@ -1,0 +1,166 @@
+//! One run in an outbox, and when a change in it is worth sending.
+
+use std::time::Duration;
+
+use floodwatch_model::run::{Lane, Owner, Run, RunState, Size, VectorSet};
+use floodwatch_model::time::{Mono, UnixMs};
+
+use crate::Priority;
+
+/// Growth by a quarter is sent this long after the last version.
+const GROWTH_EVERY: Duration = Duration::from_secs(1);
+/// Each minor change waits twice as long as the last, up to this many times. So a noisy flood of any length costs
+/// about nine versions, and then one in four minutes.
+const MAX_DOUBLINGS: u32 = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Entry {
+    /// The newest version.
+    pub run: Run,
+    /// None until it is in a batch of this round.
+    sent: Option<Sent>,
+    pub queued: Queued,
+    /// How many unacknowledged batches hold a version of it, in each lane.
+    in_flight: [u16; 2],
+    /// Since when it has not been active, while the ledger may hold it as active.
+    pub stopped_at: Option<Mono>,
+    /// Its end went by one lane while an older version was in the other, and the older may be folded last.
+    is_overtaken: bool,
+    minor_changes: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Queued {
+    No,
+    AsNew(Priority),
+    AsChange { due: Mono },
+}
+
+/// What matters of the version that was last sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Sent {
+    at: Mono,
+    nature: Nature,
+    peak: Size,
+    latest: Size,
+    routers: u32,
+}
+
+/// The parts of a run in which any change is sent at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Nature {
+    state: RunState,
+    vectors: VectorSet,
+    source_ports: usize,
+    is_cold: bool,
+    /// A judge's evidence rests on its senders' keys, so the fold may refuse it until it knows which are withdrawn.
+    judged_by_config: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Change {
+    Urgent,
+    Growth,
+    Minor,
+}
+
+impl Sent {
+    fn of(run: &Run, at: Mono) -> Self {
+        let nature = Nature {
+            state: run.state,
+            vectors: run.vectors,
+            source_ports: run.source_ports.len(),
+            is_cold: run.is_cold(),
+            judged_by_config: matches!(run.id.by.owner, Owner::Judge(_)).then_some(run.judged_under.config),
+        };
+        Self {
+            at,
+            nature,
+            peak: run.sizes.peak(),
+            latest: run.sizes.at(UnixMs(u64::MAX)),
+            routers: run.routers,
+        }
+    }
+
+    fn change_to(&self, run: &Run) -> Option<Change> {
+        let new = Self::of(run, self.at);
+        // A liar can double the reported size at will, so only the sure one is urgent.
+        let sure = |size: Size| Size { reported: size.sure, ..size };
+        if new.nature != self.nature || sure(new.peak).exceeds(sure(self.peak), 100) {
+            Some(Change::Urgent)
+        } else if new.peak.exceeds(self.peak, 25)
+            || new.routers.saturating_sub(self.routers) > self.routers / 4
+        {
+            Some(Change::Growth)
+        } else {
+            let has_moved = new.latest.exceeds(self.latest, 50) || self.latest.exceeds(new.latest, 50);
+            (has_moved || new.peak.exceeds(self.peak, 5) || new.routers > self.routers)
+                .then_some(Change::Minor)
+        }
+    }
+}
+
+impl Entry {
+    pub(super) fn new(run: Run) -> Self {
+        Self {
+            run,
+            sent: None,
+            queued: Queued::No,
+            in_flight: [0; 2],
+            stopped_at: None,
+            is_overtaken: false,
+            minor_changes: 0,
+        }
+    }
+
+    pub(super) fn update(&mut self, now: Mono, run: Run) {
+        if self.sent.is_some() && self.run.is_active() && !run.is_active() {
+            self.stopped_at = Some(now);
+        }
+        self.run = run;
+    }
+
+    /// Where it belongs now. No change is sent before the run itself is acknowledged, since it could overtake the
+    /// ends that travel with the run.
+    pub(super) fn wanted_queue(&self) -> Queued {
+        let Some(sent) = self.sent else { return Queued::AsNew(Priority::of(&self.run)) };
+        let wait = match sent.change_to(&self.run) {
+            _ if self.is_in(Lane::New) => return Queued::No,
+            _ if self.is_overtaken && !self.is_in(Lane::Changes) => Duration::ZERO,
+            Some(Change::Growth) if self.run.is_active() => GROWTH_EVERY,
+            Some(Change::Minor) if self.run.is_active() => GROWTH_EVERY * (1 << self.minor_changes),
+            Some(_) => Duration::ZERO,
+            None => return Queued::No,
+        };
+        Queued::AsChange { due: sent.at + wait }
+    }
+
+    /// Whether the ledger may hold it as active, and the lane of new runs does not yet say otherwise.
+    pub(super) fn has_untold_end(&self) -> bool {
+        let is_told =
+            self.is_in(Lane::New) && self.sent.is_some_and(|sent| sent.nature.state == self.run.state);
+        self.stopped_at.is_some() && !is_told
+    }
+
+    /// Whether the ledger has its last version, and will get no other.
+    pub(super) fn is_done(&self) -> bool {
+        !self.run.is_active() && self.queued == Queued::No && self.in_flight == [0; 2]
+    }
+
+    fn is_in(&self, lane: Lane) -> bool {
+        self.in_flight[lane as usize] > 0
+    }
+
+    pub(super) fn on_sent(&mut self, now: Mono, lane: Lane) {
+        if self.sent.and_then(|sent| sent.change_to(&self.run)) == Some(Change::Minor) {
+            self.minor_changes = (self.minor_changes + 1).min(MAX_DOUBLINGS);
+        }
+        self.is_overtaken = lane == Lane::New && (self.is_overtaken || self.is_in(Lane::Changes));
+        self.in_flight[lane as usize] += 1;
+        self.sent = Some(Sent::of(&self.run, now));
+    }
+
+    pub(super) fn on_acknowledged(&mut self, lane: Lane) {
+        self.in_flight[lane as usize] -= 1;
+    }
+}

@@ -1,0 +1,94 @@
+//! One lane's batches, from when they are numbered until the ledger's mark has passed them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use floodwatch_model::run::Batch;
+use floodwatch_model::time::{LEASE, Mono, TICK};
+
+use crate::Priority;
+
+/// About one verdict's worth of full batches.
+const WINDOW: usize = 256;
+/// A flood that must not wait may go beyond the window, up to this.
+pub(crate) const MAX_IN_FLIGHT: usize = 2 * WINDOW;
+/// So many of the oldest batches are repeated in each tick, since an alarm may be among them.
+const EAGER_BATCHES: usize = 4;
+/// The others are repeated when a commit across a continent would have acknowledged them.
+const REPEAT_AFTER: Duration = Duration::from_millis(400);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct InFlight {
+    pub acknowledged: u64,
+    /// Numbered from `acknowledged + 1`.
+    batches: VecDeque<Numbered>,
+    /// When the mark last moved, or the first batch after it was numbered.
+    progress_at: Mono,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Numbered {
+    batch: Batch,
+    priority: Priority,
+    sent_at: Option<Mono>,
+}
+
+impl InFlight {
+    pub(super) fn newest(&self) -> u64 {
+        self.acknowledged + self.batches.len() as u64
+    }
+
+    pub(super) fn batches(&self) -> impl Iterator<Item = &Batch> {
+        self.batches.iter().map(|numbered| &numbered.batch)
+    }
+
+    pub(super) fn has_room(&self) -> bool {
+        self.batches.len() < WINDOW
+    }
+
+    pub(super) fn has_room_for(&self, priority: Priority) -> bool {
+        let overtakes = || self.batches.iter().rev().any(|numbered| priority.overtakes(numbered.priority));
+        self.has_room() || (self.batches.len() < MAX_IN_FLIGHT && overtakes())
+    }
+
+    /// Whether the ledger has stopped taking this lane's batches.
+    pub(super) fn is_stalled(&self, now: Mono) -> bool {
+        !self.batches.is_empty() && now.since(self.progress_at) >= LEASE
+    }
+
+    pub(super) fn push(&mut self, now: Mono, batch: Batch) {
+        if self.batches.is_empty() {
+            self.progress_at = now;
+        }
+        self.batches.push_back(Numbered {
+            priority: Priority::highest_of(&batch.runs),
+            batch,
+            sent_at: None,
+        });
+    }
+
+    /// Gives the batches that the mark has passed.
+    pub(super) fn acknowledge(&mut self, now: Mono, mark: u64) -> Vec<Batch> {
+        let count = mark.min(self.newest()).saturating_sub(self.acknowledged);
+        if count > 0 {
+            self.progress_at = now;
+        }
+        self.acknowledged += count;
+        self.batches.drain(..count as usize).map(|numbered| numbered.batch).collect()
+    }
+
+    /// The batches to send now. While no server answers, only the oldest few are repeated.
+    pub(super) fn take_due(&mut self, now: Mono, is_answered: bool) -> impl Iterator<Item = &Batch> {
+        self.batches.iter_mut().enumerate().filter_map(move |(place, numbered)| {
+            let is_due = match numbered.sent_at {
+                None => true,
+                Some(at) if place < EAGER_BATCHES => now.since(at) >= TICK,
+                Some(at) => is_answered && now.since(at) >= REPEAT_AFTER,
+            };
+            is_due.then(|| {
+                numbered.sent_at = Some(now);
+                &numbered.batch
+            })
+        })
+    }
+}

@@ -1,0 +1,307 @@
+//! Holds the newest version of each of an owner's runs, and sends it until the ledger has it.
+//!
+//! Why nothing is lost: a run leaves only when it is no longer active and a mark has passed its last version. A mark
+//! counts the batches of one lane, round and boot, and the fold takes those in order, so it never passes a batch that
+//! was not folded. If the ledger is replaced or forgets the sender, a new round sends every held run again.
+//!
+//! Why nothing stays open: a heartbeat speaks only for the time before the oldest end that is not acknowledged, and an
+//! end that may have been folded before an older version is sent once more.
+
+mod clock;
+mod disk;
+mod entry;
+mod lane;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodwatch_model::ids::CellId;
+use floodwatch_model::run::{
+    Batch, BatchId, Heartbeat, Incarnation, Lane, OwnerClock, Period, Receipt, Run, RunId, Watched,
+};
+use floodwatch_model::time::{LEASE, Mono, UnixMs};
+use floodwatch_model::wire::runs::{ITEM_BYTES, encoded_len, page_of};
+use floodwatch_record::folded::{Victim, WatchLog};
+
+use self::clock::Clock;
+use self::disk::Disk;
+pub use self::disk::{BadOutbox, Write};
+use self::entry::{Entry, Queued};
+use self::lane::InFlight;
+pub(crate) use self::lane::MAX_IN_FLIGHT;
+use crate::{HEARTBEAT, IDLE_HEARTBEAT, Priority};
+
+/// One owner's runs in one region.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Outbox {
+    me: Incarnation,
+    clock: Clock,
+    entries: BTreeMap<RunId, Entry>,
+    queues: Queues,
+    round: u32,
+    lanes: [InFlight; 2],
+    /// None until a server has answered.
+    last_receipt: Option<(Receipt, Mono)>,
+    /// None while a heartbeat is due at once.
+    last_heartbeat: Option<LastHeartbeat>,
+    /// The watched times that are in no batch yet.
+    untold_watch: WatchLog,
+    watched_until: BTreeMap<CellId, UnixMs>,
+    disk: Disk,
+}
+
+/// All of these follow from the entries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Queues {
+    new: BTreeSet<(Priority, RunId)>,
+    changes: BTreeSet<(Mono, RunId)>,
+    stopped_by_time: BTreeSet<(Mono, RunId)>,
+    stopped_by_victim: BTreeMap<Victim, BTreeSet<RunId>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct LastHeartbeat {
+    at: Mono,
+    current_at: Mono,
+}
+
+impl Outbox {
+    /// An empty one. See [`Outbox::restore`] for one that has a file.
+    pub fn new(me: Incarnation, clock: OwnerClock) -> Self {
+        Self {
+            me,
+            clock: Clock::new(clock),
+            entries: BTreeMap::new(),
+            queues: Queues::default(),
+            round: 0,
+            lanes: Default::default(),
+            last_receipt: None,
+            last_heartbeat: None,
+            untold_watch: WatchLog::default(),
+            watched_until: BTreeMap::new(),
+            disk: Disk::default(),
+        }
+    }
+
+    /// Takes a run's newest version. It may be called for any change, however small.
+    pub fn put(&mut self, now: Mono, run: Run) {
+        let (id, run) = (run.id, run.into_well_formed());
+        match self.entries.get(&id) {
+            Some(entry) => {
+                if disk::is_worth_writing(&entry.run, &run) {
+                    self.disk.on_changed(now, id);
+                }
+                self.change(now, id, |entry| entry.update(now, run));
+            }
+            None => {
+                self.disk.on_changed(now, id);
+                self.entries.insert(id, Entry::new(run));
+                self.change(now, id, |_| {});
+            }
+        }
+    }
+
+    /// Notes that the owner would have seen a flood in this cell at that time.
+    pub fn watch(&mut self, cell: CellId, period: Period) {
+        let until = self.watched_until.entry(cell).or_default();
+        if *until + LEASE < period.from {
+            self.last_heartbeat = None;
+        }
+        *until = period.until.max(*until);
+        self.untold_watch.add(Watched { cell, period: period.hull(Period { until: period.from, ..period }) });
+    }
+
+    /// The batches to send to the servers now. Call it in each tick, and after a new run or a receipt.
+    pub fn poll(&mut self, now: Mono) -> Vec<Batch> {
+        while self.queues.new.last().is_some_and(|&(first, _)| self.lane(Lane::New).has_room_for(first)) {
+            self.fill_batch(now, Lane::New);
+        }
+        // In an outage changes stay here, where each version replaces the last.
+        while self.lane(Lane::Changes).has_room()
+            && !self.lane(Lane::Changes).is_stalled(now)
+            && (self.next_run(now, Lane::Changes).is_some() || self.is_heartbeat_due(now))
+        {
+            self.fill_batch(now, Lane::Changes);
+        }
+        let clock = self.clock.stamp(now);
+        let is_answered = self.last_receipt.is_some_and(|(_, at)| now.since(at) < LEASE);
+        let due = self.lanes.iter_mut().flat_map(|lane| lane.take_due(now, is_answered));
+        due.map(|batch| Batch { clock, ..batch.clone() }).collect()
+    }
+
+    pub fn on_receipt(&mut self, now: Mono, receipt: Receipt) {
+        if receipt.to != self.me {
+            return;
+        }
+        if let Some(time) = receipt.time {
+            self.clock.on_time(now, time);
+        }
+        let last = self.last_receipt.map_or(receipt, |(last, _)| last);
+        if last.ledger == receipt.ledger && receipt.folds < last.folds {
+            return;
+        }
+        self.last_receipt = Some((receipt, now));
+        let mark = |lane| if receipt.marks.round == self.round { receipt.marks.of(lane) } else { 0 };
+        let marks = [Lane::New, Lane::Changes].map(|lane| (lane, mark(lane)));
+        let is_forgotten = marks.iter().any(|&(lane, mark)| mark < self.lane(lane).acknowledged);
+        if is_forgotten || last.ledger != receipt.ledger || receipt.marks.round > self.round {
+            return self.start_round(now, receipt.marks.round.max(self.round.saturating_add(1)));
+        }
+        for (lane, mark) in marks {
+            for batch in self.lanes[lane as usize].acknowledge(now, mark) {
+                for run in batch.runs {
+                    self.change(now, run.id, |entry| entry.on_acknowledged(lane));
+                }
+            }
+        }
+    }
+
+    /// The batch that the ledger must hold before the owner's reports count as calm. None while a new run waits.
+    pub fn calm_needs(&self) -> Option<BatchId> {
+        self.queues.new.is_empty().then(|| self.batch_id(Lane::New, self.lane(Lane::New).newest()))
+    }
+
+    /// The newest version of each run that is active, or that the ledger lacks.
+    pub fn runs(&self) -> impl ExactSizeIterator<Item = &Run> {
+        self.entries.values().map(|entry| &entry.run)
+    }
+
+    /// Panics if one is broken. It walks all runs, so it is for simulations.
+    pub fn check_invariants(&self) {
+        let mut queues = Queues::default();
+        for entry in self.entries.values() {
+            assert_eq!(entry.queued, entry.wanted_queue());
+            assert!(!entry.is_done());
+            queues.insert(entry);
+        }
+        assert_eq!(queues, self.queues);
+    }
+
+    fn lane(&self, lane: Lane) -> &InFlight {
+        &self.lanes[lane as usize]
+    }
+
+    fn batch_id(&self, lane: Lane, number: u64) -> BatchId {
+        BatchId { sender: self.me, round: self.round, lane, number }
+    }
+
+    /// Every change to an entry goes through here, which keeps the queues in step.
+    fn change(&mut self, now: Mono, id: RunId, change: impl FnOnce(&mut Entry)) {
+        let entry = self.entries.get_mut(&id).expect("a run is held while it is queued or in flight");
+        self.queues.remove(entry);
+        change(entry);
+        entry.queued = entry.wanted_queue();
+        if entry.is_done() {
+            self.entries.remove(&id);
+            self.disk.on_changed(now, id);
+        } else {
+            self.queues.insert(entry);
+        }
+    }
+
+    fn start_round(&mut self, now: Mono, round: u32) {
+        for watched in self.watched_in_flight().collect::<Vec<_>>() {
+            self.untold_watch.add(watched);
+        }
+        self.round = round;
+        self.lanes = Default::default();
+        self.last_heartbeat = None;
+        for id in self.entries.keys().copied().collect::<Vec<_>>() {
+            self.change(now, id, |entry| *entry = Entry::new(entry.run.clone()));
+        }
+    }
+
+    fn watched_in_flight(&self) -> impl Iterator<Item = Watched> {
+        self.lanes
+            .iter()
+            .flat_map(InFlight::batches)
+            .flat_map(|batch| batch.heartbeat.watched.iter().copied())
+    }
+
+    fn current_at(&self, now: Mono) -> Mono {
+        self.queues.stopped_by_time.first().map_or(now, |&(stopped_at, _)| stopped_at)
+    }
+
+    fn is_heartbeat_due(&self, now: Mono) -> bool {
+        let every = if self.entries.is_empty() { IDLE_HEARTBEAT } else { HEARTBEAT };
+        self.last_heartbeat.is_none_or(|last| {
+            now.since(last.at) >= every || self.current_at(now).since(last.current_at) >= every
+        })
+    }
+
+    /// A new run follows the ends of the earlier runs on its victim, or the fold would join them to it.
+    fn next_run(&self, now: Mono, lane: Lane) -> Option<RunId> {
+        match lane {
+            Lane::Changes => self.queues.changes.first().filter(|(due, _)| *due <= now).map(|&(_, id)| id),
+            Lane::New => {
+                let &(_, new) = self.queues.new.last()?;
+                let stopped = self.queues.stopped_by_victim.get(&self.entries[&new].run.victim);
+                let untold = stopped.into_iter().flatten().find(|id| self.entries[id].has_untold_end());
+                Some(untold.copied().unwrap_or(new))
+            }
+        }
+    }
+
+    fn fill_batch(&mut self, now: Mono, lane: Lane) {
+        let watched = if lane == Lane::Changes { self.take_watched() } else { Vec::new() };
+        let (mut runs, mut bytes) = (Vec::new(), watched.iter().map(encoded_len).sum::<usize>());
+        while let Some(id) = self.next_run(now, lane) {
+            let run = &self.entries[&id].run;
+            bytes += encoded_len(run);
+            if bytes > ITEM_BYTES {
+                break;
+            }
+            runs.push(run.clone());
+            self.change(now, id, |entry| entry.on_sent(now, lane));
+        }
+        let current_at = self.current_at(now);
+        // A batch of new runs may wait long for its turn, so it does not stand in for the next heartbeat.
+        if lane == Lane::Changes && self.untold_watch.iter().next().is_none() {
+            self.last_heartbeat = Some(LastHeartbeat { at: now, current_at });
+        }
+        let heartbeat =
+            Heartbeat { at: self.clock.date(now), current_at: self.clock.date(current_at), watched };
+        let id = self.batch_id(lane, self.lane(lane).newest() + 1);
+        self.lanes[lane as usize].push(now, Batch { id, clock: self.clock.stamp(now), heartbeat, runs });
+    }
+
+    fn take_watched(&mut self) -> Vec<Watched> {
+        let untold = std::mem::take(&mut self.untold_watch);
+        let taken = page_of(untold.iter());
+        for watched in untold.iter().skip(taken.len()) {
+            self.untold_watch.add(watched);
+        }
+        taken
+    }
+}
+
+impl Queues {
+    fn insert(&mut self, entry: &Entry) {
+        let id = entry.run.id;
+        match entry.queued {
+            Queued::No => {}
+            Queued::AsNew(priority) => _ = self.new.insert((priority, id)),
+            Queued::AsChange { due } => _ = self.changes.insert((due, id)),
+        }
+        if let Some(stopped_at) = entry.stopped_at {
+            self.stopped_by_time.insert((stopped_at, id));
+            self.stopped_by_victim.entry(entry.run.victim).or_default().insert(id);
+        }
+    }
+
+    fn remove(&mut self, entry: &Entry) {
+        let id = entry.run.id;
+        match entry.queued {
+            Queued::No => {}
+            Queued::AsNew(priority) => _ = self.new.remove(&(priority, id)),
+            Queued::AsChange { due } => _ = self.changes.remove(&(due, id)),
+        }
+        if let Some(stopped_at) = entry.stopped_at {
+            self.stopped_by_time.remove(&(stopped_at, id));
+            let others = self.stopped_by_victim.entry(entry.run.victim).or_default();
+            others.remove(&id);
+            if others.is_empty() {
+                self.stopped_by_victim.remove(&entry.run.victim);
+            }
+        }
+    }
+}

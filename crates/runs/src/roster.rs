@@ -1,0 +1,121 @@
+//! What the fold reads of the configuration in force.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use floodwatch_model::groups::{Guard, Prefix};
+use floodwatch_model::ids::{CellId, GroupId};
+use floodwatch_model::names::{RegionName, VantageId};
+use floodwatch_model::run::Run;
+use floodwatch_model::topology::{Cell, Collector, Topology};
+use floodwatch_record::folded::Victim;
+use ipnet::IpNet;
+use smol_str::SmolStr;
+
+/// One version of the configuration. Making it costs in proportion to the routers, however many prefixes there are.
+#[derive(Clone, Debug)]
+pub struct Roster {
+    topology: Arc<Topology>,
+    version: u64,
+    /// Places in the topology's cells.
+    cells: BTreeMap<CellId, usize>,
+    /// The withdrawals of keys that this server has seen, by region. The next fold of each puts them in the ledger.
+    revoked: BTreeMap<RegionName, BTreeMap<VantageId, u64>>,
+}
+
+impl Roster {
+    pub fn new(topology: Arc<Topology>, version: u64) -> Self {
+        let ids = topology.cells().iter().map(|cell| topology.cell_id(&cell.name));
+        Self { cells: ids.zip(0..).collect(), topology, version, revoked: BTreeMap::new() }
+    }
+
+    /// The roster of a later version.
+    pub fn followed_by(&self, topology: Arc<Topology>, version: u64) -> Self {
+        let mut next = Self { revoked: self.revoked.clone(), ..Self::new(topology, version) };
+        let seats = self.topology.cells().iter().flat_map(|cell| &cell.roster);
+        let rekeyed = seats.filter(|old| {
+            next.topology.seat(old.vantage).is_some_and(|(_, new)| !keeps(&new.keys, &old.keys))
+        });
+        let doubted = self.topology.collectors().iter().filter(|old| !next.keeps_keys_of(old));
+        let routers: Vec<_> = rekeyed
+            .map(|seat| seat.vantage)
+            .chain(doubted.flat_map(|old| old.vantages.iter().copied()))
+            .collect();
+        for vantage in routers {
+            if let Some((cell, _)) = self.topology.seat(vantage) {
+                next.revoked.entry(cell.region.clone()).or_default().insert(vantage, version);
+            }
+        }
+        next
+    }
+
+    /// Whether this version has every key that the collector had in an earlier one.
+    pub fn keeps_keys_of(&self, old: &Collector) -> bool {
+        self.topology.collectors().iter().any(|new| new.id == old.id && keeps(&new.keys, &old.keys))
+    }
+
+    pub fn topology(&self) -> &Arc<Topology> {
+        &self.topology
+    }
+
+    pub(crate) fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub(crate) fn revoked(&self, region: &RegionName) -> Option<&BTreeMap<VantageId, u64>> {
+        self.revoked.get(region)
+    }
+
+    fn cell(&self, id: CellId) -> Option<&Cell> {
+        self.cells.get(&id).map(|&place| &self.topology.cells()[place])
+    }
+
+    /// The longest listed prefix that holds the victim.
+    fn prefix(&self, victim: Victim) -> Option<&Prefix> {
+        self.topology.prefixes().longest(victim?)
+    }
+
+    pub(crate) fn guards(&self, victim: Victim) -> impl Iterator<Item = &Guard> {
+        self.prefix(victim).into_iter().flat_map(|prefix| &prefix.guards)
+    }
+
+    pub(crate) fn customer(&self, victim: Victim) -> Option<SmolStr> {
+        self.prefix(victim)?.customer.clone()
+    }
+
+    /// An address belongs to its longest listed prefix, so an attack on a wider one holds none of its traffic.
+    pub(crate) fn share_a_prefix(&self, wider: IpNet, inner: IpNet) -> bool {
+        self.prefix(Some(inner)).is_none_or(|prefix| prefix.net.contains(&wider))
+    }
+
+    /// Whether the run's group is in the region, and speaks for a victim that is protected.
+    pub(crate) fn lists(&self, region: &RegionName, run: &Run) -> bool {
+        let cell = match run.group {
+            GroupId::Cell(id) => self.cell(id),
+            GroupId::Guard(_) => {
+                self.members(run).first().and_then(|&first| Some(self.topology.seat(first)?.0))
+            }
+        };
+        let is_protected = run.victim.is_none()
+            || self.topology.prefixes().is_empty()
+            || self.prefix(run.victim).is_some_and(|prefix| !prefix.limits.is_exempt);
+        is_protected && cell.is_some_and(|cell| cell.region == *region)
+    }
+
+    /// The routers of the run's group, sorted.
+    pub(crate) fn members(&self, run: &Run) -> Vec<VantageId> {
+        let members = match run.group {
+            GroupId::Cell(id) => {
+                self.cell(id).map(|cell| cell.roster.iter().map(|seat| seat.vantage).collect())
+            }
+            GroupId::Guard(id) => {
+                self.guards(run.victim).find(|guard| guard.id() == id).map(|guard| guard.vantages.clone())
+            }
+        };
+        members.unwrap_or_default()
+    }
+}
+
+fn keeps(new_keys: &[u16], old_keys: &[u16]) -> bool {
+    old_keys.iter().all(|key| new_keys.contains(key))
+}
