@@ -1,0 +1,123 @@
+//! The tables on disk: a line with the BLAKE3 digest of the rest, and then JSON.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use floodwatch_routes::Tables;
+use futures_util::FutureExt;
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+use tracing::warn;
+
+const FILE_NAME: &str = "bgp-tables";
+const VERSION: u32 = 1;
+const SAVE_EVERY: Duration = Duration::from_secs(1);
+/// A stuck disk delays a stop by no more than this.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    version: u32,
+    tables: Tables,
+}
+
+/// Saves behind the sessions, since the controller can always give the tables again. No route waits for the disk.
+pub struct Saver {
+    path: PathBuf,
+    is_outdated: bool,
+    due_at: Instant,
+    writing: Option<JoinHandle<Result<()>>>,
+    is_failing: bool,
+}
+
+impl Saver {
+    pub fn new(state_dir: &Path) -> Self {
+        let path = state_dir.join(FILE_NAME);
+        Self { path, is_outdated: false, due_at: Instant::now(), writing: None, is_failing: false }
+    }
+
+    pub fn load(&self) -> Result<Tables> {
+        if !self.path.try_exists()? {
+            return Ok(Tables::new());
+        }
+        let read = || {
+            let text = std::fs::read_to_string(&self.path)?;
+            let (digest, json) = text.split_once('\n').unwrap_or_default();
+            ensure!(blake3::hash(json.as_bytes()).to_hex().as_str() == digest, "it is damaged");
+            let Contents { version, tables } = serde_json::from_str(json)?;
+            ensure!(version == VERSION, "it has format {version}, of a later release");
+            Ok(tables)
+        };
+        read().with_context(|| format!("cannot read {}", self.path.display()))
+    }
+
+    pub fn on_change(&mut self) {
+        self.is_outdated = true;
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.is_failing
+    }
+
+    pub fn poll(&mut self, tables: impl FnOnce() -> Tables) {
+        if let Some(outcome) = self.writing.as_mut().and_then(FutureExt::now_or_never) {
+            let error = outcome.expect("a save does not panic").err();
+            if let Some(error) = error.as_ref().filter(|_| !self.is_failing) {
+                warn!("{error:#}");
+            }
+            (self.writing, self.is_failing) = (None, error.is_some());
+            self.is_outdated |= self.is_failing;
+        }
+        if self.is_outdated && self.writing.is_none() && Instant::now() >= self.due_at {
+            (self.is_outdated, self.due_at) = (false, Instant::now() + SAVE_EVERY);
+            self.writing = Some(self.write(tables()));
+        }
+    }
+
+    pub async fn finish(mut self, tables: Tables) {
+        let flush = async {
+            if let Some(writing) = self.writing.take() {
+                _ = writing.await;
+            }
+            if self.is_outdated
+                && let Ok(Err(error)) = self.write(tables).await
+            {
+                warn!("{error:#}");
+            }
+        };
+        _ = tokio::time::timeout(STOP_TIMEOUT, flush).await;
+    }
+
+    fn write(&self, tables: Tables) -> JoinHandle<Result<()>> {
+        let path = self.path.clone();
+        tokio::task::spawn_blocking(move || {
+            let json = serde_json::to_string(&Contents { version: VERSION, tables })?;
+            floodwatch_config::replace_durably(
+                &path,
+                format!("{}\n{json}", blake3::hash(json.as_bytes())).as_bytes(),
+            )
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::{diversion, settings};
+
+    #[tokio::test]
+    async fn saved_tables_come_back_unless_a_byte_has_changed() {
+        let folder = tempfile::tempdir().unwrap();
+        let tables = Tables::from([(settings().address, [diversion(7)].into_iter().collect())]);
+        let saver = Saver::new(folder.path());
+        assert_eq!(saver.load().unwrap(), Tables::new());
+        saver.write(tables.clone()).await.unwrap().unwrap();
+        assert_eq!(saver.load().unwrap(), tables);
+
+        let text = std::fs::read_to_string(&saver.path).unwrap();
+        std::fs::write(&saver.path, text.replace("10.0.7.0", "10.0.6.0")).unwrap();
+        assert!(format!("{:#}", saver.load().unwrap_err()).ends_with("it is damaged"));
+    }
+}

@@ -1,0 +1,98 @@
+//! GoBGP and FRR as the router. Neither shares any code with BIRD.
+
+use floodwatch_routes::Table;
+
+use crate::lab::*;
+
+/// Each listing must come to show its words, and lose its routes when they are withdrawn.
+fn announce_and_withdraw(lab: &Lab, listings: &[(Vec<&str>, &[&str])]) {
+    let mut speaker = lab.start_speaker();
+    speaker.send_table(&assortment());
+    for (command, expected) in listings {
+        lab.ask_until(command, |listing| expected.iter().all(|words| listing.contains(words)));
+    }
+    speaker.send_table(&Table::default());
+    for (command, expected) in listings {
+        lab.ask_until(command, |listing| !listing.is_empty() && !listing.contains(expected[0]));
+    }
+    speaker.until_all_is_sent();
+}
+
+#[test]
+#[ignore = "needs root and GoBGP"]
+fn gobgp_reads_every_route_and_rule() {
+    for local_as in [ROUTER_AS, OTHER_AS] {
+        let lab = Lab::new(local_as);
+        let families = ["ipv4-unicast", "ipv6-unicast", "ipv4-flowspec", "ipv6-flowspec"];
+        let families = families.map(|name| format!("{{ config.afi-safi-name = '{name}' }}")).join(", ");
+        let configuration = format!(
+            "global.config = {{ as = {ROUTER_AS}, router-id = '{ROUTER}' }}
+            [[neighbors]]
+            config = {{ neighbor-address = '{SPEAKER}', peer-as = {local_as} }}
+            transport.config.passive-mode = true
+            afi-safis = [{families}]"
+        );
+        lab.write("gobgp.toml", &configuration);
+        let _router = lab.start_router("gobgpd -f gobgp.toml");
+        let rib = |family| vec!["gobgp", "global", "rib", "-a", family];
+        announce_and_withdraw(
+            &lab,
+            &[
+                (
+                    rib("ipv4"),
+                    &["203.0.113.", "192.0.2.66", "64500:10", "4200000000:1:2", "blackhole, no-export"],
+                ),
+                (rib("ipv6"), &["2001:db8:7::/48", "2001:db8:ffff::66"]),
+                (
+                    rib("ipv4-flowspec"),
+                    &["203.0.113.8/32", "[tcp-flags: =S&!A]", "rate: 1000000", "[fragment: =is-fragment]"],
+                ),
+                (
+                    rib("ipv6-flowspec"),
+                    &["2001:db8:7::8/128", "[source-port: ==123][packet-length: >=301]", "discard"],
+                ),
+            ],
+        );
+    }
+}
+
+#[test]
+#[ignore = "needs root and FRR"]
+fn frr_reads_every_route_and_rule() {
+    for local_as in [ROUTER_AS, OTHER_AS] {
+        let lab = Lab::new(local_as);
+        let families = ["ipv6 unicast", "ipv4 flowspec", "ipv6 flowspec"]
+            .map(|name| format!("address-family {name}\nneighbor {SPEAKER} activate\nexit-address-family\n"));
+        let configuration = format!(
+            "router bgp {ROUTER_AS}
+            bgp router-id {ROUTER}
+            no bgp ebgp-requires-policy
+            neighbor {SPEAKER} remote-as {local_as}
+            neighbor {SPEAKER} passive
+            neighbor {SPEAKER} disable-connected-check
+            {}",
+            families.concat()
+        );
+        let (file, folder) = (lab.write("bgpd.conf", &configuration), lab.path(""));
+        let (file, folder) = (file.display(), folder.to_str().unwrap());
+        let _router = lab.start_router(&format!(
+            "/usr/lib/frr/bgpd --no_zebra --skip_runas --log stdout -f {file} -i {folder}pid --vty_socket {folder}"
+        ));
+        let show = |command| vec!["vtysh", "--vty_socket", folder, "-c", command];
+        announce_and_withdraw(
+            &lab,
+            &[
+                (show("show bgp ipv4 203.0.113.0/24"), &["192.0.2.66", "64500:10", "4200000000:1:2"]),
+                (show("show bgp ipv6"), &["2001:db8:7::/48", "2001:db8:ffff::66"]),
+                (
+                    show("show bgp ipv4 flowspec detail"),
+                    &["203.0.113.8/32", "rate 1000000", "Packet Fragment = 2"],
+                ),
+                (
+                    show("show bgp ipv6 flowspec detail"),
+                    &["2001:db8:7::8/128", "Source Port = 123", "Length >= 301"],
+                ),
+            ],
+        );
+    }
+}
