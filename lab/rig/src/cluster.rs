@@ -4,10 +4,11 @@ mod network;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use floodwatch_flow::TunnelEnds;
-use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::time::{Mono, Now, TICK, TICK_MS, UnixMs};
+use nix::time::ClockId;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
@@ -37,13 +38,21 @@ pub struct Cluster {
     warm_up_s: f64,
     elapsed: Duration,
     work: Vec<Work>,
+    checked_every: u32,
 }
 
-/// The real time that the programs took in one second of virtual time. It alone does not follow from the seed.
+/// The CPU time that the programs took in one tick of virtual time. It alone does not follow from the seed.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Work {
     pub collectors: Duration,
     pub servers: Duration,
+}
+
+impl Work {
+    /// The place of the tick that begins `elapsed_s` after the start of the warm-up.
+    pub fn tick_at(elapsed_s: f64) -> usize {
+        (elapsed_s / TICK.as_secs_f64()).round() as usize
+    }
 }
 
 struct Host {
@@ -91,7 +100,13 @@ impl Cluster {
             warm_up_s,
             elapsed: Duration::ZERO,
             work: Vec::new(),
+            checked_every: 1,
         }
+    }
+
+    /// See [`crate::Scene::checked_every`].
+    pub fn checked_every(self, steps: u32) -> Self {
+        Self { checked_every: steps, ..self }
     }
 
     /// A router's datagram leaves, `elapsed_s` after the start of the warm-up. Datagrams must come in order.
@@ -108,7 +123,7 @@ impl Cluster {
         }
     }
 
-    /// What the reader saw, and the work of each second from the start of the warm-up.
+    /// What the reader saw, and the work of each tick from the start of the warm-up.
     pub fn finish(self) -> (History, Vec<Work>) {
         (self.reader.history, self.work)
     }
@@ -116,12 +131,12 @@ impl Cluster {
     fn step(&mut self) {
         let at_s = self.elapsed.as_secs_f64() - self.warm_up_s;
         self.reader.advance(at_s);
-        self.work.resize(self.elapsed.as_secs() as usize + 1, Work::default());
+        self.work.resize(self.elapsed.as_millis() as usize / TICK_MS as usize + 1, Work::default());
         self.follow_plot(at_s);
         self.deliver();
-        let (servers, began) = (self.deployment.servers, Instant::now());
+        let (servers, began) = (self.deployment.servers, cpu_time());
         (servers..self.hosts.len()).for_each(|host| self.run(host));
-        let between = Instant::now();
+        let between = cpu_time();
         self.deliver();
         (0..servers).for_each(|host| self.run(host));
         // With no delay between them, servers finish a whole exchange within the step.
@@ -134,7 +149,10 @@ impl Cluster {
         }
         let work = self.work.last_mut().expect("it has just been resized");
         work.collectors += between - began;
-        work.servers += between.elapsed();
+        work.servers += cpu_time() - between;
+        if self.elapsed.as_millis().is_multiple_of((STEP * self.checked_every).as_millis()) {
+            self.hosts.iter().flat_map(|host| &host.program).for_each(|program| program.check_invariants());
+        }
     }
 
     fn follow_plot(&mut self, at_s: f64) {
@@ -225,6 +243,10 @@ impl Cluster {
         sent.drain(..).for_each(|(to, message)| self.network.send(self.elapsed, Some(*machine), to, message));
         result
     }
+}
+
+fn cpu_time() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("Linux has this clock").into()
 }
 
 fn config(deployment: &Deployment, revision: u64) -> Config {

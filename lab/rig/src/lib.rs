@@ -21,6 +21,7 @@ mod claims;
 mod cluster;
 mod deployment;
 mod fault;
+pub mod gate;
 mod history;
 mod outcome;
 mod program;

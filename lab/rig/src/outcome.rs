@@ -22,7 +22,7 @@ pub struct Outcome {
     pub script: Arc<Script>,
     pub plot: Plot,
     pub history: History,
-    /// For each second, from the start of the warm-up.
+    /// For each tick, from the start of the warm-up.
     pub work: Vec<Work>,
 }
 

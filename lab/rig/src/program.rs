@@ -63,6 +63,8 @@ pub(crate) trait Program {
     fn poll(&mut self, shell: &mut Shell);
     /// The shell has a new configuration.
     fn revise(&mut self, shell: &mut Shell, seed: u64);
+    /// Panics if a core is in a state that it must never be in.
+    fn check_invariants(&self) {}
 }
 
 /// The configuration that is in force.

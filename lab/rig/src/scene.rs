@@ -46,6 +46,7 @@ pub struct Scene {
     layout: Option<Layout>,
     listings: Option<Vec<Listing>>,
     plot: Plot,
+    checked_every: u32,
 }
 
 /// How some routers differ from the rest.
@@ -81,6 +82,7 @@ impl Scene {
             layout: None,
             listings: None,
             plot: Plot::default(),
+            checked_every: 1,
         })
     }
 
@@ -161,6 +163,12 @@ impl Scene {
         self
     }
 
+    /// The cores' invariants are asserted after every step of 5 ms. That walks all their state, so a long or
+    /// large scene may do it only after every so many.
+    pub fn checked_every(self, steps: u32) -> Self {
+        Self { checked_every: steps, ..self }
+    }
+
     pub fn run(&self, pipeline: Pipeline) -> Outcome {
         self.run_each(&[pipeline]).remove(0)
     }
@@ -175,7 +183,10 @@ impl Scene {
         let script = Arc::new(Script::with(&self.scenario, self.build_carrier(), &self.traffic));
         let (deployment, seed) = (self.deployment(&script.carrier), self.scenario.seed);
         let warm_up_s = script.carrier.table.warm_up_s;
-        let cluster = |(pipeline, plot)| Cluster::new(pipeline, deployment.clone(), plot, warm_up_s, seed);
+        let cluster = |(pipeline, plot)| {
+            Cluster::new(pipeline, deployment.clone(), plot, warm_up_s, seed)
+                .checked_every(self.checked_every)
+        };
         let mut clusters: Vec<_> = variants.iter().cloned().map(cluster).collect();
         let mut player = Player::whole(script.clone());
         while player.clock_s() < warm_up_s + self.until_s {

@@ -40,7 +40,8 @@ pub(crate) fn wander(key: u64, at_s: f64, swing: f64) -> f64 {
     (swing * (at_scale(0.1) + at_scale(1.0) + at_scale(20.0)) - 1.5 * swing * swing).exp()
 }
 
-pub(crate) trait Draw: Rng {
+/// Draws that traffic is made from.
+pub trait Draw: Rng {
     /// Its logarithm is uniform.
     fn between(&mut self, least: f64, most: f64) -> f64 {
         least * (most / least).powf(self.random())

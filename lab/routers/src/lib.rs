@@ -21,6 +21,7 @@ mod truth;
 mod vectors;
 
 pub use carrier::{Carrier, Customer, Router};
+pub use draw::Draw;
 pub use player::{Datagram, FRAME_S, Player};
 pub use script::Script;
 pub use truth::{Event, EventKind, TrueAttack};

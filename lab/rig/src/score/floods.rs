@@ -38,7 +38,11 @@ impl Case<'_> {
         let is_listed = listings.flat_map(|(_, spans)| spans).any(|span| meet(span, &self.flood.catchable()));
         let is_steady = self.flood.in_full().any(|span| span.end - span.start >= SIZED_AFTER_S);
         let peak_bps = self.own().filter(|it| it.victim == Some(target)).map(|it| it.peak.bps).max();
-        let is_inside = self.own().all(|attack| attack.victim.is_some_and(|name| target.contains(&name)));
+        let widest = self
+            .own()
+            .filter_map(|it| it.victim)
+            .map(|it| it.prefix_len())
+            .fold(target.prefix_len(), u8::min);
         let on_s: f64 = facts.pulses.iter().map(|pulse| pulse.end_s - pulse.start_s).sum();
         Catch {
             what: event.to_string(),
@@ -47,7 +51,8 @@ impl Case<'_> {
             samples: facts.samples_per_s() * (on_s - event.ramp_s.min(on_s) / 2.0),
             took_s: self.took_s(),
             is_noticed: is_listed || self.took_s().is_some(),
-            is_exact: is_inside && self.covered(self.own()) > 0.5,
+            extra_bits: target.prefix_len() - widest,
+            is_exact: widest == target.prefix_len() && self.covered(self.own()) > 0.5,
             size: peak_bps
                 .filter(|_| is_steady && self.flood.is_plain() && self.flood.is_host())
                 .map(|bps| bps as f64 / event.bps),

@@ -12,9 +12,13 @@ mod truth;
 use std::fmt;
 
 use floodwatch_synth::World;
+use ipnet::IpNet;
 
 use self::truth::Truth;
 use crate::Outcome;
+
+/// A flood that gives this many samples beyond its f loudest routers should be caught.
+pub const ENOUGH_SAMPLES: f64 = 15.0;
 
 #[derive(Clone, Debug, Default)]
 pub struct Score {
@@ -41,6 +45,8 @@ pub struct Catch {
     pub is_noticed: bool,
     /// Whether a host was named as itself, or over half of a carpet was named and nothing beyond it.
     pub is_exact: bool,
+    /// By how many bits the widest of its own names is wider than it.
+    pub extra_bits: u8,
     /// Its recorded peak in bits as a share of the truth, if it is a plain and steady flood on one host.
     pub size: Option<f64>,
 }
@@ -48,6 +54,8 @@ pub struct Catch {
 #[derive(Clone, Debug)]
 pub struct Wrong {
     pub flaw: Flaw,
+    /// The attack's name, or the flood's target.
+    pub victim: Option<IpNet>,
     /// The attack and the flood, in words.
     pub what: String,
 }
@@ -98,17 +106,22 @@ impl Score {
                 named[place].push(floods::Name { attack, is_own: review.is_for(place, &truth) });
             }
             let cause = || attacks::cause(attack, &outcome.script).map_or("calm".into(), ToString::to_string);
-            let wrong = |flaw| Wrong { flaw, what: format!("{attack} | {}", cause()) };
+            let wrong = |flaw| Wrong { flaw, victim: attack.victim, what: format!("{attack} | {}", cause()) };
             score.wrong.extend(review.flaws.into_iter().map(wrong));
         }
         for (flood, names) in truth.floods.iter().zip(&named) {
             let case = floods::Case { flood, names, truth: &truth, history };
             let attacks: Vec<_> = names.iter().take(3).map(|name| name.attack.to_string()).collect();
-            let wrong = |flaw| Wrong { flaw, what: format!("{} | {flood}", attacks.join("; ")) };
+            let wrong = |flaw| Wrong {
+                flaw,
+                victim: Some(flood.target),
+                what: format!("{} | {flood}", attacks.join("; ")),
+            };
             score.wrong.extend(case.flaws().map(wrong));
             score.floods.push(case.catch());
         }
-        let broken = |(promise, case)| Wrong { flaw: Flaw::Broken, what: format!("{promise} {case}") };
+        let broken =
+            |(promise, case)| Wrong { flaw: Flaw::Broken, victim: None, what: format!("{promise} {case}") };
         score.wrong.extend(history.broken.iter().map(broken));
         for region in (0..outcome.script.carrier.cells.len()).map(World::region_name) {
             score.region_s += history.until_s;

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use floodwatch_rig::score::ENOUGH_SAMPLES;
 use floodwatch_rig::{Layout, Outcome, Scene};
 use floodwatch_synth::Scenario;
 use rayon::prelude::*;
@@ -33,7 +34,8 @@ pub fn run(options: &Options) -> Result<()> {
         let name = file.file_stem().unwrap_or_default().to_string_lossy();
         let scene = Scene::of(Scenario::load_with(file, &options.set)?)
             .with_context(|| format!("in {}", file.display()))?;
-        let scene = options.layout.into_iter().fold(scene, Scene::layout);
+        let scene =
+            options.layout.into_iter().fold(scene, Scene::layout).checked_every(options.runs.checked_every);
         let run = |&seed: &u64| {
             let outcomes = scene.clone().seed(seed).run_each(pipelines);
             outcomes.iter().map(|outcome| listed(&name, outcome, options.list)).collect()
@@ -46,8 +48,7 @@ pub fn run(options: &Options) -> Result<()> {
 pub fn listed(name: &str, outcome: &Outcome, most: usize) -> Row {
     let (row, title) = (Row::of(outcome), &outcome.title);
     row.score.wrong.iter().take(most).for_each(|wrong| println!("{name}, {title}: {wrong}"));
-    let misses =
-        row.score.floods.iter().filter(|it| it.took_s.is_none() && it.samples >= table::ENOUGH_SAMPLES);
+    let misses = row.score.floods.iter().filter(|it| it.took_s.is_none() && it.samples >= ENOUGH_SAMPLES);
     misses.take(most).for_each(|flood| println!("{name}, {title}: not caught: {}", flood.what));
     row
 }

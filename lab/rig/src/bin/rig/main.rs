@@ -1,6 +1,7 @@
 //! Measures the pipelines side by side, on the same datagrams.
 
 mod evaluate;
+mod gate;
 mod replay;
 mod table;
 
@@ -10,10 +11,15 @@ use anyhow::Result;
 use clap::Parser;
 use floodwatch_rig::Pipeline;
 
+/// About once a second. It is prime, so that in time the checks meet every phase of a tick.
+const CHECKED_EVERY: u32 = 199;
+
 #[derive(Parser)]
 enum Command {
     /// Play scenarios, and print what each pipeline made of them
     Evaluate(evaluate::Options),
+    /// Try the properties that a pipeline must have on long random stories. Exits 1 if any fails
+    Gate(gate::Options),
     /// Play a folder of recorded datagrams, and print each pipeline's history as a line of JSON
     Replay(replay::Options),
 }
@@ -28,6 +34,9 @@ struct Runs {
     runs: u64,
     #[arg(long, value_enum, value_delimiter = ',', default_values_t = Pipeline::ALL)]
     pipelines: Vec<Pipeline>,
+    /// Assert the cores' invariants after every so many steps of 5 ms
+    #[arg(long, value_name = "STEPS", default_value_t = CHECKED_EVERY, value_parser = clap::value_parser!(u32).range(1..))]
+    checked_every: u32,
 }
 
 impl Runs {
@@ -41,6 +50,7 @@ impl Runs {
 fn main() -> Result<ExitCode> {
     match Command::parse() {
         Command::Evaluate(options) => evaluate::run(&options)?,
+        Command::Gate(options) => return Ok(u8::from(!gate::run(&options)).into()),
         Command::Replay(options) => replay::run(&options)?,
     }
     Ok(ExitCode::SUCCESS)

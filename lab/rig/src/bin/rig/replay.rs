@@ -71,7 +71,10 @@ pub fn run(options: &Options) -> Result<()> {
     let (mut input, deployment) = (BufReader::with_capacity(1 << 20, file), deployment(options)?);
     let places: BTreeMap<_, _> = deployment.routers.iter().map(|router| router.vantage.0).zip(0..).collect();
     let plot = Plot { faults: options.kill.clone(), changes: Vec::new() };
-    let cluster = |&pipeline| Cluster::new(pipeline, deployment.clone(), plot.clone(), 0.0, options.seed);
+    let cluster = |&pipeline| {
+        Cluster::new(pipeline, deployment.clone(), plot.clone(), 0.0, options.seed)
+            .checked_every(crate::CHECKED_EVERY)
+    };
     let (mut clusters, mut bytes) = (Vec::from_iter(options.pipelines.iter().map(cluster)), Vec::new());
     while !input.fill_buf()?.is_empty() {
         let at_s = f64::from_le_bytes(field(&mut input)?);

@@ -2,11 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use floodwatch_rig::score::{Catch, Flaw, Score};
+use floodwatch_rig::score::{Catch, ENOUGH_SAMPLES, Flaw, Score};
 use floodwatch_rig::{Outcome, Pipeline};
-
-/// A flood that gives this many samples beyond its f loudest routers should be caught.
-pub const ENOUGH_SAMPLES: f64 = 15.0;
 
 #[derive(Default)]
 pub struct Row {

@@ -1,0 +1,60 @@
+//! The properties that a pipeline must have, each tried on a random story.
+
+mod exports;
+mod intervals;
+mod liars;
+mod story;
+mod work;
+
+use std::fmt;
+
+pub use self::story::Story;
+use crate::Pipeline;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Property {
+    /// With no liar and no fault, nothing is wrong.
+    Right,
+    /// f liars begin no attack, hide no real one, widen no name and hold none open.
+    Liars,
+    /// Each address has the same flooded intervals, to within 1 s, with or without an outage, a restart or a move.
+    Intervals,
+    /// Through flow caches, a flood is one attack of the right size, within 200 ms of the export that proves it.
+    Exports,
+    /// Ten times the open attacks cost at most ten times the work, and a tick with no change costs the same.
+    Work,
+}
+
+/// How one part of a property fared.
+#[derive(Clone, Debug)]
+pub struct Check {
+    pub name: &'static str,
+    /// How many floods, addresses or figures were looked at.
+    pub cases: usize,
+    pub failures: Vec<String>,
+    /// What was measured, if the check has figures.
+    pub figures: Option<String>,
+}
+
+impl Property {
+    pub const ALL: [Self; 5] = [Self::Right, Self::Liars, Self::Intervals, Self::Exports, Self::Work];
+
+    pub fn check(self, story: &Story, pipeline: Pipeline) -> Vec<Check> {
+        match self {
+            Self::Right => {
+                let score = story.scene().run(pipeline).score();
+                vec![Check::new("nothing is wrong", score.floods.len(), score.wrong)]
+            }
+            Self::Liars => liars::check(story, pipeline),
+            Self::Intervals => intervals::check(story, pipeline),
+            Self::Exports => exports::check(story, pipeline),
+            Self::Work => work::check(story, pipeline),
+        }
+    }
+}
+
+impl Check {
+    fn new(name: &'static str, cases: usize, failures: impl IntoIterator<Item: fmt::Display>) -> Self {
+        Self { name, cases, failures: failures.into_iter().map(|it| it.to_string()).collect(), figures: None }
+    }
+}
