@@ -7,10 +7,12 @@
 mod bucket;
 pub mod capture;
 mod cell;
+mod channel;
 pub mod cli;
 mod daemon;
 mod deferred;
 mod directory;
+mod links;
 mod proof;
 mod reporter;
 

@@ -12,9 +12,9 @@ impl Reporter {
         mem::swap(&mut self.tracker, &mut old.tracker);
         self.tracker.revise(&mut old.tracker);
         // A judge would take a lower sequence number for a replay.
-        (self.sequence, self.alarm, self.relearned) = (old.sequence, old.alarm, old.relearned);
-        self.quorum_heard = old.quorum_heard;
-        (self.urgent_until, self.next_snapshot) = (old.urgent_until, old.next_snapshot);
+        self.channel.sequence = old.channel.sequence;
+        self.links.succeed(&old.links);
+        self.urgent_until = old.urgent_until;
     }
 
     /// For a new cell: starts from the normals of a cell that had its routers.
@@ -32,7 +32,6 @@ impl Reporter {
     }
 
     pub fn take_router(&mut self, place: usize, old: &mut Self, old_place: usize) {
-        mem::swap(&mut self.vantages[place], &mut old.vantages[old_place]);
-        self.vantages[place].link.set_roster(self.roster);
+        self.links.take_router(place, &mut old.links, old_place);
     }
 }

@@ -28,11 +28,16 @@ const QUIET: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0 };
 
 /// Cuts a sorted roster into the fewest pages that fit whatever their vantages say.
 pub fn pages(vantages: &[VantageId]) -> Vec<Range<usize>> {
+    pages_after(0, vantages)
+}
+
+/// The same, for pages that begin with a head of up to `head_bytes`.
+pub fn pages_after(head_bytes: usize, vantages: &[VantageId]) -> Vec<Range<usize>> {
     let (mut pages, mut start, mut used) = (Vec::new(), 0, 0);
     for (place, vantage) in vantages.iter().enumerate() {
         let follows = place > start && vantages[place - 1].0 + 1 == vantage.0;
         used += LONGEST_ENTRY + if follows { 0 } else { RUN_HEAD };
-        if used > MAX_BODY {
+        if head_bytes + used > MAX_BODY {
             pages.push(start..place);
             (start, used) = (place, LONGEST_ENTRY + RUN_HEAD);
         }

@@ -1,6 +1,7 @@
 //! The datagrams between senders and judges: a header, a body, and a tag over both. See `docs/reports.md`.
 
 pub mod budget;
+pub mod calm;
 pub mod links;
 pub mod note;
 mod reason;
@@ -45,6 +46,10 @@ pub enum Kind {
     Fetch,
     /// A server's answer to that.
     Part,
+    /// A [`runs::RunsPage`].
+    Runs,
+    /// A [`runs::ReceiptPage`].
+    Receipt,
 }
 
 /// Stands for a cell's name. A lone vantage is in one cell only, and sends the default.
@@ -136,9 +141,17 @@ impl<'a> Envelope<'a> {
             },
             generation: u16::from_le_bytes(field(covered, 6)),
             header: Header {
-                kind: *[Kind::Links, Kind::Claims, Kind::Note, Kind::Fetch, Kind::Part]
-                    .get(usize::from(kind))
-                    .ok_or(DropReason::Malformed)?,
+                kind: *[
+                    Kind::Links,
+                    Kind::Claims,
+                    Kind::Note,
+                    Kind::Fetch,
+                    Kind::Part,
+                    Kind::Runs,
+                    Kind::Receipt,
+                ]
+                .get(usize::from(kind))
+                .ok_or(DropReason::Malformed)?,
                 cell: CellTag(u64::from_le_bytes(field(covered, 12))),
                 stamp: UnixMs(u64::from_le_bytes(field(covered, 20))),
                 sequence: u32::from_le_bytes(field(covered, SEQUENCE_AT)),
