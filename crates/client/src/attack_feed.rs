@@ -244,6 +244,8 @@ impl AttackFeed {
             attack.entrances.clone_from(&changed.entrances);
             (attack.routers, attack.peak_pps, attack.peak_bps) =
                 (changed.routers, changed.peak_pps, changed.peak_bps);
+            attack.peak_reported_pps = attack.peak_reported_pps.max(changed.peak_pps);
+            attack.peak_reported_bps = attack.peak_reported_bps.max(changed.peak_bps);
         }
         self.ages.extend(verdict.began.iter().map(|began| (began.id.clone(), age)));
         for ended in &verdict.ended {
@@ -286,6 +288,10 @@ pub fn begun(began: Began) -> Attack {
         bps,
         peak_pps: pps,
         peak_bps: bps,
+        reported_pps: pps,
+        reported_bps: bps,
+        peak_reported_pps: pps,
+        peak_reported_bps: bps,
         routers,
         entrances,
         entrance_rates: Vec::new(),

@@ -498,3 +498,17 @@ fn known_bug_a_new_judge_asks_the_longest_calm_of_a_small_flood_that_was_well_sa
     let news = (600..620).filter_map(|tick| hear(&mut judge, at(TICK * tick), &own, &calm));
     assert!(news.flat_map(|news| news.calms).count() > 0, "it stays open");
 }
+
+#[test]
+fn a_new_judge_dates_an_end_by_the_cell_that_the_flood_left_last() {
+    for ages_ms in [[21_000, 4_000], [4_000, 21_000]] {
+        let (mut judge, now) = (judge_of_two_cells(4), at(Duration::from_secs(24)));
+        judge.on_recorded(&open(host(), 0..8, START));
+        for (routers, age_ms) in [0..4, 4..8].into_iter().zip(ages_ms) {
+            let claim = Claim { calm_ms: age_ms, flooded_ms: Some(age_ms), ..calm_claim() };
+            send(&mut judge, now, routers.clone(), routers, &claim);
+        }
+        let calm = judge.poll(now).unwrap().calms.remove(0);
+        assert_eq!((now.wall.since(calm.since).as_secs(), calm.was_seen), (4, true), "{ages_ms:?}");
+    }
+}

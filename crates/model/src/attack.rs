@@ -90,6 +90,16 @@ pub struct Attack {
     pub bps: u64,
     pub peak_pps: u64,
     pub peak_bps: u64,
+    /// The plain sum of what its entrances report now. One router can inflate it, unlike `pps`, and it is never
+    /// below that.
+    #[serde(default)]
+    pub reported_pps: u64,
+    #[serde(default)]
+    pub reported_bps: u64,
+    #[serde(default)]
+    pub peak_reported_pps: u64,
+    #[serde(default)]
+    pub peak_reported_bps: u64,
     pub routers: u32,
     /// The loudest first, and 32 at most.
     pub entrances: Vec<VantageId>,

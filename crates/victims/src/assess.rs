@@ -2,6 +2,7 @@
 
 mod carpets;
 mod gather;
+mod later;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;

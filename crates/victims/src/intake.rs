@@ -55,6 +55,27 @@ struct Step {
     place: Option<u32>,
 }
 
+/// How a sample's narrower keys stand, which decides whether it counts for a block around them.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Narrower {
+    Calm,
+    /// The sample counts only for a block that is under attack without it.
+    Flooded,
+    /// The host has an attack of its own, so the sample counts for no other.
+    NamedHost,
+}
+
+impl Narrower {
+    #[inline]
+    fn of(watch: &Watch) -> Self {
+        match watch.is_attacked {
+            true if watch.open.is_some() && watch.key.is_host() => Self::NamedHost,
+            true => Self::Flooded,
+            false => Self::Calm,
+        }
+    }
+}
+
 pub struct Intake {
     pub routers: Vec<Router>,
     pub prefixes: Arc<Prefixes>,
@@ -260,12 +281,14 @@ impl Intake {
                 }
             }
         }
-        let mut is_attacked = false;
+        let mut narrower = Narrower::Calm;
         for step in &steps {
             // A carpet must stand without the narrower victims, unless they are parts of it.
-            is_attacked &= !step.key.is_host();
+            if step.key.is_host() {
+                narrower = Narrower::Calm;
+            }
             if step.place.is_some() || step.is_picked {
-                is_attacked |= self.on_entry(now, step, is_attacked);
+                narrower = narrower.max(self.on_entry(now, step, narrower));
             }
         }
         batch.clear();
@@ -299,9 +322,10 @@ impl Intake {
         }
     }
 
-    /// Whether the key is under attack. `is_within` says that a narrower key is.
+    /// Returns how the key stands, for the blocks around it.
     #[inline]
-    fn on_entry(&mut self, now: Millis, step: &Step, is_within: bool) -> bool {
+    fn on_entry(&mut self, now: Millis, step: &Step, narrower: Narrower) -> Narrower {
+        let is_within = narrower != Narrower::Calm;
         let Step { key, is_picked, mut entry, .. } = *step;
         // An earlier step may have picked it, or moved it.
         let held = step.place.map(|place| place as usize);
@@ -309,14 +333,14 @@ impl Intake {
             .filter(|&place| self.watches.get(place).is_some_and(|it| it.key == key))
             .or_else(|| self.place(key));
         let picked = || (is_picked && !is_within).then(|| self.pick(now, step)).flatten();
-        let Some(place) = held.or_else(picked) else { return false };
+        let Some(place) = held.or_else(picked) else { return Narrower::Calm };
         // It is followed only so that its attack can end.
         if self.watches[place].owner.is_exempt {
-            return false;
+            return Narrower::Calm;
         }
-        if is_within && !self.watches[place].is_attacked {
+        if is_within && !self.watches[place].is_attacked || narrower == Narrower::NamedHost {
             self.watches[place].withheld = Some(now);
-            return false;
+            return Narrower::Calm;
         }
         let (watch, router) = (&mut self.watches[place], &mut self.routers[entry.router as usize]);
 
@@ -339,7 +363,7 @@ impl Intake {
             let halvings = recent.take((1 + 4 * over / self.share).min(24) as usize).count();
             let factor = (1u64 << halvings) as f32;
             if self.dice.roll() * factor >= 1.0 {
-                return watch.is_attacked;
+                return Narrower::of(watch);
             }
             entry.weight *= factor;
         }
@@ -362,7 +386,7 @@ impl Intake {
             }
             watch.rise(entry.class);
         }
-        watch.is_attacked
+        Narrower::of(watch)
     }
 
     #[cold]

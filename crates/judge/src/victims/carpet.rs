@@ -84,8 +84,12 @@ pub fn hosts(key: IpNet, victim: IpNet) -> RangeInclusive<u16> {
 /// How much of a sender's size belongs to `victim`. One that has named no carpet itself gives the whole block's.
 pub(super) fn share(key: IpNet, victim: IpNet, part: &Part) -> f32 {
     let listed = part.tables.iter().flat_map(|table| &table.rows).flat_map(|row| &row.hosts);
-    if victim == key || part.finding.is_some() || listed.clone().next().is_none() {
+    if key.prefix_len() == key.max_prefix_len() || part.finding.is_some() || listed.clone().next().is_none() {
         return 1.0;
+    }
+    // A sender that shows a single host has that host's flood, and no part of the carpet.
+    if listed.clone().count() > 1 && listed.clone().min() == listed.clone().max() {
+        return 0.0;
     }
     let own = hosts(key, victim);
     listed.clone().filter(|host| own.contains(host)).count() as f32 / listed.count() as f32

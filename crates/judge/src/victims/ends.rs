@@ -203,8 +203,12 @@ impl Trace {
             &quorum.or_else(|| is_lapsed.then(|| groups.all(owner).into_iter().find(is_quorum))?)?;
         let theirs = words.iter().copied().filter(|word| word.among(quorum).next().is_some());
         let at = theirs.clone().map(|word| word.arrived).max()?;
-        let stamp = words::stamp(theirs.clone(), at, quorum)?;
-        let trusted = theirs.filter(|word| word.among(quorum).count() > quorum.liars);
+        let stamp = words::stamp(theirs, at, quorum)?;
+        // The flood may have left the quorum's group long before it left another.
+        let trusted = words.iter().copied().filter(|word| {
+            let own = groups.of(owner, word.routers.first().copied().into_iter());
+            own.iter().any(|members| word.among(members).count() > members.liars)
+        });
         // A wider carpet may have been another flood, so that is only a last resort.
         let floods = || trusted.clone().flat_map(|word| remembered(word, began, self.victim));
         let last =

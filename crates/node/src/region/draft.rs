@@ -100,7 +100,8 @@ impl<'a> Draft<'a> {
         let is_sure = has_heard_all && time.is_known();
         let goes_on = |own: &&Episode| {
             let is_silent = is_sure && !own.is_calm() && !is_awaited(own);
-            (own.is_live(time) || is_silent) && !pending.is_superseded(own)
+            let has_later_attack = self.state.key_of(own.begin.victim).is_some();
+            (own.is_live(time) || is_silent) && !pending.is_superseded(own) && !has_later_attack
         };
         let (mut live, mut over): (Vec<_>, Vec<_>) = owed.clone().filter(is_due).partition(goes_on);
         live.sort_by_key(|own| Reverse(own.begin.profile.peak.bps));

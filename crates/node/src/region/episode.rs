@@ -312,7 +312,9 @@ impl Episode {
         let own = state.key_of(self.begin.victim).map(|key| state.open()[&key].began);
         // Nothing tells when an attack that a wrong clock dated began, so only calm parts a flood from it.
         let may_be_own = |began| self.may_be_from(began) || time.is_future(began) && !self.is_calm();
-        let is_own = own.is_some_and(|began| self.is_live(time) || may_be_own(began));
+        // Judges repeat a flood for a while after its end, so a recent word does not make it the open attack's.
+        let goes_on_into = |began| self.is_live(time) && (began <= self.reach() || !time.allows(began));
+        let is_own = own.is_some_and(|began| goes_on_into(began) || may_be_own(began));
         let Some(standing) = (match self.begin.victim {
             Some(victim) => self.beside_others(victim, outlook),
             None => self.beside_victims(outlook),

@@ -201,7 +201,10 @@ impl Region {
                 self.sizes.entry(flood.victim).or_default().complete(flood, &mut episode);
             }
             for key in carpets_around(state, &self.watch, &episode) {
-                self.watch.on_parts_size(key, &state.open()[&key], flood, episode.said);
+                let carpet = &state.open()[&key];
+                if episode.start() <= self.watch.last_news(key, carpet) {
+                    self.watch.on_parts_size(key, carpet, flood, episode.said);
+                }
             }
             tell_carpets(state, &mut self.watch, &self.holds, &episode);
         }

@@ -449,3 +449,25 @@ fn the_first_of_an_outage_is_written_in_its_tick() {
     cluster.run(20_000);
     assert!(!cluster.history().is_empty(), "it is lost");
 }
+
+#[test]
+fn a_pulse_that_does_not_fit_the_first_verdict_is_recorded_beside_the_next_pulses_attack() {
+    let mut cluster = in_outage();
+    let victims: Vec<_> = (1..=60).map(|block| format!("10.{block}.0.9/32")).collect();
+    victims.iter().for_each(|victim| cluster.flood(0, victim, 100_000));
+    cluster.run(1000);
+    let last_seen = cluster.time();
+    let mut pulses: Vec<_> = std::mem::take(&mut cluster.hosts[0].judge.floods).into_values().collect();
+    pulses.iter_mut().for_each(|pulse| pulse.seen = last_seen);
+    // A real judge repeats a flood for as long as its windows show it.
+    cluster.run(1900);
+    crate::sizes::tell(&mut cluster, 0, pulses, None);
+    cluster.run(700);
+    victims.iter().for_each(|victim| cluster.flood(0, victim, 100_000));
+    cluster.cut_off(&[]);
+    cluster.run(5000);
+    let history = cluster.history();
+    let ends: Vec<_> = history.iter().flat_map(|verdict| &verdict.ended).map(|end| end.ended_ms).collect();
+    assert_eq!(ends, [last_seen; 60]);
+    assert_eq!(history.iter().flat_map(|verdict| &verdict.began).count(), 120);
+}

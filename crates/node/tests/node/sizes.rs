@@ -11,7 +11,7 @@ fn open_on(cluster: &Cluster, host: usize) -> Attack {
     cluster.hosts[host].node.open_attacks(None).unwrap().newest(None, 1).remove(0)
 }
 
-fn tell(cluster: &mut Cluster, host: usize, floods: Vec<Flood>, unconfirmed: Option<Vec<Unconfirmed>>) {
+pub fn tell(cluster: &mut Cluster, host: usize, floods: Vec<Flood>, unconfirmed: Option<Vec<Unconfirmed>>) {
     let now = cluster.now(host);
     cluster.hosts[host].node.on_victims(
         now,
@@ -243,6 +243,22 @@ fn a_carpet_takes_nothing_from_a_host_that_has_its_own_attack() {
         cluster.run(3000);
     }
     assert_eq!(open_on(&cluster, 1).peak_pps, 300_000);
+}
+
+#[test]
+fn nor_from_a_hosts_flood_that_begins_after_it_has_stopped() {
+    let mut cluster = Cluster::calm();
+    flood_through(&mut cluster, 0, NET, 0, 300_000);
+    cluster.run(1000);
+    let mut carpet = cluster.hosts[0].judge.floods.remove(&net(NET)).unwrap();
+    (carpet.seen, carpet.cells[0].seen) = (cluster.time(), cluster.time());
+    cluster.run(400);
+    flood_through(&mut cluster, 0, A, 1, 900_000);
+    cluster.run(400);
+    tell(&mut cluster, 0, vec![carpet], None);
+    cluster.run(3000);
+    let ended = cluster.history().into_iter().flat_map(|verdict| verdict.ended).next().unwrap();
+    assert_eq!((ended.victim, ended.peak_pps), (Some(net(NET)), 300_000));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use floodwatch_judge::victims::carpet::{self, block_lengths};
 use floodwatch_judge::victims::rule::add_vectors;
-use floodwatch_model::claim::{Finding, Part};
+use floodwatch_model::claim::{Finding, Part, Size};
 use ipnet::IpNet;
 
 use super::{Assessor, Team};
@@ -15,7 +15,7 @@ use crate::key::Key;
 use crate::watch::{Entry, Watch};
 
 /// What is this many times as loud as the median is no even part of a carpet.
-const LOUD: usize = 8;
+pub(super) const LOUD: usize = 8;
 
 type Hosts = RangeInclusive<u16>;
 
@@ -114,7 +114,20 @@ impl Assessor<'_> {
                 None => is_alone.then_some(part),
             }
         };
-        found.into_iter().filter_map(by_itself).chain(unnamed).collect()
+        let without_later_hosts = |part: Part| {
+            let Some(finding) = &part.finding else { return part };
+            let later = self.later_hosts(watch, entries, finding);
+            if later.is_empty() {
+                return part;
+            }
+            let hosts = carpet::hosts(key, finding.victim);
+            let own = gather(&|host| hosts.contains(&host) && later.binary_search(&host).is_err());
+            match weigh(&own, Some(finding)) {
+                Some(Part { size, routers, entrances, .. }) => Part { size, routers, entrances, ..part },
+                None => Part { size: Size::default(), routers: 0, entrances: Vec::new(), ..part },
+            }
+        };
+        found.into_iter().filter_map(by_itself).map(without_later_hosts).chain(unnamed).collect()
     }
 }
 

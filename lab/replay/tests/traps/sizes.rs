@@ -3,8 +3,8 @@
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
 
-use crate::network::{ALWAYS, Network, Setup, Stream, WARM, layouts, stream};
-use crate::packets::{NTP, Packet, SPRAY, WEB};
+use crate::network::{ALWAYS, Network, Setup, Stream, WARM, layouts, net, stream};
+use crate::packets::{NTP, Packet, SPRAY, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
 
@@ -64,4 +64,28 @@ fn usual_traffic_of_one_size_or_port_through_many_routers_hides_no_flood_through
         let mut network = Network::new(Setup { routers: 48, ..Setup::default() }, streams);
         network.run(80.0).assert_one(HOST, 45.0..46.0, 71.0..74.0);
     }
+}
+
+#[test]
+fn a_carpet_takes_no_size_from_a_hosts_flood_that_came_before_it_or_comes_after() {
+    let carpet = "10.1.2.0/24";
+    let mut wrong = Vec::new();
+    for setup in layouts() {
+        for (packet, vector) in [(SYN, "syn"), (NTP, "ntp")] {
+            for host_from in [WARM, 35.1, 35.4, 36.2] {
+                let streams = [
+                    stream(NTP, carpet, 4e5, 1..5, 32.0..35.0),
+                    stream(packet, HOST, 3e6, 4..8, host_from..host_from + 4.0),
+                ];
+                let mut network = Network::new(setup.clone(), streams);
+                let attacks = &network.run(50.0).attacks;
+                let on = |victim| attacks.iter().find(|attack| attack.flood.victim == Some(net(victim)));
+                let peaks = [carpet, HOST].map(|victim| on(victim).map_or(0, |attack| attack.flood.rate.pps));
+                if !(300_000..640_000).contains(&peaks[0]) || peaks[1] < 2_000_000 {
+                    wrong.push((setup.senders, vector, host_from, peaks));
+                }
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:?}");
 }
