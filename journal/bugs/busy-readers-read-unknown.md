@@ -13,10 +13,10 @@ With 10 readers it was 99.96%. In that run 27 leases ran out, for up to 57 ms, w
 
 **Cause** A server writes a verdict and its status together, but a reader may get them apart. In 1,028 cases the status came first on the reader's other stream, so the first had stood still in the middle of a write. One of the drill's threads reads 250 streams, and turns to the others meanwhile. I did not tell that from the thread losing its core.
 
-**Fix** None. In between, the reader knows that its status is out of date, and has no lease on the new verdict. Unknown is true.
+**Fix** [One event for both](../updates-and-orders.md), for the readers that ask for it. On the default stream there is none: in between, the reader knows that its status is out of date, and has no lease on the new verdict. Unknown is true.
 
 **What did not work** On paper, two ways. To show the old lease under the new verdict would vouch for what no server has vouched for. To hold the verdict until its status has come would make an alarm wait for a lost segment, to save a millisecond of unknown.
 
 **Cost** None.
 
-**Test** `known_bug_a_busy_reader_reads_unknown_between_a_verdict_and_its_status`.
+**Test** `the_library_has_each_verdicts_status_with_it_and_the_orders_before_it`.

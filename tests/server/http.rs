@@ -75,6 +75,7 @@ fn bad_requests_get_a_reason() {
         (get("/v1/regions/r0/verdicts?afer=1"), 400, "bad-parameter", "afer"),
         (get("/v1/regions?region=r0"), 400, "bad-parameter", "no query"),
         (get("/v1/stream?regions=r0"), 400, "bad-parameter", "regions"),
+        (get("/v1/stream?orders=true"), 400, "bad-parameter", "updates=true"),
         (get("/v1/stream?region="), 400, "bad-parameter", "not a valid name"),
         (get("/v1/vantages?cell=c0"), 400, "bad-parameter", "cell"),
         (resumed("nonsense".into()), 400, "bad-cursor", "cursor"),

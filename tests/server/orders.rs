@@ -32,7 +32,7 @@ fn controller(cluster: &Cluster, name: &str, policy: &str) -> Process {
 }
 
 /// What it prints.
-fn order(cluster: &Cluster, args: &str) -> String {
+pub fn order(cluster: &Cluster, args: &str) -> String {
     let output = floodwatch(cluster.path(""), &format!("{args} --config admin.toml")).output().unwrap();
     assert!(output.status.success(), "{args}: {}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()

@@ -2,12 +2,14 @@
 
 use std::io::{BufRead, BufReader, Lines};
 
+use floodwatch_client::{self as client, Subscription, clock};
 use floodwatch_model::status::{Status, Statuses};
 use floodwatch_model::verdict::{Ruling, Verdict};
 use reqwest::blocking::Response;
 
-use crate::cluster::{Cluster, PRELOADED};
+use crate::cluster::{Cluster, PRELOADED, SERVERS};
 use crate::fleet::Fleet;
+use crate::orders::order;
 use crate::support::wait_for;
 
 pub struct Subscriber {
@@ -113,4 +115,38 @@ fn a_stream_of_one_region_skips_the_others() {
         assert!(matches!(&event, Event::Statuses(only) if only.regions.len() == 1), "{event:?}");
     }
     assert_ne!(stream.id, first_cursor());
+}
+
+#[test]
+fn the_library_has_each_verdicts_status_with_it_and_the_orders_before_it() {
+    let cluster = Cluster::write("http").started();
+    let fleet = Fleet::start(&cluster);
+    cluster.wait_until_reading(Status::Clear);
+    order(&cluster, "divert 192.0.2.0/24 --json");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let servers: Vec<_> = SERVERS.map(|server| cluster.url(server, "/")).collect();
+    let client = client::Client::new(&servers, None, None).unwrap().following_orders();
+    let mut subscription = runtime.block_on(async { Subscription::new(&client) });
+    let mut orders = Vec::new();
+    loop {
+        let client::Arrival { event, at, .. } = runtime.block_on(subscription.next());
+        match event {
+            client::Event::Orders(standing) => {
+                orders.push(Vec::from_iter(standing.iter().map(|order| order.id)));
+                if orders.len() == 1 {
+                    order(&cluster, "release 192.0.2.0/24 --json");
+                    fleet.flood(true);
+                }
+            }
+            client::Event::Verdict(verdict) if verdict.status == Ruling::Attack => {
+                let reason = subscription.board().status(at, &verdict.region).unwrap().reason;
+                assert!(reason.is_none_or(|reason| !reason.contains("waiting for the latest")));
+                break;
+            }
+            _ => {}
+        }
+    }
+    assert_eq!(orders, [[1], [2]]);
+    drop((fleet, cluster));
+    wait_for("the orders to be unknown", || subscription.orders(clock::now()).is_none());
 }

@@ -5,11 +5,13 @@
 //! flood which is long over never shows as open. A replay that takes longer than a snapshot would is given up for one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::attack::{Attack, AttackId};
+use floodwatch_model::mitigation::Order;
 use floodwatch_model::names::RegionName;
-use floodwatch_model::time::{LEASE, Mono, UnixMs};
+use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_model::verdict::{Began, Verdict};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -38,6 +40,8 @@ pub enum AttackUpdate {
     Verdict { verdict: Verdict, age: Duration },
     /// The board may read differently.
     Statuses,
+    /// As [`Event::Orders`]. They come before any live verdict that the ledger holds after them.
+    Orders(Arc<[Order]>),
     /// A stream or a snapshot failed, and will be tried again.
     Trouble(Error),
     /// The ledger was restored or replaced, so ids may be used again. `open` is None until `Replaced`.
@@ -115,10 +119,15 @@ impl AttackFeed {
         self.subscription.board()
     }
 
+    /// As [`Subscription::orders`].
+    pub fn orders(&self, now: Now) -> Option<&Arc<[Order]>> {
+        self.subscription.orders(now)
+    }
+
     /// Whether `open` has all that the streams have told of. An attack's absence means its end only while this
     /// holds, and its region does not read unknown.
     pub fn is_current(&self) -> bool {
-        self.snapshot.is_empty() && self.behind_since.is_none()
+        self.snapshot.is_empty() && self.behind_since.is_none() && !self.subscription.has_verdicts_ready()
     }
 
     /// Safe to cancel.
@@ -181,6 +190,7 @@ impl AttackFeed {
                 }
                 self.told.if_new(error).map(AttackUpdate::Trouble)
             }
+            Event::Orders(orders) => Some(AttackUpdate::Orders(orders)),
             Event::Statuses(_) if is_fetching => Some(AttackUpdate::Statuses),
             _ if is_fetching => None,
             Event::Connected(_) => {

@@ -4,8 +4,10 @@
 //! than what was handed out, the rest is read from the history, so no fault of a stream leaves a gap.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use floodwatch_model::mitigation::Order;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::VerdictPage;
 use floodwatch_model::time::Epoch;
@@ -27,6 +29,8 @@ pub enum Update {
     Verdict(Verdict),
     /// The board may read differently.
     Statuses,
+    /// As [`Event::Orders`].
+    Orders(Arc<[Order]>),
     /// A stream or a read of the history failed, and will be tried again. Or verdicts are [lost](Error::Lost).
     Trouble(Error),
     /// The ledger was restored or replaced, and has lost these verdicts. Their regions start over with
@@ -127,6 +131,7 @@ impl Feed {
                 (self.older, self.reading, self.reads) = Default::default();
                 Some(Update::Restored(gone))
             }
+            Event::Orders(orders) => Some(Update::Orders(orders)),
             Event::Verdict(verdict) => {
                 if self.offer(verdict) && !self.live[lane] {
                     self.replaying_since.get_or_insert_with(Instant::now);

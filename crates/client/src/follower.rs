@@ -41,11 +41,34 @@ pub enum RawEvent {
     Verdict(String),
     /// `Statuses` in JSON.
     Statuses(String),
+    /// A `StreamUpdate` in JSON.
+    Update(String),
+}
+
+/// What a stream is asked to carry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Contents {
+    #[default]
+    VerdictsAndStatuses,
+    /// Verdicts and the statuses after them as one event.
+    Updates,
+    UpdatesWithOrders,
+}
+
+impl Contents {
+    fn path(self) -> &'static str {
+        match self {
+            Self::VerdictsAndStatuses => "/v1/stream",
+            Self::Updates => "/v1/stream?updates=true",
+            Self::UpdatesWithOrders => "/v1/stream?updates=true&orders=true",
+        }
+    }
 }
 
 pub struct Follower {
     client: Client,
     server: usize,
+    contents: Contents,
     cursor: Option<String>,
     connection: Option<Connection>,
     /// Before the next attempt to connect.
@@ -55,7 +78,12 @@ pub struct Follower {
 impl Follower {
     /// `server` is an index into [`Client::servers`].
     pub fn new(client: Client, server: usize) -> Self {
-        Self { client, server, cursor: None, connection: None, pause: Duration::ZERO }
+        let contents = Contents::default();
+        Self { client, server, contents, cursor: None, connection: None, pause: Duration::ZERO }
+    }
+
+    pub fn carrying(self, contents: Contents) -> Self {
+        Self { contents, ..self }
     }
 
     /// Starts after an event, or an answer, that had this cursor.
@@ -100,7 +128,8 @@ impl Follower {
     async fn connect(&mut self) -> Result<RawEvent, Error> {
         sleep(self.pause).await;
         self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
-        let mut request = self.client.request(self.server, Method::GET, "/v1/stream").header(HEADER, "?1");
+        let mut request =
+            self.client.request(self.server, Method::GET, self.contents.path()).header(HEADER, "?1");
         if let Some(cursor) = &self.cursor {
             request = request.header("Last-Event-ID", cursor);
         }
@@ -157,6 +186,7 @@ impl Connection {
             match (event.as_deref(), data) {
                 (Some("verdict"), Some(data)) => return Ok(RawEvent::Verdict(data)),
                 (Some("status"), Some(data)) => return Ok(RawEvent::Statuses(data)),
+                (Some("update"), Some(data)) => return Ok(RawEvent::Update(data)),
                 // A later version may add kinds of event.
                 _ => {}
             }

@@ -41,6 +41,7 @@ pub struct Client {
     /// The server that answered last, which is asked first.
     preferred: Arc<AtomicUsize>,
     is_controller: bool,
+    follows_orders: bool,
     /// A digest of what it was made from.
     settings: u64,
 }
@@ -55,7 +56,14 @@ impl Client {
         let urls = servers.iter().map(|server| base_url(server)).collect::<Result<Vec<_>, _>>()?;
         let http = connector(&urls, token, ca_pem)?;
         let servers = urls.iter().map(|url| url.as_str().trim_end_matches('/').to_owned()).collect();
-        Ok(Self { http, servers, preferred: Arc::default(), is_controller: false, settings })
+        Ok(Self {
+            http,
+            servers,
+            preferred: Arc::default(),
+            is_controller: false,
+            follows_orders: false,
+            settings,
+        })
     }
 
     /// Whether both were made from the same servers, token and authority.
@@ -66,6 +74,15 @@ impl Client {
     /// Servers keep some streams back for controllers.
     pub fn as_controller(&self) -> Self {
         Self { is_controller: true, ..self.clone() }
+    }
+
+    /// Its subscriptions and feeds are told of the operators' orders too.
+    pub fn following_orders(&self) -> Self {
+        Self { follows_orders: true, ..self.clone() }
+    }
+
+    pub(crate) fn follows_orders(&self) -> bool {
+        self.follows_orders
     }
 
     /// A client of only these of its servers, in this order. Far cheaper than `new`.

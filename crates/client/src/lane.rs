@@ -10,11 +10,14 @@ use std::time::Duration;
 use anyhow::ensure;
 use floodwatch_model::status::Statuses;
 use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::update::StreamUpdate;
+use floodwatch_model::verdict::Verdict;
 use tokio::sync::mpsc;
 
 use crate::board::is_confirmed;
+use crate::standing_orders::StandingOrders;
 use crate::stream_clock::StreamClock;
-use crate::{Arrival, Client, Error, Event, Follower, RawEvent, clock};
+use crate::{Error, Follower, RawEvent, clock};
 
 /// A stream that lags by more has little lease left to give, and a new connection sheds its backlog.
 const MAX_LAG: Duration = Duration::from_millis(500);
@@ -56,6 +59,25 @@ impl Seats {
     }
 }
 
+/// What a lane hands to its subscription. The fields are those of an [`crate::Arrival`].
+pub(crate) struct Delivery {
+    pub server: usize,
+    pub lane: usize,
+    pub at: Now,
+    pub event: LaneEvent,
+}
+
+pub(crate) enum LaneEvent {
+    Connected(Mono),
+    Update {
+        verdicts: Vec<Verdict>,
+        statuses: Option<Statuses>,
+        /// All that stand, whenever the statuses vouch for them.
+        orders: Option<StandingOrders>,
+    },
+    Lost(Error),
+}
+
 pub(crate) struct Lane {
     lane: usize,
     follower: Follower,
@@ -64,11 +86,13 @@ pub(crate) struct Lane {
     /// When this server last confirmed a verdict.
     sighted: Mono,
     has_spoken: bool,
+    /// None until this connection has told of them.
+    orders: Option<StandingOrders>,
+    reason_to_leave: Option<anyhow::Error>,
 }
 
 impl Lane {
-    pub fn new(lane: usize, client: Client, seats: Arc<Seats>, cursor: Option<&str>) -> Self {
-        let follower = Follower::new(client, seats.taken()[lane]).resuming(cursor);
+    pub fn new(lane: usize, follower: Follower, seats: Arc<Seats>) -> Self {
         Self {
             lane,
             follower,
@@ -76,18 +100,21 @@ impl Lane {
             clock: StreamClock::default(),
             sighted: Mono::default(),
             has_spoken: false,
+            orders: None,
+            reason_to_leave: None,
         }
     }
 
-    pub async fn run(mut self, arrivals: mpsc::Sender<Arrival>) {
+    pub async fn run(mut self, deliveries: mpsc::Sender<Delivery>) {
         loop {
             let server = self.follower.server();
-            let (at, event) = self.next().await.unwrap_or_else(|error| (clock::now(), Event::Lost(error)));
+            let (at, event) =
+                self.next().await.unwrap_or_else(|error| (clock::now(), LaneEvent::Lost(error)));
             let is_asked = &self.seats.is_asked_to_leave[self.lane];
             let leaves = match event {
-                Event::Lost(_) => true,
+                LaneEvent::Lost(_) => true,
                 // A request that came before this server's first word was not about its worth.
-                Event::Statuses(_) => {
+                LaneEvent::Update { statuses: Some(_), .. } => {
                     is_asked.swap(false, Relaxed) & mem::replace(&mut self.has_spoken, true)
                 }
                 _ => false,
@@ -96,30 +123,42 @@ impl Lane {
                 self.follower.move_to(self.seats.move_on(self.lane));
                 self.has_spoken = false;
             }
-            if arrivals.send(Arrival { server, lane: self.lane, at, event }).await.is_err() {
+            if deliveries.send(Delivery { server, lane: self.lane, at, event }).await.is_err() {
                 return;
             }
         }
     }
 
-    async fn next(&mut self) -> Result<(Now, Event), Error> {
+    async fn next(&mut self) -> Result<(Now, LaneEvent), Error> {
+        if let Some(why) = self.reason_to_leave.take() {
+            return Err(self.follower.unavailable(why));
+        }
         let (at, raw) = self.follower.next().await?;
         Ok((at, self.parse(at.mono, raw).map_err(|why| self.follower.unavailable(why))?))
     }
 
-    fn parse(&mut self, arrived: Mono, raw: RawEvent) -> anyhow::Result<Event> {
-        Ok(match raw {
+    fn parse(&mut self, arrived: Mono, raw: RawEvent) -> anyhow::Result<LaneEvent> {
+        let mut update = StreamUpdate::default();
+        match raw {
             RawEvent::Connected(asked) => {
-                (self.clock, self.sighted) = (StreamClock::new(asked), arrived);
-                Event::Connected(asked)
+                (self.clock, self.sighted, self.orders) = (StreamClock::new(asked), arrived, None);
+                return Ok(LaneEvent::Connected(asked));
             }
-            RawEvent::Verdict(json) => Event::Verdict(serde_json::from_str(&json)?),
-            RawEvent::Statuses(json) => {
-                let statuses = serde_json::from_str(&json)?;
-                self.check_health(arrived, &statuses)?;
-                Event::Statuses(statuses)
-            }
-        })
+            RawEvent::Verdict(json) => update.verdicts.push(serde_json::from_str(&json)?),
+            RawEvent::Statuses(json) => update.statuses = Some(serde_json::from_str(&json)?),
+            RawEvent::Update(json) => update = serde_json::from_str(&json)?,
+        }
+        let StreamUpdate { verdicts, statuses, orders: changes } = update;
+        if let Some(changes) = changes {
+            self.orders.get_or_insert_default().apply(changes);
+        }
+        if let Some(Err(why)) = statuses.as_ref().map(|statuses| self.check_health(arrived, statuses)) {
+            // The cursor has passed these verdicts, so they are handed on before the lane leaves.
+            self.reason_to_leave = Some(why);
+            return Ok(LaneEvent::Update { verdicts, statuses: None, orders: None });
+        }
+        let is_vouched = statuses.iter().flat_map(|statuses| &statuses.regions).any(is_confirmed);
+        Ok(LaneEvent::Update { verdicts, statuses, orders: self.orders.clone().filter(|_| is_vouched) })
     }
 
     fn check_health(&mut self, arrived: Mono, statuses: &Statuses) -> anyhow::Result<()> {

@@ -1,15 +1,18 @@
 //! Follows two servers at once, so that losing one costs no time.
 
+use std::collections::VecDeque;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::mitigation::Order;
+use floodwatch_model::time::{LEASE, Mono, Now};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::lane::{Lane, Seats};
-use crate::{Arrival, Board, Client, Error, Event, Seen, clock, restore};
+use crate::lane::{Delivery, Lane, LaneEvent, Seats};
+use crate::standing_orders::StandingOrders;
+use crate::{Arrival, Board, Client, Contents, Error, Event, Follower, Seen, clock, restore};
 
 /// When the reader falls this far behind, the streams wait; their cursors see that nothing is lost.
 const QUEUE_LEN: usize = 64;
@@ -23,24 +26,32 @@ const QUIET_AFTER_TROUBLE: Duration = Duration::from_secs(60);
 pub struct Subscription {
     client: Client,
     board: Board,
+    contents: Contents,
     lanes: Lanes,
+    /// The parts of the last update that have not been handed out.
+    ready: VecDeque<Arrival>,
+    /// The newest that either stream has told of, and when one last vouched for them.
+    orders: Option<(StandingOrders, Mono)>,
     /// The server that has been of no use, and since when.
     idle: Option<(usize, Mono)>,
     ledger_check: JoinSet<Vec<Seen>>,
 }
 
 struct Lanes {
-    arrivals: mpsc::Receiver<Arrival>,
+    deliveries: mpsc::Receiver<Delivery>,
     seats: Arc<Seats>,
     _tasks: JoinSet<()>,
 }
 
 impl Lanes {
-    fn start(client: &Client, servers: [usize; 2], cursor: Option<&str>) -> Self {
-        let (sender, arrivals) = mpsc::channel(QUEUE_LEN);
+    fn start(client: &Client, contents: Contents, servers: [usize; 2], cursor: Option<&str>) -> Self {
+        let (sender, deliveries) = mpsc::channel(QUEUE_LEN);
         let seats = Arc::new(Seats::new(client.servers().len(), servers));
-        let run = |lane| Lane::new(lane, client.clone(), seats.clone(), cursor).run(sender.clone());
-        Self { arrivals, _tasks: (0..client.servers().len().min(2)).map(run).collect(), seats }
+        let run = |lane: usize| {
+            let follower = Follower::new(client.clone(), servers[lane]).carrying(contents).resuming(cursor);
+            Lane::new(lane, follower, seats.clone()).run(sender.clone())
+        };
+        Self { deliveries, _tasks: (0..client.servers().len().min(2)).map(run).collect(), seats }
     }
 }
 
@@ -52,25 +63,46 @@ impl Subscription {
 
     /// What the board has seen is checked against the ledger at once.
     pub(crate) fn knowing(client: &Client, board: Board) -> Self {
-        let lanes = Lanes::start(client, [0, 1], None);
-        let mut this =
-            Self { client: client.clone(), board, lanes, idle: None, ledger_check: JoinSet::new() };
+        let contents = if client.follows_orders() { Contents::UpdatesWithOrders } else { Contents::Updates };
+        let mut this = Self {
+            client: client.clone(),
+            board,
+            contents,
+            lanes: Lanes::start(client, contents, [0, 1], None),
+            ready: VecDeque::new(),
+            orders: None,
+            idle: None,
+            ledger_check: JoinSet::new(),
+        };
         this.check_ledger(Duration::ZERO);
         this
     }
 
-    /// The next event of either stream, which the board has already taken in. Safe to cancel.
+    /// The next news of either stream. The board has already taken in the whole update that brought it, so a verdict
+    /// never leaves its region unknown. Safe to cancel.
     pub async fn next(&mut self) -> Arrival {
         loop {
-            let arrival = tokio::select! {
-                biased;
-                Some(gone) = self.ledger_check.join_next() => self.on_checked(gone.expect("a check does not panic")),
-                arrival = self.lanes.arrivals.recv() => self.on_arrival(arrival.expect("lanes never end")),
-            };
-            if let Some(arrival) = arrival {
+            if let Some(arrival) = self.ready.pop_front() {
                 return arrival;
             }
+            tokio::select! {
+                biased;
+                Some(gone) = self.ledger_check.join_next() => self.on_checked(gone.expect("a check does not panic")),
+                delivery = self.lanes.deliveries.recv() => self.on_delivery(delivery.expect("lanes never end")),
+            }
         }
+    }
+
+    /// The orders that stand, oldest first, with those that later ones have replaced. None unless the client
+    /// [follows orders](Client::following_orders), and a server with a quorum has vouched for them within a lease.
+    pub fn orders(&self, now: Now) -> Option<&Arc<[Order]>> {
+        let (standing, vouched_at) = self.orders.as_ref()?;
+        (now.mono.since(*vouched_at) < LEASE).then_some(&standing.orders)
+    }
+
+    /// Whether the board holds verdicts that have not been handed out.
+    pub(crate) fn has_verdicts_ready(&self) -> bool {
+        self.ready.iter().any(|arrival| matches!(arrival.event, Event::Verdict(_)))
     }
 
     /// Read it with [`crate::clock::now`].
@@ -84,7 +116,9 @@ impl Subscription {
 
     /// New streams from the same servers. Nothing more of the old ones is handed out.
     pub(crate) fn resume(&mut self, cursor: Option<&str>) {
-        self.lanes = Lanes::start(&self.client, self.lanes.seats.taken(), cursor);
+        self.lanes = Lanes::start(&self.client, self.contents, self.lanes.seats.taken(), cursor);
+        self.ready.clear();
+        self.orders = None;
     }
 
     /// Goes on with other servers or credentials. The new streams start at the present.
@@ -92,22 +126,46 @@ impl Subscription {
         *self = Self::knowing(client, std::mem::take(&mut self.board));
     }
 
-    fn on_arrival(&mut self, arrival: Arrival) -> Option<Arrival> {
-        let Arrival { server, at, .. } = arrival;
-        match &arrival.event {
-            Event::Connected(asked) => self.board.on_connected(server, *asked),
-            Event::Verdict(_) if !self.board.follows(server) => return None,
-            Event::Verdict(verdict) => _ = self.board.on_verdict(verdict),
-            Event::Statuses(statuses) => {
-                if let Some(gone) = self.board.on_statuses(at, server, statuses) {
-                    return Some(self.start_over(gone));
-                }
-                self.trade_an_idle_server(at);
-                return self.board.follows(server).then_some(arrival);
+    fn on_delivery(&mut self, Delivery { server, lane, at, event }: Delivery) {
+        let arrival = |event| Arrival { server, lane, at, event };
+        let (verdicts, statuses, orders) = match event {
+            LaneEvent::Connected(asked) => {
+                self.board.on_connected(server, asked);
+                return self.ready.push_back(arrival(Event::Connected(asked)));
             }
-            Event::Lost(_) | Event::Restored(_) => {}
+            LaneEvent::Lost(error) => return self.ready.push_back(arrival(Event::Lost(error))),
+            LaneEvent::Update { verdicts, statuses, orders } => (verdicts, statuses, orders),
+        };
+        // The statuses go to the board first, since they say whose ledger the rest is of.
+        if let Some(statuses) = &statuses {
+            if let Some(gone) = self.board.on_statuses(at, server, statuses) {
+                return self.start_over(gone);
+            }
+            self.trade_an_idle_server(at);
         }
-        Some(arrival)
+        if !self.board.follows(server) {
+            return;
+        }
+        if let Some(changed) = orders.and_then(|orders| self.take_orders(orders, at.mono)) {
+            self.ready.push_back(arrival(Event::Orders(changed)));
+        }
+        for verdict in verdicts {
+            self.board.on_verdict(&verdict);
+            self.ready.push_back(arrival(Event::Verdict(verdict)));
+        }
+        self.ready.extend(statuses.map(Event::Statuses).map(arrival));
+    }
+
+    /// Returns them if they are news. A server that is behind the other one vouches for nothing.
+    fn take_orders(&mut self, told: StandingOrders, now: Mono) -> Option<Arc<[Order]>> {
+        match &mut self.orders {
+            Some((held, vouched_at)) if held.slot == told.slot || held.orders == told.orders => {
+                (held.slot, *vouched_at) = (held.slot.max(told.slot), now.max(*vouched_at));
+                None
+            }
+            Some((held, _)) if held.slot > told.slot => None,
+            _ => Some(self.orders.insert((told, now)).0.orders.clone()),
+        }
     }
 
     fn trade_an_idle_server(&mut self, now: Now) {
@@ -129,21 +187,19 @@ impl Subscription {
         }]);
     }
 
-    fn on_checked(&mut self, gone: Vec<Seen>) -> Option<Arrival> {
+    fn on_checked(&mut self, gone: Vec<Seen>) {
         gone.iter().for_each(|seen| self.board.forget(&seen.region));
         self.check_ledger(CHECK_LEDGER_EVERY);
-        (!gone.is_empty()).then(|| self.start_over(gone))
+        if !gone.is_empty() {
+            self.start_over(gone);
+        }
     }
 
-    fn start_over(&mut self, gone: Vec<Seen>) -> Arrival {
+    fn start_over(&mut self, gone: Vec<Seen>) {
         self.resume(None);
         self.check_ledger(CHECK_LEDGER_EVERY);
-        Arrival {
-            server: self.lanes.seats.taken()[0],
-            lane: 0,
-            at: clock::now(),
-            event: Event::Restored(gone),
-        }
+        let server = self.lanes.seats.taken()[0];
+        self.ready.push_back(Arrival { server, lane: 0, at: clock::now(), event: Event::Restored(gone) });
     }
 }
 

@@ -163,11 +163,10 @@ fn known_bug_a_new_reader_shows_clear_on_the_leases_of_servers_that_are_behind()
 }
 
 #[test]
-#[should_panic(expected = "it is known")]
-fn known_bug_a_busy_reader_reads_unknown_between_a_verdict_and_its_status() {
+fn a_verdict_that_comes_without_its_status_leaves_its_region_unknown() {
     let mut board = Board::default();
     board.on_statuses(at(0, 0), 0, &statuses(0, 2, 0));
     assert_eq!(read(&board, at(10, 0)).status, Status::Attack);
     board.on_verdict(&attack(4));
-    assert_eq!(read(&board, at(10, 0)).status, Status::Attack, "it is known");
+    assert_eq!(read(&board, at(10, 0)).reason.unwrap(), "waiting for the latest verdict's status");
 }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use floodwatch_ledger::LedgerId;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{Heads, Statuses};
@@ -15,6 +16,7 @@ use floodwatch_model::verdict::Verdict;
 use serde::Serialize;
 
 use crate::cursor::{Cursor, Place};
+use crate::standing_orders::StandingOrders;
 
 /// How many of the newest slots a feed holds, and how many of their stored bytes. They may not be in this
 /// server's store yet.
@@ -25,7 +27,7 @@ const RECENT_BYTES: usize = 4 << 20;
 #[derive(Debug)]
 pub struct Shared<T> {
     value: T,
-    json: OnceLock<String>,
+    json: OnceLock<Bytes>,
 }
 
 impl<T: Serialize> Shared<T> {
@@ -33,9 +35,9 @@ impl<T: Serialize> Shared<T> {
         Arc::new(Self { value, json: OnceLock::new() })
     }
 
-    pub fn json(&self) -> &str {
-        self.json
-            .get_or_init(|| serde_json::to_string(&self.value).expect("the model's types are plain data"))
+    pub fn json(&self) -> &Bytes {
+        let encode = || serde_json::to_vec(&self.value).expect("the model's types are plain data");
+        self.json.get_or_init(|| encode().into())
     }
 }
 
@@ -65,6 +67,7 @@ pub(crate) struct Tail {
     bytes: usize,
     /// Each region's newest `seq`, and a place that is after it.
     pub regions: BTreeMap<RegionName, (u64, Place)>,
+    pub orders: Arc<StandingOrders>,
 }
 
 impl Tail {

@@ -19,6 +19,7 @@ mod planted;
 mod publisher;
 mod quorum;
 mod region;
+mod standing_orders;
 mod status;
 mod subscriber;
 mod trust;

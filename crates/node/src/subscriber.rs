@@ -12,12 +12,14 @@ use floodwatch_ledger::Slot;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::Statuses;
 use floodwatch_model::time::{LEASE, Mono, TICK};
+use floodwatch_model::update::OrderChanges;
 use floodwatch_model::verdict::Verdict;
 use floodwatch_record::Entry;
 
 use crate::cursor::{Cursor, CursorError, Place};
 use crate::feed::{Feed, Shared};
 use crate::publisher::HEARTBEAT;
+use crate::standing_orders::StandingOrders;
 use crate::status::{self, Reason};
 
 /// What a stream does next.
@@ -42,6 +44,8 @@ pub struct Subscriber {
     /// The answer that the stream starts from, until a newer feed is published.
     first: Option<Arc<Feed>>,
     stream: Stream,
+    /// The orders that its reader was last told of.
+    orders: Option<Arc<StandingOrders>>,
 }
 
 #[derive(Debug)]
@@ -86,7 +90,7 @@ impl Subscriber {
             is_first: true,
             owed_bytes: 0,
         };
-        Ok(Self { first: Some(answer), stream })
+        Ok(Self { first: Some(answer), stream, orders: None })
     }
 
     /// Leaves out the verdicts and statuses of all other regions.
@@ -111,6 +115,19 @@ impl Subscriber {
     pub fn step(&mut self, feed: &Feed) -> Step {
         self.first.take_if(|first| first.version <= feed.version);
         self.stream.step(self.first.as_deref().unwrap_or(feed))
+    }
+
+    /// What has become of the orders since the last call. Call it after a [`Step::Statuses`], with the same feed, so
+    /// that statuses which confirm any region vouch for the orders too.
+    pub fn order_changes(&mut self, feed: &Feed) -> Option<OrderChanges> {
+        let feed = Some(self.first.as_deref().unwrap_or(feed)).filter(|feed| feed.confirmed)?;
+        let orders = &feed.tail.orders;
+        match self.orders.replace(orders.clone()) {
+            None => Some(orders.whole()),
+            Some(told) if Arc::ptr_eq(&told, orders) => None,
+            // Even with no difference, since the reader may have been told of a passing order by another server.
+            Some(told) => Some(orders.changes_since(&told)),
+        }
     }
 }
 

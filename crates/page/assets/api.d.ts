@@ -81,6 +81,19 @@ interface Statuses {
   ledger?: string | null;
 }
 
+interface OrderChanges {
+  slot: number;
+  whole: boolean;
+  standing: Order[];
+  ended: number[];
+}
+
+interface StreamUpdate {
+  verdicts: Verdict[];
+  statuses?: Statuses;
+  orders?: OrderChanges;
+}
+
 interface Vantage {
   vantage: number;
   name: string | null;

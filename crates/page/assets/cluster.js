@@ -44,14 +44,17 @@ export class Cluster {
   #live = new Set();
   #board;
   #attacks;
+  #orders;
   #onRefused;
 
   /**
    * @param {import("./board.js").Board} board
    * @param {import("./attacks.js").Attacks} attacks
+   * @param {import("./standing-orders.js").StandingOrders} orders
    * @param {() => void} onRefused called when a server wants another token
    */
-  constructor(board, attacks, onRefused) {
+  constructor(board, attacks, orders, onRefused) {
+    this.#orders = orders;
     this.#attacks = attacks;
     this.#board = board;
     this.#onRefused = onRefused;
@@ -191,12 +194,16 @@ export class Cluster {
       heard = noteContact();
       this.#live.add(base);
       for (const { event, data } of burst) {
-        if (event === "verdict") onVerdict(JSON.parse(data));
-        if (event === "status") onStatuses(JSON.parse(data));
+        if (event !== "update") continue;
+        /** @type {StreamUpdate} */
+        const { verdicts, statuses, orders } = JSON.parse(data);
+        verdicts.forEach(onVerdict);
+        if (statuses) onStatuses(statuses);
+        if (statuses) this.#orders.onUpdate(base, this.#board.follows(base) ? statuses : { ...statuses, regions: [] }, orders);
       }
     };
     try {
-      await share(base, (signal) => bursts(this.#fetch(base, "/v1/stream", signal)), hear, hangUp.signal);
+      await share(base, (signal) => bursts(this.#fetch(base, "/v1/stream?updates=true&orders=true", signal)), hear, hangUp.signal);
     } finally {
       clearInterval(watchdog);
       hangUp.abort();
@@ -238,7 +245,6 @@ export class Cluster {
 
 /**
  * Server-sent events as Floodwatch writes them, with one data line each. EventSource cannot send a token.
- * Those that arrive together stay together, since a draw between a verdict and its status shows unknown.
  * @param {Promise<Response>} response
  */
 async function* bursts(response) {

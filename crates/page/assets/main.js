@@ -25,9 +25,10 @@ const login = /** @type {HTMLDialogElement} */ (byId("login"));
 const token = /** @type {HTMLInputElement} */ (byId("token"));
 const board = new Board();
 const attacks = new Attacks();
-const cluster = new Cluster(board, attacks, askForToken);
+const mitigation = new Mitigation();
+const cluster = new Cluster(board, attacks, mitigation.standing, askForToken);
 /** @type {Floor} */
-const floor = { attacks, mitigation: new Mitigation(), routers: new Routers(), time: () => now().mono + attacks.offset };
+const floor = { attacks, mitigation, routers: new Routers(), time: () => now().mono + attacks.offset };
 /** @type {RegionPanel | undefined} */
 let panel;
 let newestSeq = 0;
@@ -137,7 +138,6 @@ every(1000, () => cluster.refreshView());
 every(2000, () => cluster.checkLedger());
 every(100, () => attacks.poll(cluster));
 every(100, () => floor.mitigation.poll(cluster));
-every(100, () => floor.mitigation.pollOrders(cluster));
 every(1000, () => floor.routers.pollUnheard(cluster));
 every(1000, () => floor.routers.pollCoverage(cluster));
 every(250, () => floor.routers.pollNames(cluster));

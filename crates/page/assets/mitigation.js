@@ -2,6 +2,7 @@
 
 import { Poll } from "./poll.js";
 import { bits, isCovered, isHost } from "./prefixes.js";
+import { StandingOrders } from "./standing-orders.js";
 
 /** @typedef {{id?: string, victim: string | null}} Flood an unconfirmed one has no id */
 
@@ -47,14 +48,11 @@ export function extent({ id = "", victim }, all) {
 export class Mitigation {
   /** @type {DiversionPage | undefined} without its orders, which need a quorum */
   page;
-  /** @type {Order[] | undefined} */
-  #orders;
+  standing = new StandingOrders();
   /** @type {Map<string, Diversion[]>} */
   #byAttack = new Map();
   /** @type {Map<string, Diversion[]>} the routes in force, and what people ordered, by their prefixes' bits */
   #byPrefix = new Map();
-  /** @type {Map<string | null, Order>} */
-  #acknowledged = new Map();
   /** @type {Map<string, Diversion[]>} answers of `of`, until the next page */
   #known = new Map();
   /** @type {WeakMap<Diversion[], "whole" | "part" | "none">} the wall asks at each draw */
@@ -62,7 +60,6 @@ export class Mitigation {
   /** A server that lists fewer controllers may have missed the reports of one that is down, so the others are asked too. */
   #controllers = Infinity;
   #poll = new Poll();
-  #ordersPoll = new Poll();
 
   /** @param {import("./cluster.js").Cluster} cluster */
   async poll(cluster) {
@@ -78,17 +75,6 @@ export class Mitigation {
     await this.#poll.rest(page && page.diversions.length + page.waiting.length);
   }
 
-  /** @param {import("./cluster.js").Cluster} cluster */
-  async pollOrders(cluster) {
-    /** @type {{orders: Order[], replaced?: Order[]} | undefined} */
-    const page = await cluster.get("/v1/orders");
-    if (page) {
-      this.#orders = [...page.orders, ...(page.replaced ?? [])].sort((a, b) => a.id - b.id);
-      this.#acknowledged = new Map(page.orders.filter(({ kind }) => kind === "acknowledge").map((order) => [order.attack, order]));
-    }
-    await this.#ordersPoll.rest(page?.orders.length);
-  }
-
   get isFresh() {
     return this.#poll.isFresh;
   }
@@ -100,12 +86,12 @@ export class Mitigation {
 
   /** Those that stand, oldest first. Undefined while no server vouches for them. */
   get orders() {
-    return this.#ordersPoll.isFresh ? this.#orders : undefined;
+    return this.standing.all;
   }
 
   /** Whether they were asked for in vain. */
   get lacksOrders() {
-    return !this.#ordersPoll.isFresh;
+    return this.standing.areLacking;
   }
 
   /** The order by which no policy acts now. */
@@ -144,7 +130,7 @@ export class Mitigation {
 
   /** @param {Attack} attack */
   acknowledgement({ id }) {
-    return this.#acknowledged.get(id);
+    return this.standing.acknowledgement(id);
   }
 
   /** @param {Diversion} diversion */

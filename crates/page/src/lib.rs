@@ -36,6 +36,7 @@ pub fn asset(path: &str) -> Option<Asset> {
         "/search-view.js" => (SCRIPT, include_str!("../assets/search-view.js")),
         "/share.js" => (SCRIPT, include_str!("../assets/share.js")),
         "/size-chart.js" => (SCRIPT, include_str!("../assets/size-chart.js")),
+        "/standing-orders.js" => (SCRIPT, include_str!("../assets/standing-orders.js")),
         "/stream-clock.js" => (SCRIPT, include_str!("../assets/stream-clock.js")),
         "/wall.js" => (SCRIPT, include_str!("../assets/wall.js")),
         "/words.js" => (SCRIPT, include_str!("../assets/words.js")),

@@ -31,7 +31,7 @@ export async function open(t, { token, host = "127.0.0.1", browserTime = SERVER_
       // A status, what to say in the place of `world`, or null for no answer.
       const own = world.answer?.(new URL(request.url, base(index)), index);
       if (own === null) return;
-      if (request.url === "/v1/stream") return (streams[index] = response).flushHeaders();
+      if (request.url === "/v1/stream?updates=true&orders=true") return (streams[index] = response).flushHeaders();
       if (typeof own === "number") return response.writeHead(own).end('{"error": "refused"}');
       const views = servers.map((_, k) => ({ name: `s${k}`, api: base(k), member: true, reachable: true, ready: true }));
       const answer = { cluster: "test", server: `s${index}`, servers: views, now_ms: serverTime, regions: [], verdicts: [], cells: [], ...world, ...own };
@@ -52,12 +52,13 @@ export async function open(t, { token, host = "127.0.0.1", browserTime = SERVER_
 
   let marker = 0;
   /** Returns once the page has taken the status in, which a marker region sent along with it shows. */
-  async function say(index, status, seq, { lease = 1000, verdict, ledger = "first", beside = [], ...more } = {}) {
+  async function say(index, status, seq, { lease = 1000, verdict, orderChanges, ledger = "first", beside = [], ...more } = {}) {
     const region = { region: "eu", status, seq, epoch: seq, reason: null, alarm_open: status === "attack", valid_until_ms: serverTime + lease, ...more };
     const mark = { ...region, region: `marker${++marker}` };
     const others = beside.map((name) => ({ ...region, region: name }));
-    const before = verdict ? `event: verdict\ndata: ${JSON.stringify(verdict)}\n\n` : "";
-    streams[index].write(`${before}event: status\ndata: ${JSON.stringify({ regions: [region, ...others, mark], now_ms: serverTime, ledger })}\n\n`);
+    const statuses = { regions: [region, ...others, mark], now_ms: serverTime, ledger };
+    const orders = orderChanges ?? { slot: marker, whole: true, standing: world.orders, ended: [] };
+    streams[index].write(`event: update\ndata: ${JSON.stringify({ verdicts: verdict ? [verdict] : [], statuses, orders })}\n\n`);
     do await draw(page);
     while (!(await tile(page, mark.region).count()));
   }

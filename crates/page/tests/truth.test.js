@@ -236,3 +236,14 @@ test("an order that is sent again with another time says which time it has", lim
   await page.click("#order-give");
   await shows("#notice .waits", "stands until it is released");
 });
+
+test("orders come and go with the stream, and a server that is behind brings none back", limit, async (t) => {
+  const { page, say, shows, pass } = await start(t);
+  const pause = { id: 1, kind: "pause", prefix: null, attack: null, by: "noc", given_ms: SERVER_TIME, expires_ms: null };
+  await say(0, "attack", 1, { orderChanges: { slot: 7, whole: false, standing: [pause], ended: [] } });
+  await shows("#attacks", "paused");
+  await say(0, "attack", 1, { orderChanges: { slot: 9, whole: false, standing: [], ended: [1] } });
+  await say(1, "attack", 1, { orderChanges: { slot: 7, whole: true, standing: [pause], ended: [] } });
+  await pass(300);
+  assert.doesNotMatch(await page.innerText("#attacks"), /paused/);
+});

@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use floodwatch_audit::{Record, StatusesId, StreamId, UnixUs, VerdictId};
-use floodwatch_client::{Client, Follower, RawEvent};
+use floodwatch_client::{Client, Contents, Follower, RawEvent};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::verdict::Verdict;
-use futures_util::FutureExt;
 use futures_util::future::join_all;
+use serde::Deserialize;
+use serde_json::value::RawValue;
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{sleep, timeout};
 
@@ -99,28 +100,28 @@ struct Notebook {
 }
 
 impl Notebook {
-    fn verdict(&mut self, body: String) -> Result<VerdictId> {
-        if let Some(&id) = self.verdicts.get(&body) {
+    fn verdict(&mut self, body: &str) -> Result<VerdictId> {
+        if let Some(&id) = self.verdicts.get(body) {
             return Ok(id);
         }
-        let verdict: Verdict = serde_json::from_str(&body)?;
+        let verdict: Verdict = serde_json::from_str(body)?;
         self.came_up(&verdict.region, verdict.seq);
-        Ok(*self.verdicts.entry(body).or_insert(self.record.keep_verdict(verdict)))
+        Ok(*self.verdicts.entry(body.into()).or_insert(self.record.keep_verdict(verdict)))
     }
 
-    fn statuses(&mut self, server: usize, body: String) -> Result<StatusesId> {
+    fn statuses(&mut self, server: usize, body: &str) -> Result<StatusesId> {
         let recent = self.recent.entry(server).or_default();
         if let Some(&(_, id)) = recent.iter().find(|(known, _)| *known == body) {
             return Ok(id);
         }
-        let statuses: floodwatch_model::status::Statuses = serde_json::from_str(&body)?;
+        let statuses: floodwatch_model::status::Statuses = serde_json::from_str(body)?;
         for status in &statuses.regions {
             status.seq.inspect(|&seq| self.came_up(&status.region, seq));
         }
         let id = self.record.keep_statuses(statuses);
         let recent = self.recent.entry(server).or_default();
         recent.truncate(RECENT_BODIES - 1);
-        recent.push_front((body, id));
+        recent.push_front((body.into(), id));
         Ok(id)
     }
 
@@ -128,6 +129,14 @@ impl Notebook {
         let lowest = self.lowest.entry(region.clone()).or_insert(seq);
         *lowest = seq.min(*lowest);
     }
+}
+
+/// The parts of an update, unparsed.
+#[derive(Deserialize)]
+struct UpdateBodies<'a> {
+    #[serde(borrow)]
+    verdicts: Vec<&'a RawValue>,
+    statuses: Option<&'a RawValue>,
 }
 
 struct Listener {
@@ -139,45 +148,41 @@ struct Listener {
 impl Listener {
     fn new(client: &Client, server: usize, stream: StreamId, notebook: &Rc<RefCell<Notebook>>) -> Self {
         notebook.borrow_mut().record.subscribed(stream);
-        Self { follower: Follower::new(client.clone(), server), stream, notebook: notebook.clone() }
+        // Readers ask for what the client library does, and the probe checks the default stream.
+        let is_reader = matches!(stream, StreamId::Reader { .. });
+        let contents = if is_reader { Contents::Updates } else { Contents::VerdictsAndStatuses };
+        let follower = Follower::new(client.clone(), server).carrying(contents);
+        Self { follower, stream, notebook: notebook.clone() }
     }
 
     async fn listen(&mut self) {
-        let mut arrived = None;
         loop {
-            // A status that needs no wait came with the last event. Timed apart, the microseconds between a
-            // verdict and its status would add up, over 1,000 readers, to far more unknown than any of them saw.
-            let heard = {
-                let mut next = std::pin::pin!(self.follower.next());
-                match next.as_mut().now_or_never() {
-                    Some(heard) => heard,
-                    None => {
-                        arrived = None;
-                        next.await
-                    }
-                }
-            };
             // The follower reconnects by itself. An event that cannot be parsed was not heard, and
             // the audit will miss it.
-            if let Ok((_, event)) = heard {
-                arrived.take_if(|_| !matches!(event, RawEvent::Statuses(_)));
-                _ = self.note(*arrived.get_or_insert_with(clock::now), event);
+            if let Ok((_, event)) = self.follower.next().await {
+                _ = self.note(clock::now(), event);
             }
         }
     }
 
     fn note(&self, at: UnixUs, event: RawEvent) -> Result<()> {
         let (notebook, server) = (&mut *self.notebook.borrow_mut(), self.follower.server());
-        match event {
-            RawEvent::Verdict(body) => {
-                let id = notebook.verdict(body)?;
-                notebook.record.heard_verdict(self.stream, server, at, id);
+        let (verdicts, statuses) = match &event {
+            RawEvent::Connected(_) => return Ok(()),
+            RawEvent::Verdict(body) => (vec![body.as_str()], None),
+            RawEvent::Statuses(body) => (Vec::new(), Some(body.as_str())),
+            RawEvent::Update(body) => {
+                let UpdateBodies { verdicts, statuses } = serde_json::from_str(body)?;
+                (verdicts.into_iter().map(RawValue::get).collect(), statuses.map(RawValue::get))
             }
-            RawEvent::Statuses(body) => {
-                let id = notebook.statuses(server, body)?;
-                notebook.record.heard_statuses(self.stream, server, at, id);
-            }
-            RawEvent::Connected(_) => {}
+        };
+        for body in verdicts {
+            let id = notebook.verdict(body)?;
+            notebook.record.heard_verdict(self.stream, server, at, id);
+        }
+        if let Some(body) = statuses {
+            let id = notebook.statuses(server, body)?;
+            notebook.record.heard_statuses(self.stream, server, at, id);
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::attack::Attack;
+use floodwatch_model::mitigation::Order;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::RegionStatus;
 use floodwatch_model::time::UnixMs;
@@ -17,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::times::Dated;
-use super::{ClusterArgs, attacks, colour, write_json_line};
+use super::{ClusterArgs, attacks, colour, diversions, write_json_line};
 use crate::table::Names;
 use crate::{Board, Client, Error, Feed, Seen, Update, clock, table};
 
@@ -28,6 +29,7 @@ const POLL_ATTACKS: Duration = Duration::from_secs(1);
 /// A long list is fetched less often.
 const PAUSE_FOR_AN_ATTACK: Duration = Duration::from_millis(2);
 const ATTACKS_ON_SCREEN: usize = 10;
+const ORDERS_ON_SCREEN: usize = 5;
 
 #[derive(clap::Args)]
 #[group(id = "watch")]
@@ -35,6 +37,9 @@ pub struct Args {
     /// Print one JSON object a line
     #[arg(long)]
     json: bool,
+    /// Show the operators' orders too: all that stand, at the start and whenever they change
+    #[arg(long)]
+    orders: bool,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
@@ -46,16 +51,22 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if io::stdout().is_terminal() && !args.json {
         let (latest, open) = watch::channel(Open::default());
         tokio::spawn(poll_attacks(clients.subscribe(), latest));
-        let screen =
-            Screen { open, drawn: String::new(), last_trouble: String::new(), restores: BTreeMap::new() };
-        follow(cluster, clients, screen).await
+        let screen = Screen {
+            open,
+            orders: String::new(),
+            drawn: String::new(),
+            last_trouble: String::new(),
+            restores: BTreeMap::new(),
+        };
+        follow(cluster, clients, args.orders, screen).await
     } else {
-        follow(cluster, clients, Lines { json: args.json, shown: BTreeMap::new() }).await
+        follow(cluster, clients, args.orders, Lines { json: args.json, shown: BTreeMap::new() }).await
     }
 }
 
 trait View {
     fn verdict(&mut self, verdict: &Verdict) -> io::Result<()>;
+    fn orders(&mut self, standing: &[Order]) -> io::Result<()>;
     fn trouble(&mut self, error: &Error);
     fn restored(&mut self, gone: &Seen) -> io::Result<()>;
     fn refresh(&mut self, board: &Board) -> io::Result<()>;
@@ -64,35 +75,30 @@ trait View {
 async fn follow(
     cluster: Arc<ClusterArgs>,
     clients: watch::Sender<Client>,
+    wants_orders: bool,
     mut view: impl View,
 ) -> anyhow::Result<()> {
-    let (mut feed, mut rereading) = (Feed::new(&clients.borrow(), []), JoinSet::new());
+    let for_feed = |client: &Client| if wants_orders { client.following_orders() } else { client.clone() };
+    let (mut feed, mut rereading) = (Feed::new(&for_feed(&clients.borrow()), []), JoinSet::new());
     let mut refresh = interval(REFRESH);
     refresh.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut postponed = false;
     loop {
         tokio::select! {
             _ = refresh.tick() => {
                 view.refresh(feed.board())?;
-                postponed = false;
                 if rereading.is_empty() && !feed.board().is_in_touch(clock::now()) {
                     rereading.spawn(cluster.clone().reread(clients.borrow().clone()));
                 }
             }
             Some(reread) = rereading.join_next() => {
                 if let Ok(Some(client)) = reread {
-                    feed.change_client(&client);
+                    feed.change_client(&for_feed(&client));
                     clients.send_replace(client);
                 }
             }
             update = feed.next() => match update {
-                Update::Verdict(verdict) => {
-                    view.verdict(&verdict)?;
-                    // The verdict's status is right behind it. Without this the region would blink unknown.
-                    if !std::mem::replace(&mut postponed, true) {
-                        refresh.reset();
-                    }
-                }
+                Update::Verdict(verdict) => view.verdict(&verdict)?,
+                Update::Orders(standing) => view.orders(&standing)?,
                 Update::Trouble(error) => view.trouble(&error),
                 Update::Restored(gone) => gone.iter().try_for_each(|gone| view.restored(gone))?,
                 Update::Statuses => {}
@@ -118,6 +124,9 @@ struct Lines {
 enum Line<'a> {
     Verdict(Dated<'a>),
     Restored(&'a Seen),
+    Orders {
+        orders: &'a [Order],
+    },
     Status {
         at_ms: UnixMs,
         at: String,
@@ -135,6 +144,8 @@ impl Lines {
                 writeln!(out, "{}", table::verdict_lines(verdict).join("\n"))
             }
             Line::Restored(gone) => writeln!(out, "{}", restored_line(gone)),
+            Line::Orders { orders: [] } => writeln!(out, "No order stands."),
+            Line::Orders { orders } => write!(out, "{}", diversions::orders(orders)),
             Line::Status { at_ms, status, .. } => writeln!(out, "{}", table::status_line(at_ms, status)),
         }
     }
@@ -143,6 +154,10 @@ impl Lines {
 impl View for Lines {
     fn verdict(&mut self, verdict: &Verdict) -> io::Result<()> {
         self.print(Line::Verdict(verdict.into()))
+    }
+
+    fn orders(&mut self, standing: &[Order]) -> io::Result<()> {
+        self.print(Line::Orders { orders: standing })
     }
 
     fn trouble(&mut self, error: &Error) {
@@ -207,6 +222,7 @@ async fn poll_attacks(clients: watch::Receiver<Client>, latest: watch::Sender<Op
 
 struct Screen {
     open: watch::Receiver<Open>,
+    orders: String,
     drawn: String,
     last_trouble: String,
     /// These stay on the screen, for whoever was not looking.
@@ -215,6 +231,15 @@ struct Screen {
 
 impl View for Screen {
     fn verdict(&mut self, _: &Verdict) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn orders(&mut self, standing: &[Order]) -> io::Result<()> {
+        let newest = diversions::orders(&standing[standing.len().saturating_sub(ORDERS_ON_SCREEN)..]);
+        self.orders = match standing.len() {
+            0 => "\nNo order stands.\n".into(),
+            count => format!("\nStanding orders: {count}. The newest:\n{newest}"),
+        };
         Ok(())
     }
 
@@ -240,6 +265,9 @@ impl View for Screen {
         if !attacks.is_empty() {
             let largest = table::attacks(attacks.iter().take(ATTACKS_ON_SCREEN), &open.names, now.wall);
             table += &format!("\nOpen attacks: {}. The largest:\n{largest}", attacks.len());
+        }
+        if board.is_in_touch(now) {
+            table += &self.orders;
         }
         let restores = String::from_iter(self.restores.values().cloned());
         let frame = format!("{table}\n{time:.0}\n{restores}{}", self.last_trouble);

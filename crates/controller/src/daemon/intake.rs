@@ -125,7 +125,7 @@ impl Intake {
             Input::Feed(AttackUpdate::Verdict { verdict, age }) if self.behind_since.is_none() => {
                 plan.on_verdict(verdict, age)
             }
-            Input::Feed(AttackUpdate::Verdict { .. }) => {}
+            Input::Feed(AttackUpdate::Verdict { .. } | AttackUpdate::Orders(_)) => {}
             Input::Feed(AttackUpdate::Statuses) => self.has_statuses = true,
             Input::Feed(AttackUpdate::Replaced) => _ = self.behind_since.get_or_insert_with(Instant::now),
             Input::Feed(AttackUpdate::Trouble(error)) => {

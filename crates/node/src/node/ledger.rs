@@ -13,6 +13,7 @@ use crate::action::Action;
 use crate::feed::{Shared, ShownSlot, Tail};
 use crate::message::Body;
 use crate::region::{Contact, Jury};
+use crate::standing_orders::StandingOrders;
 
 /// The chain's hashes vouch for these bytes. Skipping them would fork this server's state.
 const UNREADABLE: &str = "the ledger was written by a later release: upgrade this server";
@@ -36,6 +37,7 @@ impl Node {
         let heads =
             self.state.regions().filter_map(|(name, region)| Some((name.clone(), region.head()?.seq)));
         *self.publisher.tail() = Tail::at(checkpoint.link.number, heads);
+        self.show_orders();
         for name in self.state.regions().map(|(name, _)| name.clone()).collect::<Vec<_>>() {
             self.add_region(now.mono, &name);
         }
@@ -71,12 +73,20 @@ impl Node {
             Some(Shared::new(record.to_verdict()))
         });
         let shown = ShownSlot { entries: entries.collect(), bytes: slot.bytes().len() };
+        let has_only_verdicts = shown.entries.iter().all(Option::is_some);
         self.publisher.tail().push(shown);
         self.applied = slot.link();
+        if !has_only_verdicts || self.publisher.tail().orders.outlives_an_attack(&self.state) {
+            self.show_orders();
+        }
         if self.maintenance().number != schedule {
             self.on_rescheduled(now.mono, schedule);
         }
         self.on_applied(now, revision);
+    }
+
+    fn show_orders(&mut self) {
+        self.publisher.tail().orders = StandingOrders::of(&self.state, self.applied.number).into();
     }
 
     fn on_applied(&mut self, now: Now, last_revision: Option<u64>) {

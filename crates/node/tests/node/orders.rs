@@ -1,11 +1,11 @@
 //! Orders and maintenance beside wrong clocks and cuts.
 
-use floodwatch_model::mitigation::OrderKind::{self, Divert, Release};
+use floodwatch_model::mitigation::OrderKind::{self, Confirm, Divert, Release};
 use floodwatch_model::names::VantageId;
-use floodwatch_node::OrderError;
+use floodwatch_node::{OrderError, Subscriber};
 use floodwatch_record::{Given, MOST_ROUTES, Window};
 
-use crate::cluster::{Cluster, ms, topology};
+use crate::cluster::{A, Cluster, ms, topology};
 use crate::judge::CELLS;
 
 fn give(cluster: &mut Cluster, host: usize, kind: OrderKind, k: usize, lasts_ms: Option<u64>) -> Given {
@@ -95,4 +95,33 @@ fn orders_that_are_given_at_once_do_not_pass_the_limit() {
     let outcomes = rivals.iter().map(|given| cluster.hosts[0].node.outcome(given).unwrap());
     assert_eq!(outcomes.filter(|outcome| *outcome == Err(OrderError::TooManyRoutes)).count(), 3);
     assert_eq!(standing(&mut cluster, 0), [MOST_ROUTES, 0]);
+}
+
+#[test]
+fn a_stream_tells_how_the_standing_orders_change_and_nothing_without_a_quorum() {
+    let mut cluster = Cluster::calm();
+    let first = give(&mut cluster, 0, Divert, 1, None);
+    cluster.flood(0, A, 1000);
+    cluster.run(500);
+    let mut subscriber = Subscriber::new(None, cluster.read(3)).unwrap();
+    let mut told_after = |cluster: &mut Cluster, millis| {
+        cluster.run(millis);
+        subscriber.step(&cluster.feed(3));
+        let changes = subscriber.order_changes(&cluster.feed(3))?;
+        Some((changes.whole, Vec::from_iter(changes.standing.iter().map(|order| order.id)), changes.ended))
+    };
+    assert_eq!(told_after(&mut cluster, 0), Some((true, vec![1], vec![])));
+    assert_eq!(told_after(&mut cluster, 500), None);
+
+    give(&mut cluster, 0, Divert, 2, Some(1000));
+    let (attack, now) = (Some(cluster.history()[0].began[0].id.clone()), cluster.now(0));
+    cluster.hosts[0].node.give(now, Given { nonce: [9; 16], kind: Confirm, attack, ..first }, None).unwrap();
+    assert_eq!(told_after(&mut cluster, 20), Some((false, vec![2, 3], vec![])));
+    assert_eq!(told_after(&mut cluster, 1200), Some((false, vec![], vec![2])), "it has expired");
+    cluster.stop(0, A);
+    assert_eq!(told_after(&mut cluster, 3000), Some((false, vec![], vec![3])), "its attack has ended");
+
+    cluster.cut_off(&[3]);
+    let answer = cluster.read(3);
+    assert_eq!(Subscriber::new(None, answer).unwrap().order_changes(&cluster.feed(3)), None);
 }

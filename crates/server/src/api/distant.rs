@@ -21,6 +21,8 @@ use tokio::net::{TcpStream, UdpSocket};
 use tokio::time::timeout;
 use tracing::warn;
 
+use super::events::starts_with_a_verdict;
+
 /// A nearer reader is at the server's own site. TCP repairs a loss there in 50 ms, and copies would more than double
 /// what the reader costs.
 const LEAST_ROUND_TRIP_US: u32 = 5_000;
@@ -93,7 +95,7 @@ fn with_comments(body: Body) -> Body {
                 Err(_) => return Some((Ok(COMMENT), (chunks, owed - 1))),
             },
         };
-        let is_verdict = chunk.as_ref().is_ok_and(|chunk| chunk.starts_with(b"event: verdict"));
+        let is_verdict = chunk.as_ref().is_ok_and(|chunk| starts_with_a_verdict(chunk));
         Some((chunk, (chunks, if is_verdict { COMMENTS } else { owed })))
     }))
 }

@@ -10,6 +10,7 @@ mod controllers;
 mod distant;
 mod diversions;
 mod error;
+mod events;
 mod maintenance;
 mod metered;
 mod openapi;

@@ -27,7 +27,7 @@ type Region = Result<Path<RegionName>, PathRejection>;
 /// regions read unknown. Answers within 1 s.
 #[utoipa::path(get, path = "/v1/regions", responses((status = 200, description = "The statuses", body = Statuses)))]
 pub async fn statuses(State(api): State<Arc<Api>>) -> Answer<impl IntoResponse> {
-    Ok(([(header::CONTENT_TYPE, "application/json")], api.read().await?.statuses().json().to_owned()))
+    Ok(([(header::CONTENT_TYPE, "application/json")], api.read().await?.statuses().json().clone()))
 }
 
 /// What the judges see in a region's cells

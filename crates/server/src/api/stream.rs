@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::io::Write;
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -20,13 +19,10 @@ use utoipa::IntoParams;
 use super::Api;
 use super::access::LAST_EVENT_ID;
 use super::error::{Answer, Refusal};
+use super::events::{EventWriter, Style};
 
 /// Read from the disk at a time. Each of thousands of slow replays may hold as much.
 const REPLAY_BYTES: usize = 8 << 10;
-/// A chunk of events ends with the one that takes it past this.
-const CHUNK_BYTES: usize = 16 << 10;
-/// More than an event takes besides its data.
-const EVENT_HEAD_BYTES: usize = 128;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -34,6 +30,12 @@ const EVENT_HEAD_BYTES: usize = 128;
 pub struct Selection {
     /// Only the verdicts and statuses of these regions, separated by commas.
     region: Option<String>,
+    /// Send `update` events, each with verdicts and the statuses after them, in place of `verdict` and `status`.
+    #[serde(default)]
+    updates: bool,
+    /// Put the operators' orders in the updates too.
+    #[serde(default)]
+    orders: bool,
 }
 
 /// One event of the stream, by its fields. `data` is JSON, and `id` is an opaque cursor.
@@ -44,12 +46,14 @@ pub struct Selection {
 enum Described {
     Verdict { id: Option<String>, data: floodwatch_model::verdict::Verdict },
     Status { id: Option<String>, data: floodwatch_model::status::Statuses },
+    Update { id: Option<String>, data: floodwatch_model::update::StreamUpdate },
 }
 
 /// Follow verdicts and statuses
 ///
 /// Server-sent events. `verdict` carries each new Verdict once, in the ledger's order. `status`
-/// carries the Statuses at the start, on each change, and at least every 250 ms.
+/// carries the Statuses at the start, on each change, and at least every 250 ms. With `updates=true`, each
+/// `update` carries both.
 #[utoipa::path(get, path = "/v1/stream",
     params(Selection, ("Last-Event-ID" = Option<String>, Header, description = "Resume after this event, on any server")),
     responses(
@@ -64,7 +68,11 @@ pub async fn stream(
     headers: HeaderMap,
 ) -> Answer<impl IntoResponse> {
     let parse = |names: String| names.split(',').map(str::parse).collect::<Result<BTreeSet<RegionName>, _>>();
-    let only = query?.0.region.map(parse).transpose().map_err(Refusal::bad_parameter)?;
+    let Query(Selection { region, updates, orders }) = query?;
+    if orders && !updates {
+        return Err(Refusal::bad_parameter("orders come only in updates: add updates=true"));
+    }
+    let only = region.map(parse).transpose().map_err(Refusal::bad_parameter)?;
     let id = headers.get(LAST_EVENT_ID).filter(|id| !id.is_empty());
     let cursor = id.map(|id| String::from_utf8_lossy(id.as_bytes()).parse::<Cursor>()).transpose()?;
     let (feeds, answer) = (api.node.feeds.clone(), api.read().await?);
@@ -76,7 +84,9 @@ pub async fn stream(
     }
     only.into_iter().for_each(|regions| subscriber.only(regions));
     api.metrics.subscribers.inc();
-    let chunks = futures_util::stream::unfold(Follower { api, feeds, subscriber }, async |mut follower| {
+    let writer = EventWriter::new(if updates { Style::Updates } else { Style::VerdictsAndStatuses });
+    let follower = Follower { api, feeds, subscriber, writer, wants_orders: orders };
+    let chunks = futures_util::stream::unfold(follower, async |mut follower| {
         Some((Ok::<_, Infallible>(follower.next_chunk().await?), follower))
     });
     // The second header asks a reverse proxy not to hold events back.
@@ -88,18 +98,19 @@ struct Follower {
     api: Arc<Api>,
     feeds: watch::Receiver<Option<Arc<Feed>>>,
     subscriber: Subscriber,
+    writer: EventWriter,
+    wants_orders: bool,
 }
 
 impl Follower {
-    /// A client wakes for each chunk, and between a verdict and its status it must show unknown. So the
-    /// events that are ready go together.
     async fn next_chunk(&mut self) -> Option<Vec<u8>> {
-        let mut chunk = Vec::new();
         loop {
             let feed = self.feeds.borrow_and_update().clone();
-            let step = feed.map_or(Step::Wait, |feed| self.fill(&feed, &mut chunk));
+            let step = feed.map_or(Step::Wait, |feed| self.fill(&feed));
+            if let Some(chunk) = self.writer.take_chunk() {
+                return Some(chunk);
+            }
             match step {
-                _ if !chunk.is_empty() => return Some(chunk),
                 Step::Load { after } => {
                     let page = self.api.stored(move |store| store.few_slots(after, REPLAY_BYTES)).await;
                     self.subscriber.on_page(page.unwrap_or_default());
@@ -110,25 +121,22 @@ impl Follower {
         }
     }
 
-    /// Returns the step at which it stopped.
-    fn fill(&mut self, feed: &Feed, chunk: &mut Vec<u8>) -> Step {
-        loop {
-            let step = self.subscriber.step(feed);
-            let (kind, json) = match &step {
-                Step::Verdict(verdict) => ("verdict", verdict.json()),
-                Step::Statuses(statuses) => ("status", statuses.json()),
-                _ => return step,
-            };
-            chunk.reserve(json.len() + EVENT_HEAD_BYTES);
-            // JSON has no raw line break, so it is one `data` line.
-            _ = match self.subscriber.cursor() {
-                Some(cursor) => write!(chunk, "event: {kind}\nid: {cursor}\ndata: {json}\n\n"),
-                None => write!(chunk, "event: {kind}\ndata: {json}\n\n"),
-            };
-            if chunk.len() >= CHUNK_BYTES {
-                return step;
+    /// Writes a chunk's worth of events. If there are fewer, it returns the step that is no event.
+    fn fill(&mut self, feed: &Feed) -> Step {
+        while !self.writer.has_a_full_chunk() {
+            match self.subscriber.step(feed) {
+                Step::Verdict(verdict) => self.writer.verdict(verdict.json(), self.subscriber.cursor()),
+                Step::Statuses(statuses) => {
+                    let orders = if self.wants_orders { self.subscriber.order_changes(feed) } else { None };
+                    self.writer.statuses(statuses.json(), orders, self.subscriber.cursor());
+                }
+                other => {
+                    self.writer.end_update();
+                    return other;
+                }
             }
         }
+        Step::Wait
     }
 }
 

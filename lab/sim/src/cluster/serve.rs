@@ -219,7 +219,7 @@ impl Cluster {
     }
 
     fn publish(&mut self, server: usize, feed: Arc<Feed>) {
-        debug!("{} says {}", self.stamp(server), feed.statuses().json());
+        debug!("{} says {}", self.stamp(server), String::from_utf8_lossy(feed.statuses().json()));
         let machine = &mut self.machines[server];
         machine.has_token &= !feed.is_confirmed();
         machine.process.as_mut().expect("it has just acted").on_feed(feed.clone());

@@ -1,0 +1,35 @@
+//! The stream's `update` event, for readers that ask for it.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::mitigation::Order;
+use crate::status::Statuses;
+use crate::verdict::Verdict;
+
+/// Verdicts, and how things stand after them. A reader that takes it in whole never reads unknown between a verdict and
+/// its status, and never acts on a verdict without the orders that were given before it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StreamUpdate {
+    /// Each new verdict once, in the ledger's order.
+    pub verdicts: Vec<Verdict>,
+    /// Absent from some updates while the stream replays missed verdicts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub statuses: Option<Statuses>,
+    /// Present if the reader asked for orders, and they have changed. It comes only with statuses.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub orders: Option<OrderChanges>,
+}
+
+/// How the standing orders differ from those that this connection was last told of.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OrderChanges {
+    /// The orders stood so after this slot of the ledger. Of two servers' lists, that with the higher slot counts.
+    pub slot: u64,
+    /// Whether `standing` has all that stand, as it does the first time.
+    pub whole: bool,
+    /// The orders that are new or have changed, oldest first, with those that a later order has replaced.
+    pub standing: Vec<Order>,
+    /// The ids of the orders that no longer stand.
+    pub ended: Vec<u64>,
+}

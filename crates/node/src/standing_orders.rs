@@ -1,0 +1,49 @@
+//! The orders that stand at one place in the log, for the streams that carry them.
+
+use floodwatch_model::mitigation::{Order, OrderPage};
+use floodwatch_model::time::UnixMs;
+use floodwatch_model::update::OrderChanges;
+use floodwatch_record::State;
+
+/// It follows from the log alone, so it is the same on every server: an order stands until its expiry is logged.
+#[derive(Debug, Default)]
+pub(crate) struct StandingOrders {
+    slot: u64,
+    /// Sorted by id.
+    orders: Vec<Order>,
+}
+
+impl StandingOrders {
+    /// `state` is what the log adds up to after `slot`.
+    pub(crate) fn of(state: &State, slot: u64) -> Self {
+        let OrderPage { mut orders, replaced, .. } =
+            state.orders().standing(UnixMs(0), |id| state.is_open(id));
+        orders.extend(replaced);
+        orders.sort_by_key(|order| order.id);
+        Self { slot, orders }
+    }
+
+    /// Whether one of them is about an attack that has ended since.
+    pub(crate) fn outlives_an_attack(&self, state: &State) -> bool {
+        self.orders.iter().filter_map(|order| order.attack.as_ref()).any(|id| !state.is_open(id))
+    }
+
+    pub(crate) fn whole(&self) -> OrderChanges {
+        OrderChanges { slot: self.slot, whole: true, standing: self.orders.clone(), ended: Vec::new() }
+    }
+
+    pub(crate) fn changes_since(&self, earlier: &Self) -> OrderChanges {
+        let standing = self.orders.iter().filter(|&order| earlier.get(order.id) != Some(order));
+        let ended = earlier.orders.iter().map(|order| order.id).filter(|&id| self.get(id).is_none());
+        OrderChanges {
+            slot: self.slot,
+            whole: false,
+            standing: standing.cloned().collect(),
+            ended: ended.collect(),
+        }
+    }
+
+    fn get(&self, id: u64) -> Option<&Order> {
+        self.orders.binary_search_by_key(&id, |order| order.id).ok().map(|place| &self.orders[place])
+    }
+}
