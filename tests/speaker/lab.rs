@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
-use std::net::IpAddr;
+use std::net::{IpAddr, TcpStream};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::Command;
@@ -12,7 +12,7 @@ use floodwatch_routes::*;
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::support::{PATIENCE, PAUSE, Process, enter_private_network, eventually, ip, poll};
+use crate::support::{PATIENCE, PAUSE, Process, enter_private_network, eventually, ip, poll, wait_for};
 
 pub const ROUTER: &str = "192.0.2.1";
 pub const SPEAKER: &str = "192.0.2.2";
@@ -67,12 +67,20 @@ impl Lab {
 
     #[track_caller]
     pub fn ask_until(&self, words: &[&str], is_right: impl Fn(&str) -> bool) {
-        if poll(PAUSE, || is_right(&self.ask(words)).then_some(())).is_none() {
+        let answer = || self.command(words).output().ok().filter(|output| output.status.success());
+        if poll(PAUSE, || answer().filter(|output| is_right(&String::from_utf8_lossy(&output.stdout))))
+            .is_none()
+        {
             panic!("{}\n{}", self.ask(words), std::fs::read_to_string(self.path("router.log")).unwrap());
         }
     }
 
     pub fn start_speaker(&self) -> Speaker {
+        // A program that another test is just starting holds copies of a crashed speaker's sockets until its exec.
+        wait_for("the last speaker's sockets to close", || {
+            UnixStream::connect(self.path("state").join(SPEAKER_SOCKET)).is_err()
+                && TcpStream::connect(METRICS).is_err()
+        });
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let settings = Settings {
             state_dir: self.path("state"),

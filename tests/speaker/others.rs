@@ -13,7 +13,7 @@ fn announce_and_withdraw(lab: &Lab, listings: &[(Vec<&str>, &[&str])]) {
     }
     speaker.send_table(&Table::default());
     for (command, expected) in listings {
-        lab.ask_until(command, |listing| !listing.is_empty() && !listing.contains(expected[0]));
+        lab.ask_until(command, |listing| !listing.contains(expected[0]));
     }
     speaker.until_all_is_sent();
 }
