@@ -28,6 +28,8 @@ pub struct Sample {
     pub protocol: u8,
     /// A bit set of the constants below.
     pub flags: u8,
+    /// Whether the TCP flags may be those of several packets together, as in a flow record.
+    pub has_merged_flags: bool,
 }
 
 impl Sample {

@@ -31,6 +31,10 @@ const DOUBT: f32 = 2.0;
 const SUSPECT: f32 = 16.0;
 /// How many times its normal a host's own service may add to the ceiling.
 const SURGE: f32 = 20.0;
+/// The slowest call: a packet every 20 ms.
+const CALL_PPS: f32 = 50.0;
+/// So many calls are ruled out at any rate. It takes 134 samples, so a flood that has begun has some to spare.
+const FEWEST_CALLS: f32 = 500.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Demand {
@@ -53,6 +57,8 @@ pub struct Demand {
     pub kin: &'static [(Class, f32)],
     /// And by any other harmless one.
     stranger: f32,
+    /// And by each sample of a call that has been seen twice.
+    pub repeat: f32,
 }
 
 impl Demand {
@@ -65,6 +71,7 @@ impl Demand {
             small: 1.0,
             is_connected: false,
             stranger: STRANGER,
+            repeat: 0.0,
             sources,
             // The rate is all that marks a flood in the shape of a service.
             doubt: if is_service(shape) { 2.0 * DOUBT } else { DOUBT },
@@ -75,6 +82,8 @@ impl Demand {
             nats: RARE_NATS,
             ..likely(samples, sources, kin)
         };
+        // The floor of amplifiers' answers marks what is too small to matter, and keeps no service out.
+        let amplified = |kin| Self { stranger: STRANGER / 4.0, doubt: 0.0, ..certain(4.0, 4.0, kin) };
         // It takes some 200 samples to see that a few thousand connections repeat.
         let connected =
             |samples, kin| Self { samples_if_small: 192.0, is_connected: true, ..likely(samples, 16.0, kin) };
@@ -84,12 +93,8 @@ impl Demand {
                 certain(10.0, 8.0, &[(Request, 1.0), (Download, 0.5), (Ack, 0.25)])
             }
             // A few per cent of a resolver's answers are large. A tunnel's fragments come in pairs.
-            // Their floor marks what is too small to matter, and keeps no service out.
-            Shape::Amplified | Shape::Only(Amplified) => Self {
-                stranger: STRANGER / 4.0,
-                doubt: 0.0,
-                ..certain(4.0, 4.0, &[(Service, 3.0), (Head, 3.0)])
-            },
+            Shape::Amplified => amplified(&[(Service, 3.0), (Head, 3.0)]),
+            Shape::Only(Amplified) => amplified(&[(Service, 3.0), (Head, STRANGER / 4.0)]),
             Shape::Fragments => likely(12.0, 12.0, &[(Udp, 3.0), (Service, 3.0), (Amplified, 3.0)]),
             // A video cache hears one request in fifty packets.
             Shape::Only(Ack) => Self {
@@ -114,6 +119,11 @@ impl Demand {
             // Most of what a VPN carries can be of full size.
             Shape::OneSize(..) => likely(40.0, 16.0, &[(Udp, 8.0), (Service, 8.0), (Other, 8.0)]),
             Shape::Spray(_) => Self { nats: RARE_NATS, ..likely(6.0, 6.0, &[(Udp, 3.0)]) },
+            // A media server gives each call a port, which it keeps. Subscribers' calls come with their downloads.
+            Shape::Scatter => Self {
+                repeat: 32.0,
+                ..likely(96.0, 16.0, &[(Udp, 0.25), (Download, 1.0), (Quic, 1.0), (Request, 1.0)])
+            },
             // Half of a game's players can be consoles, which all use one port.
             Shape::OnePort(_) => likely(20.0, 16.0, &[(Udp, 4.0), (Download, 1.0), (Quic, 1.0)]),
             // It is sought only on a host that fills most of a cell's links, which nothing explains.
@@ -123,20 +133,26 @@ impl Demand {
                 likely(32.0, 16.0, &[(Download, 1.0), (Quic, 1.0), (Request, 1.0)])
             }
             Shape::Only(_) => likely(8.0, 8.0, &[]),
-            Shape::Volume => likely(16.0, 0.0, &[]),
+            Shape::Volume => Self { stranger: 0.0, ..likely(16.0, 0.0, &[]) },
         }
     }
 
     /// What makes a rise suspect, if it takes long to be sure of its shape. A rate counts for a third in its first
-    /// tenth of a second, so a third of the ceiling will do.
+    /// tenth of a second, so a third of the ceiling will do. What could be calls is soon named as a surge if it is large.
     pub fn for_suspicion(self) -> Option<Self> {
         let sources = self.sources.min(SUSPECT / 2.0);
-        (self.samples >= 4.0 * SUSPECT).then_some(Self {
+        (self.samples >= 4.0 * SUSPECT && self.repeat == 0.0).then_some(Self {
             samples: SUSPECT,
             small: 1.0 / 3.0,
             sources,
             ..self
         })
+    }
+
+    /// How many unexplained samples show that `pps` are no calls, if the shape could be those. Among n samples of N
+    /// calls none comes twice with a chance of e^(-n² / 2N), which must be as small as that of a false rise.
+    pub fn samples_against_calls(&self, pps: f32) -> f32 {
+        if self.repeat > 0.0 { (2.0 * NATS * (pps / CALL_PPS).max(FEWEST_CALLS)).sqrt() } else { 0.0 }
     }
 
     /// A floor that the operator has set is always meant to keep something out.
@@ -149,9 +165,9 @@ impl Demand {
         self.kin.iter().find(|kin| kin.0 == class).map_or(otherwise, |kin| kin.1)
     }
 
-    /// The most that one sample can explain.
+    /// The most that one sample, or one repeat, can explain.
     pub fn most_explained(&self) -> f32 {
-        self.kin.iter().map(|kin| kin.1).fold(1.0, f32::max)
+        self.kin.iter().map(|kin| kin.1).fold(1.0, f32::max).max(2.0 * self.repeat)
     }
 }
 
@@ -239,7 +255,7 @@ pub fn vector(shape: Shape) -> Vector {
             Other => Vector::Other,
         },
         Shape::Amplified | Shape::Fragments => Vector::Fragment,
-        Shape::Spray(_) | Shape::Surge => Vector::Udp,
+        Shape::Spray(_) | Shape::Scatter | Shape::Surge => Vector::Udp,
         Shape::OnePort(_) => Vector::Reflection,
         Shape::Volume => Vector::Volume,
     }

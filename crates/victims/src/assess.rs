@@ -191,6 +191,7 @@ impl Assessor<'_> {
             most_trimmed,
             liars: self.tolerance.liars(team.roster),
             part: team.here as f32 / team.roster as f32,
+            routers_here: team.here,
             is_pooled: team.guard.is_none(),
             weight: self.weight,
             finer: self.finer,

@@ -1,7 +1,7 @@
 //! How closely each class of packet is followed.
 //!
 //! Most packets are downloads, which only serve to explain others. Those are sampled again, more coarsely. It
-//! depends on nothing but the sample, so no liar can change it for another router.
+//! depends on nothing but the sample and its prefix's limits, so no liar can change it for another router.
 
 use floodwatch_judge::victims::tiers::FLOOR;
 use floodwatch_model::claim::Class::{self, *};
@@ -26,8 +26,8 @@ pub struct Care {
 }
 
 impl Care {
-    /// `fineness` is the lowest customer's floor, and `part` this tracker's share of its cell.
-    pub fn of(class: Class, fineness: f32, part: f32) -> Self {
+    /// For the default limits. `part` is this tracker's share of its cell.
+    pub fn of(class: Class, part: f32) -> Self {
         let (rare, common, bulk) = (
             [(0.0, 1.0), (4096.0, 4.0)],
             [(2048.0, 4.0), (16384.0, 16.0)],
@@ -45,13 +45,29 @@ impl Care {
             Download => (bulk, 32.0, 4.0, 1500, 96.0),
         };
         Self {
-            thinning: thinning.map(|(up_to, factor)| (up_to * fineness, factor)),
-            seconds: seconds * fineness * part.max(0.125),
+            thinning,
+            seconds: seconds * part.max(0.125),
             samples,
             length,
             least_rise: least_rise * part.max(0.25),
-            least_floor: fineness * part.max(1.0 / 16.0) * if class == Quic { 8.0 } else { 0.4 },
+            least_floor: part.max(1.0 / 16.0) * if class == Quic { 8.0 } else { 0.4 },
         }
+    }
+
+    /// For a prefix whose limits are `fineness` times the default.
+    #[inline]
+    pub fn scaled(&self, fineness: f32) -> Self {
+        Self {
+            thinning: self.thinning.map(|(up_to, factor)| (up_to * fineness, factor)),
+            seconds: self.seconds * fineness,
+            least_floor: self.least_floor * fineness,
+            ..*self
+        }
+    }
+
+    /// Whether so many packets a second of a usual length would be weighed, if they were a rise.
+    pub fn is_worth_weighing(&self, pps: f32) -> bool {
+        floor_seconds(pps, self.length) >= self.least_floor
     }
 
     /// The weight to which a sample is thinned, for a host or a block.

@@ -44,11 +44,23 @@ const ACTIVE_MS: u64 = 60_000;
 /// How many samples are counted together.
 const BATCH: usize = 128;
 
+/// A sample that has outlasted the thinning.
+#[derive(Clone, Copy)]
+struct Kept {
+    host: Key,
+    entry: Entry,
+    /// Zero if it is thinned out of the blocks.
+    weight_for_blocks: f32,
+    fineness: f32,
+}
+
 /// One sample on its way to one key.
 struct Step {
     key: Key,
     digest: u64,
     owner: Option<Match>,
+    /// As [`Match::fineness`].
+    fineness: f32,
     entry: Entry,
     share: f32,
     is_picked: bool,
@@ -81,9 +93,10 @@ pub struct Intake {
     pub prefixes: Arc<Prefixes>,
     /// Those that recent revisions have added to, and when.
     former_lists: Vec<(Millis, Arc<Prefixes>)>,
-    pub cares: [Care; CLASSES],
-    /// Those from before the limits were last lowered, and when that was.
-    former_cares: Option<(Millis, [Care; CLASSES])>,
+    /// For the default limits.
+    cares: [Care; CLASSES],
+    /// The list from before some limits may have been lowered, and when that was.
+    former_limits: Option<(Millis, Arc<Prefixes>)>,
     pub counters: Counters,
     pub watches: Vec<Watch>,
     pub room: Room,
@@ -92,8 +105,7 @@ pub struct Intake {
     /// By each key's digest, which is secret and long enough never to be another's.
     places: FxHashMap<u64, u32>,
     seed: u64,
-    /// Each sample's host, and its weight for blocks unless it is thinned out of those.
-    batch: Vec<(Key, Entry, f32)>,
+    batch: Vec<Kept>,
     steps: Vec<Step>,
     /// The keys with samples of a rise that have not been weighed.
     pub woken: Vec<Key>,
@@ -131,11 +143,10 @@ impl Intake {
     ) -> Self {
         Self {
             routers: routers.iter().map(|&vantage| Router::new(vantage)).collect(),
-            cares: Class::ALL
-                .map(|class| Care::of(class, prefixes.fineness(), routers.len() as f32 / roster as f32)),
+            cares: Class::ALL.map(|class| Care::of(class, routers.len() as f32 / roster as f32)),
             prefixes,
             former_lists: Vec::new(),
-            former_cares: None,
+            former_limits: None,
             counters: Counters::default(),
             watches: Vec::new(),
             room: Room::new(routers.len()),
@@ -159,6 +170,12 @@ impl Intake {
             turn: 0,
             kept: 0,
         }
+    }
+
+    /// How closely a class is followed in the owner's prefix.
+    #[inline]
+    pub fn care(&self, class: Class, owner: Match) -> Care {
+        self.cares[class as usize].scaled(owner.fineness)
     }
 
     #[inline]
@@ -217,9 +234,15 @@ impl Intake {
         let span_ms = to.saturating_sub(from).try_into().unwrap_or(u16::MAX);
         for sample in samples {
             let (class, weight, roll) = (Class::of(sample), sample.weight as f32, self.dice.roll());
-            let care = &self.cares[class as usize];
+            // Most samples are thinned out under any prefix's limits, and need no search for their own.
+            let finest = self.cares[class as usize].scaled(self.prefixes.fineness());
+            if roll * finest.thinned(weight, true) >= weight || sample.destination == 0 {
+                continue;
+            }
+            let fineness = self.prefixes.fineness_at(sample.destination);
+            let care = self.cares[class as usize].scaled(fineness);
             let (for_host, for_blocks) = (care.thinned(weight, true), care.thinned(weight, false));
-            if roll * for_host >= weight || sample.destination == 0 {
+            if roll * for_host >= weight {
                 continue;
             }
             let entry = Entry {
@@ -232,11 +255,11 @@ impl Intake {
                 length: sample.length,
                 source_port: sample.source_port,
                 source: (sample.source_digest().wrapping_mul(0x9e37_79b1) >> 16) as u16,
-                port: (sample.destination_port ^ sample.destination_port >> 8) as u8,
+                destination_port: sample.destination_port,
                 host: 0,
             };
-            let for_blocks = if roll * for_blocks < weight { for_blocks } else { 0.0 };
-            self.batch.push((Key::host(sample.destination), entry, for_blocks));
+            let weight_for_blocks = if roll * for_blocks < weight { for_blocks } else { 0.0 };
+            self.batch.push(Kept { host: Key::host(sample.destination), entry, weight_for_blocks, fineness });
         }
         if self.batch.len() >= BATCH {
             self.flush(to);
@@ -249,10 +272,10 @@ impl Intake {
     /// memory, and the misses overlap.
     pub fn flush(&mut self, now: Millis) {
         let (mut batch, mut steps) = (std::mem::take(&mut self.batch), std::mem::take(&mut self.steps));
-        for &(host, entry, for_blocks) in &batch {
-            steps.push(self.step(host, None, entry));
-            if for_blocks > 0.0 {
-                self.on_blocks(now, host, Entry { weight: for_blocks, ..entry }, &mut steps);
+        for &Kept { host, entry, weight_for_blocks, fineness } in &batch {
+            steps.push(self.step(host, None, fineness, entry));
+            if weight_for_blocks > 0.0 {
+                self.on_blocks(now, host, Entry { weight: weight_for_blocks, ..entry }, &mut steps);
             }
         }
 
@@ -274,7 +297,8 @@ impl Intake {
                         let is_new =
                             chance < 1.0 && overrun.is_under(step.key, class, 1.0 / RECENT_S / step.share);
                         chance *= if is_new { NEW_FIRST } else { 1.0 };
-                        overrun.add(step.key, class, &self.cares[class as usize], step.entry.weight);
+                        let care = self.cares[class as usize].scaled(step.fineness);
+                        overrun.add(step.key, class, &care, step.entry.weight);
                     }
                     step.is_picked = (chance >= 1.0 || self.dice.roll() < chance)
                         && self.counters.add(step.digest, class, step.share);
@@ -297,12 +321,22 @@ impl Intake {
     }
 
     #[inline]
-    fn step(&mut self, key: Key, owner: Option<Match>, entry: Entry) -> Step {
-        let share = self.cares[entry.class as usize].share(entry.weight, entry.length, key.is_host());
+    fn step(&mut self, key: Key, owner: Option<Match>, fineness: f32, entry: Entry) -> Step {
+        let care = self.cares[entry.class as usize].scaled(fineness);
+        let share = care.share(entry.weight, entry.length, key.is_host());
         // The counters are too coarse for a smaller share, so it is rounded at random.
         let is_counted = self.dice.roll() * LEAST_SHARE < share;
         let share = if share > LEAST_SHARE { share } else { LEAST_SHARE * f32::from(is_counted) };
-        Step { key, digest: key.digest(self.seed), owner, entry, share, is_picked: false, place: None }
+        Step {
+            key,
+            digest: key.digest(self.seed),
+            owner,
+            fineness,
+            entry,
+            share,
+            is_picked: false,
+            place: None,
+        }
     }
 
     fn on_blocks(&mut self, now: Millis, host: Key, entry: Entry, steps: &mut Vec<Step>) {
@@ -318,7 +352,12 @@ impl Intake {
             }
         }
         for block in host.blocks(owner.length) {
-            steps.push(self.step(block, Some(owner), Entry { host: block.host_bits(host.first()), ..entry }));
+            steps.push(self.step(
+                block,
+                Some(owner),
+                owner.fineness,
+                Entry { host: block.host_bits(host.first()), ..entry },
+            ));
         }
     }
 
@@ -369,7 +408,8 @@ impl Intake {
         }
         router.entries += 1;
         self.kept += 1;
-        let mut has_risen = watch.push(entry, &self.cares[entry.class as usize], self.doubt);
+        let care = self.cares[entry.class as usize].scaled(step.fineness);
+        let mut has_risen = watch.push(entry, &care, self.doubt);
         if watch.owner.has_ceiling {
             let limits = &self.prefixes.owner(watch.owner).limits;
             let of =
@@ -399,7 +439,8 @@ impl Intake {
         let place = self.watch(now, key, owner);
         // This sample tells the length of its class here. Its weight is not taken, since a liar's has no bound.
         let share = |care: &Care, weight| care.share(weight, entry.length, key.is_host());
-        self.watches[place].shared[entry.class as usize].prior = self.prior(now, key, entry.class, share);
+        self.watches[place].shared[entry.class as usize].prior =
+            self.prior(now, key, owner, entry.class, share);
         self.on_picked(now, place, entry.router);
         self.place(key)
     }

@@ -5,16 +5,20 @@
 
 use floodwatch_model::claim::Class;
 
-const COUNTERS: usize = 32;
+pub const COUNTERS: usize = 32;
 
 /// In samples a second.
 #[derive(Clone, Debug, Default)]
-pub struct Lengths([f32; COUNTERS]);
+pub struct Lengths {
+    learned: [f32; COUNTERS],
+    /// What is left of a normal that was learned elsewhere, and may be of any length.
+    unknown: f32,
+}
 
 impl Lengths {
     /// For a normal of `rate` whose lengths are not known.
     pub fn unknown(rate: f32) -> Self {
-        Self([rate; COUNTERS])
+        Self { unknown: rate, ..Self::default() }
     }
 
     /// Whether any shape of the class is of one length.
@@ -23,18 +27,22 @@ impl Lengths {
     }
 
     pub fn fade(&mut self, gain: f32) {
-        self.0.iter_mut().for_each(|rate| *rate *= 1.0 - gain);
+        self.learned.iter_mut().chain([&mut self.unknown]).for_each(|rate| *rate *= 1.0 - gain);
     }
 
     pub fn add(&mut self, class: Class, length: u16, rate: f32) {
-        self.0[place(class, length)] += rate;
+        self.learned[place(class, length)] += rate;
     }
 
     pub fn at_most(&self, class: Class, length: u16) -> f32 {
-        self.0[place(class, length)]
+        self.learned[place(class, length)] + self.unknown
+    }
+
+    pub fn learned(&self) -> [f32; COUNTERS] {
+        self.learned
     }
 }
 
-fn place(class: Class, length: u16) -> usize {
+pub fn place(class: Class, length: u16) -> usize {
     ((u32::from(length) | (class as u32) << 16).wrapping_mul(0x9e37_79b1) >> (32 - COUNTERS.ilog2())) as usize
 }

@@ -15,6 +15,7 @@ mod lengths;
 mod load;
 mod outbox;
 mod overrun;
+mod peaks;
 mod prefixes;
 mod routers;
 mod saved;

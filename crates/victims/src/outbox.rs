@@ -4,7 +4,7 @@
 //! the rest is refreshed in turn. Within each of those, routers take turns, so decoys crowd out no victim.
 
 use floodwatch_judge::victims::rule::unexplained;
-use floodwatch_model::claim::{Claim, Finding, Group, Part, RosterTag, Table, WINDOWS_MS, Writer};
+use floodwatch_model::claim::{Claim, Finding, Group, Part, RosterTag, Shape, Table, WINDOWS_MS, Writer};
 use floodwatch_model::names::VantageId;
 use rustc_hash::FxHashMap;
 
@@ -243,7 +243,16 @@ fn shorten(claim: &mut Claim) -> bool {
     let is_hostile = |table: &Table| table.rows.iter().any(|row| unexplained(row) > 0.0);
     let tables = claim.parts.iter().enumerate().flat_map(|(place, part)| {
         part.tables.iter().enumerate().map(move |(at, table)| {
-            (is_hostile(table), part.group != Group::Cell, KEPT[usize::from(table.window)], place, at)
+            // A spray is scattered too, but takes far fewer samples to name by its length.
+            let is_quick = table.shape != Shape::Scatter;
+            (
+                is_hostile(table),
+                is_quick,
+                part.group != Group::Cell,
+                KEPT[usize::from(table.window)],
+                place,
+                at,
+            )
         })
     });
     let mut tables: Vec<_> = tables.collect();

@@ -21,7 +21,7 @@ pub struct Owner {
 }
 
 /// An owner's place, and what each sample needs to know about it.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct Match {
     pub place: u32,
     /// The prefix's length, as in a [`Key`].
@@ -29,6 +29,14 @@ pub struct Match {
     pub is_exempt: bool,
     pub is_guarded: bool,
     pub has_ceiling: bool,
+    /// Its lowest limit, as a share of the default.
+    pub fineness: f32,
+}
+
+impl Default for Match {
+    fn default() -> Self {
+        Self { place: 0, length: 0, is_exempt: false, is_guarded: false, has_ceiling: false, fineness: 1.0 }
+    }
 }
 
 /// The prefix list, flattened into ranges that do not overlap.
@@ -75,6 +83,7 @@ impl Prefixes {
                 is_exempt: prefix.limits.is_exempt,
                 is_guarded,
                 has_ceiling,
+                fineness: fineness(&prefix.limits),
             };
             let (limits, guards) = (prefix.limits, prefix.guards.iter().map(place_of).collect());
             owners.push(Owner { limits, guards, around: around.last().map(|open| open.1) });
@@ -171,6 +180,12 @@ impl Prefixes {
     /// The same for lists under which each key has the same addresses. It is stored.
     pub(crate) fn digest(&self) -> u64 {
         self.digest
+    }
+
+    /// The lowest limit of the address's owner, as a share of the default. Most lists need no search for that.
+    #[inline]
+    pub(crate) fn fineness_at(&self, address: u128) -> f32 {
+        if self.fineness < 1.0 { self.find(address).map_or(1.0, |owner| owner.fineness) } else { 1.0 }
     }
 
     /// The lowest limit that any customer has, as a share of the default.

@@ -1,5 +1,7 @@
 //! The normals, as they outlast a restart. Routers are named, so the roster may change in between.
 
+use std::collections::BTreeMap;
+
 use floodwatch_model::claim::Class;
 use floodwatch_model::names::VantageId;
 use ipnet::IpNet;
@@ -10,6 +12,7 @@ use crate::intake::Intake;
 use crate::key::Key;
 use crate::lengths::Lengths;
 use crate::overrun::Sketch;
+use crate::peaks::{Peak, SharedPeaks};
 use crate::routers::{MEMORY_MS, Millis};
 use crate::watch::{Normal, SELDOM};
 
@@ -23,6 +26,17 @@ enum Saved {
     First(Normals),
     Second(Normals, Circumstances),
     Third(Normals, Circumstances, Sketches),
+    Fourth(Normals, Circumstances, Sketches, Peaks),
+}
+
+/// Those of the keys whose traffic could return as a flood.
+type Peaks = BTreeMap<IpNet, SavedPeaks>;
+
+#[derive(Default, Serialize, Deserialize)]
+struct SavedPeaks {
+    shared: Box<SharedPeaks>,
+    /// In the order of the key's normals.
+    own: Vec<Peak>,
 }
 
 /// Those of the routers that lack room.
@@ -101,12 +115,17 @@ pub fn save(intake: &Intake, now: Millis, from: Millis) -> Vec<u8> {
         Normals { routers: routers.collect(), keys: keys.collect(), unseen_ms: intake.counters.unseen_ms() };
     let circumstances = Circumstances { list: Some(intake.prefixes.digest()), troubles };
     let sketches = intake.routers.iter().filter_map(|it| Some((it.vantage, it.overrun.as_ref()?.save())));
-    postcard::to_stdvec(&Saved::Third(normals, circumstances, sketches.collect()))
+    let peaks = intake.watches.iter().filter(|watch| intake.could_return_as_flood(watch)).map(|watch| {
+        let own = watch.normals.iter().map(|own| own.peak_pps).collect();
+        (watch.key.net(), SavedPeaks { shared: watch.peaks.clone(), own })
+    });
+    postcard::to_stdvec(&Saved::Fourth(normals, circumstances, sketches.collect(), peaks.collect()))
         .expect("all of it can be encoded")
 }
 
 pub fn restore(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unreadable> {
-    let (Normals { routers, keys, unseen_ms }, Circumstances { troubles, .. }, sketches) = read(saved)?;
+    let (Normals { routers, keys, unseen_ms }, Circumstances { troubles, .. }, sketches, mut peaks) =
+        read(saved)?;
     intake.counters.inherit(unseen_ms.min(MEMORY_MS));
     take_routers(intake, now, &routers, &troubles, &sketches);
     for saved in keys {
@@ -114,8 +133,10 @@ pub fn restore(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unr
         let owner =
             intake.prefixes.owner_of(key).filter(|owner| !owner.is_exempt && intake.place(key).is_none());
         let Some(place) = owner.map(|owner| intake.watch(now, key, owner)) else { continue };
-        let normals = saved.normals_in(intake);
+        let peaks = peaks.remove(&saved.net).unwrap_or_default();
+        let normals = saved.normals_in(intake, &peaks);
         intake.learn(place, |watch, learning| {
+            watch.peaks = peaks.shared;
             for (class, prior, pool) in saved.shared {
                 (watch.shared[class as usize].prior, watch.shared[class as usize].pool) = (prior, pool);
             }
@@ -131,12 +152,13 @@ pub fn restore(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unr
 /// Adds to what the other routers have learned. Those that move bring as much of a pool as can be theirs,
 /// and an even part of a prior.
 pub fn adopt(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unreadable> {
-    let (Normals { routers, keys, .. }, Circumstances { troubles, .. }, sketches) = read(saved)?;
+    let (Normals { routers, keys, .. }, Circumstances { troubles, .. }, sketches, mut peaks) = read(saved)?;
     let movers = take_routers(intake, now, &routers, &troubles, &sketches) as f32;
     let part = movers / routers.len().max(1) as f32;
     for saved in keys {
         let key = Key::of(saved.net);
-        let (normals, held) = (saved.normals_in(intake), intake.place(key));
+        let peaks = peaks.remove(&saved.net).unwrap_or_default();
+        let (normals, held) = (saved.normals_in(intake, &peaks), intake.place(key));
         let is_brought = !normals.is_empty() || part > 0.0 && !saved.shared.is_empty();
         let owner = intake.prefixes.owner_of(key).filter(|owner| !owner.is_exempt && is_brought);
         let Some(owner) = owner else { continue };
@@ -151,6 +173,7 @@ pub fn adopt(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unrea
             }
             watch.add_normals(normals, learning);
             if held.is_none() {
+                watch.peaks = peaks.shared;
                 watch.exposure_ms = watch.exposure_ms.min(saved.exposure_ms);
             }
             if held.is_none() || has_lengths {
@@ -164,19 +187,26 @@ pub fn adopt(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unrea
     Ok(())
 }
 
-fn read(bytes: &[u8]) -> Result<(Normals, Circumstances, Sketches), Unreadable> {
+fn read(bytes: &[u8]) -> Result<(Normals, Circumstances, Sketches, Peaks), Unreadable> {
     let saved = match postcard::from_bytes(bytes).map_err(|_| Unreadable)? {
-        Saved::First(normals) => (normals, Circumstances::default(), Vec::new()),
-        Saved::Second(normals, circumstances) => (normals, circumstances, Vec::new()),
-        Saved::Third(normals, circumstances, sketches) => (normals, circumstances, sketches),
+        Saved::First(normals) => (normals, Circumstances::default(), Vec::new(), Peaks::new()),
+        Saved::Second(normals, circumstances) => (normals, circumstances, Vec::new(), Peaks::new()),
+        Saved::Third(normals, circumstances, sketches) => (normals, circumstances, sketches, Peaks::new()),
+        Saved::Fourth(normals, circumstances, sketches, peaks) => (normals, circumstances, sketches, peaks),
     };
-    let (Normals { routers, keys, .. }, Circumstances { troubles, .. }, sketches) = &saved;
+    let (Normals { routers, keys, .. }, Circumstances { troubles, .. }, sketches, peaks) = &saved;
     let shared = keys.iter().flat_map(|key| &key.shared).flat_map(|shared| [shared.1, shared.2]);
     let normals = keys.iter().flat_map(|key| &key.normals).map(|own| own.2);
     let figures = shared.chain(normals).chain(routers.iter().map(|router| router.weight));
     let is_sane =
         figures.chain(troubles.iter().flat_map(Trouble::figures)).all(|figure| (0.0..1e15).contains(&figure));
-    if is_sane && sketches.iter().all(|it| it.1.is_sane()) { Ok(saved) } else { Err(Unreadable) }
+    let has_sane_peaks =
+        peaks.values().all(|it| it.shared.is_sane() && it.own.iter().all(|own| own.is_sane()));
+    if is_sane && has_sane_peaks && sketches.iter().all(|it| it.1.is_sane()) {
+        Ok(saved)
+    } else {
+        Err(Unreadable)
+    }
 }
 
 fn place_of(intake: &Intake, vantage: VantageId) -> Option<usize> {
@@ -217,9 +247,11 @@ impl Trouble {
 }
 
 impl SavedKey {
-    fn normals_in(&self, intake: &Intake) -> Vec<Normal> {
-        let own =
-            |&(vantage, class, pps)| Some(Normal { router: place_of(intake, vantage)? as u32, class, pps });
-        self.normals.iter().filter_map(own).collect()
+    fn normals_in(&self, intake: &Intake, peaks: &SavedPeaks) -> Vec<Normal> {
+        let own = |(place, &(vantage, class, pps))| {
+            let peak_pps = peaks.own.get::<usize>(place).copied().unwrap_or_default();
+            Some(Normal { router: place_of(intake, vantage)? as u32, class, pps, peak_pps })
+        };
+        self.normals.iter().enumerate().filter_map(own).collect()
     }
 }

@@ -4,25 +4,23 @@ mod details;
 mod sizes;
 
 use floodwatch_judge::victims::rule;
-use floodwatch_judge::victims::tiers::{self, Demand};
+use floodwatch_judge::victims::tiers;
 use floodwatch_judge::victims::trim::trimmed;
 use floodwatch_model::attack::Vector;
 use floodwatch_model::claim::Class::{self, *};
-use floodwatch_model::claim::{CLASSES, Row, Shape, Size, Table, WINDOWS_MS};
+use floodwatch_model::claim::{Row, Shape, Size, Table, WINDOWS_MS};
+use floodwatch_rule::sieve::{SMALL_TALK, Sieve, Sorted, classes};
+use floodwatch_rule::survey::{Header, Survey};
 
 use crate::classes::Care;
 use crate::overrun::Overrun;
 use crate::routers::{Millis, Router};
 use crate::watch::{Entry, Normal, Watch};
 
-/// Each router has this many votes on which length or port is the commonest.
-const VOTES: usize = 8;
+/// So many reflectors' ports are weighed at most.
+const REFLECTOR_PORTS: usize = 8;
 /// So many of a router's latest samples tell which length or port has risen most.
 const LATEST: usize = 32;
-/// Voice, games and queries are often of one length. They are longer than the least frame, and shorter than this.
-const SMALL_TALK: std::ops::Range<u16> = 72..300;
-/// 512 bytes of DNS, in IPv6 and Ethernet.
-const PLAIN_DNS: u16 = 578;
 /// Large DNS answers, fragments and handshakes can each be this share of a network's calm packets.
 const AMONG_OTHERS: f32 = 1.0 / 12.0;
 
@@ -35,38 +33,19 @@ pub struct Strand<'a> {
     pub normals: &'a [Normal],
 }
 
-/// Picks out one shape's samples.
-struct Sieve {
-    shape: Shape,
+/// How one shape is held against the normals.
+struct Scale {
+    sieve: Sieve,
+    /// The class that the shape is sampled like.
     class: Class,
-    is_of: [bool; CLASSES],
-    explains: [f32; CLASSES],
-    /// The commonest destination port, which a spray leaves out.
-    served: Option<u16>,
     /// The share of its classes' learned normal that can be of the shape. The rest is other traffic.
     share: f32,
+    /// Likewise of their peak.
+    peak_share: f32,
     /// How much of the normal counts.
     seconds: f32,
     /// The least normal, as a share of what the normal of other traffic explains.
     rare: f32,
-}
-
-impl Sieve {
-    /// Most of a resolver's answers are short. The longer ones could as well be the smallest of an amplifier's.
-    #[inline]
-    fn is_neutral(&self, entry: &Entry) -> bool {
-        self.shape.is_amplified() && entry.source_port == 53 && entry.length > PLAIN_DNS
-    }
-    #[inline]
-    fn passes(&self, entry: &Entry) -> bool {
-        self.is_of[entry.class as usize]
-            && match self.shape {
-                Shape::OneSize(_, length) => entry.length == length,
-                Shape::Spray(length) => entry.length == length && Some(entry.port.into()) != self.served,
-                Shape::OnePort(port) => entry.source_port == port,
-                _ => true,
-            }
-    }
 }
 
 /// The routers of one group, in one window.
@@ -81,6 +60,7 @@ pub struct View<'a> {
     pub most_trimmed: usize,
     /// The share of the group that this tracker has.
     pub part: f32,
+    pub routers_here: usize,
     /// Whether the pooled normals belong to the group.
     pub is_pooled: bool,
     /// The median router's sampling weight.
@@ -93,6 +73,21 @@ pub struct View<'a> {
     pub is_warm: bool,
 }
 
+impl Survey for View<'_> {
+    fn routers(&self) -> impl Iterator<Item = impl Iterator<Item = Header>> {
+        self.strands.iter().map(|strand| strand.entries.iter().map(Entry::header))
+    }
+
+    /// A survey bears only on the rows of these routers, so it matters only if one of them is honest.
+    fn liars(&self) -> usize {
+        self.liars.min(self.routers_here.saturating_sub(1))
+    }
+
+    fn share_of_group(&self) -> f32 {
+        self.part
+    }
+}
+
 impl View<'_> {
     fn seconds(&self) -> f32 {
         WINDOWS_MS[self.window] as f32 / 1e3
@@ -102,6 +97,12 @@ impl View<'_> {
     fn shared(&self, class: Class) -> (f32, f32) {
         let (shared, seconds) = (&self.watch.shared[class as usize], self.seconds() * self.finer);
         (shared.prior * seconds, if self.is_pooled { shared.pool * seconds } else { 0.0 })
+    }
+
+    /// The samples of a shape that the pool expects, by its mean or by its peak.
+    fn pooled(&self, class: Class, scale: &Scale) -> f32 {
+        let peak = self.watch.peaks.pools[class as usize].baseline() * f32::from(self.is_pooled);
+        f32::max(self.shared(class).1 * scale.share, peak * self.seconds() * self.finer * scale.peak_share)
     }
 
     fn share_of_length(&self, class: Class, length: u16) -> f32 {
@@ -134,7 +135,8 @@ impl View<'_> {
                 Amplified | Tail | Head => {
                     shapes.extend([Shape::Amplified, Shape::Fragments]);
                     // Where tunnels send fragments anyway, the answers stand out better without theirs.
-                    let has_tails = self.shared(Tail).0 + self.watch.drain(Tail) * self.seconds() >= 0.5;
+                    let has_tails = self.shared(Tail).0 + self.watch.drain(Tail) * self.seconds() >= 0.5
+                        || risen >> Head as u32 & 1 == 1;
                     shapes.extend((class == Amplified && has_tails).then_some(Shape::Only(Amplified)));
                 }
                 Service | Udp | Other => {
@@ -143,6 +145,9 @@ impl View<'_> {
                         shapes.extend((class == Udp).then_some(Shape::Spray(size)));
                     }
                     if class == Udp {
+                        let shared = self.shared_source_ports();
+                        shapes.extend(shared.into_iter().take(REFLECTOR_PORTS).map(Shape::OnePort));
+                        shapes.push(Shape::Scatter);
                         shapes.extend(self.commonest(Udp, |entry| entry.source_port).map(Shape::OnePort));
                         shapes.extend(
                             self.most_risen(Udp, |it| Some(it.source_port), |_| 1.0)
@@ -159,21 +164,6 @@ impl View<'_> {
         shapes.sort_unstable();
         shapes.dedup();
         shapes
-    }
-
-    /// By trimmed votes, so that a liar cannot turn the test to another value. None if no two samples agree.
-    fn commonest(&self, class: Class, value: fn(&Entry) -> u16) -> Option<u16> {
-        let mut votes = Vec::new();
-        for strand in &self.strands {
-            let own = strand.entries.iter().filter(|entry| entry.class == class).take(VOTES);
-            votes.extend(own.map(|entry| (value(entry), entry.router)));
-        }
-        votes.sort_unstable();
-        let tally = |votes: &[(u16, u32)]| {
-            let each = votes.chunk_by(|a, b| a.1 == b.1).map(|own| own.len() as f32);
-            (trimmed(each, self.liars) as usize, votes.len(), votes[0].0)
-        };
-        votes.chunk_by(|a, b| a.0 == b.0).filter(|votes| votes.len() > 1).map(tally).max().map(|best| best.2)
     }
 
     /// The value with the most packets above the routers' normals, of which `usual` is the most that it can be.
@@ -219,27 +209,28 @@ impl View<'_> {
     /// flood that is there from the start is found if it is that large, and standing traffic is not taken for one.
     /// One that only lacked room is short of no more than it remembers.
     pub fn table(&self, shape: Shape, least: f32, unexplained: f32, presumed: Option<Size>) -> Option<Table> {
-        let sieve = self.sieve(shape);
+        let scale = self.scale(shape);
         let is_new = |strand: &Strand| !self.is_warm || !strand.router.is_warm();
         let is_cold = |strand: &Strand| is_new(strand) || self.missed(strand).is_some();
         let is_bounded = presumed.is_none_or(|presumed| presumed.pps.is_finite());
         let strands = self.strands.iter().filter(|strand| is_bounded || !is_new(strand));
-        let (mut normal, mut credit) = (self.doubt * sieve.seconds, 0.0);
+        let (mut normal, mut credit) = (self.doubt * scale.seconds, 0.0);
         if !self.watch.is_warm() && shape != Shape::Volume {
-            normal += classes(shape).iter().map(|&class| self.shared(class).1 * sieve.share).sum::<f32>();
+            normal += classes(shape).iter().map(|&class| self.pooled(class, &scale)).sum::<f32>();
         }
         for class in Class::ALL.into_iter().filter(|_| self.is_warm && shape != Shape::Volume) {
-            let scale = self.thinned(class, self.weight) / self.thinned(sieve.class, self.weight);
+            let coarser = self.thinned(class, self.weight) / self.thinned(scale.class, self.weight);
             let (prior, pool) = self.shared(class);
-            let own = if sieve.is_of[class as usize] { prior + pool * sieve.share } else { 0.0 };
-            normal += own;
-            credit += (prior + pool - own) * scale * sieve.explains[class as usize];
+            let is_own = scale.sieve.draws_on(class);
+            normal += if is_own { prior + self.pooled(class, &scale) } else { 0.0 };
+            let other = if is_own { pool * (1.0 - scale.share) } else { prior + pool };
+            credit += other * coarser * scale.sieve.explained_by(class);
         }
-        normal += sieve.rare * credit;
+        normal += scale.rare * credit;
         // Nearly all tables end here, on bounds that leave out what a liar could add against a flood.
         let (mut rise, mut left) = (-3.0 * normal, credit - normal);
         for row in
-            strands.clone().filter(|strand| !strand.entries.is_empty()).map(|strand| self.row(strand, &sieve))
+            strands.clone().filter(|strand| !strand.entries.is_empty()).map(|strand| self.row(strand, &scale))
         {
             rise += (row.samples as f32 - 3.0 * row.normal).max(0.0);
             left += rule::unexplained(&row).max(if self.liars == 0 { f32::MIN } else { 0.0 });
@@ -248,7 +239,7 @@ impl View<'_> {
         if rise < least || left + (idle as f32) < unexplained {
             return None;
         }
-        let mut rows: Vec<_> = strands.clone().map(|strand| self.row(strand, &sieve)).collect();
+        let mut rows: Vec<_> = strands.clone().map(|strand| self.row(strand, &scale)).collect();
         if let Some(presumed) = presumed.filter(|_| strands.clone().any(is_cold)) {
             let sum = |figure: fn(&Row) -> f32| trimmed(rows.iter().map(figure), self.most_trimmed);
             let times = (sum(|row| row.packets) / presumed.pps).max(sum(|row| row.bits) / presumed.bps)
@@ -258,11 +249,14 @@ impl View<'_> {
                 rows.iter_mut().zip(strands).filter(|(row, strand)| row.samples > 0 && is_cold(strand));
             for (row, strand) in cold {
                 let others = strand.entries.iter().filter(|entry| tiers::is_harmless(entry.class));
-                let others: f32 = others.filter(|entry| !sieve.passes(entry)).map(|entry| entry.weight).sum();
+                let others: f32 = others
+                    .filter(|entry| !scale.sieve.passes(&entry.header()))
+                    .map(|entry| entry.weight)
+                    .sum();
                 let among_others =
                     if shape == Shape::Volume { 0.0 } else { AMONG_OTHERS * others / row.packets };
                 let overrun = self.missed(strand).filter(|_| !is_new(strand));
-                let most = overrun.map_or(f32::MAX, |overrun| self.most_normal(overrun, strand, &sieve, row));
+                let most = overrun.map_or(f32::MAX, |overrun| self.most_normal(overrun, strand, &scale, row));
                 row.normal = row.normal.max(most.min(row.samples as f32 * share.max(among_others)));
             }
         }
@@ -276,70 +270,73 @@ impl View<'_> {
     }
 
     /// In the samples of its `row`, at a router that may have had no room for the key.
-    fn most_normal(&self, overrun: &Overrun, strand: &Strand, sieve: &Sieve, row: &Row) -> f32 {
+    fn most_normal(&self, overrun: &Overrun, strand: &Strand, scale: &Scale, row: &Row) -> f32 {
         let (key, age_ms) = (self.watch.key, self.now.saturating_sub(self.watch.picked));
         let (mut packets, mut counts) = (0.0, 0.0);
-        for entry in strand.entries.iter().filter(|entry| sieve.passes(entry)) {
+        for entry in strand.entries.iter().filter(|entry| scale.sieve.passes(&entry.header())) {
             let each = self.cares[entry.class as usize].count_of_packet(strand.router.weight, key.is_host());
             (packets, counts) = (packets + entry.weight, counts + entry.weight * each);
         }
         let own = |&class: &Class| overrun.most_pps(key, class, &self.cares[class as usize], age_ms);
-        let pps = classes(sieve.shape).iter().map(own).sum::<Option<f32>>().unwrap_or(f32::INFINITY);
+        let pps = classes(scale.sieve.shape()).iter().map(own).sum::<Option<f32>>().unwrap_or(f32::INFINITY);
         let samples = row.samples as f32 * self.seconds();
         // Where a service is spread thinly, the routers that happen to have a sample stand for those with none.
         row.normal + f32::min(samples * overrun.busiest() / counts, samples * pps / packets + 1.0)
     }
 
-    fn sieve(&self, shape: Shape) -> Sieve {
-        let (classes, demand) = (classes(shape), Demand::of(shape));
-        let is_volume = shape == Shape::Volume;
+    fn scale(&self, shape: Shape) -> Scale {
+        let (class, mut sieve) = (classes(shape)[0], Sieve::new(shape, self));
         // A service of UDP can bring some handshakes with it, but a flood of UDP is no service.
-        let is_beside_udp = matches!(shape, Shape::Only(Syn | SynAck | Rst | OddFlags))
-            && self.watch.open.is_some_and(|kinds| kinds.has(Vector::Udp));
-        let explains_nothing = |class| is_volume || is_beside_udp && matches!(class, Udp | Service | Quic);
-        Sieve {
-            shape,
-            class: classes[0],
-            is_of: Class::ALL.map(|class| classes.contains(&class)),
-            explains: Class::ALL
-                .map(|class| if explains_nothing(class) { 0.0 } else { demand.explained_by(class) }),
-            served: matches!(shape, Shape::Spray(_))
-                .then(|| self.commonest(Udp, |entry| entry.port.into()))
-                .flatten(),
+        if matches!(shape, Shape::Only(Syn | SynAck | Rst | OddFlags))
+            && self.watch.open.is_some_and(|kinds| kinds.has(Vector::Udp))
+        {
+            [Udp, Service, Quic].into_iter().for_each(|class| sieve.take_no_excuse_from(class));
+        }
+        let (share, peak_share) = match shape {
+            Shape::OneSize(_, length) | Shape::Spray(length) => (
+                self.share_of_length(class, length),
+                self.watch.peaks.share_of_length(class, length, self.doubt),
+            ),
+            // The later fragments of a tunnel that has paused are no excuse for amplifiers' answers.
+            Shape::Amplified => (1.0, 0.0),
+            _ => (1.0, 1.0),
+        };
+        Scale {
+            sieve,
+            class,
+            share,
+            peak_share,
             // A resolver has a few large answers, even if none has been sampled yet.
             rare: if shape.is_amplified() { 1.0 / 32.0 } else { 0.0 },
-            share: match shape {
-                Shape::OneSize(_, length) | Shape::Spray(length) => self.share_of_length(classes[0], length),
-                _ => 1.0,
-            },
             // An operator's ceiling is on all traffic, not on its rise.
-            seconds: if is_volume { 0.0 } else { self.seconds() },
+            seconds: if shape == Shape::Volume { 0.0 } else { self.seconds() },
         }
     }
 
-    fn row(&self, strand: &Strand, sieve: &Sieve) -> Row {
+    fn row(&self, strand: &Strand, scale: &Scale) -> Row {
         let (mut samples, mut packets, mut bits, mut explained, mut normal) = (0, 0.0, 0.0, 0.0, 0.0);
         let mut usual = 0.0;
         for entry in strand.entries {
-            if sieve.passes(entry) {
-                samples += 1;
-
-                packets += entry.weight;
-                bits += entry.weight * 8.0 * f32::from(entry.length);
-            } else if !sieve.is_neutral(entry) {
-                explained += entry.weight * sieve.explains[entry.class as usize];
+            match scale.sieve.sort(&entry.header()) {
+                Sorted::Shaped => {
+                    samples += 1;
+                    packets += entry.weight;
+                    bits += entry.weight * 8.0 * f32::from(entry.length);
+                }
+                Sorted::Explains(each) => explained += entry.weight * each,
             }
         }
         for own in strand.normals.iter().filter(|_| strand.router.is_warm()) {
-            let share = if sieve.is_of[own.class as usize] { sieve.share } else { 0.0 };
-            normal += own.pps * sieve.seconds * share;
+            let is_own = f32::from(scale.sieve.draws_on(own.class));
+            let (share, peak_share) = (is_own * scale.share, is_own * scale.peak_share);
+            normal += f32::max(own.pps * share, own.peak_pps.baseline() * peak_share) * scale.seconds;
             // A cold key's normals are only bounds, which must not take away what explains its shape.
-            let explains = if self.is_warm { sieve.explains[own.class as usize] } else { 0.0 };
-            usual += own.pps * sieve.seconds * (1.0 - share) * explains;
+            let explains = if self.is_warm { scale.sieve.explained_by(own.class) } else { 0.0 };
+            usual += own.pps * scale.seconds * (1.0 - share) * explains;
         }
-        let (normal, explained) = (f32::max(normal, sieve.rare * usual), explained - usual);
+        let (normal, explained) = (f32::max(normal, scale.rare * usual), explained - usual);
         let weight = if samples == 0 {
-            self.thinned(sieve.class, strand.router.weight)
+            self.thinned(scale.class, strand.router.weight)
         } else {
             packets / samples as f32
         };
@@ -357,10 +354,11 @@ impl View<'_> {
 
     /// The source port of most of a shape's samples, if one is.
     pub fn one_port(&self, shape: Shape) -> Option<u16> {
-        let (sieve, port) = (self.sieve(shape), self.commonest(Udp, |entry| entry.source_port)?);
+        let (sieve, port) = (Sieve::new(shape, self), self.commonest(Udp, |entry| entry.source_port)?);
         let count = |is_its: &dyn Fn(&Entry) -> bool| {
-            let own =
-                |strand: &Strand| strand.entries.iter().filter(|it| sieve.passes(it) && is_its(it)).count();
+            let own = |strand: &Strand| {
+                strand.entries.iter().filter(|it| sieve.passes(&it.header()) && is_its(it)).count()
+            };
             trimmed(self.strands.iter().map(|strand| own(strand) as f32), self.liars)
         };
         let (its, others) = (count(&|it| it.source_port == port), count(&|it| it.source_port != port));
@@ -371,16 +369,4 @@ impl View<'_> {
 /// A bit for each class that a shape draws on.
 pub fn class_bits(shape: Shape) -> u32 {
     classes(shape).iter().fold(0, |bits, &class| bits | 1 << class as u32)
-}
-
-/// The classes that a shape draws on.
-fn classes(shape: Shape) -> &'static [Class] {
-    match shape {
-        Shape::Only(class) | Shape::OneSize(class, _) => std::slice::from_ref(&Class::ALL[class as usize]),
-        Shape::Amplified => &[Amplified, Tail],
-        Shape::Fragments => &[Head, Tail],
-        Shape::Spray(_) | Shape::OnePort(_) => &[Udp],
-        Shape::Surge => &[Udp, Service],
-        Shape::Volume => &Class::ALL,
-    }
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_model::claim::{LONGEST_MS, Part, RosterTag, WINDOWS_MS};
+use floodwatch_model::claim::{Class, LONGEST_MS, Part, RosterTag, WINDOWS_MS};
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::{Delivery, Sample};
@@ -433,7 +433,7 @@ impl Tracker {
             cell_roster: self.cell_roster,
             tolerance: self.tolerance,
             prefixes: &intake.prefixes,
-            cares: &intake.cares,
+            cares: &Class::ALL.map(|class| intake.care(class, watch.owner)),
             unripe_ms: None.into(),
             doubted_ms: None.into(),
             shown: Vec::new().into(),

@@ -9,11 +9,13 @@ use branches::prefetch_read_data;
 use floodwatch_model::claim::{CLASSES, Class, LONGEST_MS, WINDOWS_MS};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::wire::note::Kinds;
+use floodwatch_rule::survey::Header;
 
 use crate::classes::{Care, floor_seconds};
 use crate::gauges::{Gauge, OwnGauge, OwnGauges, tag, untag};
 use crate::key::Key;
 use crate::lengths::Lengths;
+use crate::peaks::{self, Peak, SharedPeaks};
 use crate::prefixes::Match;
 use crate::routers::{FOLD_MS, MEMORY_MS, Millis, Router};
 
@@ -43,13 +45,18 @@ pub struct Entry {
     pub length: u16,
     pub source_port: u16,
     pub source: u16,
-    /// A digest of the destination port.
-    pub port: u8,
+    pub destination_port: u16,
     /// The bits of its destination that follow the key.
     pub host: u16,
 }
 
 impl Entry {
+    #[inline]
+    pub fn header(&self) -> Header {
+        let Self { class, length, source, source_port, destination_port, .. } = *self;
+        Header { class, length, source, source_port, destination_port }
+    }
+
     pub fn age(&self, now: Millis) -> u32 {
         (now as u32).wrapping_sub(self.at)
     }
@@ -61,6 +68,7 @@ pub struct Normal {
     pub router: u32,
     pub class: Class,
     pub pps: f32,
+    pub peak_pps: Peak,
 }
 
 /// What all routers share of one class. Rates are in samples a second.
@@ -117,6 +125,7 @@ pub struct Watch {
     /// Sorted by router and class.
     pub normals: Vec<Normal>,
     pub lengths: Lengths,
+    pub peaks: Box<SharedPeaks>,
     /// All classes, against a ceiling that the operator has set.
     pub volume: Gauge,
     pub picked: Millis,
@@ -149,6 +158,7 @@ impl Watch {
             normals,
             shared,
             lengths: Lengths::default(),
+            peaks: Box::default(),
             volume,
             risen: 0,
             latest: (now as u32).wrapping_sub(LONGEST_MS),
@@ -282,7 +292,9 @@ impl Watch {
     }
 
     pub fn has_normal(&self) -> bool {
-        !self.normals.is_empty() || self.shared.iter().any(|shared| shared.pool > 0.0)
+        !self.normals.is_empty()
+            || self.shared.iter().any(|shared| shared.pool > 0.0)
+            || self.peaks.pools.iter().any(|peak| peak.highest() > 0.0)
     }
 
     /// Forgets the samples of a narrower victim, so that they neither make a carpet nor become normal.
@@ -375,6 +387,9 @@ impl Watch {
         for shared in &mut self.shared {
             (shared.prior, shared.pool) = (shared.prior * (1.0 - gain), shared.pool * (1.0 - gain));
         }
+        if self.peaks.pass(span) {
+            self.normals.iter_mut().for_each(|own| own.peak_pps.begin_week());
+        }
         // Each normal, with the samples that it has just had.
         let mut normals: Vec<(Normal, usize)> = Vec::with_capacity(self.normals.len() + samples.len());
         let (mut held, mut samples) = (&self.normals[..], &samples[..]);
@@ -388,14 +403,27 @@ impl Watch {
                 samples.split_at(samples.iter().take_while(|&it| (it >> 32) as u32 == first).count());
             let from = &mut learning.routers[router as usize];
             from.normals -= u32::from(own.is_some());
-            let mut own = own.unwrap_or(Normal { router, class, pps: 0.0 });
+            let mut own = own.unwrap_or(Normal { router, class, pps: 0.0, peak_pps: Peak::default() });
             let is_trusted = self.distrusted.iter().all(|held| held.0 != from.vantage);
             let packets: f32 = run.iter().map(|&sample| f32::from_bits(sample as u32)).sum();
             let (gain, each) = gains(from);
             own.pps += f32::from(is_trusted) * (each * packets - gain * own.pps);
+            if peaks::is_remembered(class) {
+                own.peak_pps.raise(own.pps, from.heard_ms.min(exposure_ms));
+            }
             normals.push((own, run.len()));
         }
         self.keep(normals, learning, gain);
+        self.raise_shared_peaks();
+    }
+
+    fn raise_shared_peaks(&mut self) {
+        for class in Class::ALL.into_iter().filter(|&class| peaks::is_remembered(class)) {
+            let Shared { pool, drain, .. } = self.shared[class as usize];
+            self.peaks.pools[class as usize].raise(pool, self.exposure_ms);
+            self.peaks.totals[class as usize].raise(drain, self.exposure_ms);
+        }
+        self.peaks.raise_lengths(&self.lengths, self.exposure_ms);
     }
 
     /// Takes normals that were learned elsewhere, for routers that have none here.
@@ -425,9 +453,10 @@ impl Watch {
                 let (own, fresh) = normals[place];
                 let (shared, router) =
                     (&mut self.shared[own.class as usize], &mut learning.routers[own.router as usize]);
-                let is_small = rate < SELDOM && fresh <= 2;
+                let highest = rate.max(own.peak_pps.highest() / (learning.weight)(router, own.class));
+                let is_small = highest < SELDOM && fresh <= 2;
                 let is_spare =
-                    rank >= OWN_NORMALS && !(learning.is_guard)(router) || rate < 250.0 / MEMORY_MS as f32;
+                    rank >= OWN_NORMALS && !(learning.is_guard)(router) || highest < 250.0 / MEMORY_MS as f32;
                 // Each router refills the pool no faster than a few samples would, however heavy it says they are.
                 let is_pooled = is_small && (is_spare || router.normals >= learning.most_normals);
                 let pooled = if is_pooled { rate.min(POOLED * gain) } else { 0.0 };

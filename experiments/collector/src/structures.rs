@@ -55,7 +55,7 @@ trait Structure: Default {
 }
 
 pub fn run(Options { dir, spray }: Options) -> Result<()> {
-    let (cares, mut dice) = (Class::ALL.map(|class| Care::of(class, 1.0, 1.0)), Dice::new(1));
+    let (cares, mut dice) = (Class::ALL.map(|class| Care::of(class, 1.0)), Dice::new(1));
     let (mut steps, mut samples, mut sprayed) = (Vec::new(), 0, 0);
     tape::read_dump(BufReader::new(File::open(dir.join("sflow"))?), |now, _, delivery| {
         let at = now.0.as_millis() as u32;

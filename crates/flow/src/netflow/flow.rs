@@ -27,6 +27,10 @@ pub const TRAFFIC_FIELDS: [Field; 10] = [
     Field::IpSection,
 ];
 
+/// Without one of these, a record's packets are guessed from its bytes.
+const PACKET_FIELDS: [Field; 5] =
+    [Field::Packets, Field::OtherPackets, Field::TotalPackets, Field::FrameLength, Field::IpLength];
+
 /// What a record's counts cover, as it is written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Counting {
@@ -94,6 +98,7 @@ impl Flow {
     #[inline(always)]
     fn of_counts(fields: Fields, values: &Values, tunnels: &TunnelEnds, shown: &mut Shown) -> Self {
         let Counts { packets, bytes, length, is_total } = Counts::of(fields, values);
+        let is_one_packet = packets == 1 && fields.has_any(PACKET_FIELDS);
         // A template may have room for both families, and fill one.
         let is_v6 = values[Field::Destination4] == 0;
         let (source, mut destination) = match is_v6 {
@@ -141,6 +146,7 @@ impl Flow {
             destination_port,
             protocol,
             flags,
+            has_merged_flags: is_tcp && !is_one_packet,
             ..Sample::default()
         };
         let counting = match values[Field::FirewallEvent] {

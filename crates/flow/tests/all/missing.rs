@@ -48,6 +48,15 @@ fn tcp_flags_that_are_absent_or_left_zero_are_no_null_flood() {
 }
 
 #[test]
+fn a_whole_connection_may_have_flags_that_no_single_packet_has() {
+    for (packets, class) in [(2, Class::Request), (1, Class::OddFlags)] {
+        let usual = flow(9, packets, &[number(34, 2, 1), number(6, 1, 0x1b)]);
+        let record = |_| [&usual[..2], &[number(4, 1, 6)], &usual[5..], &ports(40_000, 443)].concat();
+        assert_eq!(Class::of(&play(each_10_ms(&[], 10, record)).given[0].samples[0]), class);
+    }
+}
+
+#[test]
 fn ports_that_are_left_zero_or_given_by_protocol_are_no_fragments() {
     let both = |udp: u64, tcp: u64| {
         vec![number(180, 2, udp), number(181, 2, udp / 2), number(182, 2, tcp), number(183, 2, tcp / 2)]

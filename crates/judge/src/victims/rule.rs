@@ -6,6 +6,7 @@ use floodwatch_model::attack::{REFLECTORS, Vector};
 use floodwatch_model::claim::{Finding, Row, Shape, Size, Table, WINDOWS_MS};
 use floodwatch_model::groups::Limits;
 use floodwatch_rule::poisson::{Count, by_chance, rise_nats};
+use floodwatch_rule::sources::Traffic;
 use ipnet::IpNet;
 
 use super::carpet;
@@ -184,12 +185,20 @@ impl Case<'_> {
         }
         let ceilings = |count| reaches(times(tiers::ceiling(victim, self.limits), count));
         let is_large = ceilings(if self.is_ongoing { LASTING_SHARE } else { demand.small });
-        let needed = if is_large { demand.samples } else { demand.samples_if_small };
-        // Scans and tests come from a few sources. They stay far below the ceiling, and scans are of prefixes.
-        let many = if is_host { demand.sources } else { demand.sources.max(2.0 * demand.sources.min(8.0)) };
+        let against_calls = demand.samples_against_calls(timing.pps(table, loudest))
+            * if self.is_ongoing { LASTING_SHARE } else { 1.0 };
+        let needed = against_calls.max(if is_large { demand.samples } else { demand.samples_if_small });
         let surely_over = if self.is_ongoing { LASTING_SHARE } else { 1.0 + 4.0 * noise(table, loudest) };
-        let needs_sources = !(demand.is_certain && is_host && ceilings(surely_over));
-        if unexplained < needed || needs_sources && sources(table, loudest, normal / samples) < many {
+        let connections = table.rows.iter().filter(|_| is_host).map(|row| row.spread as f32);
+        let traffic = Traffic {
+            shape: table.shape,
+            is_to_host: is_host,
+            ceilings: timing.counted_multiple(tiers::ceiling(victim, self.limits), table, loudest)
+                / surely_over,
+            lone_connections: trimmed(connections, loudest),
+        };
+        let many = traffic.sources_needed(demand);
+        if unexplained < needed || many > 0.0 && sources(table, loudest, normal / samples) < many {
             return None;
         }
         // The longest window is for thin floods. A heavy one that is still on stands in the next, and one that is
@@ -208,7 +217,7 @@ impl Case<'_> {
         let surely = (unexplained.min(samples) - 2.0 * samples.sqrt()).max(0.0);
         let hold_ms = hold_ms(
             surely * 1e3 / f32::from(timing.lasted.saturating_sub(timing.last).max(BURST_MS)),
-            if ceilings(2.0) { demand.samples } else { demand.samples_if_small },
+            against_calls.max(if ceilings(2.0) { demand.samples } else { demand.samples_if_small }),
         );
 
         Some(Finding {

@@ -78,9 +78,17 @@ impl Timing {
         })
     }
 
-    /// What has lasted under a second needs a higher rate, by the root of how short it is.
     pub fn reaches(&self, limit: Size, table: &Table, loudest: usize) -> bool {
-        self.multiple_of(limit, table, loudest) * self.seconds().sqrt().min(1.0) >= 1.0
+        self.counted_multiple(limit, table, loudest) >= 1.0
+    }
+
+    /// What has lasted under a second needs a higher rate, by the root of how short it is.
+    pub fn counted_multiple(&self, limit: Size, table: &Table, loudest: usize) -> f32 {
+        self.multiple_of(limit, table, loudest) * self.seconds().sqrt().min(1.0)
+    }
+
+    pub fn pps(&self, table: &Table, loudest: usize) -> f32 {
+        self.multiple_of(Size { pps: 1.0, bps: f32::INFINITY }, table, loudest)
     }
 
     pub fn share_of_window(&self, table: &Table) -> f32 {

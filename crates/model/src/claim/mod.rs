@@ -142,7 +142,8 @@ pub struct Row {
     pub lacks_flags: bool,
     /// The sources of some of its samples, as digests.
     pub sources: Vec<u16>,
-    /// For a block: how many addresses it hits that no other row counts.
+    /// For a block: how many addresses it hits that no other row counts. For a host: how many of its samples have
+    /// a source and ports that none of its others has.
     pub spread: u32,
     /// The destinations of some of its samples, each as the 16 bits that follow the key.
     pub hosts: Vec<u16>,

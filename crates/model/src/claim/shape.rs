@@ -82,16 +82,23 @@ impl Class {
     #[inline]
     fn of_tcp(sample: &Sample) -> Self {
         const SYN_ACK: u8 = Sample::SYN | Sample::ACK;
+        const SYN_ACK_PSH: u8 = SYN_ACK | Sample::PSH;
+        const RST_ACK_PSH: u8 = Sample::RST | Sample::ACK | Sample::PSH;
         match sample.flags & (Sample::FIN | Sample::SYN | Sample::RST | Sample::PSH | Sample::ACK) {
             Sample::ACK if sample.length <= BARE_ACK => Self::Ack,
             Sample::SYN => Self::Syn,
             SYN_ACK => Self::SynAck,
-            // A flow record has the flags of a whole connection, which may end in a reset.
             flags if flags & (Sample::RST | Sample::SYN | Sample::PSH) == Sample::RST => Self::Rst,
             // The header may have been cut off before the ports and flags.
             flags if flags & Sample::ACK == 0 && sample.destination_port | sample.source_port != 0 => {
                 Self::OddFlags
             }
+            // A whole connection opens, carries data and may end in a reset. One packet does not do all that.
+            flags if flags & (Sample::SYN | Sample::RST) != 0 && !sample.has_merged_flags => match flags {
+                SYN_ACK_PSH => Self::SynAck,
+                RST_ACK_PSH => Self::Rst,
+                _ => Self::OddFlags,
+            },
             _ if sample.source_port < 1024 => Self::Download,
             Sample::ACK if sample.length >= FULL_SEGMENT => Self::Bulk,
             _ => Self::Request,
@@ -138,6 +145,8 @@ pub enum Shape {
     Surge,
     /// All traffic, against a ceiling that the operator has set.
     Volume,
+    /// UDP of any lengths but those of voice, to scattered ports.
+    Scatter,
 }
 
 impl Shape {

@@ -11,6 +11,7 @@ use floodwatch_model::names::VantageId;
 
 use super::Intake;
 use crate::key::Key;
+use crate::peaks::Peak;
 use crate::prefixes::{Match, Prefixes};
 use crate::routers::{Millis, PICKED_MS};
 use crate::watch::{Entry, Normal, Watch};
@@ -23,9 +24,9 @@ impl Intake {
     /// `next` is new, and gives the routers and the settings. All that was learned stays.
     pub fn revise(&mut self, now: Millis, next: &mut Self) {
         self.flush(now);
-        if next.prefixes.fineness() < self.prefixes.fineness() {
-            let recent = self.former_cares.filter(|(since, _)| now < since + PICKED_MS);
-            self.former_cares = Some((now, recent.map_or(self.cares, |it| it.1)));
+        if next.prefixes.fineness() < 1.0 && !Arc::ptr_eq(&self.prefixes, &next.prefixes) {
+            let recent = self.former_limits.take().map(|(_, list)| list);
+            self.former_limits = Some((now, recent.unwrap_or_else(|| self.prefixes.clone())));
         }
         (self.cares, self.liars, self.part, self.share) = (next.cares, next.liars, next.part, next.share);
         let before = mem::replace(&mut self.routers, mem::take(&mut next.routers));
@@ -85,6 +86,7 @@ impl Intake {
 
     /// A router that was hardly heard since a revision has not shown what it carries for the new addresses.
     pub(super) fn forget_former_lists(&mut self, now: Millis) {
+        self.former_limits.take_if(|(since, _)| now >= *since + PICKED_MS);
         for (since, _) in self.former_lists.extract_if(.., |(since, _)| now >= *since + PICKED_MS) {
             for router in self.routers.iter_mut().filter(|it| it.heard_in(now, since..now) < PICKED_MS / 2) {
                 router.heard_ms = 0;
@@ -121,8 +123,13 @@ impl Intake {
             let (samples, pps) = most.entry((entry.class, entry.router)).or_default();
             (*samples, *pps) = (*samples + each, *pps + each * entry.weight);
         }
-        let bounded =
-            |own: &Normal| Some(Normal { pps: own.pps.min(most.get(&(own.class, own.router))?.1), ..*own });
+        let bounded = |own: &Normal| {
+            Some(Normal {
+                pps: own.pps.min(most.get(&(own.class, own.router))?.1),
+                peak_pps: Peak::default(),
+                ..*own
+            })
+        };
         let normals = self.watches[home].normals.iter().filter_map(bounded).collect();
         let pools = Class::ALL.map(|class| {
             let samples = most.range((class, 0)..=(class, u32::MAX)).map(|it| it.1.0);

@@ -84,6 +84,14 @@ impl Room {
         (2.0 - 4.0 * owed / TRIALS_MS) as f32
     }
 
+    /// Whether an idle key may stay for the sake of its peaks. It must leave half of the room to busy keys: half of
+    /// the common room, or else half of its own router's share.
+    pub fn can_spare(&self, place: usize) -> bool {
+        let is_under_half = |payer: u32| 2 * self.accounts[payer as usize].held <= self.share();
+        2 * self.held <= KEYS_SHARED
+            || matches!(self.charges[place], Charge::Held(Some(payer)) if is_under_half(payer))
+    }
+
     pub fn is_on_trial(&self, place: usize) -> bool {
         matches!(self.charges[place], Charge::Trial(_))
     }
@@ -179,7 +187,9 @@ impl Intake {
         let rise = |own: &[&Entry]| {
             let Entry { router, class, .. } = *own[0];
             let missed = match self.routers[router as usize].missed(watch.picked, now) {
-                Some(overrun) => overrun.most_pps(watch.key, class, &self.cares[class as usize], age_ms)?,
+                Some(overrun) => {
+                    overrun.most_pps(watch.key, class, &self.care(class, watch.owner), age_ms)?
+                }
                 None => 0.0,
             };
             let learned = watch.normals.binary_search_by_key(&(router, class), |it| (it.router, it.class));
@@ -250,8 +260,9 @@ impl Intake {
         let learned_s = watch.exposure_ms.min(MEMORY_MS) as f32 / 1e3;
         let learned = watch.normals.iter().map(|own| (own.router, own.class, own.pps * learned_s));
         for (router, class, packets) in samples.chain(learned) {
+            let care = self.care(class, watch.owner);
             if let Some(overrun) = &mut self.routers[router as usize].overrun {
-                overrun.add(watch.key, class, &self.cares[class as usize], packets);
+                overrun.add(watch.key, class, &care, packets);
             }
         }
     }
@@ -268,7 +279,7 @@ impl Intake {
             if let Ok(place) = routers.binary_search(&router) {
                 let weight = self.routers[router as usize].weight;
                 rates[place][kind] +=
-                    pps * self.cares[class as usize].count_of_packet(weight, watch.key.is_host());
+                    pps * self.care(class, watch.owner).count_of_packet(weight, watch.key.is_host());
             }
         }
         routers.iter().zip(rates).map(|(&router, [recent, normal])| (router, recent.max(normal))).collect()
@@ -278,10 +289,11 @@ impl Intake {
     fn bearers(&self, watch: &Watch) -> Vec<u32> {
         let is_host = watch.key.is_host();
         let samples = watch.log.iter().map(|entry| {
-            (entry.router, self.cares[entry.class as usize].share(entry.weight, entry.length, is_host))
+            (entry.router, self.care(entry.class, watch.owner).share(entry.weight, entry.length, is_host))
         });
         let normals = watch.normals.iter().map(|own| {
-            let (care, weight) = (&self.cares[own.class as usize], self.routers[own.router as usize].weight);
+            let (care, weight) =
+                (self.care(own.class, watch.owner), self.routers[own.router as usize].weight);
             (own.router, RECENT_S * own.pps * care.count_of_packet(weight, is_host))
         });
         let mut counts: Vec<_> = samples.chain(normals).collect();

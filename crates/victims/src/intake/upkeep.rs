@@ -25,7 +25,7 @@ impl Intake {
         watch.outlasted = hidden_by.filter(|_| self.counters.unseen_ms() > 0).and_then(|block| block.open);
         for (class, shared) in Class::ALL.into_iter().zip(&mut watch.shared) {
             shared.prior =
-                self.prior(now, key, class, |care, weight| care.usual_share(weight, key.is_host()));
+                self.prior(now, key, owner, class, |care, weight| care.usual_share(weight, key.is_host()));
         }
         self.places.insert(key.digest(self.seed), self.watches.len() as u32);
         self.watches.push(watch);
@@ -49,18 +49,20 @@ impl Intake {
         &self,
         now: Millis,
         key: Key,
+        owner: Match,
         class: Class,
         share: impl Fn(&Care, f32) -> f32,
     ) -> f32 {
-        let former = self.former_cares.as_ref().filter(|(since, _)| now < since + PICKED_MS);
-        let (care, then) =
-            (&self.cares[class as usize], &former.map_or(&self.cares, |it| &it.1)[class as usize]);
+        let former = self.former_limits.as_ref().filter(|(since, _)| now < since + PICKED_MS);
+        let owner_then = former.map_or(owner, |(_, list)| list.owner_of(key).unwrap_or_default());
+        let coarser = if owner_then.fineness > owner.fineness { owner_then } else { owner };
+        let (care, then) = (&self.care(class, owner), &self.care(class, coarser));
         let [weight, weight_then] = [care, then].map(|it| it.thinned(self.weight, key.is_host()));
         self.counters.prior(key.digest(self.seed), class, share(then, weight_then)) * (weight_then / weight)
     }
 
-    fn usual_share(&self, key: Key, class: Class) -> f32 {
-        let care = &self.cares[class as usize];
+    fn usual_share(&self, watch: &Watch, class: Class) -> f32 {
+        let (key, care) = (watch.key, self.care(class, watch.owner));
         care.usual_share(care.thinned(self.weight, key.is_host()), key.is_host())
     }
 
@@ -77,7 +79,7 @@ impl Intake {
             self.counters.remember(
                 watch.key.digest(self.seed),
                 class,
-                normal * self.usual_share(watch.key, class),
+                normal * self.usual_share(&watch, class),
             );
         }
         watch.release(&mut self.routers);
@@ -137,9 +139,10 @@ impl Intake {
             let is_frozen =
                 watch.is_attacked || watch.lacks_victims(now) || self.is_covered(watch.key, watch.owner);
 
+            let is_remembered = || self.room.can_spare(self.turn) && self.could_return_as_flood(watch);
             if is_frozen {
                 self.watches[self.turn].learned = now;
-            } else if watch.open.is_none() && self.is_idle(watch) {
+            } else if watch.open.is_none() && self.is_idle(watch) && !is_remembered() {
                 self.remove(self.turn);
                 continue;
             }
@@ -161,22 +164,37 @@ impl Intake {
         let mut shares = [0.0; CLASSES];
         for entry in &watch.log {
             shares[entry.class as usize] +=
-                self.cares[entry.class as usize].share(entry.weight, entry.length, watch.key.is_host());
+                self.care(entry.class, watch.owner).share(entry.weight, entry.length, watch.key.is_host());
         }
-        let is_quiet =
-            |class: Class| RECENT_S * watch.drain(class) * self.usual_share(watch.key, class) < 0.5;
+        let is_quiet = |class: Class| RECENT_S * watch.drain(class) * self.usual_share(watch, class) < 0.5;
         shares.iter().all(|&share| share < 0.75) && Class::ALL.into_iter().all(is_quiet)
+    }
+
+    /// Whether the peak of some class is high enough to be weighed as a flood, if it were forgotten.
+    pub fn could_return_as_flood(&self, watch: &Watch) -> bool {
+        let mut own_pps = [0.0; CLASSES];
+        watch.normals.iter().for_each(|own| own_pps[own.class as usize] += own.peak_pps.highest());
+        Class::ALL.into_iter().any(|class| {
+            let care = self.care(class, watch.owner);
+            let pooled = watch.peaks.pools[class as usize].highest();
+            care.is_worth_weighing(
+                own_pps[class as usize] + pooled * care.thinned(self.weight, watch.key.is_host()),
+            )
+        })
     }
 
     pub fn learn(&mut self, place: usize, learn: impl FnOnce(&mut Watch, &mut Learning)) {
         let watch = &mut self.watches[place];
         let (is_host, guards) = (watch.key.is_host(), &self.prefixes.owner(watch.owner).guards);
+        let fineness = watch.owner.fineness;
         let mut learning = Learning {
             routers: &mut self.routers,
             eldest: self.eldest,
             liars: self.liars,
             most_normals: self.share,
-            weight: &|router, class| self.cares[class as usize].thinned(router.weight, is_host),
+            weight: &|router, class| {
+                self.cares[class as usize].scaled(fineness).thinned(router.weight, is_host)
+            },
             is_guard: &|router| {
                 guards.iter().any(|&guard| self.prefixes.guard(guard).1.contains(&router.vantage))
             },

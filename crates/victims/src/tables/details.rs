@@ -3,10 +3,12 @@
 use std::ops::RangeInclusive;
 
 use floodwatch_judge::victims::rule::strays;
-use floodwatch_judge::victims::tiers::Demand;
+use floodwatch_judge::victims::tiers::{self, Demand};
 use floodwatch_judge::victims::trim::{share_out, trimmed};
+use floodwatch_model::attack::Vector;
 use floodwatch_model::claim::Class::{self, Amplified, Bulk, Service};
 use floodwatch_model::claim::{Row, Shape, Table};
+use floodwatch_rule::sieve::Sieve;
 
 use super::View;
 use crate::watch::Entry;
@@ -28,7 +30,7 @@ const LONG_FOR_EACH_SHORT: f32 = 8.0;
 impl View<'_> {
     /// Fills in the rest of a table whose figures are promising. In a block, a flood that `is_wide` lasts only while it is.
     pub fn complete(&self, table: &mut Table, is_wide: bool) {
-        let (sieve, mut shaped, rows) = (self.sieve(table.shape), Vec::new(), &mut table.rows);
+        let (sieve, mut shaped, rows) = (Sieve::new(table.shape, self), Vec::new(), &mut table.rows);
         let shared = table.normal / rows.iter().filter(|row| row.samples > 0).count() as f32;
         let mut strands = self.strands.iter();
 
@@ -36,7 +38,7 @@ impl View<'_> {
             let strand =
                 strands.find(|strand| strand.router.vantage == row.vantage).expect("rows follow the strands");
             shaped.clear();
-            shaped.extend(strand.entries.iter().filter(|entry| sieve.passes(entry)));
+            shaped.extend(strand.entries.iter().filter(|entry| sieve.passes(&entry.header())));
 
             self.describe(row, &shaped, shared, is_wide);
             row.reflectors = reflectors(&shaped, strand.entries);
@@ -44,7 +46,10 @@ impl View<'_> {
             // Uploads show by their pushes, but not in cached flows.
             let is_pushed = table.shape == Shape::Only(Bulk) && !strand.router.is_slow;
             if Demand::of(table.shape).is_connected && !is_pushed {
-                row.explained = row.explained.max(connections(row, &shaped));
+                row.explained = row.explained.max(explained_by_connections(row, &shaped));
+            }
+            if self.watch.key.is_host() && tiers::vector(table.shape) == Vector::Ack {
+                row.spread = connections(&shaped).into_iter().filter(|&samples| samples == 1).count() as u32;
             }
         }
 
@@ -119,15 +124,20 @@ fn reflectors(shaped: &[&Entry], all: &[Entry]) -> u32 {
     named.fold(0, |bits, (place, _): (u32, usize)| bits | 1 << place)
 }
 
+/// How many of the latest samples each connection has.
+fn connections(shaped: &[&Entry]) -> Vec<usize> {
+    let mut ends: Vec<_> =
+        shaped.iter().take(PAIRS).map(|it| (it.source, it.source_port, it.destination_port)).collect();
+    ends.sort_unstable();
+    ends.chunk_by(|a, b| a == b).map(<[_]>::len).collect()
+}
+
 /// How many of the samples open connections explain, judging by how often a source and port come back.
 ///
 /// Floods draw a new port for each packet, or else send each pair far faster than a connection runs.
-fn connections(row: &Row, shaped: &[&Entry]) -> f32 {
-    let mut pairs: Vec<_> =
-        shaped.iter().take(PAIRS).map(|entry| (entry.source, entry.source_port)).collect();
-    pairs.sort_unstable();
-    let each = pairs.chunk_by(|a, b| a == b).map(|same| same.len() * (same.len() - 1) / 2);
-    let (taken, repeats) = (pairs.len() as f32, each.sum::<usize>() as f32);
+fn explained_by_connections(row: &Row, shaped: &[&Entry]) -> f32 {
+    let each = connections(shaped).into_iter().map(|samples| samples * (samples - 1) / 2);
+    let (taken, repeats) = (shaped.len().min(PAIRS) as f32, each.sum::<usize>() as f32);
     if repeats == 0.0 {
         return 0.0;
     }

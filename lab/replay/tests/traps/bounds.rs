@@ -218,3 +218,16 @@ fn liars_whose_tables_fill_a_page_twice_hide_no_flood_in_a_split_cell() {
     let mut network = Network::new(Setup { routers: 16, liars: 4, senders: 2, ..Setup::default() }, streams);
     network.run(46.0).assert_one(HOST, WARM..31.0, 42.0..44.0);
 }
+
+#[test]
+fn one_prefixs_low_floor_gets_no_other_prefixs_hosts_followed() {
+    let saved_bytes = |floor_pps| {
+        let mut listings =
+            ["10.1.0.0/16", "10.2.0.0/24"].map(|it| Listing { net: net(it), ..Listing::default() });
+        listings[1].limits.floor_pps = floor_pps;
+        let setup = Setup { listings: listings.into(), ..Setup::default() };
+        let mut network = Network::new(setup, [stream(GAME, "10.1.0.0/22", 1e6, 0..8, ALWAYS)]);
+        network.run(WARM).region.trackers[0].1.save().len()
+    };
+    assert!(saved_bytes(Some(1000)) < 2 * saved_bytes(None));
+}

@@ -21,16 +21,16 @@ fn packet(rng: &mut SmallRng, protocol: u8, flags: u8, destination_port: u16, le
     }
 }
 
-fn tcp(rng: &mut SmallRng, flags: u8, length: u16) -> Sample {
+pub fn tcp(rng: &mut SmallRng, flags: u8, length: u16) -> Sample {
     packet(rng, Sample::TCP, flags, 443, length)
 }
 
-fn udp(rng: &mut SmallRng, port: u16, lengths: std::ops::RangeInclusive<u16>) -> Sample {
+pub fn udp(rng: &mut SmallRng, port: u16, lengths: std::ops::RangeInclusive<u16>) -> Sample {
     let length = rng.random_range(lengths);
     packet(rng, Sample::UDP, 0, port, length)
 }
 
-fn portless(sample: Sample) -> Sample {
+pub fn portless(sample: Sample) -> Sample {
     Sample { source_port: 0, destination_port: 0, ..sample }
 }
 
@@ -39,7 +39,7 @@ pub const ACK: Packet = |rng| tcp(rng, Sample::ACK, 64);
 pub const NTP: Packet = |rng| Sample { source_port: 123, ..udp(rng, 80, 486..=486) };
 pub const ICMP: Packet = |rng| portless(packet(rng, Sample::ICMP, 0, 0, 102));
 pub const SPRAY: Packet = |rng| Sample { destination_port: rng.random(), ..udp(rng, 0, 1400..=1400) };
-const DNS: Packet = |rng| {
+pub const DNS: Packet = |rng| {
     let head = Sample { source_port: 53, flags: Sample::FRAGMENT, ..udp(rng, 80, 1518..=1518) };
     if rng.random_ratio(1, 3) { head } else { portless(head) }
 };

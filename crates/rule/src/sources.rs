@@ -1,0 +1,67 @@
+//! How many sources a flood must come from.
+//!
+//! Scans, tests, tunnels and transfers come from a few sources, so few sources excuse a shape. But they excuse only
+//! what such senders do: a scan or a test stays near the ceiling, a tunnel has a few ends, and a transfer keeps its
+//! connections.
+
+use floodwatch_model::claim::Class::*;
+use floodwatch_model::claim::Shape;
+
+use crate::tiers::Demand;
+
+/// A scan of a prefix can come from up to this many more sources than a test of a host.
+const MORE_FOR_PREFIXES: f32 = 8.0;
+/// More far ends than one site's tunnels have, spares included.
+const TUNNEL_ENDS: f32 = 6.0;
+/// More connections than a few servers' transfers open.
+const TRANSFER_CONNECTIONS: f32 = 256.0;
+
+/// What is known of some traffic, without its loudest routers.
+#[derive(Clone, Copy, Debug)]
+pub struct Traffic {
+    pub shape: Shape,
+    pub is_to_host: bool,
+    /// How many times its victim's ceiling its rate surely is.
+    pub ceilings: f32,
+    /// How many of its samples have a source and ports that no other sample has. Zero if that was not counted.
+    pub lone_connections: f32,
+}
+
+/// The harmless senders that a shape from few sources could be.
+enum Senders {
+    /// A scan or a test of bandwidth, which nothing answers.
+    Probe,
+    Tunnel,
+    Upload,
+    /// From a few caches, to the many connections of the subscribers behind one address.
+    Download,
+}
+
+impl Traffic {
+    pub fn sources_needed(&self, demand: Demand) -> f32 {
+        let many = demand.sources;
+        let many = if self.is_to_host { many } else { many.max(2.0 * many.min(MORE_FOR_PREFIXES)) };
+        // Sixteen sources become none beyond four ceilings. So a test of a 10 Gbit/s port is still left alone.
+        let fewer = (many / self.ceilings.max(1.0).powi(2)).floor();
+        match senders(self.shape) {
+            _ if demand.is_certain && self.is_to_host && self.ceilings >= 1.0 => 0.0,
+            Senders::Probe => fewer,
+            Senders::Tunnel => fewer.max(TUNNEL_ENDS),
+            Senders::Upload if self.lone_connections >= TRANSFER_CONNECTIONS => fewer,
+            Senders::Upload | Senders::Download => many,
+        }
+    }
+}
+
+fn senders(shape: Shape) -> Senders {
+    match shape {
+        Shape::Only(class) | Shape::OneSize(class, _) => match class {
+            Syn | SynAck | Rst | OddFlags | Amplified | Icmp | Udp | Service => Senders::Probe,
+            Gre | Other | Head | Tail => Senders::Tunnel,
+            Ack | Bulk | Request => Senders::Upload,
+            Download | Quic => Senders::Download,
+        },
+        Shape::Amplified | Shape::Spray(_) | Shape::Scatter | Shape::Volume => Senders::Probe,
+        Shape::Fragments | Shape::OnePort(_) | Shape::Surge => Senders::Tunnel,
+    }
+}
