@@ -80,6 +80,10 @@ impl Absences {
         Some(self.0.get(&vantage)?.iter().find(|it| it.from <= from && to < it.until)?.number)
     }
 
+    pub fn has(&self, vantage: VantageId) -> bool {
+        self.0.contains_key(&vantage)
+    }
+
     pub fn vantages(&self) -> impl Iterator<Item = VantageId> {
         self.0.keys().copied()
     }

@@ -15,7 +15,7 @@ pub enum Lane {
     Changes,
 }
 
-/// A batch is numbered when it is first sent, and its contents never change after that.
+/// A batch is numbered when it is first sent, and any later copy has the same runs, in versions at least as new.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BatchId {
     pub sender: Incarnation,
@@ -47,7 +47,7 @@ pub struct SenderClock {
 /// Only changes travel, so this says for how long the runs that are not mentioned have gone on.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Heartbeat {
-    /// When the batch was put together. The runs in it were in their states then.
+    /// The runs in the batch were in their states at this time.
     pub at: UnixMs,
     /// The ledger has acknowledged every change of state from before this. So each run of this sender that the ledger
     /// holds as active was still active then.

@@ -1,19 +1,50 @@
 //! Holds a run against the maintenance and the configuration that its owner did not know of, because it was cut off.
 
+use std::collections::BTreeMap;
+
+use floodwatch_model::ids::GroupId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Owner, Run, Witness};
 use floodwatch_model::time::UnixMs;
 
 use super::context::Context;
 
-/// Whether the flood, which lasted until `last_seen_at`, stands without the routers that do not count.
-pub(super) fn admits(context: &Context, run: &Run, last_seen_at: UnixMs) -> bool {
-    let known = run.judged_under;
-    if known.config >= context.roster.version() && known.maintenance >= context.ledger.maintenance().number {
-        return true;
+/// What one fold has found out about each group, so that a run costs no walk over its roster.
+#[derive(Default)]
+pub(super) struct Groups(BTreeMap<GroupId, Group>);
+
+struct Group {
+    /// Sorted.
+    members: Vec<VantageId>,
+    /// Those that have ever been out of service, or have had a key withdrawn.
+    doubtful: Vec<VantageId>,
+}
+
+impl Group {
+    fn of(context: &Context, run: &Run) -> Self {
+        let members = context.roster.members(run);
+        let is_doubtful = |&vantage: &VantageId| {
+            context.ledger.absences().has(vantage)
+                || revoked_in(context, vantage).is_some()
+                || has_no_key(context, vantage)
+        };
+        Self { doubtful: members.iter().copied().filter(is_doubtful).collect(), members }
     }
-    let members = context.roster.members(run);
-    let is_revoked = |vantage| members.binary_search(&vantage).is_err() || is_revoked(context, run, vantage);
+}
+
+/// Whether the flood, which lasted until `last_seen_at`, stands without the routers that do not count.
+pub(super) fn admits(context: &Context, groups: &mut Groups, run: &Run, last_seen_at: UnixMs) -> bool {
+    let known = run.judged_under;
+    let Group { members, doubtful } = groups.0.entry(run.group).or_insert_with(|| Group::of(context, run));
+    // A collector reads its routers itself, so only a judge's evidence can rest on a key that has been replaced.
+    let is_rekeyed = |vantage| {
+        matches!(run.id.by.owner, Owner::Judge(_)) && revoked_in(context, vantage) > Some(known.config)
+    };
+    let is_revoked = |vantage| {
+        members.binary_search(&vantage).is_err()
+            || (doubtful.binary_search(&vantage).is_ok()
+                && (is_rekeyed(vantage) || has_no_key(context, vantage)))
+    };
     let is_absent = |vantage| {
         context.ledger.absences().of(vantage, run.first_seen_at, last_seen_at) > Some(known.maintenance)
     };
@@ -23,19 +54,23 @@ pub(super) fn admits(context: &Context, run: &Run, last_seen_at: UnixMs) -> bool
     let is_listed = |vantage| run.witnesses.iter().any(|witness| witness.vantage == vantage);
     let unlisted = (run.routers as usize).saturating_sub(run.witnesses.len());
     let out = run.witnesses.iter().filter(|witness| is_out(witness.vantage)).count()
-        + members.iter().filter(|&&vantage| is_out(vantage) && !is_listed(vantage)).take(unlisted).count();
+        + doubtful.iter().filter(|&&vantage| is_out(vantage) && !is_listed(vantage)).take(unlisted).count();
+    if out == 0 && known.config >= context.roster.version() {
+        return true;
+    }
     let liars = context.roster.topology().tolerance().liars(members.len());
     let trusted = run.witnesses.iter().filter(|witness| !is_revoked(witness.vantage));
     unlisted + run.witnesses.len() - out > liars
         && trimmed_pps(trusted, liars) >= trimmed_pps(run.witnesses.iter(), liars) / 2
 }
 
-/// A collector reads its routers itself, so only a judge's evidence can rest on a key that has been replaced.
-fn is_revoked(context: &Context, run: &Run, vantage: VantageId) -> bool {
+fn revoked_in(context: &Context, vantage: VantageId) -> Option<u64> {
     let seen_here = context.roster.revoked(context.region).and_then(|revoked| revoked.get(&vantage).copied());
-    let is_rekeyed = seen_here.max(context.folds().revoked_in(vantage)) > Some(run.judged_under.config);
+    seen_here.max(context.folds().revoked_in(vantage))
+}
+
+fn has_no_key(context: &Context, vantage: VantageId) -> bool {
     context.roster.topology().seat(vantage).is_none_or(|(_, seat)| seat.keys.is_empty())
-        || (is_rekeyed && matches!(run.id.by.owner, Owner::Judge(_)))
 }
 
 /// The witnesses come loudest first.

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use floodwatch_model::attack::SILENCE_HOLDS;
 use floodwatch_model::run::{Period, Run, RunState, VectorSet};
-use floodwatch_model::time::{CALM_BEFORE_CLEAR, UnixMs};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, UnixMs};
 use floodwatch_record::folded::{Admission, HeldRun};
 
 use super::senders::Senders;
-use crate::DATING_ERROR;
+use crate::{DATING_ERROR, HEARTBEAT};
 
 /// Floods on one victim that lie this close are one attack.
 pub(super) const JOIN_WITHIN: Duration = CALM_BEFORE_CLEAR;
@@ -28,6 +28,13 @@ pub(super) enum Standing {
     Followed {
         active_at: UnixMs,
     },
+}
+
+impl Standing {
+    /// Whether its owner is live, but has missed a heartbeat.
+    pub(super) fn is_overdue(self, now: UnixMs) -> bool {
+        matches!(self, Self::Followed { active_at } if active_at + HEARTBEAT + LEASE < now)
+    }
 }
 
 /// What a run says of the time that its victim was flooded.
@@ -91,14 +98,11 @@ impl Extent {
             (Some(own), _) => over(likely_until, calm.map_or(own.until, |calm| calm.until.min(own.until))),
             _ if !is_listed => over(likely_until, UnixMs(0)),
             _ if senders.follows(held) => {
-                // Its close may be on the way, so another owner's calm limits what it is presumed to reach.
-                let presumed =
-                    calm.map_or(active_at + JOIN_WITHIN, |calm| calm.until.min(active_at + JOIN_WITHIN));
-                unfinished(
-                    sure_until,
-                    presumed.max(sure_until + JOIN_WITHIN),
-                    Standing::Followed { active_at },
-                )
+                let standing = Standing::Followed { active_at };
+                // Between two heartbeats it is presumed to go on, unless another owner has heard calm.
+                let presumed = if standing.is_overdue(now) { sure_until } else { active_at + JOIN_WITHIN };
+                let presumed = calm.map_or(presumed, |calm| calm.until.min(presumed));
+                unfinished(sure_until, presumed.max(sure_until + JOIN_WITHIN), standing)
             }
             (None, Some(calm)) => over(calm.from.clamp(sure_until, likely_until.max(sure_until)), calm.until),
             (None, None) if likely_until + SILENCE_HOLDS <= now => {

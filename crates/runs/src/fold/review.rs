@@ -24,6 +24,8 @@ use crate::{DATING_ERROR, LIVE_FOR};
 const FRESH_FOR: Duration = CALM_BEFORE_CLEAR;
 /// How long late word of an end waits for that of the other owners, who come back at about the same time.
 const GATHER_FOR: Duration = Duration::from_secs(1);
+/// How long late word of a flood that goes on waits for theirs, which may show that it began earlier.
+const GATHER_ONSETS_FOR: Duration = Duration::from_millis(200);
 /// A victim that waits for a heartbeat, or for another attack's end, is looked at this often.
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// One that waits for its ten minutes, or for the removal of its group or prefix, is looked at this often.
@@ -191,32 +193,43 @@ impl<'a> Review<'a> {
         stretch.extent.standing >= Standing::Followed { active_at: self.now.at - FRESH_FOR }
     }
 
+    fn is_late(&self, stretch: &Stretch) -> bool {
+        stretch.runs.iter().any(|&place| self.runs[place].run.confirmed_at + FRESH_FOR < self.now.at)
+    }
+
     fn record(&mut self, stretches: &[Stretch]) {
         let fresh = stretches.iter().rposition(|stretch| !stretch.is_open && self.is_fresh(stretch));
+        let next = fresh
+            .or_else(|| stretches.iter().position(|stretch| !stretch.is_open && self.is_overdue(stretch)));
+        let has_successor = stretches.iter().any(|stretch| !stretch.is_open && !stretch.is_over());
         // An unfinished stretch may yet reach the later ones.
         let unfinished = stretches.iter().position(|stretch| !stretch.is_over()).unwrap_or(stretches.len());
+        let was_open = self.outcome.progress.attack.is_some();
         let mut unrecorded = Vec::new();
         for (place, stretch) in stretches.iter().enumerate() {
-            let has_room = self.outcome.events.len() < MAX_PAST_ATTACKS;
             if stretch.is_open {
-                self.go_on(stretch, fresh.is_some());
-            } else if place < unfinished && has_room && self.may_end(stretch, false) && self.may_begin() {
-                let begin = self.begin_of(stretch);
-                self.outcome.events.push(Event::Passed(begin, self.ending_of(stretch)));
-            } else {
+                // The verdict that ends it begins its successor, so that no mitigation has a gap.
+                let ends = stretch.is_over()
+                    && self.is_time_known()
+                    && if has_successor { next.is_some() } else { self.has_heard_all(stretch) };
+                self.go_on(stretch, ends);
+            } else if place >= unfinished || self.outcome.events.len() >= MAX_PAST_ATTACKS {
                 unrecorded.push(place);
+            } else if self.is_time_known() && self.wait_for(GATHER_FOR) && self.may_begin() {
+                self.outcome.events.push(Event::Passed(self.begin_of(stretch), self.ending_of(stretch)));
+            } else {
+                self.hold(stretch);
             }
         }
-        let overdue = || unrecorded.iter().copied().find(|&place| self.is_overdue(&stretches[place]));
-        let opening =
-            fresh.or_else(overdue).filter(|_| self.outcome.progress.attack.is_none() && self.may_begin());
         for place in unrecorded {
             let stretch = &stretches[place];
             self.hold(stretch);
-            if Some(place) == opening {
-                self.open(stretch);
-            } else if !stretch.is_over() || !self.is_waiting {
+            if Some(place) != next || self.outcome.progress.attack.is_some() {
                 self.await_evidence();
+            } else if was_open
+                || (self.may_begin() && (!self.is_late(stretch) || self.wait_for(GATHER_ONSETS_FOR)))
+            {
+                self.open(stretch);
             }
         }
     }
@@ -237,12 +250,16 @@ impl<'a> Review<'a> {
         self.victim.is_some() || !has_others() || self.wait_for(GATHER_FOR * if is_late { 2 } else { 1 })
     }
 
-    fn may_end(&mut self, stretch: &Stretch, is_pressed: bool) -> bool {
-        if self.recorded.context.time.latest.is_none() {
+    fn is_time_known(&mut self) -> bool {
+        let is_known = self.recorded.context.time.latest.is_some();
+        if !is_known {
             self.await_evidence();
-            return false;
         }
-        is_pressed || stretch.extent.joins_until + FRESH_FOR >= self.now.at || self.wait_for(GATHER_FOR)
+        is_known
+    }
+
+    fn has_heard_all(&mut self, ended: &Stretch) -> bool {
+        ended.extent.joins_until + FRESH_FOR >= self.now.at || self.wait_for(GATHER_FOR)
     }
 
     fn open(&mut self, stretch: &Stretch) {
@@ -255,12 +272,12 @@ impl<'a> Review<'a> {
     }
 
     /// Ends the open attack, or brings it up to date.
-    fn go_on(&mut self, stretch: &Stretch, is_pressed: bool) {
+    fn go_on(&mut self, stretch: &Stretch, ends: bool) {
         let key = self.recorded.context.state.key_of(self.victim).expect("the stretch is of an open attack");
         let recorded = self.recorded.draft.profile(key);
         let parts = self.parts(stretch);
         let profile = parts.profile(recorded);
-        if stretch.is_over() && self.may_end(stretch, is_pressed) {
+        if ends {
             self.outcome.progress.attack = None;
             return self.outcome.events.push(Event::Ends(self.ending_of(stretch), profile));
         }
@@ -269,9 +286,17 @@ impl<'a> Review<'a> {
         if parts.may_outgrow(&profile) {
             self.review_in(REVIEW_EVERY);
         }
-        if parts.outgrows(&profile, recorded) {
+        if parts.outgrows(&profile, recorded) && (!self.may_come_apart(stretch) || self.wait_for(GATHER_FOR))
+        {
             self.outcome.events.push(Event::Changes(profile));
         }
+    }
+
+    /// Whether silence joins its runs, while an owner that may have heard calm between them has yet to speak.
+    fn may_come_apart(&self, stretch: &Stretch) -> bool {
+        let mut standings = stretch.runs.iter().map(|&place| self.extent(place).standing);
+        standings.clone().any(|standing| standing == Standing::Unowned)
+            && standings.any(|standing| standing.is_overdue(self.now.at))
     }
 
     /// Keeps the runs of a stretch that has not been recorded to its end.

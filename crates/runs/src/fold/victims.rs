@@ -9,7 +9,7 @@ use floodwatch_record::folded::{
 use floodwatch_record::{Begin, Key, Profile};
 use ipnet::IpNet;
 
-use super::admission::admits;
+use super::admission::{Groups, admits};
 use super::context::Context;
 use super::intake::ROW_BYTES;
 use super::leg::{merge, sure_last_sight};
@@ -29,6 +29,7 @@ pub(super) struct Victims<'a> {
     pub edits: Vec<(Victim, VictimEdit)>,
     /// The runs of the carpets that this fold has looked at, since another owner's name for one may follow.
     carpets: BTreeMap<IpNet, Vec<HeldRun>>,
+    groups: Groups,
     /// What is left, once room has been set aside for holding every run that has come.
     room_bytes: usize,
 }
@@ -45,7 +46,16 @@ impl<'a> Victims<'a> {
         room_bytes: usize,
     ) -> Self {
         let draft = Draft::new(context.state);
-        Self { context, now, senders, draft, edits: Vec::new(), carpets: BTreeMap::new(), room_bytes }
+        Self {
+            context,
+            now,
+            senders,
+            draft,
+            edits: Vec::new(),
+            carpets: BTreeMap::new(),
+            groups: Groups::default(),
+            room_bytes,
+        }
     }
 
     /// A prefix sorts before all that it holds, so each victim comes after the wider ones that bear on it. Any victim
@@ -111,7 +121,7 @@ impl<'a> Victims<'a> {
         Outcome { events: Vec::new(), keeps: vec![true; runs.len()], progress }
     }
 
-    fn merged(&self, before: &[HeldRun], news: Vec<HeldRun>) -> Vec<HeldRun> {
+    fn merged(&mut self, before: &[HeldRun], news: Vec<HeldRun>) -> Vec<HeldRun> {
         let mut runs = before.to_vec();
         for new in news {
             match runs.iter_mut().find(|held| held.run.id == new.run.id) {
@@ -125,10 +135,10 @@ impl<'a> Victims<'a> {
         runs
     }
 
-    fn admission_of(&self, held: &HeldRun) -> Admission {
+    fn admission_of(&mut self, held: &HeldRun) -> Admission {
         let (context, run) = (self.context, &held.run);
         if !context.roster.lists(context.region, run)
-            || !admits(context, run, sure_last_sight(held, &self.senders))
+            || !admits(context, &mut self.groups, run, sure_last_sight(held, &self.senders))
         {
             return Admission::Refused;
         }

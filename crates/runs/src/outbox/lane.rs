@@ -30,7 +30,7 @@ pub(super) struct InFlight {
 struct Numbered {
     batch: Batch,
     priority: Priority,
-    sent_at: Option<Mono>,
+    sent_at: Mono,
 }
 
 impl InFlight {
@@ -60,11 +60,7 @@ impl InFlight {
         if self.batches.is_empty() {
             self.progress_at = now;
         }
-        self.batches.push_back(Numbered {
-            priority: Priority::highest_of(&batch.runs),
-            batch,
-            sent_at: None,
-        });
+        self.batches.push_back(Numbered { priority: Priority::highest_of(&batch.runs), batch, sent_at: now });
     }
 
     /// Gives the batches that the mark has passed.
@@ -80,13 +76,11 @@ impl InFlight {
     /// The batches to send now. While no server answers, only the oldest few are repeated.
     pub(super) fn take_due(&mut self, now: Mono, is_answered: bool) -> impl Iterator<Item = &Batch> {
         self.batches.iter_mut().enumerate().filter_map(move |(place, numbered)| {
-            let is_due = match numbered.sent_at {
-                None => true,
-                Some(at) if place < EAGER_BATCHES => now.since(at) >= TICK,
-                Some(at) => is_answered && now.since(at) >= REPEAT_AFTER,
-            };
+            let waited = now.since(numbered.sent_at);
+            let is_due =
+                if place < EAGER_BATCHES { waited >= TICK } else { is_answered && waited >= REPEAT_AFTER };
             is_due.then(|| {
-                numbered.sent_at = Some(now);
+                numbered.sent_at = now;
                 &numbered.batch
             })
         })

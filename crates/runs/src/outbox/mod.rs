@@ -16,7 +16,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_model::ids::CellId;
 use floodwatch_model::run::{
-    Batch, BatchId, Heartbeat, Incarnation, Lane, OwnerClock, Period, Receipt, Run, RunId, Watched,
+    Batch, BatchId, Heartbeat, Incarnation, Lane, OwnerClock, Period, Receipt, Run, RunId, SenderClock,
+    Watched,
 };
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
 use floodwatch_model::wire::runs::{ITEM_BYTES, encoded_len, page_of};
@@ -112,20 +113,48 @@ impl Outbox {
 
     /// The batches to send to the servers now. Call it in each tick, and after a new run or a receipt.
     pub fn poll(&mut self, now: Mono) -> Vec<Batch> {
-        while self.queues.new.last().is_some_and(|&(first, _)| self.lane(Lane::New).has_room_for(first)) {
-            self.fill_batch(now, Lane::New);
-        }
-        // In an outage changes stay here, where each version replaces the last.
-        while self.lane(Lane::Changes).has_room()
-            && !self.lane(Lane::Changes).is_stalled(now)
-            && (self.next_run(now, Lane::Changes).is_some() || self.is_heartbeat_due(now))
-        {
-            self.fill_batch(now, Lane::Changes);
-        }
-        let clock = self.clock.stamp(now);
+        self.poll_at_most(now, usize::MAX)
+    }
+
+    /// For a sender that has a budget of datagrams. No batch is numbered before it can be sent, so a larger flood can
+    /// still overtake its runs.
+    pub fn poll_at_most(&mut self, now: Mono, most: usize) -> Vec<Batch> {
+        // The changes have a part of the budget, so that no campaign starves the heartbeats.
+        let mut batches = self.poll_lane(
+            now,
+            Lane::Changes,
+            if self.is_heartbeat_due(now) { most.div_ceil(4) } else { most / 4 },
+        );
+        batches.splice(..0, self.poll_lane(now, Lane::New, most - batches.len()));
+        batches.extend(self.poll_lane(now, Lane::Changes, most - batches.len()));
+        batches
+    }
+
+    /// A lost batch holds up all after it, so the repeats come first.
+    fn poll_lane(&mut self, now: Mono, lane: Lane, most: usize) -> Vec<Batch> {
+        let (clock, current_at) = (self.clock.stamp(now), self.clock.date(self.current_at(now)));
         let is_answered = self.last_receipt.is_some_and(|(_, at)| now.since(at) < LEASE);
-        let due = self.lanes.iter_mut().flat_map(|lane| lane.take_due(now, is_answered));
-        due.map(|batch| Batch { clock, ..batch.clone() }).collect()
+        let repeats = self.lanes[lane as usize].take_due(now, is_answered).take(most);
+        let mut batches: Vec<_> =
+            repeats.map(|batch| refreshed(batch, &self.entries, clock, current_at)).collect();
+        while batches.len() < most && self.needs_batch(now, lane) {
+            let batch = self.next_batch(now, lane);
+            self.lanes[lane as usize].push(now, batch.clone());
+            batches.push(batch);
+        }
+        batches
+    }
+
+    fn needs_batch(&self, now: Mono, lane: Lane) -> bool {
+        let in_flight = self.lane(lane);
+        match lane {
+            Lane::New => self.queues.new.last().is_some_and(|&(first, _)| in_flight.has_room_for(first)),
+            // In an outage changes stay here, where each version replaces the last.
+            Lane::Changes => {
+                let has_news = self.next_run(now, lane).is_some() || self.is_heartbeat_due(now);
+                has_news && in_flight.has_room() && !in_flight.is_stalled(now)
+            }
+        }
     }
 
     pub fn on_receipt(&mut self, now: Mono, receipt: Receipt) {
@@ -241,7 +270,7 @@ impl Outbox {
         }
     }
 
-    fn fill_batch(&mut self, now: Mono, lane: Lane) {
+    fn next_batch(&mut self, now: Mono, lane: Lane) -> Batch {
         let watched = if lane == Lane::Changes { self.take_watched() } else { Vec::new() };
         let (mut runs, mut bytes) = (Vec::new(), watched.iter().map(encoded_len).sum::<usize>());
         while let Some(id) = self.next_run(now, lane) {
@@ -261,7 +290,7 @@ impl Outbox {
         let heartbeat =
             Heartbeat { at: self.clock.date(now), current_at: self.clock.date(current_at), watched };
         let id = self.batch_id(lane, self.lane(lane).newest() + 1);
-        self.lanes[lane as usize].push(now, Batch { id, clock: self.clock.stamp(now), heartbeat, runs });
+        Batch { id, clock: self.clock.stamp(now), heartbeat, runs }
     }
 
     fn take_watched(&mut self) -> Vec<Watched> {
@@ -272,6 +301,22 @@ impl Outbox {
         }
         taken
     }
+}
+
+/// A copy of the batch with its runs' newest versions, if those fit. So what ends an outage is not news from its start.
+/// The mark still vouches only for the versions in the first copy.
+fn refreshed(
+    first: &Batch,
+    entries: &BTreeMap<RunId, Entry>,
+    clock: SenderClock,
+    current_at: UnixMs,
+) -> Batch {
+    let runs: Vec<_> = first.runs.iter().map(|run| entries[&run.id].run.clone()).collect();
+    let watched = first.heartbeat.watched.clone();
+    if runs.iter().map(encoded_len).chain(watched.iter().map(encoded_len)).sum::<usize>() > ITEM_BYTES {
+        return Batch { clock, ..first.clone() };
+    }
+    Batch { id: first.id, clock, heartbeat: Heartbeat { at: clock.sent_at, current_at, watched }, runs }
 }
 
 impl Queues {

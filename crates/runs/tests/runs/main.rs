@@ -1,3 +1,5 @@
 mod bench;
+mod faults;
+mod histories;
 mod parts;
 mod rules;

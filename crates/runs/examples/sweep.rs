@@ -1,0 +1,68 @@
+//! The long checks of the outbox and the fold. It prints how often each promise is broken, with its shortest history.
+//!
+//! ```text
+//! sweep singles EVERY_MS
+//! sweep pairs EVERY_MS
+//! sweep random FIRST_SEED COUNT MOST_FAULTS
+//! sweep mistakes EVERY_MS
+//! ```
+
+#[path = "../tests/runs/histories/mod.rs"]
+mod histories;
+#[path = "../tests/runs/parts.rs"]
+mod parts;
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::sync::Mutex;
+
+use rayon::prelude::*;
+
+use crate::histories::{MISTAKES, Script, check, pairs_of_faults, single_faults};
+
+#[derive(Default)]
+struct Broken {
+    count: usize,
+    shortest: String,
+}
+
+/// Says whether every promise held.
+fn sweep(scripts: impl ParallelIterator<Item = Script>) -> bool {
+    let broken = Mutex::new(BTreeMap::<String, Broken>::new());
+    let tally = |script: &Script| {
+        let Err(history) = check(script) else { return };
+        let mut broken = broken.lock().unwrap();
+        let promise = broken.entry(history.split(':').next().unwrap().into()).or_default();
+        promise.count += 1;
+        if promise.count == 1 || history.len() < promise.shortest.len() {
+            promise.shortest = history;
+        }
+    };
+    println!("{} histories", scripts.inspect(tally).count());
+    let broken = broken.into_inner().unwrap();
+    for Broken { count, shortest } in broken.values() {
+        println!("{count} times {shortest}\n");
+    }
+    broken.is_empty()
+}
+
+fn main() -> ExitCode {
+    let mut args = std::env::args().skip(1);
+    let (mode, numbers): (_, Vec<usize>) = (args.next(), args.map_while(|arg| arg.parse().ok()).collect());
+    let is_right = match (mode.as_deref(), &numbers[..]) {
+        (Some("singles"), &[every_ms]) => sweep(single_faults(every_ms)),
+        (Some("pairs"), &[every_ms]) => sweep(pairs_of_faults(every_ms)),
+        (Some("random"), &[first, count, most_faults]) => {
+            sweep((first..first + count).into_par_iter().map(|seed| Script::random(seed as u64, most_faults)))
+        }
+        (Some("mistakes"), &[every_ms]) => MISTAKES.into_iter().all(|mistake| {
+            println!("{mistake:?}");
+            !sweep(single_faults(every_ms).map(|script| Script { mistake: Some(mistake), ..script }))
+        }),
+        _ => {
+            eprintln!("see the head of examples/sweep.rs for its arguments");
+            false
+        }
+    };
+    ExitCode::from(u8::from(!is_right))
+}

@@ -1,0 +1,34 @@
+//! The part of the check of histories that is short enough for every build. The example `sweep` does the rest.
+
+use rayon::prelude::*;
+
+use crate::histories::{MISTAKES, Script, check, pairs_of_faults, single_faults};
+
+fn assert_all_hold(scripts: impl ParallelIterator<Item = Script>) {
+    if let Some(broken) = scripts.find_map_first(|script| check(&script).err()) {
+        panic!("{broken}");
+    }
+}
+
+#[test]
+fn no_single_fault_breaks_a_promise() {
+    assert_all_hold(single_faults(2100));
+}
+
+#[test]
+fn no_pair_of_faults_breaks_a_promise() {
+    assert_all_hold(pairs_of_faults(7700).filter(|script| script.seed % 61 == 1));
+}
+
+#[test]
+fn no_random_history_breaks_a_promise() {
+    assert_all_hold((0..2000).into_par_iter().map(|seed| Script::random(seed, 6)));
+}
+
+#[test]
+fn each_tempting_mistake_breaks_a_promise() {
+    for mistake in MISTAKES {
+        let is_caught = |script| check(&Script { mistake: Some(mistake), ..script }).is_err();
+        assert!(single_faults(2100).any(is_caught), "{mistake:?}");
+    }
+}

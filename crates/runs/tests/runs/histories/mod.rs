@@ -1,0 +1,48 @@
+//! Checks the real outbox and fold on whole histories: every pair of faults on some fixed traffic, and many at random.
+
+mod owner;
+mod promises;
+mod script;
+mod world;
+
+use rayon::prelude::*;
+
+pub use self::promises::check;
+pub use self::script::{Mistake, Script};
+use self::script::{faults, traffics};
+
+pub const MISTAKES: [Mistake; 6] = [
+    Mistake::OneCloseEndsTheLeg,
+    Mistake::BootIsACounter,
+    Mistake::OneMarkOverRuns,
+    Mistake::RunSpansDeafness,
+    Mistake::StampsAreKept,
+    Mistake::HostAddsToItsCarpet,
+];
+
+/// Each fault alone, beginning at times that are this far apart.
+pub fn single_faults(every_ms: usize) -> impl ParallelIterator<Item = Script> {
+    faults(every_ms).into_par_iter().flat_map_iter(|fault| {
+        traffics().into_iter().map(move |floods| Script {
+            floods,
+            faults: vec![fault.clone()],
+            ..Script::default()
+        })
+    })
+}
+
+pub fn pairs_of_faults(every_ms: usize) -> impl ParallelIterator<Item = Script> {
+    let faults = faults(every_ms);
+    let pairs = (0..faults.len())
+        .into_par_iter()
+        .flat_map(|first| (0..first).into_par_iter().map(move |second| [first, second]));
+    pairs.flat_map_iter(move |pair| {
+        let (faults, seed) = (pair.map(|place| faults[place].clone()), (pair[0] * pair[1]) as u64);
+        traffics().into_iter().map(move |floods| Script {
+            floods,
+            faults: faults.to_vec(),
+            seed,
+            mistake: None,
+        })
+    })
+}
