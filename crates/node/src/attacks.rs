@@ -5,10 +5,13 @@ use std::sync::Arc;
 
 use floodwatch_model::attack::{Attack, AttackId, Flood, Rate};
 use floodwatch_model::names::RegionName;
+use floodwatch_model::run::Size;
 use floodwatch_model::time::UnixMs;
-use floodwatch_record::{Begin, Key, Profile};
+use floodwatch_record::folded::VictimState;
+use floodwatch_record::{Begin, Key, Profile, RegionState};
 
 use crate::cursor::Cursor;
+use crate::folding::{RunSizes, SizeOfAttack};
 
 /// It shares all that it holds with the node, whose thread thus spends some 20 ns on each attack.
 #[derive(Debug)]
@@ -21,6 +24,8 @@ pub(crate) struct Open {
     pub peak: Rate,
     /// The newest word on it, if a judge still sees it.
     pub flood: Option<Arc<Flood>>,
+    /// In a node that folds: its runs, and the sizes of all runs now.
+    pub runs: Option<(Arc<VictimState>, Arc<RunSizes>)>,
 }
 
 #[derive(Debug)]
@@ -31,9 +36,25 @@ pub struct OpenAttacks {
 }
 
 impl Open {
+    pub(crate) fn all(state: &RegionState, sizes: RunSizes) -> Vec<Self> {
+        let sizes = Arc::new(sizes);
+        let open = state.open().iter().map(|(&key, begin)| {
+            let runs = state.folds().victims().get(&begin.victim).map(|runs| (runs.clone(), sizes.clone()));
+            Self { key, begin: begin.clone(), profile: None, peak: begin.profile.peak, flood: None, runs }
+        });
+        open.collect()
+    }
+
     fn to_attack(&self, region: &RegionName) -> Attack {
         let profile = self.profile.as_deref().unwrap_or(&self.begin.profile).clone();
         let attack = self.begin.to_attack(self.key.id(region), Profile { peak: self.peak, ..profile }, None);
+        if let Some(SizeOfAttack { size, entrances }) =
+            self.runs.as_ref().and_then(|(runs, sizes)| sizes.of(runs))
+        {
+            // No size above the recorded peak is shown, so that no restart lowers one.
+            let Size { sure, .. } = size.zip(self.begin.profile.peaks(), u64::min);
+            return Attack { pps: sure.pps, bps: sure.bps, entrance_rates: entrances, ..attack };
+        }
         let Some(flood) = &self.flood else { return attack };
         let (pps, bps) = (flood.rate.pps.min(self.peak.pps), flood.rate.bps.min(self.peak.bps));
         Attack { pps, bps, entrance_rates: flood.entrances.clone(), ..attack }

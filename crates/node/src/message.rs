@@ -8,11 +8,13 @@ use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::CellView;
+use floodwatch_model::wire::runs::RunsPage;
 use floodwatch_record::{Given, Key, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Stamp;
-use crate::region::{Episode, Peak};
+use crate::kept::Peak;
+use crate::region::Episode;
 use crate::views::States;
 
 /// What the items of one message may weigh. With the rest it then fits a datagram of 1,200 bytes.
@@ -76,6 +78,8 @@ pub(crate) enum Item {
     /// Likewise, a new schedule.
     Maintenance(floodwatch_record::Schedule),
     Peaks(RegionName, Vec<Peak>),
+    /// An owner's page with its stamp, for the servers that may not hear that owner.
+    Runs(UnixMs, RunsPage),
 }
 
 impl Item {
@@ -87,7 +91,10 @@ impl Item {
     pub(crate) fn is_flood(&self) -> bool {
         matches!(
             self,
-            Self::Flood(..) | Self::Pending(..) | Self::Finding(Finding { ruling: Ruling::Attack, .. })
+            Self::Flood(..)
+                | Self::Runs(..)
+                | Self::Pending(..)
+                | Self::Finding(Finding { ruling: Ruling::Attack, .. })
         )
     }
 }

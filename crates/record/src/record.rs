@@ -2,6 +2,7 @@
 
 use floodwatch_model::attack::{Attack, AttackId, Basis, Entrance, Flood, Rate, Vector};
 use floodwatch_model::names::{RegionName, VantageId};
+use floodwatch_model::run::{MAX_SOURCE_PORTS, Size};
 use floodwatch_model::time::{Epoch, UnixMs};
 use floodwatch_model::verdict::{Began, Changed, Ended, Evidence, FloodKind, Ruling, Verdict};
 use ipnet::IpNet;
@@ -258,9 +259,6 @@ impl Begin {
     }
 }
 
-/// The most source ports that an attack keeps. A flood could hop through all of them.
-const MAX_SOURCE_PORTS: usize = 32;
-
 impl Profile {
     pub fn of(flood: &Flood) -> Self {
         let mut profile = Self::default();
@@ -289,6 +287,11 @@ impl Profile {
             (self.routers, self.entrances) = (routers, entrances());
         }
         self.raise(rate);
+    }
+
+    /// Without a reported one, both are the sure one.
+    pub fn peaks(&self) -> Size {
+        Size { sure: self.peak, reported: self.reported_peak.unwrap_or(self.peak) }
     }
 
     pub fn raise(&mut self, rate: Rate) {

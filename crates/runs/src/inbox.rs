@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use floodwatch_model::attack::SILENCE_HOLDS;
-use floodwatch_model::run::{Batch, BatchId, Incarnation, Lane, Marks, Owner};
+use floodwatch_model::run::{Batch, BatchId, Incarnation, Lane, Marks, Owner, Run};
 use floodwatch_model::time::Mono;
 use floodwatch_model::wire::runs::encoded_len;
 use floodwatch_record::folded::FoldState;
@@ -34,7 +34,8 @@ struct Waiting {
 pub(crate) struct Arrival {
     pub batch: Batch,
     pub at: Mono,
-    pub priority: Priority,
+    /// That of the first of its runs that the ledger does not hold.
+    pub priority: Option<Priority>,
     pub bytes: usize,
 }
 
@@ -51,7 +52,7 @@ impl Inbox {
         }
         if round == waiting.round {
             waiting.heard_at = now;
-            let (priority, bytes) = (Priority::highest_of(&batch.runs), encoded_len(&batch));
+            let (priority, bytes) = (priority_of(&batch, state), encoded_len(&batch));
             let batches = &mut waiting.lanes[lane as usize];
             batches.insert(number, Arrival { batch, at: now, priority, bytes });
             if batches.len() > MAX_IN_FLIGHT {
@@ -79,6 +80,11 @@ impl Inbox {
             for batches in &mut waiting.lanes {
                 batches.retain(|_, arrival| is_wanted(marks, arrival.batch.id));
             }
+            for number in Vec::from_iter(waiting.overtaking().map(|arrival| arrival.batch.id.number)) {
+                waiting.lanes[Lane::New as usize]
+                    .entry(number)
+                    .and_modify(|arrival| arrival.priority = priority_of(&arrival.batch, state));
+            }
             now.since(waiting.heard_at) < SILENCE_HOLDS
                 && waiting.lanes.iter().any(|batches| !batches.is_empty())
         });
@@ -89,9 +95,25 @@ impl Inbox {
         self.senders.retain(|sender, _| !is_doubted(sender.owner));
     }
 
+    pub fn has_batches_of(&self, sender: Incarnation) -> bool {
+        self.senders.contains_key(&sender)
+    }
+
     /// That of the first new run which could be folded now.
     pub fn highest_priority(&self, state: &FoldState) -> Option<Priority> {
-        self.ready(state, Lane::New).flatten().map(|arrival| arrival.priority).max()
+        self.ready(state, Lane::New)
+            .flatten()
+            .chain(self.overtaking(state))
+            .map(|arrival| arrival.priority.unwrap_or_default())
+            .max()
+    }
+
+    /// The batches with a flood that must not wait for those before it. Folding a run twice changes nothing, so they are
+    /// folded at once without moving a mark, and again in their turn.
+    pub(crate) fn overtaking<'a>(&'a self, state: &'a FoldState) -> impl Iterator<Item = &'a Arrival> {
+        let current =
+            self.senders.iter().filter(|(sender, waiting)| state.marks(**sender).round == waiting.round);
+        current.flat_map(|(_, waiting)| waiting.overtaking())
     }
 
     /// For each sender, the batches that follow its mark without a gap.
@@ -109,6 +131,26 @@ impl Inbox {
             (marks.round <= waiting.round).then_some(in_order)
         })
     }
+}
+
+impl Waiting {
+    fn overtaking(&self) -> impl Iterator<Item = &Arrival> {
+        let mut lowest = Priority::HIGHEST;
+        self.lanes[Lane::New as usize].values().filter(move |arrival| {
+            let Some(priority) = arrival.priority else { return false };
+            lowest = lowest.min(priority);
+            priority.overtakes(lowest)
+        })
+    }
+}
+
+fn priority_of(batch: &Batch, state: &FoldState) -> Option<Priority> {
+    let is_held = |run: &Run| {
+        state.victims().get(&run.victim).is_some_and(|held| {
+            held.runs.iter().any(|held| held.run.id == run.id && held.round == batch.id.round)
+        })
+    };
+    batch.runs.iter().filter(|run| batch.id.lane == Lane::New && !is_held(run)).map(Priority::of).max()
 }
 
 fn is_wanted(marks: Marks, batch: BatchId) -> bool {

@@ -11,6 +11,8 @@ pub struct Priority {
 }
 
 impl Priority {
+    pub(crate) const HIGHEST: Self = Self { is_active: true, sure_bps: u64::MAX };
+
     pub fn of(run: &Run) -> Self {
         Self { is_active: run.is_active(), sure_bps: run.sizes.peak().sure.bps }
     }

@@ -75,7 +75,7 @@ impl Roster {
         self.topology.prefixes().longest(victim?)
     }
 
-    pub(crate) fn guards(&self, victim: Victim) -> impl Iterator<Item = &Guard> {
+    pub fn guards(&self, victim: Victim) -> impl Iterator<Item = &Guard> {
         self.prefix(victim).into_iter().flat_map(|prefix| &prefix.guards)
     }
 
@@ -103,7 +103,7 @@ impl Roster {
     }
 
     /// The routers of the run's group, sorted.
-    pub(crate) fn members(&self, run: &Run) -> Vec<VantageId> {
+    pub fn members(&self, run: &Run) -> Vec<VantageId> {
         let members = match run.group {
             GroupId::Cell(id) => {
                 self.cell(id).map(|cell| cell.roster.iter().map(|seat| seat.vantage).collect())

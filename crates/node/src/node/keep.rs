@@ -5,34 +5,18 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use floodwatch_model::attack::{CellSize, Vouch};
 use floodwatch_model::names::RegionName;
-use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, UnixMs};
-use floodwatch_record::Begin;
-use serde::{Deserialize, Serialize};
+use floodwatch_model::time::{LEASE, Mono, Now};
 
 use super::Node;
 use crate::action::Action;
 use crate::clock::Time;
-use crate::region::{Contact, Episode, Peak, Region, Source};
+use crate::kept::{Kept, KeptFile, Peak};
+use crate::region::{Contact, Region};
 
 /// Longer than a commit takes, so that a working cluster writes no flood. With a tick, each is a quarter of a second.
 const KEEP_AFTER: Duration = Duration::from_millis(200);
 const REWRITE_EVERY: Duration = Duration::from_millis(200);
-
-#[derive(Serialize, Deserialize)]
-enum Kept {
-    /// Each flood with when it was seen, when it was told, and whether it is unexplained.
-    V1(Vec<(RegionName, (Begin, UnixMs, UnixMs, bool))>),
-    V2(Vec<(RegionName, EpisodeV2)>, Vec<(RegionName, Vec<Peak>)>),
-    V3(Vec<(RegionName, EpisodeV3)>, Vec<(RegionName, Vec<Peak>)>),
-    V4(Vec<(RegionName, Episode)>, Vec<(RegionName, Vec<Peak>)>),
-}
-
-/// The fields of an [`Episode`] up to `checked`.
-type EpisodeV2 = (Begin, UnixMs, UnixMs, bool, UnixMs, u64, Option<u64>);
-/// And up to `plateaus`.
-type EpisodeV3 = (EpisodeV2, UnixMs, Vec<Vouch>, Vec<CellSize>);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Keeper {
@@ -52,34 +36,8 @@ struct Writing {
 }
 
 impl Node {
-    /// Bytes that cannot be read are passed over: the other servers that heard the floods keep them too.
     pub(super) fn take_kept(&mut self, now: Now, kept: Bytes) {
-        let from_v2 = |(name, (begin, seen, said, is_unexplained, calm, schedule, checked))| {
-            (
-                name,
-                Episode {
-                    is_unexplained,
-                    calm,
-                    checked,
-                    knew: seen,
-                    ..Episode::new(begin, seen, Source { said, schedule })
-                },
-            )
-        };
-        let from_v3 = |(name, (older, knew, vouches, plateaus))| {
-            let (name, older) = from_v2((name, older));
-            (name, Episode { knew, vouches, plateaus, ..older })
-        };
-        let from_v1 = |(name, (begin, seen, said, is_unexplained))| {
-            from_v2((name, (begin, seen, said, is_unexplained, UnixMs(0), u64::MAX, None)))
-        };
-        let (floods, peaks) = match postcard::from_bytes(&kept) {
-            Ok(Kept::V1(floods)) => (parted(floods.into_iter().map(from_v1).collect()), Vec::new()),
-            Ok(Kept::V2(floods, peaks)) => (floods.into_iter().map(from_v2).collect(), peaks),
-            Ok(Kept::V3(floods, peaks)) => (floods.into_iter().map(from_v3).collect(), peaks),
-            Ok(Kept::V4(floods, peaks)) => (floods, peaks),
-            Err(_) => Default::default(),
-        };
+        let Kept { floods, peaks, .. } = Kept::read(&kept);
         let time = self.time(now);
         (self.keeper.on_disk, self.keeper.has_floods) = (kept, !floods.is_empty());
         for (name, episode) in floods {
@@ -123,9 +81,9 @@ impl Node {
         self.keeper.has_floods = !floods.is_empty();
         let bytes = match floods.is_empty() && peaks.is_empty() {
             true => Bytes::new(),
-            false => {
-                postcard::to_stdvec(&Kept::V4(floods, peaks.clone())).expect("floods are plain data").into()
-            }
+            false => postcard::to_stdvec(&KeptFile::V4(floods, peaks.clone()))
+                .expect("floods are plain data")
+                .into(),
         };
         if !bytes.is_empty() {
             self.keeper.next_write = time.mono + REWRITE_EVERY;
@@ -136,12 +94,4 @@ impl Node {
             self.actions.push_back(Action::Keep(bytes));
         }
     }
-}
-
-/// The first format has no calm. It lists each victim's floods in order, and those that it keeps apart stay so.
-fn parted(mut floods: Vec<(RegionName, Episode)>) -> Vec<(RegionName, Episode)> {
-    for same in floods.chunk_by_mut(|a, b| a.0 == b.0 && a.1.begin.victim == b.1.begin.victim) {
-        same.iter_mut().rev().skip(1).for_each(|(_, own)| own.calm = own.seen + CALM_BEFORE_CLEAR);
-    }
-    floods
 }

@@ -17,6 +17,8 @@ use crate::standing_orders::StandingOrders;
 
 /// The chain's hashes vouch for these bytes. Skipping them would fork this server's state.
 const UNREADABLE: &str = "the ledger was written by a later release: upgrade this server";
+/// The rest of a slot is left for orders and revisions.
+const FOLDS_BYTES: usize = MAX_BATCH / 8 * 7;
 
 impl Node {
     pub(super) fn on_log_action(&mut self, now: Now, action: log::Action) {
@@ -68,9 +70,12 @@ impl Node {
         let entries = slot.entries().iter().map(|bytes| {
             let entry = Entry::decode(bytes).expect(UNREADABLE);
             self.state.apply(&entry);
-            let record = entry.into_verdict()?;
-            self.on_recorded(now.mono, &record);
-            Some(Shared::new(record.to_verdict()))
+            match &entry {
+                Entry::Verdict(record) => self.on_recorded(now.mono, record),
+                Entry::Folded(fold) => self.on_folded(now.mono, fold),
+                _ => {}
+            }
+            Some(Shared::new(entry.verdict()?.to_verdict()))
         });
         let shown = ShownSlot { entries: entries.collect(), bytes: slot.bytes().len() };
         let has_only_verdicts = shown.entries.iter().all(Option::is_some);
@@ -126,7 +131,7 @@ impl Node {
     pub(super) fn tell_alarms(&mut self, now: Now) {
         let time = self.time(now);
         for name in self.topology.regions().iter().filter(|_| self.quorum.confirmed_for(now.mono).is_some()) {
-            let alarm = self.regions[name].links_alarm(self.state.region(name), time);
+            let alarm = self.grounds(name).links.alarm(self.state.region(name), time);
             if self.alarms.insert(name.clone(), alarm) != Some(alarm) {
                 self.actions.push_back(Action::Alarm(name.clone(), alarm));
             }
@@ -161,8 +166,10 @@ impl Node {
         #[cfg(feature = "planted")]
         let jury = if self.bug == Some(crate::Bug::LoneEnd) { Jury { needed: 0, ..jury } } else { jury };
 
-        let revision = self.wanted_revision.iter().filter(|wanted| self.is_owed(wanted)).cloned();
         let is_current = self.lacked_revision(now.mono).is_none();
+        let folding = self.folding.as_mut().filter(|_| is_current);
+        let folds = folding.map_or(Vec::new(), |folding| folding.propose(&self.state, time, FOLDS_BYTES));
+        let revision = self.wanted_revision.iter().filter(|wanted| self.is_owed(wanted)).cloned();
         let verdict = |(name, region): (&RegionName, &crate::region::Region)| {
             region.next_verdict(self.state.region(name), time, &jury)
         };
@@ -171,12 +178,12 @@ impl Node {
         let (mut entries, mut begins, mut room) = (Vec::new(), 0, MAX_BATCH);
         let owed =
             revision.map(|it| Entry::Revised(it, time.best)).chain(expired.map(Entry::Expired)).chain(orders);
-        let mut owed = owed.chain(verdicts).peekable();
+        let mut owed = owed.chain(verdicts).chain(folds).peekable();
         let format = owed.peek().filter(|_| !self.state.is_format_3()).map(|_| Entry::Format3);
         for entry in format.into_iter().chain(owed) {
             let bytes = Bytes::from(entry.encode());
             let Some(left) = room.checked_sub(bytes.len() + ENTRY_OVERHEAD) else { break };
-            begins += entry.into_verdict().map_or(0, |record| record.began.len() as u32);
+            begins += entry.verdict().map_or(0, |record| record.began.len() as u32);
             room = left;
             entries.push(bytes);
         }
@@ -188,6 +195,7 @@ impl Node {
         }
         let waiting = self.regions.iter().filter(|(_, region)| region.is_owed());
         let turns = waiting.map(|(name, region)| region.next_turn(self.state.region(name), time));
+        let turns = turns.chain(self.folding.as_ref().and_then(|folding| folding.next_turn(now.mono)));
         self.proposal_due = turns.filter(|&turn| turn > now.mono).min();
     }
 }

@@ -7,6 +7,7 @@ mod news;
 mod orders;
 mod reads;
 mod revision;
+mod runs;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -16,6 +17,7 @@ use bytes::Bytes;
 use floodwatch_ledger::{Gap, Ledger, LedgerId, Link, Members, Setup, Slot, Standing, Stored};
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
+use floodwatch_model::run::Boot;
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::{MAX_REGIONS, Topology};
 use floodwatch_record::{Given, Revision, State};
@@ -26,6 +28,9 @@ pub use self::revision::REVISION_GRACE;
 use crate::absent;
 use crate::action::Action;
 use crate::clock::{Clock, Time};
+use crate::folding::Folding;
+use crate::kept::Kept;
+use crate::lease::Grounds;
 use crate::message::{Body, Message};
 use crate::outbox::Outbox;
 use crate::publisher::Publisher;
@@ -81,7 +86,9 @@ pub struct Node {
     last_schedule: (u64, Mono),
     clock: Clock,
     quorum: Quorum,
+    /// Empty in a node that is `folding`.
     regions: BTreeMap<RegionName, Region>,
+    folding: Option<Folding>,
     /// The regions with verdicts that their pending floods have not been held against yet.
     unreviewed: BTreeSet<RegionName>,
     /// When the proposal is next worked out, if before the next tick.
@@ -106,7 +113,28 @@ pub struct Node {
 
 impl Node {
     pub fn new(topology: Arc<Topology>, me: ServerName, start: Start, now: Now) -> Self {
-        let Start { stored, kept, token, nonce } = start;
+        let kept = start.kept.clone();
+        let mut node = Self::start(topology, me, start, now, None);
+        node.take_kept(now, kept);
+        node
+    }
+
+    /// One that records the runs of owners, and ignores [`Node::on_victims`]. It takes any number of victims, and an
+    /// outage of all servers loses it no flood. No daemon makes one before the collectors send runs: see
+    /// `journal/runs-and-one-fold.md`.
+    pub fn folding(topology: Arc<Topology>, me: ServerName, start: Start, now: Now) -> Self {
+        let folding = Folding::new(now, topology.clone(), &me, Boot(start.nonce), Kept::read(&start.kept));
+        Self::start(topology, me, start, now, Some(folding))
+    }
+
+    fn start(
+        topology: Arc<Topology>,
+        me: ServerName,
+        start: Start,
+        now: Now,
+        folding: Option<Folding>,
+    ) -> Self {
+        let Start { stored, token, nonce, .. } = start;
         let servers = topology.servers().iter().map(|server| server.name.clone()).collect();
         let setup =
             Setup { me: me.clone(), members: topology.members().cloned().collect(), servers, token, nonce };
@@ -127,6 +155,7 @@ impl Node {
             clock: Clock::new(nonce),
             quorum: Quorum::default(),
             regions: BTreeMap::new(),
+            folding,
             unreviewed: BTreeSet::new(),
             proposal_due: None,
             ballot_since: None,
@@ -144,7 +173,6 @@ impl Node {
             bug: None,
         };
         node.set_topology(now, topology);
-        node.take_kept(now, kept);
         node
     }
 
@@ -174,9 +202,13 @@ impl Node {
         let servers: BTreeSet<_> = topology.servers().iter().map(|server| server.name.clone()).collect();
         self.peers.retain(|name, _| servers.contains(name));
         self.log.set_servers(servers);
-        for name in topology.regions() {
-            let new = || Region::new(name.clone(), topology.clone(), now.mono);
-            self.regions.entry(name.clone()).or_insert_with(new);
+        if let Some(folding) = &mut self.folding {
+            folding.set_topology(now.mono, topology.clone());
+        } else {
+            for name in topology.regions() {
+                let new = || Region::new(name.clone(), topology.clone(), now.mono);
+                self.regions.entry(name.clone()).or_insert_with(new);
+            }
         }
         self.regions.values_mut().for_each(|region| region.set_topology(topology.clone()));
         self.drop_distrusted(now.mono, &topology);
@@ -314,6 +346,7 @@ impl Node {
         if self.ticks.is_multiple_of(TICKS_PER_HEARTBEAT) {
             self.quorum.begin_heartbeat(self.log.read(), now.mono);
         }
+        self.tick_folding(now, time);
         self.send_news(now, time);
         self.keep_pending(time);
         self.tell_alarms(now);
@@ -326,9 +359,18 @@ impl Node {
         self.actions.push_back(Action::Send { to, message });
     }
 
+    /// Of a region of the configuration.
+    fn grounds(&self, name: &RegionName) -> Grounds<'_> {
+        match &self.folding {
+            Some(folding) => folding.regions[name].grounds(folding.in_touch_since),
+            None => self.regions[name].grounds(),
+        }
+    }
+
     /// In a rolling change, a flood may come from a region that this server does not have yet.
     fn add_region(&mut self, now: Mono, name: &RegionName) {
-        if !self.regions.contains_key(name) && self.regions.len() < 4 * MAX_REGIONS {
+        if self.folding.is_none() && !self.regions.contains_key(name) && self.regions.len() < 4 * MAX_REGIONS
+        {
             self.regions.insert(name.clone(), Region::new(name.clone(), self.topology.clone(), now));
         }
     }

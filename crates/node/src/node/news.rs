@@ -15,8 +15,9 @@ use super::{Node, RelearnError};
 use crate::absent;
 use crate::action::Action;
 use crate::clock::Time;
+use crate::kept::Peak;
 use crate::message::{Body, Item, PAGE_BYTES, Page, paginate};
-use crate::region::{Episode, Peak, Region, Source, episode_of};
+use crate::region::{Episode, Region, Source, episode_of};
 use crate::views::{MAX_UNCONFIRMED, STATES_PER_PART, States};
 
 /// A peer sends news in every second tick at least, so this much silence is no accident.
@@ -36,6 +37,7 @@ impl Node {
         }
         let time = self.time(now);
         if let Some(is_new) = self.take_finding(time, &finding, self.judges_schedule(now.mono)) {
+            self.own_finding(now, time, &finding);
             self.outbox.add_finding(now.mono, finding, is_new);
         }
     }
@@ -85,7 +87,8 @@ impl Node {
         let time = self.time(now);
         let found = self.topology.cells().iter().find(|c| c.name == *cell);
         let found = found.ok_or_else(|| RelearnError::UnknownCell(cell.clone()))?;
-        if !force && self.regions[&found.region].are_links_flooded(self.state.region(&found.region), time) {
+        let is_open = self.state.region(&found.region).key_of(None).is_some();
+        if !force && (is_open || self.grounds(&found.region).links.flood(time).is_some()) {
             return Err(RelearnError::AlarmOpen(found.region.clone()));
         }
         let judges = found.judges.clone();
@@ -145,6 +148,7 @@ impl Node {
                     self.tell(time, name, |region, state| region.on_kept(state, time, episode.clone()));
                 }
             }
+            Item::Runs(stamp, page) => self.take_runs(time, *stamp, page.clone()),
             Item::Peaks(name, peaks) => self.take_peaks(time, name, peaks),
             Item::Calm(name, calm) => {
                 if let Some(region) = self.regions.get_mut(name) {
@@ -184,6 +188,10 @@ impl Node {
         #[cfg(feature = "planted")]
         let finding = &*crate::planted::bend(self.bug, finding);
         let name = &finding.region;
+        if let Some(folding) = &mut self.folding {
+            folding.regions.get_mut(name)?.links.on_finding(finding);
+            return Some(false);
+        }
         (finding.ruling == Ruling::Clear || self.counts(name, || episode_of(finding, schedule)))
             .then(|| self.tell(time, name, |region, state| region.on_finding(state, time, finding, schedule)))
     }
@@ -275,7 +283,7 @@ impl Node {
         servers
     }
 
-    fn send_items(
+    pub(super) fn send_items(
         &mut self,
         now: Now,
         time: Time,

@@ -14,7 +14,7 @@ use floodwatch_model::view::{ClusterView, RegionView, ServerView, VantageView};
 
 use super::Node;
 use crate::action::Action;
-use crate::attacks::OpenAttacks;
+use crate::attacks::{Open, OpenAttacks};
 use crate::clock::Time;
 use crate::cursor::{Cursor, Place};
 use crate::feed::Feed;
@@ -56,10 +56,16 @@ impl Node {
     pub fn open_attacks(&self, only: Option<&RegionName>) -> Option<OpenAttacks> {
         let cursor =
             Cursor { ledger: self.log.members()?.ledger, place: Place::after_slot(self.applied.number) };
-        let regions = self.regions.iter().filter(|(name, _)| only.is_none_or(|only| only == *name));
-        let regions = regions.filter_map(|(name, region)| {
-            let state = self.state.region(name);
-            Some((name.clone(), (state.head()?.seq, region.snapshot(state))))
+        let regions = self.state.regions().filter(|(name, _)| only.is_none_or(|only| only == *name));
+        let regions = regions.filter_map(|(name, state)| {
+            let open = match &self.folding {
+                Some(folding) => Open::all(
+                    state,
+                    folding.regions.get(name).map(|region| region.sizes.clone()).unwrap_or_default(),
+                ),
+                None => self.regions.get(name)?.snapshot(state),
+            };
+            Some((name.clone(), (state.head()?.seq, open)))
         });
         Some(OpenAttacks { cursor, regions: regions.collect() })
     }
@@ -178,7 +184,7 @@ impl Node {
             }
             Some(confirmed_for) => {
                 let explain = |cell: &CellName| self.views.explain(time.mono, &self.topology, cell);
-                let lease = self.regions[name].lease(state, time, confirmed_for, explain);
+                let lease = self.grounds(name).lease(state, time, confirmed_for, explain);
                 let is_watched = |cell: &Cell| {
                     self.views.view(time.mono, &cell.name).is_some_and(|view| view.calm_or_cached)
                 };

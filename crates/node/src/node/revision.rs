@@ -112,6 +112,9 @@ impl Node {
         }
         if self.lacked_revision(now.mono).is_some() {
             self.regions.values_mut().for_each(Region::forget_calm);
+            for region in self.folding.iter_mut().flat_map(|folding| folding.regions.values_mut()) {
+                region.links.forget_calm();
+            }
         }
         self.log.set_members(revision.members.iter().cloned());
         self.actions.push_back(Action::Revision(revision));

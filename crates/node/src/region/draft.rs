@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use floodwatch_model::attack::{Basis, Flood, Rate};
+use floodwatch_model::attack::Rate;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Epoch, LEASE};
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
@@ -11,10 +11,10 @@ use floodwatch_record::{Begin, Change, End, Key, Profile, Record, RegionState};
 use ipnet::IpNet;
 
 use super::episode::{Episode, Standing};
-use super::links::{self, Links};
 use super::pending::{ASK_AFTER, Pending};
 use super::watch::{Watch, vectors_of};
 use crate::clock::Time;
+use crate::links::{self, Links};
 
 /// About how much JSON a verdict's begins may take, and all its lists. The difference keeps a storm of
 /// begins from starving the ends.
@@ -59,18 +59,11 @@ impl<'a> Draft<'a> {
         self.began.is_empty() && self.changed.is_empty() && self.ended.is_empty()
     }
 
-    /// Each target of an alarm that format 1 left open becomes an attack, which its judges can then end.
     pub(super) fn into_migration(mut self) -> Record {
         let head = self.state.head().expect("an open alarm has a verdict");
-        let evidence = Evidence::from(head.summary.clone());
-        let whole = Flood { since: head.epoch.start().min(self.time.best), ..links::flood_from(&evidence) };
-        let parts = evidence.targets.len().max(1) as u64;
-        let rate = Rate { pps: evidence.pps / parts, bps: evidence.bps / parts };
-        let part =
-            |&target: &IpNet| Flood { victim: Some(target), basis: Basis::Cell, rate, ..whole.clone() };
-        let floods =
-            evidence.targets.iter().map(part).chain(evidence.targets.is_empty().then(|| whole.clone()));
-        floods.for_each(|flood| self.open(Begin::of(&flood)));
+        for begin in links::attacks_of_format_1(head, self.time.best) {
+            self.open(begin);
+        }
         self.finish()
     }
 

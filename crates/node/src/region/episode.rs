@@ -149,7 +149,7 @@ impl Episode {
         self.said + GAP > time.best
     }
 
-    pub(super) fn is_calm(&self) -> bool {
+    pub(crate) fn is_calm(&self) -> bool {
         self.calm >= self.seen + VETO
     }
 
@@ -294,7 +294,7 @@ impl Episode {
     }
 
     /// As it is recorded. Judges whose servers could not hear each other may each have kept a part of its size.
-    pub(super) fn to_begin(&self) -> Begin {
+    pub(crate) fn to_begin(&self) -> Begin {
         let mut begin = self.begin.clone();
         begin.profile.raise(sum_of(&self.plateaus).0);
         begin

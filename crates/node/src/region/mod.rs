@@ -9,7 +9,6 @@ mod early;
 mod entrances;
 mod episode;
 mod holds;
-mod links;
 mod peaks;
 mod pending;
 mod size;
@@ -21,11 +20,9 @@ use std::time::Duration;
 
 use floodwatch_model::attack::{Calm, Flood, Hold, Recorded, SILENCE_HOLDS};
 use floodwatch_model::finding::Finding;
-use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::time::{LEASE, Mono, TICK, TICK_MS, UnixMs};
 use floodwatch_model::topology::Topology;
-use floodwatch_model::verdict::FloodKind;
 use floodwatch_record::{Key, Record, RegionState};
 use ipnet::IpNet;
 
@@ -33,19 +30,16 @@ use self::draft::Draft;
 use self::episode::{COINCIDENCE, GAP, Outlook, Standing};
 pub(crate) use self::episode::{Episode, Source};
 use self::holds::Holds;
-use self::links::Links;
-pub(crate) use self::peaks::Peak;
 use self::peaks::Peaks;
 use self::pending::Pending;
 use self::size::Size;
 use self::watch::{Quiet, Watch, attack_at};
 use crate::attacks::Open;
 use crate::clock::Time;
-use crate::status::{Lease, Reason};
+use crate::kept::Peak;
+use crate::lease::Grounds;
+use crate::links::{self, Links};
 
-/// How long a region still reads clear after a flood is seen, while the alarm is being recorded.
-/// Without it every onset would blink unknown for the length of a commit.
-const RECORDING_GRACE: Duration = Duration::from_millis(500);
 /// Changes that cannot ride with a verdict wait this long after the last, and ends after the last that had one,
 /// unless so many wait.
 const REST: Duration = Duration::from_millis(500);
@@ -411,13 +405,6 @@ impl Region {
         }
     }
 
-    /// What the judges of its links must know of the ledger. The attack ends only once every cell is calm, which
-    /// one with no baseline cannot be before it may learn. So it may, as soon as the flood is over where it was.
-    pub(crate) fn links_alarm(&self, state: &RegionState, time: Time) -> Alarm {
-        let key = state.key_of(None).filter(|_| self.links.over_since(time).is_none());
-        key.map_or(Alarm::Closed, |key| Alarm::of(FloodKind::of(None, &state.open()[&key].profile.vectors)))
-    }
-
     /// The floods that are owed a verdict.
     pub(crate) fn owed(&self) -> impl Iterator<Item = &Episode> + Clone {
         self.pending.with(Standing::Owed)
@@ -457,11 +444,6 @@ impl Region {
 
     pub(crate) fn is_owed(&self) -> bool {
         self.owed_since.is_some()
-    }
-
-    /// Whether its links show a flood, or the ledger holds their attack open.
-    pub(crate) fn are_links_flooded(&self, state: &RegionState, time: Time) -> bool {
-        state.key_of(None).is_some() || self.links.flood(time).is_some()
     }
 
     /// For how long floods have been owed with no verdict recorded.
@@ -531,38 +513,13 @@ impl Region {
         (is_first || !draft.is_empty()).then(|| draft.finish())
     }
 
-    /// How long the findings let the head stand as the status, if the ledger's majority does for
-    /// `confirmed_for`. An open alarm stands on calm findings too, until its clear is recorded.
-    pub(crate) fn lease(
-        &self,
-        state: &RegionState,
-        time: Time,
-        confirmed_for: Duration,
-        explain: impl Fn(&CellName) -> Reason,
-    ) -> Lease {
-        if !time.is_known() {
-            return Err(Reason::ClocksDisagree);
+    pub(crate) fn grounds(&self) -> Grounds<'_> {
+        Grounds {
+            links: &self.links,
+            flooded_at: self.watch.seen(),
+            owed_since: self.owed_since,
+            in_touch_since: self.touch.since,
         }
-        let calm = self.links.calm_lease(time);
-        let until = if state.is_alarm_open() {
-            let seen = Some(self.watch.seen()).filter(|&seen| !time.is_future(seen));
-            let flooded = self.links.flood_lease(time).max(seen.map(|seen| seen + LEASE));
-            match flooded.filter(|&until| until > time.latest) {
-                Some(flooded) => flooded.max(calm.unwrap_or(flooded)),
-                None => calm.map_err(explain)?,
-            }
-        } else if let Some(owed) = self.owed_since {
-            // To a server that has just come back, the flood may be as old as its absence.
-            let saw_onset = self.touch.since.is_some_and(|since| owed.since(since) >= LEASE);
-            let grace = saw_onset.then(|| time.earliest + RECORDING_GRACE - self.stalled_for(time.mono));
-            calm.ok().min(grace).filter(|&until| until > time.latest).ok_or(Reason::AlarmPending)?
-        } else {
-            calm.map_err(explain)?
-        };
-        state.head().ok_or(Reason::NoVerdict)?;
-        Some(until.min(time.earliest + confirmed_for))
-            .filter(|&until| until > time.latest)
-            .ok_or(Reason::NoQuorum)
     }
 }
 

@@ -5,23 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use floodwatch_model::attack::Rate;
-use floodwatch_model::time::UnixMs;
 use floodwatch_record::{Begin, Key, RegionState};
-use serde::{Deserialize, Serialize};
 
 use super::size::higher;
 use super::watch::Watch;
+use crate::kept::Peak;
 
 /// How many open attacks have their peaks repeated in a tick, in turn, in case a message was lost.
 const REPEATED_AT_ONCE: usize = 16;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Peak {
-    key: Key,
-    /// After a recovery, a key can name another attack.
-    began: UnixMs,
-    rate: Rate,
-}
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Peaks {

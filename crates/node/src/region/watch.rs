@@ -403,7 +403,7 @@ impl Watch {
             let own = watched.next_if(|(own, _)| **own == key).map(|(_, own)| own);
             let flood = own.and_then(|own| own.size.get()).cloned();
             let (profile, peak) = (own.map(|own| own.profile.clone()), shown(own, begin));
-            Open { key, begin: begin.clone(), profile, peak, flood }
+            Open { key, begin: begin.clone(), profile, peak, flood, runs: None }
         });
         open.collect()
     }

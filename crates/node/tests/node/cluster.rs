@@ -18,7 +18,6 @@ use crate::judge::{CELLS, Judge, east, flood, net, region_of};
 
 pub const START: UnixMs = UnixMs(1_800_000_000_000);
 pub const LEDGER: LedgerId = LedgerId([7; 16]);
-const STEP: Duration = Duration::from_millis(10);
 
 pub fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -61,6 +60,9 @@ pub struct Cluster {
     pub are_keeps_stuck: bool,
     /// Every message so far, while this is some.
     pub tap: Option<Vec<Message>>,
+    /// Whether a server that starts is one that folds.
+    pub is_folding: bool,
+    pub step: Duration,
     wire: VecDeque<(Duration, usize, usize, Message)>,
     elapsed: Duration,
 }
@@ -134,6 +136,8 @@ impl Cluster {
         let (delay, cut_link, deaf_to_all, unheard, are_disks_stuck, tap, wire, elapsed) = Default::default();
         Self {
             are_keeps_stuck: false,
+            is_folding: false,
+            step: ms(10),
             hosts,
             topology,
             delay,
@@ -158,7 +162,8 @@ impl Cluster {
         let (now, nonce) = (self.now(host), self.elapsed.as_millis() as u64 * 4 + host as u64);
         let Host { name, node, store, kept, judge, answer, .. } = &mut self.hosts[host];
         let start = Start { stored: store.stored(), kept: kept.clone(), token: None, nonce };
-        *node = Node::new(self.topology.clone(), name.clone(), start, now);
+        let new = if self.is_folding { Node::folding } else { Node::new };
+        *node = new(self.topology.clone(), name.clone(), start, now);
         (judge.open, judge.seen, *answer) = Default::default();
     }
 
@@ -237,13 +242,13 @@ impl Cluster {
     }
 
     pub fn run(&mut self, millis: u64) {
-        for _ in 0..millis / STEP.as_millis() as u64 {
-            self.elapsed += STEP;
+        for _ in 0..millis / self.step.as_millis() as u64 {
+            self.elapsed += self.step;
             let (tick, rest) =
                 (self.elapsed.as_millis() / TICK.as_millis(), self.elapsed.as_millis() % TICK.as_millis());
             for k in 0..self.hosts.len() {
                 if self.hosts[k].is_paused {
-                    self.hosts[k].lost += STEP;
+                    self.hosts[k].lost += self.step;
                 } else if rest == 0 {
                     self.judge(k, tick as u64);
                 }

@@ -4,6 +4,7 @@ mod attacks;
 mod cluster;
 mod covered;
 mod dates;
+mod folding;
 mod holds;
 mod judge;
 mod kept;

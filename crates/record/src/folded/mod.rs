@@ -85,6 +85,8 @@ pub struct SenderState {
     pub heard_at: Uptime,
     /// The active runs that it has sent in this round were still active then.
     pub current_at: UnixMs,
+    /// Whether its last batch showed that word of an end is held up.
+    pub is_behind: bool,
     /// When this or the round changes, the victims of its active runs become due for review.
     pub is_live: bool,
 }

@@ -2,6 +2,8 @@
 //! unless an owner has lapsed or returned, or the clocks were set back.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::names::VantageId;
@@ -14,7 +16,7 @@ use super::{EndedAttacks, Fold, Position, SenderState, Uptime, Victim, VictimEdi
 pub struct FoldState {
     position: Position,
     senders: BTreeMap<Incarnation, SenderState>,
-    victims: BTreeMap<Victim, VictimState>,
+    victims: BTreeMap<Victim, Arc<VictimState>>,
     ended: EndedAttacks,
     watched: WatchLog,
     revoked: BTreeMap<VantageId, u64>,
@@ -47,7 +49,7 @@ impl FoldState {
         self.senders.get(&sender).map(|state| state.marks).unwrap_or_default()
     }
 
-    pub fn victims(&self) -> &BTreeMap<Victim, VictimState> {
+    pub fn victims(&self) -> &BTreeMap<Victim, Arc<VictimState>> {
         &self.victims
     }
 
@@ -84,6 +86,14 @@ impl FoldState {
         let victims =
             self.index.handovers.range((group, first)..).take_while(move |(other, _)| *other == group);
         victims.flat_map(|(_, victim)| self.victims[victim].handovers()).filter(move |run| run.group == group)
+    }
+
+    /// The legs that have handovers, in order, from `first` on.
+    pub fn unowned_legs(&self, first: Option<(GroupId, Victim)>) -> impl Iterator<Item = (GroupId, Victim)> {
+        self.index
+            .handovers
+            .range((first.map_or(Bound::Unbounded, Bound::Included), Bound::Unbounded))
+            .copied()
     }
 
     /// How many of the open attacks the fold has begun or taken over.
@@ -127,7 +137,7 @@ impl FoldState {
             return;
         }
         for (id, victim) in self.active_runs_of(sender).collect::<Vec<_>>() {
-            let state = self.victims.get_mut(&victim).expect("an indexed victim is held");
+            let state = Arc::make_mut(self.victims.get_mut(&victim).expect("an indexed victim is held"));
             // The heartbeats of the old round are about to be forgotten, so the run keeps what they said.
             for held in
                 state.runs.iter_mut().filter(|held| held.run.id == id && held.round == old.marks.round)
@@ -148,7 +158,7 @@ impl FoldState {
             }
             return;
         };
-        let state = self.victims.entry(victim).or_default();
+        let state = Arc::make_mut(self.victims.entry(victim).or_default());
         self.index.remove(victim, state);
         state.runs.retain(|held| !removed.contains(&held.run.id));
         for new in put {
@@ -168,7 +178,7 @@ impl FoldState {
         for sender in self.senders.values_mut() {
             sender.current_at = sender.current_at - by;
         }
-        for state in self.victims.values_mut() {
+        for state in self.victims.values_mut().map(Arc::make_mut) {
             state.progress.attack = state.progress.attack.map(|period| period.map(|date| date - by));
             for held in &mut state.runs {
                 held.told_at = held.told_at - by;
@@ -206,7 +216,7 @@ impl VictimState {
 }
 
 impl Index {
-    fn of(victims: &BTreeMap<Victim, VictimState>) -> Self {
+    fn of(victims: &BTreeMap<Victim, Arc<VictimState>>) -> Self {
         let mut index = Self::default();
         for (&victim, state) in victims {
             index.insert(victim, state);

@@ -50,6 +50,11 @@ impl<'a> Context<'a> {
         }
     }
 
+    /// A server has 2 s to take a new version. Until then it cannot tell that a group or a prefix is not listed.
+    pub(super) fn is_roster_behind(&self) -> bool {
+        Some(self.roster.version()) < self.ledger.version()
+    }
+
     pub(super) fn folds(&self) -> &'a FoldState {
         self.state.folds()
     }

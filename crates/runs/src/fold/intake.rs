@@ -1,6 +1,7 @@
 //! Chooses the batches that fit one fold, corrects their dates, and moves their senders' marks.
 
-use std::collections::{BTreeMap, BinaryHeap};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use floodwatch_model::run::{Incarnation, Lane, Marks, RunState, SenderClock, Watched};
 use floodwatch_model::time::{LEASE, UnixMs};
@@ -24,7 +25,10 @@ pub(super) fn choose<'a>(context: &Context<'a>, inbox: &'a Inbox, room_bytes: us
         |lane| -> Vec<Vec<&Arrival>> { foldable(context, inbox, lane).map(Vec::from_iter).collect() };
     let (new, changes) = (queues(Lane::New), queues(Lane::Changes));
     let changes_bytes: usize = changes.iter().flatten().map(|arrival| cost_bytes(arrival)).sum();
-    let mut chosen = fitting(largest_first(&new), room_bytes - changes_bytes.min(room_bytes / CHANGES_PART));
+    let overtaking =
+        inbox.overtaking(context.folds()).filter(|arrival| true_send_time(context.time, arrival).is_some());
+    let mut chosen =
+        fitting(largest_first(new, overtaking), room_bytes - changes_bytes.min(room_bytes / CHANGES_PART));
     let left_bytes = room_bytes.saturating_sub(chosen.iter().map(|arrival| cost_bytes(arrival)).sum());
     chosen.extend(fitting(in_turn(context, changes), left_bytes));
     chosen
@@ -58,17 +62,22 @@ fn fitting(mut batches: Vec<&Arrival>, room_bytes: usize) -> Vec<&Arrival> {
     batches
 }
 
-/// A batch is as urgent as the most urgent one that waits behind it.
-fn largest_first<'a>(queues: &[Vec<&'a Arrival>]) -> Vec<&'a Arrival> {
-    let mut ranked = BinaryHeap::new();
-    for (sender, queue) in queues.iter().enumerate() {
-        let mut priority = Priority::default();
-        for (place, arrival) in queue.iter().enumerate().rev() {
-            priority = priority.max(arrival.priority);
-            ranked.push((priority, std::cmp::Reverse(place), sender));
+/// Each sender's batches keep their order, so a batch is no more urgent than any before it, unless it overtakes.
+fn largest_first<'a>(
+    queues: Vec<Vec<&'a Arrival>>,
+    overtaking: impl Iterator<Item = &'a Arrival>,
+) -> Vec<&'a Arrival> {
+    let mut ranked: Vec<_> =
+        overtaking.map(|arrival| (arrival.priority.unwrap_or_default(), arrival)).collect();
+    for queue in queues {
+        let mut rank = Priority::HIGHEST;
+        for arrival in queue {
+            rank = rank.min(arrival.priority.unwrap_or(rank));
+            ranked.push((rank, arrival));
         }
     }
-    std::iter::from_fn(|| ranked.pop()).map(|(_, place, sender)| queues[sender][place.0]).collect()
+    ranked.sort_by_key(|&(rank, _)| Reverse(rank));
+    ranked.into_iter().map(|(_, arrival)| arrival).collect()
 }
 
 /// One batch of each sender in turn, beginning with the sender that has waited longest.
@@ -122,9 +131,13 @@ impl News {
         let known = senders.get(sender).filter(|state| state.marks.round == batch.id.round);
         let mut marks =
             known.map_or(Marks { round: batch.id.round, ..Marks::default() }, |state| state.marks);
-        *marks.of_mut(batch.id.lane) = batch.id.number;
+        if batch.id.number.checked_sub(1) == Some(marks.of(batch.id.lane)) {
+            *marks.of_mut(batch.id.lane) = batch.id.number;
+        }
         let current_at = correct(batch.heartbeat.current_at).max(known.unwrap_or_default().current_at);
-        senders.put(sender, SenderState { marks, heard_at: now.uptime, current_at, is_live: true });
+        let is_behind = batch.heartbeat.current_at + LEASE / 4 < batch.heartbeat.at;
+        senders
+            .put(sender, SenderState { marks, heard_at: now.uptime, current_at, is_behind, is_live: true });
 
         let watched = batch.heartbeat.watched.iter();
         self.watched

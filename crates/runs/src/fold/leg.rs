@@ -100,7 +100,9 @@ impl Extent {
             _ if senders.follows(held) => {
                 let standing = Standing::Followed { active_at };
                 // Between two heartbeats it is presumed to go on, unless another owner has heard calm.
-                let presumed = if standing.is_overdue(now) { sure_until } else { active_at + JOIN_WITHIN };
+                let is_behind = senders.get(run.id.by).is_some_and(|sender| sender.is_behind);
+                let presumed =
+                    if is_behind || standing.is_overdue(now) { sure_until } else { active_at + JOIN_WITHIN };
                 let presumed = calm.map_or(presumed, |calm| calm.until.min(presumed));
                 unfinished(sure_until, presumed.max(sure_until + JOIN_WITHIN), standing)
             }

@@ -114,7 +114,9 @@ impl Recorded<'_> {
                 .any(|held| held.run.is_active() && !state.progress.handovers.contains(&held.run.id))
         };
         let is_old = self.context.state.open().contains_key(&key) && !self.draft.ended().contains_key(&key);
-        victim.is_some() && (!is_old || self.context.folds().victims().get(&victim).is_some_and(is_followed))
+        victim.is_some()
+            && (!is_old
+                || self.context.folds().victims().get(&victim).is_some_and(|state| is_followed(state)))
     }
 }
 

@@ -51,12 +51,12 @@ impl<'a> Parts<'a> {
                 source_ports.insert(port);
             }
         }
-        let peak = self.peak(|extent| extent.sure_until).max(size_of(recorded));
+        let peak = self.peak(|extent| extent.sure_until).max(recorded.peaks());
         let routers = |group: &[(&Run, Extent)]| group.iter().map(|(run, _)| run.routers).max().unwrap_or(0);
         Profile {
             vectors: self.runs().fold(known, |all, run| all | run.vectors).iter().collect(),
             source_ports: source_ports.into_iter().collect(),
-            routers: self.over_groups(routers, u32::saturating_add, u32::max).max(recorded.routers),
+            routers: over_groups(&self.runs, routers, u32::saturating_add, u32::max).max(recorded.routers),
             entrances: self.entrances(&recorded.entrances),
             peak: peak.sure,
             reported_peak: Some(peak.max(Size { reported: peak.sure, ..peak }).reported),
@@ -70,7 +70,7 @@ impl<'a> Parts<'a> {
             Standing::Followed { .. } => UnixMs(u64::MAX),
             Standing::Over | Standing::Unowned => extent.sure_until,
         };
-        self.runs.len() > 1 && self.peak(presumed_until).exceeds(size_of(profile), RECORDED_GROWTH_PERCENT)
+        self.runs.len() > 1 && self.peak(presumed_until).exceeds(profile.peaks(), RECORDED_GROWTH_PERCENT)
     }
 
     /// Whether `profile` is worth a verdict after `recorded`.
@@ -84,7 +84,7 @@ impl<'a> Parts<'a> {
         profile.vectors.len() > recorded.vectors.len()
             || profile.source_ports.len() > recorded.source_ports.len()
             || profile.routers > recorded.routers
-            || size_of(profile).exceeds(size_of(recorded), RECORDED_GROWTH_PERCENT)
+            || profile.peaks().exceeds(recorded.peaks(), RECORDED_GROWTH_PERCENT)
             || self
                 .groups()
                 .any(|group| is_among(group, &profile.entrances) && !is_among(group, &recorded.entrances))
@@ -105,38 +105,13 @@ impl<'a> Parts<'a> {
         let is_flooded = |extent: &Extent| {
             extent.flooded.from <= at && (at <= extent.flooded.from + SKEW || at + SKEW < until(extent))
         };
-        let of_owner = |runs: &[(&Run, Extent)]| {
-            runs.iter()
-                .filter(|(_, extent)| is_flooded(extent))
-                .map(|(run, _)| run.sizes.at(at))
-                .sum::<Size>()
-        };
-        let of_group = |group: &[(&Run, Extent)]| {
-            let owners = group.chunk_by(|(one, _), (other, _)| one.id.by == other.id.by);
-            owners.map(of_owner).fold(Size::default(), Size::max)
-        };
+        let sum = add_up(
+            &self.runs,
+            |(run, extent)| if is_flooded(extent) { run.sizes.at(at) } else { Size::default() },
+        );
         let lasting =
             self.runs.iter().filter(|(_, extent)| extent.flooded.overlaps(Period { from: at, until: at }));
-        lasting
-            .map(|(run, _)| run.sizes.at(at))
-            .fold(self.over_groups(of_group, |sum, size| sum + size, Size::max), Size::max)
-    }
-
-    /// The sum of the cells' figures, or a guard's if that is larger.
-    fn over_groups<T: Default>(
-        &self,
-        figure: impl Fn(&[(&Run, Extent)]) -> T,
-        add: fn(T, T) -> T,
-        max: fn(T, T) -> T,
-    ) -> T {
-        let (mut cells, mut guards) = (T::default(), T::default());
-        for group in self.groups() {
-            match group[0].0.group {
-                GroupId::Cell(_) => cells = add(cells, figure(group)),
-                GroupId::Guard(_) => guards = max(guards, figure(group)),
-            }
-        }
-        max(cells, guards)
+        lasting.map(|(run, _)| run.sizes.at(at)).fold(sum, Size::max)
     }
 
     /// The loudest first. Each group keeps its own loudest, so that every place which the flood reaches is listed.
@@ -166,6 +141,28 @@ impl<'a> Parts<'a> {
     }
 }
 
-fn size_of(profile: &Profile) -> Size {
-    Size { sure: profile.peak, reported: profile.reported_peak.unwrap_or(profile.peak) }
+/// The size of an attack whose runs have these sizes at one moment. They must be sorted by group and owner.
+pub fn add_up<P>(runs: &[(&Run, P)], size: impl Fn(&(&Run, P)) -> Size) -> Size {
+    let of_group = |group: &[(&Run, P)]| {
+        let owners = group.chunk_by(|(one, _), (other, _)| one.id.by == other.id.by);
+        owners.map(|own| own.iter().map(&size).sum()).fold(Size::default(), Size::max)
+    };
+    over_groups(runs, of_group, |sum, size| sum + size, Size::max)
+}
+
+/// The sum of the cells' figures, or a guard's if that is larger.
+fn over_groups<P, T: Default>(
+    runs: &[(&Run, P)],
+    figure: impl Fn(&[(&Run, P)]) -> T,
+    add: fn(T, T) -> T,
+    max: fn(T, T) -> T,
+) -> T {
+    let (mut cells, mut guards) = (T::default(), T::default());
+    for group in runs.chunk_by(|(one, _), (other, _)| one.group == other.group) {
+        match group[0].0.group {
+            GroupId::Cell(_) => cells = add(cells, figure(group)),
+            GroupId::Guard(_) => guards = max(guards, figure(group)),
+        }
+    }
+    max(cells, guards)
 }

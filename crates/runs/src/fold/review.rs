@@ -144,12 +144,15 @@ impl<'a> Review<'a> {
         for (place, held) in self.runs.iter().enumerate() {
             let run = &held.run;
             let is_refused = held.admission == Admission::Refused;
-            if is_refused && self.senders.follows(held) {
+            if is_refused && context.is_roster_behind() {
+                self.outcome.keeps[place] = true;
+                self.await_evidence();
+            } else if is_refused && self.senders.follows(held) {
                 self.review_in(REVIEW_EVERY);
             }
             let is_void = matches!(run.state, RunState::Absent { .. })
                 || (run.is_cold() && overruled.contains(&run.id));
-            let is_listed = context.roster.lists(context.region, run);
+            let is_listed = context.is_roster_behind() || context.roster.lists(context.region, run);
             let extent = (!is_refused && !is_void)
                 .then(|| Extent::of(held, self.runs, self.senders, self.now.at, is_listed));
             self.extents.push(extent);

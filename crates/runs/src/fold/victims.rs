@@ -86,7 +86,7 @@ impl<'a> Victims<'a> {
 
     fn review(&mut self, victim: Victim, news: Vec<HeldRun>) {
         let none = VictimState::default();
-        let before = self.context.folds().victims().get(&victim).unwrap_or(&none);
+        let before = self.context.folds().victims().get(&victim).map_or(&none, |state| state);
         self.room_bytes += holding_bytes(&news);
         let runs = self.merged(&before.runs, news);
         let recorded = Recorded { context: self.context, draft: &self.draft };

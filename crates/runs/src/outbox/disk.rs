@@ -106,41 +106,43 @@ impl Outbox {
         Ok(outbox)
     }
 
-    /// Call it in each tick, unless the last write is still under way.
-    pub fn take_write(&mut self, now: Mono) -> Option<Write> {
+    pub fn is_write_due(&self, now: Mono) -> bool {
         let has_gone_on = !self.entries.is_empty() || self.untold_watch.iter().next().is_some();
-        let is_due = self.disk.first_changed_at.is_some_and(|at| now.since(at) >= WRITE_AFTER)
-            || (has_gone_on && now.since(self.disk.written_at) >= DATE_EVERY);
-        is_due.then(|| self.write_now(now))
+        self.disk.first_changed_at.is_some_and(|at| now.since(at) >= WRITE_AFTER)
+            || (has_gone_on && now.since(self.disk.written_at) >= DATE_EVERY)
     }
 
-    /// The write that brings the file up to date. Call it before the process stops.
-    pub fn write_now(&mut self, now: Mono) -> Write {
-        let Disk { changed, room_bytes, .. } = std::mem::take(&mut self.disk);
-        let mut frame = Frame {
-            by: self.me,
-            at: self.clock.date(now),
-            correction_ms: self.clock.correction_ms(),
-            runs: Vec::new(),
-            removed: Vec::new(),
-            watched: self.watched_in_flight().chain(self.untold_watch.iter()).collect(),
+    /// Call it in each tick, unless the last write is still under way.
+    pub fn take_write(&mut self, now: Mono) -> Option<Write> {
+        self.is_write_due(now).then(|| match self.disk.room_bytes {
+            0 => Write::Replace(self.whole_file(now)),
+            _ => Write::Append(self.next_frame(now)),
+        })
+    }
+
+    /// The file as it should be now. Write it before the process stops.
+    pub fn whole_file(&mut self, now: Mono) -> Vec<u8> {
+        let bytes = [&MAGIC[..], &self.frame(now, self.runs().collect(), Vec::new())].concat();
+        self.disk = Disk { written_at: now, room_bytes: bytes.len() + SLACK_BYTES, ..Disk::default() };
+        bytes
+    }
+
+    fn next_frame(&mut self, now: Mono) -> Vec<u8> {
+        let runs = self.disk.changed.iter().filter_map(|id| Some(&self.entries.get(id)?.run));
+        let removed = self.disk.changed.iter().copied().filter(|id| !self.entries.contains_key(id));
+        let bytes = self.frame(now, runs.collect(), removed.collect());
+        self.disk = Disk {
+            written_at: now,
+            room_bytes: self.disk.room_bytes.saturating_sub(bytes.len()),
+            ..Disk::default()
         };
-        let (room_bytes, write) = if room_bytes == 0 {
-            frame.runs.extend(self.runs());
-            let bytes = [&MAGIC[..], &encode(&frame)].concat();
-            (bytes.len() + SLACK_BYTES, Write::Replace(bytes))
-        } else {
-            for id in changed {
-                match self.entries.get(&id) {
-                    Some(entry) => frame.runs.push(&entry.run),
-                    None => frame.removed.push(id),
-                }
-            }
-            let bytes = encode(&frame);
-            (room_bytes.saturating_sub(bytes.len()), Write::Append(bytes))
-        };
-        self.disk = Disk { written_at: now, room_bytes, ..Disk::default() };
-        write
+        bytes
+    }
+
+    fn frame(&self, now: Mono, runs: Vec<&Run>, removed: Vec<RunId>) -> Vec<u8> {
+        let watched = self.watched_in_flight().chain(self.untold_watch.iter()).collect();
+        let (at, correction_ms) = (self.clock.date(now), self.clock.correction_ms());
+        encode(&Frame { by: self.me, at, correction_ms, runs, removed, watched })
     }
 
     /// The file may end in a torn frame, so the next write replaces it.

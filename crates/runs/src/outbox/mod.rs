@@ -94,7 +94,6 @@ impl Outbox {
                 self.change(now, id, |entry| entry.update(now, run));
             }
             None => {
-                self.disk.on_changed(now, id);
                 self.entries.insert(id, Entry::new(run));
                 self.change(now, id, |_| {});
             }
@@ -218,10 +217,13 @@ impl Outbox {
         let entry = self.entries.get_mut(&id).expect("a run is held while it is queued or in flight");
         self.queues.remove(entry);
         change(entry);
-        entry.queued = entry.wanted_queue();
+        let wanted = entry.wanted_queue();
+        // Whatever is worth sending is worth writing, so that a restart sends no older version than the last.
+        if std::mem::replace(&mut entry.queued, wanted) != wanted || entry.is_done() {
+            self.disk.on_changed(now, id);
+        }
         if entry.is_done() {
             self.entries.remove(&id);
-            self.disk.on_changed(now, id);
         } else {
             self.queues.insert(entry);
         }

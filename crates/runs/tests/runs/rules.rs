@@ -113,7 +113,7 @@ fn a_dead_owners_leg_is_handed_over_and_ends_by_the_heartbeats_date() {
         !bench.ledger.folds().marks(run.id.by).have_passed(bench.senders[0].outbox.calm_needs().unwrap())
     );
     bench.senders[0].is_cut_off = false;
-    bench.until(29_200);
+    bench.until(29_400);
     assert_eq!(bench.dates(HOST), [(0, Some(19_000)), (19_000, None)]);
 }
 
@@ -301,7 +301,7 @@ fn a_judges_run_that_rests_on_withdrawn_keys_is_refused_until_it_knows_of_them()
     assert_eq!([bench.dates(HOST), bench.dates(CARPET)], [vec![], vec![(100, None)]]);
     forged.judged_under.config = 2;
     bench.put(forged);
-    bench.tick();
+    bench.until(10_300);
     assert_eq!(bench.dates(HOST), [(100, None)]);
 }
 

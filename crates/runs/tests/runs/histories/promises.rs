@@ -42,6 +42,9 @@ pub fn check(script: &Script) -> Result<(), String> {
             "stuck: the ledger"
         );
         promise!(world.trackers().all(|(_, tracker)| tracker.outbox.runs().len() == 0), "stuck: an outbox");
+        if script.has_undatable_runs() {
+            return Ok(());
+        }
         for victim in BTreeSet::from_iter(script.floods.iter().map(|flood| flood.victim)) {
             let mut attacks =
                 Vec::from_iter(world.ledger.attacks.iter().filter(|attack| attack.victim == victim));
@@ -84,6 +87,26 @@ impl Script {
     fn is_in_touch(&self, owner: usize, during_ms: &Range<u64>) -> bool {
         let parts = [Kind::Outage, Kind::BadNetwork, Kind::CutOff(owner), Kind::Unanswered(owner)];
         !self.any(during_ms, |kind| parts.contains(&kind))
+    }
+
+    /// An owner with a wrong clock crashed, perhaps before any server had told it the time. Nobody knows its error then.
+    fn has_undatable_runs(&self) -> bool {
+        (0..OWNERS).any(|owner| {
+            let is_wrong = |at_ms: u64| {
+                self.any(&(at_ms..at_ms + 1), |kind| matches!(kind, Kind::Clock(of, _) if of == owner))
+            };
+            let crashes =
+                || self.faults.iter().filter(|fault| matches!(fault.kind, Kind::Down(of, _) if of == owner));
+            let starts_ms =
+                crashes().map(|crash| crash.during_ms.end).chain([0]).filter(|&at_ms| is_wrong(at_ms));
+            let mut lives_ms =
+                starts_ms.flat_map(|from_ms| crashes().map(move |crash| from_ms..crash.during_ms.start));
+            let is_told = |life_ms: &Range<u64>| {
+                steps(life_ms.clone())
+                    .any(|at_ms| at_ms + 1200 < life_ms.end && self.is_in_touch(owner, &(at_ms..at_ms + 1)))
+            };
+            lives_ms.any(|life_ms| !life_ms.is_empty() && !is_told(&life_ms))
+        })
     }
 
     /// Whether what the owner knows at this time outlasts it: it is told or written in time, and no disk is lost first.

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use floodwatch_model::attack::{Basis, Flood, Rate, Vector};
 use floodwatch_model::finding::Finding;
+use floodwatch_model::link::Alarm;
 use floodwatch_model::names::CellName;
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK, UnixMs};
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
+use floodwatch_record::{Begin, Head, RegionState};
 
 use crate::clock::Time;
 
@@ -15,7 +17,7 @@ use crate::clock::Time;
 const STOPPED_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Links {
+pub(crate) struct Links {
     /// For each configured cell, its unexpired clear findings merged over judges and ticks.
     calm: BTreeMap<CellName, Option<Finding>>,
     /// Each cell's newest attack finding. It counts even in a cell that is not configured here yet.
@@ -29,26 +31,26 @@ pub(super) struct Links {
 }
 
 impl Links {
-    pub(super) fn set_cells(&mut self, cells: impl Iterator<Item = CellName>) {
+    pub(crate) fn set_cells(&mut self, cells: impl Iterator<Item = CellName>) {
         let mut old = std::mem::take(&mut self.calm);
         self.calm = cells.map(|cell| (cell.clone(), old.remove(&cell).flatten())).collect();
     }
 
-    pub(super) fn forget_calm(&mut self) {
+    pub(crate) fn forget_calm(&mut self) {
         self.calm.values_mut().for_each(|calm| *calm = None);
     }
 
-    pub(super) fn set_cached(&mut self, is_cached: impl Fn(&CellName) -> bool) {
+    pub(crate) fn set_cached(&mut self, is_cached: impl Fn(&CellName) -> bool) {
         let silent = self.calm.iter().filter(|(_, calm)| calm.is_none()).map(|(cell, _)| cell);
         self.cached = silent.filter(|cell| is_cached(cell)).cloned().collect();
     }
 
-    pub(super) fn has_cells(&self) -> bool {
+    pub(crate) fn has_cells(&self) -> bool {
         !self.calm.is_empty()
     }
 
     /// Returns the region's flood, if the finding is of one.
-    pub(super) fn on_finding(&mut self, finding: &Finding) -> Option<Flood> {
+    pub(crate) fn on_finding(&mut self, finding: &Finding) -> Option<Flood> {
         match (finding.ruling, self.calm.get_mut(&finding.cell)) {
             (Ruling::Attack, _) => return self.add_flood(finding),
             (Ruling::Clear, Some(Some(calm))) => extend_calm(calm, finding),
@@ -75,7 +77,7 @@ impl Links {
 
     /// Drops the leases that have run out, so that no clock can revive them, and what was stamped before
     /// the clocks were set back.
-    pub(super) fn expire(&mut self, time: Time) {
+    pub(crate) fn expire(&mut self, time: Time) {
         for calm in self.calm.values_mut() {
             calm.take_if(|calm| calm.valid_until <= time.earliest || time.is_future(calm.seen));
         }
@@ -88,24 +90,24 @@ impl Links {
     }
 
     /// The flood that is going on now, summed over its cells.
-    pub(super) fn flood(&self, time: Time) -> Option<Flood> {
+    pub(crate) fn flood(&self, time: Time) -> Option<Flood> {
         flood_of(self.flooded(time))
     }
 
     /// The figures of the flooded cells, or of all if none is.
-    pub(super) fn evidence(&self, time: Time) -> Evidence {
+    pub(crate) fn evidence(&self, time: Time) -> Evidence {
         match self.flooded(time).next() {
             Some(_) => sum(self.flooded(time)),
             None => Evidence { kind: None, ..sum(self.calm.values().flatten()) },
         }
     }
 
-    pub(super) fn flood_lease(&self, time: Time) -> Option<UnixMs> {
+    pub(crate) fn flood_lease(&self, time: Time) -> Option<UnixMs> {
         self.floods.values().filter(|flood| !time.is_future(flood.seen)).map(|flood| flood.valid_until).max()
     }
 
     /// The shortest of the cells' leases, or a cell that has none.
-    pub(super) fn calm_lease(&self, time: Time) -> Result<UnixMs, &CellName> {
+    pub(crate) fn calm_lease(&self, time: Time) -> Result<UnixMs, &CellName> {
         self.calm.iter().try_fold(UnixMs(u64::MAX), |shortest, (cell, calm)| match calm {
             Some(calm) if is_leased(calm, time) => Ok(shortest.min(calm.valid_until)),
             _ => Err(cell),
@@ -113,7 +115,7 @@ impl Links {
     }
 
     /// Whether every cell has a finding of either kind.
-    pub(super) fn are_heard(&self, time: Time) -> bool {
+    pub(crate) fn are_heard(&self, time: Time) -> bool {
         let is_fresh = |finding: &Finding| finding.valid_until > time.latest;
         let is_heard = |(cell, calm): (_, &Option<_>)| calm.iter().chain(self.floods.get(cell)).any(is_fresh);
         self.has_cells() && self.calm.iter().all(is_heard)
@@ -121,7 +123,7 @@ impl Links {
 
     /// Until when the cells that last showed a flood have been calm, if for long enough. All must be if it is not
     /// known which those were. It needs no time, so that a server which is alone can tell that a kept flood is over.
-    pub(super) fn settle(&mut self) -> Option<UnixMs> {
+    pub(crate) fn settle(&mut self) -> Option<UnixMs> {
         let counts = |cell: &CellName| {
             self.unsettled.is_empty() && !self.cached.contains(cell) || self.unsettled.contains(cell)
         };
@@ -137,17 +139,24 @@ impl Links {
     }
 
     /// Call it while no attack on whole links is open.
-    pub(super) fn forget_hits(&mut self) {
+    pub(crate) fn forget_hits(&mut self) {
         self.hit.retain(|cell| self.floods.contains_key(cell));
     }
 
     /// Since when the cells that were hit have been calm, if it is known which, and that is long enough.
-    pub(super) fn over_since(&self, time: Time) -> Option<UnixMs> {
+    pub(crate) fn over_since(&self, time: Time) -> Option<UnixMs> {
         Some(self.calm_of(time, |cell| self.hit.contains(cell))?.0)
     }
 
+    /// What the judges of the links must know of the ledger. A cell with no baseline cannot be calm before it may learn
+    /// one. So it may, as soon as the flood is over where it was.
+    pub(crate) fn alarm(&self, state: &RegionState, time: Time) -> Alarm {
+        let key = state.key_of(None).filter(|_| self.over_since(time).is_none());
+        key.map_or(Alarm::Closed, |key| Alarm::of(FloodKind::of(None, &state.open()[&key].profile.vectors)))
+    }
+
     /// When the flood was over, and until when every cell was calm, if that was long enough for an end.
-    pub(super) fn long_calm(&self, time: Time) -> Option<(UnixMs, UnixMs)> {
+    pub(crate) fn long_calm(&self, time: Time) -> Option<(UnixMs, UnixMs)> {
         let (since, until) =
             self.calm_of(time, |cell| !self.cached.contains(cell) || self.hit.contains(cell))?;
         Some((self.over_since(time).unwrap_or(since), until))
@@ -202,7 +211,7 @@ fn flood_of<'a>(cells: impl Iterator<Item = &'a Finding> + Clone) -> Option<Floo
 }
 
 /// A flood with no victim and no dates.
-pub(super) fn flood_from(evidence: &Evidence) -> Flood {
+pub(crate) fn flood_from(evidence: &Evidence) -> Flood {
     let vector = evidence.kind.map(|kind| match kind {
         FloodKind::Udp | FloodKind::Carpet => Vector::Udp,
         FloodKind::Syn => Vector::Syn,
@@ -223,4 +232,15 @@ pub(super) fn flood_from(evidence: &Evidence) -> Flood {
         since: UnixMs(0),
         seen: UnixMs(0),
     }
+}
+
+/// Each target of an alarm that format 1 left open becomes an attack, which its judges can then end.
+pub(crate) fn attacks_of_format_1(head: &Head, now: UnixMs) -> Vec<Begin> {
+    let evidence = Evidence::from(head.summary.clone());
+    let whole = Flood { since: head.epoch.start().min(now), ..flood_from(&evidence) };
+    let parts = evidence.targets.len().max(1) as u64;
+    let rate = Rate { pps: evidence.pps / parts, bps: evidence.bps / parts };
+    let part = |&target| Flood { victim: Some(target), basis: Basis::Cell, rate, ..whole.clone() };
+    let floods = evidence.targets.iter().map(part).chain(evidence.targets.is_empty().then(|| whole.clone()));
+    floods.map(|flood| Begin::of(&flood)).collect()
 }

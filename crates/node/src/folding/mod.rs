@@ -1,0 +1,124 @@
+//! A server's side of the runs: it takes batches, proposes folds, answers the owners, and gives each region's lease.
+//!
+//! Nothing here is agreed with other servers, apart from the log itself. Each proposes a fold of the batches that it has,
+//! and one that was made from a stale state loses its slot.
+
+mod handovers;
+mod link_runs;
+mod migration;
+mod pace;
+mod region;
+mod sizes;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use floodwatch_model::names::{RegionName, ServerName};
+use floodwatch_model::run::{Boot, Incarnation, JudgeId, Owner, OwnerClock};
+use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::topology::Topology;
+use floodwatch_model::wire::runs::encoded_len;
+use floodwatch_record::{Entry, State};
+use floodwatch_runs::Roster;
+
+use self::link_runs::LinkRuns;
+use self::pace::URGENT_BYTES;
+pub(crate) use self::region::FoldedRegion;
+pub(crate) use self::sizes::{RunSizes, SizeOfAttack};
+use crate::clock::Time;
+use crate::kept::{Kept, KeptFile};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Folding {
+    me: Incarnation,
+    clock: OwnerClock,
+    pub roster: Roster,
+    /// Those of the configuration, and those that have left it, whose attacks must still end.
+    pub regions: BTreeMap<RegionName, FoldedRegion>,
+    /// Since when a majority of the members has answered.
+    pub in_touch_since: Option<Mono>,
+}
+
+impl Folding {
+    pub(crate) fn new(
+        now: Now,
+        topology: Arc<Topology>,
+        server: &ServerName,
+        boot: Boot,
+        kept: Kept,
+    ) -> Self {
+        let me = Incarnation { owner: Owner::Judge(JudgeId::of(server)), boot };
+        let roster = Roster::new(topology.clone(), topology.revision());
+        let mut folding =
+            Self { me, clock: OwnerClock::new(now), roster, regions: BTreeMap::new(), in_touch_since: None };
+        for (name, file) in kept.outboxes {
+            let own = LinkRuns::new(me, folding.clock, now.mono, &file);
+            folding.regions.insert(name.clone(), FoldedRegion::new(name, own));
+        }
+        for (name, flood) in kept.floods {
+            let runs = migration::runs_of_kept(&folding.roster, &name, &flood);
+            folding.region(now.mono, &name).own.put_all(now.mono, runs);
+        }
+        for (name, peaks) in kept.peaks {
+            folding.region(now.mono, &name).takeover.keep_peaks(peaks);
+        }
+        folding
+    }
+
+    pub(crate) fn region(&mut self, now: Mono, name: &RegionName) -> &mut FoldedRegion {
+        let new = || FoldedRegion::new(name.clone(), LinkRuns::new(self.me, self.clock, now, &[]));
+        self.regions.entry(name.clone()).or_insert_with(new)
+    }
+
+    pub(crate) fn set_topology(&mut self, now: Mono, topology: Arc<Topology>) {
+        let next = self.roster.followed_by(topology.clone(), topology.revision());
+        let before = std::mem::replace(&mut self.roster, next);
+        let collectors = before.topology().collectors().iter();
+        let doubted: Vec<_> = collectors
+            .filter(|old| !self.roster.keeps_keys_of(old))
+            .map(|old| Owner::Collector(old.id))
+            .collect();
+        for name in topology.regions() {
+            self.region(now, name);
+        }
+        for (name, region) in &mut self.regions {
+            region.links.set_cells(topology.cells_of(name).map(|cell| cell.name.clone()));
+            region.inbox.forget(|owner| doubted.contains(&owner));
+        }
+    }
+
+    /// The folds that are due, the most urgent region first. Those that do not fit stay due for the next slot.
+    pub(crate) fn propose(&mut self, state: &State, time: Time, mut room_bytes: usize) -> Vec<Entry> {
+        let mut regions: Vec<_> = self.regions.values_mut().collect();
+        regions.sort_by_cached_key(|region| std::cmp::Reverse(region.precedence(state, time.mono)));
+        let mut entries = Vec::new();
+        for region in regions {
+            if room_bytes >= URGENT_BYTES
+                && let Some(fold) = region.propose(state, &self.roster, time, room_bytes)
+            {
+                room_bytes = room_bytes.saturating_sub(encoded_len(&fold));
+                entries.push(Entry::Folded(fold.into()));
+            }
+        }
+        entries
+    }
+
+    /// When a fold is next due, as of the last call of [`Self::propose`].
+    pub(crate) fn next_turn(&self, now: Mono) -> Option<Mono> {
+        self.regions.values().filter_map(|region| region.pace.next_turn()).filter(|&turn| turn > now).min()
+    }
+
+    /// The file of the judges' own outboxes, if it must be written.
+    pub(crate) fn take_file(&mut self, now: Mono) -> Option<Vec<u8>> {
+        // The old file has the only copy of its peaks, until the open attacks have become runs.
+        let is_due = self.regions.values().any(|region| region.own.outbox.is_write_due(now))
+            && !self.regions.values().any(|region| region.takeover.has_peaks());
+        is_due.then(|| {
+            let files = self
+                .regions
+                .iter_mut()
+                .map(|(name, region)| (name.clone(), region.own.outbox.whole_file(now)));
+            postcard::to_stdvec(&KeptFile::V5(files.collect())).expect("files are plain data")
+        })
+    }
+}

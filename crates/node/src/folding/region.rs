@@ -1,0 +1,215 @@
+//! What one server holds of one region, beside the ledger.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use floodwatch_model::names::RegionName;
+use floodwatch_model::run::{Batch, Handover, Incarnation, Receipt};
+use floodwatch_model::time::{Mono, UnixMs};
+use floodwatch_model::wire::runs::{News, ReceiptPage, RunsPage, page_of};
+use floodwatch_record::folded::{Fold, FoldState};
+use floodwatch_record::{RegionState, State};
+use floodwatch_runs::{Context, FoldTime, Inbox, Priority, Roster, fold, next_fold_at};
+
+use super::handovers::Handovers;
+use super::link_runs::LinkRuns;
+use super::migration::Takeover;
+use super::pace::Pace;
+use super::sizes::RunSizes;
+use crate::clock::Time;
+use crate::lease::Grounds;
+use crate::links::Links;
+
+/// So many pages of sizes are passed on in a tick, for the servers that do not hear the region's owners.
+const RELAYED_PAGES: usize = 4;
+
+#[derive(Clone, Debug)]
+pub(crate) struct FoldedRegion {
+    name: RegionName,
+    /// What the judges of all servers say about whole links.
+    pub links: Links,
+    pub own: LinkRuns,
+    pub sizes: RunSizes,
+    /// The pages of sizes to pass on, each with its stamp.
+    pub relayed: Vec<(UnixMs, RunsPage)>,
+    pub(super) inbox: Inbox,
+    pub(super) pace: Pace,
+    pub(super) takeover: Takeover,
+    handovers: Handovers,
+    /// The senders that are owed a receipt, and the handovers that go with it.
+    unanswered: BTreeMap<Incarnation, Vec<Handover>>,
+    /// Those that have sent this server a batch which the ledger does not hold yet.
+    awaiting: BTreeSet<Incarnation>,
+    /// When an owner last said that it sees a flood.
+    flooded_at: UnixMs,
+    /// Since when a flood has been known here that no verdict has.
+    owed_since: Option<Mono>,
+}
+
+impl FoldedRegion {
+    pub(super) fn new(name: RegionName, own: LinkRuns) -> Self {
+        Self {
+            name,
+            links: Links::default(),
+            own,
+            sizes: RunSizes::default(),
+            relayed: Vec::new(),
+            inbox: Inbox::default(),
+            pace: Pace::default(),
+            takeover: Takeover::default(),
+            handovers: Handovers::default(),
+            unanswered: BTreeMap::new(),
+            awaiting: BTreeSet::new(),
+            flooded_at: UnixMs(0),
+            owed_since: None,
+        }
+    }
+
+    /// Most of a campaign's batches only join the fold that is planned already.
+    pub(crate) fn hastens_proposal(&self, now: Mono, news: &News) -> bool {
+        let News::Batch(batch) = news else { return false };
+        !self.pace.is_planned() || self.pace.is_urgent(now, Some(Priority::highest_of(&batch.runs)))
+    }
+
+    /// `stamp` is when the owner sent it.
+    pub(crate) fn on_news(&mut self, state: &FoldState, time: Time, stamp: UnixMs, news: News) {
+        let sees_flood = match news {
+            News::Batch(batch) => {
+                let sees_flood = batch.runs.iter().any(|run| run.is_active());
+                if sees_flood && !state.marks(batch.id.sender).have_passed(batch.id) {
+                    self.owed_since.get_or_insert(time.mono);
+                }
+                self.inbox.add(time.mono, state, batch);
+                sees_flood
+            }
+            News::Sizes { sender, sizes } => {
+                let sees_flood = !sizes.is_empty();
+                self.sizes.add(time.mono, sender, sizes);
+                sees_flood
+            }
+        };
+        if sees_flood && time.is_known() {
+            self.flooded_at = self.flooded_at.max(stamp).min(time.earliest);
+        }
+    }
+
+    /// The page came straight from its owner.
+    pub(crate) fn on_heard(&mut self, stamp: UnixMs, page: &RunsPage) {
+        match page.news {
+            News::Batch(_) => {
+                self.unanswered.entry(page.sender()).or_default();
+                self.awaiting.insert(page.sender());
+            }
+            News::Sizes { .. } if self.relayed.len() < RELAYED_PAGES => {
+                self.relayed.push((stamp, page.clone()))
+            }
+            News::Sizes { .. } => {}
+        }
+    }
+
+    pub(crate) fn on_folded(&mut self, now: Mono, state: &FoldState, fold: &Fold) {
+        self.pace.on_applied(now, fold, state);
+        self.inbox.prune(now, state);
+        for (sender, _) in fold.senders.iter().filter(|(sender, _)| self.awaiting.contains(sender)) {
+            self.unanswered.entry(*sender).or_default();
+        }
+        self.awaiting.retain(|&sender| self.inbox.has_batches_of(sender));
+        self.note_owed(now, state);
+    }
+
+    fn note_owed(&mut self, now: Mono, state: &FoldState) {
+        let is_owed = state.waiting() > 0 || self.inbox.highest_priority(state).is_some();
+        self.owed_since = is_owed.then(|| self.owed_since.unwrap_or(now));
+    }
+
+    /// `is_confirmed` says that `state` is the newest.
+    pub(crate) fn tick(&mut self, state: &RegionState, roster: &Roster, time: Time, is_confirmed: bool) {
+        self.links.expire(time);
+        self.sizes.expire(time.mono);
+        self.own.tick(time.mono);
+        self.inbox.prune(time.mono, state.folds());
+        self.note_owed(time.mono, state.folds());
+        if state.key_of(None).is_none() {
+            self.links.forget_hits();
+        }
+        if !is_confirmed {
+            return;
+        }
+        if time.is_known()
+            && (self.takeover.has_peaks() || self.own.outbox.runs().all(|run| run.id.by == self.own.me))
+        {
+            let runs = self.takeover.take_runs(roster, &self.name, state, time.best);
+            self.own.put_all(time.mono, runs);
+        }
+        self.own.adopt(time.mono, state.folds());
+        self.unanswered.extend(self.handovers.take(time.mono, state.folds(), roster));
+    }
+
+    /// The batches of this server's own judges that are due.
+    pub(crate) fn take_own_batches(
+        &mut self,
+        state: &FoldState,
+        ledger: Option<u64>,
+        time: Time,
+    ) -> Vec<Batch> {
+        if let Some(ledger) = ledger {
+            self.own.outbox.on_receipt(time.mono, receipt(state, ledger, time, self.own.me));
+        }
+        // It watches no victims, so with no run it has nothing to say.
+        if self.own.outbox.runs().len() == 0 { Vec::new() } else { self.own.outbox.poll(time.mono) }
+    }
+
+    pub(crate) fn take_receipts(&mut self, state: &FoldState, ledger: u64, time: Time) -> Vec<ReceiptPage> {
+        let mut pages = Vec::new();
+        for (sender, mut handovers) in std::mem::take(&mut self.unanswered) {
+            loop {
+                let handovers_here = handovers.drain(..page_of(&handovers).len()).collect();
+                let receipt = receipt(state, ledger, time, sender);
+                pages.push(ReceiptPage { region: self.name.clone(), receipt, handovers: handovers_here });
+                if handovers.is_empty() {
+                    break;
+                }
+            }
+        }
+        pages
+    }
+
+    /// Of regions that compete for a slot, one with an urgent flood goes first, and then the one that has waited longest.
+    pub(super) fn precedence(&self, state: &State, now: Mono) -> (bool, Duration) {
+        let first = self.inbox.highest_priority(state.region(&self.name).folds());
+        (self.pace.is_urgent(now, first), self.pace.overdue(now))
+    }
+
+    pub(super) fn propose(
+        &mut self,
+        state: &State,
+        roster: &Roster,
+        time: Time,
+        most_bytes: usize,
+    ) -> Option<Fold> {
+        let folds = state.region(&self.name).folds();
+        let fold_time =
+            FoldTime { mono: time.mono, best: time.best, latest: time.is_known().then_some(time.latest) };
+        let mut context = Context::new(state, &self.name, roster, fold_time);
+        context.is_calm = self.links.has_cells() && self.links.calm_lease(time).is_ok();
+        let ready_at = next_fold_at(&context, &self.inbox).map(|at| time.mono + at.since(time.best));
+        context.room_bytes =
+            self.pace.room(time, ready_at, self.inbox.highest_priority(folds))?.min(most_bytes);
+        context.cells = self.links.evidence(time);
+        fold(&context, &self.inbox).inspect(|fold| self.pace.on_proposed(fold, folds))
+    }
+
+    pub(crate) fn grounds(&self, in_touch_since: Option<Mono>) -> Grounds<'_> {
+        Grounds {
+            links: &self.links,
+            flooded_at: self.flooded_at,
+            owed_since: self.owed_since,
+            in_touch_since,
+        }
+    }
+}
+
+fn receipt(state: &FoldState, ledger: u64, time: Time, to: Incarnation) -> Receipt {
+    let time = time.is_known().then_some(time.earliest);
+    Receipt { to, ledger, folds: state.position().number, marks: state.marks(to), time }
+}

@@ -1,0 +1,379 @@
+//! Nodes that fold, with the real log between them. Two collectors speak for the cell `e1`.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::ops::{Deref, DerefMut};
+
+use floodwatch_ledger::MemoryStore;
+use floodwatch_model::attack::{Attack, Rate, Vector};
+use floodwatch_model::ids::{CellId, GroupId};
+use floodwatch_model::keys::CollectorId;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::run::{
+    Boot, Curve, Handover, Incarnation, Owner, OwnerClock, Period, Run, RunIds, RunState, Size, SizeNow,
+    Witness,
+};
+use floodwatch_model::status::Status;
+use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::topology::Collector;
+use floodwatch_model::verdict::Ruling;
+use floodwatch_model::wire::runs::{News, RunsPage, page_of};
+use floodwatch_runs::Outbox;
+use ipnet::IpNet;
+
+use crate::cluster::{A, B, Cluster, START, ms, revised_with, story};
+use crate::judge::{east, net};
+
+struct Tracker {
+    me: Incarnation,
+    ids: RunIds,
+    outbox: Outbox,
+    /// The servers that it reaches.
+    servers: Vec<usize>,
+    handovers: Vec<Handover>,
+}
+
+struct Fleet {
+    cluster: Cluster,
+    trackers: [Tracker; 2],
+}
+
+impl Deref for Fleet {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+impl DerefMut for Fleet {
+    fn deref_mut(&mut self) -> &mut Cluster {
+        &mut self.cluster
+    }
+}
+
+fn size(pps: u64) -> Size {
+    Size { sure: Rate { pps, bps: 512 * pps }, reported: Rate { pps: 3 * pps, bps: 1536 * pps } }
+}
+
+fn host(number: u32) -> IpNet {
+    IpAddr::from(Ipv4Addr::from_bits(0x0a00_0000 + 7 * number)).into()
+}
+
+impl Fleet {
+    /// Its servers do not fold yet.
+    fn before_upgrade() -> Self {
+        let topology = revised_with(1, |parts| {
+            parts.cells[0].roster[0].exporter = Some(Ipv4Addr::LOCALHOST.into());
+            let address = |id| (Ipv4Addr::LOCALHOST, 6343 + id as u16).into();
+            let collector = |id| Collector {
+                id: CollectorId(id),
+                keys: vec![0],
+                address: address(id),
+                vantages: vec![VantageId(0)],
+            };
+            parts.collectors = vec![collector(0), collector(1)];
+        });
+        let trackers = [0, 1].map(|id| {
+            let me = Incarnation { owner: Owner::Collector(CollectorId(id)), boot: Boot(9) };
+            let outbox = Outbox::new(me, OwnerClock::new(Now { wall: START, mono: Mono::default() }));
+            Tracker { me, ids: RunIds::new(me), outbox, servers: vec![0, 1, 2], handovers: Vec::new() }
+        });
+        Self { cluster: Cluster::on(topology, &MemoryStore::default()).calmed(), trackers }
+    }
+
+    fn new() -> Self {
+        let mut fleet = Self::before_upgrade();
+        fleet.restart_all();
+        fleet.play(3000);
+        fleet
+    }
+
+    fn restart_all(&mut self) {
+        self.is_folding = true;
+        self.step = ms(5);
+        for server in 0..4 {
+            self.restart(server);
+        }
+    }
+
+    fn mono(&self) -> Mono {
+        Mono(self.time().since(START))
+    }
+
+    fn begin(&mut self, tracker: usize, victim: IpNet, pps: u64) -> Run {
+        let group = GroupId::Cell(CellId::first_named(&"e1".parse().unwrap()));
+        let run = Run {
+            vectors: Vector::Syn.into(),
+            sizes: Curve::flat(size(pps)),
+            routers: 1,
+            witnesses: vec![Witness { vantage: VantageId(0), pps, baseline_pps: 0 }],
+            baseline: Some(Rate::default()),
+            ..Run::new(self.trackers[tracker].ids.next_id(), group, Some(victim), self.time())
+        };
+        self.put(tracker, run.clone());
+        run
+    }
+
+    fn put(&mut self, tracker: usize, run: Run) {
+        let now = self.mono();
+        self.trackers[tracker].outbox.put(now, run);
+    }
+
+    fn last_two_seconds(&self) -> Period {
+        Period { from: self.time() - ms(2000), until: self.time() }
+    }
+
+    fn close(&mut self, tracker: usize, run: Run) {
+        let calm = self.last_two_seconds();
+        self.put(tracker, Run { last_seen_at: calm.from, state: RunState::Closed { calm }, ..run });
+    }
+
+    fn play(&mut self, millis: u64) {
+        for _ in 0..millis / 5 {
+            self.cluster.run(5);
+            self.exchange();
+        }
+    }
+
+    /// Each active run is at half its peak.
+    fn exchange(&mut self) {
+        let (mono, stamp) = (self.mono(), self.time());
+        for tracker in &mut self.trackers {
+            let active = tracker.outbox.runs().filter(|run| run.is_active());
+            let sizes = page_of(
+                active
+                    .map(|run| SizeNow { number: run.id.number, size: size(run.sizes.peak().sure.pps / 2) }),
+            );
+            let sizes = stamp.0.is_multiple_of(500).then_some(News::Sizes { sender: tracker.me, sizes });
+            for news in tracker.outbox.poll(mono).into_iter().map(News::Batch).chain(sizes) {
+                for &server in &tracker.servers {
+                    let now = self.cluster.now(server);
+                    self.cluster.hosts[server].node.on_runs(
+                        now,
+                        stamp,
+                        RunsPage { region: east(), news: news.clone() },
+                    );
+                }
+            }
+        }
+        self.settle();
+        for server in 0..4 {
+            let now = self.now(server);
+            for page in self.cluster.hosts[server].node.take_receipts(now) {
+                for tracker in &mut self.trackers {
+                    if tracker.me == page.receipt.to && tracker.servers.contains(&server) {
+                        tracker.outbox.on_receipt(mono, page.receipt);
+                        tracker.handovers.extend(page.handovers.clone());
+                    }
+                }
+            }
+        }
+    }
+
+    fn open(&self, server: usize) -> Vec<Attack> {
+        self.hosts[server].node.open_attacks(None).unwrap().newest(None, usize::MAX)
+    }
+
+    fn status(&self, server: usize) -> Status {
+        self.east_on(server).status
+    }
+
+    /// The tracker has heard calm for all that it was handed.
+    fn answer_handovers(&mut self, tracker: usize) {
+        for handover in std::mem::take(&mut self.trackers[tracker].handovers) {
+            let answer = handover.absent(self.trackers[tracker].ids.next_id(), self.last_two_seconds());
+            self.put(tracker, answer);
+        }
+    }
+}
+
+#[test]
+fn a_run_is_recorded_at_once_and_every_server_shows_its_size() {
+    let mut fleet = Fleet::new();
+    assert_eq!(fleet.status(3), Status::Clear);
+    let run = fleet.begin(0, net(A), 100_000);
+    fleet.exchange();
+    assert_eq!(fleet.story(), story(&["+A"]));
+    assert!(fleet.hosts[0].node.holds(&east(), fleet.trackers[0].outbox.calm_needs().unwrap()));
+
+    fleet.find(0, "e1", None);
+    fleet.play(10_000);
+    for server in 0..4 {
+        let attack = &fleet.open(server)[0];
+        assert_eq!(
+            (fleet.status(server), attack.pps, attack.entrance_rates[0].pps),
+            (Status::Attack, 50_000, 150_000)
+        );
+    }
+    fleet.find(0, "e1", Some(Ruling::Clear));
+    fleet.close(0, run);
+    fleet.play(200);
+    assert_eq!((fleet.story(), fleet.status(3)), (story(&["+A", "-A clear"]), Status::Clear));
+    assert_eq!(fleet.trackers[0].outbox.runs().len(), 0);
+}
+
+#[test]
+fn a_judge_with_no_vote_passes_its_batches_on() {
+    let mut fleet = Fleet::new();
+    fleet.trackers[0].servers = vec![3];
+    fleet.begin(0, net(A), 100_000);
+    fleet.exchange();
+    assert_eq!(fleet.story(), story(&["+A"]));
+    fleet.play(10_000);
+    assert_eq!(fleet.trackers[1].handovers, []);
+}
+
+#[test]
+fn floods_that_no_server_heard_are_recorded_afterwards_under_their_own_dates() {
+    let mut fleet = Fleet::new();
+    fleet.trackers[0].servers.clear();
+    let mut dates = Vec::new();
+    for _ in 0..3 {
+        dates.push((fleet.time(), fleet.time() + ms(1000)));
+        let run = fleet.begin(0, net(A), 100_000);
+        fleet.play(3000);
+        fleet.close(0, run);
+        fleet.play(100);
+    }
+    fleet.restart_all();
+    fleet.trackers[0].servers = vec![0, 1, 2];
+    while fleet.history().is_empty() {
+        assert_ne!(fleet.time(), dates[2].1 + ms(6000));
+        fleet.play(10);
+        assert!(fleet.status(0) != Status::Clear || !fleet.history().is_empty());
+    }
+    assert_eq!(fleet.story(), story(&["+A +A +A -A -A -A clear"]));
+    let verdict = &fleet.history()[0];
+    assert!(
+        verdict
+            .began
+            .iter()
+            .zip(&verdict.ended)
+            .map(|(began, ended)| (began.began_ms, ended.ended_ms))
+            .eq(dates)
+    );
+}
+
+#[test]
+fn a_flood_that_cannot_be_recorded_ends_the_clear_within_half_a_second() {
+    let mut fleet = Fleet::new();
+    fleet.are_disks_stuck = true;
+    fleet.begin(0, net(A), 100_000);
+    fleet.play(100);
+    assert_eq!(fleet.status(0), Status::Clear);
+    fleet.play(500);
+    assert_eq!(fleet.status(0), Status::Unknown);
+    fleet.free_disks();
+    fleet.play(600);
+    assert_eq!(fleet.status(0), Status::Attack);
+}
+
+#[test]
+fn a_large_new_flood_does_not_wait_for_a_campaign_even_of_its_own_collector() {
+    for tracker in [0, 1] {
+        let mut fleet = Fleet::new();
+        for number in 0..20_000 {
+            fleet.begin(0, host(number), 100_000 + u64::from(number));
+        }
+        fleet.play(210);
+        assert!((7500..15_000).contains(&fleet.open(0).len()), "{}", fleet.open(0).len());
+        fleet.begin(tracker, net(A), 10_000_000);
+        fleet.exchange();
+        assert!(fleet.open(0).iter().any(|attack| attack.victim == Some(net(A))));
+        fleet.play(400);
+        assert_eq!(fleet.open(0).len(), 20_001);
+        assert!(fleet.history().last().unwrap().epoch <= fleet.time().epoch());
+    }
+}
+
+#[test]
+fn a_server_that_alone_hears_an_owner_gets_its_turn_in_anothers_campaign() {
+    let mut fleet = Fleet::new();
+    (fleet.trackers[0].servers, fleet.trackers[1].servers) = (vec![0], vec![1]);
+    for number in 0..3000 {
+        fleet.begin(0, host(number), 100_000);
+        if number == 1500 {
+            fleet.begin(1, net(A), 1000);
+        }
+        if number % 50 == 0 {
+            fleet.play(10);
+        }
+    }
+    assert!(fleet.open(0).iter().any(|attack| attack.victim == Some(net(A))));
+}
+
+#[test]
+fn a_dead_collectors_attack_is_handed_to_its_twin() {
+    let mut fleet = Fleet::new();
+    fleet.begin(0, net(A), 100_000);
+    fleet.play(1000);
+    fleet.trackers[0].servers.clear();
+    fleet.play(7000);
+    assert_eq!(fleet.trackers[1].handovers[0].victim, Some(net(A)));
+    fleet.answer_handovers(1);
+    fleet.play(100);
+    assert_eq!(fleet.story(), story(&["+A", "-A clear"]));
+}
+
+#[test]
+fn a_flood_on_whole_links_is_its_judges_run_and_outlasts_their_restart() {
+    let mut fleet = Fleet::new();
+    fleet.find(0, "e1", Some(Ruling::Attack));
+    assert_eq!(fleet.story(), ["+links"]);
+    fleet.play(8000);
+    fleet.restart_all();
+    fleet.play(8000);
+    fleet.find(0, "e1", Some(Ruling::Clear));
+    let ended = fleet.time();
+    fleet.play(2200);
+    assert_eq!(fleet.story(), ["+links", "-links clear"]);
+    assert!(fleet.history()[1].ended[0].ended_ms.0.abs_diff(ended.0) <= 50);
+}
+
+#[test]
+fn a_flood_on_whole_links_with_no_quorum_is_kept_on_its_judges_disk() {
+    let mut fleet = Fleet::new();
+    fleet.cut_off(&[0, 1, 2, 3]);
+    fleet.play(2000);
+    let began = fleet.time();
+    fleet.find(0, "e1", Some(Ruling::Attack));
+    fleet.play(5000);
+    fleet.restart_all();
+    fleet.find(0, "e1", Some(Ruling::Clear));
+    fleet.cut_off(&[]);
+    fleet.play(6000);
+    assert_eq!(fleet.story(), ["+links -links clear"]);
+    assert_eq!(fleet.history()[0].began[0].began_ms, began);
+}
+
+#[test]
+fn an_upgrade_keeps_the_open_attacks_their_shown_peaks_and_the_kept_floods() {
+    let mut fleet = Fleet::before_upgrade();
+    let flood = |fleet: &mut Fleet, victim, pps| {
+        let mut flood = crate::judge::flood(net(victim), pps, fleet.time());
+        flood.entrances[0].vantage = VantageId(0);
+        fleet.hosts[0].judge.floods.insert(net(victim), flood);
+        fleet.run(2000);
+    };
+    flood(&mut fleet, A, 100_000);
+    flood(&mut fleet, A, 150_000);
+    fleet.cut_off(&[0, 1, 2, 3]);
+    fleet.run(2000);
+    let kept_began = fleet.time();
+    flood(&mut fleet, B, 70_000);
+    fleet.stop(0, B);
+    fleet.run(5000);
+    assert_eq!(fleet.story(), story(&["+A"]));
+
+    fleet.restart_all();
+    fleet.play(1000);
+    fleet.restart_all();
+    fleet.cut_off(&[]);
+    fleet.play(5000);
+    fleet.answer_handovers(0);
+    fleet.play(500);
+    assert_eq!(fleet.story(), story(&["+A", "~A", "+B -B", "-A clear"]));
+    let history = fleet.history();
+    assert_eq!((history[2].began[0].began_ms, history[2].ended[0].peak_pps), (kept_began, 70_000));
+    assert_eq!((history[3].ended[0].peak_pps, fleet.status(0)), (150_000, Status::Clear));
+}

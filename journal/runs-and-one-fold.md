@@ -1,0 +1,1 @@
+# Runs, an outbox and one fold
