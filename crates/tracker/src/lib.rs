@@ -1,5 +1,40 @@
-//! Names each flood in one cell's samples, and follows it to its end.
+//! Names each flood in one cell's samples, and follows it to its end. It does no I/O and reads no clock.
+//!
+//! A [`Tracker`] is given each router's samples and watermark, and reports runs. A sample's way:
+//!
+//! 1. `intake` dates, classifies and thins it, by its own router and prefix alone.
+//! 2. Its `shard` counts it for the narrowest `flood` that claims it, if one does. That is all for such a sample.
+//! 3. Otherwise it counts for its host and the blocks around that. A busy one becomes a `key`, with a log of its
+//!    recent samples and each router's baseline.
+//! 4. When a key rises, the rule in `onset` weighs its log. What passes begins a flood, and leaves the log.
+//! 5. What is still in the log once its time is complete is learned.
+//!
+//! Every decision is made without the f loudest routers, and every bound on memory or work is charged to the router
+//! that caused it. So f liars can begin no flood, hide none, widen no name and hold none open.
 
+mod calm;
+mod carpets;
+mod chance;
+mod classes;
+mod coverage;
+mod flood;
+mod group;
+mod intake;
+mod key;
+mod listings;
+mod onset;
 mod prefix;
+mod report;
+mod room;
+mod routers;
+mod sampling;
+mod shard;
+mod snapshot;
+mod time;
+mod tracker;
 
+pub use intake::Observation;
 pub use prefix::Prefix;
+pub use report::{Report, UnconfirmedFlood};
+pub use snapshot::{Snapshot, Unreadable};
+pub use tracker::{Roster, Settings, Statistics, Tracker};

@@ -70,6 +70,13 @@ impl Prefix {
         other.length >= self.length && self.has(other.first())
     }
 
+    /// The /16 in which it begins, or in IPv6 the /32.
+    #[inline]
+    pub fn widest_block(self) -> Self {
+        let [.., length] = if self.is_v4() { V4_BLOCKS } else { V6_BLOCKS };
+        Self::new(self.first(), length)
+    }
+
     /// The blocks that are wider than it and contain it, narrowest first. None is wider than `listed_length`, the
     /// length of its longest listed prefix.
     #[inline]

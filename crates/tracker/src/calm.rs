@@ -1,0 +1,40 @@
+//! When a tracker cannot vouch for calm, although it has named no flood.
+
+use std::collections::VecDeque;
+
+use crate::time::{LONG_AGO, Ms};
+
+/// For how long calm waits for a suspect rise to be named. The lease in hand outlasts it, so no status blinks.
+const SUSPICION_MS: Ms = 500;
+
+pub struct Doubts {
+    /// Until then there may be a flood of any age that the tracker cannot tell yet.
+    blind_until: Ms,
+    /// When rises became suspect, oldest first.
+    suspicions: VecDeque<Ms>,
+}
+
+impl Default for Doubts {
+    fn default() -> Self {
+        Self { blind_until: LONG_AGO, suspicions: VecDeque::new() }
+    }
+}
+
+impl Doubts {
+    pub fn be_blind_until(&mut self, time: Ms) {
+        self.blind_until = self.blind_until.max(time);
+    }
+
+    /// A large flood lacks only more samples to be named.
+    pub fn suspect(&mut self, now: Ms) {
+        while self.suspicions.pop_front_if(|since| now >= *since + SUSPICION_MS).is_some() {}
+        if self.suspicions.back() != Some(&now) {
+            self.suspicions.push_back(now);
+        }
+    }
+
+    pub fn calm_until(&self, now: Ms) -> Option<Ms> {
+        let suspect_since = self.suspicions.iter().find(|&since| now < since + SUSPICION_MS);
+        (now >= self.blind_until).then(|| suspect_since.copied().unwrap_or(now))
+    }
+}

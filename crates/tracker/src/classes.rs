@@ -1,0 +1,60 @@
+//! A set of classes of packet in one word.
+
+use std::ops::{BitAnd, BitOr, BitOrAssign};
+
+use floodwatch_model::claim::{CLASSES, Class};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClassSet(u32);
+
+impl ClassSet {
+    pub const ALL: Self = Self((1 << CLASSES) - 1);
+
+    #[inline]
+    pub fn has(self, class: Class) -> bool {
+        self.0 >> class as u32 & 1 == 1
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = Class> + Clone {
+        Class::ALL.into_iter().filter(move |&class| self.has(class))
+    }
+}
+
+impl From<Class> for ClassSet {
+    #[inline]
+    fn from(class: Class) -> Self {
+        Self(1 << class as u32)
+    }
+}
+
+impl FromIterator<Class> for ClassSet {
+    fn from_iter<I: IntoIterator<Item = Class>>(classes: I) -> Self {
+        classes.into_iter().fold(Self::default(), |set, class| set | class.into())
+    }
+}
+
+impl BitOr for ClassSet {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+impl BitOrAssign for ClassSet {
+    fn bitor_assign(&mut self, other: Self) {
+        self.0 |= other.0;
+    }
+}
+
+impl BitAnd for ClassSet {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+}

@@ -1,0 +1,106 @@
+//! How much of one router's recent past was heard. `flow` says so stretch by stretch, and this remembers it.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use crate::time::{LATEST_MS, LONG_AGO, Ms};
+
+/// Gaps are remembered for as long as any test looks back.
+const REMEMBERED_MS: Ms = 2 * LATEST_MS;
+/// Shorter gaps are merged with the next, so that a router cannot make the list grow beyond a thousand.
+const SHORTEST_GAP_MS: Ms = 250;
+
+/// A stretch in which some of the router's traffic is not accounted for.
+struct Gap {
+    span: Range<Ms>,
+    missed_ms: f32,
+}
+
+impl Gap {
+    fn missed_share(&self) -> f32 {
+        self.missed_ms / (self.span.end - self.span.start) as f32
+    }
+}
+
+pub struct CoverageHistory {
+    /// From the first stretch to the watermark.
+    known: Range<Ms>,
+    /// Oldest first.
+    gaps: VecDeque<Gap>,
+}
+
+impl Default for CoverageHistory {
+    fn default() -> Self {
+        Self { known: LONG_AGO..LONG_AGO, gaps: VecDeque::new() }
+    }
+}
+
+impl CoverageHistory {
+    /// Moves the watermark to the end of `stretch`. Any time that was skipped was not heard.
+    pub fn record(&mut self, stretch: Range<Ms>, share: f32) {
+        if self.known.end == LONG_AGO {
+            self.known = stretch.start..stretch.start;
+        }
+        self.advance(stretch.start, 0.0);
+        self.advance(stretch.end, share);
+        while self.gaps.pop_front_if(|gap| gap.span.end < stretch.end - REMEMBERED_MS).is_some() {}
+    }
+
+    fn advance(&mut self, until: Ms, share: f32) {
+        let from = self.known.end;
+        self.known.end = from.max(until);
+        if until <= from || share >= 1.0 {
+            return;
+        }
+        let missed_ms = (until - from) as f32 * (1.0 - share.max(0.0));
+        match self.gaps.back_mut() {
+            Some(last) if until <= last.span.start + SHORTEST_GAP_MS => {
+                last.span.end = until;
+                last.missed_ms += missed_ms;
+            }
+            _ => self.gaps.push_back(Gap { span: from..until, missed_ms }),
+        }
+    }
+
+    /// The watermark: no more samples are expected from before this.
+    pub fn complete_until(&self) -> Ms {
+        self.known.end
+    }
+
+    /// For how much of `span` the samples account. Time after the watermark counts for nothing.
+    pub fn heard_ms(&self, span: Range<Ms>) -> Ms {
+        let (from, until) = (span.start.max(self.known.start), span.end.min(self.known.end));
+        if until <= from {
+            return 0;
+        }
+        let missed =
+            |gap: &Gap| (gap.span.end.min(until) - gap.span.start.max(from)) as f32 * gap.missed_share();
+        let missed_ms: f32 = self.gaps_after(from).take_while(|gap| gap.span.start < until).map(missed).sum();
+        (until - from - missed_ms.round() as Ms).max(0)
+    }
+
+    /// Whether a sample of that time lies in time that was counted as heard. One from a backlog may not.
+    pub fn was_heard_at(&self, at: Ms) -> bool {
+        let is_silence = |gap: &Gap| gap.span.start < at && gap.missed_share() >= 1.0;
+        self.known.start < at
+            && at <= self.known.end
+            && !self.gaps_after(at - 1).next().is_some_and(is_silence)
+    }
+
+    fn gaps_after(&self, time: Ms) -> impl Iterator<Item = &Gap> {
+        self.gaps.range(self.gaps.partition_point(|gap| gap.span.end <= time)..)
+    }
+}
+
+#[test]
+fn losses_silences_and_skipped_time_are_not_heard() {
+    let mut history = CoverageHistory::default();
+    for (stretch, share) in [(1000..2000, 1.0), (2000..3000, 0.25), (3000..4000, 0.0), (5000..6000, 1.0)] {
+        history.record(stretch, share);
+    }
+    assert_eq!([0..9000, 1500..2400, 3000..5000].map(|span| history.heard_ms(span)), [2250, 600, 0]);
+    assert_eq!(
+        [500, 2500, 4500, 6000, 6001].map(|at| history.was_heard_at(at)),
+        [false, true, false, true, false]
+    );
+}

@@ -1,0 +1,152 @@
+//! A track's account of its flood: the run, and what has been reported of it. Only changes are reported.
+
+use floodwatch_model::run::{MAX_WITNESSES, Period, Run, RunState, Size, SizeNow};
+use floodwatch_model::time::UnixMs;
+
+use super::Scope;
+use super::sizes::{Measurement, Sizer};
+use super::tallies::Tallies;
+use super::track::Progress;
+use super::witnesses::{GRACE_MS, Witnesses};
+use crate::report::{Report, Reporter};
+use crate::time::Ms;
+
+/// By how many deviations of sampling a size is lowered before it can be a peak. The rule's window was the lucky
+/// one, and an open stretch is looked at again and again.
+const ONSET_DEVIATIONS: f32 = 3.0;
+const OPEN_DEVIATIONS: f32 = 2.0;
+const CLOSED_DEVIATIONS: f32 = 1.0;
+/// An open stretch is the size now once it has this many samples.
+const SHOWN_SAMPLES: f32 = 48.0;
+/// A peak is reported when it has grown by this many per cent, and exactly when the run closes.
+const REPORTED_GROWTH: u64 = 5;
+
+pub struct Account {
+    run: Run,
+    pub first_seen: Ms,
+    pub size_now: Size,
+    /// It keeps up with the group's watermark.
+    sizer: Sizer,
+    /// It waits for the slowest router too, and can only raise the peak.
+    late_sizer: Sizer,
+    /// The whole flood so far, until a first stretch has been closed.
+    unclosed: Option<Measurement>,
+    /// The peak and the last change of size that were last reported. None before the first report.
+    reported: Option<(Size, Option<UnixMs>)>,
+}
+
+impl Account {
+    pub fn open(scope: &Scope, first: Measurement, reporter: &mut Reporter) -> Self {
+        let kind = &scope.facts.kind;
+        let (id, group) = (reporter.ids.next_id(), scope.group.id(reporter.cell));
+        let mut run = Run::new(id, group, Some(kind.selector.victim.into()), reporter.date(first.from));
+        run.confirmed_at = reporter.date(scope.now);
+        run.vectors = kind.vectors;
+        run.source_ports.clone_from(&kind.source_ports);
+        let (size_now, sizer) = (first.lower_bound(ONSET_DEVIATIONS), Sizer::starting_at(first.from));
+        run.sizes.record(run.first_seen_at, size_now);
+        let unclosed = Some(Measurement { size: size_now, ..first });
+        Self { run, first_seen: first.from, size_now, sizer, late_sizer: sizer, unclosed, reported: None }
+    }
+
+    /// The flood has been seen up to `until`, which the group's watermark has passed.
+    pub fn measure(&mut self, scope: &Scope, tallies: &Tallies, until: Ms) {
+        let Some(measured) = self.sizer.measure(scope, tallies, until) else { return };
+        if measured.is_closed || measured.samples >= SHOWN_SAMPLES || self.unclosed.is_some() {
+            self.size_now = measured.size;
+        }
+        if measured.is_closed {
+            self.run.sizes.record(self.date(measured.from), measured.lower_bound(CLOSED_DEVIATIONS));
+            self.unclosed = None;
+        } else {
+            self.raise_peak(measured.from, measured.lower_bound(OPEN_DEVIATIONS));
+            self.unclosed = self.unclosed.and(Some(measured));
+        }
+    }
+
+    /// Adds what the routers that the watermark leaves out have shown. Returns from when it still needs the tallies.
+    pub fn measure_late_routers(&mut self, scope: &Scope, tallies: &Tallies, last_seen: Ms) -> Ms {
+        let complete_until = scope.routers.all_complete_until;
+        if complete_until + 2 * GRACE_MS >= scope.now {
+            self.late_sizer = self.sizer;
+        } else if let Some(measured) = self.late_sizer.measure(scope, tallies, last_seen.min(complete_until))
+        {
+            self.raise_peak(measured.from, measured.lower_bound(OPEN_DEVIATIONS));
+        }
+        self.sizer.from.min(self.late_sizer.from).min(last_seen)
+    }
+
+    fn raise_peak(&mut self, from: Ms, size: Size) {
+        if size.exceeds(self.run.sizes.peak(), 0) {
+            self.run.sizes.record(self.date(from), size);
+        }
+    }
+
+    fn date(&self, time: Ms) -> UnixMs {
+        UnixMs(self.run.first_seen_at.0.saturating_add_signed(time - self.first_seen))
+    }
+
+    pub fn report_changes(
+        &mut self,
+        scope: &Scope,
+        progress: Progress,
+        witnesses: &Witnesses,
+        reporter: &mut Reporter,
+    ) {
+        let (peak, last_change) = (self.run.sizes.peak(), self.run.sizes.changes().next_back());
+        let is_sized_alike = self
+            .reported
+            .is_some_and(|before| !peak.exceeds(before.0, REPORTED_GROWTH) && before.1 == last_change);
+        let baseline =
+            scope.facts.baseline.for_run.filter(|_| progress.last_seen >= scope.facts.baseline.holds_from);
+        let has_changed = !is_sized_alike
+            || self.run.baseline != baseline
+            || self.run.judged_under != reporter.versions
+            || progress.end_delay_ms > self.run.end_delay_ms.into()
+            || self.has_other_witnesses(scope, witnesses);
+        if has_changed {
+            self.reported = Some((peak, last_change));
+            self.run.baseline = baseline;
+            self.run.judged_under = reporter.versions;
+            self.run.witnesses = witnesses.for_run(scope);
+            self.run.routers = witnesses.count as u32;
+            self.run.is_slow = witnesses.are_all_slow(scope);
+            self.report(progress, reporter);
+        }
+        (reporter.emit)(Report::Size(SizeNow { number: self.run.id.number, size: self.size_now }));
+    }
+
+    /// A flood through more routers than a run lists shows other ones every second, and any of them would do.
+    fn has_other_witnesses(&self, scope: &Scope, witnesses: &Witnesses) -> bool {
+        let is_listed = |vantage| self.run.witnesses.iter().any(|listed| listed.vantage == vantage);
+        match witnesses.count {
+            ..=MAX_WITNESSES => {
+                4 * witnesses.vantages(scope).filter(|&it| !is_listed(it)).count() >= witnesses.count.max(1)
+            }
+            count => 4 * count > 5 * self.run.routers as usize,
+        }
+    }
+
+    pub fn report_unheard(&mut self, progress: Progress, reporter: &mut Reporter) {
+        self.run.state = RunState::Unheard;
+        self.report(progress, reporter);
+    }
+
+    pub fn close(mut self, progress: Progress, calm: Period, reporter: &mut Reporter) {
+        // A short flood has only this one figure, so nothing has been picked for its luck.
+        if let Some(whole) = self.unclosed {
+            self.raise_peak(whole.from, whole.size);
+        }
+        self.run.state = RunState::Closed { calm };
+        self.report(progress, reporter);
+    }
+
+    fn report(&mut self, progress: Progress, reporter: &mut Reporter) {
+        self.run.last_seen_at = self.date(progress.last_seen);
+        // With some room, so that each wobble of the watermark is not a change.
+        if progress.end_delay_ms > self.run.end_delay_ms.into() {
+            self.run.end_delay_ms = (progress.end_delay_ms + progress.end_delay_ms / 4) as u32;
+        }
+        (reporter.emit)(Report::Run(self.run.clone()));
+    }
+}

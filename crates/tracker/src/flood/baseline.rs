@@ -1,0 +1,103 @@
+//! What a flood's victim had of its kind of traffic before it. A flood keeps this for as long as it lasts.
+
+use floodwatch_model::attack::Rate;
+use floodwatch_model::run::Handover;
+use floodwatch_rule::trim::{honest_most, trimmed};
+
+use super::selector::{Mark, Selector};
+use crate::group::Group;
+use crate::key::Key;
+use crate::routers::{RouterIndex, Routers};
+use crate::time::{LONG_AGO, Ms};
+
+#[derive(Clone, Copy, Debug)]
+pub struct RouterBaseline {
+    pub router: RouterIndex,
+    pub pps: f32,
+}
+
+#[derive(Clone, Debug)]
+pub struct Baseline {
+    /// Sorted by router.
+    pub rows: Vec<RouterBaseline>,
+    /// What belongs to no router, and so counts for any group,
+    pub prior_pps: f32,
+    /// and what counts only for the cell.
+    pub pool_pps: f32,
+    /// What one sample of those two stands for.
+    pub shared_weight: f32,
+    /// The figure that a run gives to the next owner. None while the tracker is cold.
+    pub for_run: Option<Rate>,
+    /// The flood has been held against this baseline since then.
+    pub holds_from: Ms,
+}
+
+impl Baseline {
+    /// `weight` is what a typical router's sample of the flood stands for.
+    pub fn none(weight: f32) -> Self {
+        Self {
+            rows: Vec::new(),
+            prior_pps: 0.0,
+            pool_pps: 0.0,
+            shared_weight: weight,
+            for_run: None,
+            holds_from: LONG_AGO,
+        }
+    }
+
+    /// It goes by the recent mean, less any slow ramp. The week's peak decides only whether a flood begins.
+    pub fn of(key: &Key, selector: &Selector, routers: &Routers, weight: f32) -> Self {
+        let share = |class| match selector.mark {
+            _ if !selector.classes.has(class) => 0.0,
+            Mark::Length(length) => key.share_of_length(class, length, 0.0, routers),
+            _ => 1.0,
+        };
+        let mut baseline = Self::none(weight);
+        for own in key.baselines.rows.chunk_by(|one, next| one.router == next.router) {
+            let pps: f32 =
+                own.iter().map(|row| share(row.class) * row.level.recent.min(row.baseline_pps)).sum();
+            baseline.rows.extend((pps > 0.0).then_some(RouterBaseline { router: own[0].router, pps }));
+        }
+        for class in selector.classes.iter() {
+            let shared = &key.baselines.shared[class as usize];
+            let weight = key.policy().thinned(class, routers.typical_weight) * routers.refinement;
+            baseline.prior_pps += shared.prior * weight;
+            baseline.pool_pps += share(class) * shared.pool.recent.min(shared.pool_baseline) * weight;
+        }
+        baseline
+    }
+
+    /// None if the former owner was cold.
+    pub fn handed_over(now: Ms, handover: &Handover, routers: &Routers, weight: f32) -> Option<Self> {
+        let whole = handover.baseline?;
+        let row = |witness: &floodwatch_model::run::Witness| {
+            let router = routers.index_of(witness.vantage).filter(|_| witness.baseline_pps > 0)?;
+            Some(RouterBaseline { router, pps: witness.baseline_pps as f32 })
+        };
+        let mut rows: Vec<_> = handover.witnesses.iter().filter_map(row).collect();
+        rows.sort_unstable_by_key(|row| row.router);
+        rows.dedup_by_key(|row| row.router);
+        let prior_pps = (whole.pps as f32 - rows.iter().map(|row| row.pps).sum::<f32>()).max(0.0);
+        Some(Self { rows, prior_pps, for_run: Some(whole), holds_from: now, ..Self::none(weight) })
+    }
+
+    pub fn pps_of(&self, router: RouterIndex) -> f32 {
+        self.rows.binary_search_by_key(&router, |row| row.router).map_or(0.0, |place| self.rows[place].pps)
+    }
+
+    pub fn shared_pps(&self, group: &Group) -> f32 {
+        self.prior_pps + if group.is_guard() { 0.0 } else { self.pool_pps }
+    }
+
+    /// The whole cell's, with no router counted as more than the largest that cannot be a liar.
+    pub fn sure_pps(&self, liars: usize) -> f32 {
+        let most =
+            honest_most(self.rows.iter().map(|row| row.pps.to_bits()), liars).map_or(0.0, f32::from_bits);
+        self.trimmed_pps(liars) + liars as f32 * most
+    }
+
+    /// The whole cell's, without the routers that have the most.
+    pub fn trimmed_pps(&self, loudest: usize) -> f32 {
+        trimmed(self.rows.iter().map(|row| row.pps), loudest) + self.shared_pps(&Group::Cell)
+    }
+}

@@ -1,0 +1,335 @@
+//! A flood that has been named: one victim and vector, with a [`track`] for each of the victim's groups.
+//!
+//! From its beginning on, a flood takes the samples that its [`selector`] picks, and no log sees them. Each costs one
+//! [`tallies`] entry. About once a second the tracks take in the time that has become complete: the test of
+//! [`ending`] decides whether the flood is still there, [`sizes`] measures it, and the [`account`] reports what has changed.
+
+mod account;
+pub mod baseline;
+pub mod ending;
+pub mod selector;
+mod sizes;
+mod stretch;
+mod tallies;
+mod track;
+mod witnesses;
+
+use floodwatch_model::attack::{Rate, Vector};
+use floodwatch_model::claim::{Class, Shape, Size};
+use floodwatch_model::groups::Limits;
+use floodwatch_model::run::{self, Handover};
+use floodwatch_rule::{sieve, tiers};
+
+use self::baseline::Baseline;
+use self::ending::Thresholds;
+use self::selector::Selector;
+use self::stretch::{Stretch, Trimmed};
+use self::track::Track;
+use self::witnesses::Witness;
+use crate::group::Group;
+use crate::intake::Entry;
+use crate::key::Key;
+use crate::listings::Terms;
+use crate::onset::finding::{Finding, Kind};
+use crate::prefix::Prefix;
+use crate::report::Reporter;
+use crate::routers::{RouterIndex, Routers};
+use crate::sampling::{Breadth, SamplingPolicy};
+use crate::time::{LONG_AGO, Ms};
+
+/// A flood's place in its shard.
+pub type FloodId = usize;
+
+/// How often a steady flood is looked at, and one that is young or fading.
+const STEADY_MS: Ms = 1000;
+const KEEN_MS: Ms = 250;
+/// A flood goes on while it has this share of a limit that keeps services out, or of the default floor.
+const LASTING_SHARE: f32 = 0.75;
+const LASTING_SHARE_OF_FLOOR: f32 = 0.5;
+/// A flood begins at three times its baseline.
+const RISE: f32 = 3.0;
+
+/// What all of a flood's tracks share.
+pub struct Facts {
+    pub kind: Kind,
+    shape: Shape,
+    pub baseline: Baseline,
+    thresholds: Thresholds,
+    /// The mean length of its packets, in bits.
+    packet_bits: f32,
+    policy: SamplingPolicy,
+    /// One for each track.
+    groups: Vec<Group>,
+    /// The guards' routers that carry the victim's usual traffic.
+    carriers: Vec<RouterIndex>,
+}
+
+/// What one track is lent while it works.
+struct Scope<'a> {
+    now: Ms,
+    routers: &'a Routers,
+    facts: &'a Facts,
+    group: &'a Group,
+    liars: usize,
+}
+
+impl<'a> Scope<'a> {
+    fn new(now: Ms, routers: &'a Routers, facts: &'a Facts, track: usize) -> Self {
+        let group = &facts.groups[track];
+        Self { now, routers, facts, group, liars: group.liars(routers) }
+    }
+
+    /// What one of the router's samples of this flood stands for.
+    fn weight_of(&self, router: RouterIndex) -> f32 {
+        self.facts.policy.thinned(sieve::classes(self.facts.shape)[0], self.routers[router].weight)
+    }
+}
+
+/// The evidence on which a run begins, without the loudest routers.
+struct Onset {
+    seen_at: Ms,
+    pps: f32,
+    samples: f32,
+    weight: f32,
+    entrances: Vec<(RouterIndex, Size)>,
+}
+
+impl Onset {
+    fn of(stretch: &Stretch, trimmed: Trimmed, seen_at: Ms) -> Self {
+        let (pps, samples) = (trimmed.excess_pps, trimmed.excess_samples);
+        Self { seen_at, pps, samples, weight: stretch.median_weight(), entrances: stretch.entrances() }
+    }
+}
+
+pub struct Flood {
+    pub facts: Facts,
+    /// The key that holds its claim.
+    pub key: Prefix,
+    /// Whether that key had no baselines when the flood began to take its samples.
+    is_key_cold: bool,
+    tracks: Vec<Track>,
+}
+
+impl Flood {
+    /// A flood with only quiet tracks.
+    pub fn new(
+        kind: Kind,
+        shape: Shape,
+        packet_bits: f32,
+        key: &Key,
+        terms: &Terms,
+        routers: &Routers,
+    ) -> Self {
+        // Tracks get the samples that are kept for hosts.
+        let policy = SamplingPolicy { breadth: Breadth::Host, ..key.policy() };
+        let weight = policy.thinned(sieve::classes(shape)[0], routers.typical_weight);
+        let baseline = Baseline::none(weight);
+        let thresholds = Thresholds { begins_pps: f32::INFINITY, lasts_pps: f32::INFINITY };
+        let (groups, carriers) = (terms.groups.clone(), Vec::new());
+        let facts = Facts { kind, shape, baseline, thresholds, packet_bits, policy, groups, carriers };
+        let mut flood = Self {
+            facts,
+            key: key.prefix,
+            is_key_cold: true,
+            tracks: terms.groups.iter().map(|_| Track::quiet()).collect(),
+        };
+        flood.take_baseline(LONG_AGO, key, &terms.limits, routers);
+        flood
+    }
+
+    /// A cold flood takes its key's baselines, which count for its runs once it has been seen against them.
+    pub fn take_baseline(&mut self, now: Ms, key: &Key, limits: &Limits, routers: &Routers) {
+        if !self.is_cold() {
+            return;
+        }
+        let Facts { kind, baseline, packet_bits, .. } = &mut self.facts;
+        *baseline = Baseline {
+            holds_from: now,
+            ..Baseline::of(key, &kind.selector, routers, baseline.shared_weight)
+        };
+        self.is_key_cold = !key.is_warm(routers);
+        if !self.is_key_cold {
+            let widest = Selector::of_vectors(kind.selector.victim, kind.vectors, &kind.source_ports);
+            let pps = Baseline::of(key, &widest, routers, baseline.shared_weight).sure_pps(routers.liars());
+            baseline.for_run = Some(Rate { pps: pps as u64, bps: (pps * *packet_bits) as u64 });
+        }
+        self.set_limits(limits, routers);
+    }
+
+    /// Whether it may have kept a service from ever being learned.
+    pub fn hid_usual_traffic(&self) -> bool {
+        self.is_key_cold
+    }
+
+    /// A flood that listens for all that a run of those vectors can consist of.
+    pub fn like(handover: &Handover, victim: Prefix, key: &Key, terms: &Terms, routers: &Routers) -> Self {
+        let Handover { vectors, peak, .. } = *handover;
+        let selector = Selector::of_vectors(victim, vectors, &handover.source_ports);
+        let shape = match vectors.contains(Vector::Volume) {
+            true if victim.is_host() && terms.listed.has_ceiling() => Shape::Volume,
+            true => Shape::Only(Class::Download),
+            // Which shape it had is not known, so it is taken to need only the floor.
+            false => Shape::Only(
+                selector.classes.iter().find(|&it| !tiers::is_service(Shape::Only(it))).unwrap_or(Class::Udp),
+            ),
+        };
+        let kind = Kind { selector, vectors, source_ports: handover.source_ports.clone() };
+        Self::new(kind, shape, peak.sure.bps as f32 / peak.sure.pps.max(1) as f32, key, terms, routers)
+    }
+
+    pub fn victim(&self) -> Prefix {
+        self.facts.kind.selector.victim
+    }
+
+    pub fn is_cold(&self) -> bool {
+        self.facts.baseline.for_run.is_none()
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.tracks.iter().all(Track::is_quiet)
+    }
+
+    pub fn last_seen(&self) -> Ms {
+        self.tracks.iter().map(|track| track.last_seen).max().unwrap_or(LONG_AGO)
+    }
+
+    pub fn set_carriers(&mut self, carriers: Vec<RouterIndex>) {
+        self.facts.carriers = carriers;
+    }
+
+    fn set_limits(&mut self, limits: &Limits, routers: &Routers) {
+        let (victim, is_cold, facts) = (self.victim().into(), self.is_cold(), &mut self.facts);
+        let in_pps = |limit: Size| limit.pps.min(limit.bps / facts.packet_bits);
+        let limit_pps = in_pps(tiers::limit(facts.shape, victim, limits));
+        let keeps_services_out =
+            tiers::is_service(facts.shape) || limits.floor_pps.or(limits.floor_bps).is_some();
+        let lasts_pps = limit_pps * if keeps_services_out { LASTING_SHARE } else { LASTING_SHARE_OF_FLOOR };
+        // With no baseline, what is left after the flood may be a service as large as the rule presumed.
+        let presumed_pps = Some(in_pps(tiers::presumed(facts.shape, victim, limits)) / RISE);
+        let presumed_pps =
+            presumed_pps.filter(|pps| is_cold && pps.is_finite() && facts.baseline.holds_from == LONG_AGO);
+        let baseline_pps = facts.baseline.trimmed_pps(routers.liars()).max(presumed_pps.unwrap_or(0.0));
+        facts.thresholds = match facts.shape {
+            // An operator's ceiling is on all traffic. If the usual traffic comes near it, that is the flood.
+            Shape::Volume if facts.baseline.sure_pps(routers.liars()) >= lasts_pps => {
+                facts.baseline = Baseline {
+                    for_run: facts.baseline.for_run,
+                    ..Baseline::none(facts.baseline.shared_weight)
+                };
+                Thresholds { begins_pps: limit_pps, lasts_pps }
+            }
+            Shape::Volume => {
+                Thresholds { begins_pps: limit_pps - baseline_pps, lasts_pps: lasts_pps - baseline_pps }
+            }
+            _ => Thresholds {
+                begins_pps: limit_pps.max((RISE - 1.0) * baseline_pps),
+                lasts_pps: lasts_pps.max((LASTING_SHARE * RISE - 1.0) * baseline_pps),
+            },
+        };
+    }
+
+    /// Takes the victim's new terms.
+    pub fn revise(&mut self, now: Ms, terms: &Terms, routers: &Routers, reporter: &mut Reporter) {
+        let groups = &terms.groups;
+        for place in (0..self.tracks.len()).rev() {
+            if !groups.contains(&self.facts.groups[place]) {
+                self.tracks.remove(place).abandon(&Scope::new(now, routers, &self.facts, place), reporter);
+                self.facts.groups.remove(place);
+            }
+        }
+        for group in groups {
+            if !self.facts.groups.contains(group) {
+                self.facts.groups.push(group.clone());
+                self.tracks.push(Track::quiet());
+            }
+        }
+        self.set_limits(&terms.limits, routers);
+    }
+
+    #[inline]
+    pub fn count(&mut self, entry: &Entry, routers: &Routers) {
+        for (track, group) in self.tracks.iter_mut().zip(&self.facts.groups) {
+            if group.counts(&routers[entry.router]) {
+                track.tallies.push(entry.into());
+            }
+        }
+    }
+
+    /// Begins the track of the group that found it. The samples that it was found in must have been counted.
+    pub fn begin(&mut self, now: Ms, finding: Finding, routers: &Routers, reporter: &mut Reporter) {
+        let Finding { group, age_ms, rate, samples, weight, entrances, .. } = finding;
+        let Some(place) = self.facts.groups.iter().position(|own| *own == group) else { return };
+        let onset = Onset { seen_at: now - age_ms, pps: rate.pps, samples, weight, entrances };
+        self.tracks[place].begin(&Scope::new(now, routers, &self.facts, place), onset, reporter);
+    }
+
+    /// A group with no track of its own listens to the handover's witnesses, and a cold flood takes its baseline.
+    pub fn adopt(&mut self, now: Ms, group: &Group, handover: &Handover, limits: &Limits, routers: &Routers) {
+        if self.is_cold() {
+            let baseline = &mut self.facts.baseline;
+            if let Some(known) = Baseline::handed_over(now, handover, routers, baseline.shared_weight) {
+                *baseline = known;
+            } else if self.tracks.iter().all(Track::is_quiet) {
+                baseline.holds_from = now;
+            }
+            self.set_limits(limits, routers);
+        }
+        let place = self.facts.groups.iter().position(|own| own == group);
+        if let Some(place) = place.filter(|&place| self.tracks[place].is_quiet()) {
+            let witness = |listed: &run::Witness| {
+                Some(Witness {
+                    router: routers.index_of(listed.vantage)?,
+                    pps: listed.pps as f32,
+                    shown_at: now,
+                })
+            };
+            let witnesses = handover.witnesses.iter().filter_map(witness).collect();
+            self.tracks[place].adopt(&Scope::new(now, routers, &self.facts, place), handover, witnesses);
+        }
+    }
+
+    /// Lets each track take in the time that has become complete.
+    pub fn advance(&mut self, now: Ms, routers: &Routers, reporter: &mut Reporter) {
+        for place in 0..self.tracks.len() {
+            let may_begin = !self.is_covered(place, routers);
+            self.tracks[place].advance(&Scope::new(now, routers, &self.facts, place), may_begin, reporter);
+        }
+    }
+
+    pub fn abandon(&mut self, now: Ms, routers: &Routers, reporter: &mut Reporter) {
+        for (place, track) in self.tracks.iter_mut().enumerate() {
+            track.abandon(&Scope::new(now, routers, &self.facts, place), reporter);
+        }
+    }
+
+    /// A cell can add nothing to the guards that follow the flood if those have all of its samples.
+    fn is_covered(&self, place: usize, routers: &Routers) -> bool {
+        let guards = || {
+            self.tracks
+                .iter()
+                .zip(&self.facts.groups)
+                .filter(|(it, group)| group.is_guard() && !it.is_quiet())
+        };
+        let is_followed = |router: RouterIndex| guards().any(|(_, guard)| guard.counts(&routers[router]));
+        !self.facts.groups[place].is_guard()
+            && self.tracks[place].tallies.all().iter().all(|it| is_followed(it.router))
+    }
+
+    pub fn next_due(&self, now: Ms) -> Ms {
+        let is_young =
+            |track: &Track| track.account().is_some_and(|account| now < account.first_seen + STEADY_MS);
+        now + if self.tracks.iter().any(|track| track.is_fading() || is_young(track)) {
+            KEEN_MS
+        } else {
+            STEADY_MS
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.tracks.len(), self.facts.groups.len(), "each group has one track");
+        assert!(self.key.contains(self.victim()), "a flood's key has all its addresses");
+        let Thresholds { begins_pps, lasts_pps } = self.facts.thresholds;
+        assert!(lasts_pps <= begins_pps, "what begins a flood keeps it going");
+        self.tracks.iter().for_each(Track::check_invariants);
+    }
+}

@@ -1,0 +1,68 @@
+//! Which samples belong to a flood.
+
+use floodwatch_model::attack::{REFLECTORS, Vector};
+use floodwatch_model::claim::{Class, Shape};
+use floodwatch_model::run::VectorSet;
+use floodwatch_rule::tiers;
+
+use crate::classes::ClassSet;
+use crate::intake::Entry;
+use crate::prefix::Prefix;
+
+/// What narrows a flood down within its classes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mark {
+    Any,
+    Length(u16),
+    SourcePort(u16),
+    /// A bit for each of [`REFLECTORS`] that it comes from. Later fragments have no ports, and all count.
+    Reflectors(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Selector {
+    pub victim: Prefix,
+    pub classes: ClassSet,
+    pub mark: Mark,
+}
+
+impl Selector {
+    /// All that a flood of those vectors can consist of. A run says no more than its vectors, so this is what a
+    /// tracker that adopts it listens to, and what its baseline is of.
+    pub fn of_vectors(victim: Prefix, vectors: VectorSet, source_ports: &[u16]) -> Self {
+        let reflectors = (0..).zip(REFLECTORS).filter(|&(_, (_, vector))| vectors.contains(vector));
+        let reflectors = reflectors.fold(0, |bits, (place, _): (u32, _)| bits | 1 << place);
+        let is_part = |class: Class| match class {
+            _ if vectors.contains(Vector::Volume) => true,
+            Class::Amplified => reflectors != 0,
+            Class::Tail | Class::Service if reflectors != 0 => true,
+            Class::Udp if vectors.contains(Vector::Reflection) => true,
+            // Exports with no flags pass for acknowledgements.
+            Class::Ack | Class::Bulk | Class::Request if vectors.contains(Vector::Tcp) => true,
+            _ => vectors.contains(tiers::vector(Shape::Only(class))),
+        };
+        let mark = match *source_ports {
+            [port] if vectors == Vector::Reflection.into() => Mark::SourcePort(port),
+            _ if vectors.iter().count() == u32::count_ones(reflectors) as usize => {
+                Mark::Reflectors(reflectors)
+            }
+            _ => Mark::Any,
+        };
+        Self { victim, classes: Class::ALL.into_iter().filter(|&class| is_part(class)).collect(), mark }
+    }
+
+    #[inline]
+    pub fn selects(&self, entry: &Entry) -> bool {
+        self.classes.has(entry.class)
+            && self.victim.has(entry.destination)
+            && match self.mark {
+                Mark::Any => true,
+                Mark::Length(length) => entry.length == length,
+                Mark::SourcePort(port) => entry.source_port == port,
+                Mark::Reflectors(bits) => {
+                    entry.class == Class::Tail
+                        || Class::reflector(entry.source_port).is_some_and(|place| bits >> place & 1 == 1)
+                }
+            }
+    }
+}

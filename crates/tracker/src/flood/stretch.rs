@@ -1,0 +1,187 @@
+//! What each router of a group shows of a flood in one stretch of time, against the baseline from before the flood.
+
+use std::ops::Range;
+
+use floodwatch_model::claim::Size;
+use floodwatch_rule::poisson::{self, Count};
+use floodwatch_rule::trim::{excess, honest_most, trimmed};
+
+use super::Scope;
+use super::tallies::Tally;
+use crate::routers::RouterIndex;
+use crate::time::{LONG_AGO, Ms, seconds};
+
+/// Less of a router's time than this is too little to divide by.
+const LEAST_HEARD_MS: Ms = 100;
+/// A flood's edge lies where it falls under this share of its rate.
+const EDGE_SHARE: f32 = 0.25;
+/// A router carries a flood if it has this many times its baseline.
+const CARRIES_BASELINES: f32 = 1.5;
+
+pub struct RouterSum {
+    pub tally: Tally,
+    /// The time that the samples stand for.
+    pub seconds: f32,
+    pub baseline_pps: f32,
+    /// What one of its samples stands for.
+    weight: f32,
+}
+
+impl RouterSum {
+    fn count(&self) -> Count {
+        Count { samples: self.tally.samples, expected: self.baseline_pps * self.seconds / self.weight }
+    }
+
+    pub fn excess_pps(&self) -> f32 {
+        self.tally.packets / self.seconds - self.baseline_pps
+    }
+
+    pub fn carries_flood(&self) -> bool {
+        self.tally.packets > CARRIES_BASELINES * self.baseline_pps * self.seconds
+    }
+}
+
+/// A stretch's figures without some of the loudest routers.
+#[derive(Clone, Copy, Debug)]
+pub struct Trimmed {
+    /// How many samples the baseline would give, and how many more there are.
+    pub expected: f32,
+    pub excess_samples: f32,
+    pub excess_pps: f32,
+}
+
+pub struct Stretch {
+    /// Sorted by router.
+    pub sums: Vec<RouterSum>,
+    /// The part of the baseline that belongs to no router.
+    shared_per_s: f32,
+    shared_pps: f32,
+    liars: usize,
+}
+
+impl Stretch {
+    /// `tallies` must lie in `span`. Each router's rate is taken over the part of the span in which it was heard,
+    /// and a router that was not heard counts only if it has samples all the same.
+    pub fn new<'a>(scope: &Scope, span: Range<Ms>, tallies: impl Iterator<Item = &'a Tally>) -> Self {
+        Self::timed(scope, tallies, |tally| {
+            match scope.routers[tally.router].coverage.heard_ms(span.clone()) {
+                heard_ms @ LEAST_HEARD_MS.. => heard_ms,
+                _ if tally.samples > 0.0 => (span.end - span.start).max(LEAST_HEARD_MS),
+                _ => 0,
+            }
+        })
+    }
+
+    /// `duration_ms` says how much time a router's total stands for.
+    pub fn timed<'a>(
+        scope: &Scope,
+        tallies: impl Iterator<Item = &'a Tally>,
+        duration_ms: impl Fn(&Tally) -> Ms,
+    ) -> Self {
+        let baseline = &scope.facts.baseline;
+        let nothing = |router| Tally { at: LONG_AGO, router, samples: 0.0, packets: 0.0, bits: 0.0 };
+        let mut totals: Vec<Tally> =
+            baseline.rows.iter().map(|row| nothing(row.router)).chain(tallies.copied()).collect();
+        totals.sort_unstable_by_key(|tally| tally.router);
+        totals.dedup_by(|next, kept| (kept.router == next.router).then(|| kept.absorb(next)).is_some());
+        let sum = |tally: Tally| RouterSum {
+            tally,
+            seconds: seconds(duration_ms(&tally)),
+            baseline_pps: baseline.pps_of(tally.router),
+            weight: if tally.samples > 0.0 {
+                tally.packets / tally.samples
+            } else {
+                scope.weight_of(tally.router)
+            },
+        };
+        let counted = totals.into_iter().filter(|tally| scope.group.counts(&scope.routers[tally.router]));
+        let shared_pps = baseline.shared_pps(scope.group);
+        Self {
+            sums: counted.map(sum).filter(|sum| sum.seconds > 0.0).collect(),
+            shared_per_s: shared_pps / baseline.shared_weight + scope.routers.doubt_per_s(),
+            shared_pps,
+            liars: scope.liars,
+        }
+    }
+
+    /// `heard_s` is the time for which the shared baseline counts.
+    pub fn trimmed(&self, loudest: usize, heard_s: f32) -> Trimmed {
+        let counts = || self.sums.iter().map(RouterSum::count);
+        let shared = self.shared_per_s * heard_s.max(seconds(LEAST_HEARD_MS));
+        Trimmed {
+            expected: trimmed(counts().map(|count| count.expected), loudest) + shared,
+            excess_samples: excess(counts().map(|it| it.samples - it.expected), loudest, self.liars, 1.0)
+                - shared,
+            excess_pps: excess(self.sums.iter().map(RouterSum::excess_pps), loudest, self.liars, 0.0)
+                - self.shared_pps,
+        }
+    }
+
+    /// The evidence for a threefold rise, as the rule that begins a flood counts it.
+    pub fn rise_nats(&self, heard_s: f32) -> f32 {
+        let counts = self.sums.iter().map(RouterSum::count);
+        poisson::rise_nats(counts, self.shared_per_s * heard_s, self.liars, self.liars)
+    }
+
+    /// The latest time at which more than the `loudest` routers have a sample.
+    pub fn latest(&self, loudest: usize) -> Option<Ms> {
+        honest_most(self.sums.iter().filter(|sum| sum.tally.samples > 0.0).map(|sum| sum.tally.at), loudest)
+    }
+
+    /// What a sample of the median router stands for.
+    pub fn median_weight(&self) -> f32 {
+        let weights = self.sums.iter().map(|sum| sum.weight.to_bits());
+        honest_most(weights, self.sums.len() / 2).map_or(1.0, f32::from_bits)
+    }
+
+    /// The figure of each router that carries the flood. They share the baseline of no router by their sizes.
+    pub fn entrances(&self) -> Vec<(RouterIndex, Size)> {
+        let carriers = || self.sums.iter().filter(|sum| sum.carries_flood());
+        let share = (1.0 - self.shared_pps / carriers().map(RouterSum::excess_pps).sum::<f32>()).max(0.0);
+        let size = |sum: &RouterSum| {
+            let pps = sum.excess_pps() * share;
+            (sum.tally.router, Size { pps, bps: pps * sum.tally.bits / sum.tally.packets })
+        };
+        carriers().map(size).collect()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Edge {
+    First,
+    Last,
+}
+
+/// When a flood of `flood_pps` above the baseline began or stopped, given that it was there at the other end of `span`.
+///
+/// This is the change point of a CUSUM: the time up to which the samples most exceed the baseline and a part of the
+/// flood. The `loudest` routers are left out of that, and more than so many routers must have samples that far out.
+pub fn find_edge<'a>(
+    edge: Edge,
+    scope: &Scope,
+    span: Range<Ms>,
+    tallies: impl Iterator<Item = &'a Tally> + Clone,
+    flood_pps: f32,
+    loudest: usize,
+) -> Ms {
+    let distance = |at: Ms| if edge == Edge::First { span.end - at } else { at - span.start };
+    let mut outward: Vec<_> = tallies.map(|tally| Tally { at: distance(tally.at), ..*tally }).collect();
+    let mut stretch = Stretch::timed(scope, outward.iter(), |_| (span.end - span.start).max(1));
+    stretch.sums.sort_unstable_by(|one, other| other.excess_pps().total_cmp(&one.excess_pps()));
+    let (loud, kept) = stretch.sums.split_at(loudest.min(stretch.sums.len()));
+    let mut loud: Vec<_> = loud.iter().map(|sum| sum.tally.router).collect();
+    loud.sort_unstable();
+    let drain_pps =
+        kept.iter().map(|sum| sum.baseline_pps).sum::<f32>() + stretch.shared_pps + EDGE_SHARE * flood_pps;
+
+    outward.sort_unstable_by_key(|tally| tally.at);
+    let (mut packets, mut best_surplus, mut reach_ms) = (0.0, f32::MIN, 0);
+    for tally in outward.iter().filter(|tally| loud.binary_search(&tally.router).is_err()) {
+        packets += tally.packets;
+        if packets - drain_pps * seconds(tally.at) >= best_surplus {
+            (best_surplus, reach_ms) = (packets - drain_pps * seconds(tally.at), tally.at);
+        }
+    }
+    let reach_ms = reach_ms.min(stretch.latest(loudest).unwrap_or(0)).max(0);
+    if edge == Edge::First { span.end - reach_ms } else { span.start + reach_ms }
+}

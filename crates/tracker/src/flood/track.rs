@@ -1,0 +1,286 @@
+//! A track: one flood, as one group sees it.
+
+use std::ops::Range;
+
+use floodwatch_model::run::Handover;
+use floodwatch_rule::tiers::Demand;
+
+use super::account::Account;
+use super::ending::{Decision, EndTest, LEAST_CALM_MS};
+use super::sizes::{Measurement, size_of_entrances};
+use super::stretch::{Edge, Stretch, find_edge};
+use super::tallies::{Tallies, last_bin_end};
+use super::witnesses::{SILENCE_HOLDS_MS, Witness, Witnesses};
+use super::{Onset, Scope};
+use crate::onset::timing::BURST_MS;
+use crate::report::{Report, Reporter};
+use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, seconds};
+
+/// The test takes complete time in steps of at most this, so that it finds the gaps in a backlog too.
+const STEP_MS: Ms = 1250;
+
+enum State {
+    /// The group has not confirmed the flood, or has heard it end.
+    Quiet,
+    /// It listens for a flood that another owner left.
+    Adopted(Box<Handover>),
+    Active(Account),
+    /// Too many witnesses have been silent. `heard_from` is when the silence was over, as far as is known.
+    Unheard {
+        account: Account,
+        heard_from: Ms,
+    },
+}
+
+pub struct Track {
+    state: State,
+    pub tallies: Tallies,
+    /// All tallies after this time are still there.
+    kept_from: Ms,
+    witnesses: Witnesses,
+    test: EndTest,
+    pub last_seen: Ms,
+    /// The test has looked at the time up to here. A quiet track can begin only after this.
+    tested_until: Ms,
+}
+
+impl Track {
+    pub fn quiet() -> Self {
+        Self {
+            state: State::Quiet,
+            tallies: Tallies::default(),
+            kept_from: LONG_AGO,
+            witnesses: Witnesses::default(),
+            test: EndTest::new(1.0, 1.0),
+            last_seen: LONG_AGO,
+            tested_until: LONG_AGO,
+        }
+    }
+
+    pub fn is_quiet(&self) -> bool {
+        matches!(self.state, State::Quiet)
+    }
+
+    pub fn account(&self) -> Option<&Account> {
+        match &self.state {
+            State::Active(account) | State::Unheard { account, .. } => Some(account),
+            State::Quiet | State::Adopted(_) => None,
+        }
+    }
+
+    /// Whether the flood has lately been missing, so that the track may end at any time.
+    pub fn is_fading(&self) -> bool {
+        matches!(self.state, State::Active(_) | State::Adopted(_))
+            && self.tested_until - self.last_seen > LEAST_CALM_MS / 2
+    }
+
+    pub fn adopt(&mut self, scope: &Scope, handover: &Handover, witnesses: Vec<Witness>) {
+        self.test = EndTest::needing(handover.end_delay_ms.into(), scope.facts.baseline.shared_weight);
+        self.witnesses = Witnesses::new(witnesses, scope.liars);
+        (self.last_seen, self.tested_until, self.kept_from) = (scope.now, scope.now, scope.now);
+        self.state = State::Adopted(Box::new(handover.clone()));
+    }
+
+    /// Begins a run. Its start is dated by the tallies, and lies after all that the track has said before.
+    pub fn begin(&mut self, scope: &Scope, onset: Onset, reporter: &mut Reporter) {
+        let before = self.last_seen.max(self.kept_from).max(onset.seen_at - LATEST_MS).min(onset.seen_at)
+            ..onset.seen_at;
+        let first_seen = find_edge(
+            Edge::First,
+            scope,
+            before.clone(),
+            self.tallies.within(before),
+            onset.pps,
+            scope.liars,
+        );
+        (self.last_seen, self.tested_until) = (onset.seen_at, onset.seen_at);
+        self.forget_until(first_seen - 1);
+        self.test = EndTest::new(onset.pps, onset.weight);
+        let witness = |&(router, size): &(_, floodwatch_model::claim::Size)| Witness {
+            router,
+            pps: size.pps,
+            shown_at: onset.seen_at,
+        };
+        self.witnesses.add(scope, onset.entrances.iter().map(witness).collect(), onset.seen_at);
+
+        let size = size_of_entrances(scope, onset.entrances).unwrap_or_default();
+        let first = Measurement { from: first_seen, size, samples: onset.samples, is_closed: false };
+        self.state = State::Active(Account::open(scope, first, reporter));
+        self.report(scope, reporter);
+    }
+
+    /// Takes in the time that has become complete. A quiet track can begin only if it `may_begin`.
+    pub fn advance(&mut self, scope: &Scope, may_begin: bool, reporter: &mut Reporter) {
+        while !self.is_quiet() || may_begin && self.try_to_begin(scope, reporter) {
+            let until = last_bin_end(self.witnesses.complete_until(scope).min(self.tested_until + STEP_MS));
+            if until <= self.tested_until {
+                break;
+            }
+            self.tested_until = until;
+            self.step(scope, reporter);
+        }
+        let needed_from = match &mut self.state {
+            State::Active(account) => account.measure_late_routers(scope, &self.tallies, self.last_seen),
+            State::Quiet => self.tested_until.max(scope.routers.all_complete_until - LONGEST_WINDOW_MS),
+            State::Adopted(_) | State::Unheard { .. } => self.last_seen,
+        };
+        self.forget_until(
+            needed_from.min(self.witnesses.needed_from(scope, self.last_seen)).max(scope.now - 2 * LATEST_MS),
+        );
+        self.report(scope, reporter);
+    }
+
+    fn forget_until(&mut self, time: Ms) {
+        self.kept_from = self.kept_from.max(time);
+        self.tallies.forget_until(self.kept_from);
+    }
+
+    /// Runs the test on the time since the flood was last seen.
+    fn step(&mut self, scope: &Scope, reporter: &mut Reporter) {
+        let span = self.last_seen.max(self.tested_until - LATEST_MS)..self.tested_until;
+        let hearing = self.witnesses.hearing(scope, span.clone());
+        // A silent witness may carry the flood as before, so it takes a place among the loudest.
+        let loudest = scope.liars - hearing.silent;
+        let stretch = Stretch::new(scope, span.clone(), self.tallies.within(span.clone()));
+        let trimmed = stretch.trimmed(loudest, seconds(hearing.heard_ms));
+        match self.test.decide(trimmed, span.end - self.last_seen, hearing.heard_ms, scope.facts.thresholds) {
+            Decision::Seen => {
+                let tallies = self.tallies.within(span.clone());
+                let seen_at = find_edge(
+                    Edge::Last,
+                    scope,
+                    self.heard_part(span.clone()),
+                    tallies,
+                    trimmed.excess_pps,
+                    loudest,
+                );
+                self.witnesses.renew(scope, &self.tallies, span.start, self.kept_from);
+                let State::Active(account) = &mut self.state else {
+                    return self.begin(scope, Onset::of(&stretch, trimmed, seen_at), reporter);
+                };
+                self.test.on_seen(trimmed, hearing.heard_ms.min(seen_at - span.start));
+                self.last_seen = seen_at;
+                account.measure(scope, &self.tallies, seen_at);
+            }
+            Decision::Calm => self.close(scope, self.last_seen..span.end, reporter),
+            Decision::Undecided => self.notice_silence(scope, reporter),
+        }
+    }
+
+    /// The part of a span that comes after any silence.
+    fn heard_part(&self, span: Range<Ms>) -> Range<Ms> {
+        match self.state {
+            State::Unheard { heard_from, .. } => heard_from.clamp(span.start, span.end)..span.end,
+            _ => span,
+        }
+    }
+
+    /// A run covers only time that its owner heard. A flood that is there after a silence gets a new one.
+    fn notice_silence(&mut self, scope: &Scope, reporter: &mut Reporter) {
+        let until = self.tested_until;
+        let lately = until - LEAST_CALM_MS..until;
+        let is_silent = lately.start >= self.last_seen && self.witnesses.hearing(scope, lately).heard_ms == 0;
+        let is_given_up = until - self.last_seen >= SILENCE_HOLDS_MS;
+        if !(is_silent || is_given_up) {
+            return;
+        }
+        self.abandon(scope, reporter);
+        if is_given_up {
+            self.become_quiet();
+        }
+    }
+
+    /// Says that the run is no longer heard.
+    pub fn abandon(&mut self, scope: &Scope, reporter: &mut Reporter) {
+        let progress = self.progress(scope);
+        self.state = match std::mem::replace(&mut self.state, State::Quiet) {
+            State::Active(mut account) => {
+                account.report_unheard(progress, reporter);
+                State::Unheard { account, heard_from: self.tested_until }
+            }
+            State::Unheard { account, .. } => State::Unheard { account, heard_from: self.tested_until },
+            other => other,
+        };
+    }
+
+    /// Ends the track. The flood was last there at the start of `calm`.
+    pub fn close(&mut self, scope: &Scope, calm: Range<Ms>, reporter: &mut Reporter) {
+        self.last_seen = calm.start;
+        let (progress, calm) = (self.progress(scope), reporter.period(self.heard_part(calm)));
+        match self.become_quiet() {
+            State::Active(account) | State::Unheard { account, .. } => {
+                account.close(progress, calm, reporter)
+            }
+            State::Adopted(handover) => {
+                (reporter.emit)(Report::Run(handover.absent(reporter.ids.next_id(), calm)))
+            }
+            State::Quiet => {}
+        }
+    }
+
+    fn become_quiet(&mut self) -> State {
+        self.forget_until(self.tested_until);
+        self.witnesses = Witnesses::default();
+        std::mem::replace(&mut self.state, State::Quiet)
+    }
+
+    /// Begins the track if its tallies pass the rule's counts and limit. Their shape has passed already, in another
+    /// group or before a pause.
+    fn try_to_begin(&mut self, scope: &Scope, reporter: &mut Reporter) -> bool {
+        let begins_pps = scope.facts.thresholds.begins_pps;
+        let all = self.kept_from.max(scope.now - LATEST_MS)..scope.now;
+        let Some(seen_at) =
+            Stretch::new(scope, all.clone(), self.tallies.within(all.clone())).latest(scope.liars)
+        else {
+            return false;
+        };
+        let before = all.start..seen_at;
+        let span = find_edge(
+            Edge::First,
+            scope,
+            before.clone(),
+            self.tallies.within(before),
+            begins_pps,
+            scope.liars,
+        )..seen_at;
+        let (length_ms, length_s) = (span.end - span.start, seconds(span.end - span.start));
+        let stretch = Stretch::timed(scope, self.tallies.within(span), |_| length_ms);
+        let trimmed = stretch.trimmed(scope.liars, length_s);
+        let is_flood = length_ms > BURST_MS
+            && trimmed.excess_pps * length_s.sqrt().min(1.0) >= begins_pps
+            && trimmed.excess_samples >= Demand::of(scope.facts.shape).samples
+            && stretch.rise_nats(length_s) >= Demand::of(scope.facts.shape).nats;
+        if is_flood {
+            self.begin(scope, Onset::of(&stretch, trimmed, seen_at), reporter);
+        }
+        is_flood
+    }
+
+    fn progress(&self, scope: &Scope) -> Progress {
+        let lag_ms = (scope.now - self.tested_until).clamp(0, 2 * LATEST_MS);
+        Progress {
+            last_seen: self.last_seen,
+            end_delay_ms: self.test.calm_needed_ms(scope.facts.thresholds) + lag_ms,
+        }
+    }
+
+    fn report(&mut self, scope: &Scope, reporter: &mut Reporter) {
+        let progress = self.progress(scope);
+        if let State::Active(account) = &mut self.state {
+            account.report_changes(scope, progress, &self.witnesses, reporter);
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(self.last_seen <= self.tested_until, "a flood is seen only in time that was tested");
+        assert!(self.is_quiet() || self.kept_from <= self.tested_until, "the test has its samples");
+    }
+}
+
+/// How far a track has got.
+#[derive(Clone, Copy)]
+pub struct Progress {
+    pub last_seen: Ms,
+    /// How long after its flood's last packet the track would end.
+    pub end_delay_ms: Ms,
+}

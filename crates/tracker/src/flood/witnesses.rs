@@ -1,0 +1,139 @@
+//! The routers that have lately shown a flood. Only their calm can end it, and their watermarks are its clock.
+
+use std::ops::Range;
+
+use floodwatch_model::names::VantageId;
+use floodwatch_model::run::{self, MAX_WITNESSES};
+
+use super::Scope;
+use super::stretch::{RouterSum, Stretch};
+use super::tallies::{Tallies, Tally};
+use crate::coverage::CoverageHistory;
+use crate::routers::RouterIndex;
+use crate::time::{LONG_AGO, Ms};
+
+/// For how long silent witnesses hold a flood open.
+pub const SILENCE_HOLDS_MS: Ms = floodwatch_model::attack::SILENCE_HOLDS.as_millis() as Ms;
+/// A router that has been heard for this long without showing the flood is no longer a witness.
+const LISTED_MS: Ms = 4000;
+/// The f slowest witnesses are waited for if they are at most this far behind the rest. Otherwise they would always
+/// be missing from the newest stretch, and the liars would take their places among the routers that are left out.
+pub const GRACE_MS: Ms = 1000;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Witness {
+    pub router: RouterIndex,
+    pub pps: f32,
+    pub shown_at: Ms,
+}
+
+/// How well the witnesses were heard in one stretch.
+#[derive(Clone, Copy, Debug)]
+pub struct Hearing {
+    /// All but f of them were heard for this long.
+    pub heard_ms: Ms,
+    /// How many of the f that may be left out have not been heard. They may carry the flood as before.
+    pub silent: usize,
+}
+
+/// Only the loudest are kept: enough that those beyond the liars fill a run's list.
+#[derive(Default)]
+pub struct Witnesses {
+    /// The loudest first.
+    list: Vec<Witness>,
+    /// How many there were before the list was cut.
+    pub count: usize,
+}
+
+impl Witnesses {
+    pub fn new(mut list: Vec<Witness>, liars: usize) -> Self {
+        let count = list.len();
+        list.sort_unstable_by(|one, other| other.pps.total_cmp(&one.pps).then(one.router.cmp(&other.router)));
+        list.truncate(MAX_WITNESSES + 2 * liars);
+        list.shrink_to_fit();
+        Self { list, count }
+    }
+
+    /// Renews the list after the flood was seen in a stretch that began at `from`. Each router is judged by its own
+    /// last seconds, however far behind it is.
+    pub fn renew(&mut self, scope: &Scope, tallies: &Tallies, from: Ms, kept_from: Ms) {
+        let coverage = |router: RouterIndex| &scope.routers[router].coverage;
+        let start = |router| from.min(coverage(router).complete_until() - LISTED_MS).max(kept_from);
+        let duration_ms = |sum: &Tally| sum.at.max(coverage(sum.router).complete_until()) - start(sum.router);
+        let recent =
+            Stretch::timed(scope, tallies.all().iter().filter(|it| it.at > start(it.router)), duration_ms);
+        let shown = recent.sums.iter().filter(|sum| sum.carries_flood());
+        let witness = |sum: &RouterSum| Witness {
+            router: sum.tally.router,
+            pps: sum.excess_pps(),
+            shown_at: sum.tally.at,
+        };
+        self.add(scope, shown.map(witness).collect(), from);
+    }
+
+    /// From when [`Self::renew`] needs the tallies, to see that a slow witness still is one.
+    pub fn needed_from(&self, scope: &Scope, last_seen: Ms) -> Ms {
+        let marks = self.list.iter().map(|witness| scope.routers[witness.router].coverage.complete_until());
+        marks.map(|mark| last_seen.min(mark - LISTED_MS)).min().unwrap_or(Ms::MAX)
+    }
+
+    /// Lists the routers that have shown the flood since `from`, which must be sorted, and drops those that have
+    /// long been heard without it.
+    pub fn add(&mut self, scope: &Scope, mut list: Vec<Witness>, from: Ms) {
+        let is_still_one = |old: &&Witness| {
+            list.binary_search_by_key(&old.router, |new| new.router).is_err()
+                && scope.group.counts(&scope.routers[old.router])
+                && scope.routers[old.router].coverage.heard_ms(old.shown_at..from) < LISTED_MS
+                && from < old.shown_at + SILENCE_HOLDS_MS
+        };
+        list.extend(Vec::from_iter(self.list.iter().filter(is_still_one)));
+        *self = Self::new(list, scope.liars);
+    }
+
+    /// The witnesses that are in service. If maintenance has left too few, the whole group stands in.
+    fn coverages<'a>(&self, scope: &Scope<'a>) -> Vec<&'a CoverageHistory> {
+        let listed = self.list.iter().map(|witness| &scope.routers[witness.router]);
+        let mut routers: Vec<_> = listed.filter(|router| scope.group.counts(router)).collect();
+        if routers.len() <= scope.liars {
+            routers =
+                scope.routers.iter().map(|(_, router)| router).filter(|it| scope.group.counts(it)).collect();
+        }
+        routers.into_iter().map(|router| &router.coverage).collect()
+    }
+
+    /// The group's watermark. The liars can neither advance it, nor hold it back by more than [`GRACE_MS`].
+    pub fn complete_until(&self, scope: &Scope) -> Ms {
+        let mut marks: Vec<_> = self.coverages(scope).iter().map(|it| it.complete_until()).collect();
+        let Some(honest) = without_lowest(&mut marks, scope.liars) else { return scope.now };
+        marks.into_iter().filter(|&mark| mark >= honest - GRACE_MS).min().unwrap_or(LONG_AGO)
+    }
+
+    pub fn hearing(&self, scope: &Scope, span: Range<Ms>) -> Hearing {
+        let mut each: Vec<_> = self.coverages(scope).iter().map(|it| it.heard_ms(span.clone())).collect();
+        let heard_ms = without_lowest(&mut each, scope.liars).unwrap_or(span.end - span.start);
+        Hearing { heard_ms, silent: each.iter().filter(|&&own| 2 * own <= heard_ms).count().min(scope.liars) }
+    }
+
+    pub fn vantages(&self, scope: &Scope) -> impl Iterator<Item = VantageId> {
+        self.list.iter().map(|witness| scope.routers[witness.router].vantage)
+    }
+
+    pub fn are_all_slow(&self, scope: &Scope) -> bool {
+        self.list.iter().all(|witness| scope.routers[witness.router].is_slow)
+    }
+
+    pub fn for_run(&self, scope: &Scope) -> Vec<run::Witness> {
+        let witness = |own: &Witness| run::Witness {
+            vantage: scope.routers[own.router].vantage,
+            pps: own.pps as u64,
+            baseline_pps: scope.facts.baseline.pps_of(own.router) as u64,
+        };
+        self.list.iter().take(MAX_WITNESSES).map(witness).collect()
+    }
+}
+
+/// The lowest value once `liars` are left out, or the highest if there are no more than those.
+fn without_lowest(values: &mut [Ms], liars: usize) -> Option<Ms> {
+    let place = liars.min(values.len().checked_sub(1)?);
+    Some(*values.select_nth_unstable(place).1)
+}

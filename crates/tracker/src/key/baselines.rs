@@ -1,0 +1,102 @@
+//! What is normal for one key, by router and class.
+//!
+//! Each router has its own rows, so a liar can poison only its own. A busy block is seldom seen by most of a
+//! thousand routers, and those share a pool, to which each can add only a few samples' worth.
+
+use floodwatch_model::claim::{CLASSES, Class};
+
+use super::level::Level;
+use crate::routers::{RouterIndex, Routers};
+use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
+
+/// How many levels the lengths of a key's packets share.
+pub const LENGTH_LEVELS: usize = 32;
+
+/// One router's baseline for one class, in packets a second.
+#[derive(Clone, Copy, Debug)]
+pub struct Row {
+    pub router: RouterIndex,
+    pub class: Class,
+    pub level: Level,
+    /// What a rise is measured against: the usual level, less any slow ramp.
+    pub baseline_pps: f32,
+}
+
+impl Row {
+    pub fn new(router: RouterIndex, class: Class, level: Level) -> Self {
+        Self { router, class, level, baseline_pps: level.usual() }
+    }
+
+    #[inline]
+    pub fn order(&self) -> (RouterIndex, Class) {
+        (self.router, self.class)
+    }
+}
+
+/// The part of a class's baseline that belongs to no router, in samples a second.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Shared {
+    /// What the key had before it was followed. It fades as the rest is learned.
+    pub prior: f32,
+    /// What the routers with no row of their own have.
+    pub pool: Level,
+    /// The usual level of the pool, less any slow ramp.
+    pub pool_baseline: f32,
+}
+
+#[derive(Default)]
+pub struct Baselines {
+    /// Sorted by router and class.
+    pub rows: Vec<Row>,
+    pub shared: [Shared; CLASSES],
+    /// How many samples a second can be of one length. Without this, a flood of one size would have to outgrow all
+    /// sizes of its class. Collisions and liars can only add, and at worst the whole baseline counts.
+    pub lengths: Option<Box<[Level; LENGTH_LEVELS]>>,
+    /// How much time they cover. While that is none, the key is cold: it may always have been busy.
+    pub exposure_ms: Ms,
+    /// The second, by the routers' clock, up to which the key has learned or must never learn.
+    pub learned_second: u32,
+    /// The day that the first of each level's peaks is for.
+    pub day: u32,
+}
+
+impl Baselines {
+    pub fn is_warm(&self) -> bool {
+        self.exposure_ms > 0
+    }
+
+    /// The log has nothing from before now, and that time must not be learned as a lull.
+    pub fn learn_only_the_future(&mut self, routers: &Routers) {
+        self.learned_second = routers.second + seconds(LONGEST_WINDOW_MS).ceil() as u32;
+    }
+
+    /// The most samples a second that are usually of this class and length.
+    pub fn of_length(&self, class: Class, length: u16) -> f32 {
+        self.lengths.as_ref().map_or(0.0, |lengths| lengths[length_place(class, length)].usual())
+    }
+
+    pub fn levels_mut(&mut self) -> impl Iterator<Item = &mut Level> {
+        let rows = self.rows.iter_mut().map(|row| &mut row.level);
+        let lengths = self.lengths.iter_mut().flat_map(|lengths| lengths.iter_mut());
+        rows.chain(self.shared.iter_mut().map(|shared| &mut shared.pool)).chain(lengths)
+    }
+
+    /// Moves the peaks on to `day`. A clock that has gone back moves nothing.
+    pub fn set_day(&mut self, day: u32) {
+        if let days @ 1.. = day.saturating_sub(std::mem::replace(&mut self.day, day)) {
+            self.levels_mut().for_each(|level| level.pass_days(days as usize));
+        }
+    }
+}
+
+/// Whether any shape of the class is of one length.
+#[inline]
+pub fn has_lengths(class: Class) -> bool {
+    matches!(class, Class::Ack | Class::Request | Class::Udp | Class::Service | Class::Other)
+}
+
+#[inline]
+pub fn length_place(class: Class, length: u16) -> usize {
+    let mixed = (u32::from(length) | (class as u32) << 16).wrapping_mul(0x9e37_79b1);
+    (mixed >> (32 - LENGTH_LEVELS.ilog2())) as usize
+}

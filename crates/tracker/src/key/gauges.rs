@@ -1,0 +1,171 @@
+//! Leaky buckets that say when a key's samples are worth weighing.
+//!
+//! They must be as safe as the rule. One bucket that drained at the whole baseline could be emptied by a liar's
+//! poisoned baseline, so each of the f largest baselines drains only its own router's bucket.
+
+use branches::prefetch_read_data;
+use floodwatch_model::claim::{CLASSES, Class, Size};
+
+use super::baselines::Baselines;
+use super::learning::SELDOM_PER_S;
+use crate::intake::Entry;
+use crate::routers::{RouterIndex, Routers};
+use crate::sampling::{SamplingPolicy, floor_seconds};
+use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
+
+/// A bucket drains at this many times the baseline, so it fills before any window shows three times that.
+const DRAIN_BASELINES: f32 = 2.0;
+/// Late samples come in lumps. Their bucket may drain below zero for this long, so that a usual lump does not fill it.
+const LUMP_S: f32 = 2.0;
+/// On a busy key no rise is beyond chance with fewer samples than this.
+const BUSY_MARK: f32 = 10.0;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Bucket {
+    level: f32,
+    /// The low bits of the time at which it was last filled.
+    at: u32,
+}
+
+/// How a bucket drains, and when it counts as full.
+#[derive(Clone, Copy)]
+struct Leak {
+    per_s: f32,
+    mark: f32,
+    credit_s: f32,
+}
+
+impl Bucket {
+    /// Whether it is now up to the mark.
+    #[inline]
+    fn add(&mut self, now: Ms, amount: f32, leak: Leak) -> bool {
+        let drained = (now as u32).wrapping_sub(self.at) as f32 * 1e-3 * leak.per_s;
+        let left = (self.level - drained).max(-leak.credit_s * leak.per_s);
+        *self = Self { level: left.min(1.5 * leak.mark) + amount, at: now as u32 };
+        self.level >= leak.mark
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(align(32))]
+struct ClassGauges {
+    /// The class's baseline in samples a second, but for the loud routers'.
+    baseline_per_s: f32,
+    has_loud_routers: bool,
+    prompt: Bucket,
+    late: Bucket,
+    /// In seconds at the floor.
+    volume: Bucket,
+}
+
+/// A router with one of the f largest baselines of a class.
+#[derive(Clone, Copy)]
+struct LoudRouter {
+    order: (RouterIndex, Class),
+    baseline_pps: f32,
+    bucket: Bucket,
+}
+
+#[derive(Default)]
+pub struct Gauges {
+    classes: [ClassGauges; CLASSES],
+    /// Sorted.
+    loud: Vec<LoudRouter>,
+    /// All classes, in seconds at a ceiling that the operator has set.
+    ceiling: Bucket,
+}
+
+/// A sample on its way into a key's gauges.
+#[derive(Clone, Copy)]
+pub struct Arrival<'a> {
+    pub now: Ms,
+    pub entry: &'a Entry,
+    pub is_late: bool,
+    /// As [`Routers::doubt_per_s`].
+    pub doubt_per_s: f32,
+}
+
+impl Gauges {
+    #[inline]
+    pub fn prefetch(&self, class: Class) {
+        prefetch_read_data::<_, 0>(&self.classes[class as usize]);
+    }
+
+    /// A class's baseline in samples a second, without the part that liars could have poisoned.
+    pub fn baseline_per_s(&self, class: Class) -> f32 {
+        self.classes[class as usize].baseline_per_s
+    }
+
+    pub fn has_loud_routers(&self) -> bool {
+        !self.loud.is_empty()
+    }
+
+    /// Whether the sample's class has risen, and has a good part of the floor.
+    #[inline]
+    pub fn add(
+        &mut self,
+        Arrival { now, entry, is_late, doubt_per_s }: Arrival,
+        policy: SamplingPolicy,
+    ) -> bool {
+        let (gauges, least) = (&mut self.classes[entry.class as usize], policy.least_floor_s(entry.class));
+        let leak = Leak { per_s: least, mark: least / 8.0, credit_s: 0.0 };
+        if !policy.can_flood(entry.class)
+            || !gauges.volume.add(now, floor_seconds(entry.weight, entry.length), leak)
+        {
+            return false;
+        }
+        let find = || self.loud.binary_search_by_key(&(entry.router, entry.class), |loud| loud.order).ok();
+        let least_rise = policy.least_rise(entry.class);
+        let (bucket, baseline_per_s, least_rise) = match gauges.has_loud_routers.then(find).flatten() {
+            Some(place) => {
+                let loud = &mut self.loud[place];
+                (&mut loud.bucket, loud.baseline_pps / entry.weight, least_rise / 2.0)
+            }
+            None if is_late => (&mut gauges.late, gauges.baseline_per_s, least_rise),
+            None => (&mut gauges.prompt, gauges.baseline_per_s, least_rise),
+        };
+        let baseline_per_s = baseline_per_s + doubt_per_s;
+        let leak = Leak {
+            per_s: DRAIN_BASELINES * baseline_per_s + least_rise / 32.0,
+            mark: (1.5 + baseline_per_s * seconds(LONGEST_WINDOW_MS)).min(BUSY_MARK).max(least_rise),
+            credit_s: if is_late { LUMP_S } else { 0.0 },
+        };
+        bucket.add(now, 1.0, leak)
+    }
+
+    /// Whether all of a host's traffic has half of the operator's `ceiling`.
+    #[inline]
+    pub fn add_volume(&mut self, now: Ms, entry: &Entry, ceiling: Size) -> bool {
+        let seconds = (entry.weight / ceiling.pps).max(entry.bits() / ceiling.bps);
+        self.ceiling.add(now, seconds, Leak { per_s: 0.5, mark: 1.0 / 16.0, credit_s: 0.0 })
+    }
+
+    pub fn set_drains(&mut self, baselines: &Baselines, routers: &Routers, policy: SamplingPolicy) {
+        for (gauges, shared) in self.classes.iter_mut().zip(&baselines.shared) {
+            gauges.baseline_per_s = shared.prior + shared.pool_baseline;
+            gauges.has_loud_routers = false;
+        }
+        let mut busy = Vec::new();
+        for row in &baselines.rows {
+            let per_s = row.baseline_pps / policy.thinned(row.class, routers[row.router].weight);
+            match per_s >= SELDOM_PER_S {
+                true => busy.push((row, per_s)),
+                false => self.classes[row.class as usize].baseline_per_s += per_s,
+            }
+        }
+        busy.sort_unstable_by_key(|&(row, per_s)| (row.class as u64) << 32 | u64::from(!per_s.to_bits()));
+        let before = std::mem::take(&mut self.loud);
+        for same in busy.chunk_by(|one, next| one.0.class == next.0.class) {
+            let class = same[0].0.class as usize;
+            let (loud, rest) = same.split_at(routers.liars().min(same.len()));
+            self.classes[class].baseline_per_s += rest.iter().map(|&(_, per_s)| per_s).sum::<f32>();
+            self.classes[class].has_loud_routers = !loud.is_empty();
+            self.loud.extend(loud.iter().map(|&(row, _)| {
+                let place = before.binary_search_by_key(&row.order(), |loud| loud.order);
+                let bucket = place.map(|place| before[place].bucket).unwrap_or_default();
+                LoudRouter { order: row.order(), baseline_pps: row.baseline_pps, bucket }
+            }));
+        }
+        self.loud.sort_unstable_by_key(|loud| loud.order);
+    }
+}

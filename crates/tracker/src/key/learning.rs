@@ -1,0 +1,163 @@
+//! The one place where baselines are learned.
+//!
+//! A sample is learned once its router's watermark has passed it by the longest window. A flood has been named by
+//! then, and its track has taken its samples out of the log, so no flood becomes normal. Nothing is frozen during an
+//! attack. The calm traffic that a track takes with it fades from the recent mean, and the week's peak covers its return.
+
+use floodwatch_model::claim::{CLASSES, Class};
+
+use super::Key;
+use super::baselines::{Row, has_lengths, length_place};
+use super::level::Level;
+use crate::group::Group;
+use crate::listings::Terms;
+use crate::room::Room;
+use crate::routers::{MEMORY_MS, RouterIndex, Routers, Standing};
+use crate::time::{Ms, seconds};
+
+/// A mean of less time than this is too noisy to count as a peak.
+pub const YOUNG_MS: Ms = 20_000;
+/// A router that has fewer samples a second than this of a class can share the pool.
+pub const SELDOM_PER_S: f32 = 0.3;
+/// The most that one router can keep up in the pool, in samples a second.
+const MOST_POOLED_PER_S: f32 = 3.0 * SELDOM_PER_S;
+/// So many routers keep a row in each class however seldom they see it, since a row is trimmed and the pool is not.
+const ALWAYS_OWN: usize = 4;
+/// A quarter of a sample in a baseline's whole memory.
+const NEGLIGIBLE_PER_S: f32 = 250.0 / MEMORY_MS as f32;
+
+/// How one round of learning changes the means of one router, or the shared ones.
+#[derive(Clone, Copy)]
+struct Gain {
+    /// The share of a mean that is replaced. A young mean is a plain one.
+    replaced: f32,
+    /// What each packet or sample adds to a rate.
+    per_unit: f32,
+    is_young: bool,
+}
+
+impl Gain {
+    fn new(heard_ms: Ms, exposure_ms: Ms) -> Self {
+        let per_unit =
+            if heard_ms > 0 { seconds(exposure_ms.min(MEMORY_MS).max(heard_ms)).recip() } else { 0.0 };
+        Self { replaced: (seconds(heard_ms) * per_unit).min(1.0), per_unit, is_young: exposure_ms < YOUNG_MS }
+    }
+}
+
+/// A row, with the samples that it has just had.
+struct Learned {
+    row: Row,
+    samples: usize,
+}
+
+impl Key {
+    /// Moves the samples that have become learnable from the log into the baselines.
+    pub fn learn(&mut self, now: Ms, routers: &Routers, terms: &Terms, room: &mut Room) {
+        let since = self.baselines.learned_second;
+        let heard_ms = routers.learnable_since(since, None);
+        self.baselines.learned_second = since.max(routers.second);
+        self.baselines.exposure_ms += heard_ms;
+        let exposure_ms = self.baselines.exposure_ms;
+        let distrusted = self.distrusted.clone();
+        self.distrusted.retain(|distrust| distrust.flooded_at > routers[distrust.router].learnable_until);
+        let gain_of = |router: RouterIndex| {
+            let is_trusted = distrusted.iter().all(|distrust| distrust.router != router);
+            let heard_ms = if is_trusted { routers.learnable_since(since, Some(router)) } else { 0 };
+            Gain::new(heard_ms, routers[router].exposure_ms.min(exposure_ms))
+        };
+
+        let shared_gain = Gain::new(heard_ms, exposure_ms.min(routers.exposure_ms()));
+        self.fade_shared(shared_gain);
+        let learned = self.learn_rows(now, routers, room, gain_of);
+        self.pool_seldom_rows(learned, routers, &terms.groups, shared_gain);
+        let lengths = self.baselines.lengths.iter_mut().flat_map(|lengths| lengths.iter_mut());
+        for level in self.baselines.shared.iter_mut().map(|shared| &mut shared.pool).chain(lengths) {
+            level.note_peak(shared_gain.is_young);
+        }
+        self.settle(routers, terms);
+    }
+
+    fn fade_shared(&mut self, gain: Gain) {
+        for shared in &mut self.baselines.shared {
+            shared.prior *= 1.0 - gain.replaced;
+            shared.pool.recent *= 1.0 - gain.replaced;
+        }
+        for level in self.baselines.lengths.iter_mut().flat_map(|lengths| lengths.iter_mut()) {
+            level.recent *= 1.0 - gain.replaced;
+        }
+    }
+
+    /// Gives every row its new mean, and a new row to each router and class that has samples and no row.
+    fn learn_rows(
+        &mut self,
+        now: Ms,
+        routers: &Routers,
+        room: &mut Room,
+        gain_of: impl Fn(RouterIndex) -> Gain,
+    ) -> Vec<Learned> {
+        let (policy, lengths) = (self.policy(), &mut self.baselines.lengths);
+        // As numbers, they sort by router and class several times faster than entries do.
+        let mut additions: Vec<u64> = Vec::with_capacity(self.log.len() / 2);
+        self.log.take_learnable(now, routers, room, |entry| {
+            let pps = entry.weight * gain_of(entry.router).per_unit;
+            if has_lengths(entry.class) {
+                let level = &mut lengths.get_or_insert_default()[length_place(entry.class, entry.length)];
+                level.recent += pps / policy.thinned(entry.class, routers[entry.router].weight);
+            }
+            additions
+                .push(u64::from(entry.router) << 40 | (entry.class as u64) << 32 | u64::from(pps.to_bits()));
+        });
+        additions.sort_unstable();
+
+        let order_of =
+            |same: &[u64]| ((same[0] >> 40) as RouterIndex, Class::ALL[usize::from((same[0] >> 32) as u8)]);
+        let mut additions = additions.chunk_by(|one, next| one >> 32 == next >> 32).peekable();
+        let mut rows = self.baselines.rows.drain(..).peekable();
+        let next = || {
+            let firsts = [rows.peek().map(Row::order), additions.peek().copied().map(order_of)];
+            let order @ (router, class) = firsts.into_iter().flatten().min()?;
+            let row = rows.next_if(|row| row.order() == order);
+            let mut row = row.unwrap_or_else(|| Row::new(router, class, Level::default()));
+            let own = additions.next_if(|same| order_of(same) == order).unwrap_or_default();
+            let added_pps: f32 = own.iter().map(|&addition| f32::from_bits(addition as u32)).sum();
+            let gain = gain_of(router);
+            row.level.recent = row.level.recent * (1.0 - gain.replaced) + added_pps;
+            row.level.note_peak(gain.is_young);
+            Some(Learned { row, samples: own.len() })
+        };
+        std::iter::from_fn(next).filter(|it| routers[it.row.router].standing != Standing::Departed).collect()
+    }
+
+    /// Keeps the rows that matter, and moves the others into the pool.
+    fn pool_seldom_rows(&mut self, learned: Vec<Learned>, routers: &Routers, groups: &[Group], gain: Gain) {
+        let policy = self.policy();
+        let weight_of = |row: &Row| policy.thinned(row.class, routers[row.router].weight);
+        let mut largest = [[0.0f32; ALWAYS_OWN]; CLASSES];
+        for Learned { row, .. } in &learned {
+            let mut rate = row.level.usual() / weight_of(row);
+            for held in &mut largest[row.class as usize] {
+                (*held, rate) = (held.max(rate), held.min(rate));
+            }
+        }
+        // A guard is weighed without the pool, so its routers keep their rows.
+        let is_guard =
+            |row: &Row| groups.iter().any(|group| group.is_guard() && group.counts(&routers[row.router]));
+        for Learned { mut row, samples } in learned {
+            let weight = weight_of(&row);
+            let rate = row.level.usual() / weight;
+            let is_seldom = rate < SELDOM_PER_S && samples <= 2;
+            let is_spare = || rate < largest[row.class as usize][ALWAYS_OWN - 1] && !is_guard(&row);
+            if is_seldom && (rate < NEGLIGIBLE_PER_S || is_spare()) {
+                // A router refills the pool no faster than a few samples would, however heavy it says they are.
+                let recent = row.level.recent / weight;
+                let pooled = recent.min(MOST_POOLED_PER_S * gain.replaced);
+                self.baselines.shared[row.class as usize].pool.recent += pooled;
+                if pooled == recent {
+                    continue;
+                }
+                row.level = row.level.blend(1.0 - pooled / recent, Level::default(), 0.0);
+            }
+            self.baselines.rows.push(row);
+        }
+    }
+}

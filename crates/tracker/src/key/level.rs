@@ -1,0 +1,91 @@
+//! One rate that is learned: its recent mean, and its peak on each day of the last week.
+
+use serde::{Deserialize, Serialize};
+
+/// Today, and the seven days before.
+const DAYS: usize = 8;
+/// The first day whose peak a ramp of today or yesterday cannot have raised.
+const BEFORE_YESTERDAY: usize = 2;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Level {
+    /// The mean of about five minutes.
+    pub recent: f32,
+    /// The highest that the mean has been on each day, today first. Each is a float's upper 16 bits.
+    peaks: [u16; DAYS],
+}
+
+impl Level {
+    /// A level that has stood for days.
+    pub fn standing(rate: f32) -> Self {
+        let mut level = Self { recent: rate, ..Self::default() };
+        level.peaks[BEFORE_YESTERDAY] = shorten(rate);
+        level
+    }
+
+    /// What a rise is measured against. A flood must be three times this, so a service that pauses can return
+    /// with half as much again as it ever had.
+    pub fn usual(self) -> f32 {
+        self.recent.max(highest(&self.peaks) / 2.0)
+    }
+
+    /// The highest mean from before yesterday. For the first two days it is the mean at the end of the cold start.
+    pub fn settled(self) -> f32 {
+        highest(&self.peaks[BEFORE_YESTERDAY..])
+    }
+
+    /// Counts the recent mean towards the peaks. While it `is_young`, it is too noisy to leave a peak behind, and
+    /// stands in for the history that is missing.
+    pub fn note_peak(&mut self, is_young: bool) {
+        match is_young {
+            true => self.peaks[BEFORE_YESTERDAY] = shorten(self.recent),
+            false => self.peaks[0] = self.peaks[0].max(shorten(self.recent)),
+        }
+    }
+
+    pub fn pass_days(&mut self, days: usize) {
+        let days = days.min(DAYS);
+        self.peaks.copy_within(..DAYS - days, days);
+        self.peaks[..days].fill(0);
+    }
+
+    /// `own` times this level, and `others` times the other.
+    pub fn blend(self, own: f32, other: Self, others: f32) -> Self {
+        let peak =
+            |day: usize| shorten(own * lengthen(self.peaks[day]) + others * lengthen(other.peaks[day]));
+        Self { recent: own * self.recent + others * other.recent, peaks: std::array::from_fn(peak) }
+    }
+
+    /// Whether every figure is a modest number, as it must be in a saved level.
+    pub fn is_sane(self) -> bool {
+        self.peaks.into_iter().map(lengthen).chain([self.recent]).all(|rate| (0.0..1e15).contains(&rate))
+    }
+}
+
+/// Floats that are not negative sort as their bits do.
+fn highest(peaks: &[u16]) -> f32 {
+    lengthen(peaks.iter().copied().max().unwrap_or(0))
+}
+
+fn shorten(rate: f32) -> u16 {
+    (rate.abs().to_bits() >> 16) as u16
+}
+
+fn lengthen(bits: u16) -> f32 {
+    f32::from_bits(u32::from(bits) << 16)
+}
+
+#[test]
+fn a_peak_counts_for_half_for_a_week_and_is_settled_after_two_days() {
+    let mut level = Level { recent: 1024.0, ..Level::standing(16.0) };
+    level.note_peak(false);
+    level.recent = 0.0;
+    let mut after = |days| {
+        level.pass_days(days);
+        (level.usual(), level.settled())
+    };
+    assert_eq!(
+        [after(1), after(1), after(5), after(1)],
+        [(512.0, 16.0), (512.0, 1024.0), (512.0, 1024.0), (0.0, 0.0)]
+    );
+}

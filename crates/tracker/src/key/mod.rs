@@ -1,0 +1,155 @@
+//! A key: a host or a block that is busy enough to be followed.
+
+pub mod baselines;
+pub mod gauges;
+pub mod learning;
+pub mod level;
+pub mod log;
+mod ramps;
+pub mod rise;
+
+use branches::prefetch_read_data;
+use floodwatch_model::claim::Class;
+use floodwatch_rule::tiers;
+
+use self::baselines::Baselines;
+use self::gauges::Gauges;
+use self::log::Log;
+use self::rise::Rise;
+use crate::classes::ClassSet;
+use crate::flood::FloodId;
+use crate::flood::selector::Selector;
+use crate::intake::Entry;
+use crate::listings::{Listed, Terms};
+use crate::prefix::Prefix;
+use crate::routers::{RouterIndex, Routers};
+use crate::sampling::SamplingPolicy;
+use crate::time::Ms;
+
+/// A flood's hold on some of a key's samples.
+#[derive(Clone, Copy, Debug)]
+pub struct Claim {
+    pub selector: Selector,
+    pub holder: Holder,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holder {
+    Flood(FloodId),
+    /// The flood is over. Its samples from up to that time may still arrive, and must begin nothing.
+    Ended {
+        until: Ms,
+    },
+}
+
+impl Claim {
+    #[inline]
+    pub fn takes(&self, entry: &Entry) -> bool {
+        self.selector.selects(entry) && !matches!(self.holder, Holder::Ended { until } if entry.at > until)
+    }
+
+    /// A flood of any traffic at all leaves its samples in its own key's log too, where other vectors are sought.
+    #[inline]
+    pub fn is_exclusive(&self) -> bool {
+        self.selector.classes != ClassSet::ALL || self.flood().is_none()
+    }
+
+    pub fn flood(&self) -> Option<FloodId> {
+        match self.holder {
+            Holder::Flood(id) => Some(id),
+            Holder::Ended { .. } => None,
+        }
+    }
+}
+
+/// A router that shows a flood all by itself does not learn it, so that it stays listed as unconfirmed while it
+/// lasts. Only that router's samples can cause this, so no liar can stop another's learning.
+#[derive(Clone, Copy, Debug)]
+pub struct Distrust {
+    pub router: RouterIndex,
+    pub flooded_at: Ms,
+}
+
+// What every sample touches lies in the first two cache lines.
+#[repr(C, align(64))]
+pub struct Key {
+    pub log: Log,
+    /// The narrowest victim first.
+    pub claims: Vec<Claim>,
+    pub listed: Listed,
+    pub prefix: Prefix,
+    /// The classes of which a flood that began elsewhere may claim samples that are still in the log.
+    pub stale_classes: ClassSet,
+    /// The router whose quota it counts against. A key with a flood is free.
+    pub charged_to: Option<RouterIndex>,
+    pub gauges: Gauges,
+    pub rise: Rise,
+    pub baselines: Baselines,
+    pub distrusted: Vec<Distrust>,
+}
+
+impl Key {
+    pub fn new(prefix: Prefix, listed: Listed, baselines: Baselines) -> Self {
+        Self {
+            log: Log::default(),
+            claims: Vec::new(),
+            listed,
+            prefix,
+            stale_classes: ClassSet::default(),
+            charged_to: None,
+            gauges: Gauges::default(),
+            rise: Rise::default(),
+            baselines,
+            distrusted: Vec::new(),
+        }
+    }
+
+    #[inline]
+    pub fn policy(&self) -> SamplingPolicy {
+        self.listed.policy(self.prefix)
+    }
+
+    /// Asks for the fields that a sample of `class` will need.
+    #[inline]
+    pub fn prefetch(&self, class: Class) {
+        prefetch_read_data::<_, 0>(&self.log);
+        prefetch_read_data::<_, 0>(&self.prefix);
+        self.gauges.prefetch(class);
+    }
+
+    /// Whether its baselines say anything.
+    pub fn is_warm(&self, routers: &Routers) -> bool {
+        routers.is_warm() && self.baselines.is_warm()
+    }
+
+    pub fn floods(&self) -> impl Iterator<Item = FloodId> {
+        self.claims.iter().filter_map(Claim::flood)
+    }
+
+    pub fn add_claim(&mut self, claim: Claim) {
+        self.claims.reserve_exact(1);
+        self.claims.push(claim);
+        self.claims
+            .sort_by_key(|claim| (!claim.selector.victim.length(), claim.selector.classes == ClassSet::ALL));
+    }
+
+    pub fn distrust(&mut self, router: RouterIndex, flooded_at: Ms) {
+        self.distrusted.retain(|distrust| distrust.router != router);
+        self.distrusted.push(Distrust { router, flooded_at });
+    }
+
+    /// The most that one length can be of a class's baseline. Chance may have left `doubt_per_s` out of it.
+    pub fn share_of_length(&self, class: Class, length: u16, doubt_per_s: f32, routers: &Routers) -> f32 {
+        let of_class = self.gauges.baseline_per_s(class) - self.baselines.shared[class as usize].prior;
+        ((self.baselines.of_length(class, length) + doubt_per_s) * routers.refinement / of_class.max(0.0))
+            .min(1.0)
+    }
+
+    /// Brings all that depends on the baselines up to date.
+    pub fn settle(&mut self, routers: &Routers, terms: &Terms) {
+        self.listed = terms.listed;
+        let policy = self.policy();
+        self.baselines.settle(routers, policy, tiers::floor(self.prefix.into(), &terms.limits));
+        self.gauges.set_drains(&self.baselines, routers, policy);
+    }
+}

@@ -1,0 +1,164 @@
+//! A key whose gauges have filled, and when it is next weighed.
+//!
+//! A rise is weighed whenever its samples have grown by a fixed share. A liar can swell that count, so new samples
+//! also wait no longer than a part of each window. Either way a sample is weighed a bounded number of times.
+
+use crate::classes::ClassSet;
+use crate::intake::Entry;
+use crate::sampling::floor_seconds;
+use crate::time::{LONG_AGO, Ms, WINDOWS_MS};
+
+/// A rise is over when no gauge has been full for this long.
+const OVER_MS: Ms = WINDOWS_MS[2];
+/// How often a key can be weighed. It is the most that waiting adds to an abrupt flood's delay.
+const SOONEST_MS: Ms = 2;
+/// Fewer samples than this are cheap to weigh, so that is done whenever they have grown by an eighth.
+const FEW_SAMPLES: u32 = 48;
+/// How often a window is weighed in its own length, while the rise is younger than two of it, and afterwards.
+const KEEN_TIMES: Ms = 6;
+const STEADY_TIMES: Ms = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Turn {
+    /// Nothing has come since it was weighed.
+    Idle,
+    Due(Ms),
+    /// It is due, and waits for a poll to have time for it.
+    Waiting,
+}
+
+/// A flood that passes only with the loudest routers.
+#[derive(Clone, Copy, Debug)]
+pub struct Unconfirmed {
+    pub since: Ms,
+    pub report_at: Ms,
+}
+
+#[derive(Clone, Debug)]
+pub struct Rise {
+    pub turn: Turn,
+    /// The classes whose gauges have filled.
+    pub classes: ClassSet,
+    /// When the last of those first did, and when any last did.
+    since: Ms,
+    latest_at: Ms,
+    /// How many samples have found their gauge full, in all and as of the last weighing.
+    samples: u32,
+    weighed_samples: u32,
+    /// A bit for each router that they came from, by its index's low bits.
+    router_bits: u64,
+    /// Their volume since the last weighing, in seconds at the floor.
+    floor_s: f32,
+    /// It is not weighed again before this.
+    rests_until: Ms,
+    /// Whether the last weighing found a flood that lacked only time, so that any further sample may confirm it.
+    is_ripening: bool,
+    weighed_at: [Ms; WINDOWS_MS.len()],
+    /// Whether it has held calm back, which it may do once.
+    pub was_suspect: bool,
+    pub unconfirmed: Option<Unconfirmed>,
+}
+
+impl Default for Rise {
+    fn default() -> Self {
+        Self {
+            turn: Turn::Idle,
+            classes: ClassSet::default(),
+            since: LONG_AGO,
+            latest_at: LONG_AGO,
+            samples: 0,
+            weighed_samples: 0,
+            router_bits: 0,
+            floor_s: 0.0,
+            rests_until: LONG_AGO,
+            is_ripening: false,
+            weighed_at: [LONG_AGO; _],
+            was_suspect: false,
+            unconfirmed: None,
+        }
+    }
+}
+
+impl Rise {
+    pub fn is_over(&self, now: Ms) -> bool {
+        self.turn == Turn::Idle && now > self.latest_at + OVER_MS
+    }
+
+    /// Its volume since the last weighing, if more routers have shown it than the liars are likely to be.
+    pub fn honest_volume(&self, liars: usize) -> Option<f32> {
+        (self.router_bits.count_ones() as usize > liars.min(u64::BITS as usize / 2)).then_some(self.floor_s)
+    }
+
+    /// Whether it should be weighed out of turn, because a narrower key is about to name a part of it.
+    pub fn is_worth_asking(&self, now: Ms) -> bool {
+        self.turn != Turn::Idle && (now >= self.rests_until || self.has_news() && !self.is_ripening)
+    }
+
+    /// When to look again, if it has only just risen and its flood lacks only time.
+    pub fn ripe_at(&self, now: Ms) -> Option<Ms> {
+        (self.is_ripening && now < self.since + 2 * WINDOWS_MS[0])
+            .then(|| self.rests_until.max(now + SOONEST_MS))
+    }
+
+    /// Counts a sample that found its gauge full. Returns when the key is due, if that is sooner than it was.
+    #[inline]
+    pub fn add(&mut self, now: Ms, entry: &Entry) -> Option<Ms> {
+        if self.is_over(now) {
+            *self = Self::default();
+        }
+        if !self.classes.has(entry.class) {
+            self.classes |= entry.class.into();
+            (self.since, self.samples, self.weighed_samples) = (now, 0, 0);
+        }
+        self.latest_at = now;
+        self.samples = self.samples.saturating_add(1);
+        self.router_bits |= 1 << (entry.router % 64);
+        self.floor_s += floor_seconds(entry.weight, entry.length);
+        let due = self.rests_until.max(if self.has_news() { now } else { self.due_at(0, now) });
+        let is_sooner = match self.turn {
+            Turn::Idle => true,
+            Turn::Due(before) => due < before,
+            Turn::Waiting => false,
+        };
+        is_sooner.then(|| {
+            self.turn = Turn::Due(due);
+            due
+        })
+    }
+
+    /// Whether enough has come since the last weighing to change what it found.
+    #[inline]
+    pub fn has_news(&self) -> bool {
+        let before = self.weighed_samples;
+        let step = if before < FEW_SAMPLES { before / 8 } else { before / 2 };
+        self.samples - before > if self.is_ripening { 0 } else { step }
+    }
+
+    #[inline]
+    fn due_at(&self, window: usize, now: Ms) -> Ms {
+        let is_keen = now < self.since + 2 * WINDOWS_MS[window.max(1)];
+        self.weighed_at[window] + WINDOWS_MS[window] / if is_keen { KEEN_TIMES } else { STEADY_TIMES }
+    }
+
+    /// How many of the windows are to be weighed now, shortest first.
+    pub fn windows_due(&self, now: Ms) -> usize {
+        if self.unconfirmed.is_some_and(|unconfirmed| now >= unconfirmed.report_at) {
+            return WINDOWS_MS.len();
+        }
+        // A window can only add to the one before if the rise is thin, or reaches back beyond that one.
+        let can_add =
+            |window: usize| self.samples < FEW_SAMPLES || now - self.since > WINDOWS_MS[window - 1] / 2;
+        let is_due = |&window: &usize| now >= self.due_at(window, now) || self.has_news() && can_add(window);
+        1 + (1..WINDOWS_MS.len()).rfind(is_due).unwrap_or(0)
+    }
+
+    /// `unripe_ms` is how much longer a flood must last, if that is all that it lacks.
+    pub fn on_weighed(&mut self, now: Ms, windows: usize, rest_ms: Ms, unripe_ms: Option<Ms>) {
+        self.turn = Turn::Idle;
+        self.weighed_samples = self.samples;
+        self.floor_s = 0.0;
+        self.weighed_at[..windows].fill(now);
+        self.is_ripening = unripe_ms.is_some();
+        self.rests_until = now + rest_ms.max(unripe_ms.unwrap_or(0)).max(SOONEST_MS);
+    }
+}

@@ -1,0 +1,135 @@
+//! All that the tracker asks of the list of protected prefixes.
+//!
+//! Nothing else in the tracker is derived from the whole list, so a change costs only as much as what has changed.
+
+use std::sync::Arc;
+
+use floodwatch_model::claim::Size;
+use floodwatch_model::groups::{self, Limits, PrefixList};
+use floodwatch_rule::tiers::{self, CEILING, FLOOR};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::chance::Digester;
+use crate::group::Group;
+use crate::prefix::Prefix;
+use crate::sampling::{Breadth, SamplingPolicy};
+
+/// No limit counts as lower than this share of the default, or every single sample would pick a key.
+const LEAST_FINENESS: f32 = 1e-3;
+const DIGEST_BUCKETS: usize = 4096;
+
+/// What each sample needs to know about its longest listed prefix.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Listed {
+    /// The prefix's length, as in a [`Prefix`].
+    pub length: u8,
+    /// Its lowest limit, as a share of the default.
+    pub fineness: f32,
+    /// The ceiling on all of a host's traffic. It is infinite unless the operator has set one.
+    pub volume_ceiling: Size,
+}
+
+impl Listed {
+    fn of(length: u8, limits: &Limits) -> Self {
+        // A ceiling in bits limits downloads too, which are counted four times more coarsely than floods.
+        let own = [limits.floor_pps, limits.floor_bps, limits.ceiling_pps, limits.ceiling_bps];
+        let defaults = [FLOOR.pps, FLOOR.bps, CEILING.pps, CEILING.bps / 4.0];
+        let shares = own.into_iter().zip(defaults).filter_map(|(own, default)| Some(own? as f32 / default));
+        let volume_ceiling =
+            tiers::limit(floodwatch_model::claim::Shape::Volume, Prefix::host(0).into(), limits);
+        Self { length, fineness: shares.fold(1.0, f32::min).max(LEAST_FINENESS), volume_ceiling }
+    }
+
+    #[inline]
+    pub fn policy(self, key: Prefix) -> SamplingPolicy {
+        let breadth = if key.is_host() { Breadth::Host } else { Breadth::Block };
+        SamplingPolicy { breadth, fineness: self.fineness }
+    }
+
+    #[inline]
+    pub fn has_ceiling(self) -> bool {
+        self.volume_ceiling.pps.min(self.volume_ceiling.bps) < f32::INFINITY
+    }
+}
+
+/// What the rule needs to know about a victim's longest listed prefix.
+#[derive(Clone, Debug)]
+pub struct Terms {
+    pub listed: Listed,
+    pub limits: Limits,
+    /// Its guards, and then the cell.
+    pub groups: Vec<Group>,
+}
+
+/// Tells roughly which rows a list had, so that a snapshot need not hold the list. Rows are hashed into buckets,
+/// and each bucket has the sum of its rows' hashes. It is empty for a list that protects everything.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListDigest(Vec<u32>);
+
+#[derive(Clone)]
+pub struct Listings(pub Arc<PrefixList>);
+
+impl Listings {
+    /// None if the prefix is not protected: it is outside the list, or exempt.
+    pub fn listed(&self, prefix: Prefix) -> Option<Listed> {
+        if self.0.is_empty() {
+            return Some(Listed::of(0, &Limits::default()));
+        }
+        let row = self.longest(prefix).filter(|row| !row.limits.is_exempt)?;
+        Some(Listed::of(Prefix::from(row.net).length(), &row.limits))
+    }
+
+    pub fn terms(&self, prefix: Prefix) -> Option<Terms> {
+        let (listed, row) = (self.listed(prefix)?, self.longest(prefix));
+        let guards = row.into_iter().flat_map(|row| &row.guards).map(Group::of);
+        let limits = row.map(|row| row.limits).unwrap_or_default();
+        Some(Terms { listed, limits, groups: guards.chain([Group::Cell]).collect() })
+    }
+
+    /// Whether the addresses of `block` have different longest prefixes.
+    pub fn is_divided(&self, block: Prefix) -> bool {
+        let net = IpNet::from(block);
+        self.0.within(net).any(|row| row.net != net)
+    }
+
+    /// It takes a pass over the whole list.
+    pub fn digest(&self) -> ListDigest {
+        let mut sums = vec![0u32; if self.0.is_empty() { 0 } else { DIGEST_BUCKETS }];
+        for (_, hash) in self.hashed_rows() {
+            let sum = &mut sums[hash as usize % DIGEST_BUCKETS];
+            *sum = sum.wrapping_add((hash >> 32) as u32);
+        }
+        ListDigest(sums)
+    }
+
+    /// Every prefix that is new or has lower limits since a list had that digest, and a few others.
+    pub fn perhaps_changed_since(&self, ListDigest(former): &ListDigest) -> Vec<Prefix> {
+        let ListDigest(own) = self.digest();
+        if own.len() != former.len() {
+            return vec![Prefix::default()];
+        }
+        let differs =
+            |hash: u64| own[hash as usize % DIGEST_BUCKETS] != former[hash as usize % DIGEST_BUCKETS];
+        self.hashed_rows().filter(|&(_, hash)| differs(hash)).map(|(prefix, _)| prefix).collect()
+    }
+
+    fn hashed_rows(&self) -> impl Iterator<Item = (Prefix, u64)> {
+        self.0.iter().filter(|row| !row.limits.is_exempt).map(|row| {
+            let seed = Listed::of(0, &row.limits).fineness.to_bits().into();
+            (row.net.into(), Digester { seed }.of(row.net.into()))
+        })
+    }
+
+    /// The prefixes whose rows differ in `next`.
+    pub fn changes(&self, next: &Self) -> Vec<Prefix> {
+        if self.0.is_empty() != next.0.is_empty() {
+            return vec![Prefix::default()];
+        }
+        self.0.diff(&next.0).into_iter().map(|difference| difference.net.into()).collect()
+    }
+
+    fn longest(&self, prefix: Prefix) -> Option<&groups::Prefix> {
+        self.0.longest(prefix.into())
+    }
+}

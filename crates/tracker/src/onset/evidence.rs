@@ -1,0 +1,229 @@
+//! Each router's figures for one shape in one window: its samples, and how many of them are usual or explained.
+
+use floodwatch_model::claim::{Class, Shape, Size};
+use floodwatch_rule::poisson::{Count, rise_nats};
+use floodwatch_rule::sieve::{self, Sieve, Sorted};
+use floodwatch_rule::tiers::{self, Demand};
+use floodwatch_rule::trim::{excess, trimmed};
+
+use super::window::{RouterSamples, Window};
+use crate::intake::Entry;
+use crate::prefix::Prefix;
+
+/// Large DNS answers, fragments and handshakes can each be this share of a network's calm packets.
+const AMONG_OTHERS: f32 = 1.0 / 12.0;
+/// A resolver has a few large answers, even if none has been sampled yet: this share of what its others explain.
+const RARE_ANSWERS: f32 = 1.0 / 32.0;
+
+#[derive(Clone, Copy)]
+pub struct RouterEvidence<'a> {
+    pub own: RouterSamples<'a>,
+    pub samples: f32,
+    pub packets: f32,
+    pub bits: f32,
+    /// How many samples it takes of such traffic in a calm window.
+    pub expected: f32,
+    /// How many more would come with the rise in its other traffic, if all were one harmless service.
+    pub explained: f32,
+}
+
+impl RouterEvidence<'_> {
+    /// Other traffic that has left a router, as in a failover, is no evidence beyond the noise of one sample.
+    pub fn unexplained(&self) -> f32 {
+        self.samples - self.expected - self.explained.max(-1.0)
+    }
+
+    pub fn excess_packets(&self) -> f32 {
+        self.packets * (1.0 - self.expected / self.samples.max(1.0)).max(0.0)
+    }
+}
+
+#[derive(Clone)]
+pub struct Evidence<'a> {
+    pub window: &'a Window<'a>,
+    pub sieve: &'a Sieve,
+    /// Samples of the shape count only here. All that is usual or explained in the key may belong to this part of it.
+    pub victim: Prefix,
+    pub routers: Vec<RouterEvidence<'a>>,
+    /// The samples that are expected of no router in particular.
+    pub shared_expected: f32,
+    /// How much of what the routers' other traffic explains is only the shared baseline of that traffic.
+    pub shared_credit: f32,
+}
+
+/// How far the routers are trusted.
+#[derive(Clone, Copy, Debug)]
+pub struct Trust {
+    /// So many of the loudest are left out,
+    pub loudest: usize,
+    /// and so many of the lowest can take only one sample away.
+    pub liars: usize,
+}
+
+impl<'a> Evidence<'a> {
+    pub fn new(window: &'a Window<'a>, sieve: &'a Sieve, victim: Prefix) -> Self {
+        let mut evidence =
+            Self { window, sieve, victim, routers: Vec::new(), shared_expected: 0.0, shared_credit: 0.0 };
+        let share = match sieve.shape() {
+            Shape::OneSize(_, length) | Shape::Spray(length) => {
+                window.share_of_length(evidence.class(), length)
+            }
+            // An operator's ceiling is on all traffic, not on its rise.
+            Shape::Volume => 0.0,
+            _ => 1.0,
+        };
+        evidence.routers = window.routers.iter().map(|&own| evidence.of_router(own, share)).collect();
+        if sieve.shape() != Shape::Volume {
+            evidence.add_shared(share);
+        }
+        evidence
+    }
+
+    pub fn shape(&self) -> Shape {
+        self.sieve.shape()
+    }
+
+    /// The class that the shape is sampled like.
+    fn class(&self) -> Class {
+        sieve::classes(self.shape())[0]
+    }
+
+    /// A router's samples of the shape, newest first.
+    pub fn shaped(&self, router: &RouterEvidence<'a>) -> impl Iterator<Item = &'a Entry> + Clone + use<'a> {
+        let (sieve, victim) = (self.sieve, self.victim);
+        router
+            .own
+            .entries
+            .iter()
+            .filter(move |entry| sieve.passes(&entry.header()) && victim.has(entry.destination))
+    }
+
+    /// `share` of the baseline of the shape's classes can be of the shape. The rest is other traffic.
+    fn of_router(&self, own: RouterSamples<'a>, share: f32) -> RouterEvidence<'a> {
+        let [mut samples, mut packets, mut bits, mut explained_packets] = [0.0; 4];
+        for entry in own.entries {
+            match self.sieve.sort(&entry.header()) {
+                Sorted::Shaped if self.victim.has(entry.destination) => {
+                    samples += 1.0;
+                    packets += entry.weight;
+                    bits += entry.bits();
+                }
+                Sorted::Shaped => {}
+                Sorted::Explains(each) => explained_packets += entry.weight * each,
+            }
+        }
+        let [mut baseline_pps, mut usually_explained_pps] = [0.0; 2];
+        for row in own.rows.iter().filter(|_| own.router.is_warm()) {
+            let share = if self.sieve.draws_on(row.class) { share } else { 0.0 };
+            baseline_pps += row.baseline_pps * share;
+            // A cold key's rows are only bounds, which must not take away what explains its shape.
+            if self.window.of.is_warm() {
+                usually_explained_pps +=
+                    row.level.recent * (1.0 - share) * self.sieve.explained_by(row.class);
+            }
+        }
+        let policy = self.window.of.key.policy();
+        let weight =
+            if samples > 0.0 { packets / samples } else { policy.thinned(self.class(), own.router.weight) };
+        let expected_pps = f32::max(baseline_pps, self.rare_share() * usually_explained_pps);
+        let explained_packets = explained_packets - usually_explained_pps * self.window.seconds();
+        let expected = expected_pps * self.window.seconds() / weight;
+        RouterEvidence { own, samples, packets, bits, expected, explained: explained_packets / weight }
+    }
+
+    fn rare_share(&self) -> f32 {
+        if self.shape().is_amplified() { RARE_ANSWERS } else { 0.0 }
+    }
+
+    fn add_shared(&mut self, share: f32) {
+        let Window { of: weighing, group, liars, .. } = *self.window;
+        let weight_of = |class| weighing.key.policy().thinned(class, weighing.routers.typical_weight);
+        let (with_pool, with_prior) = (f32::from(!group.is_guard()), f32::from(weighing.is_warm()));
+        let [mut expected_per_s, mut credit_per_s] = [0.0; 2];
+        for (class, shared) in Class::ALL.into_iter().zip(&weighing.key.baselines.shared) {
+            let mut others_per_s = shared.prior + with_pool * shared.pool.recent;
+            if self.sieve.draws_on(class) {
+                expected_per_s += with_prior * shared.prior + with_pool * shared.pool_baseline * share;
+                others_per_s = with_pool * shared.pool.recent * (1.0 - share);
+            }
+            if weighing.is_warm() && others_per_s > 0.0 {
+                credit_per_s += others_per_s * self.sieve.explained_by(class) * weight_of(class)
+                    / weight_of(self.class());
+            }
+        }
+        self.shared_expected = self.window.expected(expected_per_s + self.rare_share() * credit_per_s)
+            + weighing.doubt_per_s() * self.window.seconds();
+        // The shared baseline of other traffic can only cancel other traffic that is there.
+        let explained = trimmed(self.routers.iter().map(|router| router.explained.max(0.0)), liars);
+        self.shared_credit = self.window.expected(credit_per_s).min(explained);
+    }
+
+    fn is_cold(&self, router: &RouterEvidence) -> bool {
+        !self.window.of.is_warm() || !router.own.router.is_warm()
+    }
+
+    /// The same evidence with a presumed baseline for the routers that have none, or None if all have one.
+    ///
+    /// Together they are taken to have had a third of `presumed`, and each a share of its other traffic. So a flood
+    /// that is there from the start is found if it is that large, and standing traffic is not taken for one.
+    pub fn presuming(&self, presumed: Size) -> Option<Self> {
+        if !self.routers.iter().any(|router| router.samples > 0.0 && self.is_cold(router)) {
+            return None;
+        }
+        let loudest = self.window.liars.min(self.routers.len() / 3);
+        let [packets, bits] = [self.sum(loudest, |it| it.packets), self.sum(loudest, |it| it.bits)];
+        let multiple = (packets / presumed.pps).max(bits / presumed.bps) / self.window.seconds();
+        let presumed_share = if presumed.pps > 0.0 { (3.0 * multiple).recip().min(1.0) } else { 0.0 };
+        let mut evidence = self.clone();
+        evidence.routers.retain(|router| presumed.pps.is_finite() || !self.is_cold(router));
+        for router in
+            evidence.routers.iter_mut().filter(|router| router.samples > 0.0 && self.is_cold(router))
+        {
+            let is_other =
+                |entry: &&Entry| tiers::is_harmless(entry.class) && !self.sieve.passes(&entry.header());
+            let others: f32 = router.own.entries.iter().filter(is_other).map(|entry| entry.weight).sum();
+            let share = presumed_share.max(AMONG_OTHERS * others / router.packets);
+            router.expected = router.expected.max(router.samples * share);
+        }
+        Some(evidence)
+    }
+
+    /// One figure's sum, without the routers that are `loudest` in that figure.
+    pub fn sum(&self, loudest: usize, figure: impl Fn(&RouterEvidence<'a>) -> f32) -> f32 {
+        trimmed(self.routers.iter().map(figure), loudest)
+    }
+
+    pub fn expected(&self, loudest: usize) -> f32 {
+        self.shared_expected + self.sum(loudest, |router| router.expected)
+    }
+
+    pub fn rise_nats(&self, Trust { loudest, liars }: Trust) -> f32 {
+        let counts =
+            self.routers.iter().map(|router| Count { samples: router.samples, expected: router.expected });
+        rise_nats(counts, self.shared_expected, loudest, liars)
+    }
+
+    /// How many samples nothing explains, to the nearest whole one.
+    pub fn unexplained(&self, Trust { loudest, liars }: Trust, demand: &Demand) -> f32 {
+        let each = self.routers.iter().map(RouterEvidence::unexplained);
+        excess(each, loudest, liars, demand.most_explained()) - self.shared_expected
+            + self.shared_credit
+            + 0.5
+    }
+
+    /// Whether the counts alone are enough. Few shapes get further than this.
+    pub fn stands(&self, trust: Trust, demand: &Demand) -> bool {
+        self.sum(trust.loudest, |router| router.samples) >= demand.samples
+            && self.unexplained(trust, demand) >= demand.samples
+            && self.rise_nats(trust) >= demand.nats
+    }
+
+    /// A bound on [`Self::stands`] for any trust, which needs no sorting.
+    pub fn could_stand(&self, demand: &Demand) -> bool {
+        let unexplained: f32 = self.routers.iter().map(|router| router.unexplained().max(0.0)).sum();
+        let tripled: f32 =
+            self.routers.iter().map(|router| (router.samples - 3.0 * router.expected).max(0.0)).sum();
+        unexplained - self.shared_expected + self.shared_credit + 0.5 >= demand.samples
+            && tripled > 3.0 * self.shared_expected
+    }
+}

@@ -1,0 +1,139 @@
+//! Describes a shape that has passed the rule: its vectors, its entrances, and which samples are its own from now on.
+
+use floodwatch_model::attack::{REFLECTORS, Vector};
+use floodwatch_model::claim::{Class, Shape, Size};
+use floodwatch_model::run::VectorSet;
+use floodwatch_rule::survey::Survey;
+use floodwatch_rule::{sieve, tiers};
+
+use super::evidence::Evidence;
+use super::timing::Timing;
+use crate::classes::ClassSet;
+use crate::flood::selector::{Mark, Selector};
+use crate::group::Group;
+use crate::intake::Entry;
+use crate::routers::RouterIndex;
+use crate::time::Ms;
+
+/// An amplifier is named if it sends this share of the answers.
+const NAMED_SHARE: f32 = 1.0 / 16.0;
+const NTP_PORT: u16 = 123;
+
+/// What a flood is called.
+#[derive(Clone, Debug)]
+pub struct Kind {
+    pub selector: Selector,
+    pub vectors: VectorSet,
+    /// Filters are built from these, so a liar must not be able to add one.
+    pub source_ports: Vec<u16>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Finding {
+    pub kind: Kind,
+    pub shape: Shape,
+    pub group: Group,
+    /// When it was last delivered, as of the window's anchor.
+    pub age_ms: Ms,
+    /// Without the loudest routers.
+    pub rate: Size,
+    pub samples: f32,
+    /// What one of those samples stands for.
+    pub weight: f32,
+    pub entrances: Vec<(RouterIndex, Size)>,
+}
+
+impl Evidence<'_> {
+    /// None for later fragments that follow no amplifier's answer.
+    pub fn describe(&self, loudest: usize, timing: Timing) -> Option<Finding> {
+        let samples = self.sum(loudest, |router| router.samples);
+        let showing = self.routers.iter().filter(|router| router.samples > 2.0 * router.expected);
+        let entrances = showing.map(|router| (router.own.index, timing.rate_of(self, router)));
+        Some(Finding {
+            kind: self.kind(loudest)?,
+            shape: self.shape(),
+            group: self.window.group.clone(),
+            age_ms: timing.latest_ms,
+            rate: timing.rate(self, loudest),
+            samples,
+            weight: self.sum(loudest, |router| router.packets) / samples,
+            entrances: entrances.filter(|(_, size)| size.pps > 0.0).collect(),
+        })
+    }
+
+    fn count(&self, loudest: usize, is_wanted: impl Fn(&Entry) -> bool) -> f32 {
+        self.sum(loudest, |router| self.shaped(router).filter(|entry| is_wanted(entry)).count() as f32)
+    }
+
+    fn kind(&self, loudest: usize) -> Option<Kind> {
+        let shape = self.shape();
+        let classes = sieve::classes(shape).iter().copied().collect();
+        let mut kind = Kind {
+            selector: Selector { victim: self.victim, classes, mark: Mark::Any },
+            vectors: tiers::vector(shape).into(),
+            source_ports: Vec::new(),
+        };
+        if let Shape::OneSize(_, length) | Shape::Spray(length) = shape {
+            kind.selector.mark = Mark::Length(length);
+        }
+        let samples = self.sum(loudest, |router| router.samples);
+        if shape.is_amplified() {
+            let answers = self.count(loudest, |entry| entry.class == Class::Amplified);
+            let named = self.name_reflectors(&mut kind, loudest, answers * NAMED_SHARE)?;
+            kind.selector.mark = Mark::Reflectors(named);
+            kind.selector.classes |= Class::Tail.into();
+        } else if kind.vectors.contains(Vector::Volume) {
+            kind.selector.classes = ClassSet::ALL;
+        } else if kind.vectors.contains(Vector::Ack) {
+            // With no flags it may as well be SYNs, which the rule for `ack` would let through.
+            let with = |lacks_flags| {
+                self.sum(loudest, |it| f32::from(it.own.router.lacks_flags == lacks_flags) * it.samples)
+            };
+            if with(true) > with(false) {
+                kind.vectors = Vector::Tcp.into();
+            }
+        } else if let Some(port) = self.one_source_port(loudest, samples) {
+            // Whichever shape shows a reflection first, it has one name.
+            kind.selector.mark = Mark::SourcePort(port);
+            (kind.vectors, kind.source_ports) = (Vector::Reflection.into(), vec![port]);
+        } else if self.sieve.draws_on(Class::Service) {
+            self.name_reflectors(&mut kind, loudest, samples / 2.0);
+        }
+        Some(kind)
+    }
+
+    /// Calls the flood after the reflectors that have more than `least` samples each, and returns a bit for each.
+    fn name_reflectors(&self, kind: &mut Kind, loudest: usize, least: f32) -> Option<u32> {
+        // The rule for `ntp` spares short packets, so a flood of those must not get that name.
+        let reflector_of = |entry: &Entry| match entry.class {
+            Class::Amplified => Class::reflector(entry.source_port),
+            Class::Service if entry.source_port != NTP_PORT => Class::reflector(entry.source_port),
+            _ => None,
+        };
+        let all = self.routers.iter().flat_map(|router| self.shaped(router));
+        let seen = all.filter_map(reflector_of).fold(0u32, |bits, place| bits | 1 << place);
+        let is_named = |&place: &usize| {
+            seen >> place & 1 == 1 && self.count(loudest, |entry| reflector_of(entry) == Some(place)) > least
+        };
+        let named: Vec<_> = (0..REFLECTORS.len()).filter(is_named).collect();
+        if named.is_empty() {
+            return None;
+        }
+        let (ports, vectors): (_, Vec<_>) = named.iter().map(|&place| REFLECTORS[place]).unzip();
+        (kind.vectors, kind.source_ports) = (VectorSet::from_iter(vectors), ports);
+        Some(named.into_iter().fold(0, |bits, place| bits | 1 << place))
+    }
+
+    /// The source port of most of the shape's plain UDP, if one is.
+    fn one_source_port(&self, loudest: usize, samples: f32) -> Option<u16> {
+        match self.shape() {
+            Shape::OnePort(port) => return Some(port),
+            _ if !self.sieve.draws_on(Class::Udp) => return None,
+            _ => {}
+        }
+        let port = self.window.commonest(Class::Udp, |header| header.source_port)?;
+        let [own, others] =
+            [true, false].map(|is_own| self.count(loudest, |it| (it.source_port == port) == is_own));
+        (own > others && 4.0 * own > samples).then_some(port)
+    }
+}

@@ -1,0 +1,173 @@
+//! The rule that begins a track. It looks at one key's log, and changes nothing.
+//!
+//! For each group and [`window`], the risen classes suggest some [`shapes`]. The [`evidence`] for each goes to the
+//! [`trial`], and the first to pass becomes a [`finding`]. In a block, the shape's addresses first choose its names.
+
+pub mod evidence;
+pub mod finding;
+mod senders;
+mod shapes;
+pub mod timing;
+mod trial;
+pub mod window;
+
+use floodwatch_rule::sieve::Sieve;
+use floodwatch_rule::tiers::{self, Demand};
+
+use self::evidence::{Evidence, Trust};
+use self::finding::Finding;
+use self::trial::Verdict;
+use self::window::{Anchor, Window};
+use crate::carpets;
+use crate::classes::ClassSet;
+use crate::key::Key;
+use crate::listings::Terms;
+use crate::routers::{RouterIndex, Routers};
+use crate::time::{Ms, WINDOWS_MS, seconds};
+
+/// A flood that needs a longer window than this is too thin for any deadline, so it is never waited for.
+const SUSPECT_WINDOW_MS: Ms = WINDOWS_MS[1];
+/// What a weighing costs before it has looked at any sample, in samples.
+const LEAST_WORK: usize = 32;
+
+/// All that the rule knows when it weighs one key.
+pub struct Weighing<'a> {
+    pub now: Ms,
+    pub routers: &'a Routers,
+    pub key: &'a Key,
+    pub terms: &'a Terms,
+    /// Whether a flood that passes only with the loudest routers is of interest too.
+    pub seeks_unconfirmed: bool,
+}
+
+#[derive(Default)]
+pub struct Outcome {
+    /// They are all of one shape, and their victims do not overlap.
+    pub confirmed: Vec<Finding>,
+    pub unconfirmed: Option<Finding>,
+    /// The routers whose samples are an unconfirmed flood all by themselves.
+    pub flooded_routers: Vec<RouterIndex>,
+    /// How much longer a flood must last, if that may be all that it lacks.
+    pub unripe_ms: Option<Ms>,
+    /// If only the lack of a baseline keeps a flood from being confirmed, the length of its window.
+    pub doubted_ms: Option<Ms>,
+    /// Whether a large flood lacks only more samples like those that have come.
+    pub is_suspect: bool,
+    /// How many samples were looked at.
+    pub work: usize,
+}
+
+impl Weighing<'_> {
+    /// Weighs so many of the windows, shortest first, and stops at the first shape that is confirmed.
+    pub fn weigh(&self, windows: usize) -> Outcome {
+        let mut outcome = Outcome { work: LEAST_WORK, ..Outcome::default() };
+        for anchor in self.anchors() {
+            self.weigh_at(&anchor, windows, &mut outcome);
+            if !outcome.confirmed.is_empty() {
+                outcome.confirmed.iter_mut().for_each(|finding| finding.age_ms += self.now - anchor.at);
+                break;
+            }
+        }
+        outcome
+    }
+
+    pub fn is_warm(&self) -> bool {
+        self.key.is_warm(self.routers)
+    }
+
+    /// How far the baselines may be short. A key that was picked as the tracker started has the shorter history.
+    fn doubt_per_s(&self) -> f32 {
+        let exposure_ms = self.key.baselines.exposure_ms;
+        let own = if exposure_ms > 0 { 2.0 / seconds(exposure_ms).max(2.0) } else { 0.0 };
+        self.routers.doubt_per_s().max(own)
+    }
+
+    /// Whether all of a host's traffic together could still begin a track.
+    fn seeks_volume(&self) -> bool {
+        self.key.prefix.is_host() && self.key.claims.iter().all(|claim| claim.is_exclusive())
+    }
+
+    fn weigh_at(&self, anchor: &Anchor, windows: usize, outcome: &mut Outcome) {
+        let has_ceiling = self.seeks_volume() && self.terms.listed.has_ceiling();
+        let candidates = WINDOWS_MS.into_iter().zip(self.candidates(anchor, windows));
+        let candidates: Vec<_> = candidates.filter(|(_, risen)| has_ceiling || !risen.is_empty()).collect();
+        let Some(&(longest_ms, _)) = candidates.last() else { return };
+        let gathered = self.gather(anchor, longest_ms);
+        for group in &self.terms.groups {
+            for &(length_ms, risen) in &candidates {
+                weigh_window(&self.window(group, &gathered, length_ms), risen, outcome);
+                if !outcome.confirmed.is_empty() {
+                    return;
+                }
+            }
+        }
+    }
+}
+
+fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
+    let showing = window.routers.iter().filter(|own| !own.entries.is_empty()).count();
+    if showing <= if window.of.seeks_unconfirmed { 0 } else { window.liars } {
+        return;
+    }
+    for shape in window.shapes(risen) {
+        outcome.work += window.routers.iter().map(|own| own.entries.len() + own.rows.len()).sum::<usize>();
+        let (sieve, demand) = (Sieve::new(shape, window), Demand::of(shape));
+        let suspicion = demand.for_suspicion().filter(|_| window.length_ms <= SUSPECT_WINDOW_MS);
+        let evidence = Evidence::new(window, &sieve, window.of.key.prefix);
+        if !evidence.could_stand(suspicion.as_ref().unwrap_or(&demand)) {
+            continue;
+        }
+        let victims = if evidence.victim.is_host() { vec![evidence] } else { carpets::divide(&evidence) };
+        for evidence in victims {
+            weigh_victim(evidence, &demand, suspicion.as_ref(), outcome);
+        }
+        if !outcome.confirmed.is_empty() {
+            return;
+        }
+    }
+}
+
+fn weigh_victim(mut plain: Evidence, demand: &Demand, suspicion: Option<&Demand>, outcome: &mut Outcome) {
+    let Window { of: weighing, liars, length_ms, .. } = *plain.window;
+    let trust = Trust { loudest: liars, liars };
+    if demand.is_connected {
+        plain.explain_by_connections();
+    }
+    let presuming =
+        plain.presuming(tiers::presumed(plain.shape(), plain.victim.into(), &weighing.terms.limits));
+    let evidence = presuming.as_ref().unwrap_or(&plain);
+    match evidence.judge(trust, demand) {
+        Verdict::Flood(timing) => return outcome.confirmed.extend(evidence.describe(liars, timing)),
+        Verdict::Unripe(wait_ms) if length_ms == WINDOWS_MS[0] => {
+            outcome.unripe_ms = Some(outcome.unripe_ms.map_or(wait_ms, |other| other.min(wait_ms)));
+        }
+        Verdict::Unripe(_) | Verdict::NoFlood => {}
+    }
+    if presuming.is_some() && outcome.doubted_ms.is_none() && plain.judge(trust, demand).is_flood() {
+        outcome.doubted_ms = Some(length_ms);
+    }
+    // With no baseline, nearly every busy block would be suspect.
+    let suspect = if plain.victim.is_host() { &plain } else { evidence };
+    outcome.is_suspect |=
+        !weighing.key.rise.was_suspect && suspicion.is_some_and(|it| suspect.judge(trust, it).is_flood());
+    if weighing.seeks_unconfirmed && liars > 0 {
+        weigh_unconfirmed(evidence, demand, outcome);
+    }
+}
+
+fn weigh_unconfirmed(evidence: &Evidence, demand: &Demand, outcome: &mut Outcome) {
+    // With the loudest routers kept, forgiving hundreds of the lowest would leave only the noise.
+    let trust = Trust { loudest: 0, liars: evidence.window.liars.min(1 + evidence.routers.len() / 32) };
+    let Verdict::Flood(timing) = evidence.judge(trust, demand) else { return };
+    if outcome.unconfirmed.is_none() {
+        outcome.unconfirmed = evidence.describe(0, timing);
+    }
+    for &router in evidence.routers.iter().filter(|router| router.unexplained() >= demand.samples) {
+        let alone = || Evidence { routers: vec![router], shared_credit: 0.0, ..*evidence };
+        if !outcome.flooded_routers.contains(&router.own.index)
+            && alone().judge(Trust { loudest: 0, liars: 0 }, demand).is_flood()
+        {
+            outcome.flooded_routers.push(router.own.index);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! When a shape's samples began and were last seen, and so their rate. The loudest routers can stretch none of it.
+
+use floodwatch_model::claim::Size;
+use floodwatch_rule::poisson::by_chance;
+use floodwatch_rule::tiers;
+use floodwatch_rule::trim::trimmed;
+
+use super::evidence::{Evidence, RouterEvidence};
+use super::window::RECENT_MS;
+use crate::intake::Entry;
+use crate::time::{Ms, seconds};
+
+/// Traffic that spans no more than this is one burst: 50 ms, and a little for jitter in its delivery.
+pub const BURST_MS: Ms = 54;
+/// Up to this many in a window, calm samples come by chance alone. More of them swing with their traffic.
+const SPARSE_SAMPLES: f32 = 6.0;
+/// This share of a flood's samples may be a trickle before or after it.
+const TRICKLE_SHARE: f32 = 1.0 / 32.0;
+
+/// Ages behind the end of the window.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// The traffic had surely begun this long ago,
+    pub first_ms: Ms,
+    /// and surely went on until this long ago.
+    pub last_ms: Ms,
+    /// It was last delivered this long ago.
+    pub latest_ms: Ms,
+    /// The time over which its rate is taken.
+    lasted_ms: Ms,
+}
+
+impl Timing {
+    /// None unless the traffic is recent.
+    pub fn of(evidence: &Evidence, loudest: usize) -> Option<Self> {
+        let (now, length_ms) = (evidence.window.of.now, evidence.window.length_ms);
+        let (samples, expected) =
+            (evidence.sum(loudest, |router| router.samples), evidence.expected(loudest));
+        let strays =
+            |expected| (samples * TRICKLE_SHARE + by_chance(expected)).min(samples / 2.0 - 0.5) as usize;
+        // Only recent samples can be a flood's latest, so only that time's calm is among those, as far as it is sparse.
+        let recent_share = (RECENT_MS as f32 / length_ms as f32).min(1.0);
+        let late_strays = strays(f32::max(expected * recent_share, expected - SPARSE_SAMPLES));
+
+        let first_ms = -lowest(evidence, loudest, strays(expected), |entry| entry.at - now)?;
+        let latest_ms = lowest(evidence, loudest, late_strays, |entry| now - entry.at)?;
+        let last_ms =
+            lowest(evidence, loudest, late_strays, |entry| now - entry.at + Ms::from(entry.span_ms))?;
+        // A start that is dated late raises the rate, and for a service the rate is all there is to go by.
+        let lasted_ms = if tiers::is_service(evidence.shape()) { length_ms } else { first_ms.max(BURST_MS) };
+        (latest_ms <= RECENT_MS).then_some(Self { first_ms, last_ms, latest_ms, lasted_ms })
+    }
+
+    pub fn is_one_burst(&self) -> bool {
+        self.first_ms <= self.last_ms + BURST_MS
+    }
+
+    /// A router's rate above its baseline, since the traffic began.
+    pub fn rate_of<'a>(&self, evidence: &Evidence<'a>, router: &RouterEvidence<'a>) -> Size {
+        let since =
+            evidence.shaped(router).take_while(|entry| entry.at >= evidence.window.of.now - self.lasted_ms);
+        let packets: f32 = since.map(|entry| entry.weight).sum();
+        if packets == 0.0 {
+            return Size::default();
+        }
+        let baseline_pps = router.expected * router.packets / router.samples / evidence.window.seconds();
+        let pps = (packets / seconds(self.lasted_ms) - baseline_pps).max(0.0);
+        Size { pps, bps: pps * router.bits / router.packets }
+    }
+
+    pub fn rate(&self, evidence: &Evidence, loudest: usize) -> Size {
+        let each: Vec<_> = evidence.routers.iter().map(|router| self.rate_of(evidence, router)).collect();
+        Size {
+            pps: trimmed(each.iter().map(|it| it.pps), loudest),
+            bps: trimmed(each.iter().map(|it| it.bps), loudest),
+        }
+    }
+
+    /// How much of its rate counts against a limit. What has lasted under a second needs a higher rate, by the root
+    /// of how short it is. That leaves alone the clients that reconnect together.
+    pub fn counted_share(&self) -> f32 {
+        seconds(self.lasted_ms).sqrt().min(1.0)
+    }
+}
+
+/// The lowest value up to which there are more samples than `strays`, without the routers that have most of those.
+fn lowest(evidence: &Evidence, loudest: usize, strays: usize, value_of: impl Fn(&Entry) -> Ms) -> Option<Ms> {
+    let mut samples = Vec::new();
+    for (place, router) in evidence.routers.iter().enumerate() {
+        samples.extend(evidence.shaped(router).map(|entry| (value_of(entry), place)));
+    }
+    samples.sort_unstable();
+    // A router's n-th sample outlasts the trimming if more than `loudest` routers have an n-th.
+    let (mut counts, mut routers_with) = (vec![0; evidence.routers.len()], vec![0; samples.len() + 1]);
+    let mut kept = samples.into_iter().filter(|&(_, place)| {
+        counts[place] += 1;
+        routers_with[counts[place]] += 1;
+        routers_with[counts[place]] > loudest
+    });
+    kept.nth(strays).map(|(value, _)| value)
+}

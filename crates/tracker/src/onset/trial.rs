@@ -1,0 +1,73 @@
+//! The one rule: is this shape a flood without the loudest routers?
+//!
+//! Every figure is trimmed by its own size, so a liar gains nothing by being loud in one and quiet in another.
+
+use floodwatch_model::attack::Vector;
+use floodwatch_model::claim::Size;
+use floodwatch_rule::sources::Traffic;
+use floodwatch_rule::tiers::{self, Demand};
+
+use super::evidence::{Evidence, Trust};
+use super::timing::{BURST_MS, Timing};
+use crate::time::Ms;
+
+/// A rate excuses few sources only if it passes the ceiling by this many deviations of sampling.
+const SURE_DEVIATIONS: f32 = 4.0;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Verdict {
+    Flood(Timing),
+    /// It could still be one burst. In this long, any further datagram can show that it is not.
+    Unripe(Ms),
+    NoFlood,
+}
+
+impl Verdict {
+    pub fn is_flood(self) -> bool {
+        matches!(self, Self::Flood(_))
+    }
+}
+
+impl Evidence<'_> {
+    pub fn judge(&self, trust: Trust, demand: &Demand) -> Verdict {
+        let timing = self.stands(trust, demand).then(|| Timing::of(self, trust.loudest)).flatten();
+        match timing {
+            Some(timing) if timing.is_one_burst() => Verdict::Unripe((BURST_MS + 1 - timing.first_ms).max(0)),
+            Some(timing) if self.is_large_and_wide_enough(trust, demand, timing) => Verdict::Flood(timing),
+            _ => Verdict::NoFlood,
+        }
+    }
+
+    /// Whether it passes its limit beyond the noise of sampling, and comes from enough sources.
+    fn is_large_and_wide_enough(&self, trust: Trust, demand: &Demand, timing: Timing) -> bool {
+        let (shape, victim, limits) = (self.shape(), self.victim.into(), &self.window.of.terms.limits);
+        let (rate, noise) = (timing.rate(self, trust.loudest), self.noise(trust.loudest));
+        let multiple_of = |limit: Size| (rate.pps / limit.pps).max(rate.bps / limit.bps);
+
+        let multiple = multiple_of(tiers::limit(shape, victim, limits));
+        let usual_multiple =
+            multiple * self.expected(trust.loudest) / self.sum(trust.loudest, |it| it.samples);
+        let needed =
+            tiers::headroom(shape, victim, limits, usual_multiple) * (1.0 + demand.doubt(limits) * noise);
+        let ceilings = multiple_of(tiers::ceiling(victim, limits)) * timing.counted_share();
+        let samples_needed = if ceilings >= demand.small { demand.samples } else { demand.samples_if_small };
+        if multiple * timing.counted_share() < needed || self.unexplained(trust, demand) < samples_needed {
+            return false;
+        }
+
+        let is_to_host = self.victim.is_host();
+        let could_be_upload = is_to_host && tiers::vector(shape) == Vector::Ack;
+        let lone_connections = if could_be_upload { self.lone_connections(trust.loudest) } else { 0.0 };
+        let ceilings = ceilings / (1.0 + SURE_DEVIATIONS * noise);
+        let sources_needed =
+            Traffic { shape, is_to_host, ceilings, lone_connections }.sources_needed(*demand);
+        sources_needed == 0.0 || self.sources(trust.loudest) >= sources_needed
+    }
+
+    /// The relative deviation of the rate. A few samples of a coarse router can outweigh all those of the fine ones.
+    fn noise(&self, loudest: usize) -> f32 {
+        let packets = self.sum(loudest, |router| router.excess_packets()).max(1.0);
+        self.sum(loudest, |router| (router.excess_packets() / packets).powi(2) / router.samples.max(1.0))
+            .sqrt()
+    }
+}

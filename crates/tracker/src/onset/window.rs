@@ -1,0 +1,175 @@
+//! Lays a key's log out by router, and cuts it into windows.
+//!
+//! Windows end now. But a late sample changes the evidence of its own past, so the test is also run again as of
+//! that past: the windows of the routers that have late samples then end at an *anchor*. Those of the other routers
+//! still end now, since what they had at the anchor may have been learned already.
+
+use floodwatch_model::claim::{CLASSES, Class};
+use floodwatch_rule::survey::{Header, Survey};
+use floodwatch_rule::trim::honest_most;
+
+use super::Weighing;
+use crate::classes::ClassSet;
+use crate::group::Group;
+use crate::intake::Entry;
+use crate::key::baselines::Row;
+use crate::routers::{Router, RouterIndex};
+use crate::sampling::floor_seconds;
+use crate::time::{Ms, WINDOWS_MS, seconds};
+
+/// A long window remembers a flood that is over. Only this long after its last samples can it still begin a track.
+pub const RECENT_MS: Ms = 2000;
+/// So many of the latest arrivals choose the anchors.
+const ANCHOR_VOTES: usize = 1024;
+/// With no baseline, every busy block's handshakes are a rise. They are weighed only with this share of its samples.
+const COLD_BLOCK_SHARE: f32 = 0.2;
+
+/// One router's samples and baselines for a key.
+#[derive(Clone, Copy)]
+pub struct RouterSamples<'a> {
+    pub index: RouterIndex,
+    pub router: &'a Router,
+    /// Newest first.
+    pub entries: &'a [Entry],
+    pub rows: &'a [Row],
+}
+
+/// The routers of one group, in one window.
+pub struct Window<'a> {
+    pub of: &'a Weighing<'a>,
+    pub group: &'a Group,
+    pub liars: usize,
+    pub length_ms: Ms,
+    pub routers: Vec<RouterSamples<'a>>,
+}
+
+impl Window<'_> {
+    pub fn seconds(&self) -> f32 {
+        seconds(self.length_ms)
+    }
+
+    /// How many samples a rate gives that was learned in samples a second.
+    pub fn expected(&self, per_s: f32) -> f32 {
+        per_s * self.seconds() * self.of.routers.refinement
+    }
+
+    /// The most that one length can be of a class's baseline.
+    pub fn share_of_length(&self, class: Class, length: u16) -> f32 {
+        self.of.key.share_of_length(class, length, self.of.doubt_per_s(), self.of.routers)
+    }
+}
+
+impl Survey for Window<'_> {
+    fn routers(&self) -> impl Iterator<Item = impl Iterator<Item = Header>> {
+        self.routers.iter().map(|own| own.entries.iter().map(Entry::header))
+    }
+
+    fn liars(&self) -> usize {
+        self.liars
+    }
+}
+
+/// The end of the windows of the routers that have late samples.
+pub struct Anchor {
+    pub at: Ms,
+    /// By router. It is empty if the anchor is now.
+    is_late: Vec<bool>,
+}
+
+impl<'a> Weighing<'a> {
+    /// Now; the time of the last late sample; and the latest time that more than f of the loudest late routers have
+    /// just told of, which liars cannot draw away from a flood.
+    pub fn anchors(&self) -> Vec<Anchor> {
+        let (late, now) = (self.key.log.late(), Anchor { at: self.now, is_late: Vec::new() });
+        let is_risen = |entry: &&Entry| self.key.rise.classes.has(entry.class);
+        let mut votes: Vec<_> = late.iter().rev().filter(is_risen).take(ANCHOR_VOTES).collect();
+        let Some(last_at) = votes.first().map(|entry| entry.at) else { return vec![now] };
+        votes.sort_by_key(|entry| entry.router);
+        let mut loudest: Vec<_> = votes.chunk_by(|one, next| one.router == next.router).collect();
+        loudest.sort_by_key(|own| std::cmp::Reverse(own.len()));
+        let liars = self.terms.groups.iter().map(|group| group.liars(self.routers)).min().unwrap_or(0);
+        let agreed_at = honest_most(loudest.iter().take(2 * liars + 2).map(|own| own[0].at), liars);
+
+        let mut is_late = vec![false; self.routers.len()];
+        late.iter().for_each(|entry| is_late[usize::from(entry.router)] = true);
+        let times = [last_at].into_iter().chain(agreed_at.filter(|at| (at - last_at).abs() > WINDOWS_MS[0]));
+        [now].into_iter().chain(times.map(|at| Anchor { at, is_late: is_late.clone() })).collect()
+    }
+
+    /// The samples of the last `length_ms`, each with its age behind the end of its router's windows.
+    fn aged(&self, anchor: &Anchor, length_ms: Ms) -> impl Iterator<Item = (&'a Entry, Ms)> {
+        let age = move |entry: &Entry| match anchor.is_late.get(usize::from(entry.router)) {
+            Some(true) => anchor.at - entry.at,
+            _ => self.now - entry.at,
+        };
+        let entries = self.key.log.since(anchor.at - length_ms);
+        entries.map(move |entry| (entry, age(entry))).filter(move |(_, age)| (0..=length_ms).contains(age))
+    }
+
+    /// For each of the first windows, the risen classes whose plain totals could be a flood. Liars can only add to those.
+    pub fn candidates(&self, anchor: &Anchor, windows: usize) -> Vec<ClassSet> {
+        let [mut samples, mut floor_s] = [[[0.0f32; CLASSES]; WINDOWS_MS.len()]; 2];
+        let mut recent = ClassSet::default();
+        for (entry, age) in self.aged(anchor, WINDOWS_MS[windows - 1]) {
+            let band = WINDOWS_MS.iter().filter(|&&length| length < age).count();
+            samples[band][entry.class as usize] += 1.0;
+            floor_s[band][entry.class as usize] += floor_seconds(entry.weight, entry.length);
+            if age <= RECENT_MS {
+                recent |= entry.class.into();
+            }
+        }
+        let policy = self.key.policy();
+        let in_window = |window: usize| {
+            let total = |bands: &[[f32; CLASSES]], class: Class| {
+                let with_tails = f32::from(matches!(class, Class::Amplified | Class::Head));
+                let own =
+                    |band: &[f32; CLASSES]| band[class as usize] + with_tails * band[Class::Tail as usize];
+                bands[..=window].iter().map(own).sum::<f32>()
+            };
+            let is_cold_block = !self.is_warm() && !self.key.prefix.is_host();
+            let all: f32 = if is_cold_block { samples[..=window].iter().flatten().sum() } else { 0.0 };
+            let could_be = |&class: &Class| {
+                let baseline_per_s = if self.is_warm() { self.key.gauges.baseline_per_s(class) } else { 0.0 };
+                let doubled = 2.0 * (baseline_per_s + self.doubt_per_s()) * seconds(WINDOWS_MS[window]);
+                total(&samples, class) >= (policy.least_rise(class) + doubled).max(COLD_BLOCK_SHARE * all)
+                    && total(&floor_s, class) >= policy.least_floor_s(class) / 2.0
+            };
+            (self.key.rise.classes & recent).iter().filter(could_be).collect()
+        };
+        (0..windows).map(in_window).collect()
+    }
+
+    /// The samples of the last `length_ms` by router, newest first. Their times are moved so that all windows end now.
+    pub fn gather(&self, anchor: &Anchor, length_ms: Ms) -> Vec<Entry> {
+        let aged = self.aged(anchor, length_ms);
+        let mut order: Vec<_> =
+            aged.map(|(entry, age)| (u32::from(entry.router) << 16 | age as u32, entry)).collect();
+        order.sort_unstable_by_key(|&(order, _)| order);
+        order
+            .into_iter()
+            .map(|(order, entry)| Entry { at: self.now - Ms::from(order as u16), ..*entry })
+            .collect()
+    }
+
+    /// `gathered` must reach back at least `length_ms`.
+    pub fn window(&'a self, group: &'a Group, gathered: &'a [Entry], length_ms: Ms) -> Window<'a> {
+        let mut entries = gathered.chunk_by(|one, next| one.router == next.router).peekable();
+        let mut rows = self.key.baselines.rows.chunk_by(|one, next| one.router == next.router).peekable();
+        let next = || {
+            let firsts = [entries.peek().map(|own| own[0].router), rows.peek().map(|own| own[0].router)];
+            let index = firsts.into_iter().flatten().min()?;
+            let own = entries.next_if(|own| own[0].router == index).unwrap_or_default();
+            Some(RouterSamples {
+                index,
+                router: &self.routers[index],
+                entries: &own[..own.partition_point(|entry| entry.at >= self.now - length_ms)],
+                rows: rows.next_if(|own| own[0].router == index).unwrap_or_default(),
+            })
+        };
+        // A cold key's rows are only lower bounds, so they say nothing of a router that has no samples.
+        let matters = |own: &RouterSamples| !own.entries.is_empty() || self.is_warm() && !own.rows.is_empty();
+        let routers =
+            std::iter::from_fn(next).filter(|own| group.counts(own.router) && matters(own)).collect();
+        Window { of: self, group, liars: group.liars(self.routers), length_ms, routers }
+    }
+}

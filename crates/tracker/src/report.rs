@@ -1,0 +1,53 @@
+//! What a tracker gives out.
+
+use floodwatch_model::attack::{Entrance, Rate};
+use floodwatch_model::claim::Size;
+use floodwatch_model::ids::{CellId, GroupId};
+use floodwatch_model::run::{OwnerClock, Period, Run, RunIds, SizeNow, Versions};
+use floodwatch_model::time::UnixMs;
+use ipnet::IpNet;
+
+use crate::time::{Ms, mono};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Report {
+    /// A run has begun or changed. A steady flood gives none.
+    Run(Run),
+    /// An active run's size, about once a second.
+    Size(SizeNow),
+    /// A flood that passes only with its group's loudest routers, about once a second while it lasts.
+    Unconfirmed(UnconfirmedFlood),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnconfirmedFlood {
+    pub group: GroupId,
+    pub victim: IpNet,
+    /// The loudest first.
+    pub entrances: Vec<Entrance>,
+    pub since: UnixMs,
+    pub seen: UnixMs,
+}
+
+/// Names and dates the reports of one poll.
+pub struct Reporter<'a> {
+    pub cell: CellId,
+    pub clock: OwnerClock,
+    pub versions: Versions,
+    pub ids: &'a mut RunIds,
+    pub emit: &'a mut dyn FnMut(Report),
+}
+
+impl Reporter<'_> {
+    pub fn date(&self, time: Ms) -> UnixMs {
+        self.clock.date(mono(time))
+    }
+
+    pub fn period(&self, span: std::ops::Range<Ms>) -> Period {
+        Period { from: self.date(span.start), until: self.date(span.end) }
+    }
+}
+
+pub fn rate_of(size: Size) -> Rate {
+    Rate { pps: size.pps as u64, bps: size.bps as u64 }
+}

@@ -1,0 +1,293 @@
+//! What the tracker knows about each router of its cell, apart from any destination.
+
+use floodwatch_model::groups::Tolerance;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::sample::{Delivery, Sample};
+use rustc_hash::FxHashMap;
+
+use crate::coverage::CoverageHistory;
+use crate::sampling::FINEST_WEIGHT;
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, millis, seconds};
+
+/// A router's place in [`Routers`]. It stays the same when the roster changes.
+pub type RouterIndex = u16;
+
+/// A baseline's recent mean is that of about this long.
+pub const MEMORY_MS: Ms = 300_000;
+/// A router's baselines say something once this much of its time has been learned. Every key has learned twice by then.
+const WARM_MS: Ms = 6400;
+/// For how many seconds back a key can ask how much of a router's time had been learned.
+const LEARNING_HISTORY: usize = 64;
+/// A packet counts in a router's load for about this long, which is enough to quiet the noise of sampling.
+const LOAD_FADE_MS: f32 = 600.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    InService,
+    /// Its samples count for nothing, and nothing waits for it.
+    Maintenance,
+    /// It has left the cell. It gets its place back if it returns.
+    Departed,
+}
+
+pub struct Router {
+    pub vantage: VantageId,
+    pub standing: Standing,
+    pub coverage: CoverageHistory,
+    /// The usual weight of its latest samples, or zero before the first.
+    pub weight: f32,
+    /// Its samples for each packet, as a mean that is as slow as a baseline.
+    learned_density: f32,
+    /// Whether its latest samples came from a flow cache.
+    pub is_slow: bool,
+    /// Whether its latest sample of TCP had no flags.
+    pub lacks_flags: bool,
+    load_packets: f32,
+    load_at: Ms,
+    /// Its samples up to here are complete and have left the longest window, so they may be learned.
+    pub learnable_until: Ms,
+    /// How much heard time lay before that, at each of the last seconds. Only differences count.
+    learnable_ms: [Ms; LEARNING_HISTORY],
+    /// How much of its time its baselines cover, in this run and those before.
+    pub exposure_ms: Ms,
+}
+
+impl Router {
+    fn new(vantage: VantageId) -> Self {
+        Self {
+            vantage,
+            standing: Standing::InService,
+            coverage: CoverageHistory::default(),
+            weight: 0.0,
+            learned_density: 0.0,
+            is_slow: false,
+            lacks_flags: false,
+            load_packets: 0.0,
+            load_at: 0,
+            learnable_until: LONG_AGO,
+            learnable_ms: [0; LEARNING_HISTORY],
+            exposure_ms: 0,
+        }
+    }
+
+    pub fn is_in_service(&self) -> bool {
+        self.standing == Standing::InService
+    }
+
+    pub fn is_warm(&self) -> bool {
+        self.exposure_ms >= WARM_MS
+    }
+
+    /// Takes a sampling weight as the one that its baselines were learned at.
+    pub fn set_weight(&mut self, weight: f32) {
+        self.weight = weight;
+        self.learned_density = self.density();
+    }
+
+    /// Makes it cold. Nothing that it has shown up to `now` is learned.
+    pub fn forget_until(&mut self, now: Ms) {
+        self.exposure_ms = 0;
+        self.learnable_until = self.learnable_until.max(now);
+    }
+
+    fn density(&self) -> f32 {
+        1.0 / self.weight.max(FINEST_WEIGHT)
+    }
+
+    #[inline]
+    pub fn on_delivery(&mut self, delivery: &Delivery) {
+        let Some(first) = delivery.samples.first() else { return };
+        let (weight, at) = (first.weight as f32, millis(delivery.to));
+        if self.weight == 0.0 {
+            self.set_weight(weight);
+        }
+        self.weight += (weight - self.weight) / 16.0;
+        self.is_slow = delivery.is_slow;
+        if let Some(tcp) = delivery.samples.iter().find(|sample| sample.protocol == Sample::TCP) {
+            self.lacks_flags = tcp.flags & Sample::GUESSED != 0;
+        }
+        if !delivery.is_slow {
+            self.load_packets = self.load(at) + weight * delivery.samples.len() as f32;
+            self.load_at = self.load_at.max(at);
+        }
+    }
+
+    /// Its recent packets to all destinations, each [`faded`] by its age.
+    #[inline]
+    pub fn load(&self, now: Ms) -> f32 {
+        faded(self.load_packets, now - self.load_at)
+    }
+}
+
+#[inline]
+pub fn faded(packets: f32, age_ms: Ms) -> f32 {
+    packets * (age_ms.max(0) as f32 / -LOAD_FADE_MS).exp()
+}
+
+/// The routers of one cell. Every shard reads this, and none writes it.
+pub struct Routers {
+    all: Vec<Router>,
+    indices: FxHashMap<VantageId, RouterIndex>,
+    pub tolerance: Tolerance,
+    /// How many routers the cell has now.
+    pub roster: usize,
+    /// How many times [`Self::on_second`] has run. Learning goes by this clock, which stands still in a stall.
+    pub second: u32,
+    /// The router with the most exposure, among those that are heard.
+    eldest: usize,
+    /// How much time could be learned from some router, at each of the last seconds.
+    learnable_ms: [Ms; LEARNING_HISTORY],
+    /// The median of the routers' sampling weights.
+    pub typical_weight: f32,
+    /// How many times more samples the same traffic gives now than while it was learned. It is at least 1.
+    pub refinement: f32,
+    doubt_per_s: f32,
+    /// Whether some router is being learned, and is not warm yet.
+    pub has_warming_router: bool,
+    /// The oldest watermark of any router in service.
+    pub all_complete_until: Ms,
+}
+
+impl Routers {
+    pub fn new(tolerance: Tolerance) -> Self {
+        Self {
+            all: Vec::new(),
+            indices: FxHashMap::default(),
+            tolerance,
+            doubt_per_s: 1.0,
+            has_warming_router: false,
+            roster: 0,
+            second: 0,
+            eldest: 0,
+            learnable_ms: [0; LEARNING_HISTORY],
+            typical_weight: FINEST_WEIGHT,
+            refinement: 1.0,
+            all_complete_until: LONG_AGO,
+        }
+    }
+
+    /// Makes these the cell's routers, and returns the index of each. `vantages` must be sorted. A router gets none
+    /// once 65,536 others have had one.
+    pub fn enrol(&mut self, vantages: &[VantageId]) -> Vec<Option<RouterIndex>> {
+        let mut indices = vec![None; vantages.len()];
+        for (index, router) in self.all.iter_mut().enumerate() {
+            match vantages.binary_search(&router.vantage) {
+                Ok(place) => {
+                    indices[place] = Some(index as RouterIndex);
+                    if router.standing == Standing::Departed {
+                        router.standing = Standing::InService;
+                    }
+                }
+                Err(_) => *router = Router { standing: Standing::Departed, ..Router::new(router.vantage) },
+            }
+        }
+        for (index, &vantage) in indices.iter_mut().zip(vantages).filter(|(index, _)| index.is_none()) {
+            *index = RouterIndex::try_from(self.all.len()).ok();
+            self.all.extend(index.map(|_| Router::new(vantage)));
+        }
+        self.indices = self.iter().map(|(index, router)| (router.vantage, index)).collect();
+        indices
+    }
+
+    /// None unless the router is in the cell now.
+    pub fn index_of(&self, vantage: VantageId) -> Option<RouterIndex> {
+        self.indices.get(&vantage).copied()
+    }
+
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    /// The cell's present routers.
+    pub fn iter(&self) -> impl Iterator<Item = (RouterIndex, &Router)> {
+        (0..=RouterIndex::MAX).zip(&self.all).filter(|(_, router)| router.standing != Standing::Departed)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Router> {
+        self.all.iter_mut().filter(|router| router.standing != Standing::Departed)
+    }
+
+    /// How many of the cell's routers may lie.
+    pub fn liars(&self) -> usize {
+        self.tolerance.liars(self.roster)
+    }
+
+    /// The most exposure that any router has. A liar cannot lower it.
+    pub fn exposure_ms(&self) -> Ms {
+        self.all.get(self.eldest).map_or(0, |eldest| eldest.exposure_ms)
+    }
+
+    pub fn is_warm(&self) -> bool {
+        self.exposure_ms() >= WARM_MS
+    }
+
+    /// How far a baseline may be short, in samples a second: as if it had missed two in all the time that it covers.
+    pub fn doubt_per_s(&self) -> f32 {
+        self.doubt_per_s
+    }
+
+    /// How much time has become learnable since the tracker started.
+    pub fn learned_ms(&self) -> Ms {
+        self.learnable_ms[self.second as usize % LEARNING_HISTORY]
+    }
+
+    /// How much heard time has become learnable since that second: of one router, or of whichever was heard best.
+    pub fn learnable_since(&self, second: u32, router: Option<RouterIndex>) -> Ms {
+        let history = router.map_or(&self.learnable_ms, |router| &self[router].learnable_ms);
+        let second = second.clamp(self.second.saturating_sub(LEARNING_HISTORY as u32 - 1), self.second);
+        history[self.second as usize % LEARNING_HISTORY] - history[second as usize % LEARNING_HISTORY]
+    }
+
+    pub fn on_second(&mut self) {
+        let [last, next] = [0, 1].map(|step| (self.second as usize + step) % LEARNING_HISTORY);
+        self.second += 1;
+        let mut most_heard_ms = 0;
+        for router in &mut self.all {
+            let until = router.learnable_until.max(router.coverage.complete_until() - LONGEST_WINDOW_MS);
+            let heard_ms = router.coverage.heard_ms(router.learnable_until..until);
+            router.learnable_until = until;
+            router.learnable_ms[next] = router.learnable_ms[last] + heard_ms;
+            router.exposure_ms += heard_ms;
+            let gain = heard_ms as f32 / router.exposure_ms.clamp(1, MEMORY_MS) as f32;
+            router.learned_density += (router.density() - router.learned_density) * gain.min(1.0);
+            most_heard_ms = most_heard_ms.max(heard_ms);
+        }
+        self.learnable_ms[next] = self.learnable_ms[last] + most_heard_ms;
+        let watched_s = seconds(MEMORY_MS) * -(-self.learned_ms() as f32 / MEMORY_MS as f32).exp_m1();
+        self.doubt_per_s = 2.0 / watched_s.max(2.0);
+        self.summarize();
+    }
+
+    /// Works out the figures of the cell as a whole.
+    pub fn summarize(&mut self) {
+        self.eldest = (0..self.all.len()).max_by_key(|&index| self.all[index].exposure_ms).unwrap_or(0);
+        let serving = || self.all.iter().filter(|router| router.is_in_service() && router.weight > 0.0);
+        let mut weights: Vec<_> = serving().map(|router| router.weight).collect();
+        weights.sort_unstable_by(f32::total_cmp);
+        // The liars could claim any change of their rates, so it takes one router more.
+        let mut changes: Vec<_> = serving().map(|router| router.density() / router.learned_density).collect();
+        changes.sort_unstable_by(f32::total_cmp);
+        let honest_place = changes.len().saturating_sub(self.liars() + 1);
+        let watermarks = serving().map(|router| router.coverage.complete_until());
+        self.has_warming_router = serving().any(|router| !router.is_warm());
+        self.all_complete_until = watermarks.min().unwrap_or(LONG_AGO);
+        self.refinement = changes.get(honest_place).map_or(1.0, |change| change.max(1.0));
+        self.typical_weight = weights.get(weights.len() / 2).copied().unwrap_or(FINEST_WEIGHT);
+    }
+}
+
+impl std::ops::Index<RouterIndex> for Routers {
+    type Output = Router;
+
+    #[inline]
+    fn index(&self, index: RouterIndex) -> &Router {
+        &self.all[usize::from(index)]
+    }
+}
+
+impl std::ops::IndexMut<RouterIndex> for Routers {
+    #[inline]
+    fn index_mut(&mut self, index: RouterIndex) -> &mut Router {
+        &mut self.all[usize::from(index)]
+    }
+}

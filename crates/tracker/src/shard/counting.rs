@@ -1,0 +1,193 @@
+//! A sample's way through a shard. It counts for the narrowest flood that claims it. Otherwise it goes to its host and
+//! to each block around that: into the log if the key is followed, and else into the counters that pick keys.
+
+use floodwatch_model::claim::Class;
+
+use super::picker::RECENT_S;
+use super::table::KeyId;
+use super::{Context, Shard};
+use crate::chance::Digest;
+use crate::intake::{Entry, Observation};
+use crate::key::Key;
+use crate::key::baselines::Baselines;
+use crate::key::gauges::Arrival;
+use crate::key::log::PROMPT_MS;
+use crate::listings::Listed;
+use crate::prefix::Prefix;
+
+/// A key whose recent count is this many times its usual one has only just become busy.
+const SUDDEN: f32 = 3.0;
+
+/// One sample on its way to one key.
+pub struct Step {
+    observation: u32,
+    key: Option<KeyId>,
+    length: u8,
+    digest: Digest,
+}
+
+impl Shard {
+    /// The time goes in cache misses. So each part of the work is done for the whole batch before the next, with no
+    /// branch that waits on memory, and the misses overlap.
+    pub fn count(&mut self, context: Context, batch: &[Observation]) {
+        self.picker.set_second(context.routers.second);
+        self.counted += batch.len();
+        let mut steps = std::mem::take(&mut self.steps);
+        for (place, observation) in (0..).zip(batch) {
+            let host = Prefix::host(observation.entry.destination);
+            let step = |key: Prefix| Step {
+                observation: place,
+                key: None,
+                length: key.length(),
+                digest: self.keys.digester.of(key),
+            };
+            steps.push(step(host));
+            if observation.block_weight > 0.0 || self.carpets > 0 {
+                host.blocks(observation.listed.length).for_each(|block| steps.push(step(block)));
+            }
+        }
+        for step in &mut steps {
+            step.key = self.keys.find_digest(step.digest);
+            let class = batch[step.observation as usize].entry.class;
+            match step.key {
+                Some(id) => self.keys[id].prefetch(class),
+                None => self.picker.prefetch(step.digest, class),
+            }
+        }
+        steps.iter().filter_map(|step| step.key).for_each(|id| self.keys[id].log.prefetch());
+        for path in steps.chunk_by(|one, next| one.observation == next.observation) {
+            self.count_one(context, &batch[path[0].observation as usize], path);
+        }
+        steps.clear();
+        self.steps = steps;
+    }
+
+    #[inline]
+    fn count_one(&mut self, context: Context, observation: &Observation, mut path: &[Step]) {
+        let entry = &observation.entry;
+        let mut claims = path.iter().filter_map(|step| step.key).flat_map(|id| &self.keys[id].claims);
+        if let Some(claim) = claims.find(|claim| claim.takes(entry)) {
+            if let Some(flood) = claim.flood() {
+                self.floods[flood].count(entry, context.routers);
+            }
+            path = &path[..usize::from(!claim.is_exclusive())];
+        }
+        let is_late = observation.is_slow || entry.at < context.now - PROMPT_MS;
+        for step in path {
+            let weight = if step.length == 128 { entry.weight } else { observation.block_weight };
+            if weight == 0.0 {
+                return;
+            }
+            let entry = Entry { weight, ..*entry };
+            if let Some(id) =
+                step.key.or_else(|| self.count_unfollowed(context, &entry, step, observation.listed))
+            {
+                self.log(context, id, step.digest, entry, is_late);
+            }
+        }
+    }
+
+    #[inline]
+    fn log(
+        &mut self,
+        Context { now, routers, .. }: Context,
+        id: KeyId,
+        digest: Digest,
+        entry: Entry,
+        is_late: bool,
+    ) {
+        let key = &mut self.keys[id];
+        let arrival = Arrival { now, entry: &entry, is_late, doubt_per_s: routers.doubt_per_s() };
+        let mut has_risen = key.gauges.add(arrival, key.policy());
+        if key.listed.has_ceiling() && key.prefix.is_host() {
+            has_risen |= key.gauges.add_volume(now, &entry, key.listed.volume_ceiling);
+        }
+        let Some(weight) = self.room.admit(now, digest, &entry, key.log.len()) else { return };
+        let entry = Entry { weight, ..entry };
+        key.log.push(entry, is_late, &mut self.room);
+        if has_risen && let Some(due) = key.rise.add(now, &entry) {
+            self.to_weigh.add(due, digest);
+        }
+    }
+
+    /// Returns the key if it is followed from now on. A followed key is not counted, or it would get every key
+    /// picked that shares its counters.
+    #[inline]
+    fn count_unfollowed(
+        &mut self,
+        context: Context,
+        entry: &Entry,
+        step: &Step,
+        listed: Listed,
+    ) -> Option<KeyId> {
+        let prefix = Prefix::new(entry.destination, step.length);
+        let share = listed.policy(prefix).pick_share(entry.class, entry.weight, entry.length);
+        let count = self.picker.add(step.digest, entry.class, share)?;
+        // An earlier sample of the batch may have picked it.
+        self.keys.find_digest(step.digest).or_else(|| self.pick(context, entry, prefix, listed, count))
+    }
+
+    #[cold]
+    fn pick(
+        &mut self,
+        context: Context,
+        entry: &Entry,
+        prefix: Prefix,
+        listed: Listed,
+        count: f32,
+    ) -> Option<KeyId> {
+        let usual_per_s = self.picker.usual_counts_per_s(self.keys.digester.of(prefix), entry.class);
+        if !self.room.ask_for_key(context.now, entry.router, count / RECENT_S > SUDDEN * usual_per_s) {
+            return None;
+        }
+        let id = self.follow(context, prefix, listed);
+        // This sample tells the length of its class here. Its weight is not taken, since a liar's has no bound.
+        let policy = listed.policy(prefix);
+        let share = policy.pick_share(
+            entry.class,
+            policy.thinned(entry.class, context.routers.typical_weight),
+            entry.length,
+        );
+        let prior = self.prior(context, id, entry.class, share);
+        let key = &mut self.keys[id];
+        key.baselines.shared[entry.class as usize].prior = prior;
+        key.gauges.set_drains(&key.baselines, context.routers, policy);
+        key.charged_to = Some(entry.router);
+        Some(id)
+    }
+
+    /// Follows a key that is not followed yet, at no router's expense.
+    pub fn follow(&mut self, context: Context, prefix: Prefix, listed: Listed) -> KeyId {
+        let exposure_ms = self.unwatched.exposure_ms(prefix, context.routers);
+        let mut baselines = Baselines { exposure_ms, day: context.day, ..Baselines::default() };
+        baselines.learn_only_the_future(context.routers);
+        let id = self.keys.insert(Key::new(prefix, listed, baselines));
+        for class in Class::ALL {
+            let share = listed.policy(prefix).usual_pick_share(class, context.routers.typical_weight);
+            self.keys[id].baselines.shared[class as usize].prior = self.prior(context, id, class, share);
+        }
+        self.schedule_learning(context, id);
+        id
+    }
+
+    /// A class's baseline from before the key was followed, in samples a second that are each `share` of the count.
+    ///
+    /// At more than the rate that picks a key it would have been picked before, so a liar can raise it no further.
+    /// But if honest routers have been refused room, the bound is the baseline of the block around it.
+    fn prior(&self, Context { now, routers, .. }: Context, id: KeyId, class: Class, share: f32) -> f32 {
+        let key = &self.keys[id];
+        let counted = self.picker.usual_counts_per_s(self.keys.digester.of(key.prefix), class) / share;
+        let picking = (RECENT_S * share).recip();
+        if counted <= picking || !self.room.is_overrun(now, routers.liars()) {
+            return counted.min(picking);
+        }
+        let of_block = |block: KeyId| {
+            let [own, blocks] =
+                [key, &self.keys[block]].map(|it| it.policy().thinned(class, routers.typical_weight));
+            self.keys[block].gauges.baseline_per_s(class) * blocks / own
+        };
+        let block =
+            self.keys.around(key.prefix, key.listed.length).find(|&it| self.keys[it].baselines.is_warm());
+        counted.min(block.map_or(f32::MAX, of_block).max(picking))
+    }
+}

@@ -1,0 +1,144 @@
+//! The second stage, which works by destination: the keys and floods of some /16s and /32s.
+//!
+//! A shard shares nothing with another but what it is lent to read, so each can have a thread. A sample costs a
+//! bounded number of steps, in [`counting`]. All other work comes from the [`agenda`]: [`weighing`] the keys that have
+//! risen, advancing the [`floods`], and the [`upkeep`] of each key.
+
+mod agenda;
+mod counting;
+mod floods;
+mod picker;
+pub mod table;
+pub mod unwatched;
+mod upkeep;
+mod weighing;
+
+use rustc_hash::FxHashSet;
+use slab::Slab;
+
+use self::agenda::{Schedule, WaitingRoom};
+use self::counting::Step;
+use self::picker::Picker;
+use self::table::{KeyId, KeyTable};
+use self::unwatched::Unwatched;
+use crate::calm::Doubts;
+use crate::chance::Digest;
+use crate::flood::{Flood, FloodId};
+use crate::listings::Listings;
+use crate::report::Reporter;
+use crate::room::{Room, Usage};
+use crate::routers::Routers;
+use crate::time::Ms;
+
+/// How many samples' worth of each kind of work one poll does. That takes a few tenths of a millisecond, so reading
+/// never waits for long.
+const WORK_PER_POLL: usize = 32_768;
+
+/// What a shard is lent.
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    pub now: Ms,
+    /// The day by the wall clock, for the baselines' peaks.
+    pub day: u32,
+    pub routers: &'a Routers,
+    pub listings: &'a Listings,
+}
+
+pub struct Shard {
+    pub keys: KeyTable,
+    pub floods: Slab<Flood>,
+    pub room: Room,
+    pub unwatched: Unwatched,
+    pub doubts: Doubts,
+    picker: Picker,
+    /// How many of the floods are on more than a host. While there are none, most samples need not look at any block.
+    carpets: usize,
+    /// The floods whose prefixes have changed since they were last advanced.
+    relisted: FxHashSet<FloodId>,
+    /// Each key is in here once, and so is each flood in the next.
+    to_learn: Schedule<KeyId>,
+    to_advance: Schedule<FloodId>,
+    to_weigh: Schedule<Digest>,
+    waiting: WaitingRoom,
+    /// How many samples have come since the last poll. Learning and floods get that much more work, to keep pace.
+    counted: usize,
+    steps: Vec<Step>,
+}
+
+impl Shard {
+    pub fn new(memory_bytes: usize, seed: u64) -> Self {
+        Self {
+            keys: KeyTable::new(seed),
+            floods: Slab::new(),
+            room: Room::new(memory_bytes / 8 * 7, seed),
+            unwatched: Unwatched::default(),
+            doubts: Doubts::default(),
+            picker: Picker::new(memory_bytes / 8),
+            carpets: 0,
+            relisted: FxHashSet::default(),
+            to_learn: Schedule::default(),
+            to_advance: Schedule::default(),
+            to_weigh: Schedule::default(),
+            waiting: WaitingRoom::default(),
+            counted: 0,
+            steps: Vec::new(),
+        }
+    }
+
+    /// Does what is due, up to a limit. Returns how many samples' worth of work that was.
+    pub fn poll(&mut self, context: Context, reporter: &mut Reporter) -> usize {
+        let limit = WORK_PER_POLL + 8 * std::mem::take(&mut self.counted);
+        self.admit_due_rises(context);
+        work_up_to(limit, || self.weigh_next(context, reporter))
+            + work_up_to(limit, || self.advance_next(context, reporter))
+            + work_up_to(limit, || self.learn_next(context))
+    }
+
+    /// Whether the last poll left some of what was due.
+    pub fn has_backlog(&self, now: Ms) -> bool {
+        self.waiting.waiting_since().is_some() || self.to_advance.has_due(now) || self.to_learn.has_due(now)
+    }
+
+    /// Up to when every rise has been weighed, and none is in doubt.
+    pub fn calm_until(&self, now: Ms) -> Option<Ms> {
+        Some(self.doubts.calm_until(now)?.min(self.waiting.waiting_since().unwrap_or(now)))
+    }
+
+    pub fn check_invariants(&self) {
+        self.keys.check_invariants();
+        assert_eq!(self.to_learn.len(), self.keys.len(), "each key is due to learn");
+        assert_eq!(self.to_advance.len(), self.floods.len(), "each flood is due to advance");
+        assert_eq!(self.carpets, self.floods.iter().filter(|(_, flood)| !flood.key.is_host()).count());
+
+        let mut usage = vec![Usage::default(); self.room.usage().len()];
+        for key in self.keys.iter() {
+            key.charged_to.into_iter().for_each(|router| usage[usize::from(router)].keys += 1);
+            key.log.iter().for_each(|entry| usage[usize::from(entry.router)].entries += 1);
+            let rows = &key.baselines.rows;
+            assert!(
+                rows.is_sorted_by(|one, next| one.order() < next.order()),
+                "rows are sorted, without repeats"
+            );
+            assert!(rows.iter().all(|row| row.level.is_sane()), "baselines are modest numbers");
+            assert!(key.floods().all(|id| self.floods[id].key == key.prefix), "a claim is its own flood's");
+        }
+        assert_eq!(usage, self.room.usage(), "each router is charged for what it holds");
+        assert_eq!(
+            self.keys.iter().flat_map(|key| key.floods()).count(),
+            self.floods.len(),
+            "each flood has one claim"
+        );
+        self.floods.iter().for_each(|(_, flood)| flood.check_invariants());
+    }
+}
+
+/// Runs `next` until it has nothing to do, or its work has added up to `limit`.
+fn work_up_to(limit: usize, mut next: impl FnMut() -> Option<usize>) -> usize {
+    let mut done = 0;
+    while done < limit
+        && let Some(work) = next()
+    {
+        done += work;
+    }
+    done
+}

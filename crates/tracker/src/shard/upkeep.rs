@@ -1,0 +1,141 @@
+//! When each key learns, when it is given up, and what a change of the prefix list does to it.
+
+use floodwatch_model::claim::{CLASSES, Class};
+
+use super::picker::RECENT_S;
+use super::table::KeyId;
+use super::unwatched::Extent;
+use super::{Context, Shard};
+use crate::key::learning::YOUNG_MS;
+use crate::key::{Claim, Holder, Key};
+use crate::listings::Listings;
+use crate::prefix::Prefix;
+use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms};
+
+/// How often a young key learns. An old one changes slowly, and learns half as often.
+const LEARN_EVERY_MS: Ms = 3000;
+/// What it costs to look at a key, in samples.
+const LEAST_WORK: usize = 32;
+/// A key is given up once its recent samples and its baseline are under these shares of the count that picks one.
+const IDLE_RECENT: f32 = 0.75;
+const IDLE_USUAL: f32 = 0.5;
+
+impl Shard {
+    pub(super) fn schedule_learning(&mut self, Context { now, routers, .. }: Context, id: KeyId) {
+        let key = &self.keys[id];
+        let wait_ms = 1000 * Ms::from(key.baselines.learned_second.saturating_sub(routers.second));
+        // A new router must have its rows by the time that it counts as warm.
+        let every_ms = match key.baselines.exposure_ms < YOUNG_MS || routers.has_warming_router {
+            true => LEARN_EVERY_MS,
+            // The busiest keys are all picked at the start, and must not stay in step.
+            false => LEARN_EVERY_MS + (self.keys.digester.of(key.prefix) % (2 * LEARN_EVERY_MS) as u64) as Ms,
+        };
+        self.to_learn.add(now + wait_ms + every_ms, id);
+    }
+
+    pub(super) fn learn_next(&mut self, context: Context) -> Option<usize> {
+        let Context { now, day, routers, listings } = context;
+        let (_, id) = self.to_learn.take_due(now)?;
+        let mut work = LEAST_WORK + self.drop_claimed_samples(id);
+        let key = &mut self.keys[id];
+        // By then every log has been cleared of an ended flood's samples, and no more can come.
+        let forgotten = routers.all_complete_until.max(now - LATEST_MS) - 2 * LONGEST_WINDOW_MS;
+        key.claims.retain(|claim| !matches!(claim.holder, Holder::Ended { until } if until < forgotten));
+
+        let terms = listings.terms(key.prefix);
+        if let Some(terms) = &terms {
+            if !key.claims.iter().all(Claim::is_exclusive) {
+                key.baselines.learned_second = routers.second;
+            }
+            let held = key.log.len();
+            key.baselines.set_day(day);
+            key.learn(now, routers, terms, &mut self.room);
+            work += held - key.log.len() + key.baselines.rows.len();
+        }
+        match key.claims.is_empty() && (terms.is_none() || is_idle(key, context)) {
+            true => self.give_up(context, id),
+            false => self.schedule_learning(context, id),
+        }
+        Some(work)
+    }
+
+    fn give_up(&mut self, context: Context, id: KeyId) {
+        let mut key = self.keys.remove(id);
+        for class in Class::ALL {
+            self.picker.remember(
+                self.keys.digester.of(key.prefix),
+                class,
+                usual_counts_per_s(&key, class, context),
+            );
+        }
+        key.log.take(&mut self.room, |_| true);
+        key.charged_to.into_iter().for_each(|router| self.room.release_key(router));
+    }
+
+    /// These keys may have traffic that they have never seen, so they learn anew.
+    pub fn make_cold(&mut self, context: Context, prefix: Prefix, extent: Extent) {
+        self.unwatched.add(prefix, extent, context.routers);
+        let ids: Vec<_> = match extent {
+            Extent::OwnKey => self.keys.find(prefix).into_iter().collect(),
+            Extent::AllWithin => self.keys.within(prefix).collect(),
+        };
+        for id in ids {
+            let key = &mut self.keys[id];
+            key.log.take(&mut self.room, |_| true);
+            key.baselines.exposure_ms = 0;
+            key.baselines.learn_only_the_future(context.routers);
+        }
+    }
+
+    /// The row of `prefix` has changed since the `former` list. Only the keys in and around it are touched.
+    pub fn relist(&mut self, context: Context, prefix: Prefix, former: &Listings) {
+        for id in Vec::from_iter(self.keys.within(prefix)) {
+            let key = &mut self.keys[id];
+            context
+                .listings
+                .terms(key.prefix)
+                .into_iter()
+                .for_each(|terms| key.settle(context.routers, &terms));
+            self.relisted.extend(key.floods());
+        }
+        let Some(listed) = context.listings.listed(prefix) else { return };
+        let before = former.listed(prefix);
+        match before {
+            None => self.make_cold(context, prefix, Extent::AllWithin),
+            // Keys that were too small to follow may be above the new floor.
+            Some(before) if listed.fineness < before.fineness => {
+                self.unwatched.add(prefix, Extent::AllWithin, context.routers)
+            }
+            // A new key inside a carpet must find that flood again at once, which a cold one might not.
+            Some(before)
+                if self.is_flooded(prefix.first(), before.length)
+                    && self.is_flooded(prefix.last(), before.length) =>
+            {
+                return;
+            }
+            Some(_) => {}
+        }
+        let host = Prefix::host(prefix.first());
+        let had_them =
+            |block: &Prefix| before.is_some_and(|before| host.blocks(before.length).any(|it| it == *block));
+        for block in host.blocks(listed.length).filter(|block| block.contains(prefix) && !had_them(block)) {
+            self.make_cold(context, block, Extent::OwnKey);
+        }
+    }
+}
+
+fn usual_counts_per_s(key: &Key, class: Class, context: Context) -> f32 {
+    key.gauges.baseline_per_s(class) * key.policy().usual_pick_share(class, context.routers.typical_weight)
+}
+
+fn is_idle(key: &Key, context: Context) -> bool {
+    let mut counts = [0.0; CLASSES];
+    let stays_low = |entry: &crate::intake::Entry| {
+        counts[entry.class as usize] += key.policy().pick_share(entry.class, entry.weight, entry.length);
+        counts[entry.class as usize] < IDLE_RECENT
+    };
+    key.rise.is_over(context.now)
+        && !key.gauges.has_loud_routers()
+        && Class::ALL.into_iter().all(|class| RECENT_S * usual_counts_per_s(key, class, context) < IDLE_USUAL)
+        && key.log.iter().all(stays_low)
+}

@@ -1,0 +1,169 @@
+//! Weighs the keys that have risen, and acts on what the rule finds.
+
+use floodwatch_model::attack::{Entrance, MAX_ENTRANCES};
+
+use super::table::KeyId;
+use super::{Context, Shard};
+use crate::classes::ClassSet;
+use crate::key::rise::{Turn, Unconfirmed};
+use crate::onset::finding::Finding;
+use crate::onset::{Outcome, Weighing};
+use crate::report::{Report, Reporter, UnconfirmedFlood, rate_of};
+use crate::time::Ms;
+
+/// A key rests for a millisecond for every so many samples that it took to weigh, which bounds its share of a core.
+const WORK_PER_REST_MS: usize = 512;
+/// Liars can swell that work, so they must not be able to delay a key for longer than this.
+const LONGEST_REST_MS: Ms = 25;
+/// Late samples are seconds old, and cold blocks have all risen. Neither is worth weighing more often than this.
+const UNHURRIED_REST_MS: Ms = 100;
+/// An unconfirmed flood is first reported when it has stayed so for this long, and then every second.
+const UNCONFIRMED_AFTER_MS: Ms = 250;
+const UNCONFIRMED_EVERY_MS: Ms = 1000;
+
+impl Shard {
+    pub(super) fn admit_due_rises(&mut self, context: Context) {
+        while let Some((due, digest)) = self.to_weigh.take_due(context.now) {
+            let Some(id) = self.keys.find_digest(digest) else { continue };
+            let rise = &mut self.keys[id].rise;
+            if rise.turn == Turn::Due(due) {
+                rise.turn = Turn::Waiting;
+                self.waiting.add(due, digest, rise.honest_volume(context.routers.liars()));
+            }
+        }
+    }
+
+    pub(super) fn weigh_next(&mut self, context: Context, reporter: &mut Reporter) -> Option<usize> {
+        let id = self
+            .keys
+            .find_digest(self.waiting.take()?)
+            .filter(|&id| self.keys[id].rise.turn == Turn::Waiting);
+        Some(id.map_or(1, |id| self.weigh(context, id, reporter)))
+    }
+
+    /// Begins every flood that the key shows, one shape after another, each from the samples that the last has left.
+    fn weigh(&mut self, context: Context, id: KeyId, reporter: &mut Reporter) -> usize {
+        let Context { now, routers, listings, .. } = context;
+        let windows = self.keys[id].rise.windows_due(now);
+        let Some(terms) = listings.terms(self.keys[id].prefix) else {
+            self.keys[id].rise.on_weighed(now, windows, 0, None);
+            return 1;
+        };
+        let (mut work, mut has_asked_blocks) = (0, false);
+        loop {
+            work += self.drop_claimed_samples(id);
+            let key = &self.keys[id];
+            let seeks_unconfirmed = key.rise.unconfirmed.is_none_or(|it| now >= it.report_at);
+            let outcome = Weighing { now, routers, key, terms: &terms, seeks_unconfirmed }.weigh(windows);
+            work += outcome.work;
+            let Some(classes) = outcome.confirmed.first().map(|finding| finding.kind.selector.classes) else {
+                self.conclude(context, id, windows, outcome, reporter);
+                return work;
+            };
+            if !std::mem::replace(&mut has_asked_blocks, true) {
+                let carpets = self.carpets;
+                work += self.weigh_blocks_around(context, id, classes, reporter);
+                if self.carpets > carpets {
+                    continue;
+                }
+                if self.wait_for_a_block(context, id, classes) {
+                    return work;
+                }
+            }
+            for finding in outcome.confirmed {
+                self.begin(context, id, &terms, finding, reporter);
+            }
+        }
+    }
+
+    /// A part of a carpet must not be named before the whole, so the blocks that have risen with it go first.
+    fn weigh_blocks_around(
+        &mut self,
+        context: Context,
+        id: KeyId,
+        classes: ClassSet,
+        reporter: &mut Reporter,
+    ) -> usize {
+        let blocks: Vec<_> = self.blocks_risen_in(id, classes).collect();
+        let weigh = |block| {
+            if self.keys[block].rise.is_worth_asking(context.now) {
+                self.weigh(context, block, reporter)
+            } else {
+                0
+            }
+        };
+        blocks.into_iter().rev().map(weigh).sum()
+    }
+
+    /// Among a carpet's many parts, some outlast a burst a moment before the whole does. Those wait for that moment.
+    fn wait_for_a_block(&mut self, context: Context, id: KeyId, classes: ClassSet) -> bool {
+        let ripe_at = self
+            .blocks_risen_in(id, classes)
+            .filter_map(|block| self.keys[block].rise.ripe_at(context.now))
+            .max();
+        let Some(due) = ripe_at else { return false };
+        self.keys[id].rise.turn = Turn::Due(due);
+        self.to_weigh.add(due, self.keys.digester.of(self.keys[id].prefix));
+        true
+    }
+
+    fn blocks_risen_in(&self, id: KeyId, classes: ClassSet) -> impl Iterator<Item = KeyId> {
+        let blocks = self.keys.around(self.keys[id].prefix, self.keys[id].listed.length);
+        blocks.filter(move |&block| !(self.keys[block].rise.classes & classes).is_empty())
+    }
+
+    /// Notes what a weighing found short of a confirmed flood.
+    fn conclude(
+        &mut self,
+        context: Context,
+        id: KeyId,
+        windows: usize,
+        outcome: Outcome,
+        reporter: &mut Reporter,
+    ) {
+        let (now, key) = (context.now, &mut self.keys[id]);
+        if let Some(window_ms) = outcome.doubted_ms {
+            // The window is weighed again before this has passed, if the traffic goes on.
+            self.doubts.be_blind_until(now + window_ms + 2 * UNHURRIED_REST_MS);
+        }
+        if outcome.is_suspect {
+            key.rise.was_suspect = true;
+            self.doubts.suspect(now);
+        }
+        let is_cold_block = !key.prefix.is_host() && !key.is_warm(context.routers);
+        let rest_ms = match is_cold_block || key.log.late().len() > WORK_PER_REST_MS {
+            true if outcome.unripe_ms.is_none() => UNHURRIED_REST_MS,
+            _ => ((outcome.work / WORK_PER_REST_MS) as Ms).min(LONGEST_REST_MS),
+        };
+        key.rise.on_weighed(now, windows, rest_ms, outcome.unripe_ms);
+        outcome.flooded_routers.into_iter().for_each(|router| key.distrust(router, now));
+
+        match (outcome.unconfirmed, &mut key.rise.unconfirmed) {
+            (Some(finding), Some(known)) => {
+                known.report_at = now + UNCONFIRMED_EVERY_MS;
+                report_unconfirmed(context, finding, known.since, reporter);
+            }
+            (Some(_), unknown) => {
+                *unknown = Some(Unconfirmed { since: now, report_at: now + UNCONFIRMED_AFTER_MS })
+            }
+            (None, known) => _ = known.take_if(|it| now >= it.report_at),
+        }
+    }
+}
+
+fn report_unconfirmed(context: Context, mut finding: Finding, since: Ms, reporter: &mut Reporter) {
+    finding.entrances.sort_unstable_by(|(_, one), (_, other)| other.pps.total_cmp(&one.pps));
+    let entrance = |(router, size)| {
+        let rate = rate_of(size);
+        Entrance { vantage: context.routers[router].vantage, pps: rate.pps, bps: rate.bps }
+    };
+    let seen = context.now - finding.age_ms;
+    let flood = UnconfirmedFlood {
+        group: finding.group.id(reporter.cell),
+        victim: finding.kind.selector.victim.into(),
+        entrances: finding.entrances.into_iter().take(MAX_ENTRANCES).map(entrance).collect(),
+        since: reporter.date(since.min(seen)),
+        seen: reporter.date(seen),
+    };
+    (reporter.emit)(Report::Unconfirmed(flood));
+}

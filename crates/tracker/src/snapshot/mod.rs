@@ -1,0 +1,179 @@
+//! The baselines, as they outlast a restart or go with their routers to another tracker.
+//!
+//! Rows are named by their routers, so any tracker can take those that are in its cell. What the routers share is
+//! divided by their number.
+
+mod former;
+mod restore;
+
+use floodwatch_model::claim::Class;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::UnixMs;
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::key::Key;
+use crate::key::baselines::LENGTH_LEVELS;
+use crate::key::level::Level;
+use crate::listings::ListDigest;
+use crate::prefix::Prefix;
+use crate::routers::Routers;
+use crate::shard::unwatched::Extent;
+use crate::shard::{Context, Shard};
+
+/// The first byte. The lower numbers are the formats of [`former`].
+const VERSION: u8 = 4;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unreadable {
+    #[error("the saved baselines are damaged")]
+    Damaged,
+    #[error("the saved baselines have the format {0}, which is of a later release")]
+    Later(u8),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// Zero in one that was migrated.
+    taken_at: UnixMs,
+    routers: Vec<SavedRouter>,
+    /// How many routers shared the pools. It is more than are listed if this is a part of a snapshot.
+    sharing_routers: u32,
+    keys: Vec<SavedKey>,
+    /// Any other key that is missing was quiet, unless the list has changed.
+    unwatched: Vec<(IpNet, Extent)>,
+    list: Option<ListDigest>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct SavedRouter {
+    vantage: VantageId,
+    weight: f32,
+    exposure_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct SavedKey {
+    net: IpNet,
+    exposure_ms: u64,
+    /// The day of the levels' first peaks. None if they have none but their standing level.
+    day: Option<u32>,
+    shared: Vec<SavedShared>,
+    rows: Vec<SavedRow>,
+    /// None if it is not known how its baselines divide into lengths.
+    lengths: Option<Box<[Level; LENGTH_LEVELS]>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct SavedShared {
+    class: Class,
+    prior: f32,
+    pool: Level,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct SavedRow {
+    vantage: VantageId,
+    class: Class,
+    level: Level,
+}
+
+impl Snapshot {
+    pub(crate) fn take(
+        Context { now, routers, listings, .. }: Context,
+        taken_at: UnixMs,
+        shard: &Shard,
+    ) -> Self {
+        let saved = routers.iter().map(|(_, router)| SavedRouter {
+            vantage: router.vantage,
+            weight: router.weight,
+            exposure_ms: router.exposure_ms.cast_unsigned(),
+        });
+        // The counters are not saved, and they are all that is known of the keys that had no room.
+        let everything =
+            shard.room.is_overrun(now, routers.liars()).then_some((Prefix::default(), Extent::AllWithin));
+        let unwatched = shard.unwatched.cold(routers).chain(everything);
+        Self {
+            taken_at,
+            routers: saved.collect(),
+            sharing_routers: routers.roster as u32,
+            keys: shard
+                .keys
+                .iter()
+                .map(|key| SavedKey::of(key, routers))
+                .filter(SavedKey::says_anything)
+                .collect(),
+            unwatched: unwatched.map(|(prefix, extent)| (prefix.into(), extent)).collect(),
+            list: Some(listings.digest()),
+        }
+    }
+
+    /// Of two snapshots of a router, the later is the better.
+    pub fn taken_at(&self) -> UnixMs {
+        self.taken_at
+    }
+
+    pub fn routers(&self) -> impl Iterator<Item = VantageId> {
+        self.routers.iter().map(|router| router.vantage)
+    }
+
+    /// The part that some of its routers take with them.
+    pub fn of_routers(mut self, is_wanted: impl Fn(VantageId) -> bool) -> Self {
+        self.routers.retain(|router| is_wanted(router.vantage));
+        self.keys.iter_mut().for_each(|key| key.rows.retain(|row| is_wanted(row.vantage)));
+        self.keys.retain(SavedKey::says_anything);
+        self
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![VERSION]).expect("all of it can be encoded")
+    }
+
+    /// It also reads the baselines that earlier releases saved.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Unreadable> {
+        let snapshot = match bytes.split_first().ok_or(Unreadable::Damaged)? {
+            (..VERSION, rest) => former::read(rest),
+            (&VERSION, rest) => postcard::from_bytes(rest).ok(),
+            (&later, _) => return Err(Unreadable::Later(later)),
+        };
+        snapshot.filter(Self::is_sane).ok_or(Unreadable::Damaged)
+    }
+
+    fn is_sane(&self) -> bool {
+        let is_sane = |key: &SavedKey| {
+            let shared = key.shared.iter().flat_map(|shared| [shared.pool, Level::standing(shared.prior)]);
+            let lengths = key.lengths.iter().flat_map(|lengths| **lengths);
+            key.rows.iter().map(|row| row.level).chain(shared).chain(lengths).all(Level::is_sane)
+        };
+        self.keys.iter().all(is_sane)
+            && self.routers.iter().all(|router| Level::standing(router.weight).is_sane())
+    }
+}
+
+impl SavedKey {
+    fn of(key: &Key, routers: &Routers) -> Self {
+        let baselines = &key.baselines;
+        let shared =
+            Class::ALL.into_iter().zip(&baselines.shared).filter(|(_, it)| it.prior + it.pool.usual() > 0.0);
+        let rows = baselines.rows.iter();
+        Self {
+            net: key.prefix.into(),
+            exposure_ms: baselines.exposure_ms.cast_unsigned(),
+            day: Some(baselines.day),
+            shared: shared.map(|(class, it)| SavedShared { class, prior: it.prior, pool: it.pool }).collect(),
+            rows: rows
+                .map(|row| SavedRow {
+                    vantage: routers[row.router].vantage,
+                    class: row.class,
+                    level: row.level,
+                })
+                .collect(),
+            lengths: baselines.lengths.clone(),
+        }
+    }
+
+    /// A cold key must stay cold, since a missing one counts as quiet.
+    fn says_anything(&self) -> bool {
+        !self.rows.is_empty() || !self.shared.is_empty() || self.exposure_ms == 0
+    }
+}

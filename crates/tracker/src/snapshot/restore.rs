@@ -1,0 +1,150 @@
+//! Takes a snapshot's baselines into a tracker, which may have its own for other routers.
+
+use rustc_hash::FxHashSet;
+
+use super::{SavedKey, Snapshot};
+use crate::key::Key;
+use crate::key::baselines::{Row, has_lengths};
+use crate::key::level::Level;
+use crate::prefix::Prefix;
+use crate::routers::{MEMORY_MS, RouterIndex, Routers};
+use crate::shard::unwatched::Extent;
+use crate::shard::{Context, Shard};
+use crate::time::Ms;
+
+/// Whose baselines are replaced.
+pub struct Replaced {
+    routers: FxHashSet<RouterIndex>,
+    /// Their share of the snapshot's pools.
+    brought: f32,
+    /// The share of the tracker's own pools that other routers have filled.
+    kept: f32,
+}
+
+impl Snapshot {
+    pub(crate) fn restore_routers(&self, routers: &mut Routers) -> Replaced {
+        let has_learned: Vec<_> =
+            routers.iter().filter(|(_, it)| it.exposure_ms > 0).map(|(index, _)| index).collect();
+        let mut replaced = FxHashSet::default();
+        for saved in self.routers.iter().filter(|saved| saved.exposure_ms > 0) {
+            let Some(index) = routers.index_of(saved.vantage) else { continue };
+            routers[index].set_weight(saved.weight);
+            routers[index].exposure_ms = at_most_the_memory(saved.exposure_ms);
+            replaced.insert(index);
+        }
+        routers.summarize();
+        let others = has_learned.iter().filter(|index| !replaced.contains(index)).count();
+        Replaced {
+            brought: (replaced.len() as f32 / self.sharing_routers as f32).min(1.0),
+            kept: others as f32 / has_learned.len().max(1) as f32,
+            routers: replaced,
+        }
+    }
+
+    pub(crate) fn restore_keys(&self, context: Context, replaced: Replaced, shard: &mut Shard) {
+        if replaced.routers.is_empty() {
+            return;
+        }
+        for id in Vec::from_iter(shard.keys.within(Prefix::default())) {
+            replaced.forget(&mut shard.keys[id], context.routers);
+        }
+        for saved in &self.keys {
+            let prefix = Prefix::from(saved.net);
+            let Some(listed) = context.listings.listed(prefix) else { continue };
+            let id = shard.keys.find(prefix).unwrap_or_else(|| shard.follow(context, prefix, listed));
+            let key = &mut shard.keys[id];
+            replaced.bring(saved, key, context);
+            // The loudest router pays, so a liar's decoys stay on its own account.
+            let loudest = key.baselines.rows.iter().max_by_key(|row| row.level.usual().to_bits());
+            if let Some(row) = loudest.filter(|_| key.charged_to.is_none() && key.claims.is_empty()) {
+                key.charged_to = Some(row.router);
+                shard.room.hold_key(row.router);
+            }
+        }
+        for id in Vec::from_iter(shard.keys.within(Prefix::default())) {
+            if let Some(terms) = context.listings.terms(shard.keys[id].prefix) {
+                shard.keys[id].settle(context.routers, &terms);
+                for flood in shard.keys[id].floods() {
+                    shard.floods[flood].take_baseline(
+                        context.now,
+                        &shard.keys[id],
+                        &terms.limits,
+                        context.routers,
+                    );
+                }
+            }
+        }
+        self.mark_what_it_never_saw(context, shard);
+    }
+
+    fn mark_what_it_never_saw(&self, context: Context, shard: &mut Shard) {
+        for &(net, extent) in &self.unwatched {
+            shard.unwatched.add(net.into(), extent, context.routers);
+        }
+        for prefix in self.list.iter().flat_map(|former| context.listings.perhaps_changed_since(former)) {
+            shard.unwatched.add(prefix, Extent::AllWithin, context.routers);
+        }
+    }
+}
+
+impl Replaced {
+    /// Takes out what the tracker has learned of those routers itself. If it has no others, the key is as quiet as
+    /// any that the snapshot lacks.
+    fn forget(&self, key: &mut Key, routers: &Routers) {
+        let baselines = &mut key.baselines;
+        baselines.rows.retain(|row| !self.routers.contains(&row.router));
+        for shared in &mut baselines.shared {
+            shared.prior *= self.kept;
+            shared.pool = shared.pool.blend(self.kept, Level::default(), 0.0);
+        }
+        if self.kept == 0.0 {
+            baselines.lengths = None;
+            baselines.exposure_ms = routers.exposure_ms();
+        }
+    }
+
+    fn bring(&self, saved: &SavedKey, key: &mut Key, Context { day, routers, .. }: Context) {
+        let aged = |mut level: Level| {
+            level.pass_days(saved.day.map_or(0, |then| day.saturating_sub(then) as usize));
+            level
+        };
+        let (policy, baselines) = (key.policy(), &mut key.baselines);
+        baselines.set_day(day);
+        baselines.exposure_ms = baselines.exposure_ms.min(at_most_the_memory(saved.exposure_ms));
+        // If the lengths are not known, all of the baseline may be of any one.
+        let mut of_any_length = 0.0;
+        for shared in &saved.shared {
+            let own = &mut baselines.shared[shared.class as usize];
+            own.prior += self.brought * shared.prior;
+            own.pool = own.pool.blend(1.0, aged(shared.pool), self.share_of_pool(shared.pool));
+            of_any_length += f32::from(has_lengths(shared.class)) * shared.pool.usual();
+        }
+        for row in &saved.rows {
+            let Some(router) = routers.index_of(row.vantage).filter(|it| self.routers.contains(it)) else {
+                continue;
+            };
+            baselines.rows.push(Row::new(router, row.class, aged(row.level)));
+            let per_s = row.level.usual() / policy.thinned(row.class, routers[router].weight);
+            of_any_length += f32::from(has_lengths(row.class)) * per_s;
+        }
+        baselines.rows.sort_by_key(Row::order);
+        baselines.rows.dedup_by_key(|row| row.order());
+        if saved.lengths.is_some() || of_any_length > 0.0 {
+            for (place, own) in baselines.lengths.get_or_insert_default().iter_mut().enumerate() {
+                let brought =
+                    saved.lengths.as_ref().map_or(Level::standing(of_any_length), |it| aged(it[place]));
+                *own = own.blend(1.0, brought, 1.0);
+            }
+        }
+    }
+
+    /// A thin service may be spread over just the routers that move, so they bring as much of a pool as can be theirs.
+    fn share_of_pool(&self, pool: Level) -> f32 {
+        let most_per_s = self.routers.len() as f32 * crate::key::learning::SELDOM_PER_S;
+        self.brought.max((most_per_s / pool.usual()).min(1.0))
+    }
+}
+
+fn at_most_the_memory(exposure_ms: u64) -> Ms {
+    exposure_ms.min(MEMORY_MS.cast_unsigned()).cast_signed()
+}

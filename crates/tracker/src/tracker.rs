@@ -1,0 +1,279 @@
+//! The tracker of one cell: the two stages, joined on one thread.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use floodwatch_model::groups::{PrefixList, Tolerance};
+use floodwatch_model::ids::CellId;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::run::{Handover, OwnerClock, RunIds, Versions};
+use floodwatch_model::sample::{Coverage, Delivery};
+use floodwatch_model::time::{LEASE, Mono};
+
+use crate::intake::{Intake, Observation};
+use crate::listings::Listings;
+use crate::report::{Report, Reporter};
+use crate::routers::{RouterIndex, Routers, Standing};
+use crate::shard::{Context, Shard};
+use crate::snapshot::Snapshot;
+use crate::time::{Ms, WINDOWS_MS, millis, mono};
+
+/// So many samples are counted together.
+const BATCH: usize = 128;
+/// After a start or a stall, a flood that is already there may take this long to show.
+const WAKING_MS: Ms = WINDOWS_MS[1];
+const DAY_MS: u64 = 86_400_000;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub cell: CellId,
+    pub roster: Roster,
+    pub prefixes: Arc<PrefixList>,
+    /// For the keys, their samples and the counters that pick them. Floods come on top, since liars cannot cause one.
+    pub memory_bytes: usize,
+    /// It must be secret, so that nobody can aim at one counter.
+    pub seed: u64,
+    pub clock: OwnerClock,
+}
+
+/// The routers of a cell.
+#[derive(Clone, Debug)]
+pub struct Roster {
+    /// Sorted. Deliveries name a router by its place in here.
+    pub routers: Vec<VantageId>,
+    pub tolerance: Tolerance,
+}
+
+/// Figures for the metrics.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    pub keys: usize,
+    pub floods: usize,
+    pub logged_samples: usize,
+    /// How many routers have lately been refused room for a key.
+    pub routers_over_quota: usize,
+    /// All the work that polls have done, in samples looked at.
+    pub work: u64,
+}
+
+/// What every shard reads.
+struct Cell {
+    id: CellId,
+    now: Ms,
+    clock: OwnerClock,
+    routers: Routers,
+    listings: Listings,
+    versions: Versions,
+}
+
+impl Cell {
+    fn context(&self) -> Context<'_> {
+        let day = (self.clock.date(mono(self.now)).0 / DAY_MS) as u32;
+        Context { now: self.now, day, routers: &self.routers, listings: &self.listings }
+    }
+
+    fn reporter<'a>(&self, ids: &'a mut RunIds, emit: &'a mut dyn FnMut(Report)) -> Reporter<'a> {
+        Reporter { cell: self.id, clock: self.clock, versions: self.versions, ids, emit }
+    }
+
+    fn set_time(&mut self, now: Mono) {
+        self.now = self.now.max(millis(now));
+    }
+}
+
+/// Decides one cell, and the guards in it.
+pub struct Tracker {
+    cell: Cell,
+    /// By the routers' places in the roster.
+    indices: Vec<Option<RouterIndex>>,
+    intake: Intake,
+    batch: Vec<Observation>,
+    shard: Shard,
+    /// None until a router has been heard.
+    polled_at: Option<Ms>,
+    next_second_at: Ms,
+    work: u64,
+}
+
+impl Tracker {
+    /// Enough for 100,000 keys and 7 million samples.
+    pub const DEFAULT_MEMORY_BYTES: usize = 1 << 30;
+
+    pub fn new(Settings { cell, roster, prefixes, memory_bytes, seed, clock }: Settings) -> Self {
+        let listings = Listings(prefixes);
+        let mut tracker = Self {
+            intake: Intake::new(listings.clone(), seed),
+            cell: Cell {
+                id: cell,
+                now: 0,
+                clock,
+                routers: Routers::new(roster.tolerance),
+                listings,
+                versions: Versions::default(),
+            },
+            indices: Vec::new(),
+            batch: Vec::new(),
+            shard: Shard::new(memory_bytes, seed),
+            polled_at: None,
+            next_second_at: 0,
+            work: 0,
+        };
+        tracker.set_roster(&roster);
+        tracker
+    }
+
+    /// The routers that stay keep all that is known of them. A new one is cold until it has been learned, or
+    /// [restored](Self::restore).
+    pub fn set_roster(&mut self, roster: &Roster) {
+        let routers = &mut self.cell.routers;
+        self.indices = routers.enrol(&roster.routers);
+        routers.roster = roster.routers.len();
+        routers.tolerance = roster.tolerance;
+        routers.summarize();
+        self.shard.room.set_routers(routers.len(), roster.routers.len());
+    }
+
+    /// It costs as much as the rows that differ, and the keys in those.
+    pub fn set_prefixes(&mut self, now: Mono, prefixes: Arc<PrefixList>) {
+        self.cell.set_time(now);
+        self.flush();
+        let former = std::mem::replace(&mut self.cell.listings, Listings(prefixes));
+        self.intake.set_listings(self.cell.listings.clone());
+        for prefix in former.changes(&self.cell.listings) {
+            self.shard.relist(self.cell.context(), prefix, &former);
+        }
+    }
+
+    /// These routers count for nothing, learn nothing and hold nothing open.
+    pub fn set_maintenance(&mut self, out: &BTreeSet<VantageId>) {
+        for router in self.cell.routers.iter_mut() {
+            router.standing =
+                if out.contains(&router.vantage) { Standing::Maintenance } else { Standing::InService };
+        }
+    }
+
+    /// The numbers of the configuration and the maintenance that it has been given. Its runs carry them.
+    pub fn set_versions(&mut self, versions: Versions) {
+        self.cell.versions = versions;
+    }
+
+    /// `router` is a place in the roster.
+    #[inline]
+    pub fn on_delivery(&mut self, now: Mono, router: usize, delivery: &Delivery) {
+        self.cell.set_time(now);
+        let Some(index) = self.indices[router].filter(|&it| self.cell.routers[it].is_in_service()) else {
+            return;
+        };
+        self.polled_at.get_or_insert(Ms::MIN);
+        self.cell.routers[index].on_delivery(delivery);
+        self.intake.observe(self.cell.now, index, delivery, &mut self.batch);
+        if self.batch.len() >= BATCH {
+            self.flush();
+        }
+    }
+
+    /// Moves a router's watermark on. Its samples from that stretch must have been delivered.
+    pub fn on_coverage(&mut self, router: usize, coverage: Coverage) {
+        let Some(index) = self.indices[router] else { return };
+        let router = &mut self.cell.routers[index];
+        let share = if router.is_in_service() { coverage.share } else { 0.0 };
+        router.coverage.record(millis(coverage.from)..millis(coverage.complete_until), share);
+        if share > 0.0 {
+            self.polled_at.get_or_insert(Ms::MIN);
+        }
+    }
+
+    /// The router's baselines were learned from only a part of its traffic, so they are learned anew.
+    pub fn make_cold(&mut self, router: usize) {
+        if let Some(index) = self.indices[router] {
+            self.cell.routers[index].forget_until(self.cell.now);
+        }
+    }
+
+    /// Call it after each batch of deliveries, and at least every 10 ms. It does a bounded amount of work, so call it
+    /// again whenever there is nothing to read and it [has a backlog](Self::has_backlog).
+    pub fn poll(&mut self, now: Mono, ids: &mut RunIds, mut emit: impl FnMut(Report)) {
+        self.cell.set_time(now);
+        let now = self.cell.now;
+        let Some(polled_at) = self.polled_at.as_mut() else { return };
+        if std::mem::replace(polled_at, now) <= now - millis(Mono(LEASE)) {
+            self.shard.doubts.be_blind_until(now + WAKING_MS);
+        }
+        self.flush();
+        if now >= self.next_second_at {
+            self.next_second_at = (self.next_second_at + 1000).max(now + 500);
+            self.cell.routers.on_second();
+        }
+        let mut reporter = self.cell.reporter(ids, &mut emit);
+        self.work += self.shard.poll(self.cell.context(), &mut reporter) as u64;
+    }
+
+    /// Reports every active run as unheard, with its last sight. It is for a tracker that stops, or loses its cell.
+    pub fn abandon(&mut self, now: Mono, ids: &mut RunIds, mut emit: impl FnMut(Report)) {
+        self.cell.set_time(now);
+        let mut reporter = self.cell.reporter(ids, &mut emit);
+        for (_, flood) in &mut self.shard.floods {
+            flood.abandon(self.cell.now, &self.cell.routers, &mut reporter);
+        }
+    }
+
+    fn flush(&mut self) {
+        for batch in self.batch.chunks(2 * BATCH) {
+            self.shard.count(self.cell.context(), batch);
+        }
+        self.batch.clear();
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.shard.has_backlog(self.cell.now)
+    }
+
+    /// Any flood in the samples that had arrived by then has been reported as a run, or is too thin to be named yet.
+    /// None while it cannot tell: just after a start or a stall, or if only the lack of a baseline excuses some traffic.
+    pub fn calm_until(&self) -> Option<Mono> {
+        self.shard.calm_until(self.polled_at.filter(|&at| at >= 0)?).map(mono)
+    }
+
+    /// Takes up a flood of an open attack that has no live owner, or only a cold one. Repeats change nothing.
+    pub fn adopt(&mut self, now: Mono, handover: &Handover) {
+        self.cell.set_time(now);
+        if let Some(victim) = handover.victim {
+            self.shard.adopt(self.cell.context(), self.cell.id, victim.into(), handover);
+        }
+    }
+
+    /// Whether the address is a victim now, or lies in one.
+    #[inline]
+    pub fn is_flooded(&mut self, address: u128) -> bool {
+        !self.shard.floods.is_empty()
+            && self.intake.listed(address).is_some_and(|listed| self.shard.is_flooded(address, listed.length))
+    }
+
+    /// The baselines. They hold no flood, so they can be taken at any time.
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot::take(self.cell.context(), self.cell.clock.date(mono(self.cell.now)), &self.shard)
+    }
+
+    /// Takes the baselines of the snapshot's routers, as far as they are in this cell, in place of what it has learned
+    /// of those. It may come from any tracker, and be given at any time.
+    pub fn restore(&mut self, now: Mono, snapshot: &Snapshot) {
+        self.cell.set_time(now);
+        let shares = snapshot.restore_routers(&mut self.cell.routers);
+        snapshot.restore_keys(self.cell.context(), shares, &mut self.shard);
+    }
+
+    pub fn statistics(&self) -> Statistics {
+        Statistics {
+            keys: self.shard.keys.len(),
+            floods: self.shard.floods.len(),
+            logged_samples: self.shard.room.usage().iter().map(|usage| usage.entries as usize).sum(),
+            routers_over_quota: self.shard.room.refused_routers(self.cell.now),
+            work: self.work,
+        }
+    }
+
+    /// Panics if its state is not one that it should ever be in. It looks at everything, so it is for simulations.
+    pub fn check_invariants(&self) {
+        self.shard.check_invariants();
+    }
+}
