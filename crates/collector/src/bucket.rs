@@ -21,6 +21,11 @@ impl Bucket {
         self.size
     }
 
+    /// How many whole tokens it holds.
+    pub(crate) fn tokens(&self, now: Mono) -> u32 {
+        (self.cost * self.size).saturating_sub(self.full_at.since(now)).div_duration_f64(self.cost) as u32
+    }
+
     pub(crate) fn has_more_than(&self, tokens: u32, now: Mono) -> bool {
         self.full_at.since(now) + self.cost * (tokens + 1) <= self.cost * self.size
     }

@@ -15,6 +15,7 @@ mod directory;
 mod links;
 mod proof;
 mod reporter;
+pub mod tracking;
 
 pub use cell::{Arrival, Cell};
 pub use reporter::{Normals, Reporter, Setup};

@@ -1,7 +1,8 @@
 //! The check that a datagram came from the holder of a key on a roster.
 
 use floodwatch_model::keys::{FleetSecret, Sender, SenderKey};
-use floodwatch_model::wire::{CellTag, DropReason, Envelope, Header, Kind};
+use floodwatch_model::time::UnixMs;
+use floodwatch_model::wire::{CellTag, DropReason, Envelope, Header, Kind, MAX_LEN};
 use rustc_hash::FxHashMap;
 
 use crate::Assignment;
@@ -25,7 +26,37 @@ pub struct Verified<'a> {
     pub(crate) body: &'a [u8],
 }
 
+/// All that it takes to answer a page.
+pub struct Reply {
+    key: SenderKey,
+    header: Header,
+}
+
+impl Reply {
+    pub fn seal<'a>(
+        &self,
+        kind: Kind,
+        buffer: &'a mut [u8; MAX_LEN],
+        body: impl FnOnce(&mut [u8]) -> usize,
+    ) -> &'a [u8] {
+        Header { kind, asks_for_note: false, ..self.header }.seal(&self.key, buffer, body)
+    }
+}
+
 impl Verified<'_> {
+    /// By its sender's clock.
+    pub fn stamp(&self) -> UnixMs {
+        self.header.stamp
+    }
+
+    pub fn sender(&self) -> Sender {
+        self.holder.key.sender
+    }
+
+    pub fn reply(&self) -> Reply {
+        Reply { key: self.holder.key.clone(), header: self.header }
+    }
+
     /// A place among the assignments that the authenticator was given.
     pub fn region(&self) -> usize {
         self.holder.region as usize
@@ -65,7 +96,7 @@ impl Authenticator {
         let holder = self.holders.get(&(sender, generation, header.cell)).ok_or(DropReason::UnknownKey)?;
         let body = envelope.open(&holder.key)?;
         // A note that is sent back to a judge has a right tag.
-        matches!(header.kind, Kind::Links | Kind::Claims)
+        matches!(header.kind, Kind::Links | Kind::Claims | Kind::Runs)
             .then_some(Verified { holder, header, body })
             .ok_or(DropReason::Malformed)
     }

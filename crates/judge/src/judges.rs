@@ -6,7 +6,7 @@ use floodwatch_model::time::Now;
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::DropReason;
 
-use crate::{Assignment, Authenticator, Output, RegionJudge};
+use crate::{Assignment, Authenticator, Output, RegionJudge, Verified};
 
 pub struct Judges {
     authenticator: Authenticator,
@@ -27,8 +27,18 @@ impl Judges {
         datagram: &[u8],
         answer: impl FnOnce(&[u8]),
     ) -> Result<(), DropReason> {
+        let (page, judge) = self.open(datagram)?;
+        judge.on_page(now, &page, answer)
+    }
+
+    /// The page in a datagram, and the judge that it is for.
+    pub fn open<'a>(
+        &'a mut self,
+        datagram: &'a [u8],
+    ) -> Result<(Verified<'a>, &'a mut RegionJudge), DropReason> {
         let page = self.authenticator.open(datagram)?;
-        self.regions[page.region()].on_page(now, &page, answer)
+        let judge = &mut self.regions[page.region()];
+        Ok((page, judge))
     }
 
     /// Call it after each batch of datagrams, and at least every 10 ms.

@@ -15,6 +15,6 @@ mod unheard;
 pub mod victims;
 
 pub use assignment::Assignment;
-pub use authenticator::{Authenticator, Verified};
+pub use authenticator::{Authenticator, Reply, Verified};
 pub use judges::Judges;
 pub use region::{Output, RegionJudge};

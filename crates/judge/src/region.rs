@@ -1,5 +1,7 @@
 //! One server's judge of one region: verified pages in, findings and notes out.
 
+mod tracked;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -7,16 +9,17 @@ use std::time::Duration;
 
 use floodwatch_model::attack::{Flood, Recorded, VictimNews};
 use floodwatch_model::finding::Finding;
-use floodwatch_model::link::Alarm;
+use floodwatch_model::link::{Alarm, LinkReport};
 use floodwatch_model::names::{CellName, VantageId};
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::{CellView, VantageState, VantageView};
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::note::{IN_TURN, Kinds, MAX_OUT, MAX_VICTIMS, Maintenance, Note, Relearn};
-use floodwatch_model::wire::{self, DropReason, Header, Kind};
+use floodwatch_model::wire::{self, DropReason, Kind};
 use ipnet::IpNet;
 
+use self::tracked::Vouched;
 use crate::assignment::{Source, Span};
 use crate::replays::Window;
 use crate::twins::Twins;
@@ -71,6 +74,7 @@ struct SourceState {
     out_from: VantageId,
     /// The place among its vantages at which the next note's levels start.
     levels_from: usize,
+    vouched: Vouched,
 }
 
 impl RegionJudge {
@@ -85,6 +89,7 @@ impl RegionJudge {
             out: BTreeSet::new(),
             out_from: VantageId::default(),
             levels_from: 0,
+            vouched: Vouched::default(),
         };
         let by_reference: Vec<_> = cells.iter().collect();
         Self {
@@ -116,6 +121,28 @@ impl RegionJudge {
         answer: impl FnOnce(&[u8]),
     ) -> Result<(), DropReason> {
         let (header, place) = (&page.header, page.holder.source as usize);
+        if header.kind == Kind::Runs {
+            return Err(DropReason::Malformed);
+        }
+        let stamp = self.admit(now, page)?;
+        let Source { vantages, cell, .. } = &self.assignment.sources[place];
+        if header.is_claiming {
+            self.unheard[*cell].on_claiming(now.mono, vantages);
+        }
+        if header.kind == Kind::Claims {
+            self.unheard[*cell].on_claims(now.mono, vantages);
+            let taken = self.victims.on_page(now, place as u64, vantages, stamp, page.body);
+            taken.map_err(|_| DropReason::Malformed)?;
+        } else {
+            self.on_links(now, place, stamp, stamp, page.body)?;
+        }
+        self.answer(now, page, answer);
+        Ok(())
+    }
+
+    /// Lets a fresh page count once, and gives the time from which it does.
+    fn admit(&mut self, now: Now, page: &Verified) -> Result<UnixMs, DropReason> {
+        let (header, place) = (&page.header, page.holder.source as usize);
         if now.wall.since(header.stamp) >= LEASE {
             return Err(DropReason::Late);
         }
@@ -126,28 +153,26 @@ impl RegionJudge {
         state.window.admit(now.mono, header, state.most_per_second)?;
         self.acquainted.get_or_insert(now.mono + CLAIMS_AWAITED);
         // A page from a clock that is a little ahead counts from its arrival.
-        let stamp = header.stamp.min(now.wall);
-        let Source { vantages, cell, .. } = &self.assignment.sources[place];
-        if header.is_claiming {
-            self.unheard[*cell].on_claiming(now.mono, vantages);
+        Ok(header.stamp.min(now.wall))
+    }
+
+    fn answer(&mut self, now: Now, page: &Verified, send: impl FnOnce(&[u8])) {
+        if page.header.asks_for_note {
+            let note = self.note(now, page.holder.source as usize);
+            send(page.reply().seal(Kind::Note, &mut [0; wire::MAX_LEN], |body| note.write(body)));
         }
-        if header.kind == Kind::Claims {
-            self.unheard[*cell].on_claims(now.mono, vantages);
-            let taken = self.victims.on_page(now, place as u64, vantages, stamp, page.body);
-            taken.map_err(|_| DropReason::Malformed)?;
-        } else {
-            self.on_links(now, place, stamp, page.body)?;
-        }
-        if header.asks_for_note {
-            let (note, mut buffer) = (self.note(now, place), [0; wire::MAX_LEN]);
-            let header = Header { kind: Kind::Note, asks_for_note: false, ..*header };
-            answer(header.seal(&page.holder.key, &mut buffer, |body| note.write(body)));
-        }
-        Ok(())
     }
 
     /// A sender's roster can be a revision ahead of ours or behind, so vantages that are not its own are skipped.
-    fn on_links(&mut self, now: Now, place: usize, stamp: UnixMs, body: &[u8]) -> Result<(), DropReason> {
+    /// No calm counts beyond `calm_until`.
+    fn on_links(
+        &mut self,
+        now: Now,
+        place: usize,
+        stamp: UnixMs,
+        calm_until: UnixMs,
+        body: &[u8],
+    ) -> Result<(), DropReason> {
         let source = &self.assignment.sources[place];
         let (links, mut span) = (&mut self.links[source.cell], Span::default());
         let level = wire::links::read(body, |vantage, age_ms, report| {
@@ -156,7 +181,15 @@ impl RegionJudge {
                 span.seat(vantage)
             });
             if let Some(seat) = seat {
-                links.on_report(now, span.copy.into(), seat, UnixMs(stamp.0.saturating_sub(age_ms)), report);
+                let end = UnixMs(stamp.0.saturating_sub(age_ms));
+                let is_calm = matches!(report, LinkReport::Voting { anomalous: 0, .. });
+                links.on_report(
+                    now,
+                    span.copy.into(),
+                    seat,
+                    if is_calm { end.min(calm_until) } else { end },
+                    report,
+                );
             }
         })?;
         if let Some((vantage, level)) = level.filter(|it| source.span_near(it.0).seat(it.0).is_some()) {

@@ -203,9 +203,7 @@ impl Cluster {
         let (pipeline, seed) = (self.pipeline, self.rng.next_u64());
         self.hosts[host].revision = self.config.topology.revision();
         self.hosts[host].program = match self.hosts[host].machine {
-            Machine::Server(place) => {
-                Some(self.in_shell(host, |shell| pipeline.start_server(place, shell, seed)))
-            }
+            Machine::Server(_) => Some(self.in_shell(host, |shell| pipeline.start_server(shell, seed))),
             Machine::Sender(place) => {
                 let sender = self.deployment.sender(place);
                 sender.map(|sender| self.in_shell(host, |shell| pipeline.start_sender(sender, shell, seed)))

@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use floodwatch_model::groups::{Listing, PrefixList};
+use floodwatch_model::wire::{Envelope, Kind};
 use ipnet::IpNet;
 
 use crate::Deployment;
-use crate::program::Machine;
+use crate::program::{Machine, Message};
 use crate::spans::Span;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -37,6 +38,8 @@ pub enum Fault {
     Silence(Range<usize>),
     /// These routers' datagrams are lost or late, and alike for every collector.
     Exports { routers: Range<usize>, loss: f64, delay_s: f64 },
+    /// Of the datagrams that collectors send, only their pages of link reports arrive.
+    OnlyLinks,
     /// An operator has taken these routers out of service.
     Maintenance(Range<usize>),
 }
@@ -96,7 +99,7 @@ impl Fault {
     }
 
     /// On the way to a machine, from another or from a router.
-    pub(crate) fn on_message(&self, from: Option<Machine>, to: Machine) -> Damage {
+    pub(crate) fn on_message(&self, from: Option<Machine>, to: Machine, message: &Message) -> Damage {
         let judge = match (from, to) {
             (Some(Machine::Server(_)), Machine::Server(_)) => None,
             (Some(server @ Machine::Server(_)), _) => Some(server),
@@ -109,11 +112,17 @@ impl Fault {
             {
                 Damage { loss: 1.0, delay_s: 0.0 }
             }
+            Self::OnlyLinks if is_about_victims(message) => Damage { loss: 1.0, delay_s: 0.0 },
             &Self::Lossy(ref machines, loss) if is_judged_by(machines) => Damage { loss, delay_s: 0.0 },
             &Self::Lagging(ref machines, delay_s) if is_judged_by(machines) => Damage { loss: 0.0, delay_s },
             _ => Damage::default(),
         }
     }
+}
+
+fn is_about_victims(message: &Message) -> bool {
+    let Message::Datagram { from: Machine::Sender(_), bytes } = message else { return false };
+    Envelope::parse(bytes).is_ok_and(|page| page.header.kind != Kind::Links)
 }
 
 impl Change {

@@ -17,7 +17,6 @@
 //! The rig stands in for the daemons' sockets, threads and disks. So it shows no overload: work takes no virtual
 //! time, and a write is durable at once.
 
-mod claims;
 mod cluster;
 mod deployment;
 mod fault;

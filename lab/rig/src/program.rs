@@ -1,5 +1,9 @@
 //! What runs on a machine of the rig, and all that it can reach.
 
+mod claims;
+mod runs;
+mod server;
+
 use std::any::Any;
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -12,7 +16,6 @@ use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::topology::{Cell, Topology};
 use floodwatch_model::wire::CellTag;
 
-use crate::claims;
 use crate::history::Reader;
 
 pub(crate) const SECRET: FleetSecret = FleetSecret([7; 32]);
@@ -22,25 +25,26 @@ pub(crate) const SECRET: FleetSecret = FleetSecret([7; 32]);
 pub enum Pipeline {
     /// What the daemons run: collectors claim floods, and judges confirm them.
     Claims,
+    /// A tracker in each collector decides, and the fold records its runs.
+    Runs,
 }
 
 impl Pipeline {
-    pub const ALL: [Self; 1] = [Self::Claims];
+    pub const ALL: [Self; 2] = [Self::Claims, Self::Runs];
 
     pub(crate) fn start_sender(self, sender: Sender, shell: &mut Shell, seed: u64) -> Box<dyn Program> {
         match self {
             Self::Claims => Box::new(claims::Collector::start(sender, shell, seed)),
+            Self::Runs => Box::new(runs::Collector::start(sender, shell, seed)),
         }
     }
 
-    pub(crate) fn start_server(self, place: usize, shell: &mut Shell, seed: u64) -> Box<dyn Program> {
-        match self {
-            Self::Claims => Box::new(claims::Server::start(place, shell, seed)),
-        }
+    pub(crate) fn start_server(self, shell: &mut Shell, seed: u64) -> Box<dyn Program> {
+        Box::new(server::Server::start(self, shell, seed))
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Machine {
     Server(usize),
     /// A collector or a lone vantage.
@@ -80,14 +84,14 @@ pub(crate) struct Share<'a> {
     pub cell: &'a Cell,
     pub tag: CellTag,
     pub routers: Vec<VantageId>,
-    pub judges: Vec<Machine>,
+    /// Places among the servers.
+    pub judges: Vec<usize>,
 }
 
 impl Config {
-    pub fn server(&self, name: &ServerName) -> Machine {
-        Machine::Server(
-            self.topology.servers().iter().position(|it| it.name == *name).expect("a known server"),
-        )
+    /// Its place among the servers.
+    pub fn server(&self, name: &ServerName) -> usize {
+        self.topology.servers().iter().position(|it| it.name == *name).expect("a known server")
     }
 
     pub fn name_of(&self, machine: Machine) -> &ServerName {
@@ -141,9 +145,15 @@ pub(crate) struct Shell<'a> {
 }
 
 impl Shell<'_> {
-    pub fn send(&mut self, to: &[Machine], bytes: &[u8]) {
+    pub fn report(&mut self, judges: &[usize], bytes: &[u8]) {
         let (from, bytes) = (self.me, Rc::<[u8]>::from(bytes));
-        self.sent.extend(to.iter().map(|&to| (to, Message::Datagram { from, bytes: bytes.clone() })));
+        self.sent.extend(
+            judges.iter().map(|&to| (Machine::Server(to), Message::Datagram { from, bytes: bytes.clone() })),
+        );
+    }
+
+    pub fn answer(&mut self, to: Machine, bytes: &[u8]) {
+        self.sent.push((to, Message::Datagram { from: self.me, bytes: bytes.into() }));
     }
 
     pub fn tell(&mut self, to: Machine, body: impl Any) {

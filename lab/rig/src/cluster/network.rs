@@ -48,7 +48,7 @@ impl Network {
     }
 
     pub fn send(&mut self, at: Duration, from: Option<Machine>, to: Machine, message: Message) {
-        let Some(delay) = self.fate(|fault| fault.on_message(from, to)) else { return };
+        let Some(delay) = self.fate(|fault| fault.on_message(from, to, &message)) else { return };
         let due = at + delay + from.map_or(Duration::ZERO, |_| self.one_way);
         self.sent += 1;
         self.travelling.insert((due, self.sent), Letter { due, to, message });

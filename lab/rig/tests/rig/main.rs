@@ -3,3 +3,4 @@
 mod faults;
 mod scorer;
 mod traffic;
+mod wiring;

@@ -1,4 +1,4 @@
-//! A collector or a lone vantage: the real decoders and reporters.
+//! A collector or a lone vantage that claims floods, wired as the daemon wires it: the real decoders and reporters.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,14 +12,14 @@ use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_model::wire::{CellTag, Envelope};
 use floodwatch_victims::Prefixes;
 
-use crate::program::{Config, Machine, Message, Program, SECRET, Share, Shell};
+use super::{Config, Message, Program, SECRET, Share, Shell};
 
 const SAVE_EVERY: Duration = Duration::from_secs(5);
 /// The samples a second that the daemon shares among a cell's routers when it is behind, and the least for each.
 const SAMPLES_PER_S: usize = 500_000;
 const LEAST_SHARE: usize = 7000;
 
-pub(crate) struct Collector {
+pub(super) struct Collector {
     sender: Sender,
     parts: Vec<Part>,
     /// Each router's part, and its place there.
@@ -30,7 +30,7 @@ pub(crate) struct Collector {
 
 struct Part {
     tag: CellTag,
-    judges: Vec<Machine>,
+    judges: Vec<usize>,
     cell: Cell,
 }
 
@@ -112,7 +112,7 @@ impl Program for Collector {
 
     fn poll(&mut self, shell: &mut Shell) {
         for Part { judges, cell, .. } in &mut self.parts {
-            cell.poll(shell.now, |page| shell.send(judges, page));
+            cell.poll(shell.now, |page| shell.report(judges, page));
         }
         if shell.now.mono >= self.save_due {
             self.save_due = shell.now.mono + SAVE_EVERY;

@@ -1,25 +1,30 @@
 //! A server: the real judges, node and ledger.
 
+mod owners;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use floodwatch_judge::{Judges, Output, RegionJudge};
+use floodwatch_judge::{Judges, Output, RegionJudge, Reply};
 use floodwatch_ledger::{LedgerId, MemoryStore};
 use floodwatch_model::attack::Recorded;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{RegionName, VantageId};
+use floodwatch_model::run::Owner;
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_node::{Action, Feed, Node, Start};
 use floodwatch_record::{Schedule, Window};
 use ipnet::IpNet;
 
-use crate::program::{Machine, Message, Program, SECRET, Shell};
+use super::{Machine, Message, Program, SECRET, Shell};
+use crate::Pipeline;
 
 const VIEWS_EVERY: Duration = Duration::from_millis(400);
 
-pub(crate) struct Server {
+pub(super) struct Server {
+    pipeline: Pipeline,
     node: Node,
     judges: Judges,
     /// When the monotonic clock read zero, by a majority's clocks. The judges go by it.
@@ -31,6 +36,8 @@ pub(crate) struct Server {
     maintenance: Arc<BTreeSet<VantageId>>,
     /// The `seq` of each region's last verdict that the reader was given.
     shown: BTreeMap<RegionName, u64>,
+    /// The way back to each owner of runs.
+    replies: BTreeMap<(RegionName, Owner), (Machine, Reply)>,
 }
 
 #[derive(Default)]
@@ -43,17 +50,23 @@ struct Told {
 struct Files {
     store: MemoryStore,
     kept: Bytes,
+    shelf: owners::Shelf,
 }
 
 impl Server {
-    pub fn start(place: usize, shell: &mut Shell, nonce: u64) -> Self {
-        let (topology, name) = (&shell.config.topology, shell.config.name_of(Machine::Server(place)));
-        let Files { store, kept } = shell.disk.files();
+    pub fn start(pipeline: Pipeline, shell: &mut Shell, nonce: u64) -> Self {
+        let (topology, name) = (&shell.config.topology, shell.config.name_of(shell.me));
+        let Files { store, kept, .. } = shell.disk.files();
         // The founding token is spent once the ledger has shown anything.
         let token = shell.reader.history.verdicts.is_empty().then_some(LedgerId([7; 16]));
         let start = Start { stored: store.stored(), kept: kept.clone(), token, nonce };
+        let node = match pipeline {
+            Pipeline::Claims => Node::new(topology.clone(), name.clone(), start, shell.now),
+            Pipeline::Runs => Node::folding(topology.clone(), name.clone(), start, shell.now),
+        };
         Self {
-            node: Node::new(topology.clone(), name.clone(), start, shell.now),
+            pipeline,
+            node,
             judges: Judges::new(topology, name, &SECRET),
             origin: None,
             polled_at: Mono::default(),
@@ -61,6 +74,7 @@ impl Server {
             told: BTreeMap::new(),
             maintenance: Arc::default(),
             shown: BTreeMap::new(),
+            replies: BTreeMap::new(),
         }
     }
 
@@ -98,9 +112,9 @@ impl Server {
     }
 
     fn act(&mut self, shell: &mut Shell, action: Action) {
-        let Files { store, kept } = shell.disk.files();
+        let Files { store, kept, .. } = shell.disk.files();
         match action {
-            Action::Send { to, message } => shell.tell(shell.config.server(&to), message),
+            Action::Send { to, message } => shell.tell(Machine::Server(shell.config.server(&to)), message),
             Action::Write(write) => {
                 store.write(&write);
                 self.node.on_synced();
@@ -148,14 +162,18 @@ impl Program for Server {
     fn on_message(&mut self, shell: &mut Shell, _: Mono, message: Message) {
         match message {
             Message::Datagram { from, bytes } => {
-                _ = self
-                    .judges
-                    .on_datagram(self.judges_clock(shell.now), &bytes, |note| shell.send(&[from], note));
+                let now = self.judges_clock(shell.now);
+                _ = match self.pipeline {
+                    Pipeline::Claims => self.judges.on_datagram(now, &bytes, |note| shell.answer(from, note)),
+                    Pipeline::Runs => self.on_tracked_page(shell, from, &bytes),
+                };
             }
-            Message::Own { from, body } => {
-                let message = body.downcast().expect("servers tell each other only their nodes' messages");
-                self.node.on_message(shell.now, shell.config.name_of(from), *message);
-            }
+            Message::Own { from, body } => match body.downcast() {
+                Ok(message) => self.node.on_message(shell.now, shell.config.name_of(from), *message),
+                Err(other) => {
+                    owners::on_errand(shell, from, *other.downcast().expect("a collector's errand"))
+                }
+            },
             Message::Export { .. } => unreachable!("routers send to no server"),
         }
     }
@@ -168,6 +186,7 @@ impl Program for Server {
         while let Some(action) = self.node.poll(shell.now) {
             self.act(shell, action);
         }
+        self.node.take_receipts(shell.now).iter().for_each(|page| self.send_receipt(shell, page));
         let time = self.node.time(shell.now);
         self.origin = time.is_known().then(|| time.best - time.mono.0);
     }

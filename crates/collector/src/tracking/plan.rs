@@ -1,0 +1,75 @@
+//! A sender's part of the configuration.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use floodwatch_flow::TunnelEnds;
+use floodwatch_model::groups::{PrefixList, Tolerance};
+use floodwatch_model::ids::CellId;
+use floodwatch_model::keys::{CollectorId, Sender, SenderKey};
+use floodwatch_model::names::{RegionName, VantageId};
+use floodwatch_model::run::{Boot, Incarnation, Owner};
+use floodwatch_model::wire::CellTag;
+use floodwatch_model::wire::budget::Budget;
+
+#[derive(Clone)]
+pub struct Plan {
+    /// The number of the configuration.
+    pub version: u64,
+    pub key: SenderKey,
+    pub budget: Budget,
+    pub tolerance: Tolerance,
+    pub prefixes: Arc<PrefixList>,
+    pub tunnel_ends: Arc<TunnelEnds>,
+    /// What each cell's tracker may take. One cell's storm takes nothing from another's.
+    pub memory_bytes: usize,
+    pub cells: Vec<CellPlan>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CellPlan {
+    pub id: CellId,
+    pub tag: CellTag,
+    pub region: RegionName,
+    /// The size of the whole cell.
+    pub roster: usize,
+    /// Those that this sender hears, sorted.
+    pub routers: Vec<VantageId>,
+    /// By whatever numbers the shell knows them.
+    pub judges: Vec<usize>,
+}
+
+impl Plan {
+    pub(super) fn incarnation(&self, boot: u64) -> Incarnation {
+        let id = match self.key.sender {
+            Sender::Collector(id) => id,
+            // It tracks no cell, so it never owns a run.
+            Sender::Vantage(_) => CollectorId::default(),
+        };
+        Incarnation { owner: Owner::Collector(id), boot: Boot(boot) }
+    }
+
+    /// Whether all of the cell's samples meet here, at a sender that is trusted with them.
+    pub(super) fn decides(&self, cell: &CellPlan) -> bool {
+        matches!(self.key.sender, Sender::Collector(_)) && cell.routers.len() == cell.roster
+    }
+
+    pub(super) fn places(&self) -> BTreeMap<VantageId, (usize, usize)> {
+        let mut places = BTreeMap::new();
+        for (cell, CellPlan { routers, .. }) in self.cells.iter().enumerate() {
+            places.extend(routers.iter().enumerate().map(|(place, &vantage)| (vantage, (cell, place))));
+        }
+        places
+    }
+}
+
+impl CellPlan {
+    /// A run stays in its region, so a cell that changes its region starts its runs anew.
+    pub(super) fn is_continued_by(&self, next: &Self) -> bool {
+        self.id == next.id && self.region == next.region
+    }
+
+    pub(super) fn holds_all_of(&self, former: &Self) -> bool {
+        former.is_continued_by(self) && former.routers.iter().all(|it| self.routers.binary_search(it).is_ok())
+    }
+}

@@ -1,0 +1,86 @@
+//! Pages from senders that report their victims as runs. No daemon uses this yet.
+
+use std::time::Duration;
+
+use floodwatch_model::keys::Sender;
+use floodwatch_model::run::{BatchId, Incarnation, Owner};
+use floodwatch_model::time::{Now, UnixMs};
+use floodwatch_model::wire::calm::Calm;
+use floodwatch_model::wire::runs::RunsPage;
+use floodwatch_model::wire::{DropReason, Kind};
+
+use super::RegionJudge;
+use crate::Verified;
+
+/// How far one sender's calm counts.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Vouched {
+    /// The ledger holds every flood that the sender could name by then.
+    until: UnixMs,
+    /// The oldest word that still waits for its batch. In a stream of new floods the newest batch is never held, so
+    /// without this the calm would stand still.
+    waiting: Option<(BatchId, UnixMs)>,
+}
+
+impl Vouched {
+    fn on_page(&mut self, stamp: UnixMs, calm: Calm, is_held: impl Fn(BatchId) -> bool) -> UnixMs {
+        if let Some((_, until)) = self.waiting.take_if(|(batch, _)| is_held(*batch)) {
+            self.until = self.until.max(until);
+        }
+        if let Calm::Tracked { age_ms, needs } = calm {
+            let until = stamp - Duration::from_millis(age_ms.into());
+            // A batch of an earlier boot or round may never be held.
+            self.waiting.take_if(|(batch, _)| (batch.sender, batch.round) != (needs.sender, needs.round));
+            match is_held(needs) {
+                true => self.until = self.until.max(until),
+                false => _ = self.waiting.get_or_insert((needs, until)),
+            }
+        }
+        self.until
+    }
+}
+
+impl RegionJudge {
+    /// In place of [`Self::on_page`]. `is_held` says whether the ledger holds a batch of this region.
+    /// A page of runs is given back, for the server's node.
+    pub fn on_tracked_page(
+        &mut self,
+        now: Now,
+        page: &Verified,
+        is_held: impl Fn(BatchId) -> bool,
+        answer: impl FnOnce(&[u8]),
+    ) -> Result<Option<RunsPage>, DropReason> {
+        let is_own = |by: Incarnation| matches!((by.owner, page.holder.key.sender), (Owner::Collector(named), Sender::Collector(id)) if named == id);
+        if page.header.kind == Kind::Runs {
+            // The fold knows a repeat by its id and corrects a wrong clock, so the page's stamp does not matter.
+            let runs = Some(RunsPage::read(page.body)?);
+            let runs = runs.filter(|runs| runs.region == self.assignment.region && is_own(runs.sender()));
+            return runs.map(Some).ok_or(DropReason::Malformed);
+        }
+        let (calm, links) = Calm::read(page.body)?;
+        let owner = if let Calm::Tracked { needs, .. } = calm { Some(needs.sender) } else { None };
+        if page.header.kind != Kind::Links || !owner.is_none_or(is_own) {
+            return Err(DropReason::Malformed);
+        }
+        let (stamp, place) = (self.admit(now, page)?, page.holder.source as usize);
+        let calm_until = self.sources[place].vouched.on_page(stamp, calm, is_held);
+        self.on_links(now, place, stamp, calm_until, links)?;
+        self.answer(now, page, answer);
+        Ok(None)
+    }
+}
+
+#[test]
+fn calm_counts_up_to_the_last_word_whose_batch_is_held() {
+    use floodwatch_model::run::{Boot, Lane};
+
+    let mut vouched = Vouched::default();
+    let mut page = |stamp, boot, number, held| {
+        let sender = Incarnation { owner: Owner::Collector(Default::default()), boot: Boot(boot) };
+        let calm = Calm::Tracked { age_ms: 10, needs: BatchId { sender, round: 0, lane: Lane::New, number } };
+        vouched.on_page(UnixMs(stamp), calm, |batch| batch.sender == sender && batch.number <= held).0
+    };
+    assert_eq!([page(100, 1, 0, 0), page(200, 1, 1, 0), page(300, 1, 2, 0)], [90, 90, 90]);
+    assert_eq!([page(400, 1, 3, 1), page(500, 1, 4, 3)], [190, 390]);
+    assert_eq!([page(600, 2, 1, 0), page(700, 2, 2, 1), page(800, 2, 2, 2)], [390, 590, 790]);
+}

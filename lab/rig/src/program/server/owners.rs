@@ -1,0 +1,59 @@
+//! A server's dealings with collectors that report runs.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use floodwatch_collector::tracking::Baselines;
+use floodwatch_model::keys::Sender;
+use floodwatch_model::run::Owner;
+use floodwatch_model::wire::runs::ReceiptPage;
+use floodwatch_model::wire::{self, DropReason, Kind};
+
+use super::{Files, Server};
+use crate::program::runs::Errand;
+use crate::program::{Machine, Shell};
+
+/// The last baselines that each collector has left.
+pub(super) type Shelf = BTreeMap<Machine, Rc<[Baselines]>>;
+
+impl Server {
+    pub(super) fn on_tracked_page(
+        &mut self,
+        shell: &mut Shell,
+        from: Machine,
+        bytes: &[u8],
+    ) -> Result<(), DropReason> {
+        let now = self.judges_clock(shell.now);
+        let (page, judge) = self.judges.open(bytes)?;
+        let region = judge.assignment().region.clone();
+        let is_held = |batch| self.node.holds(&region, batch);
+        if let Some(runs) = judge.on_tracked_page(now, &page, is_held, |note| shell.answer(from, note))? {
+            self.node.on_runs(shell.now, page.stamp(), runs);
+        }
+        if let Sender::Collector(id) = page.sender() {
+            self.replies.insert((region, Owner::Collector(id)), (from, page.reply()));
+        }
+        Ok(())
+    }
+
+    /// It goes back the way that the owner's last page came.
+    pub(super) fn send_receipt(&self, shell: &mut Shell, page: &ReceiptPage) {
+        if let Some((to, reply)) = self.replies.get(&(page.region.clone(), page.receipt.to.owner)) {
+            shell.answer(*to, reply.seal(Kind::Receipt, &mut [0; wire::MAX_LEN], |body| page.write(body)));
+        }
+    }
+}
+
+pub(super) fn on_errand(shell: &mut Shell, from: Machine, errand: Errand) {
+    let shelf = &mut shell.disk.files::<Files>().shelf;
+    match errand {
+        Errand::Leave(baselines) => _ = shelf.insert(from, baselines),
+        Errand::Ask(asked) => {
+            let is_asked_for =
+                |it: &&Baselines| it.routers.iter().any(|(vantage, _)| asked.contains(vantage));
+            let held = shelf.values().flat_map(|left| left.iter()).filter(is_asked_for).cloned().collect();
+            shell.tell(from, Errand::Answer { asked, held });
+        }
+        Errand::Answer { .. } => unreachable!("only servers answer"),
+    }
+}
