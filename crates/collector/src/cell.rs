@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_flow::{Refused, Router, Scratch, TunnelEnds, prefetch};
+use floodwatch_model::export::ExportSettings;
 use floodwatch_model::link::{Abstention, LinkReport};
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now};
@@ -75,6 +76,11 @@ impl Cell {
             clock: Now::default(),
             captured: None,
         }
+    }
+
+    /// What the roster says of a router's exports.
+    pub fn set_export(&mut self, router: usize, roster: ExportSettings) {
+        self.exporters[router].router.set_export(roster);
     }
 
     /// As [`Self::on_datagram`] for each, but faster. `on_new` is given the places of those that counted.
@@ -172,6 +178,7 @@ impl Cell {
         self.deferred.take_router(place, &mut old.deferred, from);
         let (own, other) = (&mut self.exporters[place], &mut old.exporters[from]);
         std::mem::swap(&mut own.router, &mut other.router);
+        own.router.set_export(other.router.export());
         own.router.set_tunnel_ends(ends.clone());
         (own.over_share, own.cut, self.captured) = (other.over_share, other.cut, old.captured);
     }

@@ -16,6 +16,8 @@ pub struct Batch {
     /// Of those that were read: the ones with a sampling rate above 1, and those that were taken for unsampled.
     pub scaled: u32,
     pub guessed: u32,
+    /// Whether the export states no rate for some of them, so that the roster's applies if it has one.
+    pub lacks_rate: bool,
     /// About how many more had no template.
     pub unread: u32,
     /// Samples that were lost or dropped, and that the weights make up for.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use floodwatch_model::export::ExportSettings;
 use floodwatch_model::link::Abstention;
 use floodwatch_model::sample::{Coverage, Delivery};
 use floodwatch_model::time::{Mono, Now};
@@ -30,6 +31,7 @@ pub fn agent_of(datagram: &[u8]) -> Option<IpAddr> {
 /// Turns one router's datagrams into deliveries, at once.
 pub struct Router {
     tunnels: Arc<TunnelEnds>,
+    roster: ExportSettings,
     /// The latest time that it was handed, so that it never sees time run backwards.
     now: Micros,
     quality: Quality,
@@ -40,6 +42,17 @@ pub struct Router {
     sflow: sflow::Feed,
     counters: Counters,
     watermark: Watermark,
+    rescaling: Rescaling,
+}
+
+/// A change of the roster's sampling rate makes all that was learned wrong, if the exports state no rate themselves.
+#[derive(Clone, Copy, PartialEq)]
+enum Rescaling {
+    None,
+    /// No sample has needed the roster's rate since it changed.
+    Pending,
+    /// The latest datagram was the first that did.
+    Now,
 }
 
 impl Router {
@@ -47,6 +60,7 @@ impl Router {
         let (quality, background, evenness, netflow, sflow, counters) = Default::default();
         Self {
             tunnels,
+            roster: ExportSettings::default(),
             now: 0,
             quality,
             background,
@@ -55,7 +69,22 @@ impl Router {
             sflow,
             counters,
             watermark: Watermark::default(),
+            rescaling: Rescaling::None,
         }
+    }
+
+    /// What the roster says of it. Whatever the exports state themselves comes first.
+    pub fn set_export(&mut self, roster: ExportSettings) {
+        let has_history = self.counters.datagrams > 0 || self.netflow.is_some();
+        if has_history && roster.sampling_rate != self.roster.sampling_rate {
+            self.rescaling = Rescaling::Pending;
+        }
+        (self.roster, self.sflow.roster) = (roster, roster);
+        self.netflow.iter_mut().for_each(|feed| feed.decoder.roster = roster);
+    }
+
+    pub fn export(&self) -> ExportSettings {
+        self.roster
     }
 
     pub fn set_tunnel_ends(&mut self, tunnels: Arc<TunnelEnds>) {
@@ -126,18 +155,18 @@ impl Router {
         let (now, tunnels, counters, mut batch) =
             (self.now, &self.tunnels, &mut self.counters, Batch::default());
         let result = if is_netflow {
-            self.netflow.get_or_insert_default().on_datagram(
-                now,
-                (port, bytes),
-                tunnels,
-                scratch,
-                counters,
-                &mut batch,
-            )
+            let feed = self.netflow.get_or_insert_default();
+            feed.decoder.roster = self.roster;
+            feed.on_datagram(now, (port, bytes), tunnels, scratch, counters, &mut batch)
         } else {
             self.sflow.on_datagram(now, bytes, tunnels, scratch, counters, &mut batch)
         };
         self.quality.on_batch(&batch);
+        self.rescaling = match self.rescaling {
+            Rescaling::Pending if batch.lacks_rate => Rescaling::Now,
+            Rescaling::Pending => Rescaling::Pending,
+            Rescaling::None | Rescaling::Now => Rescaling::None,
+        };
         if let Some(feed) = self.netflow.as_mut().filter(|_| is_netflow) {
             feed.coverage.on_batch(now, &batch, self.quality.is_unscaled());
         }
@@ -220,13 +249,13 @@ impl Router {
     /// What was learned from them would then make a flood of the whole.
     #[inline]
     pub fn is_partial(&self) -> bool {
-        self.netflow.as_ref().is_some_and(|feed| feed.coverage.is_partial)
+        self.rescaling == Rescaling::Now || self.netflow.as_ref().is_some_and(|feed| feed.coverage.is_partial)
     }
 
     /// Whether some of what was missing may count from its latest datagram on.
     #[inline]
     pub fn has_grown(&self) -> bool {
-        self.netflow.as_ref().is_some_and(|feed| feed.coverage.has_grown)
+        self.rescaling == Rescaling::Now || self.netflow.as_ref().is_some_and(|feed| feed.coverage.has_grown)
     }
 
     /// Whether a flood could now go on without showing in its deliveries, for want of a template or a rate.
@@ -276,7 +305,10 @@ impl Router {
 
     /// Takes back what [`Self::save`] gave, before the first datagram. An error changes nothing.
     pub fn restore(&mut self, saved: &[u8]) -> Result<(), Refused> {
-        let decoder = netflow::Decoder::restore(saved)?;
+        let mut decoder = netflow::Decoder::restore(saved)?;
+        if std::mem::replace(&mut decoder.roster, self.roster).sampling_rate != self.roster.sampling_rate {
+            self.rescaling = Rescaling::Pending;
+        }
         let feed = self.netflow.get_or_insert_default();
         (feed.decoder, feed.coverage) = (decoder, netflow::Coverage::restored());
         Ok(())

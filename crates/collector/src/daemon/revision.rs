@@ -78,8 +78,9 @@ impl Revision {
                 budget: plan.budget,
                 seed: rand::random(),
             };
-            let (judges, state) =
+            let (judges, mut state) =
                 (judges.iter().map(uplink).collect(), Cell::new(setup, &tunnel_ends, share(routers.len())));
+            routers.iter().enumerate().for_each(|(place, router)| state.set_export(place, router.export()));
             cells.push(SharedCell { tag: *tag, routers: routers.clone(), judges, state: state.into() });
         }
         Self { plan, cells, directory, uplinks, tunnel_ends, prefixes }

@@ -13,6 +13,8 @@ use crate::watermark::Sender;
 pub const MAX_TIMEOUT: Micros = MAX_TIMEOUT_MS as Micros * MILLISECOND;
 /// A cache that holds any traffic exports within its timeout and this much more.
 const GRACE: Micros = 5 * SECOND;
+/// A cache is swept about this often.
+const SWEEP: Micros = SECOND;
 
 pub struct Cache {
     format: Format,
@@ -33,6 +35,8 @@ pub struct Window {
     sampled: f32,
     packets: f32,
     oldest_ms: u32,
+    /// The longest active timeout that was stated for them.
+    stated_ms: u32,
 }
 
 /// The datagrams of the second that ends at `until`.
@@ -88,9 +92,12 @@ impl Cache {
         while self.arrivals.pop_front_if(|second| second.until <= time).is_some() {}
     }
 
-    /// How far back its recent records have reached.
+    /// How far back a record can reach: as far as recent ones have, or by the stated timeout if no flow has lasted that
+    /// long lately. The cache is then found to be due only at its next sweep.
     fn timeout(&self) -> Micros {
-        (Micros::from(self.both_windows().oldest_ms) * MILLISECOND).min(MAX_TIMEOUT)
+        let Window { oldest_ms, stated_ms, .. } = self.both_windows();
+        let stated = if stated_ms > 0 { Micros::from(stated_ms) * MILLISECOND + SWEEP } else { 0 };
+        (Micros::from(oldest_ms) * MILLISECOND).max(stated).min(MAX_TIMEOUT + GRACE)
     }
 
     fn both_windows(&self) -> Window {
@@ -142,8 +149,9 @@ impl Window {
     #[inline(always)]
     pub fn add(&mut self, flow: &Flow, rate: u32) {
         let sampled = flow.packets.min(u32::MAX.into()) as u32 as f32 * flow.recent;
-        let oldest_ms = flow.ages_ms.map_or(MAX_TIMEOUT_MS, |[start, _]| start);
-        *self = self.and(Self { from: 0, sampled, packets: sampled * rate as f32, oldest_ms });
+        let oldest_ms = flow.ages_ms.map_or(flow.timeout_ms.unwrap_or(MAX_TIMEOUT_MS), |[start, _]| start);
+        let stated_ms = flow.timeout_ms.unwrap_or(0);
+        *self = self.and(Self { from: 0, sampled, packets: sampled * rate as f32, oldest_ms, stated_ms });
     }
 
     #[inline(always)]
@@ -153,6 +161,7 @@ impl Window {
             sampled: self.sampled + later.sampled,
             packets: self.packets + later.packets,
             oldest_ms: self.oldest_ms.max(later.oldest_ms),
+            stated_ms: self.stated_ms.max(later.stated_ms),
         }
     }
 }

@@ -1,17 +1,24 @@
 //! Turns the times in an exporter's records into ages, so that its clock need not be right.
 
 use super::fields::{Field, Fields, TimeUnit, Values};
+use super::long_flows::LEAST_TIMEOUT_MS;
 use super::message::Message;
 use crate::timing::{MILLISECOND, Micros, SECOND};
 
 const NTP_TO_UNIX_S: i64 = 2_208_988_800;
 /// An estimate rests on the readings of the last one or two of these, so that a bad one is forgotten.
 const WINDOW: Micros = 30 * SECOND;
+/// The time of an export is known to about this, since its header has whole seconds.
+const EXPORT_DOUBT_MS: i64 = 1500;
+/// No cache keeps a flow for longer after its end.
+const OLDEST_END_MS: i64 = 120_000;
 
 #[derive(Default)]
 pub struct Clock {
     unix: Offset,
     uptime: Offset,
+    /// Whether its latest telling record had the flow's end in the place of its start.
+    swaps_times: bool,
 }
 
 /// How far a remote clock is ahead of ours, in milliseconds. Every reading is a lower bound.
@@ -52,11 +59,11 @@ impl Clock {
     /// A header's Unix time is in whole seconds. The datagram that came soonest after a second began gives the rest.
     #[inline]
     pub fn on_message(&mut self, now: Micros, message: &Message) -> ExportTime {
-        let unix_ms = self.unix.read(now, i64::from(message.unix_s) * 1000, 1500);
+        let unix_ms = self.unix.read(now, i64::from(message.unix_s) * 1000, EXPORT_DOUBT_MS);
         ExportTime { unix_ms, uptime_ms: message.uptime_ms }
     }
 
-    /// A time that is left zero says nothing, and nor does a start that lies after its end.
+    /// A time that is left zero says nothing.
     #[inline(always)]
     pub fn times(
         &mut self,
@@ -72,11 +79,33 @@ impl Clock {
         let [start, end] = [Field::Start, Field::End].map(|field| is_given(field).then(|| values[field]));
         let Some(newest) = end.or(start) else { return Times::default() };
         let ages = self.ages_ms(now, export, unit, [start.unwrap_or(newest), newest]);
+        if let (Some(start), Some(end)) = (start, end)
+            && self.are_swapped(ages, unit != TimeUnit::UptimeMs || export.uptime_ms.is_some())
+        {
+            let [start_ms, end_ms] = self.ages_ms(now, export, unit, [end, start]).map(Some);
+            return Times { start_ms, end_ms, written_start: Some(end) };
+        }
         let duration = Some(values[Field::DurationMs].min(u32::MAX.into()) as i64).filter(|&it| it > 0);
         let end_ms = end.map(|_| ages[1]).or(duration.map(|duration| ages[0].saturating_sub(duration)));
         let start_ms = start.map(|_| ages[0]).or(duration.map(|duration| ages[1].saturating_add(duration)));
         let start_ms = start_ms.filter(|&start| end_ms.is_none_or(|end| start >= end));
         Times { start_ms, end_ms, written_start: start_ms.map(|_| start.unwrap_or(newest)) }
+    }
+
+    /// A start can lie after its end for two reasons. Some exporters swap the two fields in every record. Others have
+    /// already begun the flow's next record, a moment after this one's last packet, and that start says nothing.
+    /// A wide gap shows the first kind, and a record in the right order the second.
+    ///
+    /// No flow ends after its export. But the time of that is known only if the header has the flows' clock.
+    #[inline(always)]
+    fn are_swapped(&mut self, [start_age_ms, end_age_ms]: [i64; 2], is_export_dated: bool) -> bool {
+        let gap_ms = end_age_ms.saturating_sub(start_age_ms);
+        let is_credible =
+            if is_export_dated { start_age_ms >= -EXPORT_DOUBT_MS } else { gap_ms <= OLDEST_END_MS };
+        if gap_ms < 0 || is_credible && gap_ms >= LEAST_TIMEOUT_MS.into() {
+            self.swaps_times = gap_ms > 0;
+        }
+        gap_ms > 0 && is_credible && self.swaps_times
     }
 
     #[inline(always)]
@@ -100,7 +129,7 @@ impl Clock {
     fn uptime_by(&mut self, now: Micros, end: u32) -> u32 {
         let estimate = self.uptime.time(now);
         let unwrapped = estimate + i64::from(end.wrapping_sub(estimate as u32).cast_signed());
-        self.uptime.read(now, unwrapped, 2 * 60_000) as u32
+        self.uptime.read(now, unwrapped, OLDEST_END_MS) as u32
     }
 }
 

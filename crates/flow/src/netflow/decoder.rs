@@ -2,6 +2,8 @@
 //!
 //! Work is linear in a datagram's length, and everything that a router can announce has a bound.
 
+use floodwatch_model::export::{Direction, ExportSettings};
+
 use super::clock::ExportTime;
 use super::fields::{Field, Values};
 use super::flow::{Counting, Flow, TRAFFIC_FIELDS};
@@ -24,6 +26,7 @@ const ALIGNMENT: usize = 8;
 pub struct Decoder {
     pub(super) templates: Templates,
     pub(super) sessions: Sessions,
+    pub(crate) roster: ExportSettings,
     /// Changes with anything that a record's rate depends on.
     revision: u64,
 }
@@ -58,7 +61,7 @@ impl Decoder {
     /// Finds the process that sent a datagram from this UDP port.
     #[inline]
     pub fn admit(&mut self, now: Micros, port: u16, message: &Message) -> Result<Admitted, Refused> {
-        let Self { templates, sessions, revision } = self;
+        let Self { templates, sessions, revision, .. } = self;
         let before = sessions.revision();
         let has_template = |session| message.first_template().is_none_or(|id| templates.has((session, id)));
         let admitted = sessions.admit(now, port, message, has_template);
@@ -120,7 +123,7 @@ impl Decoder {
         each: &mut impl FnMut(Part<'a>),
     ) -> Result<(), Refused> {
         let Reading { now, message, place, export, tunnels, .. } = *reading;
-        let Self { templates, sessions: Sessions { all: sessions, .. }, revision } = self;
+        let Self { templates, sessions: Sessions { all: sessions, .. }, revision, roster } = self;
         let (template, found, may_be_unsampled) = if message.domain.format == Format::Netflow5 {
             (&*V5, &mut None, true)
         } else {
@@ -137,6 +140,8 @@ impl Decoder {
         if template.is_fixed() && left_over.len() >= ALIGNMENT && !is_padding(left_over) {
             return Err(Refused::Malformed);
         }
+        let listed_timeout_ms = roster.active_timeout_s.map(|timeout_s| 1000 * u32::from(timeout_s.get()));
+        let timeout_ms = sessions[place].rates.timeout_ms(id).or(listed_timeout_ms);
         let mut values = Values::default();
         while set.len() >= min_length && (set.len() > ALIGNMENT || !is_padding(set)) {
             reading.records += 1;
@@ -153,11 +158,12 @@ impl Decoder {
                 continue;
             }
             session.has_traffic = true;
+            flow.timeout_ms = timeout_ms;
+            flow.is_egress |= !flow.has_direction && roster.direction == Some(Direction::Egress);
             let times = session.clock.times(now, export, time_unit, fields, &values);
             let is_single = flow.packets == 1;
             flow.ages_ms = times.ages_ms(is_single);
             if !is_single || matches!(flow.counting, Counting::Update | Counting::Teardown) {
-                let timeout_ms = session.rates.timeout_ms(id);
                 session.long_flows.since_record_before(
                     now,
                     &mut flow,

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use floodwatch_model::export::Direction;
 use floodwatch_model::sample::Sample;
 use floodwatch_model::time::Now;
 use smallvec::SmallVec;
@@ -39,6 +40,8 @@ pub struct Feed {
     streams: SmallVec<[Stream; 1]>,
     entrances: Entrances,
     cache: Option<Cache>,
+    /// Whether halving has left a packet over.
+    has_odd_packet: bool,
 }
 
 impl Feed {
@@ -76,6 +79,7 @@ impl Feed {
         let stream = &mut self.streams[place];
         stream.port = port;
         let (mut cached, mut at_once, mut rate) = (Window::default(), 0, 0);
+        let roster = self.decoder.roster;
         let decoded = self.decoder.decode(
             now,
             admitted,
@@ -83,13 +87,15 @@ impl Feed {
             tunnels,
             #[inline(always)]
             |part| {
-                let flow = match part {
+                let mut flow = match part {
                     Part::Flow(flow) => flow,
                     Part::Unread(set) => {
                         lacks.on_unread(now, message.domain, u16::from_be_bytes([set[0], set[1]]));
                         return batch.unread += unread(set);
                     }
                 };
+                batch.lacks_rate |= flow.rate.is_none();
+                flow.rate = flow.rate.or(roster.sampling_rate.map(u32::from));
                 lacks.on_record(now, message.domain, flow.origin, flow.rate);
                 batch.read += 1;
                 batch.unreadable += u32::from(!flow.is_readable);
@@ -102,15 +108,20 @@ impl Feed {
                     None => batch.unrated += 1,
                 }
                 // With no rate a record stands for its own packets at least, which can show a flood but no calm.
-                let weight = flow.rate.unwrap_or(1);
+                let mut weight = flow.rate.unwrap_or(1);
+                if !flow.has_direction && roster.direction == Some(Direction::Both) {
+                    halve(&mut flow, &mut weight, &mut self.has_odd_packet);
+                }
                 let memory = if is_cached { 2 * MAX_TIMEOUT } else { MAX_GAP };
-                if !self.entrances.counts(
-                    now,
-                    flow.is_egress.into(),
-                    flow.sample.input_interface,
-                    flow.is_egress,
-                    memory,
-                ) {
+                if flow.packets == 0
+                    || !self.entrances.counts(
+                        now,
+                        flow.is_egress.into(),
+                        flow.sample.input_interface,
+                        flow.is_egress,
+                        memory,
+                    )
+                {
                     counters.seen_twice += 1;
                 } else if is_cached || flow.rate.is_none() {
                     cached.add(&flow, weight);
@@ -185,6 +196,17 @@ impl Feed {
         let has_cache = self.has_cache(now);
         let cache = self.cache.as_mut().filter(|_| has_cache);
         self.streams.iter_mut().map(|stream| &mut stream.pace as _).chain(cache.map(|cache| cache as _))
+    }
+}
+
+/// For a router that takes each packet on its way in and again on its way out, and does not say which is which.
+#[cold]
+fn halve(flow: &mut Flow, weight: &mut u32, has_odd_packet: &mut bool) {
+    if weight.is_multiple_of(2) {
+        *weight /= 2;
+    } else {
+        let packets = flow.packets.saturating_add((*has_odd_packet).into());
+        (flow.packets, *has_odd_packet) = (packets / 2, packets % 2 == 1);
     }
 }
 

@@ -63,6 +63,10 @@ pub struct Flow {
     pub is_section: bool,
     pub is_readable: bool,
     pub is_egress: bool,
+    /// Whether the record itself says so, or that it is not.
+    pub(super) has_direction: bool,
+    /// The active timeout that the exporter or the roster states for it.
+    pub(super) timeout_ms: Option<u32>,
     /// How long before the export its first and its last packet passed.
     pub ages_ms: Option<[u32; 2]>,
 }
@@ -81,7 +85,13 @@ impl Flow {
         flow.sample.source_as = values[Field::SourceAs] as u32;
         flow.sample.input_interface = values[Field::Input] as u32;
         flow.sample.output_interface = values[Field::Output] as u32;
-        Self { is_section, recent: 1.0, is_egress: values[Field::Direction] == 1, ..flow }
+        Self {
+            is_section,
+            recent: 1.0,
+            is_egress: values[Field::Direction] == 1,
+            has_direction: fields.has(Field::Direction),
+            ..flow
+        }
     }
 
     #[inline(always)]

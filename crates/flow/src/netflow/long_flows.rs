@@ -22,7 +22,7 @@ pub const MAX_TIMEOUT_MS: u32 = 60_000;
 /// A flow with no record for this long is over.
 const MEMORY_MS: i64 = 3 * MAX_TIMEOUT_MS as i64;
 /// No cache exports one flow more often.
-const LEAST_TIMEOUT_MS: u32 = 500;
+pub const LEAST_TIMEOUT_MS: u32 = 500;
 /// Most exporters need no memory, and the few flows that are kept for them only serve to find that out.
 const FEW_FLOWS: usize = 64;
 const MOST_FLOWS: usize = 4096;

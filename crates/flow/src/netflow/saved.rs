@@ -1,5 +1,7 @@
 //! What a decoder keeps across a restart, since a router may take half an hour to repeat it.
 
+use std::num::NonZeroU32;
+
 use serde::{Deserialize, Serialize};
 
 use super::decoder::Decoder;
@@ -14,6 +16,8 @@ use crate::quality::MAX_PLAIN_RATE;
 enum Saved {
     First(First),
     Second(Vec<SavedSession>),
+    /// With the roster's sampling rate, by which the baselines that are saved beside it were learned.
+    Third(Vec<SavedSession>, Option<NonZeroU32>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,15 +88,17 @@ impl Decoder {
             shown: it.shown,
         });
         let sessions = Some(sessions.collect::<Vec<_>>()).filter(|sessions| !sessions.is_empty())?;
-        postcard::to_stdvec(&Saved::Second(sessions)).ok()
+        postcard::to_stdvec(&Saved::Third(sessions, self.roster.sampling_rate)).ok()
     }
 
     pub(crate) fn restore(bytes: &[u8]) -> Result<Self, Refused> {
-        let sessions = match postcard::from_bytes(bytes).map_err(|_| Refused::Malformed)? {
-            Saved::First(first) => first.migrate(),
-            Saved::Second(sessions) => sessions,
+        let (sessions, listed_rate) = match postcard::from_bytes(bytes).map_err(|_| Refused::Malformed)? {
+            Saved::First(first) => (first.migrate(), None),
+            Saved::Second(sessions) => (sessions, None),
+            Saved::Third(sessions, listed_rate) => (sessions, listed_rate),
         };
         let mut decoder = Self::default();
+        decoder.roster.sampling_rate = listed_rate;
         for SavedSession { domain, port, templates, rates, shown } in sessions {
             let place = decoder.sessions.add(0, domain)?;
             let session = &mut decoder.sessions.all[place];

@@ -1,5 +1,6 @@
 //! Follows one router's sFlow.
 
+use floodwatch_model::export::{Direction, ExportSettings};
 use floodwatch_model::sample::Sample;
 
 use super::ports::Ports;
@@ -19,6 +20,7 @@ use crate::watermark::Sender;
 
 #[derive(Default)]
 pub struct Feed {
+    pub roster: ExportSettings,
     streams: Streams,
     samplers: Samplers,
     entrances: Entrances,
@@ -67,7 +69,8 @@ impl Feed {
         let sent = stream.uptime.sent(now, datagram.uptime_ms);
         let lag = stream.lag.of(now, datagram.uptime_ms);
         let rate = stream.pace.weight().max(1.0);
-        let decoded = read_samples(&datagram, tunnels, scratch, batch, &mut |count| {
+        let listed_rate = self.roster.sampling_rate.map_or(0, u32::from);
+        let decoded = read_samples(&datagram, tunnels, listed_rate, scratch, batch, &mut |count| {
             let sampled = self.samplers.on_count(now, stream.id, count);
             self.ports.get_or_insert_default().on_count(now, count, sampled, rate);
         });
@@ -83,16 +86,17 @@ impl Feed {
             };
             run.place = self.samplers.note(now, stream.id, run, &mut scratch.samplers);
             let lag = || self.ports.as_ref()?.lag_of(sampler);
-            run.is_repeat = match self.samplers.way(now, run, lag) {
-                Way::Round { is_repeat } => is_repeat,
-                Way::CountedOut => !self.sure_entrances.counts(now, sampler, input, true, MAX_GAP),
-                way => {
-                    if way == Way::In {
-                        self.sure_entrances.counts(now, sampler, input, false, MAX_GAP);
+            run.is_repeat =
+                match self.samplers.way(now, run, self.roster.direction == Some(Direction::Both), lag) {
+                    Way::Either { is_repeat } => is_repeat,
+                    Way::CountedOut => !self.sure_entrances.counts(now, sampler, input, true, MAX_GAP),
+                    way => {
+                        if way == Way::In {
+                            self.sure_entrances.counts(now, sampler, input, false, MAX_GAP);
+                        }
+                        !self.entrances.counts(now, sampler, input, way == Way::Out, MAX_GAP)
                     }
-                    !self.entrances.counts(now, sampler, input, way == Way::Out, MAX_GAP)
-                }
-            };
+                };
             repeats += run.count * u32::from(run.is_repeat);
             all_rated &= rate > 0;
         }
@@ -139,6 +143,7 @@ impl Feed {
 fn read_samples(
     datagram: &Datagram,
     tunnels: &TunnelEnds,
+    listed_rate: u32,
     scratch: &mut Scratch,
     batch: &mut Batch,
     on_count: &mut dyn FnMut(PortCount),
@@ -148,7 +153,10 @@ fn read_samples(
         tunnels,
         #[inline(always)]
         |record| match record {
-            Record::Flow(flow) => {
+            Record::Flow(mut flow) => {
+                if flow.origin.rate == 0 {
+                    (flow.origin.rate, batch.lacks_rate) = (listed_rate, true);
+                }
                 batch.unreadable += u32::from(!flow.reading.is_readable);
                 scratch.samples.push(Sample { weight: flow.origin.rate, ..flow.reading.sample });
                 run::extend(&mut scratch.runs, flow.origin, flow.counts);

@@ -73,7 +73,13 @@ impl Samplers {
 
     /// On which way the run's packets were sampled. `lag` gives the one that its sampler says it is in.
     #[inline]
-    pub fn way(&mut self, now: Micros, run: &Run, lag: impl FnOnce() -> Option<u32>) -> Way {
+    pub fn way(
+        &mut self,
+        now: Micros,
+        run: &Run,
+        are_both_listed: bool,
+        lag: impl FnOnce() -> Option<u32>,
+    ) -> Way {
         let Origin { sampler, input, output, .. } = run.origin;
         let followed = self.all.get_mut(usize::from(run.place));
         let home = if sampler == input || sampler == output {
@@ -86,8 +92,8 @@ impl Samplers {
                 },
             )
         };
-        let Some(followed) = followed else { return Ways::default().of(now, home, run) };
-        match (followed.ways.of(now, home, run), followed.ways.sides.home) {
+        let Some(followed) = followed else { return Ways::default().of(now, home, run, are_both_listed) };
+        match (followed.ways.of(now, home, run, are_both_listed), followed.ways.sides.home) {
             (Way::Unknown, Some(side)) if !followed.homes.contains(&0) => {
                 if followed.homes[side] == output {
                     Way::CountedOut

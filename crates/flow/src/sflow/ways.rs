@@ -13,8 +13,9 @@ pub enum Way {
     Unknown,
     /// Out, by its port's counters. Those of the other members of its LAG may not tell.
     CountedOut,
-    /// It leaves by the interface that it came in by, so it may be either.
-    Round {
+    /// It leaves by the interface that it came in by, or the roster says that both ways are sampled. Where both
+    /// are, every second such sample is a repeat.
+    Either {
         is_repeat: bool,
     },
 }
@@ -24,23 +25,23 @@ pub enum Way {
 pub struct Ways {
     /// Until when it is known to sample on the way in, and on the way out.
     until: [Micros; 2],
-    /// Of the samples that turned round, how many more were counted than left out.
+    /// Of the samples that may be of either way, how many more were counted than left out.
     lead: i32,
     pub sides: Sides,
 }
 
 impl Ways {
-    /// `home` is the sampler's own interface or LAG, if that is known.
+    /// `home` is the sampler's own interface or LAG, if that is known. `are_both_listed` is the roster's word.
     #[inline]
-    pub fn of(&mut self, now: Micros, home: Option<u32>, run: &Run) -> Way {
+    pub fn of(&mut self, now: Micros, home: Option<u32>, run: &Run, are_both_listed: bool) -> Way {
         let Origin { input, output, .. } = run.origin;
-        if input == output {
+        if input == output || home.is_none() && are_both_listed {
             // A port that samples both ways sees such a packet twice.
             let is_shown = home == Some(input) && self.until.iter().all(|&until| now < until);
-            let is_twice = input != 0 && (is_shown || self.sides.are_both_sampled);
+            let is_twice = are_both_listed || input != 0 && (is_shown || self.sides.are_both_sampled);
             let is_repeat = is_twice && self.lead > 0;
             self.lead += i32::from(is_twice) * if is_repeat { -1 } else { 1 } * run.count as i32;
-            return Way::Round { is_repeat };
+            return Way::Either { is_repeat };
         }
         let is_out = output != 0 && home == Some(output);
         if is_out || (input != 0 && home == Some(input)) {

@@ -139,6 +139,23 @@ fn a_record_with_half_its_times_is_spread_over_the_time_since_the_one_before() {
 }
 
 #[test]
+fn a_start_and_an_end_that_are_swapped_are_put_right() {
+    fn uptime(element: u16, ms: u64) -> Element {
+        number(element, 4, UPTIME_MS.wrapping_add(ms as u32).into())
+    }
+    let kinds: [fn(u64) -> Vec<Element>; 3] = [
+        |ms| vec![time(153, ms - TIMEOUT_MS), time(152, ms)],
+        |ms| vec![time(153, BEGAN_MS), time(152, ms)],
+        |ms| vec![uptime(21, ms - TIMEOUT_MS), uptime(22, ms)],
+    ];
+    for times in kinds {
+        let trace = play(records(90_000, |ms| [vec![number(2, 8, 80_000)], times(ms)].concat()));
+        trace.assert_steady(BEGAN_MS + 500..89_000, 16_000.0);
+        assert_eq!(trace.pps(0..BEGAN_MS - 1000), 0.0);
+    }
+}
+
+#[test]
 fn a_timeout_holds_only_for_the_domain_that_announced_it() {
     let mut other = Exporter { domain: 2, ..Exporter::new(Ipfix) };
     let timeout = other.options(400, &[vec![number(1, 4, 77), number(36, 2, 1)]]);

@@ -6,6 +6,7 @@ mod headers;
 mod known_bugs;
 mod long_flows;
 mod missing;
+mod roster;
 mod sessions;
 mod sflow_wire;
 mod slews;

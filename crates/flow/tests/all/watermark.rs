@@ -9,7 +9,7 @@ use crate::exporter::*;
 use crate::trace::{Arrival, Trace, at, play};
 
 impl Trace {
-    fn watermark_ms(&self, now_ms: u64) -> f64 {
+    pub fn watermark_ms(&self, now_ms: u64) -> f64 {
         let latest = self.coverage.iter().take_while(|(polled_ms, _)| *polled_ms <= now_ms).last();
         latest.map_or(0.0, |(_, stretch)| stretch.complete_until.since(at(0)).as_secs_f64() * 1000.0)
     }
