@@ -7,6 +7,7 @@
 pub mod poisson;
 pub mod sieve;
 pub mod sources;
+pub mod spread;
 pub mod survey;
 pub mod tiers;
 pub mod trim;

@@ -225,7 +225,7 @@ pub fn ceiling(victim: IpNet, limits: &Limits) -> Size {
 }
 
 /// A /24 has twice a host's limits, and a /16 three times.
-fn breadth(victim: IpNet) -> f32 {
+pub fn breadth(victim: IpNet) -> f32 {
     1.0 + f32::from((victim.max_prefix_len() - victim.prefix_len()).min(16)) / 8.0
 }
 

@@ -245,6 +245,7 @@ impl Assessor<'_> {
             key: watch.key.net(),
             limits,
             liars: self.tolerance.liars(team.roster),
+            has_whole_group: team.here == team.roster,
             selection: 0.0,
             is_ongoing: watch.is_attacked,
             open: &open,

@@ -2,15 +2,18 @@
 //!
 //! Diverting a prefix moves all its hosts, so the name must be as narrow as the flood, and many flooded hosts
 //! are not a carpet. Each half of a name must stand without its loudest sixteenth. Where one does not, or both have
-//! an empty quarter, the halves are weighed apart.
+//! an empty quarter, the halves are weighed apart. A new name must also pass the tests of [`floodwatch_rule::spread`].
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::RangeInclusive;
 
 use floodwatch_model::claim::{Finding, Part, Row, Table};
+use floodwatch_rule::spread::{Burden, Candidate, Hit, PART_LENGTH_V4, PART_LENGTH_V6};
 use ipnet::IpNet;
 
+use super::rule::Case;
+use super::tiers;
 use super::trim::trimmed;
 
 /// Fewer addresses than this are hosts.
@@ -130,6 +133,7 @@ pub(super) fn cut(table: &Table, is_kept: impl Fn(u16) -> bool) -> Table {
             sources: row.sources.iter().copied().take(samples as usize).collect(),
             spread: (row.spread as f32 * distinct(&hosts) / distinct(&row.hosts).max(1.0)) as u32,
             hosts,
+            unsent_hosts: row.unsent_hosts.iter().copied().filter(|&host| is_kept(host)).collect(),
             ..*row
         }
     };
@@ -157,12 +161,12 @@ pub(super) fn extent(
     let count = |is_in: &dyn Fn(u16) -> bool| listed(table, loudest, is_in);
     let samples = trimmed(table.rows.iter().map(|row| row.samples as f32), loudest);
     let spread = trimmed(table.rows.iter().map(|row| row.spread as f32), loudest);
-    let normal = table.normal + trimmed(table.rows.iter().map(|row| row.normal.max(0.0)), loudest);
+    let normal = normal(table, loudest);
     // Calm traffic is spread too. This many of the listed destinations in each half may be its.
     let calm = count(&|_| true) * (normal / samples.max(1.0)).min(1.0) / 2.0;
     let stands = |hosts: f32| hosts >= 2.0 + calm + 2.0 * calm.sqrt();
 
-    let bits = if is_hashed(key) { 8 } else { 16 }.min(key.max_prefix_len() - key.prefix_len());
+    let bits = host_bits(key);
     let next = block_lengths(key).iter().rev().find(|&&length| length > key.prefix_len());
     let deepest =
         next.map_or(16, |next| next - key.prefix_len() - 1).min(bits.checked_sub(LEAST_BITS)?).min(12);
@@ -210,6 +214,54 @@ pub(super) fn extent(
         return Some(Extent { prefix, is_carpet, halves });
     }
     None
+}
+
+/// Whether a table shows a carpet on `prefix`, and not scattered hosts, /24s or /48s.
+///
+/// Where a group is spread over senders, nobody has all of its destinations, nor would get them by waiting. There only
+/// the parts are tested, by what is likelier.
+pub(super) fn is_beyond_scatter(
+    case: &Case,
+    prefix: IpNet,
+    table: &Table,
+    loudest: usize,
+    floors: f32,
+) -> bool {
+    let key = case.key;
+    let part_length = if key.addr().is_ipv4() { PART_LENGTH_V4 } else { PART_LENGTH_V6 };
+    let address_bits = host_bits(key) - (prefix.prefix_len() - key.prefix_len());
+    let samples = trimmed(table.rows.iter().map(|row| row.samples as f32), loudest);
+    let candidate = Candidate {
+        address_bits,
+        part_bits: address_bits.saturating_sub(part_length.saturating_sub(prefix.prefix_len())),
+        // Twice as many, since the rate reads low at a flood's onset and while datagrams are lost.
+        nameable_hosts: (2.0 * floors).into(),
+        nameable_parts: (floors / tiers::breadth(IpNet::new_assert(key.addr(), part_length))).into(),
+        calm_share: (normal(table, loudest) / samples.max(1.0)).clamp(0.0, 1.0).into(),
+    };
+    let hosts = hosts(key, prefix);
+    // Below the bits that vary, a row has zeros or the rest of a digest.
+    let padding = 16 - host_bits(key);
+    let mut hits = Vec::new();
+    for (router, row) in (0..).zip(&table.rows) {
+        let own = row.hosts.iter().chain(&row.unsent_hosts).filter(|host| hosts.contains(host));
+        hits.extend(own.map(|host| Hit { address: (host >> padding).into(), router }));
+    }
+    hits.sort_unstable();
+    if !case.has_whole_group {
+        return candidate.has_enough_parts(&hits, loudest, Burden::Likely);
+    }
+    candidate.has_enough_hosts(&hits, loudest, Burden::Sure)
+        && candidate.has_enough_parts(&hits, loudest, Burden::Sure)
+}
+
+/// How many bits of an address in the block `key` a row tells.
+fn host_bits(key: IpNet) -> u8 {
+    if is_hashed(key) { 8 } else { 16 }.min(key.max_prefix_len() - key.prefix_len())
+}
+
+fn normal(table: &Table, loudest: usize) -> f32 {
+    table.normal + trimmed(table.rows.iter().map(|row| row.normal.max(0.0)), loudest)
 }
 
 /// The most samples that it can take to tell a carpet from as many hosts as it could hold at their floor.

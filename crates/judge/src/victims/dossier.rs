@@ -119,7 +119,16 @@ impl Dossier {
         let limits = groups.limits(self.owner);
         let open: Vec<_> = self.open.iter().map(|open| open.trace.victim).collect();
         let (limits, open, is_ongoing) = (&limits, &open[..], self.is_open());
-        let case = Case { key, limits, liars: 0, selection: 0.0, is_ongoing, open, inside: None };
+        let case = Case {
+            key,
+            limits,
+            liars: 0,
+            has_whole_group: false,
+            selection: 0.0,
+            is_ongoing,
+            open,
+            inside: None,
+        };
         self.sightings =
             if limits.is_exempt { Vec::new() } else { Sighting::all(case, &words, &all, &self.sightings) };
         (self.is_stale, self.has_news) = (false, false);

@@ -44,6 +44,8 @@ pub struct Case<'a> {
     pub key: IpNet,
     pub limits: &'a Limits,
     pub liars: usize,
+    /// Whether one sender made the table from all of the group's routers.
+    pub has_whole_group: bool,
     /// The nats that the rows gained because only senders with a rise sent theirs.
     pub selection: f32,
     /// Whether a flood on the key is confirmed already.
@@ -140,7 +142,15 @@ impl Case<'_> {
         };
         let is_whole = extent.is_carpet && (extent.halves.is_empty() || rise.timing.first >= HALVES_MS);
         let whole = || is_whole.then(|| self.weigh_as(extent.prefix, loudest, table, demand, &rise))?;
-        extent.halves.iter().find_map(half).or_else(whole)
+        // The time since a flood has stopped must not put its hosts under their floor.
+        let Timing { lasted, latest, .. } = rise.timing;
+        let floors =
+            floors * f32::from(lasted.max(BURST_MS)) / f32::from(lasted.saturating_sub(latest).max(BURST_MS));
+        let is_one_name = |_: &Finding| {
+            self.open.contains(&extent.prefix)
+                || carpet::is_beyond_scatter(self, extent.prefix, table, loudest, floors)
+        };
+        extent.halves.iter().find_map(half).or_else(|| whole().filter(is_one_name))
     }
 
     fn is_host(&self) -> bool {

@@ -147,6 +147,9 @@ pub struct Row {
     pub spread: u32,
     /// The destinations of some of its samples, each as the 16 bits that follow the key.
     pub hosts: Vec<u16>,
+    /// The destinations of its other samples, which only the sender knows.
+    #[serde(skip)]
+    pub unsent_hosts: Vec<u16>,
 }
 
 /// The first and the last of a run of the sender's routers.

@@ -59,7 +59,9 @@ impl View<'_> {
             let mut distinct: Vec<_> = rows.iter().map(|row| row.hosts.clone()).collect();
             share_out(&mut distinct.iter_mut().collect::<Vec<_>>());
             rows.iter_mut().zip(distinct).for_each(|(row, distinct)| row.spread = distinct.len() as u32);
+            rows.iter_mut().for_each(|row| row.unsent_hosts.clone_from(&row.hosts));
             shorten(rows, |row| &mut row.hosts, HOSTS_EACH..=enough(HOSTS), self.liars);
+            rows.iter_mut().for_each(|row| drop(row.unsent_hosts.drain(..row.hosts.len())));
         }
     }
 

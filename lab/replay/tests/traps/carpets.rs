@@ -6,7 +6,7 @@ use floodwatch_model::attack::Vector;
 use floodwatch_model::sample::Sample;
 use ipnet::{IpNet, Ipv4Subnets};
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::network::{ALWAYS, Network, Setup, Stream, WARM, layouts, net, stream};
@@ -296,4 +296,53 @@ fn a_host_that_outlasts_its_carpet_is_named_as_the_carpet_ends() {
             assert!(gap < 0.05, "{senders} senders, {pps} pps: the host had no attack for {gap} s");
         }
     }
+}
+
+/// Floods `count` random prefixes of one `length` in `block` for three seconds, and checks their names.
+fn assert_narrow_names(setup: Setup, block: &str, length: u8, count: usize, pps: f64) -> Network {
+    let rng = &mut SmallRng::seed_from_u64(setup.seed);
+    let victims = net(block).subnets(length).unwrap().choose_multiple(rng, count);
+    let floods = victims.iter().map(|victim| stream(SYN, &victim.to_string(), pps, 0..8, 22.0..25.0));
+    let mut network = Network::new(setup, []);
+    network.run(22.0).streams = floods.collect();
+    // Victims that fill most of a prefix may share its name, and so may hosts within one /24.
+    let is_too_wide = |name: &IpNet| {
+        let inside = victims.iter().filter(|victim| name.contains(*victim)).count();
+        name.prefix_len() < length.min(name.max_prefix_len() - 8)
+            && 2 * inside <= 1 << (length - name.prefix_len())
+    };
+    let wide: Vec<_> = network.run(28.0).victims().into_iter().filter(is_too_wide).collect();
+    assert!(wide.is_empty(), "{count} /{length}s at {pps}, {:?}: {wide:?}", network.setup);
+    network
+}
+
+#[test]
+fn scattered_networks_are_each_named_and_the_block_around_them_is_not() {
+    let campaigns = [
+        ("10.1.0.0/16", 24, 41, 3e6),
+        ("10.1.0.0/16", 24, 41, 2e5),
+        ("10.1.0.0/16", 22, 12, 1e6),
+        ("2001:db8:100::/40", 48, 41, 3e6),
+    ];
+    for (block, length, count, pps) in campaigns {
+        // A judge may have the tables of only some senders, and then takes thin floods to be under their floor.
+        for setup in layouts().into_iter().filter(|setup| setup.senders == 1 || pps >= 3e6) {
+            let network = assert_narrow_names(Setup { weight: 4096, ..setup }, block, length, count, pps);
+            assert!(network.streams.iter().all(|flood| covered(&network, flood.to, 25.0) == 1.0));
+        }
+    }
+}
+
+#[test]
+fn scattered_hosts_just_over_their_floor_get_no_wide_name_even_as_their_floods_stop() {
+    for seed in 0..4 {
+        assert_narrow_names(Setup { weight: 8192, seed, ..Setup::default() }, "10.0.0.0/14", 32, 1024, 2.5e4);
+    }
+}
+
+#[test]
+fn scattered_networks_that_are_each_under_their_floor_are_named_together() {
+    let each = |k: u32| stream(SYN, &format!("10.1.{}.0/24", 6 * k), 2.5e4, 0..8, 22.0..27.0);
+    let mut network = Network::new(Setup::default(), (0..41).map(each));
+    assert_eq!(covered(network.run(27.0), net("10.1.0.0/16"), 24.0), 1.0);
 }

@@ -234,6 +234,7 @@ pub fn draw_claim(rng: &mut SmallRng, liar: u32) -> Claim {
         sources: list(rng),
         spread: rng.random(),
         hosts: list(rng),
+        unsent_hosts: Vec::new(),
     };
     let table = |rng: &mut SmallRng| {
         let class = *Class::ALL.choose(rng).unwrap();

@@ -1,0 +1,326 @@
+//! Tells a carpet from scattered victims, by how often the destinations of its samples repeat.
+//!
+//! Diverting a prefix moves all its hosts, so a prefix is named only if narrower names would not do. The first
+//! samples of a carpet and of a thousand flooded hosts look alike, since each goes to a new address. By the birthday
+//! problem, the samples of k hosts begin to repeat after √k, and a carpet's go on being new. So a prefix must pass
+//! two tests:
+//!
+//! - **Hosts.** The flood hits more hosts than could each be named, or else a good share of all addresses.
+//! - **Parts,** which are /24s and /48s. It hits more parts than could each be named, or else over half of them. A
+//!   part is hit only if the flood is spread within it.
+//!
+//! Each is a likelihood ratio test against "at most k are hit". It passes after about 4.5 √k samples of an even
+//! carpet, and at the latest when more than k have been seen. Victims of unequal size repeat sooner than equal ones,
+//! so they pass less often.
+//!
+//! Liars cannot add to the distinct destinations, so they cannot widen a name. They can add repeats, which only makes
+//! the test wait until the honest routers have shown more than k.
+
+use rustc_hash::FxHashMap;
+
+use crate::trim::trimmed;
+
+/// The most often that k victims of one size pass for more than k.
+const FALSE_CARPET_CHANCE: f64 = 1e-4;
+/// The multiples of k that are tested for. The largest is quickest for an even carpet, and the smallest bears the
+/// repeats of an uneven one.
+const ALTERNATIVES: [f64; 3] = [2.0, 4.0, 16.0];
+/// A flood on more than this share of a prefix's addresses is a carpet, however loud each host is.
+const DENSE_SHARE: f64 = 0.125;
+/// So few hosts lie together by chance. They are dense only if they fill over half of a prefix.
+const FEW_HOSTS: f64 = 16.0;
+/// A part is hit if it has this share of the flooded hosts of a typical part.
+const SHARE_OF_TYPICAL_PART: f64 = 0.25;
+
+/// The length of the parts of a wide IPv4 carpet: the narrowest prefix that can be diverted.
+pub const PART_LENGTH_V4: u8 = 24;
+pub const PART_LENGTH_V6: u8 = 48;
+
+/// Where one sample went, and who says so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Hit {
+    pub address: u128,
+    pub router: u32,
+}
+
+/// A prefix that may be named, and the size of the flood in it.
+#[derive(Clone, Copy, Debug)]
+pub struct Candidate {
+    /// How many low bits of an address vary within the prefix.
+    pub address_bits: u8,
+    /// How many vary within one part. A prefix with no more than that has no parts.
+    pub part_bits: u8,
+    /// The most hosts that could each be named, if they shared the flood.
+    pub nameable_hosts: f64,
+    pub nameable_parts: f64,
+    /// The share of the samples that the baseline accounts for.
+    pub calm_share: f64,
+}
+
+impl Candidate {
+    /// A carpet must hit more hosts than this.
+    pub fn most_scattered_hosts(&self) -> f64 {
+        let dense = (DENSE_SHARE * self.addresses()).max(FEW_HOSTS).min(self.addresses() / 2.0);
+        self.nameable_hosts.min(dense).max(1.0)
+    }
+
+    fn most_scattered_parts(&self) -> f64 {
+        self.nameable_parts.min(self.parts() / 2.0).max(1.0)
+    }
+
+    fn addresses(&self) -> f64 {
+        f64::from(self.address_bits).exp2()
+    }
+
+    fn parts(&self) -> f64 {
+        f64::from(self.address_bits.saturating_sub(self.part_bits)).exp2()
+    }
+
+    /// The test of hosts. The `hits` are sorted, and all lie in the prefix.
+    pub fn has_enough_hosts(&self, hits: &[Hit], liars: usize, burden: Burden) -> bool {
+        debug_assert!(hits.is_sorted());
+        let hosts = Tally::of(hits.iter().copied(), liars);
+        let samples = burden.samples(hosts);
+        // Each calm sample may be for a host of its own, until the addresses run out.
+        let calm = self.calm_share * samples;
+        let flooded = (hosts.distinct - calm.min(self.addresses() / 4.0)).max(0.0);
+        evidence(samples - calm, flooded, self.most_scattered_hosts(), self.addresses()) >= burden.nats()
+    }
+
+    /// The test of parts, which a prefix with none passes.
+    pub fn has_enough_parts(&self, hits: &[Hit], liars: usize, burden: Burden) -> bool {
+        debug_assert!(hits.is_sorted());
+        if self.address_bits <= self.part_bits {
+            return true;
+        }
+        let parts = Tally::of(hits_by_part(hits, self.part_bits, liars), liars);
+        evidence(burden.samples(parts), parts.distinct, self.most_scattered_parts(), self.parts())
+            >= burden.nats()
+    }
+}
+
+/// How sure a test must be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Burden {
+    /// Scattered victims are ruled out.
+    Sure,
+    /// A carpet is at least as likely as they are. Here the liars' repeats count for nothing.
+    Likely,
+}
+
+impl Burden {
+    fn nats(self) -> f64 {
+        match self {
+            Self::Sure => -FALSE_CARPET_CHANCE.ln(),
+            Self::Likely => 0.0,
+        }
+    }
+
+    fn samples(self, tally: Tally) -> f64 {
+        match self {
+            Self::Sure => tally.samples,
+            Self::Likely => tally.samples.min(tally.distinct + tally.repeats),
+        }
+    }
+}
+
+/// The log-likelihood ratio that more than `most` of `all` destinations are hit, when `samples` went to `distinct`.
+fn evidence(samples: f64, distinct: f64, most: f64, all: f64) -> f64 {
+    if distinct > most {
+        return f64::INFINITY;
+    }
+    // With k equal destinations, one pattern of repeats has the chance k! / (k - distinct)! / k^samples.
+    let log_likelihood = |k: f64| ln_factorial(k) - ln_factorial(k - distinct) - samples * k.ln();
+    let alternatives = ALTERNATIVES.map(|times| log_likelihood((times * most).min(all)));
+    alternatives.into_iter().fold(f64::MIN, f64::max) - log_likelihood(most)
+}
+
+/// Burnside's approximation, without its constant term.
+fn ln_factorial(x: f64) -> f64 {
+    (x + 0.5) * ((x + 0.5).ln() - 1.0)
+}
+
+/// The hits on the parts that the flood is spread within, each with its part's number for an address.
+fn hits_by_part(hits: &[Hit], part_bits: u8, liars: usize) -> impl Iterator<Item = Hit> {
+    let parts = hits.chunk_by(move |a, b| a.address >> part_bits == b.address >> part_bits);
+    let hosts_of = |part: &[Hit]| Tally::of(part.iter().copied(), liars).distinct.max(1.0);
+    let hosts: Vec<f64> = parts.clone().map(hosts_of).collect();
+    let least_hosts = SHARE_OF_TYPICAL_PART * typical(hosts.clone());
+    let hit_parts = parts.zip(hosts).filter_map(move |(part, hosts)| (hosts >= least_hosts).then_some(part));
+    hit_parts.flatten().map(move |hit| Hit { address: hit.address >> part_bits, ..*hit })
+}
+
+/// The median of the counts, each weighted by itself.
+fn typical(mut counts: Vec<f64>) -> f64 {
+    counts.sort_unstable_by(f64::total_cmp);
+    let mut short_of_half = counts.iter().sum::<f64>() / 2.0;
+    let reaches_half = |count: &f64| {
+        short_of_half -= count;
+        short_of_half < 0.0
+    };
+    counts.into_iter().find(reaches_half).unwrap_or(0.0)
+}
+
+/// Counts that are each no more than the honest routers' own.
+#[derive(Clone, Copy, Debug, Default)]
+struct Tally {
+    samples: f64,
+    distinct: f64,
+    /// The samples of a destination after its first.
+    repeats: f64,
+}
+
+impl Tally {
+    /// Hits on one address must follow each other.
+    ///
+    /// An address that more routers show than can be lying counts for certain. Any other is credited to whichever of
+    /// its routers has the fewest so far, and is trimmed with that router. So a liar that echoes the honest routers'
+    /// addresses takes only its turn at them.
+    fn of(hits: impl Iterator<Item = Hit>, liars: usize) -> Self {
+        let mut by_router = FxHashMap::<u32, Self>::default();
+        let (mut hits, mut witnesses, mut certain) = (hits.peekable(), Vec::new(), 0.0);
+        while let Some(hit) = hits.next() {
+            let own = by_router.entry(hit.router).or_default();
+            own.samples += 1.0;
+            own.repeats += 1.0;
+            if witnesses.len() <= liars && !witnesses.contains(&hit.router) {
+                witnesses.push(hit.router);
+            }
+            if hits.peek().is_some_and(|next| next.address == hit.address) {
+                continue;
+            }
+            let is_certain = witnesses.len() > liars;
+            let firsts = |router: &u32| (by_router[router].samples - by_router[router].repeats) as u32;
+            let first = witnesses.drain(..).min_by_key(firsts).unwrap_or(hit.router);
+            let first = by_router.entry(first).or_default();
+            first.repeats -= 1.0;
+            *if is_certain { &mut certain } else { &mut first.distinct } += 1.0;
+        }
+        let sum = |count: fn(&Self) -> f64| {
+            f64::from(trimmed(by_router.values().map(|own| count(own) as f32), liars))
+        };
+        Self {
+            samples: sum(|own| own.samples),
+            distinct: certain + sum(|own| own.distinct),
+            repeats: sum(|own| own.repeats),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::collection::vec;
+    use proptest::prelude::{prop_assert, proptest};
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// A /16 whose flood is so large that any host could be named.
+    const LOUD: Candidate = Candidate {
+        address_bits: 16,
+        part_bits: 8,
+        nameable_hosts: 1e5,
+        nameable_parts: 1e5,
+        calm_share: 0.0,
+    };
+
+    /// How many samples from eight routers it takes to be sure of a carpet, if 4,000 do.
+    fn samples_to_pass(
+        candidate: Candidate,
+        seed: u64,
+        draw: impl Fn(&mut SmallRng, u32) -> u128,
+    ) -> Option<usize> {
+        let (mut rng, mut hits) = (SmallRng::seed_from_u64(seed), Vec::new());
+        while hits.len() < 4000 {
+            for _ in 0..=hits.len() / 8 {
+                let router = rng.random_range(0..8);
+                hits.push(Hit { address: draw(&mut rng, router), router });
+            }
+            hits.sort();
+            if candidate.has_enough_hosts(&hits, 1, Burden::Sure)
+                && candidate.has_enough_parts(&hits, 1, Burden::Sure)
+            {
+                return Some(hits.len());
+            }
+        }
+        None
+    }
+
+    fn one_of_parts(rng: &mut SmallRng, parts: u128) -> u128 {
+        (rng.random_range(0..parts) * (256 / parts)) << 8 | rng.random_range(0..256)
+    }
+
+    #[test]
+    fn an_even_carpet_passes_after_a_few_roots_of_k() {
+        let passed = |seed| samples_to_pass(LOUD, seed, |rng, _| rng.random_range(0..65_536)).unwrap();
+        let mean = (0..40).map(passed).sum::<usize>() / 40;
+        // The loudest router's eighth counts for nothing, and the test is made at each further eighth.
+        assert!(mean <= 7 * 8192usize.isqrt(), "{mean}");
+    }
+
+    #[test]
+    fn as_many_hosts_as_could_be_named_never_pass_though_a_liar_spreads_its_samples() {
+        let candidate = Candidate { nameable_hosts: 512.0, ..LOUD };
+        for seed in 0..40 {
+            let draw = |rng: &mut SmallRng, router| match router {
+                0 => rng.random_range(0..65_536),
+                _ => 128 * rng.random_range(0..512),
+            };
+            assert_eq!(samples_to_pass(candidate, seed, draw), None);
+        }
+    }
+
+    #[test]
+    fn half_of_the_parts_never_pass() {
+        for (seed, parts) in (0..60).zip([16, 41, 128].into_iter().cycle()) {
+            assert_eq!(samples_to_pass(LOUD, seed, |rng, _| one_of_parts(rng, parts)), None);
+        }
+    }
+
+    #[test]
+    fn nor_do_a_few_with_one_host_in_each_other_part() {
+        let candidate = Candidate { nameable_hosts: 1024.0, ..LOUD };
+        for seed in 0..40 {
+            let draw = |rng: &mut SmallRng, _| match rng.random() {
+                true => one_of_parts(rng, 16),
+                false => rng.random_range(0..256) << 8,
+            };
+            assert_eq!(samples_to_pass(candidate, seed, draw), None);
+        }
+    }
+
+    #[test]
+    fn parts_that_are_too_thin_to_be_named_pass_together() {
+        let candidate = Candidate { nameable_hosts: 120.0, nameable_parts: 30.0, ..LOUD };
+        assert!(
+            (0..40).all(|seed| samples_to_pass(candidate, seed, |rng, _| one_of_parts(rng, 41)).is_some())
+        );
+    }
+
+    #[test]
+    fn a_liars_repeats_delay_a_carpet_only_until_more_than_k_hosts_are_seen() {
+        let candidate = Candidate { nameable_hosts: 300.0, nameable_parts: 75.0, ..LOUD };
+        let draw = |rng: &mut SmallRng, router| if router == 0 { 9 } else { rng.random_range(0..65_536) };
+        assert!(
+            (0..40).all(|seed| samples_to_pass(candidate, seed, draw).is_some_and(|samples| samples < 500))
+        );
+    }
+
+    proptest! {
+        #[test]
+        fn liars_invent_no_destination(
+            honest in vec((0..30u128, 2..6u32), 0..40),
+            lies in vec((0..300u128, 0..2u32), 0..200),
+        ) {
+            let mut hits: Vec<_> =
+                honest.iter().chain(&lies).map(|&(address, router)| Hit { address, router }).collect();
+            hits.sort();
+            let addresses: BTreeSet<_> = honest.iter().map(|&(address, _)| address).collect();
+            let tally = Tally::of(hits.into_iter(), 2);
+            prop_assert!(tally.distinct <= tally.samples.min(addresses.len() as f64));
+        }
+    }
+}
