@@ -37,7 +37,10 @@ impl Node {
 
     /// Whether the ledger holds the batch that a link page names. Only then does the page count as calm.
     pub fn holds(&self, region: &RegionName, batch: BatchId) -> bool {
-        self.state.region(region).folds().marks(batch.sender).have_passed(batch)
+        let state = self.state.region(region);
+        // The mark also passes a late flood that waits in the fold. Until its verdict, calm must not bring back a clear.
+        (state.is_alarm_open() || state.folds().waiting() == 0)
+            && state.folds().marks(batch.sender).have_passed(batch)
     }
 
     /// None without a quorum, since this may then be a ledger that has been replaced.

@@ -4,9 +4,9 @@ use floodwatch_rig::prelude::*;
 
 const HOST: &str = "10.1.2.3";
 
-/// It is named within 200 ms, and moves too few links for an alarm of theirs.
+/// It moves too few links for an alarm of theirs.
 fn narrow_flood(until_s: f64) -> Scene {
-    Scene::new(until_s).with(flood(Vector::Syn, HOST, 8e5).through(0..2).during(WARM..40.0))
+    Scene::new(until_s).with(flood(Vector::Syn, HOST, 2e5).through(0..2).during(WARM..40.0))
 }
 
 /// A collector with no baselines would take this service for a flood when it returns.
