@@ -26,6 +26,7 @@ const SAMPLING: u32 = 1000;
 #[derive(Default)]
 struct Shared {
     is_flooded: bool,
+    is_first_flooded: bool,
     /// The judges whose notes have carried an order to relearn.
     told_to_relearn_by: HashSet<SocketAddr>,
 }
@@ -124,8 +125,9 @@ impl Fleet {
                 let to = Mono(Duration::from_millis(started.elapsed().as_millis() as u64));
                 let (now, mut shared) =
                     (Now { wall: SystemTime::now().into(), mono: to }, shared.lock().unwrap());
-                for (reporter, socket, key) in &mut vantages {
-                    let samples = &traffic(to.since(from), shared.is_flooded, &mut random);
+                for (place, (reporter, socket, key)) in vantages.iter_mut().enumerate() {
+                    let is_flooded = shared.is_flooded || shared.is_first_flooded && place == 0;
+                    let samples = &traffic(to.since(from), is_flooded, &mut random);
                     reporter.on_delivery(0, &Delivery { from, to, samples, is_slow: false });
                     while let Ok((len, judge)) = socket.recv_from(&mut buffer) {
                         let note = Note::read(Envelope::parse(&buffer[..len]).unwrap().open(key).unwrap());
@@ -144,6 +146,11 @@ impl Fleet {
             }
         });
         fleet
+    }
+
+    /// Through vantage 1 alone.
+    pub fn flood_one(&self, is_flooded: bool) {
+        self.0.lock().unwrap().is_first_flooded = is_flooded;
     }
 
     pub fn flood(&self, is_flooded: bool) {

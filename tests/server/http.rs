@@ -76,6 +76,7 @@ fn bad_requests_get_a_reason() {
         (get("/v1/regions?region=r0"), 400, "bad-parameter", "no query"),
         (get("/v1/stream?regions=r0"), 400, "bad-parameter", "regions"),
         (get("/v1/stream?orders=true"), 400, "bad-parameter", "updates=true"),
+        (get("/v1/unconfirmed?before=7"), 400, "bad-parameter", "the next of a page"),
         (get("/v1/stream?region="), 400, "bad-parameter", "not a valid name"),
         (get("/v1/vantages?cell=c0"), 400, "bad-parameter", "cell"),
         (resumed("nonsense".into()), 400, "bad-cursor", "cursor"),
@@ -159,7 +160,7 @@ fn every_documented_path_answers_as_documented() {
     let refuses =
         |path: &str| ["401", "403"].map(|status| paths[path]["get"]["responses"].get(status).is_some());
     assert_eq!([refuses("/v1/stream"), refuses("/healthz")], [[true; 2], [false; 2]]);
-    assert_eq!(document["components"]["schemas"]["Event"]["oneOf"].as_array().unwrap().len(), 2);
+    assert_eq!(document["components"]["schemas"]["Event"]["oneOf"].as_array().unwrap().len(), 3);
     for reference in document.to_string().split("#/components/schemas/").skip(1) {
         let name = reference.split('"').next().unwrap();
         assert!(document["components"]["schemas"].get(name).is_some(), "{name} is not defined");

@@ -13,3 +13,4 @@ mod security;
 mod stream;
 #[path = "../support/mod.rs"]
 mod support;
+mod unconfirmed;

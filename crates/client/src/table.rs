@@ -48,7 +48,6 @@ pub fn regions(board: &Board, mut statuses: Vec<RegionStatus>, open: &[Attack], 
 /// `now` is for the age of those that are open.
 pub fn attacks<'a>(attacks: impl IntoIterator<Item = &'a Attack>, names: &Names, now: UnixMs) -> String {
     let row = |attack: &Attack| {
-        let entrances = attack.entrances.iter().map(|&vantage| name(names, vantage));
         [
             attack.id.to_string(),
             words::victim(attack.victim),
@@ -58,10 +57,7 @@ pub fn attacks<'a>(attacks: impl IntoIterator<Item = &'a Attack>, names: &Names,
             size(attack.peak_pps, attack.peak_bps),
             format!("{:.0}", timestamp(attack.began_ms)),
             words::age(attack.ended_ms.unwrap_or(now).since(attack.began_ms)),
-            match attack.entrances.is_empty() {
-                true => count(attack.routers as usize, "router"),
-                false => words::some_of(entrances, attack.routers as usize, ENTRANCES_IN_A_ROW),
-            },
+            entrances(names, &attack.entrances, attack.routers as usize),
         ]
     };
     let heading = ["ID", "VICTIM", "CUSTOMER", "VECTORS", "NOW", "PEAK", "BEGAN", "FOR", "ENTRANCES"];
@@ -74,6 +70,16 @@ fn size_now(attack: &Attack) -> String {
         Attack { victim: None, .. } => size(0, 0),
         Attack { pps: 0, .. } => "not seen now".into(),
         Attack { pps, bps, .. } => size(*pps, *bps),
+    }
+}
+
+/// The first few by name, and how many more `routers` there are.
+pub(crate) fn entrances(names: &Names, listed: &[VantageId], routers: usize) -> String {
+    match listed.is_empty() {
+        true => count(routers, "router"),
+        false => {
+            words::some_of(listed.iter().map(|&vantage| name(names, vantage)), routers, ENTRANCES_IN_A_ROW)
+        }
     }
 }
 

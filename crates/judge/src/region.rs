@@ -12,6 +12,7 @@ use floodwatch_model::finding::Finding;
 use floodwatch_model::link::{Alarm, LinkReport};
 use floodwatch_model::names::{CellName, VantageId};
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use floodwatch_model::unconfirmed::UnconfirmedSighting;
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::{CellView, VantageState, VantageView};
 use floodwatch_model::wire::budget::Budget;
@@ -329,6 +330,10 @@ impl RegionJudge {
             judge.excuse(|vantage| self.victims.may_be_entrance(vantage));
         }
         self.links.iter_mut().map(move |judge| judge.view(now))
+    }
+
+    pub fn unconfirmed_sightings(&self) -> Vec<UnconfirmedSighting> {
+        self.victims.unconfirmed_sightings()
     }
 
     /// For each cell, its vantages' states in the order of its roster.

@@ -206,12 +206,36 @@ pub struct Rate {
     pub bps: u64,
 }
 
+impl Rate {
+    /// The plain sum of some figures, each with whether it is of a guard. A guard sees again what has come in through
+    /// the other routers, so the two kinds are added up apart, and the larger sum stands.
+    pub fn reported(figures: impl IntoIterator<Item = (Self, bool)>) -> Self {
+        let (mut entering, mut guarded) = (Self::default(), Self::default());
+        for (Self { pps, bps }, is_of_guard) in figures {
+            let sum = if is_of_guard { &mut guarded } else { &mut entering };
+            *sum = Self { pps: sum.pps.saturating_add(pps), bps: sum.bps.saturating_add(bps) };
+        }
+        entering.at_least(guarded)
+    }
+
+    /// The larger of each figure.
+    pub fn at_least(self, other: Self) -> Self {
+        Self { pps: self.pps.max(other.pps), bps: self.bps.max(other.bps) }
+    }
+}
+
 /// One router's own figure for a flood.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
 pub struct Entrance {
     pub vantage: VantageId,
     pub pps: u64,
     pub bps: u64,
+}
+
+impl Entrance {
+    pub fn rate(&self) -> Rate {
+        Rate { pps: self.pps, bps: self.bps }
+    }
 }
 
 /// What enters through one cell.

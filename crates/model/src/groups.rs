@@ -128,6 +128,10 @@ impl Terms {
         Self { customer, guards: guards.into_iter().collect(), limits }
     }
 
+    pub fn is_guard(&self, vantage: VantageId) -> bool {
+        self.guards.iter().any(|guard| guard.vantages.binary_search(&vantage).is_ok())
+    }
+
     pub fn customer_id(&self) -> Option<CustomerId> {
         self.customer.as_deref().map(CustomerId::of)
     }

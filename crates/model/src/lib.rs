@@ -17,6 +17,7 @@ pub mod sample;
 pub mod status;
 pub mod time;
 pub mod topology;
+pub mod unconfirmed;
 pub mod update;
 pub mod verdict;
 pub mod view;

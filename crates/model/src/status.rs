@@ -96,6 +96,9 @@ pub struct VantageStatus {
     #[schema(value_type = Option<String>)]
     pub agent: Option<std::net::IpAddr>,
     pub maintenance_until_ms: Option<UnixMs>,
+    /// How many unconfirmed floods it has shown in the last 24 hours.
+    #[serde(default)]
+    pub unconfirmed: u32,
 }
 
 /// The answer to `GET /v1/vantages`.

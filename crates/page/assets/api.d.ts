@@ -64,6 +64,17 @@ interface Unconfirmed {
   bps: number;
 }
 
+interface UnconfirmedFlood {
+  victim: string;
+  region: string;
+  customer: string | null;
+  began_ms: number;
+  ended_ms: number | null;
+  entrances: number[];
+  peak_reported_pps: number;
+  peak_reported_bps: number;
+}
+
 interface RegionStatus {
   region: string;
   status: Status;
@@ -105,6 +116,7 @@ interface Vantage {
   exporter: string | null;
   agent: string | null;
   maintenance_until_ms: number | null;
+  unconfirmed: number;
 }
 
 type Coverage = Record<"roster" | "late" | "silent" | "abstaining" | "maintenance" | "suspect", number>;

@@ -17,6 +17,7 @@ import { RegionPanel } from "./region.js";
 import { RoutersView } from "./routers-view.js";
 import { Routers } from "./routers.js";
 import { SearchView } from "./search-view.js";
+import { UnconfirmedList } from "./unconfirmed-list.js";
 import { showWall } from "./wall.js";
 
 const DRAW_MS = 40;
@@ -50,6 +51,7 @@ function chosenView() {
   const query = new URLSearchParams(search);
   if (name === "attack") return new AttackView(floor, id);
   if (name === "search") return new SearchView(floor, query);
+  if (name === "unconfirmed") return new UnconfirmedList(floor, query);
   if (name === "routers") return new RoutersView(floor, query.get("region"));
   return name === "mitigation" ? new MitigationView(floor) : undefined;
 }

@@ -37,7 +37,7 @@ export class RoutersView {
 
   /** @param {import("./cluster.js").Cluster} cluster */
   async poll(cluster) {
-    const query = new URLSearchParams({ trouble: "true", ...(this.#region && { region: this.#region }) });
+    const query = new URLSearchParams({ trouble: "true", unconfirmed: "true", ...(this.#region && { region: this.#region }) });
     /** @type {{vantages: Vantage[]} | undefined} */
     const page = await cluster.ask(`/v1/vantages?${query}`).catch((error) => {
       this.#isAbsent = error instanceof Refusal && [400, 404].includes(error.status);
@@ -66,6 +66,7 @@ export class RoutersView {
       el("p", {}, roster > 0 && `${words.number(heard)} of ${words.count(roster, "router")} are heard.`),
       el("div", { class: "narrow" }, rows.length > 0 && table(["region", "routers", ...TROUBLES.map(([trouble]) => trouble)], rows)),
       ...TROUBLES.map((trouble) => names(trouble, this.#vantages ?? [])),
+      claimants(this.#vantages ?? []),
     ];
   }
 }
@@ -85,4 +86,16 @@ function names([trouble, title, meaning], all) {
   const lists = cells.flatMap(([cell, own]) => [el("h4", {}, cell), el("ul", { class: "names" }, ...own.map(item))]);
   const heading = el("h3", {}, `${title} (${words.number(vantages.length)}) `, el("span", { class: "quiet" }, meaning));
   return vantages.length > 0 && el("section", { id: `routers-${trouble}`, "data-key": trouble }, heading, ...lists);
+}
+
+/** @param {Vantage[]} all */
+function claimants(all) {
+  const routers = all.filter(({ unconfirmed }) => unconfirmed > 0).sort((a, b) => b.unconfirmed - a.unconfirmed);
+  /** @param {Vantage} router */
+  const item = ({ vantage, name, unconfirmed }) =>
+    el("li", {}, `${name ?? `#${vantage}`} `, el("a", { href: `#/unconfirmed?vantage=${vantage}` }, words.count(unconfirmed, "flood")));
+  const meaning = el("span", { class: "quiet" }, "In the last 24 hours they have shown floods that too few others did.");
+  const heading = el("h3", {}, `With unconfirmed floods (${words.number(routers.length)}) `, meaning);
+  const list = el("ul", { class: "names" }, ...routers.map(item));
+  return routers.length > 0 && el("section", { id: "routers-unconfirmed", "data-key": "unconfirmed" }, heading, list);
 }

@@ -5,6 +5,7 @@ import { sleep } from "./clock.js";
 import { Refusal } from "./cluster.js";
 import { byId, el, table } from "./dom.js";
 import { Pager, ROWS } from "./pager.js";
+import { UnconfirmedList } from "./unconfirmed-list.js";
 import * as words from "./words.js";
 
 const FIELDS = ["prefix", "customer", "since", "until"];
@@ -42,6 +43,7 @@ export class SearchView {
   #isIncomplete = false;
   #query = new URLSearchParams();
   #floor;
+  #unconfirmed;
 
   /**
    * @param {Floor} floor
@@ -57,6 +59,7 @@ export class SearchView {
       const slack = name !== "until" ? 0 : /T\d\d:\d\d$/.test(value) ? 59_999 : /T\d\d:\d\d:\d\d$/.test(value) ? 999 : 0;
       if (value) this.#query.set(name, time === undefined ? value : String(time + slack));
     }
+    this.#unconfirmed = new UnconfirmedList(floor, this.#query);
   }
 
   get #wanted() {
@@ -87,6 +90,7 @@ export class SearchView {
         await sleep(1000);
       }
     }
+    await this.#unconfirmed.poll(cluster);
     // What was open when it was found has grown since, and only the ledger knows how it ended.
     for (const attack of this.pager.rows(this.#found).filter(({ ended_ms }) => ended_ms === null)) {
       const latest = this.#floor.attacks.get(attack.id) ?? (await cluster.get(`/v1/attacks/${attack.id}`));
@@ -104,6 +108,7 @@ export class SearchView {
       el("p", { role: "status", class: this.#error || caveat ? "advisory" : "quiet" }, status + caveat),
       el("div", {}, rows.length > 0 && table(HEADINGS, rows)),
       this.pager.buttons("Newer", rows.length > 0 && (Boolean(this.#next) || this.#found.length > this.#wanted) && "Older"),
+      el("section", { id: "unconfirmed" }, el("h3", {}, "Unconfirmed floods"), ...this.#unconfirmed.draw()),
     ];
   }
 

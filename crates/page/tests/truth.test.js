@@ -71,7 +71,7 @@ test("a controller that one server has forgotten is read from another", limit, a
 test("the dialog says that a proposal blackholes, and the notice why it then waits", limit, async (t) => {
   const proposal = { ...ROUTE, prefix: ATTACK.victim, action: "blackhole", state: "proposed" };
   const waiting = ["eu-1-1", "us-1-1"].map((id) => ({ ...proposal, attacks: [id] }));
-  const { page, world, shows } = await start(t, { waiting });
+  const { page, world, shows, say, pass } = await start(t, { waiting });
   await shows("#alerts", "1 proposal to confirm");
   await shows("#attacks button", "Confirm");
   await page.getByRole("button", { name: "Confirm" }).click();
@@ -82,6 +82,8 @@ test("the dialog says that a proposal blackholes, and the notice why it then wai
   await shows("#notice", "the budget is full");
   [world.diversions, world.waiting] = [[{ ...waiting[0], state: "announced", by: "noc" }], []];
   await shows("#attacks", "blackholed");
+  await say(0, "attack", 1);
+  await pass(300);
   assert.equal(await page.innerText("#alerts"), "");
 });
 
@@ -238,12 +240,27 @@ test("an order that is sent again with another time says which time it has", lim
 });
 
 test("orders come and go with the stream, and a server that is behind brings none back", limit, async (t) => {
-  const { page, say, shows, pass } = await start(t);
+  const { page, say, shows, pass, connected } = await start(t);
   const pause = { id: 1, kind: "pause", prefix: null, attack: null, by: "noc", given_ms: SERVER_TIME, expires_ms: null };
+  await shows("#attacks", "none");
+  await connected();
   await say(0, "attack", 1, { orderChanges: { slot: 7, whole: false, standing: [pause], ended: [] } });
   await shows("#attacks", "paused");
   await say(0, "attack", 1, { orderChanges: { slot: 9, whole: false, standing: [], ended: [1] } });
   await say(1, "attack", 1, { orderChanges: { slot: 7, whole: true, standing: [pause], ended: [] } });
   await pass(300);
   assert.doesNotMatch(await page.innerText("#attacks"), /paused/);
+});
+
+test("a search lists unconfirmed floods too, and the routers that show them are named", limit, async (t) => {
+  const flood = { victim: "198.51.100.9/32", region: "eu", customer: "<b>acme", began_ms: SERVER_TIME - 70_000, ended_ms: SERVER_TIME - 10_000 };
+  const unconfirmed = [{ ...flood, entrances: [3], peak_reported_pps: 2e6, peak_reported_bps: 22e9 }];
+  const vantages = [{ vantage: 3, name: "edge3", region: "eu", cell: "eu", state: "calm", unconfirmed: 1 }];
+  const { page, shows, go } = await start(t, { attacks: [], unconfirmed, vantages });
+  await go("#/search?prefix=198.51.100.0/24");
+  await shows("#unconfirmed", /198.51.100.9<b>acme22 Gbit\/s, 2 Mpps.*1 min 0 seuedge3/);
+  await go("#/routers");
+  await shows("#routers-unconfirmed", "edge3 1 flood");
+  await page.click("#routers-unconfirmed a");
+  await shows("#view", /router #3.*198.51.100.9/s);
 });

@@ -9,6 +9,7 @@ use tokio::sync::watch;
 
 use crate::peers::{Desk, Errand, Outcome};
 use crate::revisions::Revisions;
+use crate::unconfirmed::SharedHistory;
 use crate::upgrade::Upgrade;
 
 pub fn desk(
@@ -16,6 +17,7 @@ pub fn desk(
     revisions: Arc<Revisions>,
     upgrade: Arc<Upgrade>,
     feeds: watch::Receiver<Option<Arc<Feed>>>,
+    unconfirmed: SharedHistory,
 ) -> impl Desk {
     move |errand| {
         Ok(match errand {
@@ -29,6 +31,7 @@ pub fn desk(
                 Outcome::Ready
             }
             Errand::NameRevision => Outcome::Running(revisions.config().cluster.revision),
+            Errand::FetchUnconfirmed(mark) => Outcome::Unconfirmed(unconfirmed.lock().changes_for_peer(mark)),
             Errand::DescribeDisk => upgrade.describe(),
             Errand::FetchOld { region, after } => Outcome::Old(upgrade.old_page(&region, after)?),
             Errand::FetchSlots(last) => Outcome::Slots(store.load(1..=last)),

@@ -20,6 +20,7 @@ mod gate;
 mod host;
 mod ingest;
 mod input;
+mod line_file;
 mod memory;
 mod metrics;
 mod peers;
@@ -27,6 +28,7 @@ mod priority;
 mod revisions;
 mod space;
 mod tls;
+mod unconfirmed;
 mod upgrade;
 mod wakes;
 
@@ -91,15 +93,27 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     space::keep_measuring(config.data_dir.clone(), metrics.disk.clone())?;
     let revisions =
         Arc::new(Revisions::open(config, disk.store().clone(), &stored).map_err(bad_configuration)?);
+    let (unconfirmed, sightings) = unconfirmed::Keeper::open(&revisions.config().data_dir);
     let (config, desk) = (
         revisions.config(),
-        desk::desk(disk.store().clone(), revisions.clone(), upgrade.clone(), feeds.clone()),
+        desk::desk(
+            disk.store().clone(),
+            revisions.clone(),
+            upgrade.clone(),
+            feeds.clone(),
+            unconfirmed.history.clone(),
+        ),
     );
     let links = revisions.links();
     metrics.revision.set(config.topology.revision() as i64);
     // Reports come first: the peers can do without their UDP port, if a configuration gives both one number.
-    let ingest =
-        Ingest::start(&config, cluster_clock.over(clock.clone()), metrics.ingest.clone(), inputs.clone())?;
+    let ingest = Ingest::start(
+        &config,
+        cluster_clock.over(clock.clone()),
+        metrics.ingest.clone(),
+        inputs.clone(),
+        sightings,
+    )?;
     let peers = Peers::start(
         revisions.watch_links(),
         revisions.logged(),
@@ -110,7 +124,14 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     )?;
     priority::wake_promptly();
     let handle = NodeHandle { requests, feeds };
-    let api = api::start(revisions.clone(), peers.clone(), handle.clone(), disk.archive(), metrics.clone())?;
+    let api = api::start(
+        revisions.clone(),
+        peers.clone(),
+        handle.clone(),
+        disk.archive(),
+        metrics.clone(),
+        unconfirmed,
+    )?;
     let (name, listen) = (config.name.clone(), &config.listen);
     info!(reports = %listen.reports, peers = %listen.peer, api = %listen.api, "server {name} is listening");
 

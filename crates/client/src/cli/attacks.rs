@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 
 use anyhow::ensure;
 use floodwatch_model::attack::{Attack, AttackId, AttackPage};
-use floodwatch_model::names::list;
+use floodwatch_model::names::{RegionName, list};
 use floodwatch_model::status::VantagePage;
 use floodwatch_model::time::UnixMs;
 use futures_util::future::join_all;
@@ -51,7 +51,7 @@ pub struct Args {
 
 #[derive(clap::Args)]
 #[group(id = "search")]
-struct Search {
+pub(super) struct Search {
     /// Search for victims inside this prefix or address, or around it
     #[arg(long)]
     prefix: Option<String>,
@@ -88,8 +88,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         return Ok(out.flush()?);
     }
-    let attacks = page.attacks.into_iter().map(serde_json::from_value).collect::<Result<Vec<_>, _>>()?;
-    let names = names(&client, &attacks).await;
+    let attacks = page.attacks.into_iter().map(serde_json::from_value).collect::<Result<Vec<Attack>, _>>()?;
+    let names = names(&client, attacks.iter().map(|attack| attack.region.clone()).collect()).await;
     if args.csv {
         writeln!(out, "{}", csv::ATTACK_HEADING)?;
         attacks.iter().try_for_each(|attack| csv::attack(&mut out, attack, &names))?;
@@ -132,7 +132,7 @@ impl Args {
 }
 
 impl Search {
-    fn parameters(&self) -> Vec<(&'static str, String)> {
+    pub(super) fn parameters(&self) -> Vec<(&'static str, String)> {
         let [since, until] = [self.since, self.until].map(|time| time.map(|time| time.0.to_string()));
         let values = [self.prefix.clone(), self.customer.clone(), self.region.clone(), since, until];
         let named = ["prefix", "customer", "region", "since", "until"].into_iter().zip(values);
@@ -140,9 +140,8 @@ impl Search {
     }
 }
 
-/// Those of the attacks' regions. A router whose name cannot be had is shown by its number.
-pub(super) async fn names(client: &Client, attacks: &[Attack]) -> Names {
-    let regions: BTreeSet<_> = attacks.iter().map(|attack| &attack.region).collect();
+/// Those of these regions' routers. A router whose name cannot be had is shown by its number.
+pub(super) async fn names(client: &Client, regions: BTreeSet<RegionName>) -> Names {
     let ask = async |region| client.fetch::<VantagePage>(&format!("/v1/vantages?region={region}")).await;
     let lists = join_all(regions.into_iter().map(ask)).await.into_iter().flatten();
     lists.flat_map(|list| list.vantages).filter_map(|row| Some((row.vantage, row.name?.into()))).collect()

@@ -11,6 +11,7 @@ mod maintenance;
 mod orders;
 mod status;
 mod times;
+mod unconfirmed;
 mod vantages;
 mod watch;
 
@@ -61,6 +62,12 @@ Examples:
   floodwatch attacks --config reader.toml --customer acme --since 2027-01-01 --csv > acme.csv
   floodwatch attacks --config reader.toml r3-8-1")]
     Attacks(attacks::Args),
+    /// Search the floods of the last 30 days that too few routers showed to rule out a lie
+    #[command(after_help = "\
+Examples:
+  floodwatch unconfirmed --config reader.toml --prefix 203.0.113.0/24
+  floodwatch unconfirmed --config reader.toml --vantage 17 --since 1d")]
+    Unconfirmed(unconfirmed::Args),
     /// List the routers, and what their judges make of each
     #[command(after_help = "Example:\n  floodwatch vantages --config reader.toml --trouble")]
     Vantages(vantages::Args),
@@ -116,6 +123,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::Watch(args) => watch::run(args).await?,
             Command::History(args) => history::run(args).await?,
             Command::Attacks(args) => attacks::run(args).await?,
+            Command::Unconfirmed(args) => unconfirmed::run(args).await?,
             Command::Vantages(args) => vantages::run(args).await?,
             Command::Maintenance(command) => maintenance::run(command).await?,
             Command::Orders(command) => orders::run(command).await?,

@@ -18,6 +18,9 @@ pub struct Args {
     /// Only those that are suspect, or neither calm nor a witness
     #[arg(long)]
     trouble: bool,
+    /// Only those that have shown an unconfirmed flood in the last 24 hours. With --trouble, both kinds
+    #[arg(long)]
+    unconfirmed: bool,
     /// Print the API's answer
     #[arg(long)]
     json: bool,
@@ -26,8 +29,11 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let parameters =
-        [args.region.map(|region| format!("region={region}")), args.trouble.then(|| "trouble=true".into())];
+    let parameters = [
+        args.region.map(|region| format!("region={region}")),
+        args.trouble.then(|| "trouble=true".into()),
+        args.unconfirmed.then(|| "unconfirmed=true".into()),
+    ];
     let query = parameters.into_iter().flatten().collect::<Vec<_>>().join("&");
     let answer: Value = args.cluster.client()?.fetch(&format!("/v1/vantages?{query}")).await?;
     if args.json {
@@ -36,13 +42,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let VantagePage { vantages } = serde_json::from_value(answer)?;
     let row = |row: VantageStatus| {
         let until = row.maintenance_until_ms.map(|until| format!("until {:.0}", words::timestamp(until)));
+        let floods = (row.unconfirmed > 0)
+            .then(|| words::count(row.unconfirmed as usize, "unconfirmed flood") + " in 24 h");
+        let why = until.or(row.reason.map(|why| why.words().1.into()));
         [
             row.vantage.to_string(),
             row.name.as_deref().unwrap_or("-").into(),
             row.agent.or(row.exporter).map_or("-".into(), |address| address.to_string()),
             row.cell.to_string(),
             words::word(&row.state) + if row.suspect { ", suspect" } else { "" },
-            until.or(row.reason.map(|why| why.words().1.into())).unwrap_or_default(),
+            Vec::from_iter(why.into_iter().chain(floods)).join("; "),
         ]
     };
     Ok(write!(

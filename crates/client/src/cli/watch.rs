@@ -208,12 +208,14 @@ async fn poll_attacks(clients: watch::Receiver<Client>, latest: watch::Sender<Op
             pause = pause.max(PAUSE_FOR_AN_ATTACK * open.len() as u32);
             open.sort_by_key(|attack| Reverse(attack.bps));
             let shown = open.iter().take(ATTACKS_ON_SCREEN);
-            let unnamed: Vec<_> =
-                shown.filter(|attack| named.insert(attack.region.clone())).cloned().collect();
+            let unnamed = shown
+                .map(|attack| attack.region.clone())
+                .filter(|region| named.insert(region.clone()))
+                .collect();
             latest.send_modify(|latest| {
                 (latest.attacks, latest.fresh_until) = (open, Some(Instant::now() + 3 * pause))
             });
-            let names = attacks::names(&client, &unnamed).await;
+            let names = attacks::names(&client, unnamed).await;
             latest.send_modify(|latest| latest.names.extend(names));
         }
         sleep(pause).await;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use floodwatch_model::attack::{Calm, Entrance, Flood, Hold, MAX_ENTRANCES, Rate, Unconfirmed, Vector};
 use floodwatch_model::claim::Group;
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
+use floodwatch_model::unconfirmed::UnconfirmedSighting;
 use floodwatch_model::wire::CellTag;
 use ipnet::IpNet;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -208,6 +209,21 @@ impl Dossier {
         let latest = sighting.stamp - Duration::from_millis(sighting.finding.latest_ms.into());
         let has_ended = self.ended.is_some_and(|ended| ended.0.contains(&victim) && latest <= ended.1);
         (!self.covers(victim) && !has_ended).then_some((unconfirmed, &sighting.entrances))
+    }
+
+    /// The flood that [`Self::unconfirmed`] gives, in full.
+    pub fn unconfirmed_sighting(&self, groups: &Groups) -> Option<UnconfirmedSighting> {
+        let Sighting { finding, entrances, stamp, .. } =
+            self.sightings.iter().find(|sighting| !sighting.finding.is_confirmed)?;
+        let is_guard = |vantage| groups.prefix(self.owner).is_some_and(|prefix| prefix.is_guard(vantage));
+        let ago = |ms: u32| *stamp - Duration::from_millis(ms.into());
+        Some(UnconfirmedSighting {
+            victim: finding.victim,
+            entrances: entrances.iter().take(MAX_ENTRANCES).map(|entrance| entrance.vantage).collect(),
+            reported: Rate::reported(entrances.iter().map(|it| (it.rate(), is_guard(it.vantage)))),
+            first_seen_at: ago(finding.first_ms.max(finding.latest_ms.into())),
+            last_seen_at: ago(finding.latest_ms.into()),
+        })
     }
 
     pub fn is_weighed_at(&self, now: Mono) -> bool {

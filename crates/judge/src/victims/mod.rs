@@ -23,6 +23,7 @@ use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
+use floodwatch_model::unconfirmed::UnconfirmedSighting;
 pub use floodwatch_rule::{tiers, trim};
 use ipnet::IpNet;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -300,19 +301,28 @@ impl Judge {
             dossier.confirmed().any(|it| !around().any(|dossier| dossier.covers(it.finding.victim)))
         });
         self.unrecorded = unrecorded.count();
-        let uncovered = self.dossiers.iter().filter_map(|(&key, dossier)| {
-            let (claim, entrances) = dossier.unconfirmed()?;
+        let list = shortlist(self.uncovered().filter_map(Dossier::unconfirmed).collect());
+        let had = std::mem::replace(&mut self.has_unconfirmed, !list.is_empty());
+        (had || self.has_unconfirmed).then_some(list)
+    }
+
+    /// Every unconfirmed flood, and not only those that a status has room for.
+    pub fn unconfirmed_sightings(&self) -> Vec<UnconfirmedSighting> {
+        self.uncovered().filter_map(|dossier| dossier.unconfirmed_sighting(&self.groups)).collect()
+    }
+
+    /// The keys with an unconfirmed flood that no wider flood stands for.
+    fn uncovered(&self) -> impl Iterator<Item = &Dossier> {
+        self.dossiers.iter().filter_map(|(&key, dossier)| {
+            let (claim, _) = dossier.unconfirmed()?;
             let is_over = |wider: &Dossier| {
                 wider.covers(claim.victim)
                     || wider.unconfirmed().is_some_and(|(it, _)| {
                         it.vantages >= claim.vantages && it.victim.contains(&claim.victim)
                     })
             };
-            (!self.wider(key, dossier.owner).any(is_over)).then_some((claim, entrances))
-        });
-        let list = shortlist(uncovered.collect());
-        let had = std::mem::replace(&mut self.has_unconfirmed, !list.is_empty());
-        (had || self.has_unconfirmed).then_some(list)
+            (!self.wider(key, dossier.owner).any(is_over)).then_some(dossier)
+        })
     }
 }
 

@@ -1,6 +1,5 @@
 //! Attacks: the open ones from the node, with their sizes now, and the ended ones from the store.
 
-use std::net::IpAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
@@ -13,12 +12,11 @@ use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
 use floodwatch_node::OpenAttacks;
 use floodwatch_store::{Found, Search};
-use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::Api;
 use super::error::{Answer, Refusal};
+use super::{Api, parameters};
 
 /// One page holds every open attack of any network that this is built for.
 const MAX_OPEN_PAGE: usize = 20_000;
@@ -53,18 +51,8 @@ pub struct Selection {
 
 impl Selection {
     fn search(&self) -> Answer<Search> {
-        fn read<T>(text: &Option<String>, parse: fn(&str) -> Option<T>, what: &str) -> Answer<Option<T>> {
-            let refuse = |text| Refusal::bad_parameter(format!("{text:?} is not {what}"));
-            text.as_ref().map(|text| parse(text).ok_or_else(|| refuse(text))).transpose()
-        }
-        let net = |text: &str| text.parse().or_else(|_| text.parse::<IpAddr>().map(IpNet::from)).ok();
-        let time = |text: &str| text.parse().ok().map(UnixMs).or_else(|| UnixMs::from_plain(text));
-        let a_time = "a time: write Unix milliseconds, or one such as 2027-01-05T14:00:00Z";
-        let (since, until) = (read(&self.since, time, a_time)?, read(&self.until, time, a_time)?);
-        if until.is_some() && since > until {
-            return Err(Refusal::bad_parameter("since is later than until"));
-        }
-        let prefix = read(&self.prefix, net, "a prefix or an address, such as 203.0.113.0/24")?;
+        let (since, until) = parameters::period(self.since.as_deref(), self.until.as_deref())?;
+        let prefix = self.prefix.as_deref().map(parameters::prefix).transpose()?;
         Ok(Search { region: self.region.clone(), prefix, customer: self.customer.clone(), since, until })
     }
 }

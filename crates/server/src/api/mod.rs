@@ -5,7 +5,6 @@ mod admin;
 mod apply;
 mod attacks;
 mod callers;
-mod chart_file;
 mod controllers;
 mod distant;
 mod diversions;
@@ -16,6 +15,7 @@ mod metered;
 mod openapi;
 mod orders;
 mod page;
+mod parameters;
 mod prefixes;
 mod regions;
 mod room;
@@ -23,6 +23,7 @@ mod serve;
 mod sizes;
 mod state;
 mod stream;
+mod unconfirmed;
 mod vantages;
 
 use std::sync::Arc;
@@ -42,11 +43,12 @@ use floodwatch_node::{Feed, Node};
 use floodwatch_store::{Store, StoreError};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tower_http::timeout::RequestBodyTimeoutLayer;
 
 use self::callers::Callers;
-use self::chart_file::ChartFile;
 use self::controllers::Controllers;
 use self::error::{Answer, Refusal};
 use self::sizes::Charts;
@@ -57,6 +59,7 @@ use crate::metrics::Metrics;
 use crate::peers::Peers;
 use crate::revisions::Revisions;
 use crate::tls;
+use crate::unconfirmed::{Keeper, SharedHistory};
 
 const WORKERS: usize = 2;
 /// The node answers well before this, even without a quorum, unless its thread is stuck.
@@ -74,6 +77,8 @@ struct Api {
     peers: Peers,
     controllers: Controllers,
     charts: Mutex<Charts>,
+    unconfirmed: SharedHistory,
+    computing: Arc<Semaphore>,
 }
 
 /// Serves for as long as the runtime that it returns lives.
@@ -83,6 +88,7 @@ pub fn start(
     node: NodeHandle,
     archive: Archive,
     metrics: Arc<Metrics>,
+    unconfirmed: Keeper,
 ) -> Result<Runtime> {
     let config = &*revisions.config();
     let runtime =
@@ -91,7 +97,7 @@ pub fn start(
     let tls = tls::api_acceptor(revisions.watch(), metrics.certificate_expiry.clone())?;
     let gate = Gate::bind(config.listen.api, serve::connection_limit()?, metrics.api_gate.clone())
         .with_context(|| format!("cannot serve the API on {}", config.listen.api))?;
-    let chart_file = ChartFile::new(&config.data_dir);
+    let chart_file = sizes::file(&config.data_dir);
     let api = Api {
         node,
         archive,
@@ -101,7 +107,10 @@ pub fn start(
         peers,
         controllers: Controllers::open(&config.data_dir),
         charts: Mutex::new(Charts::restored(chart_file.read())),
+        unconfirmed: unconfirmed.history.clone(),
+        computing: Semaphore::new(1).into(),
     };
+    unconfirmed.start(api.node.clone(), api.peers.clone());
     let api = Arc::new(api);
     runtime.spawn(controllers::keep_saving(api.clone()));
     runtime.spawn(sizes::sample(api.clone()));
@@ -125,6 +134,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/v1/regions/{region}/verdicts", get(regions::verdicts))
         .route("/v1/stream", get(stream::stream))
         .route("/v1/attacks", get(attacks::list))
+        .route("/v1/unconfirmed", get(unconfirmed::list))
         .route("/v1/vantages", get(vantages::list))
         .route("/v1/diversions", get(diversions::list))
         .route("/v1/prefixes", get(prefixes::list))
@@ -202,6 +212,12 @@ impl Api {
         query: impl FnOnce(&Store) -> Result<T, StoreError> + Send + 'static,
     ) -> Answer<T> {
         self.archive.read(query).await.map_err(Refusal::unavailable)
+    }
+
+    /// Sorts or encodes a long list. That takes one core at most, and never a thread that carries the streams.
+    async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Answer<T> {
+        let turn = self.computing.clone().acquire_owned().await.map_err(Refusal::unavailable)?;
+        spawn_blocking(move || (work(), turn).0).await.map_err(Refusal::unavailable)
     }
 
     async fn stored_up_to(&self, slot: u64) -> Answer<()> {

@@ -6,7 +6,8 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
-    admin, apply, attacks, diversions, maintenance, orders, prefixes, regions, sizes, state, stream, vantages,
+    admin, apply, attacks, diversions, maintenance, orders, prefixes, regions, sizes, state, stream,
+    unconfirmed, vantages,
 };
 
 #[derive(OpenApi)]
@@ -22,6 +23,7 @@ use super::{
         attacks::list,
         attacks::one,
         sizes::sizes,
+        unconfirmed::list,
         vantages::list,
         vantages::coverage,
         diversions::list,

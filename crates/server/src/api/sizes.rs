@@ -20,8 +20,8 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 use utoipa::ToSchema;
 
 use super::Api;
-use super::chart_file::{ChartFile, Saved};
 use super::error::{Answer, Refusal};
+use crate::line_file::LineFile;
 
 /// Twice in a chart's first step, so that none is skipped.
 const SAMPLE_GAP: Duration = Duration::from_millis(500);
@@ -44,6 +44,18 @@ pub struct Sizes {
     bps: Vec<Option<u64>>,
     /// Each entrance's own largest figures, the loudest first.
     entrances: Vec<Entrance>,
+}
+
+/// A line of the charts' file.
+#[derive(Serialize, Deserialize)]
+pub struct Saved {
+    ledger: Option<String>,
+    id: AttackId,
+    sizes: Sizes,
+}
+
+pub fn file(data_dir: &std::path::Path) -> LineFile<Saved> {
+    LineFile::new(data_dir.join("charts.jsonl"))
 }
 
 struct Series {
@@ -225,6 +237,7 @@ pub async fn sample(api: Arc<Api>) {
         };
         let ledger = api.node.feeds.borrow().as_ref().and_then(|feed| feed.statuses().ledger.clone());
         let open = open.newest(None, usize::MAX);
+        api.unconfirmed.lock().on_attacks(&open);
         let unheard = unheard(&api, &open).await;
         let is_known = |attack: &Attack| {
             attack.pps > 0
@@ -236,7 +249,7 @@ pub async fn sample(api: Arc<Api>) {
 }
 
 /// No sample waits for the disk.
-pub async fn keep_saving(api: Arc<Api>, mut file: ChartFile) {
+pub async fn keep_saving(api: Arc<Api>, mut file: LineFile<Saved>) {
     loop {
         sleep(SAMPLE_GAP).await;
         let api = api.clone();
@@ -300,6 +313,18 @@ mod tests {
         let entrance_rates = vec![Entrance { vantage: VantageId(pps as u32 % 100), pps, bps: 8 * pps }];
         let plain = begin.to_attack(format!("r0-{seq}-1").parse().unwrap(), Profile::default(), None);
         Attack { pps, bps: 8 * pps, entrance_rates, ..plain }
+    }
+
+    #[test]
+    fn version_1_opens_but_for_a_broken_line_and_a_later_version_as_empty() {
+        let (dir, fixture) =
+            (tempfile::tempdir().unwrap(), include_str!("../../tests/fixtures/charts-v1.jsonl"));
+        let count = |text: &str| {
+            std::fs::write(dir.path().join("charts.jsonl"), text).unwrap();
+            file(dir.path()).read().count()
+        };
+        let texts = [fixture, &fixture[..fixture.len() - 9], &fixture.replacen(":1}", ":2}", 1)];
+        assert_eq!(texts.map(count), [2, 1, 0]);
     }
 
     #[test]

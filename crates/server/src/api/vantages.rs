@@ -27,6 +27,9 @@ pub struct Selection {
     /// Only those that are suspect, or neither calm nor a witness.
     #[serde(default)]
     trouble: bool,
+    /// Only those that have shown an unconfirmed flood in the last 24 hours. With `trouble`, both kinds are listed.
+    #[serde(default)]
+    unconfirmed: bool,
 }
 
 /// How many of a region's routers are in each kind of trouble.
@@ -59,17 +62,22 @@ pub async fn list(
     State(api): State<Arc<Api>>,
     query: Result<Query<Selection>, QueryRejection>,
 ) -> Answer<Json<VantagePage>> {
-    let Query(Selection { region, trouble }) = query?;
-    let Views { topology, cells, until } = api.vantage_views(region.clone()).await?;
+    let Query(Selection { region, trouble, unconfirmed }) = query?;
+    let Views { topology, cells, until, now } = api.vantage_views(region.clone()).await?;
     if let Some(region) = region.filter(|_| cells.is_empty()) {
         return Err(Refusal::no_region(&region));
     }
     let is_well = |view: &VantageView| {
         !view.is_suspect && matches!(view.state, VantageState::Calm | VantageState::Witness)
     };
+    let counts = api.unconfirmed.lock().recent_counts(now);
+    let floods_of = |vantage| counts.get(&vantage).copied().unwrap_or(0);
+    let is_asked = |vantage, view: &VantageView| {
+        !trouble && !unconfirmed || trouble && !is_well(view) || unconfirmed && floods_of(vantage) > 0
+    };
     let vantages = cells.into_iter().flat_map(|(place, views)| {
         let cell = &topology.cells()[place];
-        let asked = cell.roster.iter().zip(views).filter(|(_, view)| !(trouble && is_well(view)));
+        let asked = cell.roster.iter().zip(views).filter(|(seat, view)| is_asked(seat.vantage, view));
         asked.map(|(seat, view)| VantageStatus {
             vantage: seat.vantage,
             name: seat.name.clone(),
@@ -81,6 +89,7 @@ pub async fn list(
             exporter: seat.exporter,
             agent: seat.agent,
             maintenance_until_ms: until.get(&seat.vantage).copied(),
+            unconfirmed: floods_of(seat.vantage),
         })
     });
     Ok(Json(VantagePage { vantages: vantages.collect() }))
@@ -116,6 +125,7 @@ struct Views {
     cells: Vec<(usize, Vec<VantageView>)>,
     /// When each one's maintenance ends.
     until: HashMap<VantageId, UnixMs>,
+    now: UnixMs,
 }
 
 impl Api {
@@ -127,7 +137,7 @@ impl Api {
             let time = node.time(now).best;
             let windows = node.maintenance().open(time);
             let until = windows.flat_map(|window| window.vantages.iter().map(|&it| (it, window.until)));
-            Views { topology: node.topology().clone(), cells, until: until.collect() }
+            Views { topology: node.topology().clone(), cells, until: until.collect(), now: time }
         });
         let mut views = views.await?;
         for (place, own) in &mut views.cells {

@@ -31,6 +31,7 @@ use self::reader::{Reader, Shared};
 use crate::host::Clock;
 use crate::input::Input;
 use crate::metrics::IngestMetrics;
+use crate::unconfirmed::Sightings;
 
 const RHYTHM: Rhythm = Rhythm {
     waking_lanes: sorter::WAKING_LANES,
@@ -48,6 +49,7 @@ impl Ingest {
         clock: Clock,
         metrics: IngestMetrics,
         inputs: mpsc::Sender<Input>,
+        unconfirmed: mpsc::Sender<Sightings>,
     ) -> Result<Arc<Self>> {
         let address = config.listen.reports;
         let port = sorter::bind(address, rand::random())
@@ -55,8 +57,16 @@ impl Ingest {
         let port = Arc::new(port);
         let parts = Parts::start(config, port.clone(), metrics.senders_behind.clone())?;
         let judges = RwLock::new(Judges::new(config));
-        let shared =
-            Arc::new(Shared { port, parts, judges, orders: Mutex::default(), clock, inputs, metrics });
+        let shared = Arc::new(Shared {
+            port,
+            parts,
+            judges,
+            orders: Mutex::default(),
+            clock,
+            inputs,
+            unconfirmed,
+            metrics,
+        });
         // Half the cores stay free for verdicts, and for the kernel's share of the work.
         let readers = (thread::available_parallelism()?.get() / 2).clamp(1, sorter::TURNS);
         floodwatch_udp::start(

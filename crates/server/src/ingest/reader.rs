@@ -17,6 +17,7 @@ use super::sorter::SINKS;
 use crate::host::Clock;
 use crate::input::Input;
 use crate::metrics::IngestMetrics;
+use crate::unconfirmed::Sightings;
 
 const VIEWS_EVERY: Duration = Duration::from_millis(250);
 const VIEWS_PER_STATES: u32 = 4;
@@ -29,6 +30,7 @@ pub struct Shared {
     pub orders: Mutex<Vec<Order>>,
     pub clock: Clock,
     pub inputs: mpsc::Sender<Input>,
+    pub unconfirmed: mpsc::Sender<Sightings>,
     pub metrics: IngestMetrics,
 }
 
@@ -125,6 +127,10 @@ impl floodwatch_udp::Reader for Reader {
             judge.views(now).map(Input::View).for_each(tell);
             if self.views.is_multiple_of(VIEWS_PER_STATES) {
                 judge.states(now).for_each(|(cell, states)| tell(Input::States(cell, states)));
+                let sightings = judge.unconfirmed_sightings();
+                if !sightings.is_empty() {
+                    _ = shared.unconfirmed.try_send((judge.assignment().region.clone(), sightings));
+                }
             }
         }
     }

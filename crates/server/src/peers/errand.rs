@@ -9,6 +9,8 @@ use floodwatch_store::Digest;
 use floodwatch_store::format1::{self, Summary};
 use serde::{Deserialize, Serialize};
 
+use crate::unconfirmed;
+
 #[derive(Serialize, Deserialize)]
 pub enum Errand {
     /// Check a revision that is about to be logged, and keep it on disk.
@@ -34,6 +36,8 @@ pub enum Errand {
     NameRevision,
     /// Refuse unless you are ready. A member is only once its vote counts.
     CheckReady,
+    /// A page of the unconfirmed floods that have changed since this mark.
+    FetchUnconfirmed(unconfirmed::Mark),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,6 +54,7 @@ pub enum Outcome {
     Slots(Vec<Slot>),
     Running(u64),
     Ready,
+    Unconfirmed(unconfirmed::Changes),
 }
 
 /// A refusal is in words for the operator.

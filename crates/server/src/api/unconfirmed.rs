@@ -1,0 +1,110 @@
+//! Searches the unconfirmed floods.
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use floodwatch_model::names::{RegionName, VantageId};
+use floodwatch_model::time::UnixMs;
+use floodwatch_model::unconfirmed::{UnconfirmedFlood, UnconfirmedPage};
+use ipnet::IpNet;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::error::{Answer, Refusal};
+use super::{Api, parameters};
+use crate::unconfirmed::{Rank, Row};
+
+const DEFAULT_PAGE: usize = 100;
+const MAX_PAGE: usize = 1000;
+/// A flood counts as over once no sighting has come for this long. One from another server's judge takes seconds.
+const OVER_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Selection {
+    /// Only those of this region.
+    #[param(value_type = Option<String>)]
+    region: Option<RegionName>,
+    /// Only those whose victim lies inside this prefix or address, or around it.
+    prefix: Option<String>,
+    /// Only this customer's: the whole name, in either case.
+    customer: Option<String>,
+    /// Only those that the router with this number has shown.
+    #[param(value_type = Option<u32>)]
+    vantage: Option<VantageId>,
+    /// Only those that had not ended before this: Unix milliseconds, or RFC 3339.
+    since: Option<String>,
+    /// Only those that had begun by this.
+    until: Option<String>,
+    /// The `next` of the last page.
+    before: Option<String>,
+    /// At most this many: 100 by default, and never over 1,000.
+    #[param(value_type = Option<u64>, minimum = 1)]
+    limit: Option<NonZeroUsize>,
+}
+
+/// The unconfirmed floods of the last 30 days, newest first
+///
+/// Too few routers showed them to rule out a lie. They are no part of the ledger, so it needs no quorum.
+#[utoipa::path(get, path = "/v1/unconfirmed", operation_id = "unconfirmed", params(Selection), responses(
+    (status = 200, description = "The page", body = UnconfirmedPage),
+    (status = 400, description = "A bad parameter", body = Refusal),
+    (status = 404, description = "No such region", body = Refusal),
+))]
+pub async fn list(
+    State(api): State<Arc<Api>>,
+    query: Result<Query<Selection>, QueryRejection>,
+) -> Answer<Json<UnconfirmedPage>> {
+    let Query(Selection { region, prefix, customer, vantage, since, until, before, limit }) = query?;
+    let (since, until) = parameters::period(since.as_deref(), until.as_deref())?;
+    let prefix = prefix.as_deref().map(parameters::prefix).transpose()?;
+    let before = before.as_deref().map(parse_rank).transpose()?;
+    let limit = limit.map_or(DEFAULT_PAGE, |limit| limit.get().min(MAX_PAGE));
+    let now = api.call(|node, now| node.time(now).best).await?;
+    if let Some((region, feed)) = region.as_ref().zip(api.node.feeds.borrow().as_ref()) {
+        super::check_region(feed, region)?;
+    }
+    let is_wanted = move |row: &Row| {
+        let overlaps = |prefix: IpNet| prefix.contains(&row.victim) || row.victim.contains(&prefix);
+        let is_named = |name: &str| row.customer.as_ref().is_some_and(|own| own.eq_ignore_ascii_case(name));
+        region.as_ref().is_none_or(|region| *region == row.region)
+            && prefix.is_none_or(overlaps)
+            && customer.as_deref().is_none_or(is_named)
+            && vantage.is_none_or(|vantage| row.entrances.contains(&vantage))
+            && since.is_none_or(|since| row.last_seen_at >= since)
+            && until.is_none_or(|until| row.first_seen_at <= until)
+    };
+    let history = api.unconfirmed.clone();
+    let mut rows = api.compute(move || history.lock().search(before.as_ref(), limit + 1, is_wanted)).await?;
+    let last = (rows.len() > limit).then(|| &rows[limit - 1]);
+    let next = last.map(|row| format!("{}~{}~{}", row.first_seen_at.0, row.region, row.victim));
+    rows.truncate(limit);
+    Ok(Json(UnconfirmedPage { unconfirmed: rows.into_iter().map(|row| shown(row, now)).collect(), next }))
+}
+
+fn parse_rank(text: &str) -> Answer<Rank> {
+    let parse = || {
+        let (began_ms, rest) = text.split_once('~')?;
+        let (region, victim) = rest.split_once('~')?;
+        Some((UnixMs(began_ms.parse().ok()?), region.parse().ok()?, victim.parse().ok()?))
+    };
+    parse().ok_or_else(|| parameters::refusal(text, "the next of a page"))
+}
+
+fn shown(row: Row, now: UnixMs) -> UnconfirmedFlood {
+    UnconfirmedFlood {
+        victim: row.victim,
+        region: row.region,
+        customer: row.customer,
+        began_ms: row.first_seen_at,
+        ended_ms: Some(row.last_seen_at).filter(|&last| now.since(last) >= OVER_AFTER),
+        entrances: row.entrances,
+        peak_reported_pps: row.peak.pps,
+        peak_reported_bps: row.peak.bps,
+    }
+}

@@ -1,0 +1,124 @@
+//! Keeps the unconfirmed floods for 30 days, beside the ledger. A liar can make any number, so none touches the log,
+//! the node's thread, or the links that carry votes.
+//!
+//! Each server notes those of its own judges, and copies from the other servers in turn. That one mechanism brings it
+//! the other cells' floods, what it missed while it was down, and all that its lost disk held.
+
+mod history;
+mod rows;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwatch_model::names::{RegionName, ServerName};
+use floodwatch_model::unconfirmed::UnconfirmedSighting;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+pub use self::history::{Changes, History, Mark, Rank};
+pub use self::rows::Row;
+use crate::driver::NodeHandle;
+use crate::line_file::LineFile;
+use crate::peers::{Errand, Outcome, Peers};
+
+const NOTE_EVERY: Duration = Duration::from_millis(500);
+const SAVE_EVERY: Duration = Duration::from_secs(2);
+/// Each copy costs both servers a TLS handshake.
+const COPY_EVERY: Duration = Duration::from_secs(2);
+const COPY_PATIENCE: Duration = Duration::from_secs(5);
+/// The next try writes every row.
+const PAUSE_AFTER_FAILED_SAVE: Duration = Duration::from_secs(60);
+/// Each region's judge sends one list a second.
+const QUEUE: usize = 2 * floodwatch_model::topology::MAX_REGIONS;
+
+pub type SharedHistory = Arc<Mutex<History>>;
+pub type Sightings = (RegionName, Vec<UnconfirmedSighting>);
+
+pub struct Keeper {
+    pub history: SharedHistory,
+    file: LineFile<Row>,
+    sightings: mpsc::Receiver<Sightings>,
+}
+
+impl Keeper {
+    /// With the sender for this server's judges.
+    pub fn open(data_dir: &Path) -> (Self, mpsc::Sender<Sightings>) {
+        let (file, mut history) =
+            (LineFile::new(data_dir.join("unconfirmed.jsonl")), History::new(rand::random()));
+        file.read().for_each(|row| history.add_copy(&row));
+        let (sender, sightings) = mpsc::channel(QUEUE);
+        (Self { history: Arc::new(Mutex::new(history)), file, sightings }, sender)
+    }
+
+    /// Starts its tasks on the current runtime.
+    pub fn start(self, node: NodeHandle, peers: Peers) {
+        tokio::spawn(keep_noting(self.history.clone(), node.clone(), self.sightings));
+        tokio::spawn(keep_copying(self.history.clone(), node, peers));
+        tokio::spawn(keep_saving(self.history, self.file));
+    }
+}
+
+async fn keep_noting(history: SharedHistory, node: NodeHandle, mut sightings: mpsc::Receiver<Sightings>) {
+    while let Some((time, topology)) = node.call(|node, now| (node.time(now), node.topology().clone())).await
+    {
+        while let Ok((region, sightings)) = sightings.try_recv() {
+            history.lock().on_sightings(time.best, &region, topology.prefixes(), sightings);
+        }
+        history.lock().end_trials(time.best);
+        if time.is_known() {
+            history.lock().expire(time.earliest);
+        }
+        sleep(NOTE_EVERY).await;
+    }
+}
+
+/// One page from one peer at a time, so that a liar's endless floods take little of any link, and hold up no other peer.
+async fn keep_copying(history: SharedHistory, node: NodeHandle, peers: Peers) {
+    let mut marks = HashMap::<ServerName, Mark>::new();
+    for turn in 0_usize.. {
+        sleep(COPY_EVERY).await;
+        let Some(view) = node.call(|node, now| node.cluster_view(now, |_| String::new())).await else {
+            return;
+        };
+        let mut reachable = peers.addresses();
+        reachable
+            .retain(|(name, _)| view.servers.iter().any(|server| server.name == *name && server.reachable));
+        let Some((peer, address)) = turn.checked_rem(reachable.len()).map(|place| &reachable[place]) else {
+            continue;
+        };
+        let mark = marks.entry(peer.clone()).or_default();
+        let outcome =
+            timeout(COPY_PATIENCE, peers.ask(peer, address, &Errand::FetchUnconfirmed(*mark))).await;
+        // The links tell of a peer that fails, and its next turn goes on from the mark.
+        if let Ok(Ok(Outcome::Unconfirmed(Changes { rows, up_to }))) = outcome {
+            rows.iter().for_each(|row| history.lock().add_copy(row));
+            *mark = up_to;
+        }
+    }
+}
+
+async fn keep_saving(history: SharedHistory, mut file: LineFile<Row>) {
+    let mut saved = history.lock().changes(Mark::default(), usize::MAX).up_to;
+    loop {
+        sleep(SAVE_EVERY).await;
+        let Changes { rows, up_to, .. } = history.lock().changes(saved, usize::MAX);
+        if rows.is_empty() {
+            continue;
+        }
+        let history = history.clone();
+        let save =
+            move || (file.save(&rows, || history.lock().changes(Mark::default(), usize::MAX).rows), file);
+        let Ok((is_saved, returned)) = spawn_blocking(save).await else { return };
+        file = returned;
+        match is_saved {
+            true => saved = up_to,
+            false => sleep(PAUSE_AFTER_FAILED_SAVE).await,
+        }
+    }
+}

@@ -1,0 +1,128 @@
+use floodwatch_model::attack::{Attack, Rate};
+use floodwatch_model::groups::PrefixList;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::UnixMs;
+use proptest::prelude::*;
+
+use super::rows::Rows;
+use super::*;
+
+const DAY_S: u64 = 86_400;
+
+fn at(s: u64) -> UnixMs {
+    UnixMs(1_800_000_000_000 + 1000 * s)
+}
+
+fn row(host: u32, routers: &[u32], from_s: u64, until_s: u64) -> Row {
+    Row {
+        region: "r0".parse().unwrap(),
+        victim: std::net::IpAddr::V4((10 << 24 | host).into()).into(),
+        customer: None,
+        first_seen_at: at(from_s),
+        last_seen_at: at(until_s),
+        entrances: routers.iter().copied().map(VantageId).collect(),
+        peak: Rate { pps: 1000, bps: 512_000 },
+    }
+}
+
+fn sight(
+    history: &mut History,
+    Row { region, victim, first_seen_at, last_seen_at, entrances, peak, .. }: Row,
+) {
+    let sighting = UnconfirmedSighting { victim, entrances, reported: peak, first_seen_at, last_seen_at };
+    history.on_sightings(last_seen_at, &region, &PrefixList::default(), vec![sighting]);
+    history.end_trials(last_seen_at);
+}
+
+fn listed(history: &History) -> Vec<Row> {
+    history.search(None, usize::MAX, |_| true)
+}
+
+fn attack(victim: &str, region: &str, began_s: u64) -> Attack {
+    serde_json::from_value(serde_json::json!({
+        "id": format!("{region}-1-1"), "region": region, "victim": victim, "vectors": [], "source_ports": [],
+        "basis": "cell", "slow": false, "began_ms": at(began_s), "pps": 0, "bps": 0, "peak_pps": 0, "peak_bps": 0,
+        "routers": 2, "entrances": [], "entrance_rates": [],
+    }))
+    .unwrap()
+}
+
+#[test]
+fn sightings_make_one_flood_until_it_pauses_and_it_is_kept_for_thirty_days() {
+    let mut history = History::new(1);
+    for s in (1..=60).chain(65..=66) {
+        sight(&mut history, row(1, &[if s < 30 { 7 } else { 3 }], s - 1, s));
+    }
+    history.end_trials(at(80));
+    assert_eq!(listed(&history), [row(1, &[3], 64, 66), row(1, &[3, 7], 0, 60)]);
+    let counts = |now| [3, 7].map(|router| history.recent_counts(now)[&VantageId(router)]);
+    assert_eq!([counts(at(100)), counts(at(DAY_S + 63))], [[2, 1], [1, 0]]);
+    history.expire(at(30 * DAY_S + 63));
+    assert_eq!(listed(&history), [row(1, &[3], 64, 66)]);
+}
+
+#[test]
+fn the_first_moments_of_an_attack_are_not_kept() {
+    for (victim, region, confirmed_s, is_kept) in [
+        ("10.0.0.1/32", "r0", 3, false),
+        ("10.0.0.0/24", "r0", 3, false),
+        ("10.0.0.1/32", "r1", 3, true),
+        ("10.0.0.2/32", "r0", 3, true),
+        ("10.0.0.1/32", "r0", 30, true),
+    ] {
+        let mut history = History::new(1);
+        (1..=confirmed_s).for_each(|s| sight(&mut history, row(1, &[3], 0, s)));
+        history.on_attacks(&[attack(victim, region, confirmed_s)]);
+        history.end_trials(at(100));
+        assert_eq!(listed(&history).len(), usize::from(is_kept), "{victim} {region} {confirmed_s}");
+    }
+}
+
+#[test]
+fn a_liar_pushes_out_only_its_own_floods_and_not_one_that_it_has_joined() {
+    let (mut rows, honest) = (Rows::with_room(100), [row(1, &[1], 0, 1), row(2, &[1, 9], 0, 1)]);
+    honest.iter().for_each(|row| rows.add(row));
+    (10..1000).for_each(|host| rows.add(&row(host, &[9], 5, host.into())));
+    let kept: Vec<_> = rows.after(0).map(|(_, row)| row.clone()).collect();
+    assert_eq!((&kept[..2], kept.len(), &kept[99]), (&honest[..], 100, &row(999, &[9], 5, 999)));
+}
+
+#[test]
+fn an_empty_server_copies_everything_and_does_so_again_after_its_peers_restart() {
+    let (mut own, mut mark) = (History::new(1), Mark::default());
+    for (boot, hosts) in [(2, 0..5000), (3, 5000..5010)] {
+        let mut peer = History::new(boot);
+        hosts.clone().for_each(|host| peer.add_copy(&row(host, &[1], 0, 1)));
+        for _ in 0..3 {
+            let Changes { rows, up_to } = peer.changes_for_peer(mark);
+            rows.iter().for_each(|row| own.add_copy(row));
+            mark = up_to;
+        }
+        assert_eq!((listed(&own).len(), peer.changes_for_peer(mark).rows), (hosts.end as usize, vec![]));
+    }
+}
+
+#[test]
+fn version_1_of_the_file_opens() {
+    let dir = tempfile::tempdir().unwrap();
+    let fixture = include_str!("../../tests/fixtures/unconfirmed-v1.jsonl");
+    std::fs::write(dir.path().join("unconfirmed.jsonl"), fixture).unwrap();
+    let expected = Row { customer: Some("acme".into()), ..row(1, &[3], 0, 20) };
+    assert_eq!(listed(&Keeper::open(dir.path()).0.history.lock()), [expected]);
+}
+
+proptest! {
+    #[test]
+    fn the_order_of_copies_does_not_matter_and_a_repeat_changes_nothing(
+        floods in prop::collection::vec((0..3_u32, 0..4_u32, 0..60_u64, 0..8_u64), 0..30),
+    ) {
+        let rows = floods.iter().map(|&(host, router, from, lasts)| row(host, &[router], from, from + lasts));
+        let (mut one, mut other) = (History::new(1), History::new(2));
+        rows.clone().for_each(|row| one.add_copy(&row));
+        rows.rev().for_each(|row| other.add_copy(&row));
+        prop_assert_eq!(listed(&one), listed(&other));
+        let mark = one.changes_for_peer(Mark::default()).up_to;
+        listed(&other).iter().for_each(|row| one.add_copy(row));
+        prop_assert!(one.changes_for_peer(mark).rows.is_empty());
+    }
+}
