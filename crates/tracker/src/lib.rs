@@ -22,6 +22,7 @@ mod group;
 mod intake;
 mod key;
 mod listings;
+mod names;
 mod onset;
 mod prefix;
 mod report;

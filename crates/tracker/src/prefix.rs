@@ -70,6 +70,17 @@ impl Prefix {
         other.length >= self.length && self.has(other.first())
     }
 
+    /// How many addresses it has.
+    pub fn addresses(self) -> f64 {
+        host_mask(self.length) as f64 + 1.0
+    }
+
+    /// The narrowest host or block that has all of it, if any has.
+    pub fn narrowest_key(self, listed_length: u8) -> Option<Self> {
+        let host = Self::host(self.first());
+        [host].into_iter().chain(host.blocks(listed_length)).find(|key| key.contains(self))
+    }
+
     /// The /16 in which it begins, or in IPv6 the /32.
     #[inline]
     pub fn widest_block(self) -> Self {

@@ -3,6 +3,7 @@
 //! A rise is weighed whenever its samples have grown by a fixed share. A liar can swell that count, so new samples
 //! also wait no longer than a part of each window. Either way a sample is weighed a bounded number of times.
 
+use crate::carpets::Naming;
 use crate::classes::ClassSet;
 use crate::intake::Entry;
 use crate::sampling::floor_seconds;
@@ -57,6 +58,7 @@ pub struct Rise {
     /// Whether it has held calm back, which it may do once.
     pub was_suspect: bool,
     pub unconfirmed: Option<Unconfirmed>,
+    pub naming: Naming,
 }
 
 impl Default for Rise {
@@ -75,6 +77,7 @@ impl Default for Rise {
             weighed_at: [LONG_AGO; _],
             was_suspect: false,
             unconfirmed: None,
+            naming: Naming::default(),
         }
     }
 }

@@ -42,7 +42,7 @@ pub struct Weighing<'a> {
 
 #[derive(Default)]
 pub struct Outcome {
-    /// They are all of one shape, and their victims do not overlap.
+    /// They are all of one shape. A victim that lies in another comes before it.
     pub confirmed: Vec<Finding>,
     pub unconfirmed: Option<Finding>,
     /// The routers whose samples are an unconfirmed flood all by themselves.
@@ -53,6 +53,8 @@ pub struct Outcome {
     pub doubted_ms: Option<Ms>,
     /// Whether a large flood lacks only more samples like those that have come.
     pub is_suspect: bool,
+    /// None if no window of a block has had its carpets named.
+    pub undecided: Option<carpets::Undecided>,
     /// How many samples were looked at.
     pub work: usize,
 }
@@ -117,7 +119,16 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
         if !evidence.could_stand(suspicion.as_ref().unwrap_or(&demand)) {
             continue;
         }
-        let victims = if evidence.victim.is_host() { vec![evidence] } else { carpets::divide(&evidence) };
+        let victims = match evidence.victim.is_host() {
+            true => vec![evidence],
+            false => {
+                let division = carpets::divide(&evidence, suspicion.as_ref().unwrap_or(&demand));
+                if let Some(undecided) = division.undecided {
+                    outcome.undecided.get_or_insert_default().extend(undecided);
+                }
+                division.carpets
+            }
+        };
         for evidence in victims {
             weigh_victim(evidence, &demand, suspicion.as_ref(), outcome);
         }

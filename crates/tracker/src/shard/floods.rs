@@ -62,12 +62,7 @@ impl Shard {
     pub fn adopt(&mut self, context: Context, cell: CellId, victim: Prefix, handover: &Handover) {
         let Some(terms) = context.listings.terms(victim) else { return };
         let Some(group) = terms.groups.iter().find(|group| group.id(cell) == handover.group) else { return };
-        let host = Prefix::host(victim.first());
-        let Some(prefix) =
-            [host].into_iter().chain(host.blocks(terms.listed.length)).find(|it| it.contains(victim))
-        else {
-            return;
-        };
+        let Some(prefix) = victim.narrowest_key(terms.listed.length) else { return };
         if !context.routers.iter().any(|(_, router)| group.counts(router)) {
             return;
         }
@@ -106,6 +101,7 @@ impl Shard {
         for block in key.prefix.blocks(key.listed.length) {
             if let Some(block) = self.keys.find(block) {
                 self.keys[block].stale_classes |= selector.classes;
+                self.keys[block].rise.naming.on_narrower_victim(context.now);
             }
         }
     }

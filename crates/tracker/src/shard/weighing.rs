@@ -17,6 +17,8 @@ const WORK_PER_REST_MS: usize = 512;
 const LONGEST_REST_MS: Ms = 25;
 /// Late samples are seconds old, and cold blocks have all risen. Neither is worth weighing more often than this.
 const UNHURRIED_REST_MS: Ms = 100;
+/// How often a carpet asks whether the block around it has decided.
+const UNDECIDED_REST_MS: Ms = 10;
 /// An unconfirmed flood is first reported when it has stayed so for this long, and then every second.
 const UNCONFIRMED_AFTER_MS: Ms = 250;
 const UNCONFIRMED_EVERY_MS: Ms = 1000;
@@ -66,7 +68,7 @@ impl Shard {
                 if self.carpets > carpets {
                     continue;
                 }
-                if self.wait_for_a_block(context, id, classes) {
+                if self.wait_for_a_block(context, id, &outcome.confirmed[0]) {
                     return work;
                 }
             }
@@ -95,13 +97,15 @@ impl Shard {
         blocks.into_iter().rev().map(weigh).sum()
     }
 
-    /// Among a carpet's many parts, some outlast a burst a moment before the whole does. Those wait for that moment.
-    fn wait_for_a_block(&mut self, context: Context, id: KeyId, classes: ClassSet) -> bool {
-        let ripe_at = self
-            .blocks_risen_in(id, classes)
-            .filter_map(|block| self.keys[block].rise.ripe_at(context.now))
-            .max();
-        let Some(due) = ripe_at else { return false };
+    /// Among a carpet's many parts, some outlast a burst or have enough samples a moment before the whole does. Those
+    /// wait for that moment.
+    fn wait_for_a_block(&mut self, Context { now, .. }: Context, id: KeyId, finding: &Finding) -> bool {
+        let selector = finding.kind.selector;
+        let ready_at = |block: KeyId| {
+            let rise = &self.keys[block].rise;
+            rise.ripe_at(now).or(rise.naming.may_contain(now, selector.victim).then_some(now + UNDECIDED_REST_MS))
+        };
+        let Some(due) = self.blocks_risen_in(id, selector.classes).filter_map(ready_at).max() else { return false };
         self.keys[id].rise.turn = Turn::Due(due);
         self.to_weigh.add(due, self.keys.digester.of(self.keys[id].prefix));
         true
@@ -136,6 +140,9 @@ impl Shard {
             _ => ((outcome.work / WORK_PER_REST_MS) as Ms).min(LONGEST_REST_MS),
         };
         key.rise.on_weighed(now, windows, rest_ms, outcome.unripe_ms);
+        if let Some(undecided) = outcome.undecided {
+            key.rise.naming.undecided = undecided;
+        }
         outcome.flooded_routers.into_iter().for_each(|router| key.distrust(router, now));
 
         match (outcome.unconfirmed, &mut key.rise.unconfirmed) {

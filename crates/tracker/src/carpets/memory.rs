@@ -1,0 +1,48 @@
+//! What a block remembers of its names from one weighing to the next.
+
+use crate::prefix::Prefix;
+use crate::time::{LONGEST_WINDOW_MS, Ms, WINDOWS_MS};
+
+/// Prefixes that more samples may yet make carpets.
+#[derive(Clone, Debug, Default)]
+pub struct Undecided {
+    prefixes: Vec<Prefix>,
+    until: Ms,
+}
+
+impl Undecided {
+    /// A block is weighed again by the time that its flood is half as old again, unless that has stopped.
+    pub fn new(prefixes: Vec<Prefix>, now: Ms, age_ms: Ms) -> Self {
+        Self { prefixes, until: now + (age_ms / 2).max(WINDOWS_MS[0]) }
+    }
+
+    /// Adds what another shape or group of the same weighing has found.
+    pub fn extend(&mut self, other: Self) {
+        self.prefixes.extend(other.prefixes);
+        self.until = self.until.max(other.until);
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Naming {
+    pub undecided: Undecided,
+    /// The floods that have begun on narrower keys. Each fades as the samples that it took would have aged.
+    taken_victims: f32,
+    taken_at: Ms,
+}
+
+impl Naming {
+    /// Whether a carpet on `victim` may turn out to be a part of a wider one.
+    pub fn may_contain(&self, now: Ms, victim: Prefix) -> bool {
+        let Undecided { prefixes, until } = &self.undecided;
+        !victim.is_host() && now < *until && prefixes.iter().any(|&it| it != victim && it.contains(victim))
+    }
+
+    pub fn taken_victims(&self, now: Ms) -> f32 {
+        self.taken_victims * ((self.taken_at - now) as f32 / LONGEST_WINDOW_MS as f32).exp()
+    }
+
+    pub fn on_narrower_victim(&mut self, now: Ms) {
+        (self.taken_victims, self.taken_at) = (self.taken_victims(now) + 1.0, now);
+    }
+}

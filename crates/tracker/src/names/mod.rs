@@ -1,0 +1,167 @@
+//! Chooses the names of the floods in one block, from the destinations of their samples. Nothing here keeps any state.
+//!
+//! A name that is too wide diverts innocent customers, which is worse than many narrow names. So:
+//!
+//! 1. One pass over the address [`tree`] finds the prefixes that fit the samples best. A node is chosen if that gains
+//!    more than its halves' best names do, less a penalty for each further name. Hosts are leaves. What is under its
+//!    floor is no name, so such floods fall to the narrowest node that reaches its own.
+//! 2. Each chosen prefix must pass the tests of [`floodwatch_rule::spread`]. One that fails gives way to the names that
+//!    it had replaced, and one that needs more samples is left undecided.
+//! 3. The densest names are set aside and the rest is named again, so that a loud host does not break up its carpet.
+//!
+//! [`open`] does the converse for a carpet that has its name: it finds what has come to stand apart from it.
+//!
+//! Every count is trimmed where it is used. A name grows only over addresses that are flooded without their own f
+//! loudest routers, so liars cannot widen it. They can add to a count but take nothing from it, so they cannot hide it.
+
+mod counts;
+pub mod open;
+#[cfg(test)]
+mod tests;
+mod tree;
+
+pub use floodwatch_rule::spread::Hit;
+use floodwatch_rule::spread::{Burden, Candidate, PART_LENGTH_V4, PART_LENGTH_V6};
+use floodwatch_rule::tiers;
+
+use self::counts::{Counter, without};
+use self::tree::Piece;
+use crate::prefix::Prefix;
+
+/// How many levels of names within names are sought at once: a host in a /24 in a /16.
+const ROUNDS: usize = 3;
+/// A name with fewer samples for each address than this share of the densest waits for the next round.
+const DENSE_SHARE: f64 = 0.25;
+/// A young flood's rate can read this many times too low, while some routers are still filling their datagrams.
+const YOUNG_RATE_ERROR: f32 = 2.0;
+/// A settled flood's count is taken to lie within so many deviations of its mean.
+const DEVIATIONS: f32 = 2.5;
+
+/// One window of one shape's samples in a block.
+#[derive(Clone, Copy)]
+pub struct Scope<'a> {
+    pub block: Prefix,
+    pub liars: usize,
+    /// How many hosts at their floor one sample in the window stands for.
+    pub floors_per_sample: f32,
+    pub age: Age,
+    /// An upper bound on the samples that a prefix has in a calm window, on average.
+    pub calm: &'a dyn Fn(Prefix) -> f32,
+    /// The names that are or lately were in use. They win a close choice.
+    pub open: &'a [Prefix],
+    /// How many victims have lately been named, and have taken their samples away. Those that are left are the
+    /// unlucky ones, and look thinner than they are.
+    pub taken_victims: f32,
+}
+
+/// How long the flood has lasted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Age {
+    /// Narrow names get the benefit of the doubt, and a close choice waits for more samples.
+    Young,
+    /// The narrow names have had their time, and no choice waits any longer.
+    Settled,
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Names {
+    /// Hosts and carpets. One that lies in another comes before it.
+    pub victims: Vec<Prefix>,
+    /// More samples may yet make these carpets, so nothing in them should be called one meanwhile.
+    pub undecided: Vec<Prefix>,
+}
+
+/// The `hits` must be sorted, and lie in the block. The cost is their number times the tree's depth.
+pub fn choose(scope: &Scope, hits: &[Hit]) -> Names {
+    let (mut names, mut counter, mut rest) = (Names::default(), Counter::new(scope.liars), None::<Vec<Hit>>);
+    for round in 1..=ROUNDS {
+        let hits = rest.as_deref().unwrap_or(hits);
+        let scope = Scope { taken_victims: scope.taken_victims + names.victims.len() as f32, ..*scope };
+        let mut passed = Vec::new();
+        names.undecided.clear();
+        for piece in tree::best_pieces(&scope, hits, &mut counter) {
+            scope.verify(piece, &mut passed, &mut names.undecided);
+        }
+        if round < ROUNDS {
+            keep_densest(&mut passed);
+        }
+        let chosen: Vec<_> = passed.iter().map(|piece| piece.prefix).collect();
+        if chosen.is_empty() {
+            break;
+        }
+        let others = without(hits, &chosen);
+        for piece in &passed {
+            match tree::possible_wider_name(&scope, piece, &others, &mut counter) {
+                Some(wider) => names.undecided.push(wider),
+                None => names.victims.push(piece.prefix),
+            }
+        }
+        if names.undecided.iter().any(|wider| chosen.iter().any(|&it| !it.is_host() && wider.contains(it))) {
+            break;
+        }
+        rest = Some(others);
+    }
+    names
+}
+
+/// Hosts go first, since one of them can have more samples than all of a carpet around it.
+fn keep_densest(pieces: &mut Vec<Piece>) {
+    let has_hosts = pieces.iter().any(|piece| piece.prefix.is_host());
+    let least = DENSE_SHARE * pieces.iter().map(Piece::density).fold(0.0, f64::max);
+    pieces.retain(|piece| if has_hosts { piece.prefix.is_host() } else { piece.density() >= least });
+}
+
+impl Scope<'_> {
+    fn verify<'h>(&self, piece: Piece<'h>, passed: &mut Vec<Piece<'h>>, undecided: &mut Vec<Prefix>) {
+        let is_spread = |burden| self.is_spread(piece.prefix, piece.hits, piece.samples, burden);
+        if piece.prefix.is_host() || is_spread(Burden::Sure) {
+            passed.push(piece);
+        } else if self.age == Age::Young && is_spread(Burden::Likely) {
+            undecided.push(piece.prefix);
+        } else {
+            piece.replaced.into_iter().for_each(|narrower| self.verify(narrower, passed, undecided));
+        }
+    }
+
+    /// Whether the prefix's `hits`, of which `samples` are the flood's, are a carpet.
+    fn is_spread(&self, prefix: Prefix, hits: &[Hit], samples: f32, burden: Burden) -> bool {
+        let (floors, calm) = (self.most_floors(samples), (self.calm)(prefix));
+        let part = Prefix::new(prefix.first(), part_length(prefix));
+        let candidate = Candidate {
+            address_bits: 128 - prefix.length(),
+            part_bits: 128 - part.length(),
+            nameable_hosts: (floors + self.taken_victims).max(tree::FEWEST_ADDRESSES).into(),
+            nameable_parts: (floors / floor_of(part) + self.taken_victims).into(),
+            calm_share: (calm / (calm + samples)).into(),
+        };
+        candidate.has_enough_hosts(hits, self.liars, burden) && candidate.has_enough_parts(hits, self.liars, burden)
+    }
+
+    /// The most hosts at their floor that so many samples can stand for.
+    fn most_floors(&self, samples: f32) -> f32 {
+        self.floors_per_sample
+            * match self.age {
+                Age::Young => YOUNG_RATE_ERROR * samples,
+                Age::Settled => (samples + DEVIATIONS * samples.sqrt()).min(YOUNG_RATE_ERROR * samples),
+            }
+    }
+
+    fn may_reach_floor(&self, prefix: Prefix, samples: f32) -> bool {
+        self.most_floors(samples) >= floor_of(prefix)
+    }
+
+    /// Whether a prefix that may reach its floor can be relied on to, so that no wider name need stand in for it.
+    fn will_reach_floor(&self, prefix: Prefix, samples: f32) -> bool {
+        self.age == Age::Young || self.floors_per_sample * (samples - DEVIATIONS * samples.sqrt()) >= floor_of(prefix)
+    }
+}
+
+/// As a multiple of a host's.
+fn floor_of(prefix: Prefix) -> f32 {
+    tiers::breadth(prefix.into())
+}
+
+/// The length of a /24, or in IPv6 of a /48.
+fn part_length(prefix: Prefix) -> u8 {
+    if prefix.is_v4() { 96 + PART_LENGTH_V4 } else { PART_LENGTH_V6 }
+}

@@ -1,0 +1,95 @@
+//! Finds what stands apart from a carpet that has its name.
+//!
+//! A host or a part can be far louder than the rest: because it is attacked too, or because it is all that is left. Or
+//! the carpet can have turned into scattered victims. Either way those addresses should get names of their own, and
+//! the carpet goes on only if it stands without them.
+
+use floodwatch_rule::poisson::by_chance;
+use floodwatch_rule::spread::Burden;
+
+use super::counts::{Counter, without};
+use super::{Hit, Scope, choose, part_length};
+use crate::prefix::Prefix;
+
+/// What stands out has this many times the carpet's usual density, as a flood has of its baseline.
+const RISE: f32 = 3.0;
+/// And so many samples more, since it is picked from among thousands.
+const FEWEST_SAMPLES: f32 = 6.0;
+/// The carpet is cut into halves, quarters and so on, up to this many times.
+const CUTS: u8 = 4;
+/// One IPv6 network.
+const NETWORK_LENGTH: u8 = 64;
+/// A carpet has turned into scattered victims if those leave less than this share of its samples.
+const LEFT_SHARE: f32 = 0.25;
+/// So many samples of an even carpet fall nearly all in one half once in a hundred million times.
+const TELLING_SAMPLES: f32 = 48.0;
+
+/// The scope's block is the carpet, and the `hits` are its latest samples, sorted. The prefixes may overlap.
+pub fn apart_from(scope: &Scope, hits: &[Hit]) -> Vec<Prefix> {
+    let (carpet, mut counter) = (scope.block, Counter::new(scope.liars));
+    let cuts = (1..=CUTS).map(|cuts| carpet.length() + cuts);
+    let mut lengths: Vec<_> = cuts.chain([part_length(carpet), NETWORK_LENGTH, 128]).collect();
+    lengths.retain(|length| (carpet.length() + 1..=128).contains(length));
+    lengths.sort_unstable();
+    lengths.dedup();
+
+    // The narrowest go first, since a loud host makes each prefix around it loud.
+    let (mut apart, mut rest) = (Vec::new(), None::<Vec<Hit>>);
+    for length in lengths.into_iter().rev() {
+        let hits = rest.as_deref().unwrap_or(hits);
+        let loud = loud_nodes(scope, hits, length, &mut counter);
+        if !loud.is_empty() {
+            rest = Some(without(hits, &loud));
+            apart.extend(loud);
+        }
+    }
+    apart.extend(scattered_victims(scope, rest.as_deref().unwrap_or(hits), &mut counter));
+    apart
+}
+
+/// The prefixes of one length that stand out among their like.
+fn loud_nodes(scope: &Scope, hits: &[Hit], length: u8, counter: &mut Counter) -> Vec<Prefix> {
+    let nodes = f32::from(length - scope.block.length()).exp2();
+    let stands_out = |samples: f32, usual: f32| samples >= FEWEST_SAMPLES + by_chance(RISE * usual);
+    let mean = counter.trimmed(hits) / nodes;
+    let by_node = hits.chunk_by(|one, next| (one.address ^ next.address).leading_zeros() >= length.into());
+    if !by_node.clone().any(|own| stands_out(own.len() as f32, mean)) {
+        return Vec::new();
+    }
+    let counts: Vec<_> = by_node.map(|own| (Prefix::new(own[0].address, length), counter.trimmed(own))).collect();
+
+    // A carpet need not hit every address, so its usual density is that of the nodes that it does hit. It has an
+    // eighth of the hosts if those are loud, and over half of its wider parts. Up to half of those can stand out.
+    let rank = (nodes / if length > part_length(scope.block).max(scope.block.length() + CUTS) { 16.0 } else { 4.0 })
+        .max(1.0) as usize;
+    let mut ranked: Vec<f32> = counts.iter().map(|&(_, samples)| samples).collect();
+    let at_rank = match rank < ranked.len() {
+        true => *ranked.select_nth_unstable_by(rank, |one, other| other.total_cmp(one)).1,
+        false => 0.0,
+    };
+    let is_loud = |&(node, samples): &(Prefix, f32)| {
+        let usual = at_rank.max(mean) + (scope.calm)(node);
+        stands_out(samples, usual) && scope.will_reach_floor(node, samples - usual)
+    };
+    counts.into_iter().filter(is_loud).map(|(node, _)| node).collect()
+}
+
+/// The narrower names that have nearly all of the carpet's samples, if it no longer fits them.
+fn scattered_victims(scope: &Scope, hits: &[Hit], counter: &mut Counter) -> Vec<Prefix> {
+    let (carpet, samples) = (scope.block, counter.trimmed(hits));
+    let flood_samples = samples - (scope.calm)(carpet);
+    if flood_samples < TELLING_SAMPLES {
+        return Vec::new();
+    }
+    let lower = hits.partition_point(|hit| Prefix::new(carpet.first(), carpet.length() + 1).has(hit.address));
+    let in_quieter_half = counter.trimmed(&hits[..lower]).min(counter.trimmed(&hits[lower..]));
+    let is_lopsided = in_quieter_half < LEFT_SHARE / 2.0 * samples;
+    if !is_lopsided && scope.is_spread(carpet, hits, flood_samples, Burden::Likely) {
+        return Vec::new();
+    }
+    let mut victims = choose(scope, hits).victims;
+    victims.sort_unstable();
+    victims.dedup_by(|inner, outer| outer.contains(*inner));
+    let is_dissolved = !victims.contains(&carpet) && counter.trimmed(&without(hits, &victims)) < LEFT_SHARE * samples;
+    if is_dissolved { victims } else { Vec::new() }
+}

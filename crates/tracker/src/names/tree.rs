@@ -1,0 +1,133 @@
+//! One pass over the binary tree of addresses, which finds the prefixes that fit a flood best.
+//!
+//! At each node there are two accounts of its samples. Either they are spread evenly over the node, or they lie in the
+//! best pieces of its halves but for a few strays. The pieces stay if their log-likelihood is higher by more than a
+//! penalty for each name beyond the first.
+
+use floodwatch_rule::poisson::by_chance;
+
+use super::counts::{Counter, between, within};
+use super::{Age, Hit, Scope};
+use crate::prefix::Prefix;
+
+/// Fewer addresses than this are hosts, and no carpet.
+pub const FEWEST_ADDRESSES: f32 = 8.0;
+/// No shape is a flood with fewer samples than this.
+const FEWEST_SAMPLES: f32 = 4.0;
+/// An even carpet looks like some narrower names once in e^NAME_NATS tries: 10,000.
+const NAME_NATS: f64 = 9.2;
+/// This share of a flood's samples may lie outside its names.
+const STRAY_SHARE: f64 = 1.0 / 32.0;
+/// No choice is surer than so many samples make it. Otherwise any gap, however small, would break up a loud carpet.
+/// So up to four names are worth sparing a quarter of a prefix, and ten are worth sparing half.
+const TELLING_SAMPLES: f64 = 128.0;
+/// A node that stands in for floods under their floor must have this share of them in each half.
+const LEAST_SHARE_OF_HALF: f32 = 0.125;
+
+/// A prefix that may be a name.
+pub struct Piece<'h> {
+    pub prefix: Prefix,
+    pub hits: &'h [Hit],
+    /// How many of those are the flood's, without the loudest routers.
+    pub samples: f32,
+    /// The best pieces of its halves.
+    pub replaced: Vec<Self>,
+}
+
+impl Piece<'_> {
+    pub fn density(&self) -> f64 {
+        f64::from(self.samples) / self.prefix.addresses()
+    }
+}
+
+/// In the order of their addresses.
+pub fn best_pieces<'h>(scope: &Scope, hits: &'h [Hit], counter: &mut Counter) -> Vec<Piece<'h>> {
+    let mut pass = Pass { scope, counter, pieces: Vec::new() };
+    pass.visit(hits);
+    pass.pieces
+}
+
+struct Pass<'a, 'h> {
+    scope: &'a Scope<'a>,
+    counter: &'a mut Counter,
+    pieces: Vec<Piece<'h>>,
+}
+
+impl<'h> Pass<'_, 'h> {
+    /// Adds the best pieces of the narrowest node around the `hits`. Returns how many of those are the flood's.
+    fn visit(&mut self, hits: &'h [Hit]) -> f32 {
+        let Some((first, last)) = hits.first().zip(hits.last()) else { return 0.0 };
+        let prefix = Prefix::new(first.address, (first.address ^ last.address).leading_zeros() as u8);
+        let all = self.counter.trimmed(hits);
+        let samples = flood_samples(self.scope, prefix, all);
+        // A flood can be lost in a node's calm traffic, and yet stand out in a quiet part of it.
+        if all < FEWEST_SAMPLES || self.scope.most_floors(all) < 1.0 {
+            return samples;
+        }
+        let own = self.pieces.len();
+        let is_chosen = prefix.is_host() || {
+            let (lower, upper) = hits.split_at(within(hits, Prefix::new(prefix.first(), prefix.length() + 1)).len());
+            let in_quieter_half = f32::min(self.visit(lower), self.visit(upper));
+            prefix.addresses() >= FEWEST_ADDRESSES.into()
+                && self.scope.may_reach_floor(prefix, samples)
+                && self.beats_pieces(prefix, hits, own).unwrap_or(in_quieter_half >= LEAST_SHARE_OF_HALF * samples)
+        };
+        if is_chosen && all >= FEWEST_SAMPLES + by_chance((self.scope.calm)(prefix)).floor() {
+            let replaced = self.pieces.split_off(own);
+            self.pieces.push(Piece { prefix, hits, samples, replaced });
+        }
+        samples
+    }
+
+    /// Whether the node is a better name than its pieces, which are those from the place `own` on. None if it has
+    /// none that can be relied on.
+    fn beats_pieces(&mut self, node: Prefix, hits: &[Hit], own: usize) -> Option<bool> {
+        let pieces = self.pieces[own..].iter().filter(|it| self.scope.will_reach_floor(it.prefix, it.samples));
+        let further_names = pieces.clone().count().checked_sub(1)? + usize::from(self.scope.open.contains(&node));
+        let others = self.counter.trimmed(between(hits, pieces.clone().map(|piece| piece.prefix)).flatten());
+        let split = Split {
+            inside: pieces.clone().map(|piece| piece.samples).sum(),
+            outside: flood_samples(self.scope, node, others),
+            share_of_addresses: pieces.map(|piece| piece.prefix.addresses()).sum::<f64>() / node.addresses(),
+        };
+        Some(split.gain() <= NAME_NATS * further_names as f64)
+    }
+}
+
+/// A few samples of an even carpet can all fall in one half of it. Returns the prefix of which the piece may be such a
+/// half. The `others` are the hits that have no name.
+pub fn possible_wider_name(scope: &Scope, piece: &Piece, others: &[Hit], counter: &mut Counter) -> Option<Prefix> {
+    let Piece { prefix, samples, .. } = *piece;
+    if prefix.is_host() || prefix == scope.block || scope.age == Age::Settled || scope.open.contains(&prefix) {
+        return None;
+    }
+    let wider = Prefix::new(prefix.first(), prefix.length() - 1);
+    let outside = flood_samples(scope, wider, counter.trimmed(within(others, wider)));
+    let gain = Split { inside: samples, outside, share_of_addresses: 0.5 }.gain();
+    // If the wider name fits far better, it has been tried and has failed the tests of spread.
+    (gain.abs() < NAME_NATS).then_some(wider)
+}
+
+fn flood_samples(scope: &Scope, prefix: Prefix, samples: f32) -> f32 {
+    (samples - (scope.calm)(prefix)).max(0.0)
+}
+
+/// How a node's samples divide between some of its addresses and the rest.
+struct Split {
+    inside: f32,
+    outside: f32,
+    share_of_addresses: f64,
+}
+
+impl Split {
+    /// The log-likelihood ratio that only those addresses are flooded, against that all are.
+    fn gain(&self) -> f64 {
+        let (inside, outside) = (f64::from(self.inside), f64::from(self.outside));
+        if self.share_of_addresses >= 1.0 - STRAY_SHARE {
+            return 0.0;
+        }
+        let gain = inside * ((1.0 - STRAY_SHARE) / self.share_of_addresses).ln()
+            + outside * (STRAY_SHARE / (1.0 - self.share_of_addresses)).ln();
+        gain * (TELLING_SAMPLES / (inside + outside)).min(1.0)
+    }
+}
