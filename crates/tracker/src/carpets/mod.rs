@@ -1,14 +1,17 @@
 //! Floods that are spread over the addresses of a block. This joins [`crate::names`] to the rule and the floods.
 
 mod memory;
+pub mod open;
+
+use floodwatch_rule::tiers::{self, Demand};
 
 pub use self::memory::{Naming, Undecided};
+use crate::intake::Entry;
 use crate::names::{self, Age, Hit, Scope};
 use crate::onset::evidence::{Evidence, Trust};
 use crate::onset::timing::{BURST_MS, Timing};
 use crate::prefix::Prefix;
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
-use floodwatch_rule::tiers::{self, Demand};
 
 /// How long a flood's narrow names have to pass the rule, before a wider one may stand in for them.
 const YOUNG_MS: Ms = 4000;
@@ -55,10 +58,13 @@ pub fn divide<'a>(block: &Evidence<'a>, demand: &Demand) -> Division<'a> {
 }
 
 fn hits(block: &Evidence) -> Vec<Hit> {
-    let entries = block.routers.iter().flat_map(|router| block.shaped(router));
-    let mut hits: Vec<_> = entries.map(|it| Hit { address: it.destination, router: it.router.into() }).collect();
+    let mut hits: Vec<_> = block.routers.iter().flat_map(|router| block.shaped(router)).map(hit).collect();
     hits.sort_unstable();
     hits
+}
+
+fn hit(entry: &Entry) -> Hit {
+    Hit { address: entry.destination, router: entry.router.into() }
 }
 
 /// The rate is taken up to the last sample, so that the silence after a flood does not put its hosts under their floor.

@@ -181,6 +181,12 @@ impl Flood {
         self.facts.kind.selector.victim
     }
 
+    /// Of the groups that follow it, the one with the fewest liars.
+    pub fn surest_group(&self, routers: &Routers) -> &Group {
+        let following = self.tracks.iter().zip(&self.facts.groups).filter(|(track, _)| !track.is_quiet());
+        following.map(|(_, group)| group).min_by_key(|group| group.liars(routers)).unwrap_or(&Group::Cell)
+    }
+
     pub fn is_cold(&self) -> bool {
         self.facts.baseline.for_run.is_none()
     }

@@ -28,7 +28,10 @@ impl Counter {
             }
             self.by_router[router] += 1;
         }
-        trimmed(self.routers.drain(..).map(|router| std::mem::take(&mut self.by_router[router]) as f32), self.liars)
+        trimmed(
+            self.routers.drain(..).map(|router| std::mem::take(&mut self.by_router[router]) as f32),
+            self.liars,
+        )
     }
 }
 

@@ -134,7 +134,8 @@ impl Scope<'_> {
             nameable_parts: (floors / floor_of(part) + self.taken_victims).into(),
             calm_share: (calm / (calm + samples)).into(),
         };
-        candidate.has_enough_hosts(hits, self.liars, burden) && candidate.has_enough_parts(hits, self.liars, burden)
+        candidate.has_enough_hosts(hits, self.liars, burden)
+            && candidate.has_enough_parts(hits, self.liars, burden)
     }
 
     /// The most hosts at their floor that so many samples can stand for.
@@ -152,7 +153,8 @@ impl Scope<'_> {
 
     /// Whether a prefix that may reach its floor can be relied on to, so that no wider name need stand in for it.
     fn will_reach_floor(&self, prefix: Prefix, samples: f32) -> bool {
-        self.age == Age::Young || self.floors_per_sample * (samples - DEVIATIONS * samples.sqrt()) >= floor_of(prefix)
+        self.age == Age::Young
+            || self.floors_per_sample * (samples - DEVIATIONS * samples.sqrt()) >= floor_of(prefix)
     }
 }
 

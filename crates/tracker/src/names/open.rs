@@ -8,7 +8,7 @@ use floodwatch_rule::poisson::by_chance;
 use floodwatch_rule::spread::Burden;
 
 use super::counts::{Counter, without};
-use super::{Hit, Scope, choose, part_length};
+use super::{Hit, Scope, choose, floor_of, part_length};
 use crate::prefix::Prefix;
 
 /// What stands out has this many times the carpet's usual density, as a flood has of its baseline.
@@ -56,12 +56,14 @@ fn loud_nodes(scope: &Scope, hits: &[Hit], length: u8, counter: &mut Counter) ->
     if !by_node.clone().any(|own| stands_out(own.len() as f32, mean)) {
         return Vec::new();
     }
-    let counts: Vec<_> = by_node.map(|own| (Prefix::new(own[0].address, length), counter.trimmed(own))).collect();
+    let counts: Vec<_> =
+        by_node.map(|own| (Prefix::new(own[0].address, length), counter.trimmed(own))).collect();
 
     // A carpet need not hit every address, so its usual density is that of the nodes that it does hit. It has an
     // eighth of the hosts if those are loud, and over half of its wider parts. Up to half of those can stand out.
-    let rank = (nodes / if length > part_length(scope.block).max(scope.block.length() + CUTS) { 16.0 } else { 4.0 })
-        .max(1.0) as usize;
+    let rank = (nodes
+        / if length > part_length(scope.block).max(scope.block.length() + CUTS) { 16.0 } else { 4.0 })
+    .max(1.0) as usize;
     let mut ranked: Vec<f32> = counts.iter().map(|&(_, samples)| samples).collect();
     let at_rank = match rank < ranked.len() {
         true => *ranked.select_nth_unstable_by(rank, |one, other| other.total_cmp(one)).1,
@@ -69,7 +71,7 @@ fn loud_nodes(scope: &Scope, hits: &[Hit], length: u8, counter: &mut Counter) ->
     };
     let is_loud = |&(node, samples): &(Prefix, f32)| {
         let usual = at_rank.max(mean) + (scope.calm)(node);
-        stands_out(samples, usual) && scope.will_reach_floor(node, samples - usual)
+        stands_out(samples, usual) && (samples - usual) * scope.floors_per_sample >= floor_of(node)
     };
     counts.into_iter().filter(is_loud).map(|(node, _)| node).collect()
 }
@@ -90,6 +92,7 @@ fn scattered_victims(scope: &Scope, hits: &[Hit], counter: &mut Counter) -> Vec<
     let mut victims = choose(scope, hits).victims;
     victims.sort_unstable();
     victims.dedup_by(|inner, outer| outer.contains(*inner));
-    let is_dissolved = !victims.contains(&carpet) && counter.trimmed(&without(hits, &victims)) < LEFT_SHARE * samples;
+    let is_dissolved =
+        !victims.contains(&carpet) && counter.trimmed(&without(hits, &victims)) < LEFT_SHARE * samples;
     if is_dissolved { victims } else { Vec::new() }
 }

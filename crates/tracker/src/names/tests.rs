@@ -59,9 +59,15 @@ impl Scene {
     }
 
     /// Shows `look` ever more samples, up to `most`, until it returns something.
-    fn watch<T>(&self, rng: &mut SmallRng, most: usize, look: impl Fn(&Scope, &[Hit]) -> Option<T>) -> Option<T> {
+    fn watch<T>(
+        &self,
+        rng: &mut SmallRng,
+        most: usize,
+        look: impl Fn(&Scope, &[Hit]) -> Option<T>,
+    ) -> Option<T> {
         let floors = self.streams.iter().map(|stream| stream.floors);
-        let (index, mut hits) = (rand_distr::weighted::WeightedIndex::new(floors.clone()).unwrap(), Vec::new());
+        let (index, mut hits) =
+            (rand_distr::weighted::WeightedIndex::new(floors.clone()).unwrap(), Vec::new());
         while hits.len() < most {
             for _ in 0..=hits.len() / 4 {
                 let Stream { to, routers, .. } = self.streams[rng.sample(&index)].clone();
@@ -85,7 +91,8 @@ impl Scene {
 
     /// The first carpets that are named, sorted.
     fn first_carpets(&self, rng: &mut SmallRng) -> Vec<Prefix> {
-        self.watch(rng, 4000, |scope, hits| Some(carpets(scope, hits)).filter(|it| !it.is_empty())).unwrap_or_default()
+        self.watch(rng, 4000, |scope, hits| Some(carpets(scope, hits)).filter(|it| !it.is_empty()))
+            .unwrap_or_default()
     }
 
     /// Checks that no other carpet is ever named, and that all of these are in the end.
@@ -93,7 +100,11 @@ impl Scene {
     fn assert_carpets(&self, rng: &mut SmallRng, expected: &[Prefix]) {
         let is_all = |scope: &Scope, hits: &[Hit]| {
             let names = carpets(scope, hits);
-            assert!(names.iter().all(|it| expected.contains(it)), "{names:?} of {} for {expected:?}", hits.len());
+            assert!(
+                names.iter().all(|it| expected.contains(it)),
+                "{names:?} of {} for {expected:?}",
+                hits.len()
+            );
             (names.len() == expected.len()).then_some(())
         };
         assert!(self.watch(rng, 20_000, is_all).is_some(), "{expected:?} are not all named");
@@ -101,7 +112,8 @@ impl Scene {
 }
 
 fn carpets(scope: &Scope, hits: &[Hit]) -> Vec<Prefix> {
-    let mut carpets: Vec<_> = choose(scope, hits).victims.into_iter().filter(|name| !name.is_host()).collect();
+    let mut carpets: Vec<_> =
+        choose(scope, hits).victims.into_iter().filter(|name| !name.is_host()).collect();
     carpets.sort_unstable();
     carpets
 }
@@ -126,7 +138,15 @@ fn an_even_carpet_is_first_named_exactly_however_loud_it_is() {
 #[test]
 fn scattered_victims_never_share_a_name_that_they_do_not_fill() {
     let (v4, v6) = (prefix("10.1.0.0/16"), prefix("2001:db8:100::/40"));
-    let campaigns = [(v4, 128, 20), (v4, 128, 256), (v4, 128, 2000), (v4, 120, 16), (v4, 120, 41), (v6, 128, 300), (v6, 48, 41)];
+    let campaigns = [
+        (v4, 128, 20),
+        (v4, 128, 256),
+        (v4, 128, 2000),
+        (v4, 120, 16),
+        (v4, 120, 41),
+        (v6, 128, 300),
+        (v6, 48, 41),
+    ];
     for ref mut rng in seeds() {
         for (block, length, count) in campaigns {
             let victims = scattered(rng, block, length, count);
@@ -134,10 +154,12 @@ fn scattered_victims_never_share_a_name_that_they_do_not_fill() {
             let liar = Stream { routers: 0..1, ..flood(block, floors * count as f32 * rng.random::<f32>()) };
             let scene = Scene::new(block, victims.iter().map(|&victim| flood(victim, floors)).chain([liar]));
             let is_too_wide = |name: &Prefix| {
-                let flooded: f64 = victims.iter().filter(|&&it| name.contains(it)).map(|it| it.addresses()).sum();
+                let flooded: f64 =
+                    victims.iter().filter(|&&it| name.contains(it)).map(|it| it.addresses()).sum();
                 name.length() < length && 2.0 * flooded <= name.addresses()
             };
-            let wide = scene.watch(rng, 8000, |scope, hits| carpets(scope, hits).into_iter().find(is_too_wide));
+            let wide =
+                scene.watch(rng, 8000, |scope, hits| carpets(scope, hits).into_iter().find(is_too_wide));
             assert_eq!(wide, None, "{count} of length {length} at {floors} floors");
         }
     }
@@ -153,7 +175,8 @@ fn carpets_that_lie_apart_each_get_their_own_name() {
     ];
     for ref mut rng in seeds() {
         for (block, carpets) in scenes {
-            let scene = Scene::new(prefix(block), carpets.iter().map(|&(to, floors)| flood(prefix(to), floors)));
+            let scene =
+                Scene::new(prefix(block), carpets.iter().map(|&(to, floors)| flood(prefix(to), floors)));
             scene.assert_carpets(rng, &Vec::from_iter(scene.streams.iter().map(|stream| stream.to)));
         }
     }
@@ -165,10 +188,15 @@ fn loud_hosts_in_a_carpet_do_not_break_it_up_and_are_named_too() {
         for floors in [20.0, 200.0, 2000.0] {
             let (block, carpet) = draw_carpet(rng);
             let hosts = scattered(rng, carpet, 128, 2);
-            let mut scene = Scene::new(block, hosts.iter().map(|&host| flood(host, floors)).chain([flood(carpet, 30.0)]));
+            let mut scene =
+                Scene::new(block, hosts.iter().map(|&host| flood(host, floors)).chain([flood(carpet, 30.0)]));
             scene.assert_carpets(rng, &[carpet]);
             (scene.block, scene.age) = (carpet, Age::Settled);
-            assert!(scene.watch(rng, 2000, |scope, hits| (apart_from(scope, hits) == hosts).then_some(())).is_some());
+            assert!(
+                scene
+                    .watch(rng, 2000, |scope, hits| (apart_from(scope, hits) == hosts).then_some(()))
+                    .is_some()
+            );
         }
     }
 }
@@ -179,9 +207,13 @@ fn victims_under_their_floor_fall_to_the_narrowest_prefix_that_reaches_its_own()
     for ref mut rng in seeds() {
         for (length, count, floors) in [(128, 200, 0.7), (120, 28, 0.3)] {
             let victims = scattered(rng, around, length, count);
-            let scene = Scene { age: Age::Settled, ..Scene::new(block, victims.iter().map(|&it| flood(it, floors))) };
-            let names = scene.watch(rng, 2000, |scope, hits| (hits.len() > 1000).then(|| carpets(scope, hits))).unwrap();
-            let named = victims.iter().filter(|&&victim| names.iter().any(|name| name.contains(victim))).count();
+            let scene =
+                Scene { age: Age::Settled, ..Scene::new(block, victims.iter().map(|&it| flood(it, floors))) };
+            let names = scene
+                .watch(rng, 2000, |scope, hits| (hits.len() > 1000).then(|| carpets(scope, hits)))
+                .unwrap();
+            let named =
+                victims.iter().filter(|&&victim| names.iter().any(|name| name.contains(victim))).count();
             assert!(names.iter().all(|&name| around.contains(name)) && 4 * named >= 3 * count, "{names:?}");
         }
     }
@@ -194,7 +226,11 @@ fn busy_neighbours_neither_hide_a_carpet_nor_join_it() {
         let [busy, carpet] = scattered(rng, block, block.length() + 2, 2)[..] else { unreachable!() };
         let busy = Stream { is_calm: true, ..flood(busy, 100.0) };
         let scene = Scene::new(block, [busy, flood(carpet, 10.0)]);
-        assert!(scene.watch(rng, 2000, |scope, hits| carpets(scope, hits).contains(&carpet).then_some(())).is_some());
+        assert!(
+            scene
+                .watch(rng, 2000, |scope, hits| carpets(scope, hits).contains(&carpet).then_some(()))
+                .is_some()
+        );
     }
 }
 
@@ -205,8 +241,12 @@ fn liars_neither_widen_a_name_nor_hide_one() {
             let (block, carpet) = draw_carpet(rng);
             let mut lie = |liar| {
                 let (around, length) = (*[block, carpet].choose(rng).unwrap(), rng.random_range(0..=8));
-                let to = inside(rng, around, if length == 8 { 128 } else { (block.length() + length).min(128) });
-                Stream { routers: liar..liar + 1, ..flood(to, [0.5, 1.0, 8.0].choose(rng).unwrap() * 60.0 / routers as f32) }
+                let to =
+                    inside(rng, around, if length == 8 { 128 } else { (block.length() + length).min(128) });
+                Stream {
+                    routers: liar..liar + 1,
+                    ..flood(to, [0.5, 1.0, 8.0].choose(rng).unwrap() * 60.0 / routers as f32)
+                }
             };
             let lies: Vec<_> = (0..liars).map(&mut lie).collect();
             let streams = lies.into_iter().chain([Stream { routers: liars..routers, ..flood(carpet, 60.0) }]);
@@ -225,10 +265,19 @@ fn liars_neither_widen_a_name_nor_hide_one() {
 fn nothing_stands_apart_from_a_carpet_that_goes_on_even_if_it_is_sparse() {
     for ref mut rng in seeds() {
         let (narrow, wide, even) = (prefix("10.1.2.0/24"), prefix("10.1.0.0/16"), draw_carpet(rng).1);
-        let scenes = [(even, vec![even]), (narrow, scattered(rng, narrow, 128, 64)), (wide, scattered(rng, wide, 120, 200))];
+        let scenes = [
+            (even, vec![even]),
+            (narrow, scattered(rng, narrow, 128, 64)),
+            (wide, scattered(rng, wide, 120, 200)),
+        ];
         for (carpet, victims) in scenes {
-            let scene = Scene { age: Age::Settled, ..Scene::new(carpet, victims.iter().map(|&it| flood(it, 50.0))) };
-            assert_eq!(scene.watch(rng, 1024, |scope, hits| apart_from(scope, hits).pop()), None, "{carpet:?}");
+            let scene =
+                Scene { age: Age::Settled, ..Scene::new(carpet, victims.iter().map(|&it| flood(it, 50.0))) };
+            assert_eq!(
+                scene.watch(rng, 1024, |scope, hits| apart_from(scope, hits).pop()),
+                None,
+                "{carpet:?}"
+            );
         }
     }
 }
@@ -239,7 +288,8 @@ fn what_is_left_of_a_carpet_stands_apart_from_it() {
     for ref mut rng in seeds() {
         for (length, count) in [(113, 1), (114, 1), (119, 1), (120, 30), (128, 1), (128, 50)] {
             let left = scattered(rng, carpet, length, count);
-            let scene = Scene { age: Age::Settled, ..Scene::new(carpet, left.iter().map(|&it| flood(it, 50.0))) };
+            let scene =
+                Scene { age: Age::Settled, ..Scene::new(carpet, left.iter().map(|&it| flood(it, 50.0))) };
             let is_all_apart = |scope: &Scope, hits: &[Hit]| {
                 let apart = apart_from(scope, hits);
                 hits.iter().all(|hit| apart.iter().any(|it| it.has(hit.address))).then_some(())

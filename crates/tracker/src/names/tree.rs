@@ -66,11 +66,14 @@ impl<'h> Pass<'_, 'h> {
         }
         let own = self.pieces.len();
         let is_chosen = prefix.is_host() || {
-            let (lower, upper) = hits.split_at(within(hits, Prefix::new(prefix.first(), prefix.length() + 1)).len());
+            let (lower, upper) =
+                hits.split_at(within(hits, Prefix::new(prefix.first(), prefix.length() + 1)).len());
             let in_quieter_half = f32::min(self.visit(lower), self.visit(upper));
             prefix.addresses() >= FEWEST_ADDRESSES.into()
                 && self.scope.may_reach_floor(prefix, samples)
-                && self.beats_pieces(prefix, hits, own).unwrap_or(in_quieter_half >= LEAST_SHARE_OF_HALF * samples)
+                && self
+                    .beats_pieces(prefix, hits, own)
+                    .unwrap_or(in_quieter_half >= LEAST_SHARE_OF_HALF * samples)
         };
         if is_chosen && all >= FEWEST_SAMPLES + by_chance((self.scope.calm)(prefix)).floor() {
             let replaced = self.pieces.split_off(own);
@@ -82,8 +85,10 @@ impl<'h> Pass<'_, 'h> {
     /// Whether the node is a better name than its pieces, which are those from the place `own` on. None if it has
     /// none that can be relied on.
     fn beats_pieces(&mut self, node: Prefix, hits: &[Hit], own: usize) -> Option<bool> {
-        let pieces = self.pieces[own..].iter().filter(|it| self.scope.will_reach_floor(it.prefix, it.samples));
-        let further_names = pieces.clone().count().checked_sub(1)? + usize::from(self.scope.open.contains(&node));
+        let pieces =
+            self.pieces[own..].iter().filter(|it| self.scope.will_reach_floor(it.prefix, it.samples));
+        let further_names =
+            pieces.clone().count().checked_sub(1)? + usize::from(self.scope.open.contains(&node));
         let others = self.counter.trimmed(between(hits, pieces.clone().map(|piece| piece.prefix)).flatten());
         let split = Split {
             inside: pieces.clone().map(|piece| piece.samples).sum(),
@@ -96,9 +101,15 @@ impl<'h> Pass<'_, 'h> {
 
 /// A few samples of an even carpet can all fall in one half of it. Returns the prefix of which the piece may be such a
 /// half. The `others` are the hits that have no name.
-pub fn possible_wider_name(scope: &Scope, piece: &Piece, others: &[Hit], counter: &mut Counter) -> Option<Prefix> {
+pub fn possible_wider_name(
+    scope: &Scope,
+    piece: &Piece,
+    others: &[Hit],
+    counter: &mut Counter,
+) -> Option<Prefix> {
     let Piece { prefix, samples, .. } = *piece;
-    if prefix.is_host() || prefix == scope.block || scope.age == Age::Settled || scope.open.contains(&prefix) {
+    if prefix.is_host() || prefix == scope.block || scope.age == Age::Settled || scope.open.contains(&prefix)
+    {
         return None;
     }
     let wider = Prefix::new(prefix.first(), prefix.length() - 1);

@@ -4,6 +4,7 @@
 use floodwatch_model::claim::Class;
 
 use super::picker::RECENT_S;
+use super::reviews::is_released;
 use super::table::KeyId;
 use super::{Context, Shard};
 use crate::chance::Digest;
@@ -42,7 +43,7 @@ impl Shard {
                 digest: self.keys.digester.of(key),
             };
             steps.push(step(host));
-            if observation.block_weight > 0.0 || self.carpets > 0 {
+            if observation.block_weight > 0.0 || !self.carpets.is_empty() {
                 host.blocks(observation.listed.length).for_each(|block| steps.push(step(block)));
             }
         }
@@ -66,9 +67,14 @@ impl Shard {
     fn count_one(&mut self, context: Context, observation: &Observation, mut path: &[Step]) {
         let entry = &observation.entry;
         let mut claims = path.iter().filter_map(|step| step.key).flat_map(|id| &self.keys[id].claims);
-        if let Some(claim) = claims.find(|claim| claim.takes(entry)) {
+        if let Some(claim) = claims.find(|claim| claim.takes(entry))
+            && !is_released(&self.carpets, context.now, claim, entry)
+        {
             if let Some(flood) = claim.flood() {
-                self.floods[flood].count(entry, context.routers);
+                match self.carpets.get_mut(&flood) {
+                    Some(carpet) => self.surging.extend(carpet.hold(observation).then_some(flood)),
+                    None => self.floods[flood].count(entry, context.routers),
+                }
             }
             path = &path[..usize::from(!claim.is_exclusive())];
         }

@@ -3,9 +3,11 @@
 use floodwatch_model::ids::CellId;
 use floodwatch_model::run::Handover;
 
+use super::reviews::is_released;
 use super::table::KeyId;
 use super::unwatched::Extent;
 use super::{Context, Shard};
+use crate::carpets::open::OpenCarpet;
 use crate::classes::ClassSet;
 use crate::flood::ending::LEAST_CALM_MS;
 use crate::flood::selector::Mark;
@@ -17,6 +19,7 @@ use crate::onset::finding::Finding;
 use crate::prefix::Prefix;
 use crate::report::Reporter;
 use crate::routers::RouterIndex;
+use crate::time::Ms;
 
 /// Once a victim has this many floods, the next takes its whole class. So a flood that hops through lengths or ports
 /// cannot make each sample pass more claims than this.
@@ -92,8 +95,10 @@ impl Shard {
 
     fn install(&mut self, context: Context, id: KeyId, flood: Flood) {
         let (selector, due) = (flood.facts.kind.selector, flood.next_due(context.now));
-        self.carpets += usize::from(!flood.key.is_host());
         let flood = self.floods.insert(flood);
+        if !selector.victim.is_host() {
+            self.carpets.insert(flood, OpenCarpet::new(context.now));
+        }
         self.to_advance.add(due, flood);
         let key = &mut self.keys[id];
         key.add_claim(Claim { selector, holder: Holder::Flood(flood) });
@@ -122,7 +127,7 @@ impl Shard {
     /// Each sample counts for one flood. A key's log may still hold copies of the samples of a flood that has begun
     /// on a narrower or a wider key, and this takes them out. It is done only when the log is needed, so a thousand
     /// victims in a block cost it one pass.
-    pub(super) fn drop_claimed_samples(&mut self, id: KeyId) -> usize {
+    pub(super) fn drop_claimed_samples(&mut self, now: Ms, id: KeyId) -> usize {
         let (prefix, listed_length) = (self.keys[id].prefix, self.keys[id].listed.length);
         let mut stale = std::mem::take(&mut self.keys[id].stale_classes);
         for claim in self.keys.around(prefix, listed_length).flat_map(|block| &self.keys[block].claims) {
@@ -135,13 +140,13 @@ impl Shard {
         }
         let mut log = std::mem::take(&mut self.keys[id].log);
         let is_claimed = |entry: &Entry| {
-            let has_claim = |other: KeyId| {
-                self.keys[other]
-                    .claims
-                    .iter()
-                    .any(|claim| claim.takes(entry) && (other != id || claim.is_exclusive()))
+            let narrowest_claim = |other: KeyId| {
+                let mut claims = self.keys[other].claims.iter();
+                claims.find(|claim| claim.takes(entry) && (other != id || claim.is_exclusive()))
             };
-            stale.has(entry.class) && self.keys.on_path(entry.destination, listed_length).any(has_claim)
+            stale.has(entry.class)
+                && (self.keys.on_path(entry.destination, listed_length).find_map(narrowest_claim))
+                    .is_some_and(|claim| !is_released(&self.carpets, now, claim, entry))
         };
         let work = log.len();
         log.take(&mut self.room, is_claimed);
@@ -152,6 +157,7 @@ impl Shard {
     pub(super) fn advance_next(&mut self, context: Context, reporter: &mut Reporter) -> Option<usize> {
         let Context { now, routers, listings, .. } = context;
         let (_, id) = self.to_advance.take_due(now)?;
+        let reviewed = self.review(context, id);
         let flood = &mut self.floods[id];
         // A victim that is no longer protected gets no more samples, so its flood ends by itself.
         if self.relisted.remove(&id)
@@ -164,12 +170,12 @@ impl Shard {
             true => self.end(context, id),
             false => self.to_advance.add(flood.next_due(now), id),
         }
-        Some(ADVANCE_WORK)
+        Some(reviewed + ADVANCE_WORK)
     }
 
     fn end(&mut self, context: Context, id: FloodId) {
         let flood = self.floods.remove(id);
-        self.carpets -= usize::from(!flood.key.is_host());
+        self.carpets.remove(&id);
         let key = self.keys.find(flood.key).expect("a key is kept while it has a flood");
         let key = &mut self.keys[key];
         let claim =

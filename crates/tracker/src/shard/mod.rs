@@ -8,6 +8,7 @@ mod agenda;
 mod counting;
 mod floods;
 mod picker;
+mod reviews;
 pub mod table;
 pub mod unwatched;
 mod upkeep;
@@ -19,6 +20,7 @@ use slab::Slab;
 use self::agenda::{Schedule, WaitingRoom};
 use self::counting::Step;
 use self::picker::Picker;
+use self::reviews::Carpets;
 use self::table::{KeyId, KeyTable};
 use self::unwatched::Unwatched;
 use crate::calm::Doubts;
@@ -51,8 +53,10 @@ pub struct Shard {
     pub unwatched: Unwatched,
     pub doubts: Doubts,
     picker: Picker,
-    /// How many of the floods are on more than a host. While there are none, most samples need not look at any block.
-    carpets: usize,
+    /// The floods that are on more than a host. While there are none, most samples need not look at any block.
+    carpets: Carpets,
+    /// The carpets that are due for an early review.
+    surging: Vec<FloodId>,
     /// The floods whose prefixes have changed since they were last advanced.
     relisted: FxHashSet<FloodId>,
     /// Each key is in here once, and so is each flood in the next.
@@ -74,7 +78,8 @@ impl Shard {
             unwatched: Unwatched::default(),
             doubts: Doubts::default(),
             picker: Picker::new(memory_bytes / 8),
-            carpets: 0,
+            carpets: Carpets::default(),
+            surging: Vec::new(),
             relisted: FxHashSet::default(),
             to_learn: Schedule::default(),
             to_advance: Schedule::default(),
@@ -88,8 +93,10 @@ impl Shard {
     /// Does what is due, up to a limit. Returns how many samples' worth of work that was.
     pub fn poll(&mut self, context: Context, reporter: &mut Reporter) -> usize {
         let limit = WORK_PER_POLL + 8 * std::mem::take(&mut self.counted);
+        let reviewed = work_up_to(limit, || self.review_next(context));
         self.admit_due_rises(context);
-        work_up_to(limit, || self.weigh_next(context, reporter))
+        reviewed
+            + work_up_to(limit, || self.weigh_next(context, reporter))
             + work_up_to(limit, || self.advance_next(context, reporter))
             + work_up_to(limit, || self.learn_next(context))
     }
@@ -108,7 +115,8 @@ impl Shard {
         self.keys.check_invariants();
         assert_eq!(self.to_learn.len(), self.keys.len(), "each key is due to learn");
         assert_eq!(self.to_advance.len(), self.floods.len(), "each flood is due to advance");
-        assert_eq!(self.carpets, self.floods.iter().filter(|(_, flood)| !flood.key.is_host()).count());
+        self.carpets.iter().for_each(|(&id, carpet)| carpet.check_invariants(self.floods[id].victim()));
+        assert_eq!(self.carpets.len(), self.floods.iter().filter(|(_, flood)| !flood.key.is_host()).count());
 
         let mut usage = vec![Usage::default(); self.room.usage().len()];
         for key in self.keys.iter() {

@@ -36,7 +36,7 @@ impl Shard {
     pub(super) fn learn_next(&mut self, context: Context) -> Option<usize> {
         let Context { now, day, routers, listings } = context;
         let (_, id) = self.to_learn.take_due(now)?;
-        let mut work = LEAST_WORK + self.drop_claimed_samples(id);
+        let mut work = LEAST_WORK + self.drop_claimed_samples(now, id);
         let key = &mut self.keys[id];
         // By then every log has been cleared of an ended flood's samples, and no more can come.
         let forgotten = routers.all_complete_until.max(now - LATEST_MS) - 2 * LONGEST_WINDOW_MS;

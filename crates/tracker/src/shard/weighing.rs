@@ -53,7 +53,7 @@ impl Shard {
         };
         let (mut work, mut has_asked_blocks) = (0, false);
         loop {
-            work += self.drop_claimed_samples(id);
+            work += self.drop_claimed_samples(now, id);
             let key = &self.keys[id];
             let seeks_unconfirmed = key.rise.unconfirmed.is_none_or(|it| now >= it.report_at);
             let outcome = Weighing { now, routers, key, terms: &terms, seeks_unconfirmed }.weigh(windows);
@@ -63,9 +63,9 @@ impl Shard {
                 return work;
             };
             if !std::mem::replace(&mut has_asked_blocks, true) {
-                let carpets = self.carpets;
+                let carpets = self.carpets.len();
                 work += self.weigh_blocks_around(context, id, classes, reporter);
-                if self.carpets > carpets {
+                if self.carpets.len() > carpets {
                     continue;
                 }
                 if self.wait_for_a_block(context, id, &outcome.confirmed[0]) {
@@ -103,9 +103,12 @@ impl Shard {
         let selector = finding.kind.selector;
         let ready_at = |block: KeyId| {
             let rise = &self.keys[block].rise;
-            rise.ripe_at(now).or(rise.naming.may_contain(now, selector.victim).then_some(now + UNDECIDED_REST_MS))
+            rise.ripe_at(now)
+                .or(rise.naming.may_contain(now, selector.victim).then_some(now + UNDECIDED_REST_MS))
         };
-        let Some(due) = self.blocks_risen_in(id, selector.classes).filter_map(ready_at).max() else { return false };
+        let Some(due) = self.blocks_risen_in(id, selector.classes).filter_map(ready_at).max() else {
+            return false;
+        };
         self.keys[id].rise.turn = Turn::Due(due);
         self.to_weigh.add(due, self.keys.digester.of(self.keys[id].prefix));
         true

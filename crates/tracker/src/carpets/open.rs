@@ -1,0 +1,213 @@
+//! A carpet that has its name holds its samples until they have been reviewed.
+//!
+//! A review finds the addresses that [stand apart](crate::names::open) from it. Those are *released* for a while: their
+//! samples go to the keys as if there were no carpet, so the one rule decides whether they are floods of their own. Only
+//! the other samples reach the carpet's tracks. So a host's flood never adds to its carpet's size, and a carpet that has
+//! narrowed ends. The tracks lose no time, since there is a review before each of their steps.
+
+use floodwatch_model::claim::Size;
+use floodwatch_rule::trim::trimmed;
+use rustc_hash::FxHashMap;
+
+use crate::group::Group;
+use crate::intake::{Entry, Observation};
+use crate::names::{self, Age, Hit, Scope};
+use crate::onset::timing::BURST_MS;
+use crate::prefix::Prefix;
+use crate::routers::{RouterIndex, Routers};
+use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
+
+/// A review looks at about so many samples, and as many again for each liar. That finds a host with 1% of the carpet.
+const REVIEWED_SAMPLES: usize = 1024;
+/// Fewer than this are kept, and reviewed again together with later ones.
+const THIN_SAMPLES: f32 = REVIEWED_SAMPLES as f32 / 2.0;
+/// A review comes early once the carpet has twice its samples of a second, and so many more. So a heavy flood on one of
+/// its hosts is named about as soon as it would be by itself.
+const SURGE_SAMPLES: usize = 64;
+
+pub struct OpenCarpet {
+    held: Vec<Observation>,
+    reviewed_at: Ms,
+    /// How many held samples call for an early review.
+    surge: usize,
+    /// A thin carpet's hits, which are reviewed again when they span the longest window.
+    earlier: Reviewed,
+    /// Sorted, and none lies in another.
+    released: Vec<Release>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Release {
+    prefix: Prefix,
+    until: Ms,
+}
+
+/// What a review needs to know of the carpet.
+pub struct Review<'a> {
+    pub now: Ms,
+    pub carpet: Prefix,
+    pub routers: &'a Routers,
+    /// Only its routers have a say.
+    pub group: &'a Group,
+    /// That of one of its hosts.
+    pub floor: Size,
+    /// An upper bound on a prefix's usual traffic of the carpet's kind.
+    pub calm_pps: &'a dyn Fn(Prefix) -> f32,
+}
+
+/// Some hits, and what they stand for without the loudest routers.
+#[derive(Default)]
+struct Reviewed {
+    hits: Vec<Hit>,
+    samples: f32,
+    packets: f32,
+    bits: f32,
+    seconds: f32,
+}
+
+/// One router's held samples.
+struct RouterTotal {
+    samples: usize,
+    packets: f32,
+    bits: f32,
+    first_at: Ms,
+    last_at: Ms,
+    /// How many of them have been looked at, and how many of those were taken.
+    passed: usize,
+    taken: usize,
+}
+
+impl OpenCarpet {
+    pub fn new(now: Ms) -> Self {
+        Self {
+            held: Vec::new(),
+            reviewed_at: now,
+            surge: SURGE_SAMPLES,
+            earlier: Reviewed::default(),
+            released: Vec::new(),
+        }
+    }
+
+    #[inline]
+    pub fn has_released(&self, now: Ms, address: u128) -> bool {
+        let after = self.released.partition_point(|release| release.prefix.first() <= address);
+        self.released[..after]
+            .last()
+            .is_some_and(|release| release.prefix.has(address) && now < release.until)
+    }
+
+    /// Returns whether this sample calls for an early review.
+    #[inline]
+    pub fn hold(&mut self, observation: &Observation) -> bool {
+        self.held.push(*observation);
+        self.held.len() == self.surge
+    }
+
+    /// Releases what stands apart, and gives up all the held samples.
+    pub fn review(&mut self, review: &Review) -> Vec<Observation> {
+        let period_ms = (review.now - std::mem::replace(&mut self.reviewed_at, review.now)).max(BURST_MS);
+        self.surge = SURGE_SAMPLES + (2.0 * self.held.len() as f32 / seconds(period_ms)) as usize;
+        let entries = self.held.iter().map(|observation| &observation.entry);
+        let entries = entries.filter(|entry| review.group.counts(&review.routers[entry.router]));
+        let mut latest = Reviewed::of(entries, period_ms, review.group.liars(review.routers));
+        let mut apart = latest.apart(review);
+        if latest.samples >= THIN_SAMPLES || !apart.is_empty() {
+            self.earlier = Reviewed::default();
+        } else {
+            self.earlier.append(latest);
+        }
+        if self.earlier.seconds >= seconds(LONGEST_WINDOW_MS) || self.earlier.samples >= THIN_SAMPLES {
+            apart.extend(std::mem::take(&mut self.earlier).apart(review));
+        }
+        self.release(review.now, apart);
+        let next = Vec::with_capacity(self.held.len());
+        std::mem::replace(&mut self.held, next)
+    }
+
+    /// A release lasts as long as the rule can need to name a flood.
+    fn release(&mut self, now: Ms, prefixes: Vec<Prefix>) {
+        self.released.retain(|release| now < release.until);
+        self.released
+            .extend(prefixes.into_iter().map(|prefix| Release { prefix, until: now + LONGEST_WINDOW_MS }));
+        self.released.sort_by_key(|release| release.prefix);
+        self.released.dedup_by(|inner, outer| outer.prefix.contains(inner.prefix));
+    }
+
+    pub fn check_invariants(&self, carpet: Prefix) {
+        let prefixes = self.released.iter().map(|release| release.prefix);
+        assert!(prefixes.clone().all(|it| carpet.contains(it) && it != carpet), "only a part is released");
+        assert!(prefixes.is_sorted_by(|one, next| one.last() < next.first()), "releases lie apart");
+    }
+}
+
+impl Reviewed {
+    /// Every so-manieth sample of each router is taken. The honest routers set that stride, so a liar crowds out nothing.
+    fn of<'e>(entries: impl Iterator<Item = &'e Entry> + Clone, period_ms: Ms, liars: usize) -> Self {
+        let mut totals = FxHashMap::<RouterIndex, RouterTotal>::default();
+        for entry in entries.clone() {
+            let total = totals.entry(entry.router).or_insert_with(|| RouterTotal::at(entry.at));
+            total.samples += 1;
+            total.packets += entry.weight;
+            total.bits += entry.bits();
+            (total.first_at, total.last_at) = (total.first_at.min(entry.at), total.last_at.max(entry.at));
+        }
+        let samples = trimmed(totals.values().map(|total| total.samples as f32), liars) as usize;
+        let is_taken = |entry: &&Entry| {
+            totals.get_mut(&entry.router).is_some_and(|total| total.take_next(entry.router, samples))
+        };
+        let hits = entries.filter(is_taken).map(super::hit).collect();
+        // A cache's export covers more time than has passed since the last review.
+        let seconds_of = |total: &RouterTotal| seconds(period_ms.max(total.last_at - total.first_at));
+        let sum = |figure: &dyn Fn(&RouterTotal) -> f32| trimmed(totals.values().map(figure), liars);
+        let (packets, pps) = (sum(&|total| total.packets), sum(&|total| total.packets / seconds_of(total)));
+        let seconds = if pps > 0.0 { packets / pps } else { seconds(period_ms) };
+        Self {
+            hits,
+            samples: sum(&|total| total.taken as f32),
+            packets,
+            bits: sum(&|total| total.bits),
+            seconds,
+        }
+    }
+
+    fn append(&mut self, mut later: Self) {
+        self.hits.append(&mut later.hits);
+        self.samples += later.samples;
+        self.packets += later.packets;
+        self.bits += later.bits;
+        self.seconds += later.seconds;
+    }
+
+    fn apart(&mut self, review: &Review) -> Vec<Prefix> {
+        if self.samples == 0.0 {
+            return Vec::new();
+        }
+        self.hits.sort_unstable();
+        let floor_s = f32::max(self.packets / review.floor.pps, self.bits / review.floor.bps);
+        let scope = Scope {
+            block: review.carpet,
+            liars: review.group.liars(review.routers),
+            floors_per_sample: floor_s / self.seconds / self.samples,
+            age: Age::Settled,
+            calm: &|prefix| (review.calm_pps)(prefix) * self.seconds * self.samples / self.packets,
+            open: &[review.carpet],
+            taken_victims: 0.0,
+        };
+        names::open::apart_from(&scope, &self.hits)
+    }
+}
+
+impl RouterTotal {
+    fn at(time: Ms) -> Self {
+        Self { samples: 0, packets: 0.0, bits: 0.0, first_at: time, last_at: time, passed: 0, taken: 0 }
+    }
+
+    /// Routers begin their strides at different places, or each would give its first sample however few it has.
+    fn take_next(&mut self, router: RouterIndex, honest_samples: usize) -> bool {
+        let stride = honest_samples.max(self.samples).div_ceil(REVIEWED_SAMPLES);
+        let is_taken = (self.passed + usize::from(router)).is_multiple_of(stride);
+        self.passed += 1;
+        self.taken += usize::from(is_taken);
+        is_taken
+    }
+}

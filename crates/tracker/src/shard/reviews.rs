@@ -1,0 +1,50 @@
+//! Hands an open carpet's samples on, once they have been [reviewed](crate::carpets::open).
+
+use floodwatch_rule::tiers;
+use rustc_hash::FxHashMap;
+
+use super::{Context, Shard};
+use crate::carpets::open::{OpenCarpet, Review};
+use crate::flood::FloodId;
+use crate::intake::Entry;
+use crate::key::Claim;
+use crate::prefix::Prefix;
+use crate::time::Ms;
+
+pub type Carpets = FxHashMap<FloodId, OpenCarpet>;
+
+/// Whether the claim is a carpet's, which leaves this sample to the keys for now.
+#[inline]
+pub fn is_released(carpets: &Carpets, now: Ms, claim: &Claim, entry: &Entry) -> bool {
+    let carpet = claim.flood().and_then(|id| carpets.get(&id));
+    carpet.is_some_and(|carpet| carpet.has_released(now, entry.destination))
+}
+
+impl Shard {
+    pub(super) fn review_next(&mut self, context: Context) -> Option<usize> {
+        self.surging.pop().map(|id| self.review(context, id))
+    }
+
+    /// Returns how many samples there were. A flood on a host has none.
+    pub(super) fn review(&mut self, context: Context, id: FloodId) -> usize {
+        let Context { now, routers, listings, .. } = context;
+        let Some(carpet) = self.carpets.get_mut(&id) else { return 0 };
+        let flood = &mut self.floods[id];
+        let (victim, group) = (flood.victim(), flood.surest_group(routers));
+        let limits = listings.terms(victim).map(|terms| terms.limits).unwrap_or_default();
+        let floor = tiers::floor(Prefix::host(victim.first()).into(), &limits);
+        let calm_pps = flood.facts.baseline.trimmed_pps(group.liars(routers));
+        let mut held =
+            carpet.review(&Review { now, carpet: victim, routers, group, floor, calm_pps: &|_| calm_pps });
+        let work = held.len();
+        held.retain(|observation| {
+            let is_released = carpet.has_released(now, observation.entry.destination);
+            if !is_released {
+                flood.count(&observation.entry, routers);
+            }
+            is_released
+        });
+        self.count(context, &held);
+        work
+    }
+}
