@@ -5,10 +5,13 @@
 //! sweep pairs EVERY_MS
 //! sweep random FIRST_SEED COUNT MOST_FAULTS
 //! sweep mistakes EVERY_MS
+//! sweep interleavings RECOVERIES RESTARTS POLLS MOST_EVENTS
 //! ```
 
 #[path = "../tests/runs/histories/mod.rs"]
 mod histories;
+#[path = "../tests/runs/interleavings.rs"]
+mod interleavings;
 #[path = "../tests/runs/parts.rs"]
 mod parts;
 
@@ -19,6 +22,7 @@ use std::sync::Mutex;
 use rayon::prelude::*;
 
 use crate::histories::{MISTAKES, Script, check, pairs_of_faults, single_faults};
+use crate::interleavings::{Bounds, explore};
 
 #[derive(Default)]
 struct Broken {
@@ -59,6 +63,11 @@ fn main() -> ExitCode {
             println!("{mistake:?}");
             !sweep(single_faults(every_ms).map(|script| Script { mistake: Some(mistake), ..script }))
         }),
+        (Some("interleavings"), &[recoveries, restarts, polls, most_events]) => {
+            let states = explore(Bounds { recoveries, restarts, polls }, most_events);
+            println!("{states:?}");
+            states.is_ok()
+        }
         _ => {
             eprintln!("see the head of examples/sweep.rs for its arguments");
             false

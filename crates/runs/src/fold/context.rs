@@ -8,8 +8,8 @@ use floodwatch_record::{RegionState, State};
 
 use crate::Roster;
 
-/// The room for one fold, as it is stored. It holds 2,500 new victims that have six witnesses each.
-pub const VERDICT_BYTES: usize = 640 << 10;
+/// The room for one fold, as it is stored. It holds 2,500 new victims that twins see through four routers each.
+pub const VERDICT_BYTES: usize = 768 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Context<'a> {

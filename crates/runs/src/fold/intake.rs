@@ -1,7 +1,7 @@
 //! Chooses the batches that fit one fold, corrects their dates, and moves their senders' marks.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use floodwatch_model::run::{Incarnation, Lane, Marks, RunState, SenderClock, Watched};
 use floodwatch_model::time::{LEASE, UnixMs};
@@ -12,10 +12,12 @@ use super::senders::Senders;
 use crate::inbox::Arrival;
 use crate::{IDLE_HEARTBEAT, Inbox, Priority};
 
-/// The most that a held run and its victim's edit take beyond the run itself.
-pub(super) const ROW_BYTES: usize = 64;
-/// About what a begin takes beside its entrances. If it is more, the last victims wait for the next verdict.
-const BEGIN_BYTES: usize = 40;
+/// What holding a victim takes beside its runs.
+pub(super) const VICTIM_BYTES: usize = 48;
+/// About what a new victim's begin and edit take beside its entrances, and what holding adds to an ordinary run. If it
+/// is more, the last victims' begins wait for the next verdict.
+const BEGIN_BYTES: usize = 72;
+const USUAL_RUN_BYTES: usize = 10;
 /// The lane of changes has this part of the room whatever else waits, so that a campaign starves no heartbeat or end.
 const CHANGES_PART: usize = 4;
 
@@ -24,14 +26,13 @@ pub(super) fn choose<'a>(context: &Context<'a>, inbox: &'a Inbox, room_bytes: us
     let queues =
         |lane| -> Vec<Vec<&Arrival>> { foldable(context, inbox, lane).map(Vec::from_iter).collect() };
     let (new, changes) = (queues(Lane::New), queues(Lane::Changes));
-    let changes_bytes: usize = changes.iter().flatten().map(|arrival| cost_bytes(arrival)).sum();
+    let changes = in_turn(context, changes);
+    let (_, changes_bytes) = fitting(&changes, room_bytes / CHANGES_PART);
     let overtaking =
         inbox.overtaking(context.folds()).filter(|arrival| true_send_time(context.time, arrival).is_some());
-    let mut chosen =
-        fitting(largest_first(new, overtaking), room_bytes - changes_bytes.min(room_bytes / CHANGES_PART));
-    let left_bytes = room_bytes.saturating_sub(chosen.iter().map(|arrival| cost_bytes(arrival)).sum());
-    chosen.extend(fitting(in_turn(context, changes), left_bytes));
-    chosen
+    let new = largest_first(new, overtaking);
+    let (new, new_bytes) = fitting(&new, room_bytes.saturating_sub(changes_bytes));
+    [new, fitting(&changes, room_bytes.saturating_sub(new_bytes)).0].concat()
 }
 
 /// For each sender, the batches that could be folded now.
@@ -46,20 +47,20 @@ pub(super) fn foldable<'a>(
         .map(move |queue| queue.take_while(move |arrival| true_send_time(time, arrival).is_some()))
 }
 
-fn cost_bytes(arrival: &Arrival) -> usize {
-    let runs = arrival.batch.runs.iter();
-    arrival.bytes + runs.map(|run| ROW_BYTES + BEGIN_BYTES + 2 * run.witnesses.len()).sum::<usize>()
-}
-
-/// The first batch, and as many more as fit.
-fn fitting(mut batches: Vec<&Arrival>, room_bytes: usize) -> Vec<&Arrival> {
-    let mut bytes = 0;
-    let fits = |arrival: &&&Arrival| {
-        bytes += cost_bytes(arrival);
-        bytes <= room_bytes
-    };
-    batches.truncate(batches.iter().take_while(fits).count().max(1));
-    batches
+/// The first batch and as many more as fit, and about how many bytes their fold takes.
+fn fitting<'a, 'b>(batches: &'b [&'a Arrival], room_bytes: usize) -> (&'b [&'a Arrival], usize) {
+    let (mut victims, mut total_bytes) = (HashSet::new(), 0);
+    for (place, arrival) in batches.iter().enumerate() {
+        let runs = &arrival.batch.runs;
+        let firsts = runs.iter().filter(|run| victims.insert(run.victim));
+        let begins_bytes: usize = firsts.map(|run| BEGIN_BYTES + 2 * run.witnesses.len()).sum();
+        let bytes = arrival.bytes + USUAL_RUN_BYTES * runs.len() + begins_bytes;
+        if place > 0 && total_bytes + bytes > room_bytes {
+            return (&batches[..place], total_bytes);
+        }
+        total_bytes += bytes;
+    }
+    (batches, total_bytes)
 }
 
 /// Each sender's batches keep their order, so a batch is no more urgent than any before it, unless it overtakes.

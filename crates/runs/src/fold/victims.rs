@@ -11,7 +11,7 @@ use ipnet::IpNet;
 
 use super::admission::{Groups, admits};
 use super::context::Context;
-use super::intake::ROW_BYTES;
+use super::intake::VICTIM_BYTES;
 use super::leg::{merge, sure_last_sight};
 use super::nesting::{Recorded, is_alias};
 use super::review::{Ending, Event, Outcome, Review};
@@ -35,7 +35,7 @@ pub(super) struct Victims<'a> {
 }
 
 fn holding_bytes(news: &[HeldRun]) -> usize {
-    news.iter().map(|held| encoded_len(&held.run) + ROW_BYTES).sum()
+    if news.is_empty() { 0 } else { VICTIM_BYTES + encoded_len(&news) }
 }
 
 impl<'a> Victims<'a> {

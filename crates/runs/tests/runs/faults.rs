@@ -3,6 +3,7 @@
 use rayon::prelude::*;
 
 use crate::histories::{MISTAKES, Script, check, pairs_of_faults, single_faults};
+use crate::interleavings::{Bounds, explore};
 
 fn assert_all_hold(scripts: impl ParallelIterator<Item = Script>) {
     if let Some(broken) = scripts.find_map_first(|script| check(&script).err()) {
@@ -30,5 +31,12 @@ fn each_tempting_mistake_breaks_a_promise() {
     for mistake in MISTAKES {
         let is_caught = |script| check(&Script { mistake: Some(mistake), ..script }).is_err();
         assert!(single_faults(2100).any(is_caught), "{mistake:?}");
+    }
+}
+
+#[test]
+fn no_short_order_of_events_breaks_a_promise() {
+    for (recoveries, restarts, events) in [(0, 0, 9), (1, 0, 7), (0, 1, 7)] {
+        explore(Bounds { recoveries, restarts, polls: 0 }, events).unwrap();
     }
 }

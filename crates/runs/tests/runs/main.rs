@@ -1,5 +1,6 @@
 mod bench;
 mod faults;
 mod histories;
+mod interleavings;
 mod parts;
 mod rules;

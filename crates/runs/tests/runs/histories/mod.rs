@@ -7,6 +7,7 @@ mod world;
 
 use rayon::prelude::*;
 
+pub use self::owner::Tracker;
 pub use self::promises::check;
 pub use self::script::{Mistake, Script};
 use self::script::{faults, traffics};

@@ -12,17 +12,20 @@ use crate::parts::{run, size};
 
 pub type Target = (Victim, Vector);
 
+#[derive(Clone)]
 struct Track {
     subject: Subject,
     /// Since when it has heard calm without a break.
     calm_from: Option<UnixMs>,
 }
 
+#[derive(Clone)]
 enum Subject {
     Own(Run),
     Adopted(Handover),
 }
 
+#[derive(Clone)]
 pub struct Tracker {
     pub me: Incarnation,
     pub outbox: Outbox,
