@@ -4,6 +4,7 @@ use std::iter::Sum;
 use std::ops::Add;
 
 use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
 
 use crate::attack::Rate;
 use crate::time::UnixMs;
@@ -59,7 +60,7 @@ impl Sum for Size {
 pub struct Curve {
     peak: Size,
     /// Oldest first.
-    steps: Vec<Step>,
+    steps: SmallVec<[Step; 2]>,
 }
 
 /// The outline follows the sure packets, so that no liar can make it change.
@@ -72,7 +73,7 @@ struct Step {
 impl Curve {
     /// A flood that has had one size since it began.
     pub fn flat(size: Size) -> Self {
-        Self { peak: size, steps: vec![Step { from: UnixMs(0), sure_pps: size.sure.pps }] }
+        Self { peak: size, steps: smallvec![Step { from: UnixMs(0), sure_pps: size.sure.pps }] }
     }
 
     /// Takes the size that was measured in a bin of time which began at `from`. Call it for each bin, in order.
