@@ -13,6 +13,9 @@ use crate::orders::Given;
 use crate::record::Record;
 use crate::version::ConfigVersion;
 
+/// The first byte of an [`Entry::Folded`].
+const FOLDED: u8 = 9;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
     Verdict(Record),
@@ -62,6 +65,22 @@ impl Entry {
         match self {
             Self::Verdict(record) => Some(record),
             Self::Folded(fold) => fold.verdict,
+            _ => None,
+        }
+    }
+
+    /// Reads no more of an entry than its verdict. The rest of a fold is five times as long.
+    pub fn verdict_in(bytes: &[u8]) -> Option<Record> {
+        match bytes.split_first()? {
+            (&FOLDED, fold) => Fold::verdict_in(fold),
+            _ => Self::decode(bytes).ok()?.into_verdict(),
+        }
+    }
+
+    pub fn verdict_mut(&mut self) -> Option<&mut Record> {
+        match self {
+            Self::Verdict(record) => Some(record),
+            Self::Folded(fold) => fold.verdict.as_mut(),
             _ => None,
         }
     }

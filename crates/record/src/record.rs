@@ -232,6 +232,7 @@ impl Begin {
 
     /// As readers are sent it, but without a size now.
     pub fn to_attack(&self, id: AttackId, profile: Profile, ended_ms: Option<UnixMs>) -> Attack {
+        let reported_peak = profile.peaks().reported;
         let Profile { vectors, source_ports, routers, entrances, peak, .. } = profile;
         Attack {
             region: id.region.clone(),
@@ -250,8 +251,8 @@ impl Begin {
             peak_bps: peak.bps,
             reported_pps: 0,
             reported_bps: 0,
-            peak_reported_pps: peak.pps,
-            peak_reported_bps: peak.bps,
+            peak_reported_pps: reported_peak.pps,
+            peak_reported_bps: reported_peak.bps,
             routers,
             entrances,
             entrance_rates: Vec::new(),
@@ -321,7 +322,8 @@ fn add_sorted<T: Copy + Ord>(to: &mut Vec<T>, items: &[T], most: usize) {
 /// An attack from the verdicts that began and ended it. None if `began` did not begin it.
 pub fn attack(id: &AttackId, began: &Record, ended: Option<&Record>) -> Option<Attack> {
     let key = Key::of(id);
-    let (_, begin) = began.keyed_begins().find(|(own, _)| *own == key && began.region == id.region)?;
+    let begin = began.began.get((key.place as usize).checked_sub(1)?);
+    let begin = begin.filter(|_| began.seq == key.seq && began.region == id.region)?;
     let end = ended.and_then(|record| record.ended.iter().find(|end| end.last.key == key));
     let profile = end.map_or(&begin.profile, |end| &end.last.profile);
     Some(begin.to_attack(id.clone(), profile.clone(), end.map(|end| end.ended)))

@@ -77,7 +77,7 @@ pub struct RegionState {
     /// Each target, under its oldest open attack.
     targets: BTreeMap<Key, IpNet>,
     open_index: OpenIndex,
-    folds: FoldState,
+    pub(crate) folds: FoldState,
 }
 
 impl From<Core> for RegionState {

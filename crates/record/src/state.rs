@@ -147,6 +147,11 @@ impl State {
         self.regions.iter()
     }
 
+    /// After slots were lost, the held runs and the open attacks may disagree. The next folds then look at every victim.
+    pub fn on_slots_lost(&mut self) {
+        self.regions.values_mut().for_each(|region| region.folds.make_all_due());
+    }
+
     pub fn checkpoint(&self) -> Vec<u8> {
         let regions = self.regions.iter().map(|(name, region)| Part::Region(name.clone(), &region.core));
         let orders = (!self.orders.is_empty()).then(|| Part::Orders(self.orders.clone()));

@@ -1,10 +1,10 @@
 //! Backups: JSON lines. A header, the history, and a checksum of all that.
 //!
-//! Format 1 has each region's verdicts in order. Formats 2 and 3 have each slot as it is stored, followed by its
+//! Format 1 has each region's verdicts in order. The later formats have each slot as it is stored, followed by its
 //! verdicts as readers get them, so that `jq` reads either.
 //!
-//! Format 4 is written only for a history with holes. Its header lists them, and the last checkpoint follows the header,
-//! since the slots alone no longer give the state.
+//! If a history has holes, the header lists them, and the last checkpoint follows the header, since the slots alone no
+//! longer give the state. Format 4 is format 3 with holes. Format 5 may have them, and has new kinds of entry.
 //!
 //! A stopped server's backup ends with the slot that it voted for, if any. That may have been shown, or never chosen,
 //! so it is marked, has no lines of verdicts, and counts only for a recovery.
@@ -139,9 +139,8 @@ impl Store {
         let (cluster, ledger) = (self.0.cluster.clone(), Some(ledger.to_string()));
         let own = || self.checkpoint().map(|own| (own.link, own.state.into()));
         let checkpoint = holes.first().and_then(|_| checkpoint.max(own()));
-        let floodwatch_backup = if holes.is_empty() { FORMAT } else { FORMAT_WITH_HOLES };
         let header = Header {
-            floodwatch_backup,
+            floodwatch_backup: FORMAT,
             cluster,
             ledger,
             holes,
@@ -210,7 +209,7 @@ impl Backup {
         reader.rewind()?;
         let mut last = read_line(&mut reader)?;
         let header: serde_json::Value = parse(&last, "its first line is not a backup's header")?;
-        if header["floodwatch_backup"].as_u64().is_some_and(|format| format > FORMAT_WITH_HOLES.into()) {
+        if header["floodwatch_backup"].as_u64().is_some_and(|format| format > FORMAT.into()) {
             return Err(StoreError::LaterFormat);
         }
         let header: Header = parse(&last, "its first line is not a backup's header")?;
@@ -226,7 +225,9 @@ impl Backup {
         }
         let ledger = header.ledger.and_then(|ledger| ledger.parse().ok());
         let Header { floodwatch_backup: format, cluster, holes, checkpoint, .. } = header;
-        if ledger.is_some() != (format > 1) || holes.is_empty() == (format == FORMAT_WITH_HOLES) {
+        let do_holes_fit =
+            if holes.is_empty() { format != FORMAT_WITH_HOLES } else { format >= FORMAT_WITH_HOLES };
+        if ledger.is_some() != (format > 1) || !do_holes_fit {
             return Err(bad("its header does not fit its format"));
         }
         Ok(Self { reader, lines: lines - 1, cluster, ledger, holes, given_up: Vec::new(), checkpoint })

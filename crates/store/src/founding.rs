@@ -164,7 +164,7 @@ impl Founding {
     }
 
     pub fn push(&mut self, entry: &Entry) -> Result<()> {
-        if let Entry::Verdict(Record { region, seq, epoch, .. }) = entry {
+        if let Some(Record { region, seq, epoch, .. }) = entry.verdict() {
             let head = self.state.region(region).head();
             if !head.map_or(*seq == 1, |head| *seq == head.seq + 1 && *epoch > head.epoch) {
                 return Err(StoreError::Misfit { region: region.clone(), seq: *seq });
@@ -238,6 +238,9 @@ impl Founding {
     ) -> Result<Stored> {
         for record in mem::take(&mut self.traces).into_verdicts(&self.state) {
             self.add(&Entry::Verdict(record))?;
+        }
+        if !self.skipped.is_empty() {
+            self.state.on_slots_lost();
         }
         self.flush()?;
         self.store.0.archive.sync()?;

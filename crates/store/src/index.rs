@@ -83,9 +83,7 @@ impl Mark {
 
 /// The verdicts in a slot, each with its place.
 pub fn records(slot: &Slot) -> impl Iterator<Item = (u64, Record)> {
-    (0..)
-        .zip(slot.entries())
-        .filter_map(|(place, entry)| Some((place, Entry::decode(entry).ok()?.into_verdict()?)))
+    (0..).zip(slot.entries()).filter_map(|(place, entry)| Some((place, Entry::verdict_in(entry)?)))
 }
 
 impl Index {

@@ -47,5 +47,5 @@ pub use search::{Found, Search};
 pub use store::Store;
 pub use upkeep::Upkeep;
 
-/// Of the files and the backups that this release writes.
-const FORMAT: u32 = 3;
+/// Of the files and the backups that this release writes. Only backups have had format 4.
+const FORMAT: u32 = 5;

@@ -1,5 +1,8 @@
 //! What readers ask of the history.
 
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
 use floodwatch_ledger::{PAGE_BYTES, Slot};
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::names::RegionName;
@@ -108,16 +111,22 @@ impl Store {
     }
 }
 
+/// How many begins and ends a reader keeps decoded. A verdict may have thousands, and is needed for each of them.
+const MOST_DECODED: usize = 1 << 17;
+
 /// Follows rows to their records. Neighbours often share a slot.
 pub(crate) struct Reader<'a> {
     store: &'a Store,
     last: Option<Slot>,
+    /// By slot and place.
+    decoded: BTreeMap<(u64, u64), Rc<Record>>,
+    decoded_attacks: usize,
     bytes: usize,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(store: &'a Store) -> Self {
-        Self { store, last: None, bytes: 0 }
+        Self { store, last: None, decoded: BTreeMap::new(), decoded_attacks: 0, bytes: 0 }
     }
 
     /// The attack with that number in the index.
@@ -129,15 +138,25 @@ impl<'a> Reader<'a> {
         self.attack(&id, &began, number)?.ok_or_else(|| index.on_damage())
     }
 
-    fn record(&mut self, number: u64, place: u64) -> Result<Record> {
+    fn record(&mut self, number: u64, place: u64) -> Result<Rc<Record>> {
+        if let Some(record) = self.decoded.get(&(number, place)) {
+            return Ok(record.clone());
+        }
         let slot = self.last.take().filter(|last| last.number() == number);
         let slot = self.last.insert(slot.map_or_else(|| self.store.slot(number), Ok)?);
         let entry = slot.entries().get(place as usize).inspect(|entry| self.bytes += entry.len());
-        let record = entry.and_then(|entry| Entry::decode(entry).ok()?.into_verdict());
-        record.ok_or_else(|| self.store.0.index.on_damage())
+        let record = Rc::new(
+            entry.and_then(|entry| Entry::verdict_in(entry)).ok_or_else(|| self.store.0.index.on_damage())?,
+        );
+        if self.decoded_attacks > MOST_DECODED {
+            (self.decoded, self.decoded_attacks) = Default::default();
+        }
+        self.decoded_attacks += 1 + record.began.len() + record.changed.len() + record.ended.len();
+        self.decoded.insert((number, place), record.clone());
+        Ok(record)
     }
 
-    fn verdict(&mut self, row: Row<3>, region: &RegionName, seq: u64) -> Result<Record> {
+    fn verdict(&mut self, row: Row<3>, region: &RegionName, seq: u64) -> Result<Rc<Record>> {
         let record = row.whole().map(|[slot, place, _]| self.record(slot, place)).transpose()?;
         let record = record.filter(|record| record.region == *region && record.seq == seq);
         record.ok_or_else(|| self.store.0.index.on_damage())
@@ -149,6 +168,6 @@ impl<'a> Reader<'a> {
             Row::Blank => None,
             Row::Damaged => return Err(self.store.0.index.on_damage()),
         };
-        Ok(floodwatch_record::attack(id, began, ended.as_ref().filter(|ended| ended.region == id.region)))
+        Ok(floodwatch_record::attack(id, began, ended.as_deref().filter(|ended| ended.region == id.region)))
     }
 }

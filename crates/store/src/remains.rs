@@ -73,16 +73,12 @@ impl Traces {
             let latest = self.latest.entry(region.clone()).or_insert((seq, epoch));
             *latest = (seq, epoch).max(*latest);
         };
-        match entry {
-            Entry::Verdict(record) => {
-                record.ended.extend(lost_ends(state.region(&record.region), record));
-                note(&record.region, record.seq, record.epoch);
-            }
-            Entry::Order(given) => {
-                let named = given.attack.iter().map(|id| (&id.region, &id.seq)).chain(&given.up_to);
-                named.for_each(|(region, seq)| note(region, *seq, given.at.epoch()));
-            }
-            _ => {}
+        if let Some(record) = entry.verdict_mut() {
+            record.ended.extend(lost_ends(state.region(&record.region), record));
+            note(&record.region, record.seq, record.epoch);
+        } else if let Entry::Order(given) = entry {
+            let named = given.attack.iter().map(|id| (&id.region, &id.seq)).chain(&given.up_to);
+            named.for_each(|(region, seq)| note(region, *seq, given.at.epoch()));
         }
     }
 

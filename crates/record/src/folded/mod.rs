@@ -48,6 +48,29 @@ pub struct Fold {
     pub revoked: Vec<(VantageId, u64)>,
 }
 
+impl Fold {
+    /// One that only moves the region's position on.
+    pub fn empty(region: RegionName, position: Position) -> Self {
+        Self {
+            region,
+            verdict: None,
+            position,
+            set_back_ms: 0,
+            senders: Vec::new(),
+            victims: Vec::new(),
+            ended: Vec::new(),
+            forgotten: 0,
+            watched: Vec::new(),
+            revoked: Vec::new(),
+        }
+    }
+
+    pub(crate) fn verdict_in(bytes: &[u8]) -> Option<Record> {
+        let (_, rest) = postcard::take_from_bytes::<RegionName>(bytes).ok()?;
+        verdict::deserialize(&mut postcard::Deserializer::from_bytes(rest)).ok()?
+    }
+}
+
 /// Where a fold stands in its region's history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {

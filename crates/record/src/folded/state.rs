@@ -144,11 +144,22 @@ impl FoldState {
             {
                 held.told_at = held.told_at.max(old.current_at);
             }
-            if let Some(planned) = state.progress.review_at.replace(self.position.uptime) {
-                self.index.reviews.remove(&(planned, victim));
-            }
-            self.index.reviews.insert((self.position.uptime, victim));
+            self.make_due(victim);
         }
+    }
+
+    pub(crate) fn make_all_due(&mut self) {
+        for victim in Vec::from_iter(self.victims.keys().copied()) {
+            self.make_due(victim);
+        }
+    }
+
+    fn make_due(&mut self, victim: Victim) {
+        let state = Arc::make_mut(self.victims.get_mut(&victim).expect("only a held victim is reviewed"));
+        if let Some(planned) = state.progress.review_at.replace(self.position.uptime) {
+            self.index.reviews.remove(&(planned, victim));
+        }
+        self.index.reviews.insert((self.position.uptime, victim));
     }
 
     fn edit(&mut self, victim: Victim, edit: &VictimEdit) {

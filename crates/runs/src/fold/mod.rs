@@ -127,18 +127,7 @@ fn position(context: &Context, at: UnixMs) -> Position {
 }
 
 fn empty(context: &Context, at: UnixMs) -> Fold {
-    Fold {
-        region: context.region.clone(),
-        verdict: None,
-        position: position(context, at),
-        set_back_ms: 0,
-        senders: Vec::new(),
-        victims: Vec::new(),
-        ended: Vec::new(),
-        forgotten: 0,
-        watched: Vec::new(),
-        revoked: Vec::new(),
-    }
+    Fold::empty(context.region.clone(), position(context, at))
 }
 
 fn is_set_back(context: &Context) -> bool {

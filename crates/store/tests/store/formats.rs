@@ -117,7 +117,7 @@ fn a_later_format_and_another_clusters_folder_are_refused_untouched() {
         fs::write(dir.path().join("ledger.redb"), bytes).unwrap();
         assert!(matches!(refusal(dir.path()), StoreError::LaterFormat));
     }
-    fs::copy(fixture("format-4"), new.path().join("log/format")).unwrap();
+    fs::copy(fixture("format-6"), new.path().join("log/format")).unwrap();
     assert!(matches!(refusal(new.path()), StoreError::LaterFormat));
 }
 
@@ -138,13 +138,13 @@ fn format_2_still_opens() {
 }
 
 #[test]
-fn a_folder_of_format_2_is_labelled_3_at_its_first_write() {
+fn a_folder_of_format_2_is_labelled_5_at_its_first_write() {
     let dir = copy_of(&fixture("data-v2"));
     let format = || fs::read(dir.path().join("log/format")).unwrap()[16];
     drop(Store::open(Folder::read_only(dir.path()).unwrap(), &cluster()).unwrap());
     assert_eq!(format(), 2);
     drop(open(dir.path()));
-    assert_eq!(format(), 3);
+    assert_eq!(format(), 5);
 }
 
 /// An IPv6 address can spell an empty frame. It is laid bare when the head of its record is overwritten.
@@ -174,6 +174,19 @@ fn format_3_still_opens() {
     let (store, _) = open(dir.path());
     Backup::open(&fixture("backup-v3.jsonl")).unwrap().found(&store).unwrap().finish([me()]).unwrap();
     assert_eq!(history(&store, "r1").unwrap(), expected("r1", 9));
+}
+
+/// A server of that release was killed with two attacks open, and two floods kept. Its API had given these verdicts.
+#[test]
+fn the_verdicts_of_0_5_are_served_byte_for_byte() {
+    let dir = copy_of(&fixture("data-0.5.0"));
+    let (store, _) =
+        Store::open(Folder::writable(dir.path()).unwrap(), &"floodwatch".parse().unwrap()).unwrap();
+    keep_up(&store).unwrap();
+    let verdicts = serde_json::to_string(&history(&store, "east").unwrap()).unwrap();
+    let served = fs::read_to_string(fixture("verdicts-0.5.0.json")).unwrap();
+    assert_eq!(format!(r#"{{"verdicts":{verdicts}}}"#), served);
+    assert!(!store.kept().is_empty() && store.damage().found() == 0);
 }
 
 /// It lacks the slot of each region's verdict 3.

@@ -14,7 +14,7 @@ use crate::backups::backup_of;
 use crate::server::{Server, copy_of, expected, keep_up, me, open, record, region};
 
 /// Stops it with nothing left in the journal but an empty slot.
-fn stop(mut server: Server) {
+pub fn stop(mut server: Server) {
     for _ in 0..2 {
         keep_up(&server.store).unwrap();
         server.commit_these([]);
@@ -22,7 +22,7 @@ fn stop(mut server: Server) {
 }
 
 /// Damages that slot in a stopped server's folder.
-fn lose(dir: &Path, number: u64) -> Gap {
+pub fn lose(dir: &Path, number: u64) -> Gap {
     let slot = slot(&open(dir).0, number);
     let mut bytes = fs::read(dir.join("log/slots")).unwrap();
     while let Some(at) = bytes.windows(slot.bytes().len()).position(|it| it == slot.bytes()) {
@@ -36,7 +36,7 @@ fn slot(store: &Store, number: u64) -> Slot {
     store.load(number..=number).remove(0)
 }
 
-fn recover(dir: &Path) -> Server {
+pub fn recover(dir: &Path) -> Server {
     let (store, stored) = open(dir);
     Founding::on_what_is_left(&store, &stored).unwrap().finish([me()]).unwrap();
     drop(store);

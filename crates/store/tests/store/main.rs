@@ -1,6 +1,7 @@
 mod backups;
 mod crashes;
 mod damage;
+mod folds;
 mod formats;
 mod history;
 mod holes;
