@@ -120,6 +120,11 @@ impl Curve {
         }
     }
 
+    /// The size now, roughly.
+    pub fn latest(&self) -> Size {
+        self.at(UnixMs(u64::MAX))
+    }
+
     /// The times at which the size changed, oldest first.
     pub fn changes(&self) -> impl DoubleEndedIterator<Item = UnixMs> {
         self.steps.iter().skip(1).map(|step| step.from)

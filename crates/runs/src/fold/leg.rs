@@ -61,11 +61,10 @@ pub(crate) fn likely_last_sight(run: &Run, active_at: UnixMs) -> UnixMs {
 /// The time until which the run's flood is known to have lasted.
 pub(super) fn sure_last_sight(held: &HeldRun, senders: &Senders) -> UnixMs {
     let run = &held.run;
-    match run.state {
-        RunState::Active => run.last_seen_at.max(senders.active_at(held) - run.end_delay()),
-        // After a restart its last sight is only likely.
-        RunState::Unheard => run.first_seen_at.max(run.last_seen_at - DATING_ERROR),
-        RunState::Closed { .. } | RunState::Absent { .. } => run.last_seen_at,
+    if run.is_active() {
+        run.last_seen_at.max(senders.active_at(held) - run.end_delay())
+    } else {
+        run.last_seen_at
     }
 }
 
@@ -106,7 +105,9 @@ impl Extent {
                 let presumed = calm.map_or(presumed, |calm| calm.until.min(presumed));
                 unfinished(sure_until, presumed.max(sure_until + JOIN_WITHIN), standing)
             }
-            (None, Some(calm)) => over(calm.from.clamp(sure_until, likely_until.max(sure_until)), calm.until),
+            (None, Some(calm)) => {
+                over(calm.from.clamp(likely_until - DATING_ERROR, likely_until), calm.until)
+            }
             (None, None) if likely_until + SILENCE_HOLDS <= now => {
                 Self { joins_until: likely_until + SILENCE_HOLDS, ..over(likely_until, UnixMs(0)) }
             }

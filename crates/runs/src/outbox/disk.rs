@@ -18,9 +18,10 @@ use crate::fold::likely_last_sight;
 /// The last byte is the format's version.
 const MAGIC: [u8; 4] = *b"FWO\x01";
 const CHECKSUM_BYTES: usize = 8;
-/// A change is written this long after it was made, together with all that have followed it.
+/// A change is written this long after it was made, together with all that have followed it. That a run has gone
+/// on counts as a change.
 const WRITE_AFTER: Duration = Duration::from_millis(200);
-/// How often the file says that its active runs, and the watch over its cells, have gone on.
+/// How often the file of an owner with no run says that the watch over its cells has gone on.
 const DATE_EVERY: Duration = Duration::from_secs(1);
 /// The file is written anew when it has grown by its own first length and this much.
 const SLACK_BYTES: usize = 256 << 10;
@@ -55,6 +56,8 @@ pub(super) struct Disk {
     changed: BTreeSet<RunId>,
     first_changed_at: Option<Mono>,
     written_at: Mono,
+    /// Whether the file holds a run.
+    has_runs: bool,
     /// How much more may be appended. At zero, the next write replaces the file.
     room_bytes: usize,
 }
@@ -107,9 +110,11 @@ impl Outbox {
     }
 
     pub fn is_write_due(&self, now: Mono) -> bool {
-        let has_gone_on = !self.entries.is_empty() || self.untold_watch.iter().next().is_some();
-        self.disk.first_changed_at.is_some_and(|at| now.since(at) >= WRITE_AFTER)
-            || (has_gone_on && now.since(self.disk.written_at) >= DATE_EVERY)
+        let age = now.since(self.disk.written_at);
+        let changed_at =
+            if self.disk.has_runs { Some(self.disk.written_at) } else { self.disk.first_changed_at };
+        changed_at.is_some_and(|at| now.since(at) >= WRITE_AFTER)
+            || (self.untold_watch.iter().next().is_some() && age >= DATE_EVERY)
     }
 
     /// Call it in each tick, unless the last write is still under way.
@@ -123,7 +128,12 @@ impl Outbox {
     /// The file as it should be now. Write it before the process stops.
     pub fn whole_file(&mut self, now: Mono) -> Vec<u8> {
         let bytes = [&MAGIC[..], &self.frame(now, self.runs().collect(), Vec::new())].concat();
-        self.disk = Disk { written_at: now, room_bytes: bytes.len() + SLACK_BYTES, ..Disk::default() };
+        self.disk = Disk {
+            written_at: now,
+            has_runs: !self.entries.is_empty(),
+            room_bytes: bytes.len() + SLACK_BYTES,
+            ..Disk::default()
+        };
         bytes
     }
 
@@ -133,6 +143,7 @@ impl Outbox {
         let bytes = self.frame(now, runs.collect(), removed.collect());
         self.disk = Disk {
             written_at: now,
+            has_runs: !self.entries.is_empty(),
             room_bytes: self.disk.room_bytes.saturating_sub(bytes.len()),
             ..Disk::default()
         };

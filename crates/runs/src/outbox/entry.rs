@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use floodwatch_model::run::{Lane, Owner, Run, RunState, Size, VectorSet};
-use floodwatch_model::time::{Mono, UnixMs};
+use floodwatch_model::time::Mono;
 
 use crate::Priority;
 
@@ -22,8 +22,8 @@ pub(super) struct Entry {
     pub queued: Queued,
     /// How many unacknowledged batches hold a version of it, in each lane.
     in_flight: [u16; 2],
-    /// Since when it has not been active, while the ledger may hold it as active.
-    pub stopped_at: Option<Mono>,
+    /// Since when the ledger may have believed too much of it: that it is active, or as large as it was.
+    pub overstated_since: Option<Mono>,
     /// Its end went by one lane while an older version was in the other, and the older may be folded last.
     is_overtaken: bool,
     minor_changes: u32,
@@ -73,13 +73,7 @@ impl Sent {
             is_cold: run.is_cold(),
             judged_by_config: matches!(run.id.by.owner, Owner::Judge(_)).then_some(run.judged_under.config),
         };
-        Self {
-            at,
-            nature,
-            peak: run.sizes.peak(),
-            latest: run.sizes.at(UnixMs(u64::MAX)),
-            routers: run.routers,
-        }
+        Self { at, nature, peak: run.sizes.peak(), latest: run.sizes.latest(), routers: run.routers }
     }
 
     fn change_to(&self, run: &Run) -> Option<Change> {
@@ -93,7 +87,7 @@ impl Sent {
         {
             Some(Change::Growth)
         } else {
-            let has_moved = new.latest.exceeds(self.latest, 50) || self.latest.exceeds(new.latest, 50);
+            let has_moved = new.latest.exceeds(self.latest, 25) || self.latest.exceeds(new.latest, 25);
             (has_moved || new.peak.exceeds(self.peak, 5) || new.routers > self.routers)
                 .then_some(Change::Minor)
         }
@@ -107,17 +101,24 @@ impl Entry {
             sent: None,
             queued: Queued::No,
             in_flight: [0; 2],
-            stopped_at: None,
+            overstated_since: None,
             is_overtaken: false,
             minor_changes: 0,
         }
     }
 
     pub(super) fn update(&mut self, now: Mono, run: Run) {
-        if self.sent.is_some() && self.run.is_active() && !run.is_active() {
-            self.stopped_at = Some(now);
-        }
         self.run = run;
+        let is_due = !matches!(self.wanted_queue(), Queued::AsChange { due } if due > now);
+        if self.sent.is_some() && (!self.run.is_active() || (self.has_shrunk() && is_due)) {
+            self.overstated_since.get_or_insert(now);
+        } else if self.in_flight == [0; 2] && !self.has_shrunk() {
+            self.overstated_since = None;
+        }
+    }
+
+    fn has_shrunk(&self) -> bool {
+        self.sent.is_some_and(|sent| sent.latest.exceeds(self.run.sizes.latest(), 25))
     }
 
     /// Where it belongs now. No change is sent before the run itself is acknowledged, since it could overtake the
@@ -139,7 +140,7 @@ impl Entry {
     pub(super) fn has_untold_end(&self) -> bool {
         let is_told =
             self.is_in(Lane::New) && self.sent.is_some_and(|sent| sent.nature.state == self.run.state);
-        self.stopped_at.is_some() && !is_told
+        self.overstated_since.is_some() && !self.run.is_active() && !is_told
     }
 
     /// Whether the ledger has its last version, and will get no other.
@@ -162,5 +163,8 @@ impl Entry {
 
     pub(super) fn on_acknowledged(&mut self, lane: Lane) {
         self.in_flight[lane as usize] -= 1;
+        if self.run.is_active() && self.in_flight == [0; 2] && (lane == Lane::Changes || !self.has_shrunk()) {
+            self.overstated_since = None;
+        }
     }
 }

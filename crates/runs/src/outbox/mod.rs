@@ -55,8 +55,8 @@ pub struct Outbox {
 struct Queues {
     new: BTreeSet<(Priority, RunId)>,
     changes: BTreeSet<(Mono, RunId)>,
-    stopped_by_time: BTreeSet<(Mono, RunId)>,
-    stopped_by_victim: BTreeMap<Victim, BTreeSet<RunId>>,
+    overstated_by_time: BTreeSet<(Mono, RunId)>,
+    overstated_by_victim: BTreeMap<Victim, BTreeSet<RunId>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -249,7 +249,7 @@ impl Outbox {
     }
 
     fn current_at(&self, now: Mono) -> Mono {
-        self.queues.stopped_by_time.first().map_or(now, |&(stopped_at, _)| stopped_at)
+        self.queues.overstated_by_time.first().map_or(now, |&(overstated_since, _)| overstated_since)
     }
 
     fn is_heartbeat_due(&self, now: Mono) -> bool {
@@ -265,7 +265,7 @@ impl Outbox {
             Lane::Changes => self.queues.changes.first().filter(|(due, _)| *due <= now).map(|&(_, id)| id),
             Lane::New => {
                 let &(_, new) = self.queues.new.last()?;
-                let stopped = self.queues.stopped_by_victim.get(&self.entries[&new].run.victim);
+                let stopped = self.queues.overstated_by_victim.get(&self.entries[&new].run.victim);
                 let untold = stopped.into_iter().flatten().find(|id| self.entries[id].has_untold_end());
                 Some(untold.copied().unwrap_or(new))
             }
@@ -329,9 +329,9 @@ impl Queues {
             Queued::AsNew(priority) => _ = self.new.insert((priority, id)),
             Queued::AsChange { due } => _ = self.changes.insert((due, id)),
         }
-        if let Some(stopped_at) = entry.stopped_at {
-            self.stopped_by_time.insert((stopped_at, id));
-            self.stopped_by_victim.entry(entry.run.victim).or_default().insert(id);
+        if let Some(overstated_since) = entry.overstated_since {
+            self.overstated_by_time.insert((overstated_since, id));
+            self.overstated_by_victim.entry(entry.run.victim).or_default().insert(id);
         }
     }
 
@@ -342,12 +342,12 @@ impl Queues {
             Queued::AsNew(priority) => _ = self.new.remove(&(priority, id)),
             Queued::AsChange { due } => _ = self.changes.remove(&(due, id)),
         }
-        if let Some(stopped_at) = entry.stopped_at {
-            self.stopped_by_time.remove(&(stopped_at, id));
-            let others = self.stopped_by_victim.entry(entry.run.victim).or_default();
+        if let Some(overstated_since) = entry.overstated_since {
+            self.overstated_by_time.remove(&(overstated_since, id));
+            let others = self.overstated_by_victim.entry(entry.run.victim).or_default();
             others.remove(&id);
             if others.is_empty() {
-                self.stopped_by_victim.remove(&entry.run.victim);
+                self.overstated_by_victim.remove(&entry.run.victim);
             }
         }
     }

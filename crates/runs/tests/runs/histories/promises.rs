@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use floodwatch_record::folded::Victim;
 
-use super::script::{Disk, Flood, Kind, OWNERS, Script, TRAFFIC_MS};
+use super::script::{Disk, Fault, Flood, Kind, OWNERS, Script, TRAFFIC_MS};
 use super::world::{STEP_MS, World};
 use crate::parts::Attack;
 
@@ -99,8 +99,15 @@ impl Script {
                 || self.faults.iter().filter(|fault| matches!(fault.kind, Kind::Down(of, _) if of == owner));
             let starts_ms =
                 crashes().map(|crash| crash.during_ms.end).chain([0]).filter(|&at_ms| is_wrong(at_ms));
+            let written_until_ms = |crash: &Fault| {
+                crash.during_ms.start.saturating_sub(if crash.kind == Kind::Down(owner, Disk::Restored) {
+                    10_000
+                } else {
+                    0
+                })
+            };
             let mut lives_ms =
-                starts_ms.flat_map(|from_ms| crashes().map(move |crash| from_ms..crash.during_ms.start));
+                starts_ms.flat_map(|from_ms| crashes().map(move |crash| from_ms..written_until_ms(crash)));
             let is_told = |life_ms: &Range<u64>| {
                 steps(life_ms.clone())
                     .any(|at_ms| at_ms + 1200 < life_ms.end && self.is_in_touch(owner, &(at_ms..at_ms + 1)))
@@ -115,10 +122,8 @@ impl Script {
             !self.any(during_ms, |kind| matches!(kind, Kind::Down(of, _) if of == owner))
         };
         let loses_disk = |kind| matches!(kind, Kind::Down(of, disk) if of == owner && disk != Disk::Kept);
-        // The file says only that a run was still active, which leaves its last 2 s to a twin that heard calm.
-        let doubt_ms = if self.has(Kind::Dull(owner ^ 1), at_ms) { GAP_MS } else { 0 };
-        let (writing_ms, telling_ms) =
-            (at_ms..at_ms + 1200 + doubt_ms, at_ms.saturating_sub(500)..at_ms + 2500);
+
+        let (writing_ms, telling_ms) = (at_ms..at_ms + 1200, at_ms.saturating_sub(500)..at_ms + 2500);
         (is_up(&writing_ms) && !self.any(&(at_ms..u64::MAX), loses_disk))
             || (is_up(&telling_ms) && self.is_in_touch(owner, &telling_ms))
     }
