@@ -10,6 +10,7 @@ use ipnet::IpNet;
 use crate::time::{Ms, mono};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "each is handed on at once, and none is stored")]
 pub enum Report {
     /// A run has begun or changed. A steady flood gives none.
     Run(Run),
