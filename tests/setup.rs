@@ -82,7 +82,7 @@ fn check_names_the_key_and_the_fix() {
         ("cluster.toml", "tolerated_liars", "tolerated_lies", "line 4"),
         ("cluster.toml", "= 0.25", "= 0.5", "tolerated_liars is 0.5: set it between"),
         ("cluster.toml", "= 0.25", "= nan", "tolerated_liars is NaN"),
-        ("cluster.toml", "version = 1", "version = 3", "upgrade Floodwatch"),
+        ("cluster.toml", "version = 1", "version = 4", "upgrade Floodwatch"),
         ("cluster.toml", "[[cell]]", &more_members, "6 servers have member = true"),
         ("cluster.toml", "1-6", "1-7", "vantage 7 is listed twice"),
         ("cluster.toml", "1-6", "1,000", "\"000\" is not a vantage's number"),
@@ -172,7 +172,8 @@ fn a_version_1_deployment_opens_with_the_same_keys_and_judges() {
     let file = deployment.issuer().vantage_file(cell, &cell.roster[0]).unwrap();
     assert_eq!((file.key, file.judges), (issued.key, issued.judges));
     assert_eq!(deployment.reader_file(), ClientFile::load(&dir.join("reader.toml")).unwrap());
-    assert_eq!(&ServerConfig::load(&dir.join("server-s0.toml")).unwrap().topology, deployment.topology());
+    let unlogged = deployment.topology().clone().with_version(0);
+    assert_eq!(ServerConfig::load(&dir.join("server-s0.toml")).unwrap().topology, unlogged);
 }
 
 #[test]
@@ -204,8 +205,8 @@ fn a_roster_with_collectors_gives_each_its_file_and_needs_a_choice_of_liars() {
     assert_eq!((ams.roster, ams.routers.len(), fra.routers[0].name.as_deref()), (2, 2, Some("edge3")));
     assert_eq!(ams.judges, fra.judges, "a guard joins them");
     let topology = ServerConfig::load(&site.join("server-s0.toml")).unwrap().topology;
-    assert_eq!((&second.prefixes, second.tolerance.most), (topology.prefixes(), Some(1)));
-    assert_eq!(second.prefixes.iter().next().unwrap().limits.ceiling_bps, Some(4_000_000_000));
+    assert_eq!((second.needs_prefixes, second.prefixes.len(), second.tolerance.most), (true, 0, Some(1)));
+    assert_eq!(topology.prefixes().iter().next().unwrap().limits.ceiling_bps, Some(4_000_000_000));
     assert!(second.tunnel_ends.contains(&"10.0.0.2/31".parse().unwrap()));
 }
 
@@ -358,13 +359,13 @@ fn a_roster_that_is_corrected_before_it_is_applied_costs_no_key_and_no_judge() {
         Deployment::open(&site).unwrap().cluster().clone()
     };
     let applied = issue(ROSTER);
-    floodwatch_config::note_in_force(&site, &applied).unwrap();
+    note_in_force(&site, &applied).unwrap();
     let wrong = "vantage,region,cell,exporter,collectors\n1,eu,ams,198.51.100.1,192.0.2.8:6343\n";
     issue(wrong);
     let corrected = issue(ROSTER);
     assert_eq!(ClusterFile { revision: applied.revision, ..corrected }, applied);
 
-    floodwatch_config::note_in_force(&site, &issue(wrong)).unwrap();
+    note_in_force(&site, &issue(wrong)).unwrap();
     let later = issue(&ROSTER.replace("4,us,nyc,edge4,,,", ""));
     assert!(later.collectors[1].is_retired() && later.collectors.len() == 3, "a retired key counts again");
 }
@@ -455,7 +456,7 @@ fn the_last_admin_token_in_force_is_kept_until_another_is_applied() {
     let dir = deployment("--max-liars 1");
     let apply = || {
         let cluster = Deployment::open(dir.path()).unwrap().cluster().clone();
-        floodwatch_config::note_in_force(dir.path(), &cluster).unwrap();
+        note_in_force(dir.path(), &cluster).unwrap();
     };
     for command in ["token add . admin", "token revoke . admin --old"] {
         run(dir.path(), command).unwrap();
@@ -469,4 +470,9 @@ fn the_last_admin_token_in_force_is_kept_until_another_is_applied() {
     }
     apply();
     run(dir.path(), "token revoke . admin --old").unwrap();
+}
+
+/// As `apply` does.
+fn note_in_force(dir: &Path, cluster: &ClusterFile) -> anyhow::Result<()> {
+    floodwatch_config::Base::note(dir, &cluster.to_toml()?, None)
 }

@@ -213,8 +213,8 @@ fn a_prefix_list_reaches_a_reader_though_its_answer_is_larger_than_any_file() {
     let rows = String::from_iter((0..COUNT).map(row));
     std::fs::write(site.path("prefixes.csv"), format!("prefix,customer\n{rows}")).unwrap();
     site.run("init . --update --prefixes prefixes.csv", 0);
-    site.start(&[0]);
-    wait_for("its start", || site.get(0, "/healthz").is_some());
+    site.start(&TRIO);
+    wait_for("the first version", || site.metric(0, "config_version") > Some(0.0));
     let client = floodwatch_client::Client::new(&[site.api(0).into()], Some(&site.token), None).unwrap();
     let page = tokio::runtime::Runtime::new().unwrap().block_on(client.fetch::<PrefixPage>("/v1/prefixes"));
     assert_eq!(page.unwrap().prefixes.unwrap().len(), COUNT as usize);

@@ -122,21 +122,31 @@ fn a_restore_beside_a_stale_cluster_file_brings_back_no_revoked_token() {
     let stale = fs::read(site.path("cluster.toml")).unwrap();
     site.run("token revoke . leaver", 0);
     site.apply(0);
+    let past = site.alarm_after(&past);
     site.run("backup --config admin.toml b", 0);
+    // Like the backups of earlier releases, this one has no configuration.
+    site.kill(&TRIO);
+    let is_a_version = |file: &fs::DirEntry| file.file_name().to_string_lossy().starts_with("revision-");
+    for file in fs::read_dir(site.data(0).join("log")).unwrap().flatten().filter(is_a_version) {
+        fs::remove_file(file.path()).unwrap();
+    }
+    site.ledger(0, "backup bare", 0);
     site.wipe(&TRIO);
     let current = fs::read(site.path("cluster.toml")).unwrap();
 
     fs::write(site.path("cluster.toml"), &stale).unwrap();
-    let advice = site.ledger(0, "restore b", 2);
+    let advice = site.ledger(0, "restore bare", 2);
     assert!(
         advice.contains("older revision 2. Copy cluster.toml here from the deployment's folder"),
         "{advice}"
     );
     fs::write(site.path("cluster.toml"), current).unwrap();
-    assert!(site.ledger(0, "restore b", 0).contains("with revision 3"));
+    assert!(site.ledger(0, "restore bare", 0).contains("with revision 3"));
 
-    // The other machines keep their stale copies.
+    // Every machine keeps its stale copy.
+    site.wipe(&[0]);
     fs::write(site.path("cluster.toml"), stale).unwrap();
+    assert!(site.ledger(0, "restore b", 0).contains("with revision 3"));
     site.start(&TRIO);
     site.alarm_after(&past);
     for k in TRIO {

@@ -9,6 +9,7 @@ mod maintenance;
 mod members;
 mod names;
 mod network;
+mod provision;
 mod revisions;
 mod rotation;
 mod routers;

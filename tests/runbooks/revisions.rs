@@ -7,7 +7,7 @@ use floodwatch_config::{ClusterFile, CollectorFile, KeyEntry, read_toml, write_t
 use floodwatch_model::names::VantageId;
 use floodwatch_model::status::Status;
 use floodwatch_record::Entry;
-use floodwatch_store::{Folder, Founding, RevisionFile, Store};
+use floodwatch_store::{Folder, Founding, SavedVersions, Store};
 use nix::sched::{CloneFlags, unshare};
 
 use crate::network::{Network, SETTLE};
@@ -206,7 +206,7 @@ fn the_revision_of_a_recovery_gives_way_to_no_file() {
 #[test]
 fn a_server_that_restarts_without_a_quorum_judges_by_the_revision_that_it_saved() {
     let (mut site, _) = Site::with_history();
-    wait_for("s0 to save it", || RevisionFile::in_force(&site.data(0)).is_some());
+    wait_for("s0 to save it", || SavedVersions::peek(&site.data(0)).is_some());
     site.kill(&TRIO);
     site.revise(|file| set_keys(file, 1..=19, &[]));
     site.start(&[0]);
@@ -298,8 +298,8 @@ fn a_collector_whose_key_was_replaced_is_heard_by_a_server_that_has_no_revision_
     network.stop_collectors();
     network.site.revise(|file| file.collectors.iter_mut().for_each(|it| it.generations = Some(vec![1])));
     network.site.apply(0);
-    let saved = || RevisionFile::in_force(&network.site.data(0));
-    wait_for("s0 to save it", || saved().is_some_and(|it| it.cluster.contains("revision = 3")));
+    let saved = || SavedVersions::peek(&network.site.data(0));
+    wait_for("s0 to save it", || saved().is_some_and(|it| it.revision() == 3));
     restart_collectors_alone_on_new_files(&mut network);
     network.site.revise(|file| file.tolerated_liars = 0.2);
     network.site.start(&[0]);
@@ -402,15 +402,18 @@ fn collectors_that_restart_on_the_new_addresses_of_all_servers_are_heard_before_
 }
 
 #[test]
-#[should_panic(expected = "it judges by no file that was never applied")]
-fn known_bug_a_server_with_an_empty_disk_runs_its_file_until_it_reaches_a_quorum() {
+fn a_server_with_an_empty_disk_judges_nothing_until_it_has_a_version_of_the_ledger() {
     let (mut site, _) = Site::with_history();
     site.kill(&TRIO);
     site.wipe(&[0]);
     site.revise(|file| set_keys(file, 1..=19, &[]));
     site.start(&[0]);
     let running = crate::support::eventually("its start", || site.metric(0, "config_revision"));
-    assert!(running < 2.0, "it judges by no file that was never applied");
+    assert_eq!(running, 0.0);
+    let refused = r#"reports_dropped_total{reason="unknown_key",by="server"}"#;
+    wait_for("reports to come", || site.metric(0, refused) > Some(100.0));
+    assert_eq!(site.metric(0, CALM), None, "not even the one vantage that its file has a key for");
+    assert!(site.get(0, "/v1/prefixes").is_none());
 }
 
 /// s0 alone judges, and the next revision's `prefixes.csv` is slow to fetch. A host takes 100,000 packets a second
@@ -462,8 +465,22 @@ fn routers_that_a_revision_adds_are_not_judged_by_the_list_that_it_replaces() {
 }
 
 #[test]
+fn a_cell_that_is_renamed_is_heard_while_the_prefix_list_of_that_revision_is_on_its_way() {
+    let network = with_a_slow_list();
+    // It takes minutes.
+    let row = |n: u32| format!("{}/32,{n:0>100}\n", std::net::Ipv4Addr::from(n + (11 << 24)));
+    let rows = String::from_iter((0..100_000).map(row));
+    fs::write(network.site.path("prefixes.csv"), format!("prefix,customer\n{rows}")).unwrap();
+    network.write_roster(&[("c1", 101..=106)]);
+    network.site.run("init . --update --roster roster.csv --prefixes prefixes.csv", 0);
+    network.site.apply(0);
+    wait_for("its routers", || network.site.metric(0, &CALM.replace("c0", "c1")) == Some(6.0));
+    assert!(!network.collector_log(0).contains("revision 4 is in force"));
+}
+
+#[test]
 #[should_panic(expected = "status: Unknown")]
-fn known_bug_a_cell_that_is_renamed_is_unheard_until_the_prefix_list_of_that_revision_has_come() {
+fn known_bug_a_cell_that_is_renamed_is_unheard_until_its_collectors_have_learned_the_name() {
     let network = with_a_slow_list();
     network.watch(2);
     network.write_roster(&[("c1", 101..=106)]);

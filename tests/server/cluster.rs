@@ -167,8 +167,12 @@ impl Cluster {
     }
 
     pub fn admin(&self, server: usize, path: &str) -> RequestBuilder {
+        self.as_admin(reqwest::Method::POST, server, path)
+    }
+
+    pub fn as_admin(&self, method: reqwest::Method, server: usize, path: &str) -> RequestBuilder {
         self.http
-            .post(self.url(server, path))
+            .request(method, self.url(server, path))
             .bearer_auth(self.deployment.admin_file().token.unwrap().expose())
     }
 

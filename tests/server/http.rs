@@ -6,6 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use floodwatch_model::status::{Status, Statuses, VerdictPage};
+use reqwest::Method;
 use serde_json::Value;
 
 use crate::cluster::{Cluster, PRELOADED};
@@ -148,6 +149,9 @@ fn every_documented_path_answers_as_documented() {
         );
         let path = path.replace("{region}", "r0").replace("{cell}", "c0").replace("{id}", "r0-1-1");
         let (request, described) = match (methods.get("get"), methods.get("post")) {
+            (Some(get), _) if path.starts_with("/v1/admin/") => {
+                (cluster.as_admin(Method::GET, 0, &path), get)
+            }
             (Some(get), _) => (cluster.get(0, &path), get),
             (_, Some(post)) if post.get("requestBody").is_none() => (cluster.admin(0, &path), post),
             // It takes a body, and has tests of its own.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use floodwatch_model::export::{Direction, ExportSettings};
 use floodwatch_model::groups::{PrefixList, Tolerance};
+use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::CollectorId;
 use floodwatch_model::names::{CellName, ClusterName, RegionName, ServerName, VantageId, check_label};
 use floodwatch_model::topology::{
@@ -53,6 +54,9 @@ pub struct ClusterFile {
     /// The judges that `init --update` has kept for cells that are not pinned, where placement would move them.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub kept_judges: BTreeMap<CellName, Vec<ServerName>>,
+    /// The ids of the cells whose ids do not follow from their names, because they were renamed.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub cell_ids: BTreeMap<CellName, CellIdEntry>,
     #[serde(rename = "key", default, skip_serializing_if = "Vec::is_empty")]
     pub keys: Vec<KeyEntry>,
     #[serde(rename = "collector", default, skip_serializing_if = "Vec::is_empty")]
@@ -113,6 +117,15 @@ pub struct CellEntry {
     /// Pins the cell to these servers. By default placement chooses.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub judges: Vec<ServerName>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellIdEntry(#[serde(with = "hex")] [u8; 8]);
+
+impl From<CellId> for CellIdEntry {
+    fn from(id: CellId) -> Self {
+        Self(id.0)
+    }
 }
 
 impl From<&Cell> for CellEntry {
@@ -230,6 +243,7 @@ impl ClusterFile {
             tokens: Vec::new(),
             cells,
             kept_judges: BTreeMap::new(),
+            cell_ids: BTreeMap::new(),
             keys: Vec::new(),
             collectors: Vec::new(),
             routers: Vec::new(),
@@ -240,6 +254,28 @@ impl ClusterFile {
     /// The whole revision, which `parse_toml` reads back. Equal revisions give equal text.
     pub fn to_toml(&self) -> Result<String> {
         Ok(toml::to_string(self)?)
+    }
+
+    /// Raises `version` if the roster now needs that.
+    pub fn fit_version(&mut self) {
+        if !self.cell_ids.is_empty() || self.routers.iter().any(|it| it.export() != ExportSettings::default())
+        {
+            self.version = self.version.max(ClusterVersion::WithCellIds);
+        }
+    }
+
+    /// What the API cannot change: all but the prefix list and the roster. The result is no valid cluster.
+    pub fn without_rows(&self) -> Self {
+        let mut file = Self { version: ClusterVersion::First, ..self.clone() };
+        (file.cells, file.routers, file.prefixes) = (Vec::new(), Vec::new(), Arc::default());
+        (file.kept_judges, file.cell_ids) = (BTreeMap::new(), BTreeMap::new());
+        for key in &mut file.keys {
+            key.retired = false;
+        }
+        for collector in &mut file.collectors {
+            collector.vantages = VantageIds::default();
+        }
+        file
     }
 
     /// With the routers' own addresses, merged into as few prefixes as cover exactly those.
@@ -263,7 +299,7 @@ impl ClusterFile {
             domain: entry.domain.clone().unwrap_or_else(|| entry.name.to_string()),
             member: entry.member,
         });
-        Ok(Topology::try_from(Parts {
+        let topology = Topology::try_from(Parts {
             cluster: self.name.clone(),
             revision: self.revision,
             tolerance: Tolerance { share: self.tolerated_liars, most: self.max_liars },
@@ -271,7 +307,9 @@ impl ClusterFile {
             cells: self.seated_cells()?,
             collectors: self.working_collectors()?,
             prefixes: self.prefixes.clone(),
-        })?)
+        })?;
+        Ok(topology
+            .with_cell_ids(self.cell_ids.iter().map(|(name, id)| (name.clone(), CellId(id.0))).collect())?)
     }
 
     fn working_collectors(&self) -> Result<Vec<Collector>> {

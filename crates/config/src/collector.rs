@@ -24,6 +24,9 @@ pub struct CollectorFile {
     /// Of `cluster.toml`. The collector fetches any later one.
     #[serde(default)]
     pub revision: u64,
+    /// The cluster has a prefix list, which only the servers hand out. Nothing is reported until it has come.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_prefixes: bool,
     /// Where routers' datagrams arrive.
     pub listen: SocketAddr,
     /// Written relative to the file's own folder; `load` resolves it.
@@ -41,6 +44,7 @@ pub struct CollectorFile {
     pub tolerance: Tolerance,
     #[serde(rename = "cell")]
     pub cells: Vec<CollectorCell>,
+    /// Only the files of releases up to 0.5.0 have the list itself.
     #[serde(rename = "customer", default, with = "prefixes", skip_serializing_if = "PrefixList::is_empty")]
     pub prefixes: Arc<PrefixList>,
 }

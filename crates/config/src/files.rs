@@ -29,19 +29,21 @@ impl TryFrom<u32> for Version {
 }
 
 /// That of `cluster.toml`. A file stays version 1 until it needs the next, so that earlier releases can read it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "u32", into = "u32")]
 pub enum ClusterVersion {
     #[default]
     First = 1,
     WithSecretMark = 2,
+    /// With the ids of renamed cells, or the settings of routers' exports.
+    WithCellIds = 3,
 }
 
 impl TryFrom<u32> for ClusterVersion {
     type Error = String;
 
     fn try_from(version: u32) -> Result<Self, String> {
-        [Self::First, Self::WithSecretMark]
+        [Self::First, Self::WithSecretMark, Self::WithCellIds]
             .into_iter()
             .find(|&own| own as u32 == version)
             .ok_or_else(|| too_new(version))

@@ -28,12 +28,6 @@ struct Customer {
     exempt: bool,
 }
 
-/// The tables that end a collector's or a vantage's file, so that many files cost one formatting.
-pub fn prefixes_to_toml(list: &PrefixList) -> anyhow::Result<String> {
-    let tables = (!list.is_empty()).then(|| ("customer", customers(list)));
-    Ok(toml::to_string(&HashMap::<_, _>::from_iter(tables))?)
-}
-
 fn customers(list: &PrefixList) -> Vec<Customer> {
     let (mut tables, mut places) = (Vec::new(), HashMap::new());
     for prefix in list.iter() {

@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::credentials::Certificates;
 use crate::folder_of;
 use crate::{
-    Address, CertificateFiles, ClusterFile, Identity, NextSecrets, PeerTls, Secret, Version, read_text,
-    read_toml,
+    Address, CertificateFiles, ClusterFile, Configuration, Identity, NextSecrets, PeerTls, Secret, Version,
+    read_text, read_toml,
 };
 
 const SHORTEST_TOKEN: usize = 16;
@@ -74,6 +74,8 @@ pub struct ServerConfig {
     pub name: ServerName,
     pub topology: Topology,
     pub cluster: ClusterFile,
+    /// The version of the ledger that those two come from. None while they come from the server's own file.
+    pub configuration: Option<Configuration>,
     pub data_dir: PathBuf,
     pub fleet_secret: FleetSecret,
     /// During a rotation, keys from this one still count.
@@ -102,7 +104,9 @@ impl ServerConfig {
         let cluster: ClusterFile = read_toml(&file.cluster)?;
         let topology = cluster.topology().with_context(|| format!("in {}", file.cluster.display()))?;
         file.check_peers(&cluster)
-            .and_then(|()| Self::new(path, file.read_certificates()?, file, cluster, topology))
+            .and_then(|()| {
+                Self::new(path, file.read_certificates()?, file, cluster, topology.with_version(0))
+            })
             .with_context(|| format!("in {}", path.display()))
     }
 
@@ -114,13 +118,25 @@ impl ServerConfig {
         check().map(drop).with_context(|| format!("in {}", path.display()))
     }
 
-    /// The same server in another revision. It reads no file, and keeps `data_dir`, which a command line may have set.
-    pub fn with_cluster(&self, cluster: ClusterFile, topology: Topology) -> Result<Self> {
+    /// The same server in a version of the ledger. It reads no file, and keeps `data_dir`, which a command line may have set.
+    pub fn in_version(&self, configuration: &Configuration) -> Result<Self> {
+        let (cluster, topology) = (configuration.in_force().to_file(), configuration.topology()?);
         self.file.check_secrets(&cluster)?;
-        Ok(Self {
+        let mut config = Self {
             data_dir: self.data_dir.clone(),
+            configuration: Some(configuration.clone()),
             ..Self::new(&self.path, self.certificates.clone(), self.file.clone(), cluster, topology)?
-        })
+        };
+        for (name, address) in configuration.leaving() {
+            config.peers.insert(name.clone(), self.file.peers.get(name).unwrap_or(address).clone());
+        }
+        Ok(config)
+    }
+
+    /// The same for a version that does not list this server yet. It keeps the addresses and secrets of its own file.
+    pub fn as_guest_of(&self, configuration: &Configuration) -> Result<Self> {
+        let (cluster, topology) = (configuration.in_force().to_file(), configuration.topology()?);
+        Ok(Self { cluster, topology, configuration: Some(configuration.clone()), ..self.clone() })
     }
 
     /// With the secrets and certificates that its files have now.
@@ -146,7 +162,7 @@ impl ServerConfig {
             renewed.peer_tls.is_some() == self.peer_tls.is_some(),
             "turning TLS on or off takes a restart"
         );
-        Ok(Self { data_dir: self.data_dir.clone(), ..renewed })
+        Ok(Self { data_dir: self.data_dir.clone(), configuration: self.configuration.clone(), ..renewed })
     }
 
     fn new(
@@ -166,6 +182,7 @@ impl ServerConfig {
             name: file.name.clone(),
             topology,
             cluster,
+            configuration: None,
             data_dir: file.data_dir.clone(),
             fleet_secret,
             former_secret,

@@ -23,13 +23,15 @@ pub enum Role {
     Controller,
     /// Read, give orders, set maintenance, and have a cell relearn
     Operator,
+    /// List, add and remove prefixes, add and remove routers, and nothing else
+    Provisioner,
     /// All of that, and apply revisions and take backups
     Admin,
 }
 
 impl Role {
     pub fn includes(self, other: Self) -> bool {
-        self == other || self == Self::Admin || other == Self::Read
+        self == other || self == Self::Admin || other == Self::Read && self != Self::Provisioner
     }
 }
 

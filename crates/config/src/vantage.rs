@@ -25,6 +25,9 @@ pub struct VantageFile {
     /// Of `cluster.toml`. The vantage fetches any later one.
     #[serde(default)]
     pub revision: u64,
+    /// The cluster has a prefix list, which only the servers hand out. Nothing is reported until it has come.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_prefixes: bool,
     /// In the order of the cell's `judges`.
     pub judges: Vec<Address>,
     /// If no judge answers, it asks these for a later revision.
@@ -44,6 +47,7 @@ pub struct VantageFile {
     pub tunnel_ends: Vec<IpNet>,
     pub key: VantageKey,
     pub tolerance: Option<Tolerance>,
+    /// Only the files of releases up to 0.5.0 have the list itself.
     #[serde(rename = "customer", default, with = "prefixes", skip_serializing_if = "PrefixList::is_empty")]
     pub prefixes: Arc<PrefixList>,
 }

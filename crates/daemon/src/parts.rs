@@ -6,56 +6,79 @@
 
 use floodwatch_model::keys::SenderKey;
 use floodwatch_model::wire::{self, Envelope, Header, Kind};
+use floodwatch_tables::{Blob, Digest};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 
 pub const PIECE_LEN: usize = 1280;
 /// Room for an [`Offer`], with its nonce and tag.
-const OFFER_LEN: usize = 128;
+const OFFER_LEN: usize = 160;
 
-/// A part is its own text and then the prefix list, which is the same for all, and seldom changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Section {
-    Own,
-    Prefixes,
+/// Orders configurations. A sender's own file has the version 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Edition {
+    /// Of `cluster.toml`.
+    pub revision: u64,
+    /// As the ledger numbers it.
+    pub version: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Question {
-    /// A server with a quorum offers the revision in force whatever its number.
-    NewerThan(u64),
-    Piece {
-        revision: u64,
-        section: Section,
-        number: u32,
-    },
+    /// A server with a quorum offers the version in force whatever its number. `prefixes` is the digest of the last
+    /// prefix list that the sender has fetched.
+    NewerThan { held: Edition, prefixes: Digest },
+    /// A piece of a text that was offered.
+    Piece { digest: Digest, number: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    /// The server has nothing newer, or no longer that revision.
+    /// The server has nothing newer, or no longer that text.
     Nothing,
     Offer(Offer),
     Piece(Vec<u8>),
 }
 
+/// A part is the sender's own text and the prefix list, which is the same for all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
-    pub revision: u64,
+    pub edition: Edition,
     pub own: Summary,
-    pub prefixes: Summary,
+    /// The digest of the prefix list.
+    pub prefixes: Digest,
+    pub step: Step<Summary>,
+}
+
+/// The text that takes a sender from its own prefix list towards the one that is offered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step<Text> {
+    /// The lists are equal.
+    Nothing,
+    Patch(Text),
+    /// A patch to an empty list. It may give an earlier list than the one offered, from which the next offer leads on.
+    Whole(Text),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub len: u32,
-    /// BLAKE3.
-    pub digest: [u8; 32],
+    pub digest: Digest,
 }
 
 impl Summary {
-    pub fn of(text: &str) -> Self {
-        Self { len: text.len() as u32, digest: blake3::hash(text.as_bytes()).into() }
+    pub fn of(text: &Blob) -> Self {
+        Self { len: text.bytes().len() as u32, digest: text.digest() }
+    }
+}
+
+impl<Text> Step<Text> {
+    pub fn map<T>(self, convert: impl FnOnce(Text) -> T) -> Step<T> {
+        match self {
+            Self::Nothing => Step::Nothing,
+            Self::Patch(text) => Step::Patch(convert(text)),
+            Self::Whole(text) => Step::Whole(convert(text)),
+        }
     }
 }
 
@@ -74,7 +97,7 @@ impl Question {
 
     fn padded_len(self) -> usize {
         match self {
-            Self::NewerThan(_) => OFFER_LEN,
+            Self::NewerThan { .. } => OFFER_LEN,
             Self::Piece { .. } => wire::MAX_BODY,
         }
     }
@@ -127,11 +150,12 @@ mod tests {
     fn an_answer_is_secret_and_no_longer_than_its_question() {
         let [key, other]: [SenderKey; 2] = [0, 1].map(|it| FleetSecret([7; 32]).key(VantageId(1), it).into());
         let largest = Summary { len: u32::MAX, digest: [1; 32] };
-        let offer = Answer::Offer(Offer { revision: u64::MAX, own: largest, prefixes: largest });
-        let piece = Question::Piece { revision: 1, section: Section::Own, number: 0 };
-        for (question, answer) in
-            [(Question::NewerThan(0), offer), (piece, Answer::Piece(vec![1; PIECE_LEN]))]
-        {
+        let edition = Edition { revision: u64::MAX, version: u64::MAX };
+        let offer =
+            Answer::Offer(Offer { edition, own: largest, prefixes: [1; 32], step: Step::Whole(largest) });
+        let poll = Question::NewerThan { held: edition, prefixes: [2; 32] };
+        let piece = Question::Piece { digest: [2; 32], number: 0 };
+        for (question, answer) in [(poll, offer), (piece, Answer::Piece(vec![1; PIECE_LEN]))] {
             let (asked, answered) = (question.seal(&key, 5), answer.seal(&key, 5));
             assert!(answered.len() <= asked.len() && !answered.windows(32).any(|run| run == [1; 32]));
             let open = |datagram, key| Question::open(&Envelope::parse(datagram).unwrap(), key);

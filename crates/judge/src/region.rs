@@ -318,6 +318,18 @@ impl RegionJudge {
         self.links.iter_mut().for_each(|judge| old.links.iter().for_each(|old| judge.succeed(old)));
     }
 
+    /// Takes `next` in place, if it differs in nothing but prefixes. A judge that is replaced must hear its senders
+    /// anew, which would leave a region unknown for as long as its prefixes keep changing.
+    pub fn carries_on_with(&mut self, next: &Assignment) -> bool {
+        let can = next.region == self.assignment.region
+            && *next == Assignment { prefixes: next.prefixes.clone(), ..self.assignment.clone() }
+            && self.victims.relist(&next.prefixes);
+        if can {
+            self.assignment.prefixes = next.prefixes.clone();
+        }
+        can
+    }
+
     /// Passes an operator's order on to the cell's senders, if the cell is judged here.
     pub fn relearn(&mut self, now: Mono, cell: &CellName, order: Relearn) {
         if let Some(place) = self.assignment.cells.iter().position(|known| known.name == *cell) {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::ids::{CustomerId, GuardId};
-use crate::names::VantageId;
+use crate::names::{VantageId, check_label};
 
 /// How many members of a cell or a guard may lie.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -164,6 +164,16 @@ impl PrefixList {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// For a list that has come as blobs from outside. Every other was checked when it was made.
+    pub fn is_valid(&self) -> bool {
+        self.values().all(|terms| {
+            let guards = terms.guards.iter().map(|guard| guard.vantages.clone()).collect();
+            *terms == Terms::new(terms.customer.clone(), guards, terms.limits)
+                && terms.customer.as_deref().is_none_or(|name| check_label(name).is_ok())
+                && check(IpNet::default(), terms.limits).is_ok()
+        })
     }
 
     /// Every guard of the list, sorted, without repeats.

@@ -1,9 +1,11 @@
-//! The prefix list as the API gives it.
+//! The prefix list and the changes of the configuration, as the API gives them.
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use utoipa::ToSchema;
+
+use crate::time::UnixMs;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Listed {
@@ -13,11 +15,43 @@ pub struct Listed {
     pub customer: Option<SmolStr>,
 }
 
-/// The answer to `GET /v1/prefixes`.
+/// What a controller reads of the answer to `GET /v1/prefixes`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PrefixPage {
-    /// Of the configuration that this server runs.
+    /// The version of the configuration that this server runs.
     pub revision: u64,
     /// Null unless that is later than `after`.
     pub prefixes: Option<Vec<Listed>>,
+}
+
+/// The answer to `POST /v1/admin/prefixes` and `POST /v1/admin/routers`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Edited {
+    /// The version of the configuration that has the change.
+    pub version: u64,
+    /// What the request has changed, for people. It is empty if all was so already.
+    pub changes: Vec<String>,
+}
+
+/// The answer to `GET /v1/admin/changes`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ChangePage {
+    /// Newest first. A page may be empty without being the last.
+    pub changes: Vec<ListedChange>,
+    /// Where the next page begins. Null on the last.
+    pub next: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ListedChange {
+    /// Requests that came at the same time may share one.
+    pub version: u64,
+    /// Of the `cluster.toml` that had been applied last.
+    pub revision: u64,
+    /// It is 0 for a recovery.
+    pub at_ms: UnixMs,
+    /// The token's name, or `PERSON (TOKEN)` behind a proxy.
+    pub by: String,
+    /// For people. A long list is cut short.
+    pub changes: Vec<String>,
 }

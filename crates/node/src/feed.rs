@@ -117,8 +117,8 @@ impl Feed {
         self.confirmed
     }
 
-    /// The number of the revision that the log names, or 0.
-    pub fn revision(&self) -> u64 {
+    /// The number of the configuration's version that the log names, or 0.
+    pub fn config_version(&self) -> u64 {
         self.revision
     }
 

@@ -9,7 +9,7 @@ use floodwatch_model::time::UnixMs;
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::CellView;
 use floodwatch_model::wire::runs::RunsPage;
-use floodwatch_record::{Given, Key, Revision};
+use floodwatch_record::{ConfigVersion, Given, Key};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Stamp;
@@ -49,7 +49,7 @@ pub(crate) struct Page {
     pub said: UnixMs,
     /// The number of the schedule of maintenance that its judges know.
     pub schedule: u64,
-    /// The number of the revision that they run.
+    /// The number of the configuration's version that they run.
     pub revision: u64,
     pub items: Arc<[Item]>,
 }
@@ -72,7 +72,7 @@ pub(crate) enum Item {
     /// An operator's order, for the cell's judges, and whether it holds even under an alarm.
     Relearn(CellName, bool),
     /// An operator's order, for the members to propose.
-    Revision(Revision),
+    Revision(ConfigVersion),
     /// An operator's order to the controllers, for the members to propose.
     Given(Given),
     /// Likewise, a new schedule.

@@ -33,7 +33,10 @@ impl fmt::Display for Reason {
             Self::ClocksDisagree => f.write_str("the clocks of the ledger's members disagree"),
             Self::Ledger(words) => f.write_str(words),
             Self::Revision(number) => {
-                write!(f, "this server does not run revision {number}, which the ledger names")
+                write!(
+                    f,
+                    "this server does not run version {number} of the configuration, which the ledger names"
+                )
             }
             Self::NoVerdict => f.write_str("the region's first verdict is not recorded yet"),
             Self::AlarmPending => f.write_str("a flood was seen, and its alarm is not recorded yet"),

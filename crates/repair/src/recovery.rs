@@ -11,17 +11,19 @@ use floodwatch_ledger::Write;
 use floodwatch_model::mitigation::{Order, OrderPage};
 use floodwatch_model::names::{ServerName, list};
 use floodwatch_model::time::UnixMs;
-use floodwatch_record::{Entry, Revision, State, Window};
-use floodwatch_store::{Founding, RevisionFile, Store, StoreError, Upkeep, digest_of};
+use floodwatch_record::{ConfigChange, ConfigVersion, Entry, Revision, State, Window};
+use floodwatch_store::{Founding, SavedVersions, Store, StoreError, Upkeep};
 
+use crate::configuration::{Known, print_tokens};
 use crate::disk::{Disk, Holds};
 use crate::history::{
     open_backup, print_heads, print_holes, print_old_heads, print_skipped, print_what_is_left,
 };
 
 const NEXT: &str = "Stop the controllers, empty the data folder of every other server, and then start all the \
-                    members. If the deployment's folder has a later revision, apply it at once. Later orders are \
-                    lost: give them again, releases too, before you start the controllers.";
+                    members. If the deployment's folder has a later revision, apply it at once. Later changes by the API \
+                    are lost: make them again. Later orders are lost: give them again, releases too, \
+                    before you start the controllers.";
 
 pub fn start_without(config: &ServerConfig, dead: BTreeSet<ServerName>, accepted: bool) -> Result<ExitCode> {
     let disk = if accepted { Disk::write(config) } else { Disk::read(config) }?;
@@ -84,7 +86,7 @@ pub fn recover(config: &ServerConfig, from_nothing: bool, accepted: bool) -> Res
             founding
         }
     };
-    found(config, &store, founding)
+    found(config, &store, founding, Known::on_disk(&store))
 }
 
 pub fn restore(config: &ServerConfig, path: &Path) -> Result<ExitCode> {
@@ -99,13 +101,15 @@ pub fn restore(config: &ServerConfig, path: &Path) -> Result<ExitCode> {
         ),
         Holds::Nothing => {
             print_holes(&backup.holes);
+            let known = Known::in_backup(backup.versions()?);
             let founding = backup.found(&store)?;
             print_heads(&founding, founding.base().number);
             print_skipped(&founding);
-            return found(config, &store, founding);
+            return found(config, &store, founding, known);
         }
     };
     let (added, last) = backup.mend(&store)?;
+    Known::in_backup(backup.versions()?).add_to(&store)?;
     print_holes(&backup.holes);
     for slot in &backup.given_up {
         println!("slot {} is left out: a recovery has given up the numbers of its verdicts", slot.first);
@@ -121,47 +125,28 @@ pub fn restore(config: &ServerConfig, path: &Path) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// The members are those of the newer of `cluster.toml` and the last revision in the history.
-fn found(config: &ServerConfig, store: &Store, mut founding: Founding) -> Result<ExitCode> {
-    let file = RevisionFile { cluster: config.cluster.to_toml()?, leaving: Default::default() }.encode();
-    let members = config.topology.members().cloned().collect();
-    let own = Revision { number: config.cluster.revision, digest: digest_of(&file), members };
-    let last = founding.state().revision().cloned().filter(|last| last.number >= own.number);
-    let path = config.file.cluster.display();
-    // The hash also covers where the members were that a revision dropped, which no file says any more.
-    let may_have_dropped = founding.voters().iter().any(|voter| config.cluster.server(voter).is_err());
-    let revision = match last {
-        Some(last) if store.revision(last.number, &last.digest).is_some() => last,
-        Some(last) if last.number > own.number => bail!(
-            "the history ends under revision {}, and {path} is the older revision {}. Copy cluster.toml here \
-             from the deployment's folder. Never renumber this copy: that would bring back old rosters, and \
-             revoked tokens and keys",
-            last.number,
-            own.number
-        ),
-        Some(last) if last != own && !(may_have_dropped && last.members == own.members) => bail!(
-            "{path} does not match the revision {} that the history names. In the deployment's folder, and \
-             nowhere else, raise `revision` in cluster.toml, and copy that file here",
-            last.number
-        ),
-        _ => {
-            store.hold_revision(own.number, &file)?;
-            own
-        }
-    };
-    let (me, number, members) = (&config.name, revision.number, list(&revision.members));
-    ensure!(revision.members.contains(me), "{me} is not a ledger member: do this on one of {members}");
+fn found(config: &ServerConfig, store: &Store, mut founding: Founding, known: Known) -> Result<ExitCode> {
+    let configuration = known.choose(config, &founding)?;
+    let members: BTreeSet<_> = configuration.topology()?.members().cloned().collect();
+    let (me, number, names) = (&config.name, configuration.revision(), list(&members));
+    ensure!(members.contains(me), "{me} is not a ledger member: do this on one of {names}");
+    let mut saved = SavedVersions::open(store);
+    saved.hold(&configuration)?;
+    let revision = Revision { number, digest: configuration.digest(), members: members.clone() };
     if founding.state().revision() != Some(&revision) || founding.state().revised().is_none() {
+        let change =
+            ConfigChange { by: format!("a recovery on {me}"), summary: vec!["founds a new ledger".into()] };
+        let version = ConfigVersion { number: configuration.version(), revision, changes: vec![change] };
         founding.end_slot()?;
         // With a date, so that no server's file takes its place. With an old one, so that its routers are not new.
-        founding.push(&Entry::Revised(revision.clone(), UnixMs(0)))?;
+        founding.push(&Entry::Configured(version, UnixMs(0)))?;
     }
     print_what_stands(founding.state());
-    founding.finish(revision.members)?;
+    print_tokens(configuration.in_force());
+    founding.finish(members)?;
+    saved.put_in_force(&configuration)?;
     Upkeep::finish(store)?;
-    println!(
-        "Founded a new ledger on this history, with revision {number} and the members {members}. {NEXT}"
-    );
+    println!("Founded a new ledger on this history, with revision {number} and the members {names}. {NEXT}");
     Ok(ExitCode::SUCCESS)
 }
 

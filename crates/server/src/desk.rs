@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use floodwatch_node::Feed;
 use floodwatch_store::Store;
+use floodwatch_tables::LoadError;
 use tokio::sync::watch;
 
 use crate::peers::{Desk, Errand, Outcome};
@@ -21,9 +22,19 @@ pub fn desk(
 ) -> impl Desk {
     move |errand| {
         Ok(match errand {
-            Errand::HoldRevision(revision) => Outcome::Held(revisions.hold(&revision)?),
-            Errand::FetchRevision { number, digest } => {
-                Outcome::Revision(revisions.held(number, &digest).context("it does not hold that revision")?)
+            Errand::HoldVersion(parcel) => match revisions.open_parcel(parcel) {
+                Err(why) if why.downcast_ref() == Some(&LoadError::Missing) => {
+                    Outcome::Lacking(revisions.inventory())
+                }
+                opened => Outcome::Held(revisions.hold(&opened?)?),
+            },
+            Errand::FetchVersion { digest, known } => {
+                let held = revisions.held(&digest).context("it does not hold that version")?;
+                Outcome::Version(held.parcel().without(&known))
+            }
+            Errand::Yield(time) => {
+                revisions.yield_for(time);
+                Outcome::Ready
             }
             Errand::CheckReady => {
                 let is_ready = feeds.borrow().as_ref().is_some_and(|feed| feed.is_confirmed());
@@ -36,7 +47,8 @@ pub fn desk(
             Errand::FetchOld { region, after } => Outcome::Old(upgrade.old_page(&region, after)?),
             Errand::FetchSlots(last) => Outcome::Slots(store.load(1..=last)),
             Errand::FetchVerdict { region, seq } => {
-                Outcome::Verdict(store.verdicts(&region, seq.saturating_sub(1), 1)?.pop())
+                let verdict = store.verdicts(&region, seq.saturating_sub(1), 1)?.pop();
+                Outcome::Verdict(verdict.as_ref().map(serde_json::to_string).transpose()?)
             }
         })
     }

@@ -119,7 +119,7 @@ impl Driver {
             while let Some(action) = self.node.poll(self.clock.now()) {
                 self.act(action);
             }
-            self.revisions.on_logged(self.node.revision(), self.node.needed().collect());
+            self.revisions.on_logged(&self.node);
             let now = self.clock.now();
             let time = self.node.time(now);
             self.cluster_clock.set(time);
@@ -203,7 +203,6 @@ impl Driver {
             Action::Recorded(region, recorded) => self.ingest.on_recorded(&region, recorded),
             Action::Alarm(region, alarm) => self.ingest.set_alarm(&region, alarm),
             Action::Revision(revision) => {
-                info!("the ledger names revision {}", revision.number);
                 self.ingest.expect_revision(revision.number);
             }
         }
@@ -213,7 +212,7 @@ impl Driver {
         self.metrics.disk.slots_missing.set(self.node.slots_missing() as i64);
         self.disk.store().on_lost(self.node.lost_slots());
         self.ingest.set_cut_off(!feed.is_confirmed());
-        self.ingest.confirm_revision(feed.is_confirmed().then(|| feed.revision()));
+        self.ingest.confirm_revision(feed.is_confirmed().then(|| feed.config_version()));
         self.pulse.beat(trouble(&feed));
         let last = self.feeds.send_replace(Some(feed.clone()));
         match trouble(&feed) {

@@ -105,7 +105,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
         ),
     );
     let links = revisions.links();
-    metrics.revision.set(config.topology.revision() as i64);
+    metrics.set_configuration(config.configuration.as_ref());
     // Reports come first: the peers can do without their UDP port, if a configuration gives both one number.
     let ingest = Ingest::start(
         &config,

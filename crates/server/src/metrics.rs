@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use floodwatch_config::Configuration;
 use floodwatch_model::attack::Attack;
 use floodwatch_model::link::Abstention;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
@@ -35,7 +36,8 @@ pub struct Metrics {
     pub peer_certificate_expiry: Gauge,
     pub subscribers: Gauge,
     pub access_refused: Counter,
-    pub revision: Gauge,
+    revision: Gauge,
+    version: Gauge,
     ready: Gauge,
     link_up: Labelled<Gauge>,
     link_conflict: Labelled<Gauge>,
@@ -103,6 +105,7 @@ impl Metrics {
         let mut registry = Registry::with_prefix("floodwatch");
         let r = &mut registry;
         let revision: Gauge = add(r, "config_revision", "The revision of cluster.toml in use");
+        let version: Gauge = add(r, "config_version", "The version of the configuration in use");
         let write_seconds = Histogram::new(exponential_buckets(0.00025, 4.0, 8));
         r.register("disk_write_seconds", "Time to write and sync one batch", write_seconds.clone());
         let open = add(r, "connections", "Open incoming TCP connections");
@@ -157,6 +160,7 @@ impl Metrics {
             cell_suspects: add(r, "cell_suspects", "Vantages that persistently contradict their cell"),
             cell_unconfirmed: add(r, "cell_unconfirmed", "1 during a flood with too few witnesses"),
             revision,
+            version,
             registry: registry.into(),
         }
     }
@@ -214,6 +218,12 @@ impl Metrics {
                 get(&self.region_seq, &[region]).set(seq as i64);
             }
         }
+    }
+
+    /// Both numbers are 0 until the server has a version of the ledger.
+    pub fn set_configuration(&self, running: Option<&Configuration>) {
+        self.revision.set(running.map_or(0, Configuration::revision) as i64);
+        self.version.set(running.map_or(0, Configuration::version) as i64);
     }
 
     /// At each revision, since this server may no longer judge them. Those that it does are back in a moment.

@@ -230,8 +230,9 @@ async fn check_heads(
     ask: impl AsyncFn(Errand) -> Result<Outcome, Setback>,
 ) -> Result<(), Setback> {
     for head in own.heads() {
+        let ours = serde_json::to_string(&floodwatch_model::verdict::Verdict::from(head.clone()))?;
         match ask(Errand::FetchVerdict { region: head.region.clone(), seq: head.seq }).await? {
-            Outcome::Verdict(Some(theirs)) if theirs == head.clone().into() => {}
+            Outcome::Verdict(Some(theirs)) if theirs == ours => {}
             Outcome::Verdict(Some(_)) => {
                 let advice = "Back this history up if you want it, and empty the data folder";
                 return Err(anyhow!("{}. {advice}", differs(head, peer)).into());

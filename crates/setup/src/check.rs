@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{ClusterFile, ServerConfig, ServerFile, parse_toml, read_toml};
+use floodwatch_config::{ClusterFile, ServerConfig, ServerFile, read_toml};
 use floodwatch_daemon::certificate::{certified_key, check_fits, check_for_peers, peer_names};
 use floodwatch_model::names::{ClusterName, ServerName};
 use floodwatch_model::topology::{Cell, Topology};
-use floodwatch_store::RevisionFile;
+use floodwatch_store::SavedVersions;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
@@ -67,9 +67,8 @@ fn load(path: &Path) -> Result<Topology> {
     }
     if !path.is_dir() && read_toml::<Kind>(path)?.fleet_secret.is_some() {
         let config = ServerConfig::load(path)?;
-        let applied =
-            RevisionFile::in_force(&config.data_dir).map(|it| parse_toml::<ClusterFile>(&it.cluster));
-        let applied = applied.transpose()?.filter(|applied| applied.revision >= config.cluster.revision);
+        let applied = SavedVersions::peek(&config.data_dir).map(|saved| saved.in_force().to_file());
+        let applied = applied.filter(|applied| applied.revision >= config.cluster.revision);
         check_certificates(path, &config.file, applied.as_ref().unwrap_or(&config.cluster))?;
         return Ok(config.topology);
     }

@@ -5,9 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{
-    CertificateFiles, ClientFile, ClusterFile, FoundingToken, NextSecrets, Secret, ServerEntry, ServerFile,
-    Version, make_private_folder, note_in_force, noted_in_force, read_text, read_toml, replace,
-    replace_durably, write_toml,
+    Base, CertificateFiles, ClientFile, ClusterFile, FoundingToken, NextSecrets, Secret, ServerEntry,
+    ServerFile, Version, make_private_folder, read_text, read_toml, replace, replace_durably, write_toml,
 };
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::ServerName;
@@ -18,12 +17,12 @@ use serde::Deserialize;
 
 use crate::authority::Authority;
 use crate::comments::with_comments_of;
-use crate::judges;
 use crate::secrets::{Generation, Secrets};
+use crate::{cell_ids, judges};
 
 pub(crate) const CLUSTER: &str = "cluster.toml";
 /// The revision from which the files were last issued, against which an edit of `cluster.toml` is read.
-const ISSUED: &str = ".issued";
+pub(crate) const ISSUED: &str = ".issued";
 pub(crate) const SECRETS: &str = "secrets.toml";
 
 #[derive(Debug)]
@@ -55,7 +54,7 @@ pub struct Revised {
 }
 
 impl Deployment {
-    fn new(dir: &Path, cluster: ClusterFile, secrets: Secrets) -> Result<Self> {
+    pub(crate) fn new(dir: &Path, cluster: ClusterFile, secrets: Secrets) -> Result<Self> {
         let (topology, tunnel_ends) = (cluster.topology()?, cluster.all_tunnel_ends());
         for &number in &cluster.secret_generations {
             let Generation { fleet_secret, authority } = secrets.generation(number)?;
@@ -118,7 +117,7 @@ impl Deployment {
         let edited: ClusterFile = read_toml(&path)?;
         // A folder of 0.3.0 has no record.
         let issued = if record.exists() { read_toml(&record)? } else { edited.clone() };
-        let noted = noted_in_force(dir)?;
+        let noted = Base::read(dir)?.map(|base| base.file);
         let in_force = noted.as_ref().unwrap_or(&issued);
         let mut cluster = edited.clone();
         change(&mut cluster, in_force)?;
@@ -128,7 +127,10 @@ impl Deployment {
         ensure!(cluster.name == issued.name, "name was \"{}\", and cannot change: put it back", issued.name);
         let earlier = (in_force != last).then(|| in_force.topology()).transpose().with_context(in_file)?;
         let cells = earlier.iter().chain([&before]).flat_map(|topology| topology.cells());
+        cluster.cell_ids.clear();
         judges::keep(cells, &mut cluster, rebalance).with_context(in_file)?;
+        cluster.topology().with_context(in_file)?;
+        cell_ids::keep(&Vec::from_iter(earlier.iter().chain([&before])), &mut cluster);
         if cluster != *last {
             // The number in the file may have been applied through the API, which leaves no note here.
             cluster.revision = (edited.revision + u64::from(cluster != edited)).max(last.revision + 1);
@@ -143,7 +145,7 @@ impl Deployment {
         };
         let (cluster, text) = (&deployment.cluster, deployment.text_to_apply()?);
         if noted.is_none() {
-            note_in_force(dir, in_force)?;
+            Base::note(dir, &in_force.to_toml()?, None)?;
         }
         if *cluster != (ClusterFile { revision: cluster.revision, ..edited }) {
             replace_durably(&path, with_comments_of(&read_text(&path)?, &text)?.as_bytes())?;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{CellEntry, ClusterFile, read_text};
+use floodwatch_config::{CellEntry, ClusterFile, WholeList, read_text};
 use floodwatch_model::names::{ClusterName, VantageId, list};
 use floodwatch_model::topology::{MAX_REGIONS, MAX_SERVERS, MAX_VANTAGES};
 
@@ -90,6 +90,9 @@ pub fn run(args: &Args) -> Result<()> {
     let mut said = Vec::new();
     let deployment = if args.update {
         let Revised { deployment, before } = Deployment::revise(&args.dir, args.rebalance, change)?;
+        if args.prefixes.is_some() {
+            WholeList { after_revision: before.revision() }.note(&args.dir)?;
+        }
         for line in changes(&before, deployment.topology()) {
             writeln!(said, "This update {line}")?;
         }
@@ -148,7 +151,8 @@ fn read_authorities(path: &Path) -> Result<String> {
     Ok(text)
 }
 
-pub(crate) fn import<T>(path: &Path, read: impl Fn(&str) -> Result<(T, Vec<String>)>) -> Result<T> {
+/// Reads a CSV file, and warns of the columns that were not read.
+pub fn import<T>(path: &Path, read: impl Fn(&str) -> Result<(T, Vec<String>)>) -> Result<T> {
     let (imported, ignored) = read(&read_text(path)?).with_context(|| format!("in {}", path.display()))?;
     if !ignored.is_empty() {
         let ignored = list(ignored.iter().map(|name| format!("{name:?}")));

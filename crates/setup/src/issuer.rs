@@ -1,5 +1,7 @@
 //! Each sender's part of a revision. `init` writes it as a file, and servers hand it to those that run.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use floodwatch_config::{
     Address, ClusterFile, CollectorCell, CollectorFile, RouterEntry, VantageFile, Version,
@@ -19,16 +21,16 @@ pub struct Issuer<'a> {
 }
 
 impl Issuer<'_> {
-    /// The text of a sender's file, but for the prefix list that ends it. None if it is gone or revoked.
+    /// The text of a sender's file. None if it is gone or revoked.
     pub fn own_text(&self, sender: Sender) -> Result<Option<String>> {
-        let (topology, prefixes) = (self.topology, Default::default());
+        let topology = self.topology;
         let text = match sender {
             Sender::Vantage(vantage) => (topology.seat(vantage))
                 .and_then(|(cell, seat)| self.vantage_file(cell, seat))
-                .map(|file| toml::to_string(&VantageFile { prefixes, ..file })),
+                .map(|file| toml::to_string(&file)),
             Sender::Collector(id) => (topology.collectors().iter().find(|collector| collector.id == id))
                 .and_then(|collector| self.collector_file(collector))
-                .map(|file| toml::to_string(&CollectorFile { prefixes, ..file })),
+                .map(|file| toml::to_string(&file)),
         };
         Ok(text.transpose()?)
     }
@@ -50,7 +52,8 @@ impl Issuer<'_> {
             budget: self.budget,
             key: self.secret.key(seat.vantage, *seat.keys.iter().max()?),
             tolerance: Some(self.topology.tolerance()),
-            prefixes: self.topology.prefixes().clone(),
+            needs_prefixes: !self.topology.prefixes().is_empty(),
+            prefixes: Arc::default(),
         })
     }
 
@@ -84,7 +87,8 @@ impl Issuer<'_> {
             tolerance: topology.tolerance(),
             other_servers: self.servers_besides(&judges),
             cells,
-            prefixes: topology.prefixes().clone(),
+            needs_prefixes: !topology.prefixes().is_empty(),
+            prefixes: Arc::default(),
         })
     }
 

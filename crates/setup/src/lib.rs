@@ -5,16 +5,20 @@
 
 mod authority;
 mod bounds;
+mod cell_ids;
 mod changes;
 mod check;
 pub mod cli;
 mod comments;
 mod deployment;
+mod edits;
+mod export;
 mod guards;
 mod init;
 mod issuer;
 mod judges;
 pub mod layout;
+mod merge;
 mod prefixes;
 mod roster;
 mod rotate;
@@ -26,6 +30,11 @@ mod turn;
 
 pub use changes::{changes, changes_of_credentials};
 pub use deployment::{Deployment, Revised};
+pub use edits::{Edit, EditRequest};
+pub use export::{Exported, export};
+pub use init::import;
 pub use issuer::Issuer;
+pub use merge::{Merged, Replaces, Rows, Sides};
 pub use roster::{Router, set_roster};
 pub use senders::Issued;
+pub use turn::take_turn;

@@ -11,7 +11,7 @@ use ipnet::IpNet;
 
 use crate::table::{self, Column, Row, is_digits, optional, whole};
 
-const COLUMNS: [Column; 8] = [
+pub(crate) const COLUMNS: [Column; 8] = [
     Column { name: "prefix", is_required: true, mistaken_for: &[], joins: None },
     Column {
         name: "customer",
@@ -39,18 +39,27 @@ const COLUMNS: [Column; 8] = [
 
 /// The list, and the columns that were not read. What one row of a prefix leaves empty, another may give.
 pub(crate) fn import(text: &str, is_router: impl Fn(VantageId) -> bool) -> Result<(PrefixList, Vec<String>)> {
+    let table = read_table(text, is_router)?;
+    Ok((of_rows("line", &table.rows)?, table.ignored))
+}
+
+pub(crate) fn read_table(text: &str, is_router: impl Fn(VantageId) -> bool) -> Result<table::Table<8>> {
     let is_router = |field: &str| field.parse().is_ok_and(|number| is_router(VantageId(number)));
-    let table = table::read(text, &COLUMNS, |field| net(field.trim()).is_ok(), &is_router)?;
+    table::read(text, &COLUMNS, |field| net(field.trim()).is_ok(), &is_router)
+}
+
+/// `noun` is what an error calls a row.
+pub(crate) fn of_rows(noun: &str, rows: &[Row<8>]) -> Result<PrefixList> {
     let mut listings = HashMap::<_, (usize, Listing)>::new();
-    for Row { line, fields } in &table.rows {
-        let row = listing(fields).with_context(|| format!("line {line}"))?;
+    for Row { line, fields } in rows {
+        let row = listing(fields).with_context(|| format!("{noun} {line}"))?;
         let (first, known) =
             listings.entry(row.net).or_insert((*line, Listing { guards: vec![], ..row.clone() }));
         let net = row.net;
-        merge(known, row).with_context(|| format!("lines {first} and {line} both list {net}"))?;
-        known.check().with_context(|| format!("line {line}"))?;
+        merge(known, row).with_context(|| format!("{noun}s {first} and {line} both list {net}"))?;
+        known.check().with_context(|| format!("{noun} {line}"))?;
     }
-    Ok((PrefixList::new(listings.into_values().map(|(_, listing)| listing).collect())?, table.ignored))
+    Ok(PrefixList::new(listings.into_values().map(|(_, listing)| listing).collect())?)
 }
 
 fn merge(known: &mut Listing, row: Listing) -> Result<()> {
@@ -117,7 +126,7 @@ fn has_thousands(numbers: &str) -> bool {
 }
 
 /// A bare address is a host's prefix.
-fn net(field: &str) -> Result<IpNet> {
+pub(crate) fn net(field: &str) -> Result<IpNet> {
     // The standard library refuses leading zeros, which some tools read as octal.
     let address = field.split('/').next().and_then(|address| address.parse::<IpAddr>().ok());
     let net =

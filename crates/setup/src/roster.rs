@@ -1,6 +1,6 @@
 //! The roster: which routers there are, in which cells, and where they send.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::net::{IpAddr, SocketAddr};
 use std::num::{NonZeroU16, NonZeroU32};
 
@@ -9,11 +9,12 @@ use floodwatch_config::{CellEntry, ClusterFile, CollectorEntry, RouterEntry};
 use floodwatch_model::export::Direction;
 use floodwatch_model::keys::CollectorId;
 use floodwatch_model::names::{CellName, RegionName, VantageId, check_label};
-use floodwatch_model::topology::COLLECTORS_PER_ROUTER;
+use floodwatch_model::topology::{COLLECTORS_PER_ROUTER, Topology};
 
 use crate::table::{self, Column, Row, is_digits, optional, whole};
+use crate::{cell_ids, judges};
 
-const COLUMNS: [Column; 10] = [
+pub(crate) const COLUMNS: [Column; 10] = [
     Column { name: "vantage", is_required: true, mistaken_for: &[], joins: None },
     Column { name: "region", is_required: true, mistaken_for: &[], joins: None },
     Column {
@@ -42,28 +43,37 @@ pub struct Router {
     pub region: RegionName,
     pub cell: CellName,
     pub entry: RouterEntry,
-    /// None for a lone vantage.
+    /// Sorted. None for a lone vantage.
     pub collectors: Vec<SocketAddr>,
 }
 
 /// The routers, and the columns that were not read. A row with no cell joins one named after its region.
 pub(crate) fn import(text: &str) -> Result<(Vec<Router>, Vec<String>)> {
-    let table = table::read(text, &COLUMNS, |field| vantage(field.trim()).is_ok(), &|_| false)?;
-    let (mut routers, mut line_of, mut homes) = (Vec::new(), HashMap::new(), HashMap::new());
-    for Row { line, fields } in &table.rows {
-        let router = Router::read(fields).with_context(|| format!("line {line}"))?;
-        let Router { region, cell, entry: RouterEntry { vantage, .. }, .. } = &router;
-        if let Some(first) = line_of.insert(*vantage, line) {
-            bail!("lines {first} and {line} both list vantage {vantage}: remove one");
-        }
-        let home = homes.entry(cell.clone()).or_insert(region.clone());
-        ensure!(home == region, "line {line}: cell {cell} is in both {home} and {region}: rename one cell");
-        routers.push(router);
-    }
-    Ok((routers, table.ignored))
+    let table = read_table(text)?;
+    Ok((of_rows("line", &table.rows)?, table.ignored))
 }
 
-fn vantage(field: &str) -> Result<VantageId> {
+pub(crate) fn read_table(text: &str) -> Result<table::Table<10>> {
+    table::read(text, &COLUMNS, |field| vantage(field.trim()).is_ok(), &|_| false)
+}
+
+/// `noun` is what an error calls a row.
+pub(crate) fn of_rows(noun: &str, rows: &[Row<10>]) -> Result<Vec<Router>> {
+    let (mut routers, mut line_of, mut homes) = (Vec::new(), HashMap::new(), HashMap::new());
+    for Row { line, fields } in rows {
+        let router = Router::read(fields).with_context(|| format!("{noun} {line}"))?;
+        let Router { region, cell, entry: RouterEntry { vantage, .. }, .. } = &router;
+        if let Some(first) = line_of.insert(*vantage, line) {
+            bail!("{noun}s {first} and {line} both list vantage {vantage}: remove one");
+        }
+        let home = homes.entry(cell.clone()).or_insert(region.clone());
+        ensure!(home == region, "{noun} {line}: cell {cell} is in both {home} and {region}: rename one cell");
+        routers.push(router);
+    }
+    Ok(routers)
+}
+
+pub(crate) fn vantage(field: &str) -> Result<VantageId> {
     let number = whole(field).parse().ok();
     number.map(VantageId).with_context(|| format!("vantage is {field:?}: write digits only, such as 1250"))
 }
@@ -128,7 +138,8 @@ impl Router {
         };
         let parts =
             collectors.split(|c: char| c.is_whitespace() || ",;".contains(c)).filter(|part| !part.is_empty());
-        let collectors: Vec<_> = parts.map(collector).collect::<Result<_>>()?;
+        let mut collectors: Vec<_> = parts.map(collector).collect::<Result<_>>()?;
+        collectors.sort();
         ensure!(
             collectors.len() <= COLLECTORS_PER_ROUTER && collectors.windows(2).all(|pair| pair[0] != pair[1]),
             "collectors may list {COLLECTORS_PER_ROUTER} different addresses at most: remove one"
@@ -144,6 +155,79 @@ impl Router {
             entry,
             collectors,
         })
+    }
+}
+
+/// The roster of a valid file, cell by cell.
+pub(crate) fn routers_of(cluster: &ClusterFile) -> Vec<Router> {
+    let entries: HashMap<_, _> = cluster.routers.iter().map(|entry| (entry.vantage, entry)).collect();
+    let mut collectors = HashMap::<_, BTreeSet<_>>::new();
+    for collector in &cluster.collectors {
+        for vantage in collector.vantages.iter() {
+            collectors.entry(vantage).or_default().insert(collector.address);
+        }
+    }
+    let seats =
+        cluster.cells.iter().flat_map(|cell| cell.vantages.iter().map(move |vantage| (cell, vantage)));
+    let router = |(cell, vantage): (&CellEntry, _)| Router {
+        region: cell.region.clone(),
+        cell: cell.name.clone(),
+        entry: entries.get(&vantage).map_or_else(|| RouterEntry::new(vantage), |&entry| entry.clone()),
+        collectors: collectors.remove(&vantage).into_iter().flatten().collect(),
+    };
+    seats.map(router).collect()
+}
+
+/// Puts in, replaces or removes single routers. A collector needs a key and a file from the deployment's folder, so
+/// this may neither add one nor leave one without routers.
+pub(crate) fn edit(cluster: &mut ClusterFile, mut edits: BTreeMap<VantageId, Option<Router>>) -> Result<()> {
+    let before = routers_of(cluster);
+    let edited =
+        |router: &Router| edits.remove(&router.entry.vantage).unwrap_or_else(|| Some(router.clone()));
+    let mut routers: Vec<_> = before.iter().filter_map(edited).collect();
+    routers.extend(edits.into_values().flatten());
+    if routers == before {
+        return Ok(());
+    }
+    let working: HashSet<_> = before.iter().flat_map(|router| &router.collectors).collect();
+    let (mut idle, mut homes) = (working.clone(), HashMap::new());
+    for Router { region, cell, entry: RouterEntry { vantage, .. }, collectors } in &routers {
+        let home = *homes.entry(cell).or_insert(region);
+        ensure!(
+            home == region,
+            "vantage {vantage}: cell {cell} is in both {home} and {region}: rename one cell"
+        );
+        for address in collectors {
+            ensure!(
+                working.contains(address),
+                "vantage {vantage} sends to {address}, which is no collector: only `init --update --roster` adds one"
+            );
+            idle.remove(address);
+        }
+    }
+    if let Some(address) = idle.into_iter().min() {
+        bail!(
+            "no router would send to the collector at {address}: only `init --update --roster` retires one"
+        );
+    }
+    set_roster(cluster, &routers);
+    Ok(())
+}
+
+/// Gives the cells of a changed file the ids and the judges that they had, and checks the file. Of two topologies in
+/// `before` that have one cell, the later counts.
+pub(crate) fn settle(before: &[&Topology], cluster: &mut ClusterFile) -> Result<Topology> {
+    cell_ids::keep(before, cluster);
+    let cells = || before.iter().flat_map(|topology| topology.cells());
+    let had: HashMap<_, _> = cells().map(|cell| (&cell.name, &cell.judges)).collect();
+    match cluster.topology() {
+        Ok(topology)
+            if topology.cells().iter().all(|it| had.get(&it.name).is_none_or(|had| **had == it.judges)) =>
+        {
+            Ok(topology)
+        }
+        // The judges that were kept may also be what made it fail, if a new guard joins two cells.
+        _ => judges::keep(cells(), cluster, false).and_then(|()| cluster.topology()),
     }
 }
 
@@ -194,6 +278,7 @@ pub fn set_roster(cluster: &mut ClusterFile, routers: &[Router]) {
     let is_described = |r: &&RouterEntry| **r != RouterEntry::new(r.vantage);
     cluster.routers = routers.iter().map(|router| &router.entry).filter(is_described).cloned().collect();
     cluster.routers.sort_by_key(|router| router.vantage);
+    cluster.fit_version();
 
     let mut keys: HashMap<_, _> = cluster.keys.iter_mut().map(|key| (key.vantage, key)).collect();
     routers.iter().for_each(|router| _ = keys.remove(&router.entry.vantage));

@@ -47,7 +47,7 @@ pub fn run(command: Command) -> Result<()> {
         );
         let mut secrets: Secrets = read_toml(&dir.join(SECRETS))?;
         cluster.secret_mark = Some(secrets.add_generation(cluster)?);
-        cluster.version = ClusterVersion::WithSecretMark;
+        cluster.version = cluster.version.max(ClusterVersion::WithSecretMark);
         cluster.secret_generations.push(newest + 1);
         replace_durably(&dir.join(SECRETS), toml::to_string(&secrets)?.as_bytes())
     });

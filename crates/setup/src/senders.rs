@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{make_private_folder, prefixes_to_toml, read_text, replace};
+use floodwatch_config::{make_private_folder, read_text, replace};
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::topology::Collector;
@@ -14,7 +14,7 @@ use crate::issuer::file_stem;
 use crate::{Deployment, Issuer};
 
 const HEADING: &str = "# Issued by `floodwatch init`, which overwrites it. Make changes in cluster.toml.\n";
-/// Each lone vantage's file repeats the prefix list and the tunnel ends.
+/// Each lone vantage's file repeats the tunnel ends.
 const MAX_REPEATED_BYTES: usize = 1 << 30;
 
 /// What writing one folder of files did.
@@ -64,14 +64,14 @@ impl Deployment {
         folder: &str,
         senders: impl Iterator<Item = (T, Sender, PathBuf)>,
     ) -> Result<Issued<T>> {
-        let (folder, ending) = (self.dir().join(folder), prefixes_to_toml(self.topology().prefixes())?);
+        let folder = self.dir().join(folder);
         let (mut new, mut current) = (Vec::new(), HashSet::new());
         for (name, sender, path) in senders {
             let Some(own) = self.issuer().own_text(sender)? else { continue };
             if current.is_empty() {
                 make_private_folder(&folder)?;
             }
-            let (before, text) = (read_text(&path).unwrap_or_default(), format!("{HEADING}{own}\n{ending}"));
+            let (before, text) = (read_text(&path).unwrap_or_default(), format!("{HEADING}{own}"));
             if before != text {
                 replace(&path, text.as_bytes())?;
             }
@@ -83,11 +83,10 @@ impl Deployment {
 
     pub(crate) fn check_room_for_vantages(&self) -> Result<()> {
         const BYTES_A_PREFIX: usize = 24;
-        let (lone, each) = (self.topology().lone_vantages().count(), self.topology().prefixes().len());
-        let each = each + self.tunnel_ends.len();
+        let (lone, each) = (self.topology().lone_vantages().count(), self.tunnel_ends.len());
         ensure!(
             lone * each * BYTES_A_PREFIX <= MAX_REPEATED_BYTES,
-            "{lone} vantages have no collector, and each one's file would list {each} prefixes and addresses: \
+            "{lone} vantages have no collector, and each one's file would list {each} tunnel ends: \
              give them collectors in the roster"
         );
         Ok(())

@@ -6,6 +6,8 @@
 //! If a history has holes, the header lists them, and the last checkpoint follows the header, since the slots alone no
 //! longer give the state. Format 4 is format 3 with holes. Format 5 may have them, and has new kinds of entry.
 //!
+//! The versions of the configuration that the server had follow the header too, since the slots hold only their hashes.
+//!
 //! A stopped server's backup ends with the slot that it voted for, if any. That may have been shown, or never chosen,
 //! so it is marked, has no lines of verdicts, and counts only for a recovery.
 
@@ -16,6 +18,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use floodwatch_config::{Configuration, Parcel};
 use floodwatch_ledger::{Gap, LedgerId, Link, Slot, Stored};
 use floodwatch_model::names::{ClusterName, RegionName};
 use floodwatch_model::verdict::Verdict;
@@ -25,14 +28,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::Reading;
 use crate::error::{Result, StoreError};
+use crate::folder::encode;
 use crate::format1::{self, OldLedger};
 use crate::index::records;
 use crate::remains::Restored;
-use crate::{FORMAT, Founding, Store};
+use crate::{FORMAT, Founding, SavedVersions, Store};
 
 const MAX_LINE_BYTES: u64 = 16 << 20;
 const SLOT_LINE: &[u8] = br#"{"slot":"#;
 const STATE_LINE: &[u8] = br#"{"state":"#;
+const CONFIGURATION_LINE: &[u8] = br#"{"configuration":"#;
 const STATE_BYTES_PER_LINE: usize = 1 << 20;
 const FORMAT_WITH_HOLES: u32 = 4;
 
@@ -52,6 +57,11 @@ struct Header {
 #[derive(Serialize, Deserialize)]
 struct StateLine {
     state: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ConfigurationLine {
+    configuration: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -101,8 +111,13 @@ impl<W: Write> Writer<W> {
 impl Store {
     /// Writes every slot that is stored when it begins, and returns how many verdicts they hold. The server
     /// may be running. It fails if a slot is missing or damaged, unless that is [lost](Self::lost).
-    pub fn backup(&self, out: impl Write) -> Result<u64> {
-        self.write_backup(out, Restored { holes: self.lost(), checkpoint: None }, std::iter::empty())
+    pub fn backup(&self, versions: &[Configuration], out: impl Write) -> Result<u64> {
+        self.write_backup(
+            out,
+            versions,
+            Restored { holes: self.lost(), checkpoint: None },
+            std::iter::empty(),
+        )
     }
 
     /// The same for a stopped server, with all that a recovery on this disk would keep: the slots that were restored
@@ -120,7 +135,8 @@ impl Store {
         });
         let checkpoint =
             Restored::load(self).checkpoint.filter(|(link, _)| link.number <= left.base().number);
-        self.write_backup(out, Restored { holes, checkpoint }, unconfirmed)
+        let versions: Vec<_> = SavedVersions::open(self).all().cloned().collect();
+        self.write_backup(out, &versions, Restored { holes, checkpoint }, unconfirmed)
     }
 
     /// Whatever the archive has under this number, though the log may not vouch for it.
@@ -131,6 +147,7 @@ impl Store {
     fn write_backup(
         &self,
         out: impl Write,
+        versions: &[Configuration],
         Restored { holes, checkpoint }: Restored,
         mut unconfirmed: impl Iterator<Item = Result<Slot>>,
     ) -> Result<u64> {
@@ -149,6 +166,11 @@ impl Store {
         let mut writer = Writer::new(out, &header)?;
         for part in checkpoint.iter().flat_map(|(_, state)| state.chunks(STATE_BYTES_PER_LINE)) {
             writer.put(&StateLine { state: BASE64_STANDARD.encode(part) })?;
+        }
+        for part in
+            encode(&Parcel::in_turn(versions)).chunks(STATE_BYTES_PER_LINE).filter(|_| !versions.is_empty())
+        {
+            writer.put(&ConfigurationLine { configuration: BASE64_STANDARD.encode(part) })?;
         }
         let (head, mut written, mut verdicts) = (self.head().number, 0, 0);
         while written < head {
@@ -238,7 +260,9 @@ impl Backup {
         self.reader.rewind()?;
         read_line(&mut self.reader)?;
         let lines = (0..self.lines).map(|_| read_line(&mut self.reader));
-        let kind = |line: &[u8]| [SLOT_LINE, STATE_LINE].into_iter().find(|kind| line.starts_with(kind));
+        let kind = |line: &[u8]| {
+            [SLOT_LINE, STATE_LINE, CONFIGURATION_LINE].into_iter().find(|kind| line.starts_with(kind))
+        };
         Ok(lines.filter(move |line| !line.as_ref().is_ok_and(|line| kind(line) != wanted)))
     }
 
@@ -251,6 +275,23 @@ impl Backup {
         }
         State::restore(&state).map_err(|_| bad(COMPLAINT))?;
         Ok(Restored { holes: self.holes.clone(), checkpoint: self.checkpoint.map(|link| (link, state)) })
+    }
+
+    /// The version of the configuration that was in force, and then those that the log might have named next. The
+    /// backups of releases up to 0.5.0 have none.
+    pub fn versions(&mut self) -> Result<Vec<Configuration>> {
+        const COMPLAINT: &str = "its configuration cannot be read";
+        let (mut bytes, mut versions) = (Vec::new(), Vec::new());
+        for line in self.lines(Some(CONFIGURATION_LINE))? {
+            let part = parse::<ConfigurationLine>(&line?, COMPLAINT)?.configuration;
+            BASE64_STANDARD.decode_vec(part, &mut bytes).map_err(|_| bad(COMPLAINT))?;
+        }
+        if !bytes.is_empty() {
+            for parcel in postcard::from_bytes::<Vec<Parcel>>(&bytes).map_err(|_| bad(COMPLAINT))? {
+                versions.push(parcel.open(&versions).map_err(|_| bad(COMPLAINT))?);
+            }
+        }
+        Ok(versions)
     }
 
     /// Each region's are in order.

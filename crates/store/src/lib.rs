@@ -42,7 +42,7 @@ pub use damage::Damage;
 pub use error::StoreError;
 pub use folder::Folder;
 pub use founding::Founding;
-pub use revisions::{Digest, RevisionFile, digest_of};
+pub use revisions::SavedVersions;
 pub use search::{Found, Search};
 pub use store::Store;
 pub use upkeep::Upkeep;

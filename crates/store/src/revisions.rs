@@ -1,73 +1,152 @@
-//! The files of revisions. The log names one by its hash, and holds nothing of it.
+//! The versions of the configuration on a server's disk. The log names one by its hash, and holds nothing of it.
+//!
+//! Each version has a file with its manifest. The blobs that it adds to the earlier versions go into files of their
+//! own, which are merged now and then. Like every small file of the store, each is written twice and replaced whole.
 
-use std::collections::BTreeMap;
+use std::collections::HashSet;
 use std::path::Path;
+use std::sync::Arc;
 
-use floodwatch_model::names::ServerName;
-use serde::{Deserialize, Serialize};
+use floodwatch_config::Configuration;
+use floodwatch_tables::{Blob, Blobs, Digest};
+use tracing::warn;
 
 use crate::Store;
 use crate::error::Result;
-use crate::folder::{Folder, encode};
+use crate::folder::Folder;
 
 pub const PREFIX: &str = "revision-";
 const IN_FORCE: &str = "revision-in-force";
 const REMOVED_BY: &str = "revision-removed-by";
+const BLOBS: &str = "revision-blobs-";
+/// A few megabytes. The other small files wait while one is written.
+const BLOBS_IN_A_FILE: usize = 512;
+/// A start reads every file. Merging them after this many changes adds 1/256 of the tables to the cost of each change.
+const MOST_SPARE_FILES: usize = 256;
 
-pub type Digest = [u8; 32];
-
-/// What a revision's hash covers.
-#[derive(Serialize, Deserialize)]
-pub struct RevisionFile {
-    /// All of `cluster.toml`.
-    pub cluster: String,
-    /// The peer address of each member that it drops. They vote until the log has removed them, so they must
-    /// stay in reach, also of a server that starts meanwhile.
-    pub leaving: BTreeMap<ServerName, String>,
+/// Its calls wait for the disk.
+pub struct SavedVersions {
+    folder: Arc<Folder>,
+    in_force: Option<Configuration>,
+    /// The later ones, which the log may name next, in order.
+    held: Vec<Configuration>,
+    blob_files: Vec<String>,
+    on_disk: HashSet<Digest>,
 }
 
-impl RevisionFile {
-    pub fn encode(&self) -> Vec<u8> {
-        encode(self)
+impl SavedVersions {
+    pub fn open(store: &Store) -> Self {
+        Self::read(store.0.folder.clone())
     }
 
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok()
+    /// The version in force, from the data folder of a server that may be running.
+    pub fn peek(dir: &Path) -> Option<Configuration> {
+        Self::read(Folder::unlocked(dir).into()).in_force
     }
 
-    /// In the data folder of a server that may be running.
-    pub fn in_force(dir: &Path) -> Option<Self> {
-        Self::decode(&in_force(&Folder::unlocked(dir))?)
+    /// A version that is damaged is left out. The server fetches it again.
+    fn read(folder: Arc<Folder>) -> Self {
+        let (blob_files, others): (Vec<_>, Vec<_>) =
+            folder.names().into_iter().partition(|name| name.starts_with(BLOBS));
+        let blobs: Blobs =
+            blob_files.iter().filter_map(|name| folder.load::<Vec<Blob>>(name)).flatten().collect();
+        let named = folder.load::<(u64, Digest)>(IN_FORCE);
+        let mut manifests: Vec<_> =
+            others.iter().filter_map(|name| Some((version_of(name)?, name))).collect();
+        manifests.retain(|&(version, name)| named.is_none_or(|named| !is_outdated(version, name, named)));
+        manifests.sort();
+        let mut held: Vec<Configuration> = Vec::new();
+        for (version, name) in manifests {
+            let Some(manifest) = folder.load(name) else { continue };
+            match Configuration::load(version, manifest, &blobs, held.last()) {
+                Ok(configuration) => held.push(configuration),
+                Err(why) => warn!("cannot read version {version} of the configuration: {why:#}"),
+            }
+        }
+        let in_force = held.extract_if(.., |held| Some((held.version(), held.digest())) == named).next();
+        Self { folder, in_force, held, blob_files, on_disk: blobs.iter().map(Blob::digest).collect() }
+    }
+
+    pub fn in_force(&self) -> Option<&Configuration> {
+        self.in_force.as_ref()
+    }
+
+    /// The one in force, and then the later ones.
+    pub fn all(&self) -> impl Iterator<Item = &Configuration> {
+        self.in_force.iter().chain(&self.held)
+    }
+
+    /// Durably holds a version that may be logged next.
+    pub fn hold(&mut self, configuration: &Configuration) -> Result<()> {
+        if self.all().any(|held| held.digest() == configuration.digest()) {
+            return Ok(());
+        }
+        let new: Vec<_> =
+            configuration.blobs().filter(|blob| !self.on_disk.contains(&blob.digest())).collect();
+        let names = self.save_blobs(&new)?;
+        self.blob_files.extend(names);
+        self.on_disk.extend(new.iter().map(|blob| blob.digest()));
+        self.folder
+            .save(&name(configuration.version(), &configuration.digest()), configuration.manifest())?;
+        self.held.push(configuration.clone());
+        Ok(())
+    }
+
+    /// Notes that the log names this version, and drops those that it can no longer name.
+    pub fn put_in_force(&mut self, configuration: &Configuration) -> Result<()> {
+        let named = (configuration.version(), configuration.digest());
+        self.hold(configuration)?;
+        self.folder.save(IN_FORCE, &named)?;
+        self.in_force = Some(configuration.clone());
+        self.held.retain(|held| held.version() > configuration.version());
+        for name in self.folder.names() {
+            if version_of(&name).is_some_and(|version| is_outdated(version, &name, named)) {
+                self.folder.remove(&name)?;
+            }
+        }
+        self.merge_if_due()
+    }
+
+    /// The new files are durable before any old one is removed.
+    fn merge_if_due(&mut self) -> Result<()> {
+        let live: Blobs = self.all().flat_map(Configuration::blobs).cloned().collect();
+        let live: Vec<_> = live.iter().collect();
+        let has_many_files = self.blob_files.len() > live.len() / BLOBS_IN_A_FILE + MOST_SPARE_FILES;
+        let is_mostly_outdated = self.on_disk.len() > 2 * (live.len() + BLOBS_IN_A_FILE);
+        if !has_many_files && !is_mostly_outdated {
+            return Ok(());
+        }
+        self.blob_files = self.save_blobs(&live)?;
+        self.on_disk = live.iter().map(|blob| blob.digest()).collect();
+        let is_spare = |name: &String| name.starts_with(BLOBS) && !self.blob_files.contains(name);
+        self.folder.names().into_iter().filter(is_spare).try_for_each(|name| self.folder.remove(&name))
+    }
+
+    /// A file is named by what it holds, so none ever replaces one with other blobs.
+    fn save_blobs(&self, blobs: &[&Blob]) -> Result<Vec<String>> {
+        let save = |blobs: &[&Blob]| {
+            let contents = Blob::encode(&Vec::from_iter(blobs.iter().map(|blob| blob.digest())));
+            let name = format!("{BLOBS}{}", hex::encode(&contents.digest()[..16]));
+            self.folder.save(&name, blobs).map(|()| name)
+        };
+        blobs.chunks(BLOBS_IN_A_FILE).map(save).collect()
     }
 }
 
-pub fn digest_of(revision: &[u8]) -> Digest {
-    blake3::hash(revision).into()
+fn name(version: u64, digest: &Digest) -> String {
+    format!("{PREFIX}{version}-{}", hex::encode(digest))
 }
 
-fn name(number: u64, digest: &Digest) -> String {
-    format!("{PREFIX}{number}-{}", hex::encode(digest))
+/// None unless the file is a manifest.
+fn version_of(name: &str) -> Option<u64> {
+    name.strip_prefix(PREFIX)?.split_once('-')?.0.parse().ok()
+}
+
+fn is_outdated(version: u64, file: &str, (in_force, digest): (u64, Digest)) -> bool {
+    version <= in_force && file != name(in_force, &digest)
 }
 
 impl Store {
-    /// Durably holds a revision that may be logged next.
-    pub fn hold_revision(&self, number: u64, revision: &[u8]) -> Result<()> {
-        self.folder().save(&name(number, &digest_of(revision)), revision)
-    }
-
-    pub fn revision(&self, number: u64, digest: &Digest) -> Option<Vec<u8>> {
-        self.folder().load(&name(number, digest))
-    }
-
-    /// Notes that the log names this one, which is held, and drops those that it can no longer name.
-    pub fn put_in_force(&self, number: u64, digest: &Digest) -> Result<()> {
-        self.folder().save(IN_FORCE, &(number, digest))?;
-        let number_of = |name: &str| name.strip_prefix(PREFIX)?.split_once('-')?.0.parse::<u64>().ok();
-        let is_outdated =
-            |held: &String| number_of(held).is_some_and(|own| own <= number) && *held != name(number, digest);
-        self.folder().names().into_iter().filter(is_outdated).try_for_each(|name| self.folder().remove(&name))
-    }
-
     /// Durably notes that an applied revision no longer lists this server.
     pub fn note_removal(&self, number: u64) -> Result<()> {
         self.folder().save(REMOVED_BY, &number)
@@ -76,13 +155,4 @@ impl Store {
     pub fn removed_by(&self) -> Option<u64> {
         self.folder().load(REMOVED_BY)
     }
-
-    pub fn revision_in_force(&self) -> Option<Vec<u8>> {
-        in_force(self.folder())
-    }
-}
-
-fn in_force(folder: &Folder) -> Option<Vec<u8>> {
-    let (number, digest) = folder.load(IN_FORCE)?;
-    folder.load(&name(number, &digest))
 }

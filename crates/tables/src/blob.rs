@@ -27,7 +27,7 @@ pub enum LoadError {
 
 impl Blob {
     pub fn encode(value: &impl Serialize) -> Self {
-        Bytes::from(postcard::to_stdvec(value).expect("plain data fits a vector").into_boxed_slice()).into()
+        postcard::to_stdvec(value).expect("plain data fits a vector").into()
     }
 
     pub fn decode<T: DeserializeOwned>(&self) -> Result<T, LoadError> {
@@ -49,6 +49,12 @@ impl Blob {
 impl From<Bytes> for Blob {
     fn from(bytes: Bytes) -> Self {
         Self { digest: blake3::hash(&bytes).into(), bytes }
+    }
+}
+
+impl From<Vec<u8>> for Blob {
+    fn from(bytes: Vec<u8>) -> Self {
+        Bytes::from(bytes.into_boxed_slice()).into()
     }
 }
 

@@ -27,6 +27,13 @@ pub struct Difference<'a, V> {
     pub new: Option<&'a Arc<V>>,
 }
 
+impl<V> Patch<V> {
+    /// In the order of the prefixes.
+    pub fn edits(&self) -> &[Edit<V>] {
+        &self.0
+    }
+}
+
 /// Of two edits of one prefix, the later counts. Bits beyond a prefix's length are dropped.
 impl<V> FromIterator<Edit<V>> for Patch<V> {
     fn from_iter<I: IntoIterator<Item = Edit<V>>>(edits: I) -> Self {
@@ -83,6 +90,11 @@ impl<V: Value> Table<V> {
         }
         chunks.extend_from_slice(&self.chunks()[copied..]);
         Self::of_chunks(chunks, census)
+    }
+
+    /// The patch that makes this table of an empty one.
+    pub fn to_patch(&self) -> Patch<V> {
+        Patch(self.iter().map(|row| (row.net, Some(row.value.clone()))).collect())
     }
 
     /// In the order of the prefixes. It reads only the chunks that the tables do not share.

@@ -4,11 +4,13 @@ mod admin;
 mod apply;
 mod attacks;
 mod cluster;
+mod configuration;
 mod csv;
 mod diversions;
 mod history;
 mod maintenance;
 mod orders;
+mod provision;
 mod status;
 mod times;
 mod unconfirmed;
@@ -100,11 +102,37 @@ Example:
     /// Put a folder's cluster.toml in force on the running cluster (needs the admin token)
     #[command(after_help = "\
 It says what changes, and exits 0 once that is durable and the new members vote. No server restarts.
-Start new servers first. It is safe to run again.
+Start new servers first. It is safe to run again. It keeps the prefixes and routers that the API has changed.
 
 Example:
   floodwatch apply site --config site/admin.toml")]
     Apply(apply::Args),
+    /// Write a folder anew from the configuration in force (needs the admin token)
+    #[command(after_help = "Example:\n  floodwatch export site --config site/admin.toml")]
+    Export(configuration::ExportArgs),
+    /// List, add and remove prefixes on the running cluster (changes need a provisioner's token)
+    #[command(
+        subcommand,
+        after_help = "\
+Examples:
+  floodwatch prefixes add 192.0.2.0/24 customer=acme vantages=1-3 --config admin.toml
+  floodwatch prefixes add --file new.csv --dry-run --config admin.toml
+  floodwatch prefixes remove 198.51.100.0/24 --config admin.toml
+  floodwatch prefixes list --customer acme --config reader.toml"
+    )]
+    Prefixes(provision::PrefixCommand),
+    /// Add and remove routers on the running cluster (needs a provisioner's token)
+    #[command(
+        subcommand,
+        after_help = "\
+Examples:
+  floodwatch routers add 7 region=europe cell=ams exporter=198.51.100.7 collectors=192.0.2.8:6343 --config admin.toml
+  floodwatch routers remove 7 --config admin.toml"
+    )]
+    Routers(provision::EditCommand),
+    /// Print who has changed the configuration, newest first (needs the admin token)
+    #[command(after_help = "Example:\n  floodwatch changes --config admin.toml --limit 10")]
+    Changes(configuration::ChangesArgs),
     /// Copy a running server's ledger to a new file (needs the admin token)
     #[command(after_help = "Example:\n  floodwatch backup --config admin.toml ledger-2027-01-05.backup")]
     Backup {
@@ -131,6 +159,10 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
                 admin::relearn(&cluster.client()?, &cell, force).await?
             }
             Command::Apply(args) => apply::run(args).await?,
+            Command::Export(args) => configuration::export(args).await?,
+            Command::Prefixes(command) => provision::prefixes(command).await?,
+            Command::Routers(command) => provision::edit(&provision::ROUTERS, command).await?,
+            Command::Changes(args) => configuration::changes(args).await?,
             Command::Backup { file, cluster } => admin::backup(&cluster.client()?, &file).await?,
         }
         Ok(ExitCode::SUCCESS)

@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use floodwatch_daemon::parts::{Answer, Offer, PIECE_LEN, Question, Section, Summary};
+use floodwatch_daemon::parts::{Answer, Edition, Offer, PIECE_LEN, Question, Summary};
 use floodwatch_model::wire;
+use floodwatch_tables::{Blob, Digest};
 use tokio::net::UdpSocket;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -30,8 +31,8 @@ impl<'a> Fetcher<'a> {
     }
 
     /// An offer that is not later than `held` has a quorum behind it. An error if the server does not answer.
-    pub(super) async fn offer(&self, held: u64) -> Result<Option<Offer>> {
-        match self.ask(&[Question::NewerThan(held)]).await.remove(0).context("no answer")? {
+    pub(super) async fn offer(&self, held: Edition, prefixes: Digest) -> Result<Option<Offer>> {
+        match self.ask(&[Question::NewerThan { held, prefixes }]).await.remove(0).context("no answer")? {
             Answer::Offer(offer) => Ok(Some(offer)),
             _ => Ok(None),
         }
@@ -47,7 +48,7 @@ impl<'a> Fetcher<'a> {
     }
 
     /// It asks no faster than the sender's budget, and again for what is lost.
-    pub(super) async fn text(&self, revision: u64, section: Section, summary: Summary) -> Result<String> {
+    pub(super) async fn text(&self, summary: Summary) -> Result<Blob> {
         let (per_second, count) = (self.plan.budget.per_second(), summary.len.div_ceil(PIECE_LEN as u32));
         let (mut pieces, mut silent_rounds) = (vec![Vec::new(); count as usize], 0);
         let mut missing: Vec<_> = (0..count).collect();
@@ -55,7 +56,7 @@ impl<'a> Fetcher<'a> {
             let numbers = missing.split_off(missing.len().saturating_sub(self.window()));
             let next_round = Instant::now() + Duration::from_secs(numbers.len() as u64) / per_second;
             let questions: Vec<_> =
-                numbers.iter().map(|&number| Question::Piece { revision, section, number }).collect();
+                numbers.iter().map(|&number| Question::Piece { digest: summary.digest, number }).collect();
             silent_rounds += 1;
             for (number, answer) in numbers.into_iter().zip(self.ask(&questions).await) {
                 match answer {
@@ -69,7 +70,7 @@ impl<'a> Fetcher<'a> {
                 sleep_until(next_round).await;
             }
         }
-        let text = String::from_utf8(pieces.concat()).ok().filter(|text| Summary::of(text) == summary);
+        let text = Some(Blob::from(pieces.concat())).filter(|text| Summary::of(text) == summary);
         text.context("its pieces do not fit together")
     }
 

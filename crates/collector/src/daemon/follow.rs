@@ -6,19 +6,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use floodwatch_config::{Address, prefixes_to_toml};
+use floodwatch_config::Address;
 use floodwatch_daemon::dns;
-use floodwatch_daemon::parts::{Offer, Section, Summary};
+use floodwatch_daemon::parts::{Edition, Offer, Step, Summary};
+use floodwatch_model::groups::PrefixList;
 use floodwatch_model::time::LEASE;
 use floodwatch_victims::Prefixes;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
-use tracing::{info, warn};
+use tracing::{debug, info, warn};
 
 use super::fetch::Fetcher;
-use super::kept::Kept;
+use super::kept::{Kept, Part};
 use super::plan::{Local, Plan};
 use super::revision::Revision;
 use super::shared::Shared;
@@ -27,7 +28,6 @@ use super::uplink::Uplink;
 /// How long a new judge's name may take to resolve, before reports go without it.
 const ROUTE_WAIT: Duration = Duration::from_millis(500);
 const LEAST_PERIOD: Duration = Duration::from_millis(100);
-const SAVE_AGAIN: Duration = Duration::from_secs(10);
 /// For this long after a revision, a server may still vouch for the one before: its quorum's lease, and its own.
 const OVERLAP: Duration = LEASE.saturating_mul(2);
 const MOST_FORMER: usize = 16;
@@ -37,19 +37,21 @@ pub(super) struct Follower {
     local: Arc<Local>,
     threads: usize,
     /// What the saver should write.
-    fetched: watch::Sender<Arc<str>>,
+    fetched: watch::Sender<Part>,
     uplinks: Vec<(Arc<Uplink>, AbortHandle)>,
     /// Earlier judges. If a revision names only judges that are out of reach, the next is learned from these.
     former: Vec<Address>,
     /// The sender's own file, or what it kept, once that file has had to take its place.
     issued: Arc<Plan>,
-    /// The text of the list in use, once it has been needed.
-    prefixes: Option<Arc<str>>,
+    /// The last list that it has fetched. That may be only a step on the way to the list in force.
+    prefixes: Arc<PrefixList>,
+    /// The last text of its own that it has fetched.
+    own: Option<(Summary, Arc<str>)>,
     /// The part that runs, and since when. None until a server has vouched for the sender's file, or replaced it.
     running: Option<(Arc<str>, Instant)>,
     taken: Option<Offer>,
-    /// The highest revision that it has gone back from. A server that is shut out may still offer it.
-    given_up: u64,
+    /// The highest edition that it has gone back from. A server that is shut out may still offer it.
+    given_up: Edition,
 }
 
 impl Follower {
@@ -63,7 +65,8 @@ impl Follower {
         issued: Arc<Plan>,
     ) -> Self {
         let fetched = watch::Sender::default();
-        tokio::spawn(save(kept, fetched.subscribe()));
+        tokio::spawn(kept.keep_saving(fetched.subscribe()));
+        let prefixes = shared.revision.read().plan.prefixes.clone();
         Self {
             shared,
             local: local.into(),
@@ -72,10 +75,11 @@ impl Follower {
             uplinks: Vec::new(),
             former: issued.cells.iter().flat_map(|cell| &cell.judges).cloned().collect(),
             issued,
-            prefixes: None,
+            prefixes,
+            own: None,
             running: part.map(|part| (part, Instant::now())),
             taken: None,
-            given_up: 0,
+            given_up: Edition::default(),
         }
     }
 
@@ -100,23 +104,22 @@ impl Follower {
             } else {
                 (self.judge(turn), &plan)
             };
+            // Decided before the question, since an answer may be slow to come.
             let may_go_back = self.running.as_ref().is_none_or(|(_, since)| since.elapsed() > OVERLAP);
             if let Some(server) = server
                 && let Ok(fetcher) = Fetcher::new(server, asker)
-                && let Ok(offer) = fetcher.offer(plan.revision).await
+                && let Ok(offer) = fetcher.offer(plan.edition(), self.prefixes.digest()).await
             {
                 silent = 0;
                 if offer.is_none() && asker.revision > plan.revision && self.is_refused(server, &plan).await {
                     self.run_file().await?;
                 }
                 if let Some(offer) = offer.filter(|offer| self.taken != Some(*offer))
-                    && (offer.revision >= plan.revision || may_go_back)
-                    && (offer.revision <= plan.revision
-                        || offer.revision > self.given_up
-                        || fetcher.offer(offer.revision).await.ok() == Some(Some(offer)))
+                    && (offer.edition >= plan.edition() || may_go_back)
+                    && (offer.edition <= plan.edition() || self.may_go_on_to(&fetcher, offer).await)
                     && let Err(why) = self.take(&fetcher, offer).await
                 {
-                    warn!("cannot take revision {} from {server}: {why:#}", offer.revision);
+                    warn!("cannot take revision {} from {server}: {why:#}", offer.edition.revision);
                 }
             } else {
                 silent += 1;
@@ -126,20 +129,31 @@ impl Follower {
         Ok(())
     }
 
+    /// It returns to an edition that it has given up only on the word of a quorum.
+    async fn may_go_on_to(&self, fetcher: &Fetcher<'_>, offer: Offer) -> bool {
+        offer.edition > self.given_up
+            || fetcher.offer(self.given_up, self.prefixes.digest()).await.ok() == Some(Some(offer))
+    }
+
     /// By a server that is known to be up.
     async fn is_refused(&self, server: SocketAddr, plan: &Plan) -> bool {
         let Ok(fetcher) = Fetcher::new(server, plan) else { return false };
-        fetcher.offer(plan.revision).await.is_err() && !self.uplinks.iter().any(|(uplink, _)| uplink.is_up())
+        fetcher.offer(plan.edition(), self.prefixes.digest()).await.is_err()
+            && !self.uplinks.iter().any(|(uplink, _)| uplink.is_up())
     }
 
     /// A server without a quorum may have no revision to offer, and takes only the file's key.
     async fn run_file(&mut self) -> Result<()> {
-        let (old, _, known) = self.in_use();
-        let (file, threads) = (mem::replace(&mut self.issued, old), self.threads);
-        let build =
-            move || Revision::new(file.clone(), threads, Prefixes::new(&file.prefixes).into(), &known);
-        self.swap_in(spawn_blocking(build).await?).await;
-        (self.prefixes, self.running, self.taken) = (None, None, None);
+        let (old, prefixes, known) = self.in_use();
+        let file = Plan {
+            prefixes: old.prefixes.clone(),
+            lacks_prefixes: old.lacks_prefixes,
+            ..Plan::clone(&self.issued)
+        };
+        let threads = self.threads;
+        self.swap_in(spawn_blocking(move || Revision::new(file.into(), threads, prefixes, &known)).await?)
+            .await;
+        (self.issued, self.running, self.taken) = (old, None, None);
         Ok(())
     }
 
@@ -152,54 +166,81 @@ impl Follower {
     }
 
     async fn take(&mut self, fetcher: &Fetcher<'_>, offer: Offer) -> Result<()> {
-        let own = fetcher.text(offer.revision, Section::Own, offer.own).await?;
-        if offer.revision != self.in_use().0.revision && !fetcher.is_one_round(offer.prefixes) {
-            self.take_judges(&own).await?;
-        }
-        let (old, mut prefixes, known) = self.in_use();
-        let list = match self.prefixes.clone() {
-            Some(list) => list,
-            None => {
-                let list = old.prefixes.clone();
-                spawn_blocking(move || prefixes_to_toml(&list)).await??.into()
-            }
+        let own = match self.own.clone().filter(|(summary, _)| *summary == offer.own) {
+            Some((_, own)) => own,
+            None => fetcher.text(offer.own).await?.decode::<String>()?.into(),
         };
-        let list = match Summary::of(&list) == offer.prefixes {
-            true => list,
-            false => fetcher.text(offer.revision, Section::Prefixes, offer.prefixes).await?.into(),
-        };
-        let text: Arc<str> = format!("{own}\n{list}").into();
-        let (local, threads, part) = (self.local.clone(), self.threads, text.clone());
-        let (running, left) = (self.running.clone(), old.revision);
-        let build = move || {
-            let plan = local.role.plan(&part)?;
-            if running.map_or_else(|| plan.does_the_work_of(&old), |(running, _)| running == part) {
-                return Ok(None);
+        self.own = Some((offer.own, own.clone()));
+        if let Step::Patch(summary) | Step::Whole(summary) = offer.step {
+            let is_running = self.running.as_ref().is_some_and(|(running, _)| *running == own);
+            if !is_running && !fetcher.is_one_round(summary) && !self.in_use().0.lacks_prefixes {
+                self.take_judges(&own).await?;
             }
-            if plan.prefixes != old.prefixes {
-                prefixes = Prefixes::new(&plan.prefixes).into();
-            }
-            warn_of_restart(&old, &plan);
-            anyhow::Ok(Some(Revision::new(plan.into(), threads, prefixes, &known)))
-        };
-        if let Some(next) = spawn_blocking(build).await?? {
-            self.swap_in(next).await;
+            let text = fetcher.text(summary).await?;
+            let from =
+                if offer.step == Step::Whole(summary) { Arc::default() } else { self.prefixes.clone() };
+            let patch = move || text.decode().map(|patch| PrefixList(from.patched(&patch)));
+            self.prefixes = spawn_blocking(patch).await??.into();
         }
-        self.running = Some((text.clone(), Instant::now()));
-        if offer.revision < left {
-            self.given_up = self.given_up.max(left);
+        if self.prefixes.digest() == offer.prefixes {
+            self.put_in_force(own, offer.edition).await?;
+            self.taken = Some(Offer { step: Step::Nothing, ..offer });
         }
-        (self.prefixes, self.taken) = (Some(list), Some(offer));
-        self.fetched.send_replace(text);
         Ok(())
+    }
+
+    /// With the list that was fetched last.
+    async fn put_in_force(&mut self, own: Arc<str>, edition: Edition) -> Result<()> {
+        let (old, mut prefixes, known) = self.in_use();
+        let part = Part { own: own.clone(), version: edition.version, prefixes: self.prefixes.clone() };
+        let new_plan = self.plan_if_new(&own).await?;
+        let is_new_plan = new_plan.is_some();
+        let plan =
+            new_plan.unwrap_or_else(|| Plan::clone(&old)).with_prefixes(part.version, part.prefixes.clone());
+        warn_of_restart(&old, &plan);
+        let (is_new_list, threads) = (plan.prefixes != old.prefixes, self.threads);
+        if is_new_plan || is_new_list {
+            let build = move || {
+                if is_new_list {
+                    prefixes = Prefixes::new(&plan.prefixes).into();
+                }
+                Revision::new(plan.into(), threads, prefixes, &known)
+            };
+            let next = spawn_blocking(build).await?;
+            match is_new_plan {
+                true => self.swap_in(next).await,
+                false => {
+                    let pause = self.exchange(next).await;
+                    debug!(?pause, "the prefix list of version {} is in use", edition.version);
+                }
+            }
+        } else {
+            self.shared.revision.write().plan = plan.into();
+        }
+        self.running = Some((own, Instant::now()));
+        if edition < old.edition() {
+            self.given_up = self.given_up.max(old.edition());
+        }
+        self.fetched.send_replace(part);
+        Ok(())
+    }
+
+    /// None if the plan in use stands for this text. The sender's own file does if it has the same work, so that
+    /// addresses which were edited there for a NAT stay.
+    async fn plan_if_new(&self, own: &Arc<str>) -> Result<Option<Plan>> {
+        if self.running.as_ref().is_some_and(|(running, _)| running == own) {
+            return Ok(None);
+        }
+        let (local, text) = (self.local.clone(), own.clone());
+        let plan = spawn_blocking(move || local.role.plan(&text)).await??;
+        Ok(Some(plan).filter(|plan| self.running.is_some() || !plan.does_the_work_of(&self.in_use().0)))
     }
 
     /// A long list takes longer to fetch and read than replaced judges work on, so reports go to the new ones at once.
     /// All else waits: the new routers under the old list would be a configuration that nobody has applied.
     async fn take_judges(&mut self, own: &str) -> Result<()> {
         let (old, prefixes, known) = self.in_use();
-        let (local, threads, text) = (self.local.clone(), self.threads, Arc::<str>::from(own));
-        let part = text.clone();
+        let (local, threads, part) = (self.local.clone(), self.threads, Arc::<str>::from(own));
         let build = move || {
             let plan = old.with_judges_of(&local.role.plan(&part)?);
             anyhow::Ok(plan.map(|plan| Revision::new(plan.into(), threads, prefixes, &known)))
@@ -207,7 +248,7 @@ impl Follower {
         if let Some(next) = spawn_blocking(build).await?? {
             self.exchange(next).await;
             // This is no revision's part, so whichever is offered next replaces it.
-            (self.running, self.taken) = (Some((text, Instant::now())), None);
+            (self.running, self.taken) = (Some((Arc::default(), Instant::now())), None);
         }
         Ok(())
     }
@@ -265,17 +306,5 @@ async fn any_of(servers: impl Iterator<Item = &Address>) -> Option<SocketAddr> {
 fn warn_of_restart(old: &Plan, new: &Plan) {
     if (&old.source, old.metrics) != (&new.source, new.metrics) {
         warn!("revision {} has other addresses to listen on: restart this collector", new.revision);
-    }
-}
-
-/// Apart from the rest, so that a slow or full disk holds up no revision.
-async fn save(kept: Kept, mut fetched: watch::Receiver<Arc<str>>) {
-    while fetched.changed().await.is_ok() {
-        let (kept, text) = (kept.clone(), fetched.borrow_and_update().clone());
-        if let Ok(Err(why)) = spawn_blocking(move || kept.save(&text)).await {
-            warn!("a restart would go back to an earlier revision: {why:#}");
-            sleep(SAVE_AGAIN).await;
-            fetched.mark_changed();
-        }
     }
 }

@@ -55,8 +55,11 @@ pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     let issued = Arc::new(read_text(config).and_then(plan).map_err(bad_configuration)?);
     let kept = Kept::new(&local.state, &issued);
     let (own_source, own_metrics) = (issued.source.clone(), issued.metrics);
-    let (plan, part) = kept.load(&local, &issued).unzip();
-    let plan = plan.map_or_else(|| issued.clone(), Arc::new);
+    let (plan, part) = kept.load(&local, &issued);
+    let plan = Arc::new(plan);
+    if plan.lacks_prefixes {
+        info!("reports begin once a server has sent the prefix list");
+    }
     // A collector may be given more routers later. A thread that is not needed sleeps. There is a lane for each
     // that there could be, since a collector on one core needs the most room for a backlog.
     let most = if matches!(local.role, Role::Collector { .. }) { MOST_THREADS } else { 1 };

@@ -6,8 +6,10 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use floodwatch_config::{Address, CollectorFile, Dscp, RouterEntry, VantageFile};
+use floodwatch_daemon::parts::Edition;
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::keys::SenderKey;
+use floodwatch_model::names::VantageId;
 use floodwatch_model::topology::DEFAULT_TOLERATED_LIARS;
 use floodwatch_model::wire::CellTag;
 use floodwatch_model::wire::budget::Budget;
@@ -18,6 +20,8 @@ use super::Forwarding;
 #[derive(Clone)]
 pub(crate) struct Plan {
     pub(super) revision: u64,
+    /// As the ledger numbers it. It is 0 for a file that no server has vouched for.
+    pub(super) version: u64,
     pub(super) source: Source,
     pub(super) metrics: Option<SocketAddr>,
     pub(super) dscp: Option<Dscp>,
@@ -25,6 +29,8 @@ pub(crate) struct Plan {
     pub(super) budget: Budget,
     pub(super) tolerance: Tolerance,
     pub(super) prefixes: Arc<PrefixList>,
+    /// There is a list, and it has not come yet. Meanwhile the sender learns what is normal, and reports nothing.
+    pub(super) lacks_prefixes: bool,
     pub(super) tunnel_ends: Vec<IpNet>,
     pub(super) cells: Vec<CellPlan>,
     pub(super) other_servers: Vec<Address>,
@@ -42,6 +48,12 @@ pub(super) struct CellPlan {
     pub(super) roster: usize,
     pub(super) judges: Vec<Address>,
     pub(super) routers: Vec<RouterEntry>,
+}
+
+impl CellPlan {
+    fn vantages(&self) -> impl Iterator<Item = VantageId> {
+        self.routers.iter().map(|router| router.vantage)
+    }
 }
 
 /// What the command line says. It holds for every revision.
@@ -80,15 +92,23 @@ impl Role {
 }
 
 impl Plan {
-    /// Whether both have the same routers watch the same prefixes, under one key. How they reach the servers may differ.
+    /// Whether both have the same routers under one key. Their prefixes, and how they reach the servers, may differ.
     pub(super) fn does_the_work_of(&self, other: &Self) -> bool {
         let is_same =
             |(a, b): (&CellPlan, &CellPlan)| (a.tag, a.roster, &a.routers) == (b.tag, b.roster, &b.routers);
         (self.revision, self.tolerance, self.cells.len())
             == (other.revision, other.tolerance, other.cells.len())
             && self.has_the_key_of(other)
-            && (&self.prefixes, &self.tunnel_ends) == (&other.prefixes, &other.tunnel_ends)
+            && self.tunnel_ends == other.tunnel_ends
             && self.cells.iter().zip(&other.cells).all(is_same)
+    }
+
+    pub(super) fn edition(&self) -> Edition {
+        Edition { revision: self.revision, version: self.version }
+    }
+
+    pub(super) fn with_prefixes(self, version: u64, prefixes: Arc<PrefixList>) -> Self {
+        Self { version, prefixes, lacks_prefixes: false, ..self }
     }
 
     /// It tells keys apart, and gives none away.
@@ -117,13 +137,16 @@ impl Plan {
         }
     }
 
-    /// The same work, reported to the judges that its cells have in `next`. None if it has those already.
+    /// The same work, reported under the names and to the judges that its cells have in `next`. None if it has those already.
     pub(super) fn with_judges_of(&self, next: &Self) -> Option<Self> {
         let (mut plan, mut is_news) = (self.clone(), false);
+        let is_new = |twin: &&CellPlan| self.cells.iter().all(|cell| cell.tag != twin.tag);
         for cell in &mut plan.cells {
-            if let Some(twin) = next.cells.iter().find(|twin| twin.tag == cell.tag) {
-                is_news |= cell.judges != twin.judges;
-                cell.judges.clone_from(&twin.judges);
+            let is_renamed = |twin: &&CellPlan| twin.vantages().eq(cell.vantages());
+            let named = next.cells.iter().find(|twin| twin.tag == cell.tag);
+            if let Some(twin) = named.or_else(|| next.cells.iter().filter(is_new).find(is_renamed)) {
+                is_news |= (cell.tag, &cell.judges) != (twin.tag, &twin.judges);
+                (cell.tag, cell.judges) = (twin.tag, twin.judges.clone());
             }
         }
         is_news.then_some(plan)
@@ -138,6 +161,8 @@ impl Plan {
         });
         Self {
             revision: file.revision,
+            version: 0,
+            lacks_prefixes: file.needs_prefixes,
             source: Source::Port(file.listen),
             metrics: file.metrics,
             dscp: file.dscp,
@@ -165,6 +190,8 @@ impl Plan {
         let roster = file.roster.unwrap_or(usize::from(u16::MAX));
         Self {
             revision: file.revision,
+            version: 0,
+            lacks_prefixes: file.needs_prefixes,
             source,
             metrics: None,
             dscp: None,

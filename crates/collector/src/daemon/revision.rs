@@ -147,7 +147,8 @@ impl Revision {
     }
 
     pub(super) fn poll(&self, cell: &SharedCell) {
-        let send = |datagram: &[u8]| cell.judges.iter().for_each(|&judge| self.uplinks[judge].send(datagram));
+        let judges = if self.plan.lacks_prefixes { &[][..] } else { &cell.judges };
+        let send = |datagram: &[u8]| judges.iter().for_each(|&judge| self.uplinks[judge].send(datagram));
         cell.state.lock().poll(clock::read().now, send);
     }
 }

@@ -21,7 +21,7 @@ pub struct Groups {
     pub elsewhere: BTreeSet<VantageId>,
     pub division: u32,
     tolerance: Tolerance,
-    list: Arc<PrefixList>,
+    pub list: Arc<PrefixList>,
     /// In maintenance. They neither confirm a flood nor hold one open, and the liars stay those of the whole group.
     pub out: Arc<BTreeSet<VantageId>>,
     /// New to the roster, and until when no quorum waits for each.

@@ -225,6 +225,29 @@ impl Judge {
         is_news.then(|| VictimNews { region: self.region.clone(), floods, calms, holds, unconfirmed })
     }
 
+    /// Takes another prefix list, unless that says something new about the victim of an open attack. What it knows of
+    /// other addresses with new terms is dropped, and their senders soon repeat it.
+    pub fn relist(&mut self, next: &Arc<PrefixList>) -> bool {
+        let last = &self.groups.list;
+        let differs =
+            |key: IpNet| last.is_empty() != next.is_empty() || last.longest(key) != next.longest(key);
+        let differences = last.diff(next);
+        let is_touched = |key: IpNet| {
+            let first = differences.partition_point(|it| it.net < key);
+            differs(key) || differences.get(first).is_some_and(|it| key.contains(&it.net))
+        };
+        if self.dossiers.iter().any(|(&key, dossier)| dossier.is_open() && is_touched(key)) {
+            return false;
+        }
+        for (_, dossier) in self.dossiers.extract_if(.., |&key, _| differs(key)) {
+            for (sender, word) in dossier.words {
+                self.senders.entry(sender).and_modify(|sender| sender.refund(word.charged));
+            }
+        }
+        self.groups.list = next.clone();
+        true
+    }
+
     pub fn set_maintenance(&mut self, out: Arc<std::collections::BTreeSet<VantageId>>) {
         self.groups.out = out;
     }

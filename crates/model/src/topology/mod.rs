@@ -20,6 +20,7 @@ use crate::wire::links::pages;
 pub struct Topology {
     cluster: ClusterName,
     revision: u64,
+    version: u64,
     tolerance: Tolerance,
     servers: Vec<Server>,
     regions: Vec<RegionName>,
@@ -27,6 +28,8 @@ pub struct Topology {
     collectors: Vec<Collector>,
     prefixes: Arc<PrefixList>,
     joined: Vec<usize>,
+    /// Only those that do not follow from the cells' names.
+    cell_ids: BTreeMap<CellName, CellId>,
     /// Each vantage's cell and seat, sorted by vantage.
     places: Vec<(VantageId, u32, u32)>,
 }
@@ -60,6 +63,8 @@ impl TryFrom<Parts> for Topology {
         let mut topology = Self {
             cluster,
             revision,
+            version: revision,
+            cell_ids: BTreeMap::new(),
             tolerance,
             servers,
             regions,
@@ -150,7 +155,16 @@ impl Topology {
         &self.cluster
     }
 
-    /// Rises with each change of the configuration, so that a rolling change is told from a mistake.
+    /// The number that the log gave to this configuration. It is 0 for a file that the log has not named.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn with_version(self, version: u64) -> Self {
+        Self { version, ..self }
+    }
+
+    /// Rises with each change of `cluster.toml`, so that a rolling change is told from a mistake.
     pub fn revision(&self) -> u64 {
         self.revision
     }
@@ -207,7 +221,15 @@ impl Topology {
     }
 
     pub fn cell_id(&self, cell: &CellName) -> CellId {
-        CellId::first_named(cell)
+        self.cell_ids.get(cell).copied().unwrap_or_else(|| CellId::first_named(cell))
+    }
+
+    /// Gives cells that were renamed the ids that they had.
+    pub fn with_cell_ids(self, cell_ids: BTreeMap<CellName, CellId>) -> Result<Self, TopologyError> {
+        let topology = Self { cell_ids, ..self };
+        let ids = topology.cells.iter().map(|cell| hex::encode(topology.cell_id(&cell.name).0));
+        distinct("cell id", "cells", MAX_CELLS, ids)?;
+        Ok(topology)
     }
 
     pub fn cells_of(&self, region: &RegionName) -> impl Iterator<Item = &Cell> {
@@ -252,8 +274,12 @@ impl Topology {
         Budget::for_fleet(self.most_pages())
     }
 
-    /// Equal for two topologies only if they agree in everything.
-    pub fn digest(&self) -> [u8; 32] {
+    /// Covers the servers and the tolerance, which the API cannot change. So all versions of a revision agree in it.
+    pub fn digest_of_servers(&self) -> [u8; 32] {
+        self.hash_servers().finalize().into()
+    }
+
+    fn hash_servers(&self) -> blake3::Hasher {
         let mut hasher = blake3::Hasher::new();
         let Tolerance { share, most } = self.tolerance;
         let mut line = |text: std::fmt::Arguments| _ = hasher.update(format!("{text}\n").as_bytes());
@@ -261,6 +287,13 @@ impl Topology {
         for server in &self.servers {
             line(format_args!("server {} {}", server.name, server.member));
         }
+        hasher
+    }
+
+    /// Equal for two topologies only if they agree in everything.
+    pub fn digest(&self) -> [u8; 32] {
+        let mut hasher = self.hash_servers();
+        let mut line = |text: std::fmt::Arguments| _ = hasher.update(format!("{text}\n").as_bytes());
         for cell in &self.cells {
             line(format_args!("cell {} {} {}", cell.name, cell.region, list(&cell.judges)));
             for Seat { vantage, keys, name, exporter, agent, export } in &cell.roster {

@@ -61,11 +61,11 @@ impl Node {
         if self.maintenance().number != old.maintenance().number {
             self.on_rescheduled(now.mono, old.maintenance().number);
         }
-        self.on_applied(now, old.revision().map(|revision| revision.number));
+        self.on_applied(now, old.version());
     }
 
     fn apply(&mut self, now: Now, slot: &Slot) {
-        let revision = self.state.revision().map(|revision| revision.number);
+        let version = self.state.version();
         let schedule = self.maintenance().number;
         let entries = slot.entries().iter().map(|bytes| {
             let entry = Entry::decode(bytes).expect(UNREADABLE);
@@ -87,15 +87,15 @@ impl Node {
         if self.maintenance().number != schedule {
             self.on_rescheduled(now.mono, schedule);
         }
-        self.on_applied(now, revision);
+        self.on_applied(now, version);
     }
 
     fn show_orders(&mut self) {
         self.publisher.tail().orders = StandingOrders::of(&self.state, self.applied.number).into();
     }
 
-    fn on_applied(&mut self, now: Now, last_revision: Option<u64>) {
-        if self.revision().map(|revision| revision.number) != last_revision {
+    fn on_applied(&mut self, now: Now, last_version: Option<u64>) {
+        if self.version() != last_version {
             self.on_revised(now);
         }
         (self.proposal_due, self.is_feed_due, self.ballot_since) = (Some(now.mono), true, None);
@@ -169,15 +169,17 @@ impl Node {
         let is_current = self.lacked_revision(now.mono).is_none();
         let folding = self.folding.as_mut().filter(|_| is_current);
         let folds = folding.map_or(Vec::new(), |folding| folding.propose(&self.state, time, FOLDS_BYTES));
-        let revision = self.wanted_revision.iter().filter(|wanted| self.is_owed(wanted)).cloned();
+        let revision = self.wanted_version.iter().filter(|wanted| self.is_owed(wanted)).cloned();
         let verdict = |(name, region): (&RegionName, &crate::region::Region)| {
             region.next_verdict(self.state.region(name), time, &jury)
         };
         let verdicts = self.regions.iter().filter(|_| is_current).filter_map(verdict).map(Entry::Verdict);
         // The regions that do not fit have the next slot to themselves, since the others must wait a tick.
         let (mut entries, mut begins, mut room) = (Vec::new(), 0, MAX_BATCH);
-        let owed =
-            revision.map(|it| Entry::Revised(it, time.best)).chain(expired.map(Entry::Expired)).chain(orders);
+        let owed = revision
+            .map(|it| Entry::Configured(it, time.best))
+            .chain(expired.map(Entry::Expired))
+            .chain(orders);
         let mut owed = owed.chain(verdicts).chain(folds).peekable();
         let format = owed.peek().filter(|_| !self.state.is_format_3()).map(|_| Entry::Format3);
         for entry in format.into_iter().chain(owed) {

@@ -20,7 +20,7 @@ use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::run::Boot;
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::{MAX_REGIONS, Topology};
-use floodwatch_record::{Given, Revision, State};
+use floodwatch_record::{ConfigVersion, Given, State};
 
 use self::keep::Keeper;
 pub use self::orders::OrderError;
@@ -74,7 +74,7 @@ pub struct Node {
     state: State,
     applied: Link,
     /// An operator's order, until the log holds it.
-    wanted_revision: Option<Revision>,
+    wanted_version: Option<ConfigVersion>,
     /// The revisions that were replaced lately, and until when each may still be run.
     grace: Vec<(Option<u64>, Mono)>,
     /// The date of the first revision that this server has yet to take.
@@ -145,7 +145,7 @@ impl Node {
             log: Ledger::new(setup, stored, now.mono),
             state: State::default(),
             applied: Link::default(),
-            wanted_revision: None,
+            wanted_version: None,
             grace: Vec::new(),
             superseded: None,
             is_newcomer: false,

@@ -176,8 +176,8 @@ impl Node {
             Item::Given(given) => self.want_order(given.clone()),
             Item::Maintenance(schedule) => self.want_maintenance(schedule.clone()),
             Item::Revision(revision) => {
-                if self.wanted_revision.as_ref().is_none_or(|wanted| wanted.number < revision.number) {
-                    self.wanted_revision = Some(revision.clone());
+                if self.wanted_version.as_ref().is_none_or(|wanted| wanted.number < revision.number) {
+                    self.wanted_version = Some(revision.clone());
                 }
             }
         }
@@ -253,8 +253,8 @@ impl Node {
                 repeats.extend(to_pending(name, region.owed()).take(REPEATED_AT_ONCE));
             }
         }
-        self.wanted_revision = self.wanted_revision.take().filter(|wanted| self.is_owed(wanted));
-        repeats.extend(self.wanted_revision.clone().map(Item::Revision));
+        self.wanted_version = self.wanted_version.take().filter(|wanted| self.is_owed(wanted));
+        repeats.extend(self.wanted_version.clone().map(Item::Revision));
         repeats.extend(self.owed_orders(time.best).into_iter().map(Item::Given));
         repeats.extend(self.owed_maintenance().map(Item::Maintenance));
         // Even with no items it carries the clocks.
@@ -293,7 +293,7 @@ impl Node {
     ) {
         let (is_ready, me, Source { said, schedule }) =
             (self.is_ready(now), self.me.clone(), self.source(time));
-        let (pages, revision) = (paginate(items, PAGE_BYTES), self.topology.revision());
+        let (pages, revision) = (paginate(items, PAGE_BYTES), self.topology.version());
         // A peer's pages go together, so that it wakes once for them.
         for to in to.iter().filter(|&to| *to != me) {
             for items in &pages {

@@ -47,9 +47,9 @@ impl Node {
         self.is_confirmed(now) && self.lacked_revision(now.mono).is_none()
     }
 
-    /// And, if it is a member, whether its vote has counted since its start.
+    /// And whether it has a configuration to judge by and, if it is a member, whether its vote has counted since its start.
     pub fn is_ready(&self, now: Now) -> bool {
-        self.may_answer(now) && !self.log.is_joining()
+        self.may_answer(now) && self.topology.version() > 0 && !self.log.is_joining()
     }
 
     /// Of one region, or of all. None until this server holds a ledger.
@@ -160,8 +160,8 @@ impl Node {
         self.review(now);
         let mut regions: Vec<_> =
             self.topology.regions().iter().map(|name| self.status(time, name)).collect();
-        let revision = self.revision().map_or(0, |revision| revision.number);
-        if revision > self.topology.revision() {
+        let revision = self.version().unwrap_or(0);
+        if revision > self.topology.version() {
             let is_new = |name| !self.topology.regions().contains(name);
             let alarmed = self.state.regions().filter(|&(name, state)| state.is_alarm_open() && is_new(name));
             regions.extend(

@@ -7,7 +7,7 @@ use floodwatch_model::groups::{Guard, Limits};
 use floodwatch_model::names::ServerName;
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::Topology;
-use floodwatch_record::Revision;
+use floodwatch_record::{ConfigVersion, Revision};
 use ipnet::IpNet;
 
 use super::Node;
@@ -19,11 +19,16 @@ use crate::trust::Trust;
 pub const REVISION_GRACE: Duration = Duration::from_secs(2);
 
 impl Node {
-    /// Has the members propose it, until the log holds it or a later one.
-    pub fn propose_revision(&mut self, revision: Revision) {
-        if self.wanted_revision.as_ref().is_none_or(|wanted| wanted.number <= revision.number) {
-            self.wanted_revision = Some(revision);
+    /// Has the members propose it, until the log holds a version with that number.
+    pub fn propose_version(&mut self, version: ConfigVersion) {
+        if self.wanted_version.as_ref().is_none_or(|wanted| wanted.number <= version.number) {
+            (self.wanted_version, self.proposal_due) = (Some(version), Some(Mono::default()));
         }
+    }
+
+    /// The number of the configuration's version that the log has in force.
+    pub fn version(&self) -> Option<u64> {
+        self.state.version()
     }
 
     /// The configuration that the log has in force.
@@ -36,10 +41,11 @@ impl Node {
         self.revision().filter(|_| self.state.revised().is_none())
     }
 
-    /// Whether the log would gain by it.
-    pub(super) fn is_owed(&self, wanted: &Revision) -> bool {
-        self.revision().is_none_or(|held| held.number < wanted.number)
-            || self.undated_revision() == Some(wanted)
+    /// Whether the log should take it. A change follows only the version from which it was made, so that it undoes no
+    /// other. A whole file, which was made from none, follows any lower number.
+    pub(super) fn is_owed(&self, wanted: &ConfigVersion) -> bool {
+        let follows = |last| wanted.number == last + 1 || wanted.number > last && wanted.changes.is_empty();
+        self.version().is_none_or(follows) || self.undated_revision() == Some(&wanted.revision)
     }
 
     /// Until the next topology. The servers of an old disk's revision may all be gone.
@@ -48,11 +54,10 @@ impl Node {
         self.log.set_servers(listed.chain(others));
     }
 
-    /// How long ago the log went straight from the revision that this server runs to the one in force.
+    /// How long ago the log replaced the version that this server runs, unless the grace for that is over.
     pub fn revised_ago(&mut self, now: Now) -> Option<Duration> {
-        let revised =
-            self.state.revised().filter(|revised| revised.from == Some(self.topology.revision()))?;
-        Some(self.time(now).best.since(revised.at))
+        let is_own = |&&(last, until): &&(_, Mono)| last == Some(self.topology.version()) && now.mono < until;
+        self.grace.iter().find(is_own).map(|&(_, until)| REVISION_GRACE.saturating_sub(until.since(now.mono)))
     }
 
     /// The revision in force has no place for this server, which was started for a later one and may run that.
@@ -62,13 +67,13 @@ impl Node {
 
     /// The revision that the log names, if this server should be running it and is not.
     pub fn lacked_revision(&self, now: Mono) -> Option<u64> {
-        let is_current = self.is_current(now, self.topology.revision(), self.is_newcomer);
-        self.revision().filter(|_| !is_current).map(|revision| revision.number)
+        let is_current = self.is_current(now, self.topology.version(), self.is_newcomer);
+        self.version().filter(|_| !is_current)
     }
 
     /// Whether a server that runs this revision knows every router that it should hear, and every token.
     pub(super) fn is_current(&self, now: Mono, running: u64, may_be_ahead: bool) -> bool {
-        match self.revision().map_or(Ordering::Equal, |logged| running.cmp(&logged.number)) {
+        match self.version().map_or(Ordering::Equal, |logged| running.cmp(&logged)) {
             Ordering::Less => {
                 self.grace.iter().any(|&(last, until)| last.is_none_or(|last| running == last) && now < until)
             }
@@ -80,16 +85,16 @@ impl Node {
     /// Drops the floods that were found by a revision which was not in force, where `next` might not have found them:
     /// by one that this server ran for too long, or by a file that was never applied.
     pub(super) fn drop_distrusted(&mut self, now: Mono, next: &Topology) {
-        let since = match next.revision().cmp(&self.topology.revision()) {
+        let since = match next.version().cmp(&self.topology.version()) {
             Ordering::Greater => self.superseded.map(|at| at + REVISION_GRACE),
             Ordering::Less => Some(UnixMs(0)),
             Ordering::Equal => return,
         };
-        self.superseded.take_if(|_| self.state.revision().is_none_or(|it| it.number <= next.revision()));
+        self.superseded.take_if(|_| self.state.version() <= Some(next.version()));
         let Some(since) = since.filter(|_| self.lacked_revision(now).is_some()) else { return };
         self.outbox.forget_floods();
         let trust = Trust { before: &self.topology, next };
-        let is_unapplied = next.revision() < self.topology.revision();
+        let is_unapplied = next.version() < self.topology.version();
         for (name, region) in &mut self.regions {
             let is_distrusted = trust.is_less_in(name);
             let is_listed_otherwise = |victim| listings(next, victim).ne(listings(&self.topology, victim));
@@ -107,7 +112,7 @@ impl Node {
         let left = |at| REVISION_GRACE.saturating_sub(time.since(at));
         self.grace.retain(|&(_, until)| now.mono < until);
         self.grace.extend(revised.map(|revised| (revised.from, now.mono + left(revised.at))));
-        if self.topology.revision() < revision.number {
+        if Some(self.topology.version()) < self.version() {
             self.superseded = self.superseded.or(revised.map(|revised| revised.at));
         }
         if self.lacked_revision(now.mono).is_some() {

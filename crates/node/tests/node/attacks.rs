@@ -248,7 +248,7 @@ fn a_revision_from_any_server_changes_the_members() {
     let mut cluster = Cluster::calm();
     let members: BTreeSet<_> = ["s1", "s2", "s3"].map(|name| name.parse().unwrap()).into();
     let revision = Revision { number: 2, digest: [2; 32], members: members.clone() };
-    cluster.hosts[3].node.propose_revision(revision.clone());
+    cluster.hosts[3].node.propose_version(revision.clone().into());
     cluster.revise(&[0, 1, 2, 3], 2, &crate::judge::CELLS);
     cluster.run(3000);
     for host in &cluster.hosts {

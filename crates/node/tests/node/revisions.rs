@@ -10,12 +10,12 @@ use floodwatch_model::topology::{Seat, Topology};
 use floodwatch_model::verdict::Ruling;
 use floodwatch_record::Revision;
 
-use crate::cluster::{A, Cluster, NET, ms, revised_with, story};
+use crate::cluster::{A, Cluster, NET, revised_with, story};
 use crate::judge::{CELLS, east, flood, net};
 
 fn log(cluster: &mut Cluster, number: u64) {
     let members = cluster.topology.members().cloned().collect();
-    cluster.hosts[1].node.propose_revision(Revision { number, digest: [number as u8; 32], members });
+    cluster.hosts[1].node.propose_version(Revision { number, digest: [number as u8; 32], members }.into());
     cluster.run(200);
 }
 
@@ -78,10 +78,7 @@ fn a_server_that_missed_a_revision_gets_no_time_to_take_it() {
         assert!(!cluster.hosts[2].node.is_ready(cluster.now(2)));
     }
     let now = cluster.now(2);
-    assert!(
-        cluster.hosts[2].node.revised_ago(now) > Some(ms(7000)),
-        "its routers have been joining since then"
-    );
+    assert_eq!(cluster.hosts[2].node.revised_ago(now), None, "it cannot tell which routers were heard since");
     log(&mut cluster, 3);
     assert_eq!(cluster.hosts[2].node.revised_ago(now), None, "it cannot tell which revision added a router");
 }

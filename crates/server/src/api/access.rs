@@ -18,10 +18,10 @@ use tokio::time::timeout;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 use tracing::{info, warn};
 
-use super::Api;
 use super::callers::{Caller, Callers, is_loopback};
 use super::error::{Answer, Refusal};
 use super::room::Place;
+use super::{Api, apply, prefixes, provision};
 
 pub const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 /// Room for an order.
@@ -43,13 +43,19 @@ pub struct Permit {
 impl Permit {
     /// By the revision in force now.
     pub fn caller(&self) -> Answer<Caller> {
-        self.callers.borrow().admit(&self.headers, self.needed)
+        self.caller_among(&self.callers.borrow())
+    }
+
+    pub fn caller_among(&self, callers: &Callers) -> Answer<Caller> {
+        callers.admit(&self.headers, self.needed)
     }
 
     /// By the revision that the log names in this feed, which the server may be about to take.
     pub async fn caller_in(&self, feed: &Feed) -> Answer<Caller> {
         let mut callers = self.callers.clone();
-        match timeout(REVISION_GRACE, callers.wait_for(|callers| callers.revision >= feed.revision())).await {
+        match timeout(REVISION_GRACE, callers.wait_for(|callers| callers.version >= feed.config_version()))
+            .await
+        {
             Ok(Ok(callers)) => callers.admit(&self.headers, self.needed),
             _ => Err(Refusal::unavailable("this server is still taking the last revision: ask another")),
         }
@@ -62,11 +68,10 @@ impl Permit {
 
 /// The callers of each revision, as it comes into force.
 pub fn follow(mut configs: watch::Receiver<Arc<ServerConfig>>) -> watch::Receiver<Callers> {
-    let of = |config: &ServerConfig| Callers::new(&config.file, &config.cluster);
-    let (sender, callers) = watch::channel(of(&configs.borrow_and_update()));
+    let (sender, callers) = watch::channel(Callers::of(&configs.borrow_and_update()));
     tokio::spawn(async move {
         while configs.changed().await.is_ok() {
-            sender.send_replace(of(&configs.borrow_and_update()));
+            sender.send_replace(Callers::of(&configs.borrow_and_update()));
         }
     });
     callers
@@ -94,6 +99,11 @@ pub async fn guard(
 ) -> Answer<Response> {
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let from = request.extensions().get::<Source>().expect("every connection has one").0;
+    // A provisioner reads nothing but the list that it keeps.
+    let is_provisioner = uri.path() == prefixes::PATH
+        && api.callers.borrow().admit(request.headers(), Role::Provisioner).is_ok();
+    let is_logged = matches!(needed, Role::Operator | Role::Provisioner | Role::Admin);
+    let needed = if is_provisioner { Role::Provisioner } else { needed };
     let caller = api.callers.borrow().admit(request.headers(), needed).inspect_err(|refusal| {
         api.metrics.access_refused.inc();
         warn!("refused {method} {} from {from}: {refusal}", uri.path());
@@ -103,7 +113,7 @@ pub async fn guard(
     let revoked = (uri.path() == "/v1/stream").then(|| permit.clone().until_revoked());
     request.extensions_mut().insert(permit);
     let response = next.run(request).await;
-    if matches!(needed, Role::Operator | Role::Admin) {
+    if is_logged {
         info!("{} from {from}: {method} {uri}: {}", caller.name, response.status());
     }
     Ok(match revoked {
@@ -119,7 +129,7 @@ fn credentials(headers: &HeaderMap) -> HeaderMap {
     headers.iter().filter_map(|(name, value)| Some((name.clone(), copy(value)?))).collect()
 }
 
-/// For the two requests that `small_bodies` lets pass.
+/// For the requests that `small_bodies` lets pass.
 pub async fn large_body(body: Body, most: usize) -> Answer<Bytes> {
     match Limited::new(body, most).collect().await {
         Ok(body) => Ok(body.to_bytes()),
@@ -135,7 +145,9 @@ pub async fn small_bodies(request: Request) -> Answer<Request> {
     match request.body().size_hint().upper() {
         Some(..=MAX_BODY_BYTES) => Ok(request),
         // Its handler reads the body, within a limit of its own, only after the token is checked.
-        _ if request.uri().path() == super::apply::PATH => Ok(request),
+        _ if [apply::PATH, provision::PREFIXES, provision::ROUTERS].contains(&request.uri().path()) => {
+            Ok(request)
+        }
         _ if request.uri().path().starts_with(super::diversions::REPORTS) => Ok(request),
         _ => Err(Refusal::new(
             StatusCode::PAYLOAD_TOO_LARGE,

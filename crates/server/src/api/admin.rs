@@ -66,7 +66,7 @@ pub async fn relearn(
 
 /// Back up the ledger while it runs
 ///
-/// The copy holds every verdict that any server showed before the request began. If it fails part-way,
+/// The copy holds the configuration, and every verdict that any server showed before the request began. If it fails part-way,
 /// the answer breaks off without its last chunk.
 #[utoipa::path(post, path = "/v1/admin/backup", security(("admin" = [])), responses(
     (status = 200, description = "The backup", content_type = "application/jsonl"),
@@ -79,6 +79,7 @@ pub async fn backup(
     let feed = api.confirmed_read().await?;
     permit.caller_in(&feed).await?;
     api.stored_up_to(feed.last_slot()).await?;
-    let chunks = api.archive.backup().map_err(Refusal::unavailable)?;
+    api.config_from(feed.config_version().max(1)).await?;
+    let chunks = api.archive.backup(api.revisions.present_versions()).map_err(Refusal::unavailable)?;
     Ok(([(header::CONTENT_TYPE, "application/jsonl")], Body::from_stream(chunks)))
 }

@@ -3,7 +3,9 @@
 use std::collections::HashMap;
 
 use axum::http::{HeaderMap, StatusCode, header};
-use floodwatch_config::{Address, ClusterFile, INITIAL_ADMIN, INITIAL_READER, Role, ServerFile, TokenDigest};
+use floodwatch_config::{
+    Address, ClusterFile, INITIAL_ADMIN, INITIAL_READER, Role, ServerConfig, ServerFile, TokenDigest,
+};
 
 use super::error::{Answer, Refusal};
 
@@ -19,7 +21,8 @@ pub struct Caller {
 }
 
 pub struct Callers {
-    pub revision: u64,
+    /// Of the configuration that they come from, or 0.
+    pub version: u64,
     /// Only digests are compared, so the time that a lookup takes says nothing about any token.
     by_digest: HashMap<TokenDigest, (Caller, Option<String>)>,
     /// On loopback, reading needs no token.
@@ -47,11 +50,11 @@ impl Callers {
             let digests = entry.digests.into_iter().chain(initial);
             by_digest.extend(digests.map(|it| (it, (caller.clone(), entry.identity_header.clone()))));
         }
-        Self {
-            revision: cluster.revision,
-            by_digest,
-            anybody: file.read_token.is_none().then(|| shared("anybody", reading)),
-        }
+        Self { version: 0, by_digest, anybody: file.read_token.is_none().then(|| shared("anybody", reading)) }
+    }
+
+    pub fn of(config: &ServerConfig) -> Self {
+        Self { version: config.topology.version(), ..Self::new(&config.file, &config.cluster) }
     }
 
     /// The caller, if it may do what needs that role.
@@ -117,9 +120,10 @@ fn behind(proxy: &Caller, header: &str, headers: &HeaderMap, needed: Role) -> An
 
 fn wanted(role: Role) -> &'static str {
     match role {
-        Role::Read => "the read token, or any other",
+        Role::Read => "the read token, or any other that may read",
         Role::Controller => "a controller's token",
         Role::Operator => "an operator's token or the admin token",
+        Role::Provisioner => "a provisioner's token or the admin token",
         Role::Admin => "the admin token",
     }
 }

@@ -9,7 +9,7 @@ use floodwatch_node::CursorError;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-#[derive(Debug, Serialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Refusal {
     #[serde(skip)]
     status: StatusCode,
@@ -48,6 +48,10 @@ impl Refusal {
 
     pub fn no_region(region: &RegionName) -> Self {
         Self::new(StatusCode::NOT_FOUND, format!("there is no region named {region}")).with_code("no-region")
+    }
+
+    pub fn bad_row(error: anyhow::Error) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, format!("{error:#}")).with_code("bad-row")
     }
 
     pub fn bad_parameter(error: impl ToString) -> Self {

@@ -5,6 +5,8 @@ mod admin;
 mod apply;
 mod attacks;
 mod callers;
+mod changes;
+mod configure;
 mod controllers;
 mod distant;
 mod diversions;
@@ -17,6 +19,7 @@ mod orders;
 mod page;
 mod parameters;
 mod prefixes;
+mod provision;
 mod regions;
 mod room;
 mod serve;
@@ -74,6 +77,7 @@ struct Api {
     metrics: Arc<Metrics>,
     callers: tokio::sync::watch::Receiver<Callers>,
     revisions: Arc<Revisions>,
+    changes: configure::Queue,
     peers: Peers,
     controllers: Controllers,
     charts: Mutex<Charts>,
@@ -104,6 +108,7 @@ pub fn start(
         metrics,
         callers: access::follow(revisions.watch()),
         revisions,
+        changes: Default::default(),
         peers,
         controllers: Controllers::open(&config.data_dir),
         charts: Mutex::new(Charts::restored(chart_file.read())),
@@ -137,7 +142,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/v1/unconfirmed", get(unconfirmed::list))
         .route("/v1/vantages", get(vantages::list))
         .route("/v1/diversions", get(diversions::list))
-        .route("/v1/prefixes", get(prefixes::list))
+        .route(prefixes::PATH, get(prefixes::list))
         .route("/v1/orders", get(orders::list))
         .route("/metrics", get(state::metrics))
         .route_layer(only(Role::Read));
@@ -152,10 +157,16 @@ fn router(api: Arc<Api>) -> Router {
         .route_layer(map_request(no_parameters))
         .route("/v1/admin/cells/{cell}/relearn", post(admin::relearn))
         .route_layer(only(Role::Operator));
+    let provision = Router::new()
+        .route(provision::PREFIXES, post(provision::prefixes))
+        .route(provision::ROUTERS, post(provision::routers))
+        .route_layer(only(Role::Provisioner));
     let administer = Router::new()
         .route("/v1/admin/backup", post(admin::backup))
+        .route(apply::PATH, get(apply::export))
         .route_layer(map_request(no_parameters))
-        .route(apply::PATH, put(apply::apply))
+        .route(apply::PATH, put(apply::apply).post(apply::apply_folder))
+        .route("/v1/admin/changes", get(changes::list))
         .route_layer(only(Role::Admin));
     Router::new()
         .route("/healthz", get(state::healthz))
@@ -164,6 +175,7 @@ fn router(api: Arc<Api>) -> Router {
         .merge(read)
         .merge(report)
         .merge(operate)
+        .merge(provision)
         .merge(administer)
         .fallback(page::asset)
         .method_not_allowed_fallback(async || {

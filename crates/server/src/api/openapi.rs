@@ -6,8 +6,8 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
-    admin, apply, attacks, diversions, maintenance, orders, prefixes, regions, sizes, state, stream,
-    unconfirmed, vantages,
+    admin, apply, attacks, changes, diversions, maintenance, orders, prefixes, provision, regions, sizes,
+    state, stream, unconfirmed, vantages,
 };
 
 #[derive(OpenApi)]
@@ -41,6 +41,10 @@ use super::{
         admin::relearn,
         admin::backup,
         apply::apply,
+        apply::export,
+        provision::prefixes,
+        provision::routers,
+        changes::list,
     )
 )]
 struct Document;
@@ -48,10 +52,9 @@ struct Document;
 pub async fn document() -> Json<utoipa::openapi::OpenApi> {
     let mut document = Document::openapi();
     let bearer = |name| (name, SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer)));
-    document
-        .components
-        .get_or_insert_default()
-        .add_security_schemes_from_iter(["read", "controller", "operator", "admin"].map(bearer));
+    document.components.get_or_insert_default().add_security_schemes_from_iter(
+        ["read", "controller", "operator", "provisioner", "admin"].map(bearer),
+    );
     let refusal = |why| {
         ResponseBuilder::new()
             .description(why)

@@ -1,35 +1,121 @@
-//! Whose each prefix is, so that a controller keeps to the policies of every customer inside a route.
+//! The prefix list. A controller reads it to keep to the policies of every customer inside a route.
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use floodwatch_model::listed::{Listed, PrefixPage};
-use serde::Deserialize;
-use utoipa::IntoParams;
+use axum::response::{IntoResponse, Response};
+use floodwatch_model::groups::{Limits, Prefix, PrefixList};
+use floodwatch_model::listed::Listed;
+use floodwatch_model::names::VantageId;
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
-use super::error::Answer;
+use super::error::{Answer, Refusal};
+
+pub const PATH: &str = "/v1/prefixes";
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Selection {
-    /// The revision whose list the caller has.
+    /// The `revision` of the list that the caller has.
     after: Option<u64>,
+    /// The most rows to give. By default there is no limit.
+    #[param(value_type = Option<u64>)]
+    limit: Option<NonZeroUsize>,
+    /// The `next` of the page before.
+    #[param(value_type = Option<String>)]
+    from: Option<IpNet>,
+    /// Only this customer's rows.
+    customer: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[schema(as = PrefixPage)]
+struct Page {
+    /// The version of the configuration that this page is of.
+    revision: u64,
+    /// Sorted by address, and then by length. Null unless `revision` is later than `after`.
+    prefixes: Option<Vec<Row>>,
+    /// Where the next page begins. The last page has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    next: Option<IpNet>,
+}
+
+/// What has its default is left out.
+#[derive(Serialize, ToSchema)]
+#[schema(as = PrefixRow)]
+struct Row {
+    #[serde(flatten)]
+    listed: Listed,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    guards: Vec<Vec<VantageId>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    floor_pps: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    floor_bps: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ceiling_pps: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ceiling_bps: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    exempt: Option<bool>,
 }
 
 /// The prefix list, with each prefix's customer
+///
+/// With a quorum, it has every change that any server had confirmed when the request began.
 #[utoipa::path(get, path = "/v1/prefixes", operation_id = "prefixes", params(Selection), responses(
-    (status = 200, description = "The list", body = PrefixPage),
+    (status = 200, description = "The list", body = Page),
+    (status = 503, description = "This server has yet to fetch the configuration", body = Refusal),
 ))]
 pub async fn list(
     State(api): State<Arc<Api>>,
     query: Result<Query<Selection>, QueryRejection>,
-) -> Answer<Json<PrefixPage>> {
-    let (Query(Selection { after }), config) = (query?, api.revisions.config());
-    let (revision, all) = (config.cluster.revision, config.cluster.prefixes.iter());
-    let all = all.map(|own| Listed { prefix: own.net, customer: own.customer.clone() });
-    Ok(Json(PrefixPage { revision, prefixes: (after < Some(revision)).then(|| all.collect()) }))
+) -> Answer<Response> {
+    let Query(selection) = query?;
+    let config = api.config_from(api.read().await?.config_version().max(1)).await?;
+    // A million rows take too long for the threads that serve the streams.
+    let write =
+        move || Json(selection.page(config.topology.version(), config.topology.prefixes())).into_response();
+    Ok(spawn_blocking(write).await.expect("a panic aborts"))
+}
+
+impl Selection {
+    fn page(&self, version: u64, list: &PrefixList) -> Page {
+        if self.after >= Some(version) {
+            return Page { revision: version, prefixes: None, next: None };
+        }
+        let from = self.from.unwrap_or_default();
+        let is_wanted =
+            |row: &&Prefix| self.customer.is_none() || row.customer.as_deref() == self.customer.as_deref();
+        let mut rows = list.get(from).into_iter().chain(list.after(from)).filter(is_wanted);
+        let page =
+            rows.by_ref().take(self.limit.map_or(usize::MAX, NonZeroUsize::get)).map(Row::from).collect();
+        Page { revision: version, prefixes: Some(page), next: rows.next().map(|row| row.net) }
+    }
+}
+
+impl From<&Prefix> for Row {
+    fn from(row: &Prefix) -> Self {
+        let Limits { floor_pps, floor_bps, ceiling_pps, ceiling_bps, is_exempt } = row.limits;
+        let listed = Listed { prefix: row.net, customer: row.customer.clone() };
+        let guards = row.guards.iter().map(|guard| guard.vantages.clone()).collect();
+        Self {
+            listed,
+            guards,
+            floor_pps,
+            floor_bps,
+            ceiling_pps,
+            ceiling_bps,
+            exempt: is_exempt.then_some(true),
+        }
+    }
 }

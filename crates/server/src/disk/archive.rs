@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
+use floodwatch_config::Configuration;
 use floodwatch_store::{Store, StoreError};
 use futures_util::{Stream, stream};
 use tokio::sync::{Semaphore, mpsc};
@@ -54,13 +55,18 @@ impl Archive {
     }
 
     /// A snapshot of the history, read no faster than the client takes it.
-    pub fn backup(&self) -> Result<impl Stream<Item = io::Result<Bytes>> + use<>> {
+    pub fn backup(
+        &self,
+        versions: Vec<Configuration>,
+    ) -> Result<impl Stream<Item = io::Result<Bytes>> + use<>> {
         ensure!(self.store.has_all_that_is_left(), "{}: ask another", StoreError::Incomplete);
         let turn = self.backups.clone().try_acquire_owned().ok().context("another backup is running")?;
         let ((sender, mut chunks), store) = (mpsc::channel(2), self.store.clone());
         spawn_blocking(move || {
             let mut out = BufWriter::with_capacity(CHUNK_BYTES, Chunks(&sender));
-            if let Err(error) = store.backup(&mut out).map_err(io::Error::other).and_then(|_| out.flush()) {
+            if let Err(error) =
+                store.backup(&versions, &mut out).map_err(io::Error::other).and_then(|_| out.flush())
+            {
                 _ = sender.blocking_send(Err(error));
             }
             drop(turn);

@@ -87,7 +87,9 @@ impl Revision {
 
 impl Judges {
     pub fn new(config: &ServerConfig) -> Self {
-        let assignments = Assignment::all(&config.topology, &config.name);
+        let mut assignments = Assignment::all(&config.topology, &config.name);
+        // The server's own file may never have been applied, so it judges only by a version of the ledger.
+        assignments.retain(|_| config.configuration.is_some());
         let authenticator = Authenticator::new(&assignments, &config.fleet_secret);
         let outgoing = config.former_secret.as_ref().map(|secret| Authenticator::new(&assignments, secret));
         let regions = assignments.into_iter().map(|it| Some(Mutex::new(RegionJudge::new(it)))).collect();
@@ -135,7 +137,7 @@ impl Judges {
         self.all().map(Mutex::lock).filter(move |judge| judge.assignment().region == *region)
     }
 
-    /// Goes on to the revision of `next`. A region whose cells, senders and prefixes are the same keeps its judge.
+    /// Goes on to the revision of `next`. A region whose cells and senders are the same keeps its judge.
     pub fn revise(&mut self, now: Mono, mut next: Self, age: Option<Duration>) {
         // A server that comes late cannot tell which routers have been heard since, and have fallen silent.
         let age = age.filter(|&age| age < REVISION_GRACE);
@@ -147,7 +149,7 @@ impl Judges {
                 self.vantages.get(vantage).map_or(added, |until| until.filter(|_| unheard.contains(vantage)));
         }
         for judge in next.current.regions.iter_mut().flatten().map(Mutex::get_mut) {
-            let is_same = |old: &mut Mutex<RegionJudge>| old.get_mut().assignment() == judge.assignment();
+            let is_same = |old: &mut Mutex<RegionJudge>| old.get_mut().carries_on_with(judge.assignment());
             match self.current.regions.iter_mut().find_map(|old| old.take_if(is_same)) {
                 Some(same) => *judge = same.into_inner(),
                 None => {
@@ -166,9 +168,10 @@ impl Judges {
         self.vantages = next.vantages;
         let former = mem::replace(&mut self.current, next.current);
         // Those of a server that was behind know too few routers, and what they say now goes out as current.
-        match age.is_some() {
-            true => self.former.push((now + OVERLAP, former)),
-            false => self.former.clear(),
+        match age {
+            Some(_) if former.regions().next().is_none() => {}
+            Some(_) => self.former.push((now + OVERLAP, former)),
+            None => self.former.clear(),
         }
     }
 }

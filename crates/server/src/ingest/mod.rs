@@ -4,9 +4,11 @@
 //! rate the judges bound. However much arrives here, the most that can happen is that reports are lost.
 
 mod judges;
+mod lists;
 mod parts;
 mod reader;
 mod sorter;
+mod texts;
 mod uptake;
 
 use std::collections::BTreeSet;

@@ -10,24 +10,27 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use floodwatch_config::{ServerConfig, prefixes_to_toml};
-use floodwatch_daemon::parts::{Answer, Offer, PIECE_LEN, Question, Section, Summary};
+use floodwatch_config::ServerConfig;
+use floodwatch_daemon::parts::{Answer, Edition, Offer, Question, Summary};
+use floodwatch_model::groups::PrefixList;
 use floodwatch_model::keys::{Sender, SenderKey};
 use floodwatch_model::time::LEASE;
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::{DropReason, Envelope};
 use floodwatch_setup::Issuer;
+use floodwatch_tables::{Blob, Digest};
 use floodwatch_udp::{Origin, Port};
 use ipnet::IpNet;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::gauge::Gauge;
 
+use super::lists::Lists;
+use super::texts::Texts;
 use super::uptake::{Uptake, judged_by};
 
 const QUEUE: usize = 4096;
 /// So that no sender, and nobody who replays its questions, takes the others' turn.
 const MOST_QUEUED_EACH: u32 = 64;
-const MOST_CACHED_BYTES: usize = 64 << 20;
 const COUNT_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Parts {
@@ -35,7 +38,7 @@ pub struct Parts {
     queued: Mutex<HashMap<Sender, u32>>,
     queue: SyncSender<Asked>,
     pub uptake: Mutex<Uptake>,
-    /// The revision that a quorum has confirmed to be the last, and when that was told.
+    /// The version that a quorum has confirmed to be the last, and when that was told.
     pub confirmed: Mutex<Option<(u64, Instant)>>,
 }
 
@@ -47,7 +50,7 @@ struct Asked {
     catalogue: Arc<Catalogue>,
 }
 
-/// What one revision has for its senders.
+/// What one version has for its senders.
 struct Catalogue {
     config: ServerConfig,
     /// Senders get nothing that the log has not named.
@@ -55,12 +58,15 @@ struct Catalogue {
     generations: HashMap<Sender, Vec<u16>>,
     tunnel_ends: Vec<IpNet>,
     budget: Budget,
-    prefixes: Text,
-    /// Each sender's own text, made when it first asks, and their size in all.
-    own: Mutex<(HashMap<Sender, Arc<Text>>, usize)>,
+    /// The digest of each sender's own text, which is made when it first asks.
+    own: Mutex<HashMap<Sender, Digest>>,
 }
 
-struct Text(String, Summary);
+/// What the answering thread keeps from one version to the next.
+struct Answerer {
+    lists: Lists,
+    texts: Texts,
+}
 
 impl Parts {
     /// `behind` counts the senders that run with an earlier revision.
@@ -104,18 +110,19 @@ impl Parts {
 
     fn serve(&self, questions: &Receiver<Asked>, port: &Port) {
         let mut counted = Instant::now();
+        let first = PrefixList::clone(self.catalogue.read().config.topology.prefixes());
+        let mut answerer = Answerer { lists: Lists::new(first), texts: Texts::default() };
         loop {
-            if let Ok(Asked { question, key, sequence, origin, catalogue }) =
-                questions.recv_timeout(COUNT_EVERY)
-            {
+            if let Ok(asked) = questions.recv_timeout(COUNT_EVERY) {
+                let Asked { question, key, sequence, origin, .. } = &asked;
                 self.queued.lock().entry(key.sender).and_modify(|queued| *queued -= 1);
                 let confirmed = self.confirmed.lock().filter(|(_, at)| at.elapsed() < LEASE);
-                let answer = catalogue
-                    .answer(key.sender, question, confirmed.map(|(number, _)| number))
-                    .unwrap_or(Answer::Nothing);
-                let held = if let Question::NewerThan(held) = question { held } else { 0 };
+                let answer =
+                    answerer.answer(&asked, confirmed.map(|(number, _)| number)).unwrap_or(Answer::Nothing);
+                let held =
+                    if let Question::NewerThan { held, .. } = question { Some(held.revision) } else { None };
                 self.uptake.lock().on_asked(Instant::now(), key.sender, held);
-                port.answer(&origin, &answer.seal(&key, sequence));
+                port.answer(origin, &answer.seal(key, *sequence));
             }
             if counted.elapsed() >= COUNT_EVERY {
                 self.uptake.lock().count(Instant::now());
@@ -135,54 +142,43 @@ impl Catalogue {
             generations: lone.chain(collectors).collect(),
             tunnel_ends: config.cluster.all_tunnel_ends(),
             budget: topology.budget(),
-            prefixes: Text::new(prefixes_to_toml(topology.prefixes()).expect("it was read from TOML")),
             own: Mutex::default(),
             config: config.clone(),
             is_offered: false.into(),
         })
     }
-
-    fn answer(&self, sender: Sender, question: Question, confirmed: Option<u64>) -> Option<Answer> {
-        let revision = self.config.cluster.revision;
-        match question {
-            _ if !self.is_offered.load(Relaxed) => None,
-            // A sender may run a revision that was never applied, or one that a restore has lost.
-            Question::NewerThan(held) if held < revision || confirmed == Some(revision) => {
-                Some(Answer::Offer(Offer { revision, own: self.own(sender)?.1, prefixes: self.prefixes.1 }))
-            }
-            Question::Piece { revision: wanted, section, number } if wanted == revision => match section {
-                Section::Own => self.own(sender)?.piece(number),
-                Section::Prefixes => self.prefixes.piece(number),
-            },
-            _ => None,
-        }
-    }
-
-    fn own(&self, sender: Sender) -> Option<Arc<Text>> {
-        let (texts, bytes) = &mut *self.own.lock();
-        if let Some(text) = texts.get(&sender) {
-            return Some(text.clone());
-        }
-        if *bytes > MOST_CACHED_BYTES {
-            (*texts, *bytes) = Default::default();
-        }
-        let ServerConfig { cluster, topology, fleet_secret: secret, .. } = &self.config;
-        let issuer =
-            Issuer { cluster, topology, secret, tunnel_ends: &self.tunnel_ends, budget: self.budget };
-        let text = Arc::new(Text::new(issuer.own_text(sender).ok()??));
-        *bytes += text.0.len();
-        texts.insert(sender, text.clone());
-        Some(text)
-    }
 }
 
-impl Text {
-    fn new(text: String) -> Self {
-        let summary = Summary::of(&text);
-        Self(text, summary)
+impl Answerer {
+    /// `confirmed` is the version that a quorum has lately confirmed to be the last.
+    fn answer(&mut self, asked: &Asked, confirmed: Option<u64>) -> Option<Answer> {
+        let (catalogue, sender) = (&*asked.catalogue, asked.key.sender);
+        let topology = &catalogue.config.topology;
+        let edition = Edition { revision: topology.revision(), version: topology.version() };
+        match asked.question {
+            Question::Piece { digest, number } => self.texts.piece(sender, digest, number).map(Answer::Piece),
+            _ if !catalogue.is_offered.load(Relaxed) => None,
+            // A sender may run a revision that was never applied, or a version that a restore has lost.
+            Question::NewerThan { held, .. } if held >= edition && confirmed != Some(edition.version) => None,
+            Question::NewerThan { prefixes, .. } => {
+                self.lists.go_on_to(topology.prefixes());
+                let step = self.lists.step_from(prefixes).map(|text| self.texts.offer(None, &text));
+                let own = self.own(catalogue, sender)?;
+                Some(Answer::Offer(Offer { edition, own, prefixes: topology.prefixes().digest(), step }))
+            }
+        }
     }
 
-    fn piece(&self, number: u32) -> Option<Answer> {
-        self.0.as_bytes().chunks(PIECE_LEN).nth(number as usize).map(|piece| Answer::Piece(piece.into()))
+    fn own(&mut self, catalogue: &Catalogue, sender: Sender) -> Option<Summary> {
+        let mut digests = catalogue.own.lock();
+        if let Some(text) = digests.get(&sender).and_then(|&digest| self.texts.get(sender, digest)) {
+            return Some(Summary::of(&text));
+        }
+        let Catalogue { config, tunnel_ends, budget, .. } = catalogue;
+        let ServerConfig { cluster, topology, fleet_secret: secret, .. } = config;
+        let issuer = Issuer { cluster, topology, secret, tunnel_ends, budget: *budget };
+        let text = Blob::encode(&issuer.own_text(sender).ok()??);
+        digests.insert(sender, text.digest());
+        Some(self.texts.offer(Some(sender), &text))
     }
 }

@@ -35,8 +35,9 @@ impl Uptake {
         self.count(now);
     }
 
-    pub fn on_asked(&mut self, now: Instant, sender: Sender, held: u64) {
-        self.senders.entry(sender).and_modify(|known| *known = (now, held));
+    /// Not every question says which revision the sender holds.
+    pub fn on_asked(&mut self, now: Instant, sender: Sender, held: Option<u64>) {
+        self.senders.entry(sender).and_modify(|known| *known = (now, held.unwrap_or(known.1)));
     }
 
     pub fn count(&self, now: Instant) {
@@ -69,10 +70,10 @@ fn a_sender_is_behind_from_the_moment_of_a_revision_until_it_has_it_or_is_down()
     uptake.set_senders(at(0), [quick, slow, down].into());
     uptake.expect(at(0), 1);
     assert_eq!(behind.get(), 3, "none has been heard yet");
-    [quick, slow].into_iter().for_each(|sender| uptake.on_asked(at(70), sender, 1));
+    [quick, slow].into_iter().for_each(|sender| uptake.on_asked(at(70), sender, Some(1)));
     uptake.expect(at(71), 2);
     assert_eq!(behind.get(), 2);
-    uptake.on_asked(at(72), quick, 2);
+    uptake.on_asked(at(72), quick, Some(2));
     uptake.set_senders(at(72), [quick, slow, down].into());
     assert_eq!(behind.get(), 1);
 }

@@ -1,23 +1,24 @@
 //! What one server may ask of another outside the log. These are rare, and may be large.
 
+use std::time::Duration;
+
 use anyhow::Result;
-use bytes::Bytes;
+use floodwatch_config::{Inventory, Parcel};
 use floodwatch_ledger::Slot;
 use floodwatch_model::names::RegionName;
-use floodwatch_model::verdict::Verdict;
-use floodwatch_store::Digest;
 use floodwatch_store::format1::{self, Summary};
+use floodwatch_tables::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::unconfirmed;
 
 #[derive(Serialize, Deserialize)]
 pub enum Errand {
-    /// Check a revision that is about to be logged, and keep it on disk.
-    HoldRevision(Bytes),
-    FetchRevision {
-        number: u64,
+    /// Check a version that is about to be logged, and keep it on disk.
+    HoldVersion(Parcel),
+    FetchVersion {
         digest: Digest,
+        known: Inventory,
     },
     /// Say what kind of disk you have.
     DescribeDisk,
@@ -38,23 +39,28 @@ pub enum Errand {
     CheckReady,
     /// A page of the unconfirmed floods that have changed since this mark.
     FetchUnconfirmed(unconfirmed::Mark),
+    /// Start no change of the configuration for this long, so that mine can be logged.
+    Yield(Duration),
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Outcome {
     /// With whether the server listens for reports where that revision says.
     Held(bool),
-    Revision(Bytes),
+    Version(Parcel),
     /// It belongs to a ledger of a later format than 1. With the founding slot, while that is its last.
     NewDisk(Option<Slot>),
     /// It does not, and has this in format 1.
     OldDisk(Option<Summary>),
     Old(Vec<format1::Verdict>),
-    Verdict(Option<Verdict>),
+    /// As JSON, since a verdict leaves out its empty fields, and the encoding of errands cannot.
+    Verdict(Option<String>),
     Slots(Vec<Slot>),
     Running(u64),
     Ready,
     Unconfirmed(unconfirmed::Changes),
+    /// The parcel left out blobs that the server lacks. It has these.
+    Lacking(Inventory),
 }
 
 /// A refusal is in words for the operator.

@@ -10,11 +10,18 @@ use serde::{Deserialize, Serialize};
 
 use super::datagrams::Key;
 
-/// The newest revision in the log, and the members, with those that are fenced or not yet safely removed.
-pub type Logged = (Option<Revision>, BTreeSet<ServerName>);
+/// What the log says of the configuration.
+#[derive(Clone, Debug, Default)]
+pub struct Logged {
+    /// The number of the newest version, or 0.
+    pub version: u64,
+    pub revision: Option<Revision>,
+    /// With those that are fenced, or not yet safely removed.
+    pub members: BTreeSet<ServerName>,
+}
 
 /// Rises when the framing or the encoding of messages changes, or the state that follows from a log.
-const PROTOCOL: u32 = 3;
+const PROTOCOL: u32 = 4;
 
 /// Sent as JSON, so that any two versions can at least tell each other why they disagree.
 #[derive(Clone, Serialize, Deserialize)]
@@ -96,7 +103,7 @@ impl Hello {
             servers: peers.keys().chain([name]).cloned().collect(),
             logged: None,
             applied: false,
-            topology: topology.digest(),
+            topology: topology.digest_of_servers(),
             secret: fingerprint(fleet_secret),
             secrets: secrets.map(|secret| hex::encode(fingerprint(secret))).collect(),
             process,
@@ -105,7 +112,7 @@ impl Hello {
         }
     }
 
-    pub fn with_log(mut self, (revision, members): &Logged) -> Self {
+    pub fn with_log(mut self, Logged { revision, members, .. }: &Logged) -> Self {
         let applied = revision.as_ref().is_some_and(|logged| logged.number == self.revision)
             && !members.is_empty()
             && members.iter().all(|member| self.servers.contains(member));
@@ -168,10 +175,15 @@ mod tests {
 
     use super::*;
 
-    const FIXTURE: &[u8] = include_bytes!("../../tests/fixtures/hello-v3.json");
+    const FIXTURE: &[u8] = include_bytes!("../../tests/fixtures/hello-v4.json");
 
     fn name(text: &str) -> ServerName {
         text.parse().unwrap()
+    }
+
+    fn logged_with(revision: Revision, members: &[&str]) -> Logged {
+        let members = members.iter().map(|member| name(member)).collect();
+        Logged { version: 100, revision: Some(revision), members }
     }
 
     /// What s0 and a changed s1 say of each other.
@@ -189,10 +201,12 @@ mod tests {
         assert_eq!(meet(|theirs| *theirs = old), Err(Conflict::Protocol(1)));
         let old = serde_json::from_slice(include_bytes!("../../tests/fixtures/hello-v2.json")).unwrap();
         assert_eq!(meet(|theirs| *theirs = old), Err(Conflict::Protocol(2)));
+        let old = serde_json::from_slice(include_bytes!("../../tests/fixtures/hello-v3.json")).unwrap();
+        assert_eq!(meet(|theirs| *theirs = old), Err(Conflict::Protocol(3)));
     }
 
     #[test]
-    fn version_3_is_what_this_release_speaks() {
+    fn version_4_is_what_this_release_speaks() {
         let hello: Hello = serde_json::from_slice(FIXTURE).unwrap();
         assert_eq!(hello.protocol, PROTOCOL);
         assert_eq!(serde_json::to_vec(&hello).unwrap(), FIXTURE.trim_ascii_end());
@@ -204,7 +218,7 @@ mod tests {
         let is_removed = |own_revision, logged, member| {
             let revision = Revision { number: logged, digest: [0; 32], members: BTreeSet::new() };
             let ours = Hello { server: name("s9"), revision: own_revision, ..theirs.clone() };
-            ours.is_removed_by(&theirs.clone().with_log(&(Some(revision), [name(member)].into())))
+            ours.is_removed_by(&theirs.clone().with_log(&logged_with(revision, &[member])))
         };
         assert!(is_removed(6, 7, "s0") && is_removed(7, 7, "s0"));
         assert!(!is_removed(8, 7, "s0"), "it is being added");
@@ -227,7 +241,7 @@ mod tests {
     fn a_file_that_was_never_applied_keeps_out_nobody_that_the_log_has() {
         let stray: Hello = serde_json::from_slice(FIXTURE).unwrap();
         let revision = Revision { number: 5, digest: [0; 32], members: [name("s1"), name("s8")].into() };
-        let stray = stray.with_log(&(Some(revision), [name("s0"), name("s7")].into()));
+        let stray = stray.with_log(&logged_with(revision, &["s0", "s7"]));
         let is_let_in = |server, revision| {
             let theirs = Hello { server: name(server), revision, logged: None, ..stray.clone() };
             assert_eq!(stray.check(&theirs), theirs.check(&stray));
@@ -252,7 +266,7 @@ mod tests {
 
     #[test]
     fn mistakes_are_refused_by_kind() {
-        assert_eq!(meet(|h| h.protocol = 4), Err(Conflict::Protocol(4)));
+        assert_eq!(meet(|h| h.protocol = 5), Err(Conflict::Protocol(5)));
         assert!(matches!(meet(|h| h.cluster = "other".parse().unwrap()), Err(Conflict::Cluster { .. })));
         assert_eq!(meet(|h| h.server = name("s0")), Err(Conflict::SameName));
         assert_eq!(meet(|h| h.topology = [1; 32]), Err(Conflict::Topology(7)));

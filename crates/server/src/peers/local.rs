@@ -15,7 +15,6 @@ use prometheus_client::metrics::gauge::Gauge;
 use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::sync::{SetOnce, watch};
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::warn;
 
@@ -63,8 +62,8 @@ impl Local {
         })
     }
 
-    pub async fn reconfigure(&self, config: Arc<ServerConfig>) {
-        match MutualTls::new(&config) {
+    pub fn reconfigure(&self, config: &ServerConfig) {
+        match MutualTls::new(config) {
             // Turning TLS on or off takes a restart.
             Ok(new) => {
                 if let (Some(held), Some(new)) = (&mut *self.tls.lock(), new) {
@@ -74,11 +73,8 @@ impl Local {
             }
             Err(why) => warn!("links keep their old certificate: {why:#}"),
         }
-        // It hashes the whole topology, which no vote should wait for.
         let process = self.hello.borrow().process;
-        self.hello.send_replace(
-            spawn_blocking(move || Hello::new(&config, process)).await.expect("a panic aborts"),
-        );
+        self.hello.send_replace(Hello::new(config, process));
     }
 
     pub fn hello(&self) -> Hello {

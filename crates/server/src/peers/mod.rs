@@ -82,7 +82,7 @@ impl Peers {
         tokio::spawn(async move {
             while configs.changed().await.is_ok() {
                 let config = configs.borrow_and_update().clone();
-                own.0.local.reconfigure(config.clone()).await;
+                own.0.local.reconfigure(&config);
                 own.0.links.reconfigure(config);
             }
         });

@@ -1,31 +1,25 @@
-//! Keeps a server on the revision that the log names, and gives a log that names none its first.
+//! Keeps a server on the version of the configuration that the log names.
 
 use std::collections::BTreeSet;
-use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use bytes::Bytes;
-use floodwatch_config::{Address, ServerConfig};
+use floodwatch_config::{Configuration, ServerConfig};
 use floodwatch_model::names::{ServerName, list};
 use floodwatch_node::Node;
 use floodwatch_record::Revision;
-use floodwatch_store::{RevisionFile, digest_of};
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tracing::{error, info, warn};
 
-use super::{Parsed, Revisions, is_newcomer, on_sockets_of};
+use super::{Revisions, is_newcomer, on_sockets_of};
 use crate::driver::NodeHandle;
 use crate::ingest::Ingest;
 use crate::metrics::Metrics;
-use crate::peers::{Errand, Outcome, Peers};
+use crate::peers::{Logged, Peers};
 
-const RETRY: Duration = Duration::from_millis(250);
-const PATIENCE: Duration = Duration::from_secs(15);
+pub(super) const RETRY: Duration = Duration::from_millis(250);
 
 pub struct Follower {
     pub revisions: Arc<Revisions>,
@@ -35,21 +29,28 @@ pub struct Follower {
     pub metrics: Arc<Metrics>,
 }
 
+/// What a version says of this server.
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    Listed,
+    /// The server was started with other addresses, which it keeps until they are applied.
+    Moved,
+    /// The server was started for a later revision, which has not been applied yet.
+    Guest,
+}
+
 impl Follower {
     pub async fn run(self) -> ! {
         let (mut logged, mut configs) = (self.revisions.logged(), self.revisions.watch());
-        let (mut taken, mut noted) = (None, None);
+        let (mut taken, mut noted, mut checked) = (None, None, None);
         loop {
-            let (revision, members) = logged.borrow_and_update().clone();
+            let Logged { revision, members, .. } = logged.borrow_and_update().clone();
             configs.mark_unchanged();
             let number = revision.as_ref().map(|revision| revision.number);
-            let own = self.revisions.links();
-            let is_unlogged = number < Some(own.cluster.revision);
-            if is_unlogged && !members.is_empty() && members != own.topology.members().cloned().collect() {
-                warn!(
-                    "cluster.toml names other members than the ledger's, {}: run `floodwatch apply`",
-                    list(&members)
-                );
+            let is_news = checked.replace((number, members.clone())) != checked;
+            if is_news {
+                number.inspect(|number| info!("the ledger names revision {number}"));
+                self.warn_of_other_members(number, &members);
             }
             // What waits for a peer gives way to the next revision. What changes this server does not.
             let obtain = async {
@@ -57,21 +58,21 @@ impl Follower {
                     self.propose_own(&members).await;
                 }
                 let revision = revision.filter(|revision| taken != Some(revision.digest))?;
-                Some((self.obtain(&revision, &members).await, revision))
+                Some(self.obtain(&revision, &members).await)
             };
             let mut next = logged.clone();
             let obtained = tokio::select! {
                 obtained = obtain => obtained,
-                _ = next.wait_for(|(last, now)| match last {
+                _ = next.wait_for(|now| match &now.revision {
                     Some(last) => Some(last.number) != number,
-                    None => *now != members,
+                    None => now.members != members,
                 }) => continue,
             };
-            if let Some((bytes, revision)) = obtained {
-                match self.adopt(&revision, bytes).await {
-                    Ok(()) => taken = Some(revision.digest),
+            if let Some(configuration) = obtained {
+                match self.adopt(&configuration, is_news).await {
+                    Ok(()) => taken = Some(configuration.digest()),
                     Err(error) => {
-                        error!("this server cannot run with revision {}: {error:#}", revision.number)
+                        error!("this server cannot run with revision {}: {error:#}", configuration.revision())
                     }
                 }
             }
@@ -95,173 +96,86 @@ impl Follower {
         }
     }
 
-    /// The first revision is the file that a majority of the members start with.
-    async fn propose_own(&self, members: &BTreeSet<ServerName>) {
+    fn warn_of_other_members(&self, logged_revision: Option<u64>, members: &BTreeSet<ServerName>) {
         let own = self.revisions.links();
-        if !may_propose(&own, members) {
-            return;
-        }
-        let (store, number) = (self.revisions.store.clone(), own.cluster.revision);
-        let hold = move || {
-            let file = RevisionFile { cluster: own.cluster.to_toml()?, leaving: Default::default() }.encode();
-            anyhow::Ok(store.hold_revision(number, &file).map(|()| digest_of(&file))?)
-        };
-        let digest = loop {
-            match spawn_blocking(hold.clone()).await.expect("a panic aborts") {
-                Ok(digest) => break digest,
-                Err(error) => warn!("cannot save revision {number}: {error:#}"),
-            }
-            sleep(20 * RETRY).await;
-        };
-        let revision = Revision { number, digest, members: members.clone() };
-        let peers = self.peers.addresses().into_iter().filter(|(peer, _)| members.contains(peer));
-        let holders: FuturesUnordered<_> = peers.map(|peer| self.fetch_from(peer, &revision)).collect();
-        if holders.take(members.len() / 2).count().await == members.len() / 2 {
-            self.node.call(move |node, _| node.propose_revision(revision)).await;
+        let is_unlogged = logged_revision < Some(own.cluster.revision);
+        if is_unlogged && !members.is_empty() && *members != own.topology.members().cloned().collect() {
+            warn!(
+                "cluster.toml names other members than the ledger's, {}: run `floodwatch apply`",
+                list(members)
+            );
         }
     }
 
-    /// It returns once the revision's file is in hand, and is what this server should run.
-    async fn obtain(&self, revision: &Revision, members: &BTreeSet<ServerName>) -> Bytes {
-        let &Revision { number, digest, .. } = revision;
-        // An old disk names an old revision, whose servers may all be gone.
+    /// It returns once a version of that revision is in hand, and is what this server should run.
+    async fn obtain(&self, revision: &Revision, members: &BTreeSet<ServerName>) -> Configuration {
+        let (number, revisions) = (revision.number, &self.revisions);
+        // An old disk names an old version, whose servers may all be gone. Only a quorum's word takes a server back.
+        let is_a_step_back = || {
+            number < revisions.links().cluster.revision
+                || revisions.logged.borrow().version < revisions.config().topology.version()
+        };
         let is_last = move |node: &mut Node, now| {
             node.is_confirmed(now) && node.revision().is_some_and(|last| last.number == number)
         };
-        while number < self.revisions.links().cluster.revision && self.node.call(is_last).await != Some(true)
-        {
+        while is_a_step_back() && self.node.call(is_last).await != Some(true) {
             sleep(RETRY / 10).await;
         }
-        while self.is_outrun(revision, members).await {
-            _ = timeout(PATIENCE, self.propose_own(members)).await;
-            sleep(RETRY).await;
-        }
-        let revisions = self.revisions.clone();
-        if let Ok(Some(held)) = spawn_blocking(move || revisions.held(number, &digest)).await {
-            return held;
-        }
-        let peers = self.peers.addresses().into_iter();
-        let mut holders: FuturesUnordered<_> = peers.map(|peer| self.fetch_from(peer, revision)).collect();
-        match holders.next().await {
-            Some(bytes) => bytes,
-            None => std::future::pending().await,
-        }
+        self.replace_if_outrun(revision, members).await;
+        self.fetch().await
     }
 
-    /// Up to 0.4.0, which dated no revision, a later file was in force once it had been copied to the servers. To go
-    /// back from one that most members run would bring back old rosters, and revoked tokens.
-    async fn is_outrun(&self, logged: &Revision, members: &BTreeSet<ServerName>) -> bool {
-        let own = self.revisions.links();
-        logged.number < own.cluster.revision
-            && may_propose(&own, members)
-            && self.node.call(|node, _| node.undated_revision().is_some()).await == Some(true)
-            && self.do_most_run(own.cluster.revision, members).await
-    }
-
-    /// Records an undated revision again, with a date, once most members run it. No file outruns it after that.
-    async fn date(&self, members: &BTreeSet<ServerName>) -> ! {
-        let own = self.revisions.config();
-        while members.contains(&own.name)
-            && let Some(Some(revision)) = self.node.call(|node, _| node.undated_revision().cloned()).await
-            && revision.number == own.cluster.revision
-        {
-            if self.do_most_run(revision.number, members).await {
-                self.node.call(move |node, _| node.propose_revision(revision)).await;
-            }
-            sleep(RETRY).await;
-        }
-        std::future::pending().await
-    }
-
-    /// Counting this member, which does.
-    async fn do_most_run(&self, revision: u64, members: &BTreeSet<ServerName>) -> bool {
-        let agrees = async |(peer, address): (ServerName, Address)| {
-            let answer = timeout(PATIENCE, self.peers.ask(&peer, &address, &Errand::NameRevision)).await;
-            matches!(answer, Ok(Ok(Outcome::Running(number))) if number == revision)
-        };
-        let peers = self.peers.addresses().into_iter().filter(|(peer, _)| members.contains(peer));
-        let answers: FuturesUnordered<_> = peers.map(agrees).collect();
-        answers.filter(|&agrees| ready(agrees)).take(members.len() / 2).count().await == members.len() / 2
-    }
-
-    /// It asks until the peer has it.
-    async fn fetch_from(&self, (peer, address): (ServerName, Address), revision: &Revision) -> Bytes {
-        let &Revision { number, digest, .. } = revision;
-        loop {
-            match self.peers.ask(&peer, &address, &Errand::FetchRevision { number, digest }).await {
-                Ok(Outcome::Revision(bytes)) if digest_of(&bytes) == digest => return bytes,
-                _ => sleep(RETRY).await,
-            }
-        }
-    }
-
-    async fn adopt(&self, &Revision { number, digest, .. }: &Revision, bytes: Bytes) -> Result<()> {
-        let (revisions, file) = (self.revisions.clone(), bytes.clone());
-        let change = move || {
-            let prepared = revisions.prepared.lock().take_if(|(prepared, _)| *prepared == digest);
-            let parsed = prepared.map_or_else(|| Parsed::of(&file), |(_, parsed)| Ok(parsed))?;
-            let _changing = revisions.changing.lock();
-            let (old, links) = (revisions.config(), revisions.links());
-            let keeps_file = number <= links.cluster.revision && is_newcomer(&links, &parsed.cluster);
-            let is_listed = parsed.cluster.server(&old.name).is_ok();
-            let config = match (is_listed, keeps_file) {
-                (true, false) => Arc::new(parsed.configure(&links)?),
-                (true, true) => Arc::new(on_sockets_of(&links, parsed.configure(&links)?)),
-                (false, true) => links.clone(),
-                (false, false) => bail!("it is not listed there, and stops once it has handed over"),
-            };
-            if !keeps_file {
-                revisions.links.send_replace(config.clone());
-            }
-            revisions.config.send_replace(config.clone());
-            Ok((old, config, links.cluster.revision, is_listed, keeps_file))
-        };
-        let (old, config, linked_by, is_listed, keeps_file) =
-            spawn_blocking(change).await.expect("a panic aborts")?;
-        if keeps_file {
+    /// With `is_news` it says in the log how the version differs from the server's file.
+    async fn adopt(&self, configuration: &Configuration, is_news: bool) -> Result<()> {
+        let (old, linked_by) = (self.revisions.config(), self.revisions.links().cluster.revision);
+        let (revisions, next, number) =
+            (self.revisions.clone(), configuration.clone(), configuration.revision());
+        let (config, place) =
+            spawn_blocking(move || revisions.run_with(&next)).await.expect("a panic aborts")?;
+        if place != Place::Listed && is_news {
             info!(
                 "this server is new or has moved since revision {number}, so it keeps its addresses until `apply`"
             );
-        } else if number < linked_by {
+        } else if place == Place::Listed && number < linked_by {
             warn!("cluster.toml says revision {linked_by}, which has not been applied");
         }
         if old.listen != config.listen {
             warn!("revision {number} gives this server other addresses: restart it to listen on them");
         }
-        if old.cluster != config.cluster {
-            let running = config.cluster.revision;
-            self.hand_over(config).await;
-            info!("revision {running} is in force");
+        let last = old.configuration.as_ref();
+        if last.map(Configuration::digest) != Some(configuration.digest()) {
+            self.hand_over(&old, config).await;
         }
-        if !is_listed {
-            self.node.call(|node, _| node.run_ahead()).await;
-            return Ok(());
+        if last.map(Configuration::revision) != Some(number) {
+            info!("revision {number} is in force");
         }
-        // Senders that were given the new addresses must not be sent back to the old.
-        if !keeps_file {
-            self.ingest.offer_revision();
+        match place {
+            Place::Listed => self.ingest.offer_revision(),
+            // Senders that were given the new addresses must not be sent back to the old.
+            Place::Moved => {}
+            Place::Guest => return Ok(()),
         }
-        // A full or slow disk must not hold it up. Without the file, the next start fetches it again.
-        let store = self.revisions.store.clone();
-        let save =
-            move || store.hold_revision(number, &bytes).and_then(|()| store.put_in_force(number, &digest));
-        if let Ok(Err(error)) = spawn_blocking(save).await {
+        // A full or slow disk must not hold it up. Without the files, the next start fetches it again.
+        let (revisions, next) = (self.revisions.clone(), configuration.clone());
+        if let Ok(Err(error)) = spawn_blocking(move || revisions.saved.lock().put_in_force(&next)).await {
             warn!("cannot save revision {number}: {error}");
         }
         Ok(())
     }
 
-    async fn hand_over(&self, config: Arc<ServerConfig>) {
+    async fn hand_over(&self, old: &ServerConfig, config: Arc<ServerConfig>) {
         let (ingest, age) = (self.ingest.clone(), self.node.call(Node::revised_ago).await.flatten());
+        let next = config.clone();
         let reconfigure = move || {
-            ingest.reconfigure(&config, age);
-            Arc::new(config.topology.clone())
+            ingest.reconfigure(&next, age);
+            Arc::new(next.topology.clone())
         };
         let topology = spawn_blocking(reconfigure).await.expect("a panic aborts");
-        let number = topology.revision();
         self.node.call(|node, now| node.set_topology(now, topology)).await;
-        self.metrics.revision.set(number as i64);
-        self.metrics.forget_cells();
+        self.metrics.set_configuration(config.configuration.as_ref());
+        if old.topology.cells() != config.topology.cells() {
+            self.metrics.forget_cells();
+        }
     }
 
     fn forget_those_that_left(&self, members: &BTreeSet<ServerName>) {
@@ -280,7 +194,25 @@ impl Follower {
     }
 }
 
-/// No file changes the members.
-fn may_propose(own: &ServerConfig, members: &BTreeSet<ServerName>) -> bool {
-    members.contains(&own.name) && *members == own.topology.members().cloned().collect()
+impl Revisions {
+    fn run_with(&self, next: &Configuration) -> Result<(Arc<ServerConfig>, Place)> {
+        let _changing = self.changing.lock();
+        let links = self.links();
+        let keeps_file = next.revision() <= links.cluster.revision && is_newcomer(&links, next.in_force());
+        let (config, place) = match (next.in_force().server(&links.name).is_ok(), keeps_file) {
+            (true, false) => (links.in_version(next)?, Place::Listed),
+            (true, true) => (on_sockets_of(&links, links.in_version(next)?), Place::Moved),
+            (false, true) => (links.as_guest_of(next)?, Place::Guest),
+            (false, false) => bail!("it is not listed there, and stops once it has handed over"),
+        };
+        let config = Arc::new(config);
+        // The API changes nothing that the links between servers depend on.
+        let is_linked = links.configuration.as_ref().is_some_and(|linked| linked.applied() == next.applied());
+        if place == Place::Listed && !is_linked {
+            self.links.send_replace(config.clone());
+        }
+        self.keep_at_hand(next);
+        self.config.send_replace(config.clone());
+        Ok((config, place))
+    }
 }

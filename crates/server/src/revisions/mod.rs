@@ -1,66 +1,40 @@
 //! The configuration in force.
 //!
-//! The log names a revision by its hash, once a majority of the members hold it. Each server then takes it from
-//! its own disk or from a peer. A `cluster.toml` with a higher number serves only to find the others: until the
-//! ledger has been heard, or for as long as it has this server at other addresses.
+//! The log names a version by its hash, once a majority of the members hold it. Each server then takes it from its
+//! own disk or from a peer, and judges by nothing else. Its `cluster.toml` founds the ledger. After that it serves only
+//! to find the others: until the ledger has been heard, or for as long as it has this server at other addresses.
 
+mod fetch;
+mod first;
 mod follow;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
-use floodwatch_config::{ClusterFile, ServerConfig, ServerEntry, parse_toml};
+use floodwatch_config::{ClusterFile, Configuration, Inventory, Parcel, ServerConfig, ServerEntry};
 use floodwatch_ledger::Stored;
 use floodwatch_model::names::ServerName;
-use floodwatch_model::topology::Topology;
-use floodwatch_record::Revision;
-use floodwatch_store::{Digest, Founding, RevisionFile, Store, digest_of};
+use floodwatch_node::Node;
+use floodwatch_store::{SavedVersions, Store};
+use floodwatch_tables::Digest;
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
 use tracing::{info, warn};
 
 pub use self::follow::Follower;
 use crate::peers::{Applied, Logged};
 use crate::tls;
 
-/// A revision's file, read and placed. For a large one that takes a second.
-#[derive(Clone)]
-struct Parsed {
-    cluster: ClusterFile,
-    topology: Topology,
-    leaving: BTreeMap<ServerName, String>,
-}
-
-impl Parsed {
-    fn of(revision: &[u8]) -> Result<Self> {
-        let RevisionFile { cluster, leaving } =
-            RevisionFile::decode(revision).context("this is not a revision")?;
-        let cluster: ClusterFile = parse_toml(&cluster)?;
-        Ok(Self { topology: cluster.topology()?, cluster, leaving })
-    }
-
-    /// What a server with this file runs with, once the log has put this in force.
-    fn configure(self, own: &ServerConfig) -> Result<ServerConfig> {
-        let mut config = own.with_cluster(self.cluster, self.topology)?;
-        for (name, address) in self.leaving {
-            let address = own.file.peers.get(&name).cloned().or_else(|| address.parse().ok());
-            config.peers.extend(address.map(|address| (name, address)));
-        }
-        Ok(config)
-    }
-}
+/// A peer asks for the version that its log names, and this server may be a second or two of changes further on.
+const PAST_VERSIONS: u64 = 24;
 
 /// The revision in force, on the sockets that a server has opened by `links`.
 fn on_sockets_of(links: &ServerConfig, in_force: ServerConfig) -> ServerConfig {
     ServerConfig { listen: links.listen, api_tls: links.api_tls.clone(), ..in_force }
-}
-
-/// Up to 0.4.0, which dated no revision, a later file was in force once it had been copied to the servers.
-fn is_dated(store: &Store, stored: &Stored) -> bool {
-    Founding::on_what_is_left(store, stored).is_ok_and(|history| history.state().revised().is_some())
 }
 
 /// Whether that revision lacks this server, or has it somewhere else.
@@ -91,12 +65,15 @@ pub struct Revisions {
     reports: SocketAddr,
     /// What it judges by, and whom its API lets in.
     config: watch::Sender<Arc<ServerConfig>>,
-    /// How it meets its peers. It is the same as `config`, or else its file.
+    /// How it meets its peers. It is of the same revision as `config`, or else its file.
     links: watch::Sender<Arc<ServerConfig>>,
     /// Held while a configuration is made from the last, so that a reload and a revision lose nothing of each other.
     changing: Mutex<()>,
-    /// The last that was held, so that it is in force as soon as the log names it.
-    prepared: Mutex<Option<(Digest, Parsed)>>,
+    saved: Mutex<SavedVersions>,
+    /// The versions that it has run lately, and the later ones that it holds. Reading these never waits for the disk.
+    at_hand: Mutex<Vec<Configuration>>,
+    /// Until when it starts no change of its own, because another server's change keeps losing to them.
+    yields_until: watch::Sender<Instant>,
     logged: watch::Sender<Logged>,
     applied: Arc<Applied>,
 }
@@ -106,20 +83,19 @@ impl Revisions {
         const CONTEXT: &str = "in the revision that was last applied";
         let (note, own) = (Applied::open(&from_files).into(), from_files.cluster.revision);
         let path = from_files.file.cluster.clone();
-        let saved = store.revision_in_force().map(|it| Parsed::of(&it)).transpose().context(CONTEXT)?;
-        let from_files = Arc::new(from_files);
+        let (saved, from_files) = (SavedVersions::open(&store), Arc::new(from_files));
         let (mut config, mut links) = (from_files.clone(), from_files.clone());
-        if let Some(saved) = saved {
-            let number = saved.cluster.revision;
-            if number > own || number == own && !is_newcomer(&from_files, &saved.cluster) {
-                config = saved.configure(&from_files).context(CONTEXT)?.into();
+        if let Some(last) = saved.in_force() {
+            let number = last.revision();
+            if number > own || number == own && !is_newcomer(&from_files, last.in_force()) {
+                config = from_files.in_version(last).context(CONTEXT)?.into();
                 links = config.clone();
             } else if number < own
-                && is_dated(&store, stored)
+                && first::is_dated(&store, stored)
                 // It fails for a server that has been added again since, or that no longer has those secrets.
-                && let Ok(saved) = saved.configure(&from_files)
+                && let Ok(last) = from_files.in_version(last)
             {
-                config = on_sockets_of(&from_files, saved).into();
+                config = on_sockets_of(&from_files, last).into();
             }
             if config.cluster != from_files.cluster {
                 info!("revision {number} was applied, and is in force in place of {}", path.display());
@@ -134,7 +110,9 @@ impl Revisions {
             config: watch::Sender::new(config),
             links: watch::Sender::new(links),
             changing: Mutex::default(),
-            prepared: Mutex::default(),
+            at_hand: Mutex::new(saved.all().cloned().collect()),
+            saved: saved.into(),
+            yields_until: watch::Sender::new(Instant::now()),
             logged: Default::default(),
             applied: note,
         })
@@ -166,12 +144,17 @@ impl Revisions {
     }
 
     /// What the node knows now. It is cheap if nothing has changed.
-    pub fn on_logged(&self, revision: Option<&Revision>, members: BTreeSet<&ServerName>) {
+    pub fn on_logged(&self, node: &Node) {
+        let (version, members) = (node.version().unwrap_or(0), BTreeSet::from_iter(node.needed()));
         let members = || members.iter().copied();
         self.logged.send_if_modified(|logged| {
-            let is_news = logged.0.as_ref() != revision || !logged.1.iter().eq(members());
+            let is_news = logged.revision.as_ref() != node.revision() || !logged.members.iter().eq(members());
             if is_news {
-                *logged = (revision.cloned(), members().cloned().collect());
+                *logged = Logged {
+                    version,
+                    revision: node.revision().cloned(),
+                    members: members().cloned().collect(),
+                };
             }
             is_news
         });
@@ -185,13 +168,16 @@ impl Revisions {
         self.applied.clone()
     }
 
-    /// Keeps a revision on disk, unless this server could not run with it. Returns whether it listens for reports where
+    /// Keeps a version on disk, unless this server could not run with it. Returns whether it listens for reports where
     /// that says. It waits for the disk.
-    pub fn hold(&self, revision: &[u8]) -> Result<bool> {
-        let (parsed, own) = (Parsed::of(revision)?, self.links());
-        let (cluster, number) = (&parsed.cluster, parsed.cluster.revision);
+    pub fn hold(&self, next: &Configuration) -> Result<bool> {
+        let (cluster, number, own) = (next.in_force(), next.revision(), self.links());
+        let is_new_revision = self.logged.borrow().revision.as_ref().is_none_or(|last| last.number != number);
         ensure!(
-            number != own.cluster.revision || *cluster == own.cluster,
+            !is_new_revision
+                || own.configuration.is_some()
+                || number != own.cluster.revision
+                || **next.applied() == own.cluster,
             "it runs with another cluster.toml that also says revision {number}"
         );
         let mut listens = false;
@@ -202,16 +188,32 @@ impl Revisions {
             if needs_more {
                 self.reload()?;
             }
-            let next = parsed.clone().configure(&self.links())?;
+            let next = self.links().in_version(next)?;
             if needs_check {
                 tls::check(&next)?;
             }
             listens = is_served(next.listen.reports, self.reports);
         }
-        self.expect_moves(cluster);
-        *self.prepared.lock() = Some((digest_of(revision), parsed));
-        self.store.hold_revision(number, revision)?;
+        if is_new_revision {
+            self.expect_moves(cluster);
+        }
+        self.save(next)?;
         Ok(listens)
+    }
+
+    /// It waits for the disk. A peer that is given a version which the log has not named takes it to be durable here.
+    fn save(&self, configuration: &Configuration) -> Result<()> {
+        self.saved.lock().hold(configuration)?;
+        self.keep_at_hand(configuration);
+        Ok(())
+    }
+
+    fn keep_at_hand(&self, configuration: &Configuration) {
+        let (running, mut at_hand) = (self.config().topology.version(), self.at_hand.lock());
+        at_hand.retain(|held| {
+            held.version() + PAST_VERSIONS > running && held.digest() != configuration.digest()
+        });
+        at_hand.push(configuration.clone());
     }
 
     /// Until the next revision is held, or put in force.
@@ -236,9 +238,10 @@ impl Revisions {
         let (config, links) = (self.config(), self.links());
         let renewed = links.with_renewed_credentials()?;
         tls::check(&renewed)?;
-        let running = match config.cluster == links.cluster {
-            true => renewed.clone(),
-            false => on_sockets_of(&renewed, config.with_renewed_credentials()?),
+        let running = match &config.configuration {
+            Some(running) if config.cluster.server(&config.name).is_err() => renewed.as_guest_of(running)?,
+            Some(running) => on_sockets_of(&renewed, renewed.in_version(running)?),
+            None => renewed.clone(),
         };
         for (watched, renewed) in [(&self.links, renewed), (&self.config, running)] {
             watched.send_modify(|own| *own = ServerConfig { peers: own.peers.clone(), ..renewed }.into());
@@ -246,14 +249,39 @@ impl Revisions {
         Ok(())
     }
 
-    /// What this server would run with in that revision, if it holds it. It waits for the disk.
-    pub fn config_in(&self, revision: &Revision) -> Option<ServerConfig> {
-        Parsed::of(&self.held(revision.number, &revision.digest)?).ok()?.configure(&self.config()).ok()
+    pub fn held(&self, digest: &Digest) -> Option<Configuration> {
+        self.at_hand.lock().iter().find(|held| held.digest() == *digest).cloned()
     }
 
-    /// It waits for the disk.
-    pub fn held(&self, number: u64, digest: &[u8; 32]) -> Option<Bytes> {
-        self.store.revision(number, digest).map(Bytes::from)
+    /// The version that this server runs, if any, and then the later ones that it holds.
+    pub fn present_versions(&self) -> Vec<Configuration> {
+        let (config, at_hand) = (self.config(), self.at_hand.lock());
+        let later = at_hand.iter().filter(|held| held.version() > config.topology.version());
+        config.configuration.iter().chain(later).cloned().collect()
+    }
+
+    /// What a parcel for this server may leave out.
+    pub fn inventory(&self) -> Inventory {
+        Inventory::of(self.present_versions().iter().flat_map(Configuration::blobs))
+    }
+
+    /// For a whole version with a million prefixes, this takes a second.
+    pub fn open_parcel(&self, parcel: Parcel) -> Result<Configuration> {
+        parcel.open(&self.present_versions())
+    }
+
+    pub fn yield_for(&self, time: Duration) {
+        self.yields_until.send_replace(Instant::now() + time);
+    }
+
+    pub async fn until_own_turn(&self) {
+        let mut ends = self.yields_until.subscribe();
+        loop {
+            let end = *ends.borrow_and_update();
+            if end <= Instant::now() || timeout_at(end, ends.changed()).await.is_err() {
+                return;
+            }
+        }
     }
 }
 

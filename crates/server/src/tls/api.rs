@@ -42,10 +42,12 @@ pub fn api_acceptor(
 fn load(config: &ServerConfig, expires: &Gauge) -> Result<Option<Arc<CertifiedKey>>> {
     let Some(identity) = &config.api_tls else { return Ok(None) };
     let key = certified_key(identity).context("in the API's certificate")?;
-    let host = config.cluster.server(&config.name)?.api_address()?.host.to_string();
-    // The ledger needs this server whether or not readers can use it.
-    _ = check_fits(&key.cert[0], &host, SystemTime::now())
-        .inspect_err(|why| warn!("readers will refuse the API: {why}"));
+    if let Ok(own) = config.cluster.server(&config.name) {
+        let host = own.api_address()?.host.to_string();
+        // The ledger needs this server whether or not readers can use it.
+        _ = check_fits(&key.cert[0], &host, SystemTime::now())
+            .inspect_err(|why| warn!("readers will refuse the API: {why}"));
+    }
     expires.set(expiry(&key.cert[0])?);
     Ok(Some(key.into()))
 }

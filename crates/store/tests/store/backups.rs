@@ -11,7 +11,7 @@ use crate::server::{REGIONS, Server, cluster, copy_of, expected, files, history,
 
 pub fn backup_of(store: &Store) -> Backup {
     let file = NamedTempFile::new().unwrap();
-    store.backup(file.as_file()).unwrap();
+    store.backup(&[], file.as_file()).unwrap();
     Backup::open(file.path()).unwrap()
 }
 

@@ -72,7 +72,8 @@ impl Cluster {
         (all_new_hold && most_hold(&members) && most_hold(&wanted)).then_some(())?;
         debug!("{} proposes revision {number}", self.stamp(server));
         self.commanded = self.now;
-        self.node(server)?.propose_revision(Revision { number, digest: [place as u8; 32], members: wanted });
+        self.node(server)?
+            .propose_version(Revision { number, digest: [place as u8; 32], members: wanted }.into());
         Some(())
     }
 
@@ -127,7 +128,7 @@ impl Cluster {
             return None;
         }
         self.insider.chosen().flat_map(Slot::entries).rev().find_map(|bytes| match Entry::decode(bytes) {
-            Ok(Entry::Revised(revision, _)) => Some(revision.digest[0].into()),
+            Ok(Entry::Configured(version, _)) => Some(version.revision.digest[0].into()),
             _ => None,
         })
     }

@@ -1,0 +1,84 @@
+//! `floodwatch export` and `floodwatch changes`.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use floodwatch_config::LEDGER_HEADER;
+use floodwatch_model::listed::{ChangePage, ListedChange};
+use floodwatch_setup::Exported;
+use reqwest::Method;
+
+use super::admin::in_turn;
+use super::apply::until_dead;
+use super::{ClusterArgs, write_json_line};
+use crate::words::printable;
+use crate::{Client, Error};
+
+#[derive(clap::Args)]
+pub struct ExportArgs {
+    /// The deployment's folder, or a new one
+    dir: PathBuf,
+    /// Even if that drops changes which have not been applied
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+#[derive(clap::Args)]
+pub struct ChangesArgs {
+    /// The most changes to print
+    #[arg(long, value_name = "N", default_value_t = 50)]
+    limit: usize,
+    /// One JSON object a line
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+pub async fn export(ExportArgs { dir, force, cluster }: ExportArgs) -> Result<()> {
+    let client = cluster.client()?;
+    let (server, (ledger, text)) = in_turn(&client, async |server| {
+        tokio::select! {
+            fetched = fetch(&client, server) => fetched,
+            error = until_dead(&client, server) => Err(error.into()),
+        }
+    })
+    .await?;
+    let written = match floodwatch_setup::export(&dir, &text, &ledger, force)? {
+        Exported::AllFiles => "cluster.toml and the hosts' files",
+        Exported::OnlyClusterFile => "cluster.toml",
+    };
+    Ok(writeln!(io::stdout(), "wrote {written} in {}, as {server} has it in force", dir.display())?)
+}
+
+/// The ledger's identity, and the `cluster.toml` in force there.
+async fn fetch(client: &Client, server: usize) -> Result<(String, String)> {
+    let response = client.send(server, client.request(server, Method::GET, "/v1/admin/cluster")).await?;
+    let ledger = response.headers().get(LEDGER_HEADER).and_then(|value| value.to_str().ok());
+    let ledger = ledger.with_context(|| format!("the answer lacks the header {LEDGER_HEADER}"))?.to_owned();
+    let text = response.text().await.map_err(|error| Error::unavailable(&client.servers()[server], error))?;
+    Ok((ledger, text))
+}
+
+pub async fn changes(ChangesArgs { mut limit, json, cluster }: ChangesArgs) -> Result<()> {
+    let (client, mut out, mut query) = (cluster.client()?, io::stdout(), Some(String::new()));
+    while let Some(from) = query.filter(|_| limit > 0) {
+        let ChangePage { changes, next } = client.fetch(&format!("/v1/admin/changes{from}")).await?;
+        for change in changes.iter().take(limit) {
+            if json { write_json_line(&mut out, change) } else { write_change(&mut out, change) }?;
+        }
+        limit = limit.saturating_sub(changes.len());
+        query = next.map(|next| format!("?from={next}"));
+    }
+    Ok(())
+}
+
+fn write_change(out: &mut impl Write, change: &ListedChange) -> io::Result<()> {
+    let ListedChange { version, revision, at_ms, by, changes } = change;
+    let when = if at_ms.0 == 0 { String::new() } else { format!(" at {}", at_ms.plain()) };
+    writeln!(out, "version {version} (revision {revision}), by {}{when}", printable(by))?;
+    changes.iter().try_for_each(|line| writeln!(out, "  {}", printable(line)))
+}

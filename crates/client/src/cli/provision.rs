@@ -1,0 +1,153 @@
+//! `floodwatch prefixes` and `floodwatch routers`.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use floodwatch_model::listed::Edited;
+use floodwatch_setup::{EditRequest, import};
+use reqwest::Method;
+use serde::Deserialize;
+use serde_json::{Map, Value};
+
+use super::admin::in_turn;
+use super::apply::patiently;
+use super::{ClusterArgs, write_json_line};
+use crate::words::printable;
+
+const PAGE_ROWS: usize = 10_000;
+
+#[derive(clap::Subcommand)]
+pub enum PrefixCommand {
+    #[command(flatten)]
+    Edit(EditCommand),
+    /// Print the prefix list in force
+    List {
+        /// Only this customer's prefixes
+        #[arg(long, value_name = "NAME")]
+        customer: Option<String>,
+        /// One JSON object a line
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        cluster: ClusterArgs,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum EditCommand {
+    /// Add rows, or replace those that are listed already
+    Add {
+        /// The row's prefix, or its router's number
+        #[arg(required_unless_present = "file")]
+        key: Option<String>,
+        /// Its other columns, as in the CSV file
+        #[arg(value_name = "COLUMN=VALUE", value_parser = column)]
+        columns: Vec<(String, String)>,
+        /// Take the rows from a CSV file, such as `init` reads
+        #[arg(long, value_name = "FILE", conflicts_with = "key")]
+        file: Option<PathBuf>,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Remove rows
+    Remove {
+        /// Their prefixes, or their routers' numbers
+        #[arg(required = true)]
+        keys: Vec<String>,
+        #[command(flatten)]
+        options: Options,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Say what would change, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+pub struct Table {
+    path: &'static str,
+    key_column: &'static str,
+    read_file: ReadFile,
+}
+
+/// Gives the request that adds a CSV file's rows, and the columns that were not read.
+type ReadFile = fn(&str) -> Result<(EditRequest, Vec<String>)>;
+
+const PREFIXES: Table =
+    Table { path: "/v1/admin/prefixes", key_column: "prefix", read_file: EditRequest::of_prefix_file };
+pub const ROUTERS: Table =
+    Table { path: "/v1/admin/routers", key_column: "vantage", read_file: EditRequest::of_roster_file };
+
+fn column(text: &str) -> Result<(String, String)> {
+    let (name, value) =
+        text.split_once('=').context("write a column and its value, such as customer=acme")?;
+    Ok((name.into(), value.into()))
+}
+
+pub async fn prefixes(command: PrefixCommand) -> Result<()> {
+    match command {
+        PrefixCommand::Edit(command) => edit(&PREFIXES, command).await,
+        PrefixCommand::List { customer, json, cluster } => list(customer, json, &cluster).await,
+    }
+}
+
+pub async fn edit(table: &Table, command: EditCommand) -> Result<()> {
+    let (request, Options { dry_run, cluster }) = match command {
+        EditCommand::Add { file: Some(file), options, .. } => (import(&file, table.read_file)?, options),
+        EditCommand::Add { key, columns, options, .. } => {
+            let row =
+                Value::from_iter(columns.into_iter().chain(key.map(|key| (table.key_column.into(), key))));
+            (EditRequest { add: vec![row], remove: Vec::new() }, options)
+        }
+        EditCommand::Remove { keys, options } => {
+            (EditRequest { add: Vec::new(), remove: keys.into_iter().map(Value::from).collect() }, options)
+        }
+    };
+    let (client, path, mut out) =
+        (cluster.client()?, format!("{}?dry_run={dry_run}", table.path), io::stdout());
+    let post = |server| client.request(server, Method::POST, &path).json(&request);
+    let (_, Edited { version, changes }) =
+        in_turn(&client, async |server| Ok(patiently(&client, server, post(server)).await?)).await?;
+    for change in &changes {
+        writeln!(out, "version {version} {}", printable(change))?;
+    }
+    Ok(match (changes.is_empty(), dry_run) {
+        (true, _) => writeln!(out, "version {version} says so already; nothing was changed"),
+        (false, true) => writeln!(out, "that can be done; nothing was changed"),
+        (false, false) => writeln!(out, "version {version} is in force"),
+    }?)
+}
+
+async fn list(customer: Option<String>, json: bool, cluster: &ClusterArgs) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Page {
+        prefixes: Vec<Map<String, Value>>,
+        next: Option<String>,
+    }
+    let (client, mut out, mut from) = (cluster.client()?, io::BufWriter::new(io::stdout()), None);
+    loop {
+        let query = [("limit", Some(PAGE_ROWS.to_string())), ("customer", customer.clone()), ("from", from)];
+        let get = |server| client.request(server, Method::GET, "/v1/prefixes").query(&query);
+        let (_, Page { prefixes, next }) =
+            in_turn(&client, async |server| Ok(patiently(&client, server, get(server)).await?)).await?;
+        for row in prefixes {
+            if json { write_json_line(&mut out, &row) } else { write_row(&mut out, row) }?;
+        }
+        from = next;
+        if from.is_none() {
+            return Ok(out.flush()?);
+        }
+    }
+}
+
+fn write_row(out: &mut impl Write, mut row: Map<String, Value>) -> io::Result<()> {
+    let prefix = row.remove("prefix").unwrap_or_default();
+    let columns = row.iter().filter(|(_, value)| !value.is_null());
+    let columns: String = columns.map(|(name, value)| format!(" {name}={value}")).collect();
+    writeln!(out, "{}", printable(&format!("{}{columns}", prefix.as_str().unwrap_or_default())))
+}

@@ -1,0 +1,174 @@
+//! The configuration as the ledger keeps it.
+//!
+//! The log names each version by the digest of a small manifest, and the manifest names the tables by theirs. So a
+//! version shares with the one before it all that has not changed, on disk and on the way between servers.
+
+mod old;
+mod tables;
+
+use std::collections::{BTreeMap, HashSet};
+
+use anyhow::{Result, ensure};
+use floodwatch_model::names::ServerName;
+use floodwatch_model::topology::Topology;
+use floodwatch_tables::{Blob, Blobs, Digest, LoadError};
+use serde::{Deserialize, Serialize};
+
+pub use self::tables::{TableDigests, Tables};
+use crate::{Address, ClusterFile};
+
+/// One version. A clone shares the tables.
+#[derive(Clone, Debug)]
+pub struct Configuration {
+    version: u64,
+    in_force: Tables,
+    applied: Tables,
+    leaving: BTreeMap<ServerName, Address>,
+    manifest: Blob,
+}
+
+/// The tag of its first variant is a zero byte, with which no revision of an earlier release begins.
+#[derive(Serialize, Deserialize)]
+enum Manifest {
+    Chunked {
+        version: u64,
+        in_force: TableDigests,
+        applied: TableDigests,
+        leaving: BTreeMap<ServerName, Address>,
+    },
+}
+
+/// A version on its way to a peer or a backup, with the blobs that the receiver is thought to lack.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Parcel {
+    pub version: u64,
+    pub manifest: Blob,
+    pub blobs: Vec<Blob>,
+}
+
+/// The blobs that a server has, by the first bytes of their digests. A collision would only leave a blob unsent.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Inventory(HashSet<[u8; 8]>);
+
+impl Configuration {
+    pub fn new(
+        version: u64,
+        in_force: Tables,
+        applied: Tables,
+        leaving: BTreeMap<ServerName, Address>,
+    ) -> Self {
+        let manifest = Blob::encode(&Manifest::Chunked {
+            version,
+            in_force: in_force.digests(),
+            applied: applied.digests(),
+            leaving: leaving.clone(),
+        });
+        Self { version, in_force, applied, leaving, manifest }
+    }
+
+    /// A version that is exactly this file.
+    pub fn of_file(version: u64, file: ClusterFile) -> Result<Self> {
+        let tables = Tables::new(file)?;
+        Ok(Self::new(version, tables.clone(), tables, BTreeMap::new()))
+    }
+
+    /// What it shares with `like` is not read again. If a blob is missing, the error is [`LoadError::Missing`].
+    pub fn load(version: u64, manifest: Blob, blobs: &Blobs, like: Option<&Self>) -> Result<Self> {
+        if manifest.bytes().first() != Some(&0) {
+            return old::load(version, manifest);
+        }
+        let Manifest::Chunked { version: named, in_force, applied, leaving } = manifest.decode()?;
+        ensure!(named == version, LoadError::Malformed);
+        let in_force = Tables::load(in_force, blobs, like.map(Self::in_force))?;
+        let like = like.map(Self::applied).filter(|like| like.digests() == applied).unwrap_or(&in_force);
+        let applied = Tables::load(applied, blobs, Some(like))?;
+        Ok(Self { version, in_force, applied, leaving, manifest })
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// The number of the `cluster.toml` that was applied last.
+    pub fn revision(&self) -> u64 {
+        self.in_force.revision
+    }
+
+    /// What the log names.
+    pub fn digest(&self) -> Digest {
+        self.manifest.digest()
+    }
+
+    /// What the cluster runs with.
+    pub fn in_force(&self) -> &Tables {
+        &self.in_force
+    }
+
+    /// The `cluster.toml` that was applied last. The API has made every difference between it and what is in force.
+    pub fn applied(&self) -> &Tables {
+        &self.applied
+    }
+
+    /// The peer address of each member that is no longer listed. Such members vote until the log has removed them, so
+    /// they must stay in reach, also of a server that starts meanwhile.
+    pub fn leaving(&self) -> &BTreeMap<ServerName, Address> {
+        &self.leaving
+    }
+
+    pub fn topology(&self) -> Result<Topology> {
+        Ok(self.in_force.topology()?.with_version(self.version))
+    }
+
+    pub fn manifest(&self) -> &Blob {
+        &self.manifest
+    }
+
+    /// All but the manifest, each once.
+    pub fn blobs(&self) -> impl Iterator<Item = &Blob> {
+        let mut seen = HashSet::new();
+        self.in_force.blobs().chain(self.applied.blobs()).filter(move |blob| seen.insert(blob.digest()))
+    }
+
+    /// The whole version.
+    pub fn parcel(&self) -> Parcel {
+        Parcel {
+            version: self.version,
+            manifest: self.manifest.clone(),
+            blobs: self.blobs().cloned().collect(),
+        }
+    }
+}
+
+impl Parcel {
+    /// Each leaves out the blobs of the version before it.
+    pub fn in_turn(versions: &[Configuration]) -> Vec<Self> {
+        let later =
+            versions.array_windows().map(|[last, next]| next.parcel().without(&Inventory::of(last.blobs())));
+        versions.first().map(Configuration::parcel).into_iter().chain(later).collect()
+    }
+
+    pub fn without(&self, known: &Inventory) -> Self {
+        let blobs = self.blobs.iter().filter(|blob| !known.has(blob)).cloned().collect();
+        Self { version: self.version, manifest: self.manifest.clone(), blobs }
+    }
+
+    /// The blobs that it lacks are taken from `known`, of which the last should be the most like it.
+    pub fn open(self, known: &[Configuration]) -> Result<Configuration> {
+        let blobs = known.iter().flat_map(Configuration::blobs).cloned().chain(self.blobs).collect();
+        Configuration::load(self.version, self.manifest, &blobs, known.last())
+    }
+}
+
+impl Inventory {
+    pub fn of<'a>(blobs: impl Iterator<Item = &'a Blob>) -> Self {
+        Self(blobs.map(short_digest).collect())
+    }
+
+    pub fn has(&self, blob: &Blob) -> bool {
+        self.0.contains(&short_digest(blob))
+    }
+}
+
+fn short_digest(blob: &Blob) -> [u8; 8] {
+    *blob.digest().first_chunk().expect("a digest is longer")
+}

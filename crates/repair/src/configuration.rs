@@ -1,0 +1,114 @@
+//! Chooses the configuration with which a recovered ledger begins.
+
+use anyhow::{Result, ensure};
+use floodwatch_config::{ClusterFile, Configuration, ServerConfig, Tables};
+use floodwatch_setup::{Replaces, Sides};
+use floodwatch_store::{Founding, SavedVersions, Store};
+
+/// The versions that a disk or a backup has.
+pub struct Known {
+    /// The log is known to have named this one.
+    in_force: Option<Configuration>,
+    all: Vec<Configuration>,
+}
+
+impl Known {
+    pub fn on_disk(store: &Store) -> Self {
+        let saved = SavedVersions::open(store);
+        Self { in_force: saved.in_force().cloned(), all: saved.all().cloned().collect() }
+    }
+
+    pub fn in_backup(all: Vec<Configuration>) -> Self {
+        Self { in_force: all.first().cloned(), all }
+    }
+
+    /// Saves those that are later than the disk's own, since the slots that were added to it may name them.
+    pub fn add_to(self, store: &Store) -> Result<()> {
+        let mut saved = SavedVersions::open(store);
+        let own = saved.in_force().map_or(0, Configuration::version);
+        for configuration in self.all.iter().filter(|it| it.version() > own) {
+            saved.hold(configuration)?;
+        }
+        if let Some(in_force) = self.in_force.filter(|it| it.version() > own) {
+            saved.put_in_force(&in_force)?;
+        }
+        Ok(())
+    }
+
+    /// The last version that is left, unless the server's `cluster.toml` is of a later revision. Then it is that file,
+    /// with the changes that the API had made.
+    pub fn choose(self, config: &ServerConfig, history: &Founding) -> Result<Configuration> {
+        let (logged, file) = (history.state().revision(), &config.cluster);
+        let logged_version = history.state().version().unwrap_or(0);
+        let named = self.all.into_iter().find(|it| logged.is_some_and(|logged| logged.digest == it.digest()));
+        let last = self.in_force.into_iter().chain(named).max_by_key(Configuration::version);
+        let newest_revision = file.revision.max(logged.map_or(0, |logged| logged.number));
+        let next = 1 + logged_version.max(last.as_ref().map_or(0, Configuration::version));
+        match &last {
+            Some(last) if last.version() < logged_version => println!(
+                "The history ends under version {logged_version} of the configuration, but the last that is left is \
+                 {}. `floodwatch changes` will list those after it.",
+                last.version()
+            ),
+            None if logged.is_some_and(|logged| logged.number != logged_version) => println!(
+                "No version of the configuration is left, so every change by the API is lost. `floodwatch changes` \
+                 will list them."
+            ),
+            _ => {}
+        }
+        if let Some(last) = last.clone().filter(|last| last.revision() >= newest_revision) {
+            let (in_force, applied) = (last.in_force().clone(), last.applied().clone());
+            let renumbered = Configuration::new(next, in_force, applied, last.leaving().clone());
+            return Ok(if last.version() < logged_version { renumbered } else { last });
+        }
+        check_file(config, history)?;
+        let Some(last) = last else { return Configuration::of_file(next.max(file.revision), file.clone()) };
+        let merged = Sides { base: last.applied(), in_force: last.in_force(), folder: file }
+            .merge(Replaces::Nothing)?;
+        if let Some(rows) = merged.conflicts.in_full() {
+            println!("cluster.toml overrides what the API had set for {rows}.");
+        }
+        let (in_force, applied) = (Tables::new(merged.file)?, Tables::new(file.clone())?);
+        Ok(Configuration::new(next, in_force, applied, Default::default()))
+    }
+}
+
+/// Whether the server's `cluster.toml` may stand in for the revision that the history names, or follow it.
+fn check_file(config: &ServerConfig, history: &Founding) -> Result<()> {
+    let (Some(logged), Some(version)) = (history.state().revision(), history.state().version()) else {
+        return Ok(());
+    };
+    let (file, path) = (&config.cluster, config.file.cluster.display());
+    ensure!(
+        file.revision >= logged.number,
+        "the history ends under revision {}, and {path} is the older revision {}. Copy cluster.toml here from the \
+         deployment's folder. Never renumber this copy: that would bring back old rosters, and revoked tokens and keys",
+        logged.number,
+        file.revision
+    );
+    // The digest also covers the changes by the API, and where the members were that a revision dropped.
+    let has_dropped = history.voters().iter().any(|voter| file.server(voter).is_err());
+    let has_the_members = logged.members == config.topology.members().cloned().collect();
+    ensure!(
+        file.revision > logged.number
+            || (has_dropped || version != logged.number) && has_the_members
+            || Configuration::of_file(version, file.clone())?.digest() == logged.digest
+            || Configuration::of_old_file(file)?.digest() == logged.digest,
+        "{path} does not match the revision {} that the history names. In the deployment's folder, and nowhere else, \
+         raise `revision` in cluster.toml, and copy that file here",
+        logged.number
+    );
+    Ok(())
+}
+
+/// No history can tell of a revocation that came after its end.
+pub fn print_tokens(cluster: &ClusterFile) {
+    println!("These tokens count in the new ledger, even if they have been revoked since:");
+    for token in cluster.all_tokens() {
+        match token.digests.len() + usize::from(token.initial) {
+            0 => {}
+            1 => println!("  {} ({})", token.name, token.role),
+            count => println!("  {} ({}), {count} tokens", token.name, token.role),
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Works out the version that some requests make of the one in force.
+
+use std::collections::BTreeSet;
+
+use axum::http::StatusCode;
+use floodwatch_config::{Configuration, ServerConfig, Tables};
+use floodwatch_model::names::ServerName;
+use floodwatch_model::topology::Topology;
+use floodwatch_record::{ConfigChange, ConfigVersion, Revision};
+use floodwatch_setup::Edit;
+
+use super::hand_out::Handout;
+use super::succession::{WholeFile, conflict, describe};
+use crate::api::access::Permit;
+use crate::api::callers::Callers;
+use crate::api::error::{Answer, Refusal};
+
+/// The API adds none beyond this, so that an export is still a file that `apply` takes.
+const MOST_PREFIXES: usize = 2_000_000;
+/// A whole version must fit one message between servers.
+const MOST_BYTES: usize = 120 << 20;
+/// What the log keeps of each request's summary.
+const SUMMARY_CHARS: usize = 2000;
+
+pub struct Request {
+    pub permit: Permit,
+    pub wish: Wish,
+}
+
+pub enum Wish {
+    File(WholeFile),
+    Edit(Edit),
+}
+
+/// What a request has done, or would do.
+#[derive(Clone)]
+pub struct Done {
+    pub revision: u64,
+    pub version: u64,
+    pub members: BTreeSet<ServerName>,
+    /// For people.
+    pub changes: Vec<String>,
+}
+
+pub struct Draft {
+    /// For each request.
+    pub outcomes: Vec<Answer<Done>>,
+    /// None if they change nothing.
+    pub proposal: Option<Proposal>,
+}
+
+pub struct Proposal {
+    pub entry: ConfigVersion,
+    pub handout: Handout,
+}
+
+/// The configuration between two requests.
+pub struct State {
+    pub in_force: Tables,
+    pub applied: Tables,
+    pub topology: Topology,
+}
+
+impl Draft {
+    /// `own` is of the version in force, and `linked_by` the revision by which this server meets its peers. A request
+    /// that is refused holds up none of the others.
+    pub fn new(
+        own: &ServerConfig,
+        members: &BTreeSet<ServerName>,
+        linked_by: u64,
+        requests: &[Request],
+    ) -> Answer<Self> {
+        let of_own_file = || Configuration::of_file(0, own.cluster.clone()).map_err(conflict);
+        let last = own.configuration.clone().map_or_else(of_own_file, Ok)?;
+        let (in_force, applied) = (last.in_force().clone(), last.applied().clone());
+        let mut state = State { in_force, applied, topology: own.topology.clone() };
+        let changes: Vec<_> = requests.iter().map(|request| state.take(own, request)).collect();
+
+        let is_same = (&state.in_force, &state.applied) == (last.in_force(), last.applied());
+        let (revision, wanted) =
+            (state.in_force.revision, BTreeSet::from_iter(state.topology.members().cloned()));
+        let version = if last.version() == 0 { revision } else { last.version() + u64::from(!is_same) };
+        let done = |change: ConfigChange| Done {
+            revision,
+            version,
+            members: wanted.clone(),
+            changes: change.summary,
+        };
+        let outcomes = changes.iter().cloned().map(|change| change.map(done)).collect();
+        if version == last.version() {
+            return Ok(Self { outcomes, proposal: None });
+        }
+        let next = state.into_version(version, own, members)?;
+        let entry = ConfigVersion {
+            number: version,
+            revision: Revision { number: revision, digest: next.digest(), members: wanted.clone() },
+            changes: changes.into_iter().flatten().map(abridged).collect(),
+        };
+        let handout = Handout::plan(own, next, [members.clone(), wanted], linked_by).map_err(conflict)?;
+        Ok(Self { outcomes, proposal: Some(Proposal { entry, handout }) })
+    }
+}
+
+impl State {
+    /// The token is checked against the very version that the change follows, so none outlives its revocation.
+    fn take(&mut self, own: &ServerConfig, Request { permit, wish }: &Request) -> Answer<ConfigChange> {
+        let caller = permit.caller_among(&Callers::new(&own.file, &self.in_force))?;
+        let (next, mut summary) = match wish {
+            Wish::File(file) => file.follow(self)?,
+            Wish::Edit(edit) => (self.edited(edit)?, Vec::new()),
+        };
+        if permit.caller_among(&Callers::new(&own.file, &next.in_force)).is_err() {
+            return Err(conflict(
+                "this revision revokes the token that applies it: use one that stays, so that you are not locked out",
+            ));
+        }
+        summary.extend(describe(self, &next));
+        *self = next;
+        Ok(ConfigChange { by: caller.name, summary })
+    }
+
+    fn edited(&self, edit: &Edit) -> Answer<Self> {
+        let (in_force, topology) = edit.apply(&self.in_force, &self.topology).map_err(Refusal::bad_row)?;
+        let count = in_force.prefixes.len();
+        if count > MOST_PREFIXES.max(self.in_force.prefixes.len()) {
+            return Err(conflict(format!(
+                "the list would have {count} prefixes: the limit is {MOST_PREFIXES}"
+            )));
+        }
+        Ok(Self { in_force, applied: self.applied.clone(), topology })
+    }
+
+    fn into_version(
+        self,
+        version: u64,
+        own: &ServerConfig,
+        members: &BTreeSet<ServerName>,
+    ) -> Answer<Configuration> {
+        let address = |name| own.cluster.server(name).map(|server| &server.peer).ok().or(own.peers.get(name));
+        let leaving = members.iter().filter(|member| self.in_force.server(member).is_err());
+        let leaving = leaving.filter_map(|name| Some((name.clone(), address(name)?.clone()))).collect();
+        let next = Configuration::new(version, self.in_force, self.applied, leaving);
+        if next.blobs().map(|blob| blob.bytes().len()).sum::<usize>() > MOST_BYTES {
+            let why = format!(
+                "the configuration would take over {} MiB: shorten the customers' names",
+                MOST_BYTES >> 20
+            );
+            return Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, why));
+        }
+        Ok(next)
+    }
+}
+
+fn abridged(ConfigChange { by, summary }: ConfigChange) -> ConfigChange {
+    let share = SUMMARY_CHARS / summary.len().max(1);
+    let cut = |line: String| match line.char_indices().nth(share) {
+        Some((end, _)) => format!("{}...", &line[..line[..end].rfind(' ').map_or(end, |space| space + 1)]),
+        None => line,
+    };
+    ConfigChange { by, summary: summary.into_iter().map(cut).collect() }
+}

@@ -1,0 +1,68 @@
+//! Writes a deployment's folder anew from the configuration in force.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use floodwatch_config::{
+    Base, ClusterFile, WholeList, make_private_folder, parse_toml, read_text, read_toml, replace_durably,
+};
+
+use crate::Deployment;
+use crate::comments::with_comments_of;
+use crate::deployment::{CLUSTER, ISSUED, SECRETS};
+use crate::turn::take_turn;
+
+/// What was written.
+pub enum Exported {
+    AllFiles,
+    /// The folder has no secrets from which to issue the hosts' files.
+    OnlyClusterFile,
+}
+
+/// `text` is the `cluster.toml` in force in that ledger. Only with `force` does it overwrite an edit that has not been
+/// applied.
+pub fn export(dir: &Path, text: &str, ledger: &str, force: bool) -> Result<Exported> {
+    make_private_folder(dir)?;
+    let (_turn, path) = (take_turn(dir)?, dir.join(CLUSTER));
+    let in_force: ClusterFile = parse_toml(text)?;
+    if path.exists() && !force {
+        check_nothing_is_lost(dir, &read_toml(&path)?, &in_force)?;
+    }
+    let secrets = dir.join(SECRETS).exists().then(|| read_toml(&dir.join(SECRETS))).transpose()?;
+    let deployment = secrets.map(|secrets| Deployment::new(dir, in_force, secrets)).transpose()?;
+    let commented = read_text(&path).and_then(|old| with_comments_of(&old, text));
+    // The base comes last. Without it the folder seems to have made the API's changes itself, which does no harm.
+    replace_durably(&path, commented.as_deref().unwrap_or(text).as_bytes())?;
+    replace_durably(&dir.join(ISSUED), text.as_bytes())?;
+    WholeList::forget(dir)?;
+    Base::note(dir, text, Some(ledger))?;
+    match deployment {
+        Some(deployment) => deployment.write_all().map(|()| Exported::AllFiles),
+        None => Ok(Exported::OnlyClusterFile),
+    }
+}
+
+fn check_nothing_is_lost(dir: &Path, own: &ClusterFile, in_force: &ClusterFile) -> Result<()> {
+    const CHOICE: &str = "apply it first, or add --force to drop them";
+    ensure!(
+        own.name == in_force.name,
+        "this folder is of cluster {}, and these servers are {}",
+        own.name,
+        in_force.name
+    );
+    ensure!(
+        own.revision <= in_force.revision,
+        "{CLUSTER} is revision {}, and has changes that revision {} in force lacks: {CHOICE}",
+        own.revision,
+        in_force.revision
+    );
+    let base = match Base::read(dir)? {
+        Some(base) => Some(base.file),
+        None => read_toml(&dir.join(ISSUED)).ok(),
+    };
+    ensure!(
+        own == in_force || base.as_ref() == Some(own),
+        "{CLUSTER} has changes that are not in force: {CHOICE}"
+    );
+    Ok(())
+}

@@ -1,0 +1,248 @@
+//! Prefixes and routers that are changed by the API, beside a deployment's folder.
+
+use std::fs;
+use std::thread::{scope, sleep};
+use std::time::Duration;
+
+use floodwatch_config::{ClientFile, ServerEntry};
+use floodwatch_model::status::Status;
+use serde_json::{Value, json};
+
+use crate::network::{Network, SETTLE};
+use crate::site::{Site, TRIO, server};
+use crate::support::{eventually, wait_for};
+
+fn post(site: &Site, k: usize, path: &str, body: Value) -> (u16, Value) {
+    let request = site.http().post(format!("{}v1/admin/{path}", site.api(k))).bearer_auth(&site.token);
+    let answer = request.json(&body).send().unwrap();
+    (answer.status().as_u16(), answer.json().unwrap())
+}
+
+#[track_caller]
+fn add(site: &Site, k: usize, prefix: &str, customer: &str) {
+    let (status, answer) =
+        post(site, k, "prefixes", json!({"add": [{"prefix": prefix, "customer": customer}]}));
+    assert_eq!(status, 200, "{answer}");
+}
+
+fn listed(site: &Site, k: usize) -> Vec<String> {
+    let page: Value = eventually("the list", || site.get(k, "/v1/prefixes")?.json().ok());
+    page["prefixes"].as_array().unwrap().iter().map(|row| row["prefix"].as_str().unwrap().into()).collect()
+}
+
+#[track_caller]
+fn admin(site: &Site, command: &str, exit: i32) -> String {
+    site.run(&format!("{command} --config admin.toml"), exit)
+}
+
+fn edit_text(site: &Site, edit: impl FnOnce(String) -> String) {
+    fs::write(site.path("cluster.toml"), edit(fs::read_to_string(site.path("cluster.toml")).unwrap()))
+        .unwrap();
+    site.run("init . --update", 0);
+}
+
+/// Its folder lists 10.0.0.0/24, in a revision that the servers were founded with and that was never applied.
+fn with_a_prefix() -> Site {
+    let mut site = Site::write("http");
+    fs::write(site.path("prefixes.csv"), "prefix,customer\n10.0.0.0/24,first\n").unwrap();
+    site.run("init . --update --prefixes prefixes.csv", 0);
+    site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+    site
+}
+
+#[test]
+fn changes_at_every_server_at_once_lose_nothing_and_are_read_at_once_anywhere() {
+    let site = with_a_prefix();
+    site.run("token add . alice --role read", 0);
+    scope(|scope| {
+        for client in 0..6 {
+            let site = &site;
+            scope.spawn(move || {
+                for row in 0..10 {
+                    let prefix = format!("10.{}.{row}.0/24", client + 1);
+                    add(site, client % 3, &prefix, "acme");
+                    assert!(listed(site, (client + 1) % 3).contains(&prefix));
+                }
+            });
+        }
+        site.apply(0);
+    });
+    let (mut paged, mut from) = (Vec::new(), String::new());
+    loop {
+        let page: Value = site.get(0, &format!("/v1/prefixes?limit=7{from}")).unwrap().json().unwrap();
+        paged.extend(page["prefixes"].as_array().unwrap().iter().map(|row| row["prefix"].clone()));
+        let Some(next) = page["next"].as_str() else { break };
+        from = format!("&from={next}");
+    }
+    assert_eq!(paged.len(), 61);
+    assert_eq!(paged, listed(&site, 1));
+    assert_eq!(admin(&site, "prefixes list --customer first", 0), "10.0.0.0/24 customer=\"first\"\n");
+    let changes = admin(&site, "changes --limit 1000", 0);
+    assert_eq!(changes.matches("adds prefixes: ").count(), 60, "{changes}");
+    assert!(changes.contains("adds a token of: alice (read)"));
+}
+
+#[test]
+fn a_bad_row_or_a_dry_run_changes_nothing() {
+    let site = with_a_prefix();
+    let good = json!({"prefix": "10.1.0.0/24", "vantages": [1, 2], "floor_pps": "400k", "exempt": false});
+    for (bad, cause) in [
+        (json!({"prefix": "10.2.0.1/24"}), "added row 2: 10.2.0.1/24 has bits set"),
+        (json!({"prefix": "10.2.0.0/24", "custmer": "a"}), "added row 2: there is no column \"custmer\""),
+        (json!({"prefix": "10.2.0.0/24", "floor_pps": -1}), "added row 2: floor_pps"),
+        (json!({"prefix": "10.2.0.0/24", "customer": "a\nb"}), "no control character"),
+        (json!({"prefix": "10.2.0.0/24", "vantages": "99"}), "a guard of 10.2.0.0/24 names vantage 99"),
+        (json!({"prefix": "10.1.0.0/24", "floor_pps": 5}), "added rows 1 and 2 both list"),
+        (json!({"prefix": "10.0.0.0/24"}), "removed row 1: 10.0.0.0/24 is both added and removed"),
+        (json!("10.2.0.0/24"), "added row 2: write an object"),
+    ] {
+        let (status, answer) =
+            post(&site, 0, "prefixes", json!({"add": [good, bad], "remove": ["10.0.0.0/24"]}));
+        assert!(status == 400 && answer["error"].as_str().unwrap().contains(cause), "{answer}");
+    }
+    let (status, answer) = post(&site, 0, "prefixes?dry_run=true", json!({"add": [good]}));
+    assert_eq!((status, &answer["changes"]), (200, &json!(["adds prefixes: 10.1.0.0/24"])));
+    assert_eq!(post(&site, 0, "prefixes?dryrun=true", json!({"add": [good]})).0, 400);
+    assert_eq!(listed(&site, 0), ["10.0.0.0/24"]);
+}
+
+#[test]
+fn a_provisioner_may_change_rows_and_nothing_else_and_is_named() {
+    let site = with_a_prefix();
+    site.run("token add . billing --role provisioner", 0);
+    site.run("token add . alice --role operator", 0);
+    site.apply(0);
+    fs::write(site.path("new.csv"), "\u{feff}Prefix;Customer\r\n10.1.0.0/24; acme\r\n").unwrap();
+    site.run("prefixes add --file new.csv --config tokens/billing.toml", 0);
+    site.run("routers add 21 region=r0 cell=c0 --config tokens/billing.toml", 0);
+    assert!(
+        site.run("prefixes list --config tokens/billing.toml", 0).contains("10.1.0.0/24 customer=\"acme\"")
+    );
+    assert!(site.run("prefixes remove 10.1.0.0/24 --config tokens/alice.toml", 2).contains("403"));
+    for command in ["apply .", "export elsewhere", "changes", "divert 10.1.0.0/24", "backup copy"] {
+        assert!(site.run(&format!("{command} --config tokens/billing.toml"), 2).contains("403"), "{command}");
+    }
+    let token = ClientFile::load(&site.path("tokens/billing.toml")).unwrap().token.unwrap();
+    let attacks = site.http().get(format!("{}v1/attacks", site.api(0))).bearer_auth(token.expose());
+    assert_eq!(attacks.send().unwrap().status(), 403);
+    let last = admin(&site, "changes --limit 1", 0);
+    assert!(last.contains("by billing at") && last.contains("adds vantages: 21"), "{last}");
+}
+
+#[test]
+fn apply_keeps_the_rows_of_the_api_unless_it_is_given_a_whole_list() {
+    let site = with_a_prefix();
+    add(&site, 0, "10.1.0.0/24", "acme");
+    admin(&site, "routers remove 20", 0);
+    edit_text(&site, |text| text + "\n[[customer]]\nname = 'second'\nprefixes = ['10.2.0.0/24']\n");
+    let said = site.apply(0);
+    assert!(said.contains("adds prefixes: 10.2.0.0/24") && !said.contains("vantages"), "{said}");
+    assert_eq!(listed(&site, 1), ["10.0.0.0/24", "10.1.0.0/24", "10.2.0.0/24"]);
+
+    add(&site, 0, "10.2.0.0/24", "acme");
+    edit_text(&site, |text| text.replace("second", "third"));
+    assert!(site.apply(2).contains("They are the prefixes 10.2.0.0/24"));
+
+    site.run("init . --update --prefixes prefixes.csv", 0);
+    assert!(
+        site.apply(0).contains("undoes what the API has set for the prefixes 10.1.0.0/24, 10.2.0.0/24\n")
+    );
+    add(&site, 0, "10.3.0.0/24", "acme");
+    site.apply(0);
+    assert_eq!(listed(&site, 1), ["10.0.0.0/24", "10.3.0.0/24"]);
+    assert!(admin(&site, "apply . --replace", 0).contains("the prefixes 10.3.0.0/24, and the vantages 20"));
+}
+
+#[test]
+fn an_export_lets_the_folder_change_the_rows_of_the_api() {
+    let site = with_a_prefix();
+    add(&site, 0, "10.1.0.0/24", "acme");
+    site.run("token add . alice --role read", 0);
+    assert!(admin(&site, "export .", 2).contains("apply it first"));
+    site.apply(0);
+    admin(&site, "routers add 21 region=r0 cell=c0", 0);
+    admin(&site, "export .", 0);
+    assert!(site.path("vantages/21.toml").exists());
+    add(&site, 0, "10.2.0.0/24", "later");
+    assert!(site.apply(0).starts_with("revision 3 is in force"), "an export changes nothing");
+    edit_text(&site, |text| text.replace("10.1.0.0/24", "10.9.0.0/24"));
+    site.apply(0);
+    assert_eq!(listed(&site, 2), ["10.0.0.0/24", "10.2.0.0/24", "10.9.0.0/24"]);
+}
+
+#[test]
+fn rows_of_the_api_reach_a_new_member_and_outlast_restarts_and_empty_disks() {
+    let mut site = with_a_prefix();
+    site.kill(&[2]);
+    // Enough for the files of blobs to be merged.
+    for row in 0..300 {
+        add(&site, row % 2, &format!("11.{}.{}.0/24", row / 256, row % 256), "acme");
+    }
+    site.kill(&TRIO);
+    site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+    site.revise(|file| {
+        file.servers.extend([server(3, "http"), ServerEntry { member: false, ..server(4, "http") }])
+    });
+    site.start(&[3, 4]);
+    site.apply(0);
+    site.wipe(&[0]);
+    site.start(&[0]);
+    site.wait_until_reading(Status::Clear);
+    add(&site, 4, "12.0.0.0/24", "acme");
+    assert_eq!([0, 1, 2, 3, 4].map(|k| listed(&site, k).len()), [302; 5]);
+}
+
+#[test]
+fn a_restore_keeps_the_rows_of_the_api_and_names_the_tokens_that_it_brings_back() {
+    let mut site = with_a_prefix();
+    site.run("token add . alice --role operator", 0);
+    site.apply(0);
+    add(&site, 0, "10.1.0.0/24", "acme");
+    admin(&site, "backup early.backup", 0);
+    let early = fs::read(site.path("cluster.toml")).unwrap();
+    fs::copy(site.path("tokens/alice.toml"), site.path("alice.toml")).unwrap();
+    site.run("token revoke . alice", 0);
+    site.apply(0);
+    add(&site, 0, "10.2.0.0/24", "acme");
+    let late = fs::read(site.path("cluster.toml")).unwrap();
+    admin(&site, "export copy", 0);
+
+    for (file, has_alice) in [(early, true), (late, false)] {
+        site.wipe(&TRIO);
+        fs::write(site.path("cluster.toml"), file).unwrap();
+        let said = site.ledger(0, "restore early.backup", 0);
+        assert_eq!(said.contains("alice (operator)"), has_alice, "{said}");
+        site.start(&TRIO);
+        site.wait_until_reading(Status::Clear);
+        assert_eq!(listed(&site, 1), ["10.0.0.0/24", "10.1.0.0/24"]);
+        site.run("maintenance start 1 --config alice.toml", if has_alice { 0 } else { 2 });
+    }
+    assert!(admin(&site, "apply copy", 0).contains("adds prefixes: 10.2.0.0/24"));
+}
+
+#[test]
+fn a_stream_of_changes_leaves_an_open_attack_alone_and_each_reaches_the_collectors() {
+    let mut network = Network::start("http");
+    network.watch(1);
+    network.flood("203.0.113.1", 101..=106);
+    for row in 0..40 {
+        add(&network.site, row % 3, &format!("10.0.{row}.0/24"), "acme");
+        sleep(Duration::from_millis(100));
+    }
+    sleep(SETTLE);
+    network.flood("10.0.39.9", 101..=106);
+    assert_eq!(network.attacks("?open=true"), network.attacks(""), "none ended and began again");
+    admin(&network.site, "prefixes remove 10.0.39.0/24", 0);
+    wait_for("its attack to end", || network.attacks("?open=true") == ["203.0.113.1/32"]);
+    admin(&network.site, "routers remove 106", 0);
+    wait_for("five routers", || network.states(0).len() == 5);
+    network.calm();
+    network.assert_never_unknown();
+
+    network.site.kill(&TRIO);
+    network.restart_collectors();
+    wait_for("its start", || network.collector_log(0).contains("listening on"));
+    assert!(!network.collector_log(0).contains("reports begin once"), "it has kept the list");
+}
