@@ -69,6 +69,17 @@ pub struct Plot {
     pub changes: Vec<(f64, Change)>,
 }
 
+impl Plot {
+    /// What happens in a span of time or within 5 s of it, as the end of a message.
+    pub(crate) fn around(&self, span: &Span) -> String {
+        let is_near = |from_s: f64, until_s: f64| from_s < span.end + 5.0 && span.start - 5.0 < until_s;
+        let faults = self.faults.iter().filter(|(it, _)| is_near(it.start, it.end));
+        let changes = self.changes.iter().filter(|&&(at_s, _)| is_near(at_s, at_s));
+        let faults = faults.map(|(span, fault)| format!(" | {fault:.2?} {span:.1?}"));
+        faults.chain(changes.map(|(at_s, change)| format!(" | {change:?} {at_s:.1}"))).take(6).collect()
+    }
+}
+
 impl Machines {
     pub(crate) fn contains(&self, machine: Machine) -> bool {
         match (self, machine) {

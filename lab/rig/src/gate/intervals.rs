@@ -9,8 +9,7 @@ use ipnet::IpNet;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::story::ROUTERS;
-use super::{Check, Story};
+use super::{Check, Story, newly_wrong};
 use crate::Machines::{Collectors, Servers};
 use crate::spans::{Span, joined};
 use crate::{Change, Fault, Layout, Outcome, Pipeline, Plot};
@@ -19,7 +18,7 @@ const WITHIN_S: f64 = 1.0;
 /// Between two faults, a collector that has started with nothing gets at least this long to learn.
 const RECOVERY_S: f64 = 45.0;
 
-type Author = fn(&mut Plot, Span, &mut SmallRng);
+type Author = fn(&Story, &mut Plot, Span, &mut SmallRng);
 
 const OF_SERVERS: [(&str, Author); 1] = [("same intervals in outages", outage)];
 const OF_TWINS: [(&str, Author); 3] = [
@@ -42,31 +41,31 @@ fn plot(story: &Story, author: Author, mut rng: SmallRng) -> Plot {
     let (mut plot, mut at_s) = (Plot::default(), story.action().start + rng.between(1.0, RECOVERY_S));
     while at_s < story.action().end {
         let until_s = (at_s + rng.between(1.0, 90.0)).min(story.action().end);
-        author(&mut plot, at_s..until_s, &mut rng);
+        author(story, &mut plot, at_s..until_s, &mut rng);
         at_s = until_s + rng.between(RECOVERY_S, 2.0 * RECOVERY_S);
     }
     plot
 }
 
-fn outage(plot: &mut Plot, span: Span, rng: &mut SmallRng) {
+fn outage(_: &Story, plot: &mut Plot, span: Span, rng: &mut SmallRng) {
     let fault = rng.one_of(&[Fault::Kill, Fault::Pause, Fault::Isolate]);
     plot.faults.push((span, fault(Servers(rng.one_of(&[0, 0, 1, 2])..3))));
 }
 
-fn restart(plot: &mut Plot, span: Span, rng: &mut SmallRng) {
+fn restart(_: &Story, plot: &mut Plot, span: Span, rng: &mut SmallRng) {
     let (fault, twin) =
         (rng.one_of(&[Fault::Kill, Fault::Wipe, Fault::Pause, Fault::Isolate]), rng.random_range(0..2));
     plot.faults.push((span, fault(Collectors(twin..twin + 1))));
 }
 
 /// The routers leave the older of their two collectors, for the next of four.
-fn moving(plot: &mut Plot, span: Span, _: &mut SmallRng) {
+fn moving(story: &Story, plot: &mut Plot, span: Span, _: &mut SmallRng) {
     let collectors = [1, 2].map(|ahead| (plot.changes.len() + ahead) % 4).into();
-    plot.changes.push((span.start, Change::Move { routers: 0..ROUTERS, collectors }));
+    plot.changes.push((span.start, Change::Move { routers: 0..story.routers(), collectors }));
 }
 
 /// One machine's clock is wrong. Half of the time the machine also starts with that clock.
-fn clock(plot: &mut Plot, span: Span, rng: &mut SmallRng) {
+fn clock(_: &Story, plot: &mut Plot, span: Span, rng: &mut SmallRng) {
     let (place, ahead_s) = (rng.random_range(0..2), rng.one_of(&[-1.0, 1.0]) * rng.between(2.0, 7200.0));
     let machine = rng.one_of(&[Collectors, Collectors, Servers])(place..place + 1);
     plot.faults
@@ -86,15 +85,11 @@ fn compare(name: &'static str, control: &Outcome, faulty: &Outcome) -> Check {
         let is_near = |span: &Span| span.start < odd.end + 5.0 && odd.start - 5.0 < span.end;
         let [without, with] =
             [&without, &with].map(|spans| Vec::from_iter(spans.iter().filter(|it| is_near(it)).take(6)));
-        let faults = Vec::from_iter(faulty.plot.faults.iter().filter(|(span, _)| is_near(span)).take(4));
-        let moves = faulty.plot.changes.iter().map(|&(at_s, _)| at_s).filter(|&at_s| is_near(&(at_s..at_s)));
-        let moves = Vec::from_iter(moves.take(4));
-        Some(format!(
-            "{address} was flooded {without:.1?}, but {with:.1?} with faults {faults:.1?} and moves {moves:.1?}"
-        ))
+        Some(format!("{address} was flooded {without:.1?}, but now {with:.1?}{}", faulty.plot.around(odd)))
     };
-    let broken = faulty.history.broken.iter().map(|(promise, case)| format!("{promise} {case}"));
-    Check::new(name, addresses.len(), addresses.iter().filter_map(difference).chain(broken))
+    let scores = [control, faulty].map(Outcome::score);
+    let wrong = newly_wrong(&scores[0], &scores[1]).map(ToString::to_string);
+    Check::new(name, addresses.len(), addresses.iter().filter_map(difference).chain(wrong))
 }
 
 /// The first of `spans` with a moment that is over 1 s from all of `others`.

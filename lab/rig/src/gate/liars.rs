@@ -8,9 +8,9 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::story::{VECTORS, prefix_in};
-use super::{Check, Story};
+use super::{Check, Story, newly_wrong};
 use crate::Pipeline;
-use crate::score::{Flaw, Wrong};
+use crate::score::Flaw;
 
 /// How long the liars work on a baseline before a flood, and keep the flood up after it.
 const PATIENCE_S: f64 = 40.0;
@@ -24,13 +24,11 @@ pub(super) fn check(story: &Story, pipeline: Pipeline) -> Vec<Check> {
         .filter_map(|event| Some(lie_about(event, &mut rng)?.through(story.liars())));
     let (honest, lying) =
         (honest.score(), story.scene().hiding(story.liars()).with_all(lies).run(pipeline).score());
-    let is_new =
-        |wrong: &&Wrong| !honest.wrong.iter().any(|old| (old.flaw, old.victim) == (wrong.flaw, wrong.victim));
     let check = |name, flaws: &[Flaw]| {
         Check::new(
             name,
             lying.floods.len(),
-            lying.wrong.iter().filter(is_new).filter(|it| flaws.contains(&it.flaw)),
+            newly_wrong(&honest, &lying).filter(|it| flaws.contains(&it.flaw)),
         )
     };
     let widened = honest
@@ -46,7 +44,10 @@ pub(super) fn check(story: &Story, pipeline: Pipeline) -> Vec<Check> {
         check("liars hide no flood", &[Flaw::Missed, Flaw::Partial, Flaw::EndedEarly, Flaw::Clear]),
         wide,
         check("liars hold nothing open", &[Flaw::LeftOpen]),
-        check("liars change no description", &[Flaw::Misdated, Flaw::Vector, Flaw::Size]),
+        check(
+            "liars change no description",
+            &[Flaw::Misdated, Flaw::Vector, Flaw::Oversized, Flaw::Undersized],
+        ),
     ]
 }
 

@@ -1,6 +1,7 @@
 //! The properties that a pipeline must have, each tried on a random story.
 
 mod exports;
+mod faults;
 mod intervals;
 mod liars;
 mod story;
@@ -10,6 +11,7 @@ use std::fmt;
 
 pub use self::story::Story;
 use crate::Pipeline;
+use crate::score::{Score, Wrong};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Property {
@@ -19,6 +21,8 @@ pub enum Property {
     Liars,
     /// Each address has the same flooded intervals, to within 1 s, with or without an outage, a restart or a move.
     Intervals,
+    /// Under any faults at once, nothing false is said.
+    Faults,
     /// Through flow caches, a flood is one attack of the right size, within 200 ms of the export that proves it.
     Exports,
     /// Ten times the open attacks cost at most ten times the work, and a tick with no change costs the same.
@@ -37,20 +41,35 @@ pub struct Check {
 }
 
 impl Property {
-    pub const ALL: [Self; 5] = [Self::Right, Self::Liars, Self::Intervals, Self::Exports, Self::Work];
+    pub const ALL: [Self; 6] =
+        [Self::Right, Self::Liars, Self::Intervals, Self::Faults, Self::Exports, Self::Work];
 
     pub fn check(self, story: &Story, pipeline: Pipeline) -> Vec<Check> {
         match self {
             Self::Right => {
                 let score = story.scene().run(pipeline).score();
-                vec![Check::new("nothing is wrong", score.floods.len(), score.wrong)]
+                let (count, inexact) =
+                    (score.floods.len(), score.floods.iter().filter(|flood| !flood.is_exact));
+                vec![
+                    Check::new("nothing is wrong", count, &score.wrong),
+                    Check::new("each flood has its own name", count, inexact.map(|flood| &flood.what)),
+                ]
             }
             Self::Liars => liars::check(story, pipeline),
             Self::Intervals => intervals::check(story, pipeline),
+            Self::Faults => faults::check(story, pipeline),
             Self::Exports => exports::check(story, pipeline),
             Self::Work => work::check(story, pipeline),
         }
     }
+}
+
+/// What is wrong in `changed`, and was not in the `control`.
+fn newly_wrong<'a>(control: &Score, changed: &'a Score) -> impl Iterator<Item = &'a Wrong> {
+    changed
+        .wrong
+        .iter()
+        .filter(|new| !control.wrong.iter().any(|old| (old.flaw, old.victim) == (new.flaw, new.victim)))
 }
 
 impl Check {

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use floodwatch_model::attack::Vector;
+use floodwatch_model::groups::Listing;
 use floodwatch_routers::Draw;
 use floodwatch_routers::traffic::{Traffic, flood, service};
 use floodwatch_synth::scenario::Role;
@@ -14,9 +15,11 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
+use crate::deployment::{guard, listing};
 use crate::spans::Span;
 use crate::{Layout, Scene};
 
+/// In each cell.
 pub(super) const ROUTERS: usize = 12;
 pub(super) const VECTORS: [Vector; 7] =
     [Vector::Syn, Vector::Rst, Vector::Icmp, Vector::Ntp, Vector::Dns, Vector::Ssdp, Vector::Memcached];
@@ -35,6 +38,7 @@ pub struct Story {
 struct Teller {
     rng: SmallRng,
     liars: usize,
+    routers: usize,
     until_s: f64,
     traffic: Vec<Traffic>,
 }
@@ -43,6 +47,11 @@ impl Story {
     /// The routers that may lie. They carry floods like any other.
     pub(super) fn liars(&self) -> Range<usize> {
         0..1 + (self.seed % 3) as usize
+    }
+
+    /// There is one cell, or two. The liars are in the first.
+    pub(super) fn routers(&self) -> usize {
+        ROUTERS * (1 + usize::from(self.seed.is_multiple_of(4)))
     }
 
     /// When floods and faults may be on.
@@ -63,7 +72,13 @@ impl Story {
 
     pub fn scene(&self) -> Scene {
         let (action, liars) = (self.action(), self.liars().len());
-        let mut teller = Teller { rng: self.rng(0), liars, until_s: action.end, traffic: Vec::new() };
+        let mut teller = Teller {
+            rng: self.rng(0),
+            liars,
+            routers: self.routers(),
+            until_s: action.end,
+            traffic: Vec::new(),
+        };
         for (block, role) in (1..).zip([Role::Tunnel, Role::Ingest, Role::Vpn, Role::Resolver]) {
             teller.pausing_service(role, block);
         }
@@ -73,7 +88,23 @@ impl Story {
             teller.episode(at_s, block);
             at_s += teller.rng.between(5.0, 90.0);
         }
-        self.stage(action.end + CALM_S).with_all(teller.traffic)
+        self.varied(self.stage(action.end + CALM_S)).with_all(teller.traffic)
+    }
+
+    /// Stories differ in their routers' sampling, in their distances, and in whether there is a guard.
+    fn varied(&self, stage: Scene) -> Scene {
+        let mut rng = self.rng(12);
+        let mut scene =
+            stage.routers(self.routers()).carrier(|table| table.flush_ms = rng.between(20.0, 250.0));
+        scene = scene.scenario(|scenario| {
+            scenario.fleet.cells_per_region = self.routers() / ROUTERS;
+            scenario.network.rtt_ms = rng.one_of(&[0.0, 10.0, 40.0]);
+        });
+        for router in 0..self.routers() {
+            scene = scene.sampling(router..router + 1, rng.one_of(&[512, 1024, 2048]));
+        }
+        let guarded = Listing { guards: vec![guard([0, 5, 6, 7, 8, 9])], ..listing("10.0.0.0/8") };
+        if rng.random() { scene.listing([guarded, listing("2001::/16")]) } else { scene }
     }
 }
 
@@ -142,7 +173,8 @@ impl Teller {
     /// At 1 in 1,024, a `scale` of 1 gives 300 to 1,000 samples a second.
     fn flood(&mut self, victim: &str, scale: f64) -> Traffic {
         let count = self.rng.random_range(2 * self.liars + 3..=ROUTERS);
-        let entrances = (0..ROUTERS).choose_multiple(&mut self.rng, count);
+        let mut entrances = (0..ROUTERS).choose_multiple(&mut self.rng, count);
+        entrances.extend((ROUTERS..self.routers).take(self.rng.one_of(&[0, count])));
         let traffic = flood(self.rng.one_of(&VECTORS), victim, scale * self.rng.between(3e5, 1e6));
         traffic.split(entrances.into_iter().map(|router| (router, self.rng.between(1.0, 2.0))))
     }

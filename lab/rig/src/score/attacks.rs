@@ -97,7 +97,8 @@ fn misdescribed(attack: &Attack, floods: &[&Flood], truth: &Truth) -> impl Itera
     let flaws = [
         (Flaw::Misdated, is_ahead || dated.end < dated.start || are_plain && (is_early || is_late)),
         (Flaw::Vector, are_plain && vectors.iter().any(is_foreign)),
-        (Flaw::Size, are_plain && !(least_pps..=most_pps).contains(&(peak.pps as f64))),
+        (Flaw::Oversized, are_plain && peak.pps as f64 > most_pps),
+        (Flaw::Undersized, are_plain && (peak.pps as f64) < least_pps),
     ];
     flaws.into_iter().filter_map(|(flaw, is_so)| is_so.then_some(flaw))
 }

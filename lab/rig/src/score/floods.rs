@@ -73,19 +73,20 @@ impl Case<'_> {
         flaws.into_iter().filter_map(|(flaw, is_so)| is_so.then_some(flaw))
     }
 
+    /// A carpet's attack also stands for a host inside it, but a host's does not stand for the carpet.
     fn all(&self) -> impl Iterator<Item = &Attack> {
-        self.names.iter().map(|name| name.attack)
+        let covers = |name: &&Name| {
+            name.is_own || name.attack.victim.is_some_and(|it| it.contains(&self.flood.target))
+        };
+        self.names.iter().filter(covers).map(|name| name.attack)
     }
 
     fn own(&self) -> impl Iterator<Item = &Attack> {
         self.names.iter().filter(|name| name.is_own).map(|name| name.attack)
     }
 
-    /// A carpet's attack also catches a host inside it, but a host's does not catch the carpet.
     fn took_s(&self) -> Option<f64> {
-        let (span, target) = (&self.flood.span, self.flood.target);
-        let covers = |name: &&Name| name.is_own || name.attack.victim.is_some_and(|it| it.contains(&target));
-        let shown_s = self.names.iter().find(covers)?.attack.shown.start;
+        let (span, shown_s) = (&self.flood.span, self.all().next()?.shown.start);
         let due_s = self.truth.deadline_s(span.end, self.flood.catchable().end - span.end);
         (shown_s <= due_s).then(|| (shown_s - span.start).max(0.0))
     }

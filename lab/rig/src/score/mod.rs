@@ -74,8 +74,10 @@ pub enum Flaw {
     Misdated,
     /// An attack names a vector that its plain flood did not have.
     Vector,
-    /// A plain flood's peak is wrong by over a factor of two.
-    Size,
+    /// A plain flood's peak is over twice the truth.
+    Oversized,
+    /// It is under half of what its routers carry without the f loudest.
+    Undersized,
     /// A flood that must be caught was not.
     Missed,
     /// A part of a plain carpet that must be caught was never named.
@@ -106,7 +108,15 @@ impl Score {
                 named[place].push(floods::Name { attack, is_own: review.is_for(place, &truth) });
             }
             let cause = || attacks::cause(attack, &outcome.script).map_or("calm".into(), ToString::to_string);
-            let wrong = |flaw| Wrong { flaw, victim: attack.victim, what: format!("{attack} | {}", cause()) };
+            let wrong = |flaw| Wrong {
+                flaw,
+                victim: attack.victim,
+                what: format!(
+                    "{attack} | {}{}",
+                    cause(),
+                    outcome.plot.around(&(attack.dated.start..attack.shown.end))
+                ),
+            };
             score.wrong.extend(review.flaws.into_iter().map(wrong));
         }
         for (flood, names) in truth.floods.iter().zip(&named) {
@@ -115,7 +125,7 @@ impl Score {
             let wrong = |flaw| Wrong {
                 flaw,
                 victim: Some(flood.target),
-                what: format!("{} | {flood}", attacks.join("; ")),
+                what: format!("{} | {flood}{}", attacks.join("; "), outcome.plot.around(&flood.span)),
             };
             score.wrong.extend(case.flaws().map(wrong));
             score.floods.push(case.catch());

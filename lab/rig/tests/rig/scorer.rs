@@ -42,8 +42,8 @@ fn each_planted_flaw_is_found_and_no_other() {
     check(&[Flaw::Misdated], |it| it.attacks[0].dated.start = 28.9);
     check(&[Flaw::Misdated], |it| it.attacks[0].dated.end = 41.1);
     check(&[Flaw::Vector], |it| it.attacks[0].vectors.push(Vector::Ntp));
-    check(&[Flaw::Size], |it| it.attacks[0].peak.pps = 410_000);
-    check(&[Flaw::Size], |it| it.attacks[0].peak.pps = 80_000);
+    check(&[Flaw::Oversized], |it| it.attacks[0].peak.pps = 410_000);
+    check(&[Flaw::Undersized], |it| it.attacks[0].peak.pps = 80_000);
     check(&[Flaw::Missed], |it| _ = it.attacks.remove(0));
     check(&[Flaw::Partial], |it| it.attacks[1].victim = Some(net("10.2.0.0/24")));
     check(&[Flaw::EndedEarly], |it| it.attacks[0].dated.end = 38.5);
