@@ -46,6 +46,8 @@ pub struct Cluster {
 pub struct Work {
     pub collectors: Duration,
     pub servers: Duration,
+    /// Whether a server wrote to its ledger.
+    pub has_logged: bool,
 }
 
 impl Work {
@@ -237,6 +239,7 @@ impl Cluster {
             disk,
             sent,
             reader: &mut self.reader,
+            work: self.work.last_mut().expect("each step has its tick"),
         });
         sent.drain(..).for_each(|(to, message)| self.network.send(self.elapsed, Some(*machine), to, message));
         result

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use floodwatch_model::export::ExportSettings;
 use floodwatch_model::groups::{Listing, PrefixList, Tolerance};
 use floodwatch_model::keys::{CollectorId, Sender};
 use floodwatch_model::names::{CellName, RegionName, VantageId};
@@ -35,6 +36,7 @@ pub struct Placement {
     pub region: RegionName,
     pub cell: CellName,
     pub exporter: IpAddr,
+    pub export: ExportSettings,
     /// With none, the router sends to a lone vantage of its own.
     pub collectors: Vec<usize>,
 }
@@ -85,6 +87,7 @@ impl Deployment {
             region: World::region_name(router.region),
             cell: router.cell.parse().expect("a carrier's cells have valid names"),
             exporter: router.address.into(),
+            export: ExportSettings::default(),
             collectors: router.collectors.clone(),
         });
         Self {
@@ -122,10 +125,10 @@ impl Deployment {
 
     pub fn topology(&self, revision: u64) -> Result<Topology, TopologyError> {
         let mut cells = BTreeMap::new();
-        for Placement { vantage, region, cell, exporter, .. } in &self.routers {
+        for Placement { vantage, region, cell, exporter, export, .. } in &self.routers {
             let empty =
                 || Cell { name: cell.clone(), region: region.clone(), roster: vec![], judges: vec![] };
-            let seat = Seat { exporter: Some(*exporter), ..Seat::new(*vantage) };
+            let seat = Seat { exporter: Some(*exporter), export: *export, ..Seat::new(*vantage) };
             cells.entry(cell).or_insert_with(empty).roster.push(seat);
         }
         let collector = |place: usize| {

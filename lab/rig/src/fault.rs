@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use floodwatch_model::export::ExportSettings;
 use floodwatch_model::groups::{Listing, PrefixList};
 use floodwatch_model::wire::{Envelope, Kind};
 use ipnet::IpNet;
@@ -56,6 +57,11 @@ pub enum Change {
     Recell {
         routers: Range<usize>,
         cell: &'static str,
+    },
+    /// The roster says this of the routers' exports.
+    Describe {
+        routers: Range<usize>,
+        export: ExportSettings,
     },
     /// The prefix list is replaced.
     Relist(Vec<Listing>),
@@ -146,6 +152,9 @@ impl Change {
                 deployment.routers[routers]
                     .iter_mut()
                     .for_each(|it| it.cell = cell.parse().expect("a valid name"));
+            }
+            Self::Describe { routers, export } => {
+                deployment.routers[routers].iter_mut().for_each(|it| it.export = export)
             }
             Self::Relist(listings) => {
                 deployment.prefixes = PrefixList::new(listings).expect("a valid list").into()

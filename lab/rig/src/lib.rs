@@ -39,6 +39,7 @@ pub use scene::{Scene, WARM};
 /// What a test of behaviour needs.
 pub mod prelude {
     pub use floodwatch_model::attack::{Basis, Vector};
+    pub use floodwatch_model::export::ExportSettings;
     pub use floodwatch_model::groups::{Limits, Listing};
     pub use floodwatch_routers::packet;
     pub use floodwatch_routers::shape::{Blend, EPHEMERAL, Port, Shape, bare, tcp, udp};

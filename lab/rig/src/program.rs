@@ -10,12 +10,14 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use floodwatch_flow::TunnelEnds;
+use floodwatch_model::export::ExportSettings;
 use floodwatch_model::keys::{FleetSecret, Sender};
 use floodwatch_model::names::{ServerName, VantageId};
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::topology::{Cell, Topology};
 use floodwatch_model::wire::CellTag;
 
+use crate::Work;
 use crate::history::Reader;
 
 pub(crate) const SECRET: FleetSecret = FleetSecret([7; 32]);
@@ -84,6 +86,7 @@ pub(crate) struct Share<'a> {
     pub cell: &'a Cell,
     pub tag: CellTag,
     pub routers: Vec<VantageId>,
+    pub exports: Vec<ExportSettings>,
     /// Places among the servers.
     pub judges: Vec<usize>,
 }
@@ -110,7 +113,7 @@ impl Config {
                 own.flat_map(|collector| topology.vantages_by_cell(collector)).collect()
             }
         };
-        let share = |(place, routers): (usize, _)| {
+        let share = |(place, routers): (usize, Vec<_>)| {
             let cell = &topology.cells()[place];
             // A lone vantage's key says which cell it is in.
             let tag = if matches!(sender, Sender::Vantage(_)) {
@@ -118,7 +121,15 @@ impl Config {
             } else {
                 CellTag::of(&cell.name)
             };
-            Share { cell, tag, routers, judges: cell.judges.iter().map(|name| self.server(name)).collect() }
+            let exports =
+                routers.iter().filter_map(|&vantage| Some(topology.seat(vantage)?.1.export)).collect();
+            Share {
+                cell,
+                tag,
+                routers,
+                exports,
+                judges: cell.judges.iter().map(|name| self.server(name)).collect(),
+            }
         };
         by_cell.into_iter().map(share).collect()
     }
@@ -142,6 +153,7 @@ pub(crate) struct Shell<'a> {
     pub disk: &'a mut Disk,
     pub sent: &'a mut Vec<(Machine, Message)>,
     pub reader: &'a mut Reader,
+    pub work: &'a mut Work,
 }
 
 impl Shell<'_> {

@@ -21,6 +21,7 @@ pub struct Traffic {
     pub(crate) ramp_s: f64,
     pub(crate) doubling_s: Option<f64>,
     pub(crate) pulse_s: Option<[f64; 2]>,
+    pub(crate) fall: Option<Fall>,
     /// Places in the carrier's routers, each with its part.
     pub(crate) parts: Option<Vec<(usize, f64)>>,
     pub(crate) scatter: Option<Scatter>,
@@ -43,6 +44,12 @@ pub(crate) enum Nature {
 pub(crate) struct Scatter {
     pub count: u32,
     pub prefix_len: u8,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Fall {
+    pub at_s: f64,
+    pub share: f64,
 }
 
 /// What is stated about packets, in place of what the seed would draw.
@@ -85,6 +92,7 @@ impl Traffic {
             ramp_s: 0.0,
             doubling_s: None,
             pulse_s: None,
+            fall: None,
             parts: None,
             scatter: None,
             blend: None,
@@ -120,6 +128,11 @@ impl Traffic {
     /// It starts at `first_pps`, and doubles every `doubling_s` until it has its full rate.
     pub fn doubling(self, first_pps: f64, doubling_s: f64) -> Self {
         Self { ramp_s: doubling_s * (self.pps / first_pps).log2(), doubling_s: Some(doubling_s), ..self }
+    }
+
+    /// From `at_s` on, it has only this share of its full rate.
+    pub fn falling(self, at_s: f64, share: f64) -> Self {
+        Self { fall: Some(Fall { at_s, share }), ..self }
     }
 
     /// It is on and off in turn.

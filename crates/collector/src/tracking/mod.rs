@@ -103,6 +103,10 @@ impl Collector {
                     cell.take_router(place, &mut former[home], from, &plan.tunnel_ends);
                 }
             }
+            cell.exporters
+                .iter_mut()
+                .zip(&next.exports)
+                .for_each(|(it, &roster)| it.decoder.set_export(roster));
             leaving.iter().for_each(|baselines| cell.offer(now, baselines));
             let empty = || Region::new(next.region.clone(), self.me, Outbox::new(self.me, self.clock));
             self.regions.entry(next.region.clone()).or_insert_with(empty);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodwatch_flow::TunnelEnds;
+use floodwatch_model::export::ExportSettings;
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::{CollectorId, Sender, SenderKey};
@@ -35,6 +36,8 @@ pub struct CellPlan {
     pub roster: usize,
     /// Those that this sender hears, sorted.
     pub routers: Vec<VantageId>,
+    /// What the roster says of their exports, in the same order.
+    pub exports: Vec<ExportSettings>,
     /// By whatever numbers the shell knows them.
     pub judges: Vec<usize>,
 }

@@ -128,7 +128,8 @@ impl Teller {
             false => prefix_in(block, 32, &mut self.rng).to_string(),
         };
         let traffic = match self.rng.random_range(0..20) {
-            0..5 => self.flood(&host, 1.0).during(self.span(at_s, 1.0, 60.0)),
+            0..4 => self.flood(&host, 1.0).during(self.span(at_s, 1.0, 60.0)),
+            4 => self.flood(&host, 5.0).falling(at_s + 5.0, 0.15).during(self.span(at_s, 8.0, 60.0)),
             5..9 => {
                 // A pause of about 2 s may or may not part two attacks, by luck alone.
                 let [short_s, long_s] = [self.rng.between(0.2, 1.5), self.rng.between(3.0, 30.0)];

@@ -8,14 +8,17 @@ use floodwatch_model::attack::Vector;
 use floodwatch_routers::traffic::flood;
 
 use super::{Check, Story};
+use crate::spans::Span;
 use crate::{Pipeline, WARM, Work};
 
 const VICTIMS: [u32; 2] = [300, 3000];
 /// Some 50 samples a second.
 const VICTIM_PPS: f64 = 5e4;
-/// By then every attack is open, and its first sizes are recorded.
-const STEADY_AFTER_S: f64 = 12.0;
-const MEASURED_S: f64 = 6.0;
+/// Every attack is open by then. Luck in the sampling still raises some of their peaks.
+const STEADY: Span = WARM + 8.0..WARM + 12.0;
+/// After that the floods fall to this share, so that no peak is raised any more, and ticks with no change come.
+const FALLEN_SHARE: f64 = 0.85;
+const SETTLED: Span = WARM + 22.0..WARM + 26.0;
 /// Two timings of the same work differ by less than this factor.
 const NOISE: f64 = 1.5;
 
@@ -23,7 +26,7 @@ struct Cost {
     open: usize,
     /// All the work of the measured time.
     total: Duration,
-    /// The servers' work in the median tick. No attack changes in that one, and no sample reaches a server.
+    /// The servers' work in the median of the ticks in which nothing is logged. It is the most if there is none.
     idle_tick: Duration,
 }
 
@@ -48,20 +51,20 @@ pub(super) fn check(story: &Story, pipeline: Pipeline) -> Vec<Check> {
 }
 
 fn cost(story: &Story, pipeline: Pipeline, victims: u32) -> Cost {
-    let (steady_s, until_s) = (WARM + STEADY_AFTER_S, WARM + STEADY_AFTER_S + MEASURED_S);
     let campaign =
         flood(Vector::Memcached, "172.0.0.0/8", VICTIM_PPS * f64::from(victims)).scattered(victims, 32);
-    let outcome = story.stage(until_s).with(campaign.during(WARM..until_s)).run(pipeline);
-    let ticks = &outcome.work[Work::tick_at(steady_s)..Work::tick_at(until_s)];
-    let mut servers: Vec<_> = ticks.iter().map(|work| work.servers).collect();
-    servers.sort_unstable();
+    let campaign = campaign.falling(STEADY.end, FALLEN_SHARE).during(WARM..SETTLED.end);
+    let outcome = story.stage(SETTLED.end).with(campaign).run(pipeline);
+    let ticks = |span: Span| outcome.work[Work::tick_at(span.start)..Work::tick_at(span.end)].iter();
+    let mut idle: Vec<_> = ticks(SETTLED).filter(|work| !work.has_logged).map(|work| work.servers).collect();
+    idle.sort_unstable();
     Cost {
         open: outcome
             .attacks()
             .iter()
-            .filter(|it| it.shown.start < steady_s && it.shown.end.is_infinite())
+            .filter(|it| it.shown.start < STEADY.start && it.shown.end.is_infinite())
             .count(),
-        total: ticks.iter().map(|work| work.collectors + work.servers).sum(),
-        idle_tick: servers[servers.len() / 2],
+        total: ticks(STEADY).map(|work| work.collectors + work.servers).sum(),
+        idle_tick: idle.get(idle.len() / 2).copied().unwrap_or(Duration::MAX),
     }
 }

@@ -62,7 +62,7 @@ impl Collector {
     fn new(sender: Sender, config: &Config, save_due: Mono, seed: u64) -> Self {
         let (topology, mut parts, mut places) = (&config.topology, Vec::new(), BTreeMap::new());
         let prefixes = Arc::new(Prefixes::new(topology.prefixes()));
-        for Share { cell, tag, routers, judges } in config.shares_of(sender) {
+        for Share { cell, tag, routers, exports, judges } in config.shares_of(sender) {
             places
                 .extend(routers.iter().enumerate().map(|(place, &vantage)| (vantage, (parts.len(), place))));
             let share = (SAMPLES_PER_S / routers.len()).max(LEAST_SHARE) as u32;
@@ -76,7 +76,9 @@ impl Collector {
                 budget: topology.budget(),
                 seed: seed.wrapping_add(parts.len() as u64),
             };
-            parts.push(Part { tag, judges, cell: Cell::new(setup, &config.tunnel_ends, share) });
+            let mut cell = Cell::new(setup, &config.tunnel_ends, share);
+            exports.into_iter().enumerate().for_each(|(router, roster)| cell.set_export(router, roster));
+            parts.push(Part { tag, judges, cell });
         }
         Self { sender, parts, places, scratch: Scratch::default(), save_due }
     }

@@ -85,12 +85,13 @@ impl Collector {
 
 fn plan(sender: Sender, config: &Config) -> Plan {
     let topology = &config.topology;
-    let cell = |Share { cell, tag, routers, judges }| CellPlan {
+    let cell = |Share { cell, tag, routers, exports, judges }| CellPlan {
         id: topology.cell_id(&cell.name),
         tag,
         region: cell.region.clone(),
         roster: cell.roster.len(),
         routers,
+        exports,
         judges,
     };
     Plan {

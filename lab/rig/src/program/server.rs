@@ -117,6 +117,7 @@ impl Server {
             Action::Send { to, message } => shell.tell(Machine::Server(shell.config.server(&to)), message),
             Action::Write(write) => {
                 store.write(&write);
+                shell.work.has_logged = true;
                 self.node.on_synced();
             }
             Action::Load { to, range } => self.node.on_loaded(&to, range.clone(), store.load(range)),

@@ -77,3 +77,12 @@ fn a_revision_in_mid_flood_keeps_the_flood_and_the_regions_status() {
     outcome.assert_right().assert_one(HOST, WARM..30.5, 42.0..43.0);
     assert_eq!(outcome.unknown_s(31.0..45.0), 0.0);
 }
+
+#[test]
+fn an_end_waits_for_the_timeout_that_the_roster_states() {
+    let scene = narrow_flood(75.0).exporting(0..2, Format::Ipfix, 2.0);
+    scene.run(Pipeline::Runs).assert_one(HOST, 32.0..35.0, 42.0..52.0);
+    let export = ExportSettings { active_timeout_s: 20.try_into().ok(), ..ExportSettings::default() };
+    let described = scene.change(0.0, Change::Describe { routers: 0..2, export });
+    described.run(Pipeline::Runs).assert_one(HOST, 32.0..35.0, 60.0..70.0);
+}

@@ -1,5 +1,6 @@
 //! Real floods.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use floodwatch_synth::scenario::{Attack, Lie};
@@ -9,7 +10,7 @@ use rand::RngCore;
 
 use super::writer::Writer;
 use crate::shape::Target;
-use crate::stream::{Effect, Leg, Stream, Trouble, routes};
+use crate::stream::{Effect, Leg, Routes, Stream, Trouble, routes};
 use crate::truth::{Event, EventKind, TrueAttack};
 use crate::vectors::flood_of;
 
@@ -103,7 +104,7 @@ impl Writer<'_> {
     ) -> TrueAttack {
         let carrier = self.carrier;
         let samples = |parts: &[(usize, f64)], roster| self.trimmed(parts, roster, pps) * (1.0 - loss);
-        let in_cell = |cell: &std::ops::Range<usize>| {
+        let in_cell = |cell: &Range<usize>| {
             let parts: Vec<_> = entrances.iter().copied().filter(|(k, _)| cell.contains(k)).collect();
             samples(&parts, cell.len())
         };
@@ -154,16 +155,23 @@ impl Writer<'_> {
                 (&passed, &guard, onset_s, scrubbed_s),
             ];
             for (stream, routes, from_s, until_s) in stages {
-                let cut =
-                    |it: &Spell| Spell { start_s: it.start_s.max(from_s), end_s: it.end_s.min(until_s) };
-                let spells = pulses.iter().map(cut).filter(|spell| spell.start_s < spell.end_s);
-                self.legs.extend(spells.map(|spell| Leg {
-                    stream: stream.clone(),
-                    spell,
-                    routes: routes.clone(),
-                }));
+                self.play_pulses(stream, routes, pulses, from_s..until_s);
             }
         }
+    }
+
+    /// Plays as much of the pulses as lies `within` these seconds.
+    pub fn play_pulses(
+        &mut self,
+        stream: &Arc<Stream>,
+        routes: &Routes,
+        pulses: &[Spell],
+        within: Range<f64>,
+    ) {
+        let cut =
+            |it: &Spell| Spell { start_s: it.start_s.max(within.start), end_s: it.end_s.min(within.end) };
+        let spells = pulses.iter().map(cut).filter(|spell| spell.start_s < spell.end_s);
+        self.legs.extend(spells.map(|spell| Leg { stream: stream.clone(), spell, routes: routes.clone() }));
     }
 
     /// The samples a second that a group's honest routers take of `pps`, without their own f loudest.

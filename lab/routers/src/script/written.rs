@@ -10,8 +10,8 @@ use super::attacks::pulses;
 use super::writer::Writer;
 use crate::draw::{Subject, generator};
 use crate::shape::{Target, scattered};
-use crate::stream::{Leg, Stream, routes};
-use crate::traffic::{Nature, Traffic};
+use crate::stream::{Stream, routes};
+use crate::traffic::{Fall, Nature, Traffic};
 use crate::truth::{Event, EventKind, TrueAttack};
 use crate::{roles, vectors};
 
@@ -32,8 +32,10 @@ impl Writer<'_> {
         let is_hidden =
             |router: usize| matches!(nature, Nature::Flood(_)) && self.carrier.routers[router].lies;
         let routes = routes(parts.iter().copied().filter(|&(router, _)| !is_hidden(router)));
-        let leg = |&spell| Leg { stream: stream.clone(), spell, routes: routes.clone() };
-        self.legs.extend(pulses.iter().map(leg));
+        let fall = traffic.fall.unwrap_or(Fall { at_s: f64::INFINITY, share: 1.0 });
+        let fallen = Arc::new(Stream { pps: pps * fall.share, ..Stream::clone(&stream) });
+        self.play_pulses(&stream, &routes, &pulses, spell.start_s..fall.at_s);
+        self.play_pulses(&fallen, &routes, &pulses, fall.at_s..spell.end_s);
 
         let targets: Vec<_> = match scatter {
             Some(scatter) => (0..scatter.count).map(|k| scattered(target, scatter, stream.key, k)).collect(),
@@ -41,7 +43,9 @@ impl Writer<'_> {
         };
         let (pps, bps) = (pps / targets.len() as f64, stream.bps() / targets.len() as f64);
         let kind = match nature {
-            Nature::Flood(vector) => EventKind::Attack(self.truth(traffic, vector, &parts, pps, pulses)),
+            Nature::Flood(vector) => {
+                EventKind::Attack(self.truth(traffic, vector, &parts, pps * fall.share, pulses))
+            }
             Nature::Forgery(_) => EventKind::Forgery,
             Nature::Service(_) => EventKind::Service,
         };

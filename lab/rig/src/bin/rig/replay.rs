@@ -117,6 +117,7 @@ fn deployment(options: &Options) -> Result<Deployment> {
         region: row.region.clone(),
         cell: row.cell.clone(),
         exporter: row.exporter,
+        export: Default::default(),
         collectors: row.collectors.split_whitespace().map(|own| addresses.range(..own).count()).collect(),
     };
     let listing = |row: PrefixRow| {
