@@ -11,7 +11,7 @@ use floodwatch_model::time::{Mono, Now};
 
 use crate::bucket::Bucket;
 use crate::deferred::Deferred;
-use crate::{Reporter, Setup};
+use crate::{Arrival, Reporter, Setup};
 
 /// A datagram that waited this long shows that the collector is behind. Only then is a router held to its share.
 const BEHIND: Duration = Duration::from_millis(20);
@@ -26,15 +26,6 @@ const LONGEST_TIMEOUT: Duration = Duration::from_secs(62);
 const SWEEP: Duration = Duration::from_secs(1);
 /// A router's state is fetched from memory while this many datagrams before its own are read.
 const AHEAD: usize = 4;
-
-/// A datagram, when it arrived, the UDP port that it came from, and its router's place in the setup.
-#[derive(Clone, Copy, Default)]
-pub struct Arrival<'a> {
-    pub router: usize,
-    pub at: Mono,
-    pub port: u16,
-    pub bytes: &'a [u8],
-}
 
 pub struct Cell {
     pub reporter: Reporter,

@@ -17,5 +17,6 @@ mod proof;
 mod reporter;
 pub mod tracking;
 
-pub use cell::{Arrival, Cell};
-pub use reporter::{Normals, Reporter, Setup};
+pub use cell::Cell;
+pub use reporter::{Reporter, Setup};
+pub use tracking::{Arrival, Normals};

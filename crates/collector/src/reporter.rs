@@ -17,12 +17,12 @@ use floodwatch_model::time::{LEASE, Mono, Now, TICK};
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::note::Note;
 use floodwatch_model::wire::{self, CellTag, DropReason, Envelope, Header, Kind};
-use floodwatch_score::{Baseline, Counts};
+use floodwatch_score::Counts;
 use floodwatch_victims::{Prefixes, Tracker, Unreadable, adds_up};
-use serde::{Deserialize, Serialize};
 
 use crate::channel::Channel;
 use crate::links::{Contents, Links, Vantage};
+use crate::tracking::Normals;
 
 const CLAIM_PAGE_LEN: usize = 1200;
 /// A claim that still holds is repeated within this time.
@@ -40,14 +40,6 @@ pub struct Setup {
     pub budget: Budget,
     /// Secret, and drawn anew for each start.
     pub seed: u64,
-}
-
-/// What a reporter has learned.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Normals {
-    pub(crate) links: Vec<(VantageId, Baseline)>,
-    /// As the tracker keeps them. Format 1 had none.
-    pub(crate) destinations: Option<Vec<u8>>,
 }
 
 pub struct Reporter {
@@ -92,7 +84,15 @@ impl Reporter {
 
     pub fn on_delivery(&mut self, router: usize, delivery: &Delivery) {
         self.tracker.on_delivery(router, delivery);
-        self.links.on_delivery(router, delivery, |address| self.tracker.is_flooded(address));
+        if !delivery.is_slow {
+            self.count_flooded(router, delivery.samples);
+        }
+        self.links.on_delivery(router, delivery);
+    }
+
+    fn count_flooded(&mut self, router: usize, samples: &[Sample]) {
+        let flooded = samples.iter().filter(|sample| self.tracker.is_flooded(sample.destination));
+        self.links.vantages[router].link.on_flooded(|| flooded.map(|sample| sample.weight as f32).sum());
     }
 
     /// For cached flows whose datagram `arrived` earlier.
@@ -124,7 +124,8 @@ impl Reporter {
         let delivery = Delivery { from, to, samples, is_slow: false };
         self.tracker.on_delivery(router, &delivery);
         self.links.vantages[router].proof.add(to, || counts.on(Axis::Packets));
-        self.links.count(router, &delivery, counts, |address| self.tracker.is_flooded(address));
+        self.count_flooded(router, samples);
+        self.links.count(router, &delivery, counts);
     }
 
     /// Call it after each batch of traffic, and at least every 10 ms. `known_until` says up to when a router's

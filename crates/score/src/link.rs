@@ -197,6 +197,12 @@ impl Link {
         }
     }
 
+    /// Whether it has a baseline.
+    #[inline]
+    pub fn is_warm(&self) -> bool {
+        self.is_warm
+    }
+
     /// A link with no baseline learns none while much of its traffic goes to flooded victims. `packets` counts
     /// that in the next counts, and is not called once there is a baseline.
     #[inline]

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use floodwatch_model::link::{Axis, Level, LinkReport};
 use floodwatch_model::names::VantageId;
-use floodwatch_model::sample::{Delivery, Sample};
+use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::{self, Header, Kind, links};
@@ -100,26 +100,17 @@ impl Links {
         self.vantages[place].link.set_roster(self.roster);
     }
 
-    /// `is_flooded` says whether an address is a victim now.
-    pub fn on_delivery(&mut self, router: usize, delivery: &Delivery, is_flooded: impl FnMut(u128) -> bool) {
+    pub fn on_delivery(&mut self, router: usize, delivery: &Delivery) {
         self.vantages[router].is_cached = delivery.is_slow;
         if !delivery.is_slow {
             self.vantages[router].proof.add(delivery.to, || proof::routed(delivery.samples));
-            self.count(router, delivery, &Counts::of(delivery.samples), is_flooded);
+            self.count(router, delivery, &Counts::of(delivery.samples));
         }
     }
 
     /// `counts` are of all the packets in the delivery's time.
-    pub fn count(
-        &mut self,
-        router: usize,
-        delivery: &Delivery,
-        counts: &Counts,
-        mut is_flooded: impl FnMut(u128) -> bool,
-    ) {
-        let (vantage, &Delivery { from, to, samples, .. }) = (&mut self.vantages[router], delivery);
-        let flooded = samples.iter().filter(|sample: &&Sample| is_flooded(sample.destination));
-        vantage.link.on_flooded(|| flooded.map(|sample| sample.weight as f32).sum());
+    pub fn count(&mut self, router: usize, delivery: &Delivery, counts: &Counts) {
+        let (vantage, &Delivery { from, to, .. }) = (&mut self.vantages[router], delivery);
         vantage.latest = vantage.latest.max(to);
         if vantage.link.on_counts(from, to, counts) {
             let place = self.pages.partition_point(|page| page.routers.end <= router);

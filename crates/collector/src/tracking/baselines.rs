@@ -2,11 +2,13 @@
 //!
 //! There is one rule for all the ways: a router that has not been watched here lately takes the newest that is offered.
 
+use std::collections::BTreeSet;
+
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_score::Baseline;
-use floodwatch_tracker::{Snapshot, Tracker};
+use floodwatch_tracker::Snapshot;
 use serde::{Deserialize, Serialize};
 
 use super::Collector;
@@ -18,106 +20,139 @@ pub struct Baselines {
     pub cell: CellId,
     /// Each of its routers, and how new that which it knows of the router is.
     pub routers: Vec<(VantageId, UnixMs)>,
-    links: Vec<(VantageId, Baseline)>,
-    destinations: Option<Snapshot>,
+    normals: Normals,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Normals {
+    pub(crate) links: Vec<(VantageId, Baseline)>,
+    /// The bytes of a tracker's [`Snapshot`].
+    pub(crate) destinations: Option<Vec<u8>>,
+}
+
+impl Baselines {
+    /// From a file of a release up to 0.5.0, which had one date for all routers.
+    pub(crate) fn migrated(normals: Normals, saved_at: UnixMs) -> Self {
+        let mut routers: BTreeSet<_> = normals.links.iter().map(|&(vantage, _)| vantage).collect();
+        routers.extend(normals.snapshot().iter().flat_map(Snapshot::routers));
+        Self {
+            cell: CellId::default(),
+            routers: routers.into_iter().map(|it| (it, saved_at)).collect(),
+            normals,
+        }
+    }
+}
+
+impl Normals {
+    /// Baselines that cannot be read are learned afresh.
+    fn snapshot(&self) -> Option<Snapshot> {
+        Snapshot::from_bytes(self.destinations.as_ref()?).ok()
+    }
 }
 
 /// What a collector keeps across a restart, apart from its outboxes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Saved {
+    pub(crate) at: UnixMs,
     pub baselines: Vec<Baselines>,
     /// Each router's templates and sampling rates, as its decoder keeps them.
-    templates: Vec<(VantageId, Vec<u8>)>,
+    pub(crate) templates: Vec<(VantageId, Vec<u8>)>,
 }
 
-/// How new a router's baselines are.
+/// Whether others may know more of a router.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Knowledge {
-    /// Nobody's are newer.
+    /// Nobody's baselines are newer.
     Current,
-    /// They end at this time, or have a gap after it.
-    AsOf(UnixMs),
+    /// It has not been watched here all the time, and no server has been asked since.
+    Interrupted,
 }
 
 impl Collector {
     /// Keep it on disk every few seconds, and leave its baselines with the servers about once a minute.
-    pub fn save(&self) -> Saved {
-        let routers = self.cells.iter().flat_map(|cell| cell.plan.routers.iter().zip(&cell.exporters));
-        Saved {
-            baselines: self.cells.iter().map(TrackedCell::baselines).collect(),
-            templates: routers.filter_map(|(&vantage, it)| Some((vantage, it.decoder.save()?))).collect(),
+    pub fn save(&self, now: Mono) -> Saved {
+        let mut saved = Saved { at: self.clock.date(now), ..Saved::default() };
+        for cell in &self.cells {
+            saved.baselines.push(cell.baselines(now));
+            for (&vantage, exporter) in cell.plan.routers.iter().zip(&cell.feeds.lock().exporters) {
+                saved.templates.extend(exporter.decoder.save().map(|templates| (vantage, templates)));
+            }
         }
+        saved
     }
 
     /// Call it before any traffic.
-    pub fn restore(&mut self, now: Mono, saved: &Saved) {
+    pub fn restore(&self, now: Mono, saved: &Saved) {
         self.offer(now, &saved.baselines);
+        if self.clock.date(now).since(saved.at) > Baseline::SHELF_LIFE {
+            return;
+        }
         for (vantage, templates) in &saved.templates {
             if let Some((cell, router)) = self.place_of(*vantage) {
                 // A decoder that cannot read them waits for its router to send them again.
-                _ = self.cells[cell].exporters[router].decoder.restore(templates);
+                _ = self.cells[cell].feeds.lock().exporters[router].decoder.restore(templates);
             }
         }
     }
 
     /// The routers whose baselines the servers should be asked for.
-    pub fn lacking(&self) -> impl Iterator<Item = VantageId> {
-        let routers = self.cells.iter().flat_map(|cell| cell.plan.routers.iter().zip(&cell.exporters));
-        routers.filter(|(_, exporter)| exporter.knowledge != Knowledge::Current).map(|(&vantage, _)| vantage)
+    pub fn lacking(&self) -> Vec<VantageId> {
+        let routers = self.cells.iter().flat_map(|cell| cell.weigher.lock().routers.clone());
+        routers.filter(|router| router.knowledge != Knowledge::Current).map(|router| router.vantage).collect()
     }
 
     /// A server has answered with all that it holds of the routers that were `asked` for.
-    pub fn on_baselines(&mut self, now: Mono, asked: &[VantageId], held: &[Baselines]) {
+    pub fn on_baselines(&self, now: Mono, asked: &[VantageId], held: &[Baselines]) {
         self.offer(now, held);
         for &(cell, router) in asked.iter().filter_map(|vantage| self.places.get(vantage)) {
-            self.cells[cell].exporters[router].knowledge = Knowledge::Current;
+            self.cells[cell].weigher.lock().routers[router].knowledge = Knowledge::Current;
         }
     }
 
-    fn offer(&mut self, now: Mono, offered: &[Baselines]) {
-        for cell in &mut self.cells {
+    fn offer(&self, now: Mono, offered: &[Baselines]) {
+        for cell in &self.cells {
             offered.iter().for_each(|baselines| cell.offer(now, baselines));
         }
     }
 }
 
 impl TrackedCell {
-    pub fn baselines(&self) -> Baselines {
-        let dates = self.exporters.iter().map(|exporter| match exporter.knowledge {
-            Knowledge::Current => self.watched_until,
-            Knowledge::AsOf(date) => date.max(self.watched_until),
-        });
-        Baselines {
-            cell: self.plan.id,
-            routers: self.plan.routers.iter().copied().zip(dates).collect(),
-            links: self.links.baselines(),
-            destinations: self.tracker.as_ref().map(Tracker::snapshot),
-        }
+    pub fn baselines(&self, now: Mono) -> Baselines {
+        let weigher = self.weigher.lock();
+        let snapshot = weigher.tracker.as_ref().map(|tracker| tracker.snapshot());
+        // Links learn without a tracker too.
+        let learned_until = if snapshot.is_some() { weigher.watched_until } else { weigher.clock.date(now) };
+        let dated =
+            weigher.routers.iter().map(|router| (router.vantage, router.known_as_of.max(learned_until)));
+        let routers = dated.collect();
+        drop(weigher);
+        let links = self.feeds.lock().links.baselines();
+        let normals = Normals { links, destinations: snapshot.as_ref().map(Snapshot::to_bytes) };
+        Baselines { cell: self.plan.id, routers, normals }
     }
 
     /// Takes those of its routers that are newer than its own.
-    pub fn offer(&mut self, now: Mono, offered: &Baselines) {
-        let (mut taken, mut newest) = (Vec::new(), UnixMs(0));
+    pub fn offer(&self, now: Mono, offered: &Baselines) {
+        let (mut weigher, mut taken, mut newest) = (self.weigher.lock(), BTreeSet::new(), UnixMs(0));
         for &(vantage, date) in &offered.routers {
             let Ok(place) = self.plan.routers.binary_search(&vantage) else { continue };
-            if let Knowledge::AsOf(own) = &mut self.exporters[place].knowledge
-                && *own < date
-            {
-                (*own, newest) = (date, newest.max(date));
-                taken.push(vantage);
+            let router = &mut weigher.routers[place];
+            if router.knowledge == Knowledge::Interrupted && router.known_as_of < date {
+                (router.known_as_of, newest) = (date, newest.max(date));
+                taken.insert(vantage);
             }
         }
         if taken.is_empty() {
             return;
         }
-        let is_taken = |vantage| taken.binary_search(&vantage).is_ok();
-        let links: Vec<_> = offered.links.iter().copied().filter(|&(vantage, _)| is_taken(vantage)).collect();
-        match self.clock.date(now).since(newest) <= Baseline::SHELF_LIFE {
-            true => self.links.restore(&links),
-            false => self.links.recall(&links),
+        let links = offered.normals.links.iter().filter(|(vantage, _)| taken.contains(vantage));
+        let links: Vec<_> = links.copied().collect();
+        match weigher.clock.date(now).since(newest) <= Baseline::SHELF_LIFE {
+            true => self.feeds.lock().links.restore(&links),
+            false => self.feeds.lock().links.recall(&links),
         }
-        if let (Some(tracker), Some(snapshot)) = (&mut self.tracker, &offered.destinations) {
-            tracker.restore(now, &snapshot.clone().of_routers(is_taken));
+        if let Some((tracker, snapshot)) = weigher.tracker.as_mut().zip(offered.normals.snapshot()) {
+            tracker.restore(now, &snapshot.of_routers(|vantage| taken.contains(&vantage)));
         }
     }
 }

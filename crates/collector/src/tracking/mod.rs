@@ -1,37 +1,49 @@
-//! A collector that reports its floods as runs. It does no I/O and reads no clock. No daemon uses it yet.
+//! A collector that reports its floods as runs. It does no I/O, starts no thread, and is handed the time.
 //!
 //! ```text
-//! datagram --> decoder --+--> tracker --runs--> outbox --batches--> servers
-//!                        '--> link scores -------- pages ---------> judges
+//!           read                          weighed
+//! datagram --> decoder --+--> queue ----> tracker --runs--> outbox --batches--> servers
+//!                        '--> link scores --------------- pages --------------> judges
 //! ```
 //!
-//! Each cell has its decoders, links and tracker, and each region its outbox. The two paths meet in one place: every
-//! link page says until when the tracker has looked, and which batch holds the last run that it found. So no calm
-//! counts while a flood is on its way to the ledger.
+//! Each cell has two halves, each behind a lock of its own, so that different threads can read and weigh. Each region
+//! has an outbox. The two paths meet in one place: every link page says until when the tracker has looked, and which
+//! batch holds the last run that it found. So no calm counts while a flood is on its way to the ledger.
 
 mod baselines;
 mod cell;
+mod exporter;
+mod feeds;
+mod meter;
 mod plan;
+mod queue;
 mod region;
+mod survey;
+mod weigher;
 
 use std::collections::BTreeMap;
 
 use floodwatch_flow::Scratch;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{Incarnation, OwnerClock, RunIds};
+use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::wire::note::Note;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_model::wire::{DropReason, Envelope, Kind};
-use floodwatch_runs::{BadOutbox, Outbox, Write};
-use floodwatch_tracker::UnconfirmedFlood;
+use floodwatch_score::Counts;
+use floodwatch_tracker::{Report, UnconfirmedFlood};
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 
-pub use self::baselines::{Baselines, Saved};
+pub use self::baselines::{Baselines, Normals, Saved};
 use self::cell::TrackedCell;
+pub use self::exporter::Arrival;
 pub use self::plan::{CellPlan, Plan};
 use self::region::Region;
-use crate::Arrival;
+pub use self::survey::RouterFigures;
+use self::weigher::{Notice, Outcome, Weigher};
 
 /// What the shell around a collector must do.
 pub enum Action<'a> {
@@ -40,23 +52,18 @@ pub enum Action<'a> {
         judges: &'a [usize],
         datagram: &'a [u8],
     },
-    /// Bring the file of the region's outbox up to date.
-    Write {
-        region: &'a RegionName,
-        write: Write,
-    },
     Unconfirmed(UnconfirmedFlood),
 }
 
+/// Its calls name a cell by its place in the plan, and a router by its place in that cell.
 pub struct Collector {
     me: Incarnation,
     clock: OwnerClock,
     ids: RunIds,
-    /// In the order of the plan.
     cells: Vec<TrackedCell>,
-    /// A region stays after its last cell has gone, since its outbox may still hold runs.
-    regions: BTreeMap<RegionName, Region>,
-    /// Each router's cell, and its place there.
+    regions: BTreeMap<RegionName, Mutex<Region>>,
+    /// Those whose last cell has gone. Their outboxes may still hold runs.
+    left_regions: Vec<RegionName>,
     places: BTreeMap<VantageId, (usize, usize)>,
     rng: StdRng,
 }
@@ -72,6 +79,7 @@ impl Collector {
             ids: RunIds::new(me),
             cells: Vec::new(),
             regions: BTreeMap::new(),
+            left_regions: Vec::new(),
             places: BTreeMap::new(),
             rng,
         };
@@ -79,44 +87,8 @@ impl Collector {
         collector
     }
 
-    /// Takes a region's outbox from its file. Call it before any traffic.
-    pub fn restore_outbox(&mut self, now: Mono, name: &RegionName, file: &[u8]) -> Result<(), BadOutbox> {
-        let outbox = Outbox::restore(self.me, self.clock, now, file)?;
-        self.regions.insert(name.clone(), Region::new(name.clone(), self.me, outbox));
-        Ok(())
-    }
-
-    /// Cells and routers that stay keep all that is known of them, also a router that changes its cell.
-    pub fn revise(&mut self, now: Mono, plan: &Plan) {
-        let mut former = std::mem::take(&mut self.cells);
-        // A tracker forgets the routers that leave it, so their baselines are taken first.
-        let leaving =
-            former.iter().filter(|cell| !plan.cells.iter().any(|next| next.holds_all_of(&cell.plan)));
-        let leaving: Vec<_> = leaving.map(TrackedCell::baselines).collect();
-        for next in &plan.cells {
-            let mut cell = TrackedCell::new(plan, next, self.clock, self.rng.next_u64());
-            if let Some(before) = former.iter_mut().find(|cell| cell.plan.is_continued_by(next)) {
-                cell.succeed(now, before, plan);
-            }
-            for (place, vantage) in next.routers.iter().enumerate() {
-                if let Some(&(home, from)) = self.places.get(vantage) {
-                    cell.take_router(place, &mut former[home], from, &plan.tunnel_ends);
-                }
-            }
-            cell.exporters
-                .iter_mut()
-                .zip(&next.exports)
-                .for_each(|(it, &roster)| it.decoder.set_export(roster));
-            leaving.iter().for_each(|baselines| cell.offer(now, baselines));
-            let empty = || Region::new(next.region.clone(), self.me, Outbox::new(self.me, self.clock));
-            self.regions.entry(next.region.clone()).or_insert_with(empty);
-            self.cells.push(cell);
-        }
-        for mut cell in former {
-            let region = self.regions.get_mut(&cell.plan.region).expect("each cell has its region");
-            cell.abandon(now, &mut self.ids, |report| _ = region.take(now, report));
-        }
-        self.places = plan.places();
+    pub fn cell_count(&self) -> usize {
+        self.cells.len()
     }
 
     /// A router's cell, and its place there.
@@ -124,54 +96,113 @@ impl Collector {
         self.places.get(&vantage).copied()
     }
 
-    /// `cell` is a place in the plan. False for a copy of an earlier datagram.
-    pub fn on_datagram(&mut self, now: Now, cell: usize, arrival: Arrival, scratch: &mut Scratch) -> bool {
-        self.cells[cell].on_datagram(now, arrival, scratch)
+    /// `on_new` is given the place of each arrival that is neither a copy of an earlier one, nor beyond its share.
+    pub fn on_datagrams(
+        &self,
+        now: Now,
+        cell: usize,
+        arrivals: &[Arrival],
+        scratch: &mut Scratch,
+        on_new: impl FnMut(usize),
+    ) {
+        self.cells[cell].feeds.lock().on_datagrams(now, arrivals, scratch, on_new);
     }
 
-    /// Takes a judge's note, or a server's receipt.
-    pub fn on_answer(&mut self, now: Now, datagram: &[u8]) -> Result<(), DropReason> {
+    /// For a sender that counts packets itself. It gives `counts` if the samples describe only some of them.
+    pub fn on_counted(&self, cell: usize, router: usize, delivery: &Delivery, counts: Option<&Counts>) {
+        self.cells[cell].feeds.lock().on_counted(router, delivery, counts);
+    }
+
+    /// Such a sender can count nothing at present.
+    pub fn on_blind(&self, cell: usize, router: usize) {
+        self.cells[cell].feeds.lock().exporters[router].meter.iter_mut().for_each(|meter| meter.on_blind());
+    }
+
+    /// Takes a judge's note, or a server's receipt. It waits for no weighing.
+    pub fn on_answer(&self, now: Now, datagram: &[u8]) -> Result<(), DropReason> {
         let answer = Envelope::parse(datagram)?;
-        let cell = self.cells.iter_mut().find(|cell| cell.plan.tag == answer.header.cell);
+        let cell = self.cells.iter().find(|cell| cell.plan.tag == answer.header.cell);
         let cell = cell.ok_or(DropReason::UnknownKey)?;
-        if answer.header.kind != Kind::Receipt {
-            return cell.on_note(now, &answer);
-        }
-        let page = ReceiptPage::read(cell.channel.open(now, Kind::Receipt, &answer)?)?;
-        let region = self.regions.get_mut(&page.region).ok_or(DropReason::Malformed)?;
-        region.outbox.on_receipt(now.mono, page.receipt);
-        for cell in self.cells.iter_mut().filter(|cell| cell.plan.region == page.region) {
-            page.handovers.iter().for_each(|handover| cell.adopt(now.mono, handover));
+        let open = |kind| cell.channel.lock().open(now, kind, &answer);
+        if answer.header.kind == Kind::Receipt {
+            let ReceiptPage { region, receipt, handovers } = ReceiptPage::read(open(Kind::Receipt)?)?;
+            for cell in self.cells.iter().filter(|cell| cell.plan.region.as_ref() == Some(&region)) {
+                cell.feeds.lock().notices.extend(handovers.iter().cloned().map(Notice::Handover));
+            }
+            cell.feeds.lock().notices.push(Notice::Receipt(region, receipt));
+        } else {
+            let note = Note::read(open(Kind::Note)?)?;
+            let mut feeds = cell.feeds.lock();
+            if feeds.links.on_note(now.mono, &note) {
+                feeds.notices.push(Notice::Maintenance(note.maintenance));
+            }
         }
         Ok(())
     }
 
-    /// Call it after each batch of datagrams, and at least every 10 ms.
-    pub fn poll(&mut self, now: Now, mut act: impl FnMut(Action)) {
-        for cell in &mut self.cells {
-            let region = self.regions.get_mut(&cell.plan.region).expect("each cell has its region");
-            let watched = cell.track(now.mono, &mut self.ids, |report| {
-                region.take(now.mono, report).map(Action::Unconfirmed).into_iter().for_each(&mut act);
+    /// The readers' timed work: it moves the watermarks on, and sends the link pages. Call it at least every 10 ms.
+    pub fn report(&self, clock: impl Fn() -> Now, mut act: impl FnMut(Action)) {
+        for TrackedCell { plan, feeds, channel, .. } in &self.cells {
+            let (mut feeds, now) = (feeds.lock(), clock());
+            feeds.tick(now.mono);
+            feeds.report(now, &mut channel.lock(), |datagram| {
+                act(Action::Send { judges: &plan.judges, datagram })
             });
-            watched.into_iter().for_each(|period| region.outbox.watch(cell.plan.id, period));
-        }
-        // Runs leave first, so that a link page seldom names a batch that its judge has not seen.
-        for region in self.regions.values_mut() {
-            region.poll(now, &mut self.cells, &mut act);
-        }
-        for cell in &mut self.cells {
-            cell.report(now, self.regions[&cell.plan.region].outbox.calm_needs(), &mut act);
         }
     }
 
-    /// Whether a poll has left work undone. If so, poll again whenever there is nothing to read.
-    pub fn has_backlog(&self) -> bool {
-        self.cells.iter().flat_map(|cell| &cell.tracker).any(|tracker| tracker.has_backlog())
+    /// Weighs what has been read of a cell, and sends its runs. Call it after each batch of datagrams, and at least
+    /// every 10 ms. Its work is bounded, and it says whether some is left for another call at once.
+    pub fn weigh(&self, clock: impl Fn() -> Now, cell: usize, mut act: impl FnMut(Action)) -> bool {
+        let TrackedCell { plan, weigher, feeds, .. } = &self.cells[cell];
+        let weigher = &mut *weigher.lock();
+        feeds.lock().hand_over(weigher);
+        let outcome = weigher.turn(clock().mono);
+        self.file(clock().mono, plan, weigher, outcome);
+        let needs = plan.region.as_ref().and_then(|name| {
+            let mut region = self.regions[name].lock();
+            region.poll(clock(), &self.cells, &mut act);
+            region.outbox.calm_needs()
+        });
+        feeds.lock().take_back(weigher, needs);
+        for mut region in self.left_regions.iter().map(|name| self.regions[name].lock()) {
+            if region.outbox.runs().len() > 0 {
+                region.poll(clock(), &self.cells, &mut act);
+            }
+        }
+        weigher.has_backlog()
+    }
+
+    /// All the work that is due, for a shell with one thread.
+    pub fn poll(&self, now: Now, mut act: impl FnMut(Action)) {
+        // Runs leave first, so that a link page seldom names a batch that its judge has not seen.
+        for (place, cell) in self.cells.iter().enumerate() {
+            cell.feeds.lock().tick(now.mono);
+            while self.weigh(|| now, place, &mut act) {}
+        }
+        self.report(|| now, act);
+    }
+
+    /// Puts what a cell's turn has found into the outboxes.
+    fn file(&self, now: Mono, cell: &CellPlan, weigher: &mut Weigher, outcome: Outcome) {
+        for (name, receipt) in outcome.receipts {
+            self.regions.get(&name).into_iter().for_each(|it| it.lock().outbox.on_receipt(now, receipt));
+        }
+        let Some(name) = &cell.region else {
+            let run = |report| if let Report::Run(run) = report { Some((run.id, run)) } else { None };
+            return weigher.unplaced.extend(outcome.reports.into_iter().filter_map(run));
+        };
+        let mut region = self.regions[name].lock();
+        let unplaced = std::mem::take(&mut weigher.unplaced).into_values().map(Report::Run);
+        unplaced.chain(outcome.reports).for_each(|report| region.take(now, report));
+        outcome.watched.into_iter().for_each(|period| region.outbox.watch(cell.id, period));
     }
 
     /// Panics if one is broken. It looks at everything, so it is for simulations.
     pub fn check_invariants(&self) {
-        self.cells.iter().flat_map(|cell| &cell.tracker).for_each(|tracker| tracker.check_invariants());
-        self.regions.values().for_each(|region| region.outbox.check_invariants());
+        for cell in &self.cells {
+            cell.weigher.lock().tracker.iter().for_each(|tracker| tracker.check_invariants());
+        }
+        self.regions.values().for_each(|region| region.lock().outbox.check_invariants());
     }
 }

@@ -13,6 +13,11 @@ use floodwatch_model::run::{Boot, Incarnation, Owner};
 use floodwatch_model::wire::CellTag;
 use floodwatch_model::wire::budget::Budget;
 
+/// What one thread surely decodes. Shared among the routers, it gives each its own part.
+const SAMPLES_PER_THREAD_S: usize = 1_000_000;
+/// More than a calm router sends, and enough to show a flood.
+const LEAST_SHARE_PER_S: usize = 7000;
+
 #[derive(Clone)]
 pub struct Plan {
     /// The number of the configuration.
@@ -24,6 +29,7 @@ pub struct Plan {
     pub tunnel_ends: Arc<TunnelEnds>,
     /// What each cell's tracker may take. One cell's storm takes nothing from another's.
     pub memory_bytes: usize,
+    pub reading_threads: usize,
     pub cells: Vec<CellPlan>,
 }
 
@@ -31,7 +37,9 @@ pub struct Plan {
 pub struct CellPlan {
     pub id: CellId,
     pub tag: CellTag,
-    pub region: RegionName,
+    /// None for a lone vantage, which sends no runs. A collector's file of 0.5.0 does not name it either, and its
+    /// runs wait until a server has.
+    pub region: Option<RegionName>,
     /// The size of the whole cell.
     pub roster: usize,
     /// Those that this sender hears, sorted.
@@ -57,6 +65,13 @@ impl Plan {
         matches!(self.key.sender, Sender::Collector(_)) && cell.routers.len() == cell.roster
     }
 
+    /// How many samples are each router's own while reading is behind. Only one thread at a time reads a cell.
+    pub(super) fn router_share_per_s(&self, cell: &CellPlan) -> u32 {
+        let routers: usize = self.cells.iter().map(|cell| cell.routers.len()).sum();
+        let sharers = cell.routers.len().max(routers / self.reading_threads).max(1);
+        (SAMPLES_PER_THREAD_S / sharers).max(LEAST_SHARE_PER_S) as u32
+    }
+
     pub(super) fn places(&self) -> BTreeMap<VantageId, (usize, usize)> {
         let mut places = BTreeMap::new();
         for (cell, CellPlan { routers, .. }) in self.cells.iter().enumerate() {
@@ -69,7 +84,7 @@ impl Plan {
 impl CellPlan {
     /// A run stays in its region, so a cell that changes its region starts its runs anew.
     pub(super) fn is_continued_by(&self, next: &Self) -> bool {
-        self.id == next.id && self.region == next.region
+        self.id == next.id && (self.region.is_none() || self.region == next.region)
     }
 
     pub(super) fn holds_all_of(&self, former: &Self) -> bool {

@@ -2,17 +2,16 @@
 
 use std::collections::VecDeque;
 
-use floodwatch_model::keys::Sender;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::run::{Incarnation, Lane, SizeNow};
 use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::wire::runs::{News, RunsPage, page_of};
 use floodwatch_model::wire::{self, Header, Kind};
-use floodwatch_runs::Outbox;
+use floodwatch_runs::{BadOutbox, Outbox, Write};
 use floodwatch_tracker::{Report, UnconfirmedFlood};
 
-use super::Action;
 use super::cell::TrackedCell;
+use super::{Action, Collector};
 
 /// A second's sizes of 100,000 runs. Beyond that the oldest are dropped, since newer ones replace them.
 const MAX_SIZES: usize = 1 << 17;
@@ -21,6 +20,9 @@ pub(super) struct Region {
     name: RegionName,
     me: Incarnation,
     pub outbox: Outbox,
+    /// The places of the cells whose channels it uses.
+    pub carriers: Vec<usize>,
+    unconfirmed: Vec<UnconfirmedFlood>,
     /// Oldest first. They wait for a tick, so that many share a page.
     sizes: VecDeque<SizeNow>,
     sizes_due: Mono,
@@ -28,68 +30,110 @@ pub(super) struct Region {
 
 impl Region {
     pub fn new(name: RegionName, me: Incarnation, outbox: Outbox) -> Self {
-        Self { name, me, outbox, sizes: VecDeque::new(), sizes_due: Mono::default() }
+        Self {
+            name,
+            me,
+            outbox,
+            carriers: Vec::new(),
+            unconfirmed: Vec::new(),
+            sizes: VecDeque::new(),
+            sizes_due: Mono::default(),
+        }
     }
 
-    /// Gives back what is not for the servers.
-    pub fn take(&mut self, now: Mono, report: Report) -> Option<UnconfirmedFlood> {
+    pub fn take(&mut self, now: Mono, report: Report) {
         match report {
             Report::Run(run) => self.outbox.put(now, run),
             Report::Size(size) => {
                 self.sizes.drain(..self.sizes.len().saturating_sub(MAX_SIZES));
                 self.sizes.push_back(size);
             }
-            Report::Unconfirmed(flood) => return Some(flood),
+            Report::Unconfirmed(flood) => self.unconfirmed.push(flood),
         }
-        None
     }
 
-    pub fn poll(&mut self, now: Now, cells: &mut [TrackedCell], act: &mut impl FnMut(Action)) {
-        let mut carriers = carriers(cells, &self.name);
-        for batch in self.outbox.poll_at_most(now.mono, room(&carriers, now.mono, |_| 0)) {
-            self.send(now, News::Batch(batch), &mut carriers, act);
+    pub fn poll(&mut self, now: Now, cells: &[TrackedCell], act: &mut impl FnMut(Action)) {
+        for batch in self.outbox.poll_at_most(now.mono, self.room(now.mono, cells, |_| 0)) {
+            self.send(now, News::Batch(batch), cells, act);
         }
         if now.mono >= self.sizes_due {
             self.sizes_due = now.mono + TICK;
             // Half of each burst is kept for new runs and new witnesses.
-            while !self.sizes.is_empty() && room(&carriers, now.mono, |burst| burst / 2) > 0 {
+            while !self.sizes.is_empty() && self.room(now.mono, cells, |burst| burst / 2) > 0 {
                 let sizes = page_of(self.sizes.iter().copied());
                 self.sizes.drain(..sizes.len());
-                self.send(now, News::Sizes { sender: self.me, sizes }, &mut carriers, act);
+                self.send(now, News::Sizes { sender: self.me, sizes }, cells, act);
             }
         }
-        if let Some(write) = self.outbox.take_write(now.mono) {
-            act(Action::Write { region: &self.name, write });
-        }
+        self.unconfirmed.drain(..).map(Action::Unconfirmed).for_each(act);
     }
 
-    fn send(&self, now: Now, news: News, carriers: &mut [&mut TrackedCell], act: &mut impl FnMut(Action)) {
+    /// How many pages every carrier can send now, beyond the part of its burst that is `kept`.
+    fn room(&self, now: Mono, cells: &[TrackedCell], kept: fn(u32) -> u32) -> usize {
+        let room = |&cell: &usize| {
+            let spare = &cells[cell].channel.lock().spare;
+            spare.tokens(now).saturating_sub(kept(spare.size())) as usize
+        };
+        self.carriers.iter().map(room).min().unwrap_or(0)
+    }
+
+    fn send(&self, now: Now, news: News, cells: &[TrackedCell], act: &mut impl FnMut(Action)) {
         let is_urgent = matches!(&news, News::Batch(batch) if batch.id.lane == Lane::New);
         let (page, buffer) = (RunsPage { region: self.name.clone(), news }, &mut [0; wire::MAX_LEN]);
-        for TrackedCell { channel, plan, .. } in carriers {
+        for TrackedCell { channel, plan, .. } in self.carriers.iter().map(|&cell| &cells[cell]) {
+            let mut channel = channel.lock();
             channel.spare.spend(now.mono);
             let header = Header { is_urgent, ..channel.header(Kind::Runs, now) };
-            act(Action::Send {
-                judges: &plan.judges,
-                datagram: header.seal(&channel.key, buffer, |body| page.write(body)),
-            });
+            let datagram = header.seal(&channel.key, buffer, |body| page.write(body));
+            drop(channel);
+            act(Action::Send { judges: &plan.judges, datagram });
         }
     }
 }
 
 /// The cells whose channels carry a region's runs: of those with the same judges, the one with the largest budget.
-fn carriers<'a>(cells: &'a mut [TrackedCell], region: &RegionName) -> Vec<&'a mut TrackedCell> {
-    let own = cells.iter_mut().filter(|cell| {
-        cell.plan.region == *region && matches!(cell.channel.key.sender, Sender::Collector(_))
-    });
-    let mut carriers: Vec<_> = own.collect();
-    carriers.sort_by(|a, b| (&a.plan.judges, b.plan.roster).cmp(&(&b.plan.judges, a.plan.roster)));
-    carriers.dedup_by(|a, b| a.plan.judges == b.plan.judges);
+/// A region that has no cell left uses the others.
+pub(super) fn carriers(cells: &[TrackedCell], region: &RegionName) -> Vec<usize> {
+    let plan = |cell: usize| &cells[cell].plan;
+    let (own, others): (Vec<_>, _) =
+        (0..cells.len()).partition(|&it| plan(it).region.as_ref() == Some(region));
+    let mut carriers = if own.is_empty() { others } else { own };
+    carriers.sort_by_key(|&cell| (&plan(cell).judges, std::cmp::Reverse(plan(cell).routers.len())));
+    carriers.dedup_by_key(|cell| &plan(*cell).judges);
     carriers
 }
 
-/// How many pages every carrier can send now, beyond the part of its burst that is `kept`.
-fn room(carriers: &[&mut TrackedCell], now: Mono, kept: fn(u32) -> u32) -> usize {
-    let spare = carriers.iter().map(|cell| &cell.channel.spare);
-    spare.map(|spare| spare.tokens(now).saturating_sub(kept(spare.size())) as usize).min().unwrap_or(0)
+/// The outboxes' files.
+impl Collector {
+    /// Call it before any traffic.
+    pub fn restore_outbox(&mut self, now: Mono, name: &RegionName, file: &[u8]) -> Result<(), BadOutbox> {
+        let outbox = Outbox::restore(self.me, self.clock, now, file)?;
+        self.regions.insert(name.clone(), Region::new(name.clone(), self.me, outbox).into());
+        self.choose_carriers();
+        Ok(())
+    }
+
+    /// Call it in each tick, unless the last writes are still under way.
+    pub fn take_writes(&self, now: Mono) -> Vec<(RegionName, Write)> {
+        let regions = self.regions.iter();
+        regions
+            .filter_map(|(name, it)| it.lock().outbox.take_write(now).map(|it| (name.clone(), it)))
+            .collect()
+    }
+
+    pub fn on_write_failed(&self, now: Mono, region: &RegionName) {
+        self.regions[region].lock().outbox.on_write_failed(now);
+    }
+
+    /// For a process that ends. It tells the servers that its floods are no longer heard here, and gives the last
+    /// writes. The trackers are gone afterwards, so save their baselines first.
+    pub fn stop(&self, now: Now, mut act: impl FnMut(Action)) -> Vec<(RegionName, Write)> {
+        self.cells.iter().for_each(|cell| self.wind_up(now.mono, cell, false));
+        let regions = self.regions.values().map(|region| region.lock());
+        let last_write = |mut region: parking_lot::MutexGuard<Region>| {
+            region.poll(now, &self.cells, &mut act);
+            (region.name.clone(), Write::Replace(region.outbox.whole_file(now.mono)))
+        };
+        regions.map(last_write).collect()
+    }
 }

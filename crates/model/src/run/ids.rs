@@ -1,6 +1,8 @@
 //! Who owns a run, and how it names and dates its runs.
 
 use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::{Deserialize, Serialize};
 
@@ -46,20 +48,20 @@ pub struct RunId {
     pub number: u64,
 }
 
-/// Gives out the ids of one process. All its trackers share it.
+/// Gives out the ids of one process. Its clones count together, so trackers on different threads can each have one.
 #[derive(Clone, Debug)]
 pub struct RunIds {
-    last: RunId,
+    by: Incarnation,
+    given: Arc<AtomicU64>,
 }
 
 impl RunIds {
     pub fn new(by: Incarnation) -> Self {
-        Self { last: RunId { by, number: 0 } }
+        Self { by, given: Arc::default() }
     }
 
     pub fn next_id(&mut self) -> RunId {
-        self.last.number += 1;
-        self.last
+        RunId { by: self.by, number: self.given.fetch_add(1, Ordering::Relaxed) + 1 }
     }
 }
 

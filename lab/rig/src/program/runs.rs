@@ -67,7 +67,7 @@ impl Collector {
             (shell.now.mono, (0..shell.config.topology.servers().len()).map(Machine::Server));
         if now >= self.save_due {
             (self.save_due, self.saves) = (now + SAVE_EVERY, self.saves + 1);
-            let saved = self.core.save();
+            let saved = self.core.save(now);
             if self.saves.is_multiple_of(SAVES_PER_UPLOAD)
                 || self.saves.min(SAVES_PER_UPLOAD).is_power_of_two()
             {
@@ -76,9 +76,12 @@ impl Collector {
             }
             shell.disk.files::<Files>().saved = saved;
         }
-        if now >= self.question_due && self.core.lacking().next().is_some() {
+        if now >= self.question_due {
             self.question_due = now + ASK_EVERY;
-            servers.for_each(|server| shell.tell(server, Errand::Ask(self.core.lacking().collect())));
+            let lacking = self.core.lacking();
+            if !lacking.is_empty() {
+                servers.for_each(|server| shell.tell(server, Errand::Ask(lacking.clone())));
+            }
         }
     }
 }
@@ -88,7 +91,7 @@ fn plan(sender: Sender, config: &Config) -> Plan {
     let cell = |Share { cell, tag, routers, exports, judges }| CellPlan {
         id: topology.cell_id(&cell.name),
         tag,
-        region: cell.region.clone(),
+        region: matches!(sender, Sender::Collector(_)).then(|| cell.region.clone()),
         roster: cell.roster.len(),
         routers,
         exports,
@@ -102,6 +105,7 @@ fn plan(sender: Sender, config: &Config) -> Plan {
         prefixes: topology.prefixes().clone(),
         tunnel_ends: config.tunnel_ends.clone(),
         memory_bytes: Tracker::DEFAULT_MEMORY_BYTES,
+        reading_threads: 1,
         cells: config.shares_of(sender).into_iter().map(cell).collect(),
     }
 }
@@ -112,7 +116,7 @@ impl Program for Collector {
             Message::Export { vantage, bytes } => {
                 let Some((cell, router)) = self.core.place_of(vantage) else { return };
                 let arrival = Arrival { router, at: arrived, port: 0, bytes: &bytes };
-                self.core.on_datagram(shell.now, cell, arrival, &mut self.scratch);
+                self.core.on_datagrams(shell.now, cell, &[arrival], &mut self.scratch, |_| {});
             }
             Message::Datagram { bytes, .. } => _ = self.core.on_answer(shell.now, &bytes),
             Message::Own { body, .. } => {
@@ -125,11 +129,13 @@ impl Program for Collector {
     }
 
     fn poll(&mut self, shell: &mut Shell) {
-        // Work takes no time here, so it leaves no backlog.
-        let mut has_work = true;
-        while has_work {
-            self.core.poll(shell.now, |action| act(shell, action));
-            has_work = self.core.has_backlog();
+        self.core.poll(shell.now, |action| act(shell, action));
+        for (region, write) in self.core.take_writes(shell.now.mono) {
+            let file = shell.disk.files::<Files>().outboxes.entry(region).or_default();
+            match write {
+                Write::Append(bytes) => file.extend(bytes),
+                Write::Replace(bytes) => *file = bytes,
+            }
         }
         self.keep_baselines(shell);
     }
@@ -146,13 +152,6 @@ impl Program for Collector {
 fn act(shell: &mut Shell, action: Action) {
     match action {
         Action::Send { judges, datagram } => shell.report(judges, datagram),
-        Action::Write { region, write } => {
-            let file = shell.disk.files::<Files>().outboxes.entry(region.clone()).or_default();
-            match write {
-                Write::Append(bytes) => file.extend(bytes),
-                Write::Replace(bytes) => *file = bytes,
-            }
-        }
         Action::Unconfirmed(flood) => shell.reader.on_unconfirmed(flood.victim),
     }
 }

@@ -1,0 +1,97 @@
+//! One router at one sender: its decoder, and its share of the reader's time.
+
+use std::time::Duration;
+
+use floodwatch_flow::{Router, prefetch};
+use floodwatch_model::link::Abstention;
+use floodwatch_model::sample::Coverage;
+use floodwatch_model::time::Mono;
+
+use super::meter::Meter;
+use crate::bucket::Bucket;
+
+/// A datagram that waited this long shows that reading is behind. Only then is a router held to its share.
+const BEHIND: Duration = Duration::from_millis(20);
+/// A datagram counts as this many samples at least, and as one for so many of its bytes.
+const LEAST_SAMPLES: usize = 4;
+const SAMPLE_BYTES: usize = 200;
+/// Some 40 ms of decoding.
+const LEAST_BURST: u32 = 96_000;
+/// A cached flow that is left out may be all that tells of a flood until its next record, a timeout later.
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(62);
+
+/// A datagram, when it arrived, the UDP port that it came from, and its router's place in its cell.
+#[derive(Clone, Copy, Default)]
+pub struct Arrival<'a> {
+    pub router: usize,
+    pub at: Mono,
+    pub port: u16,
+    pub bytes: &'a [u8],
+}
+
+pub(super) struct Exporter {
+    share: Bucket,
+    /// When a datagram of its flow cache was last left out.
+    cut_at: Option<Mono>,
+    pub over_share: u64,
+    pub decoder: Router,
+    /// It stands in for the decoder if the sender counts the packets itself.
+    pub meter: Option<Meter>,
+}
+
+impl Exporter {
+    /// `share_per_s` is how many samples are its own while reading is behind.
+    pub fn new(decoder: Router, share_per_s: u32) -> Self {
+        let share = Bucket::new(share_per_s.into(), LEAST_BURST.max(share_per_s / 2));
+        Self { share, cut_at: None, over_share: 0, decoder, meter: None }
+    }
+
+    /// Takes all but the share from the same router, of the revision before.
+    pub fn succeed(&mut self, before: &mut Self) {
+        std::mem::swap(self, before);
+        std::mem::swap(&mut self.share, &mut before.share);
+    }
+
+    pub fn prefetch(&self, datagram: &[u8]) {
+        prefetch(&self.share);
+        self.decoder.prefetch(datagram);
+    }
+
+    /// Whether a datagram is to be decoded. The decoder counts those that are not by the gap in their numbers, and
+    /// scales up the rest.
+    #[inline]
+    pub fn admit(&mut self, now: Mono, arrived: Mono, has_cache: bool) -> bool {
+        let is_admitted = now.since(arrived) <= BEHIND || self.share.has_more_than(0, arrived);
+        if !is_admitted {
+            self.over_share += 1;
+            self.cut_at = has_cache.then_some(arrived).or(self.cut_at);
+        }
+        is_admitted
+    }
+
+    #[inline]
+    pub fn charge(&mut self, arrival: &Arrival, samples: usize) {
+        if self.share.has_more_than(0, arrival.at) {
+            let cost = samples.max(arrival.bytes.len() / SAMPLE_BYTES).max(LEAST_SAMPLES);
+            self.share.spend_many(cost as u32, arrival.at);
+        }
+    }
+
+    pub fn poll_coverage(&mut self, now: Mono) -> Option<Coverage> {
+        match &mut self.meter {
+            Some(meter) => meter.poll_coverage(now),
+            None => self.decoder.poll_coverage(now),
+        }
+    }
+
+    /// The time up to which its deliveries would have shown a flood, or why their calm proves nothing.
+    pub fn known_until(&self, now: Mono) -> Result<Mono, Abstention> {
+        match self.meter.as_ref().map_or_else(|| self.decoder.known_until(now), |it| it.known_until(now)) {
+            // A slow router leaves the quorum for clear only since its floods will show in the end.
+            Err(Abstention::Slow) if self.cut_at.is_some_and(|at| now.since(at) < LONGEST_TIMEOUT) => {
+                Err(Abstention::NoSamples)
+            }
+            known => known,
+        }
+    }
+}

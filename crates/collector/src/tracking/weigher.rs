@@ -1,0 +1,186 @@
+//! The half of a cell that weighs: its tracker. Its work depends on the floods, so it takes its samples in turns.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodwatch_model::names::{RegionName, VantageId};
+use floodwatch_model::run::{Handover, OwnerClock, Period, Receipt, Run, RunId, RunIds, Versions};
+use floodwatch_model::time::{LEASE, Mono, UnixMs};
+use floodwatch_model::wire::note::Maintenance;
+use floodwatch_tracker::{Report, Roster, Settings, Tracker};
+
+use super::baselines::Knowledge;
+use super::queue::{Event, Queue};
+use super::{CellPlan, Plan};
+
+/// What the weigher is told, apart from traffic.
+pub(super) enum Notice {
+    /// The watermarks were moved on at this time.
+    Tick(Mono),
+    Maintenance(Maintenance),
+    Receipt(RegionName, Receipt),
+    Handover(Handover),
+}
+
+pub(super) struct Weigher {
+    /// None if the sender hears only a part of the cell, or is a lone vantage.
+    pub tracker: Option<Tracker>,
+    /// In the order of the plan.
+    pub routers: Vec<WatchedRouter>,
+    pub clock: OwnerClock,
+    /// The last time at which the tracker would have seen a flood.
+    pub watched_until: UnixMs,
+    /// These three pass between the halves, and are empty between turns.
+    pub queue: Queue,
+    pub notices: Vec<Notice>,
+    /// The packets that cold links have carried to victims.
+    pub flooded: Vec<(usize, f32)>,
+    /// The runs that wait to learn their region.
+    pub unplaced: BTreeMap<RunId, Run>,
+    ids: RunIds,
+    maintenance: BTreeSet<VantageId>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct WatchedRouter {
+    pub vantage: VantageId,
+    pub knowledge: Knowledge,
+    /// How far its baselines reached before the last interruption.
+    pub known_as_of: UnixMs,
+    /// Whether any of its latest complete time has arrived.
+    is_heard: bool,
+}
+
+/// What a turn has for the outboxes.
+#[derive(Default)]
+pub(super) struct Outcome {
+    pub reports: Vec<Report>,
+    pub watched: Vec<Period>,
+    pub receipts: Vec<(RegionName, Receipt)>,
+}
+
+impl Weigher {
+    /// It has no routers until it is revised.
+    pub fn new(ids: RunIds, clock: OwnerClock, seed: u64) -> Self {
+        Self {
+            tracker: None,
+            routers: Vec::new(),
+            clock,
+            watched_until: UnixMs(0),
+            queue: Queue::new(seed),
+            notices: Vec::new(),
+            flooded: Vec::new(),
+            unplaced: BTreeMap::new(),
+            ids,
+            maintenance: BTreeSet::new(),
+        }
+    }
+
+    /// The routers that stay keep all that is known of them. A tracker that no longer decides must be abandoned first.
+    pub fn revise(&mut self, now: Mono, plan: &Plan, cell: &CellPlan, seed: u64) {
+        let roster = Roster { routers: cell.routers.clone(), tolerance: plan.tolerance };
+        let (prefixes, memory_bytes, clock) = (plan.prefixes.clone(), plan.memory_bytes, self.clock);
+        let mut former = std::mem::take(&mut self.routers);
+        if let Some(tracker) = &mut self.tracker {
+            tracker.set_roster(&roster);
+            tracker.set_prefixes(now, prefixes);
+        } else if plan.decides(cell) {
+            let settings = Settings { cell: cell.id, roster, prefixes, memory_bytes, seed, clock };
+            self.tracker = Some(Tracker::new(settings));
+            former.clear();
+        }
+        let router = |&vantage| match former.binary_search_by_key(&vantage, |it| it.vantage) {
+            Ok(place) => former[place],
+            Err(_) => WatchedRouter {
+                vantage,
+                knowledge: Knowledge::Interrupted,
+                known_as_of: UnixMs(0),
+                is_heard: false,
+            },
+        };
+        self.routers = cell.routers.iter().map(router).collect();
+        if let Some(tracker) = &mut self.tracker {
+            // Notes do not number the maintenance that they tell of, so the fold holds each run against all of it.
+            tracker.set_versions(Versions { config: plan.version, maintenance: 0 });
+            tracker.set_maintenance(&self.maintenance);
+        }
+    }
+
+    /// Weighs what has been handed over.
+    pub fn turn(&mut self, now: Mono) -> Outcome {
+        self.count(now);
+        let mut outcome = Outcome::default();
+        for notice in std::mem::take(&mut self.notices) {
+            match notice {
+                Notice::Tick(at) if self.hears_most() => {
+                    outcome.watched.push(self.watch(self.clock.date(at)))
+                }
+                Notice::Tick(_) => {}
+                Notice::Maintenance(told) => {
+                    told.update(&mut self.maintenance);
+                    self.tracker.iter_mut().for_each(|tracker| tracker.set_maintenance(&self.maintenance));
+                }
+                Notice::Receipt(region, receipt) => outcome.receipts.push((region, receipt)),
+                Notice::Handover(handover) => self.tracker.iter_mut().for_each(|it| it.adopt(now, &handover)),
+            }
+        }
+        if let Some(tracker) = &mut self.tracker {
+            tracker.poll(now, &mut self.ids, |report| outcome.reports.push(report));
+        }
+        outcome
+    }
+
+    fn count(&mut self, now: Mono) {
+        let Self { queue, tracker, routers, flooded, .. } = self;
+        queue.drain(|router, event| match (&mut *tracker, event) {
+            (None, _) => {}
+            (Some(tracker), Event::Delivery { delivery, is_link_cold }) => {
+                tracker.on_delivery(now, router, &delivery);
+                if is_link_cold {
+                    let to_victims = delivery.samples.iter().filter(|it| tracker.is_flooded(it.destination));
+                    flooded.push((router, to_victims.map(|sample| sample.weight as f32).sum()));
+                }
+            }
+            (Some(tracker), Event::Coverage(coverage)) => {
+                routers[router].is_heard = coverage.share > 0.0;
+                tracker.on_coverage(router, coverage);
+            }
+            (Some(tracker), Event::Grown) => tracker.make_cold(router),
+        });
+    }
+
+    /// Drops the tracker, and reports that its floods are no longer heard here.
+    pub fn abandon(&mut self, now: Mono) -> Outcome {
+        let mut outcome = Outcome::default();
+        if let Some(mut tracker) = self.tracker.take() {
+            tracker.abandon(now, &mut self.ids, |report| outcome.reports.push(report));
+        }
+        outcome
+    }
+
+    pub fn calm_until(&self) -> Option<Mono> {
+        self.tracker.as_ref()?.calm_until()
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.tracker.as_ref().is_some_and(Tracker::has_backlog)
+    }
+
+    fn hears_most(&self) -> bool {
+        let serving = self.routers.iter().filter(|router| !self.maintenance.contains(&router.vantage));
+        2 * serving.clone().filter(|router| router.is_heard).count() > serving.count()
+            && self.tracker.is_some()
+    }
+
+    /// Gives the time that has newly been watched.
+    fn watch(&mut self, until: UnixMs) -> Period {
+        let before = std::mem::replace(&mut self.watched_until, until);
+        if until.since(before) <= LEASE {
+            return Period { from: before, until };
+        }
+        // It has been stalled or deaf, and its twin may have learned more meanwhile.
+        for router in self.routers.iter_mut().filter(|it| it.knowledge == Knowledge::Current) {
+            (router.knowledge, router.known_as_of) = (Knowledge::Interrupted, router.known_as_of.max(before));
+        }
+        Period { from: until, until }
+    }
+}
