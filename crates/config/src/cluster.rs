@@ -122,6 +122,12 @@ pub struct CellEntry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CellIdEntry(#[serde(with = "hex")] [u8; 8]);
 
+impl From<CellIdEntry> for CellId {
+    fn from(entry: CellIdEntry) -> Self {
+        Self(entry.0)
+    }
+}
+
 impl From<CellId> for CellIdEntry {
     fn from(id: CellId) -> Self {
         Self(id.0)

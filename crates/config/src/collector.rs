@@ -7,13 +7,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::keys::CollectorKey;
-use floodwatch_model::names::CellName;
+use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::topology::JUDGES_PER_CELL;
 use floodwatch_model::wire::budget::Budget;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Dscp, RouterEntry, Version, folder_of, parse_toml, prefixes, read_text};
+use crate::{Address, CellIdEntry, Dscp, RouterEntry, Version, folder_of, parse_toml, prefixes, read_text};
 
 /// All of it comes from `cluster.toml`, so a new issue can always overwrite the old one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,6 +53,10 @@ pub struct CollectorFile {
 #[serde(deny_unknown_fields)]
 pub struct CollectorCell {
     pub name: CellName,
+    /// Only for a cell that was renamed.
+    pub id: Option<CellIdEntry>,
+    /// The files of releases up to 0.5.0 lack it.
+    pub region: Option<RegionName>,
     /// The size of the whole cell.
     pub roster: usize,
     /// In the order of the cell's `judges`.
@@ -71,7 +75,7 @@ impl CollectorFile {
 
     pub fn parse(text: &str) -> Result<Self> {
         let file: Self = parse_toml(text)?;
-        for CollectorCell { name, roster, judges, routers } in &file.cells {
+        for CollectorCell { name, roster, judges, routers, .. } in &file.cells {
             ensure!(
                 (1..=JUDGES_PER_CELL).contains(&judges.len())
                     && (1..=*roster).contains(&routers.len())

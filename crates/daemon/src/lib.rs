@@ -8,6 +8,7 @@ pub mod log;
 pub mod parts;
 mod pipeline;
 pub mod probes;
+pub mod shelf;
 pub mod signals;
 pub mod systemd;
 

@@ -10,6 +10,8 @@ use floodwatch_tables::{Blob, Digest};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 
+use crate::shelf::Label;
+
 pub const PIECE_LEN: usize = 1280;
 /// Room for an [`Offer`], with its nonce and tag.
 const OFFER_LEN: usize = 160;
@@ -23,13 +25,17 @@ pub struct Edition {
     pub version: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Question {
     /// A server with a quorum offers the version in force whatever its number. `prefixes` is the digest of the last
     /// prefix list that the sender has fetched.
     NewerThan { held: Edition, prefixes: Digest },
     /// A piece of a text that was offered.
     Piece { digest: Digest, number: u32 },
+    /// A page of the newest baselines of a collector's routers.
+    Labels { page: u32 },
+    /// A collector leaves a piece of its baselines.
+    Leave { of: Summary, number: u32, piece: Vec<u8> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +44,8 @@ pub enum Answer {
     Nothing,
     Offer(Offer),
     Piece(Vec<u8>),
+    Labels(Vec<Label>),
+    Taken,
 }
 
 /// A part is the sender's own text and the prefix list, which is the same for all.
@@ -84,8 +92,8 @@ impl<Text> Step<Text> {
 
 impl Question {
     /// The answer repeats `sequence`.
-    pub fn seal(self, key: &SenderKey, sequence: u32) -> Vec<u8> {
-        let mut body = postcard::to_stdvec(&self).expect("it can be encoded");
+    pub fn seal(&self, key: &SenderKey, sequence: u32) -> Vec<u8> {
+        let mut body = postcard::to_stdvec(self).expect("it can be encoded");
         body.resize(self.padded_len(), 0);
         seal(Kind::Fetch, key, sequence, &body)
     }
@@ -95,10 +103,10 @@ impl Question {
         postcard::from_bytes(body).ok().filter(|question: &Self| body.len() == question.padded_len())
     }
 
-    fn padded_len(self) -> usize {
+    fn padded_len(&self) -> usize {
         match self {
             Self::NewerThan { .. } => OFFER_LEN,
-            Self::Piece { .. } => wire::MAX_BODY,
+            Self::Piece { .. } | Self::Labels { .. } | Self::Leave { .. } => wire::MAX_BODY,
         }
     }
 }
@@ -143,8 +151,10 @@ fn seal(kind: Kind, key: &SenderKey, sequence: u32, body: &[u8]) -> Vec<u8> {
 mod tests {
     use floodwatch_model::keys::FleetSecret;
     use floodwatch_model::names::VantageId;
+    use floodwatch_model::time::UnixMs;
 
     use super::*;
+    use crate::shelf::LABELS_PER_PAGE;
 
     #[test]
     fn an_answer_is_secret_and_no_longer_than_its_question() {
@@ -155,7 +165,14 @@ mod tests {
             Answer::Offer(Offer { edition, own: largest, prefixes: [1; 32], step: Step::Whole(largest) });
         let poll = Question::NewerThan { held: edition, prefixes: [2; 32] };
         let piece = Question::Piece { digest: [2; 32], number: 0 };
-        for (question, answer) in [(poll, offer), (piece, Answer::Piece(vec![1; PIECE_LEN]))] {
+        let labels = vec![Label { learned_until: UnixMs(u64::MAX), text: largest }; LABELS_PER_PAGE];
+        let leave = Question::Leave { of: largest, number: u32::MAX, piece: vec![1; PIECE_LEN] };
+        for (question, answer) in [
+            (poll, offer),
+            (piece, Answer::Piece(vec![1; PIECE_LEN])),
+            (Question::Labels { page: 0 }, Answer::Labels(labels)),
+            (leave, Answer::Taken),
+        ] {
             let (asked, answered) = (question.seal(&key, 5), answer.seal(&key, 5));
             assert!(answered.len() <= asked.len() && !answered.windows(32).any(|run| run == [1; 32]));
             let open = |datagram, key| Question::open(&Envelope::parse(datagram).unwrap(), key);

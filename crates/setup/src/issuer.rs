@@ -67,6 +67,8 @@ impl Issuer<'_> {
             let routers = seats.map(|(_, seat)| RouterEntry::from(seat)).collect();
             CollectorCell {
                 name: cell.name.clone(),
+                id: self.cluster.cell_ids.get(&cell.name).copied(),
+                region: Some(cell.region.clone()),
                 roster: cell.roster.len(),
                 judges: self.judges_of(cell),
                 routers,

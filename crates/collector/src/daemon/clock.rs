@@ -19,6 +19,10 @@ pub(super) fn read() -> Reading {
     Reading { wall, now: Now { wall: wall.into(), mono: Mono(mono.into()) } }
 }
 
+pub(super) fn now() -> Now {
+    read().now
+}
+
 impl Reading {
     /// When a datagram arrived, from the kernel's stamp. One that waited out a stall is as old as it is.
     pub(super) fn arrival(&self, stamp: Option<SystemTime>) -> Mono {

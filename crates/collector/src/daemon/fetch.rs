@@ -1,10 +1,11 @@
-//! Asks one server for this sender's part of a later revision.
+//! Asks one server for this sender's part of a later revision, and exchanges baselines with it.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use floodwatch_daemon::parts::{Answer, Edition, Offer, PIECE_LEN, Question, Summary};
+use floodwatch_daemon::shelf::{LABELS_PER_PAGE, Label};
 use floodwatch_model::wire;
 use floodwatch_tables::{Blob, Digest};
 use tokio::net::UdpSocket;
@@ -47,21 +48,51 @@ impl<'a> Fetcher<'a> {
         WINDOW.min(self.plan.budget.per_second() as usize)
     }
 
-    /// It asks no faster than the sender's budget, and again for what is lost.
     pub(super) async fn text(&self, summary: Summary) -> Result<Blob> {
-        let (per_second, count) = (self.plan.budget.per_second(), summary.len.div_ceil(PIECE_LEN as u32));
-        let (mut pieces, mut silent_rounds) = (vec![Vec::new(); count as usize], 0);
+        let answers =
+            self.ask_for_each_piece(summary, |number| Question::Piece { digest: summary.digest, number });
+        let piece = |answer| if let Answer::Piece(piece) = answer { piece } else { Vec::new() };
+        let text = Blob::from(answers.await?.into_iter().flat_map(piece).collect::<Vec<_>>());
+        ensure!(Summary::of(&text) == summary, "its pieces do not fit together");
+        Ok(text)
+    }
+
+    /// The newest baselines that the server has of this collector's routers.
+    pub(super) async fn labels(&self) -> Result<Vec<Label>> {
+        let (mut labels, mut page) = (Vec::new(), 0);
+        while labels.len() == page as usize * LABELS_PER_PAGE {
+            let answer = self.ask(&[Question::Labels { page }]).await.remove(0);
+            let Some(Answer::Labels(more)) = answer else { bail!("no answer") };
+            labels.extend(more);
+            page += 1;
+        }
+        Ok(labels)
+    }
+
+    pub(super) async fn leave(&self, deposit: &Blob) -> Result<()> {
+        let (of, pieces): (_, Vec<_>) = (Summary::of(deposit), deposit.bytes().chunks(PIECE_LEN).collect());
+        let question = |number| Question::Leave { of, number, piece: pieces[number as usize].into() };
+        self.ask_for_each_piece(of, question).await.map(drop)
+    }
+
+    /// It asks no faster than the sender's budget, and again for what is lost.
+    async fn ask_for_each_piece(
+        &self,
+        of: Summary,
+        question: impl Fn(u32) -> Question,
+    ) -> Result<Vec<Answer>> {
+        let (per_second, count) = (self.plan.budget.per_second(), of.len.div_ceil(PIECE_LEN as u32));
+        let (mut answers, mut silent_rounds) = (vec![Answer::Nothing; count as usize], 0);
         let mut missing: Vec<_> = (0..count).collect();
         while !missing.is_empty() {
             let numbers = missing.split_off(missing.len().saturating_sub(self.window()));
             let next_round = Instant::now() + Duration::from_secs(numbers.len() as u64) / per_second;
-            let questions: Vec<_> =
-                numbers.iter().map(|&number| Question::Piece { digest: summary.digest, number }).collect();
+            let questions: Vec<_> = numbers.iter().copied().map(&question).collect();
             silent_rounds += 1;
             for (number, answer) in numbers.into_iter().zip(self.ask(&questions).await) {
                 match answer {
-                    Some(Answer::Piece(piece)) => (pieces[number as usize], silent_rounds) = (piece, 0),
-                    Some(_) => bail!("it has gone on to another"),
+                    Some(Answer::Nothing) => bail!("it has gone on to another"),
+                    Some(answer) => (answers[number as usize], silent_rounds) = (answer, 0),
                     None => missing.push(number),
                 }
             }
@@ -70,8 +101,7 @@ impl<'a> Fetcher<'a> {
                 sleep_until(next_round).await;
             }
         }
-        let text = Some(Blob::from(pieces.concat())).filter(|text| Summary::of(text) == summary);
-        text.context("its pieces do not fit together")
+        Ok(answers)
     }
 
     async fn ask(&self, questions: &[Question]) -> Vec<Option<Answer>> {

@@ -1,6 +1,5 @@
 //! Follows the cluster's revisions: asks the judges in turn, and swaps each new part in.
 
-use std::mem;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +10,6 @@ use floodwatch_daemon::dns;
 use floodwatch_daemon::parts::{Edition, Offer, Step, Summary};
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::time::LEASE;
-use floodwatch_victims::Prefixes;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, spawn_blocking};
@@ -35,7 +33,8 @@ const MOST_FORMER: usize = 16;
 pub(super) struct Follower {
     shared: Arc<Shared>,
     local: Arc<Local>,
-    threads: usize,
+    /// The one in use. Its version and its prefixes may be later than those of the shared revision.
+    plan: Arc<Plan>,
     /// What the saver should write.
     fetched: watch::Sender<Part>,
     uplinks: Vec<(Arc<Uplink>, AbortHandle)>,
@@ -61,21 +60,20 @@ impl Follower {
         local: Local,
         kept: Kept,
         part: Option<Arc<str>>,
-        threads: usize,
         issued: Arc<Plan>,
     ) -> Self {
         let fetched = watch::Sender::default();
         tokio::spawn(kept.keep_saving(fetched.subscribe()));
-        let prefixes = shared.revision.read().plan.prefixes.clone();
+        let plan = shared.revision.read().plan.clone();
         Self {
             shared,
             local: local.into(),
-            threads,
             fetched,
             uplinks: Vec::new(),
             former: issued.cells.iter().flat_map(|cell| &cell.judges).cloned().collect(),
             issued,
-            prefixes,
+            prefixes: plan.prefixes.clone(),
+            plan,
             own: None,
             running: part.map(|part| (part, Instant::now())),
             taken: None,
@@ -88,11 +86,8 @@ impl Follower {
         self.maintain(&first);
         let mut silent = 0;
         for turn in usize::from(rand::random::<u16>()).. {
-            let (plan, period) = {
-                let revision = self.shared.revision.read();
-                (revision.plan.clone(), revision.note_period().max(LEAST_PERIOD))
-            };
-            let pace = sleep(period);
+            let (plan, pace) =
+                (self.plan.clone(), sleep(self.shared.cells().note_period().max(LEAST_PERIOD)));
             let (is_stranded, issued) = (silent > self.uplinks.len(), self.issued.clone());
             // Servers may take only the file's key: once it is applied, or after a restore.
             let may_differ =
@@ -144,15 +139,13 @@ impl Follower {
 
     /// A server without a quorum may have no revision to offer, and takes only the file's key.
     async fn run_file(&mut self) -> Result<()> {
-        let (old, prefixes, known) = self.in_use();
+        let old = self.plan.clone();
         let file = Plan {
             prefixes: old.prefixes.clone(),
             lacks_prefixes: old.lacks_prefixes,
             ..Plan::clone(&self.issued)
         };
-        let threads = self.threads;
-        self.swap_in(spawn_blocking(move || Revision::new(file.into(), threads, prefixes, &known)).await?)
-            .await;
+        self.swap_in(file).await?;
         (self.issued, self.running, self.taken) = (old, None, None);
         Ok(())
     }
@@ -173,7 +166,7 @@ impl Follower {
         self.own = Some((offer.own, own.clone()));
         if let Step::Patch(summary) | Step::Whole(summary) = offer.step {
             let is_running = self.running.as_ref().is_some_and(|(running, _)| *running == own);
-            if !is_running && !fetcher.is_one_round(summary) && !self.in_use().0.lacks_prefixes {
+            if !is_running && !fetcher.is_one_round(summary) && !self.plan.lacks_prefixes {
                 self.take_judges(&own).await?;
             }
             let text = fetcher.text(summary).await?;
@@ -191,31 +184,20 @@ impl Follower {
 
     /// With the list that was fetched last.
     async fn put_in_force(&mut self, own: Arc<str>, edition: Edition) -> Result<()> {
-        let (old, mut prefixes, known) = self.in_use();
+        let old = self.plan.clone();
         let part = Part { own: own.clone(), version: edition.version, prefixes: self.prefixes.clone() };
         let new_plan = self.plan_if_new(&own).await?;
         let is_new_plan = new_plan.is_some();
         let plan =
             new_plan.unwrap_or_else(|| Plan::clone(&old)).with_prefixes(part.version, part.prefixes.clone());
         warn_of_restart(&old, &plan);
-        let (is_new_list, threads) = (plan.prefixes != old.prefixes, self.threads);
-        if is_new_plan || is_new_list {
-            let build = move || {
-                if is_new_list {
-                    prefixes = Prefixes::new(&plan.prefixes).into();
-                }
-                Revision::new(plan.into(), threads, prefixes, &known)
-            };
-            let next = spawn_blocking(build).await?;
-            match is_new_plan {
-                true => self.swap_in(next).await,
-                false => {
-                    let pause = self.exchange(next).await;
-                    debug!(?pause, "the prefix list of version {} is in use", edition.version);
-                }
-            }
+        if is_new_plan {
+            self.swap_in(plan).await?;
+        } else if self.shared.take_prefixes_of(&plan) {
+            self.plan = plan.into();
         } else {
-            self.shared.revision.write().plan = plan.into();
+            let pause = self.exchange(plan).await?;
+            debug!(?pause, "version {} is in use", edition.version);
         }
         self.running = Some((own, Instant::now()));
         if edition < old.edition() {
@@ -233,48 +215,39 @@ impl Follower {
         }
         let (local, text) = (self.local.clone(), own.clone());
         let plan = spawn_blocking(move || local.role.plan(&text)).await??;
-        Ok(Some(plan).filter(|plan| self.running.is_some() || !plan.does_the_work_of(&self.in_use().0)))
+        Ok(Some(plan).filter(|plan| self.running.is_some() || !plan.does_the_work_of(&self.plan)))
     }
 
     /// A long list takes longer to fetch and read than replaced judges work on, so reports go to the new ones at once.
     /// All else waits: the new routers under the old list would be a configuration that nobody has applied.
     async fn take_judges(&mut self, own: &str) -> Result<()> {
-        let (old, prefixes, known) = self.in_use();
-        let (local, threads, part) = (self.local.clone(), self.threads, Arc::<str>::from(own));
-        let build = move || {
-            let plan = old.with_judges_of(&local.role.plan(&part)?);
-            anyhow::Ok(plan.map(|plan| Revision::new(plan.into(), threads, prefixes, &known)))
-        };
-        if let Some(next) = spawn_blocking(build).await?? {
-            self.exchange(next).await;
+        let (local, text) = (self.local.clone(), Arc::<str>::from(own));
+        let next = spawn_blocking(move || local.role.plan(&text)).await??;
+        if let Some(plan) = self.plan.with_judges_of(&next) {
+            self.exchange(plan).await?;
             // This is no revision's part, so whichever is offered next replaces it.
             (self.running, self.taken) = (Some((Arc::default(), Instant::now())), None);
         }
         Ok(())
     }
 
-    fn in_use(&self) -> (Arc<Plan>, Arc<Prefixes>, Vec<Arc<Uplink>>) {
-        let revision = self.shared.revision.read();
-        (revision.plan.clone(), revision.prefixes.clone(), revision.uplinks.clone())
-    }
-
-    async fn swap_in(&mut self, next: Revision) {
-        let (number, pause) = (next.plan.revision, self.exchange(next).await);
+    async fn swap_in(&mut self, plan: Plan) -> Result<()> {
+        let (number, pause) = (plan.revision, self.exchange(plan).await?);
         info!(?pause, "revision {number} is in force");
+        Ok(())
     }
 
     /// Returns for how long traffic waited.
-    async fn exchange(&mut self, mut next: Revision) -> Duration {
+    async fn exchange(&mut self, plan: Plan) -> Result<Duration> {
+        let (legacy, shared) = (self.shared.revision.read().legacy(), self.shared.clone());
+        let next = spawn_blocking(move || Revision::new(plan, legacy)).await?;
         self.maintain(&next.uplinks);
         let give_up = Instant::now() + ROUTE_WAIT;
         while next.uplinks.iter().any(|uplink| uplink.is_starting()) && Instant::now() < give_up {
             sleep(Duration::from_millis(1)).await;
         }
-        let (mut current, began) = (self.shared.revision.write(), Instant::now());
-        next.take_over(&mut current);
-        mem::swap(&mut next, &mut current);
-        drop(current);
-        began.elapsed()
+        self.plan = next.plan.clone();
+        Ok(spawn_blocking(move || shared.put_in_use(next)).await?)
     }
 
     /// Keeps the way open to these judges, and to no others.
@@ -290,7 +263,7 @@ impl Follower {
         for uplink in wanted {
             if !self.uplinks.iter().any(|(own, _)| Arc::ptr_eq(own, uplink)) {
                 let (shared, own) = (self.shared.clone(), uplink.clone());
-                let patience = move || LEASE + 2 * shared.revision.read().note_period();
+                let patience = move || LEASE + 2 * shared.cells().note_period();
                 let task = tokio::spawn(async move { own.maintain(patience).await });
                 self.uplinks.push((uplink.clone(), task.abort_handle()));
             }

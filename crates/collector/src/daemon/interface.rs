@@ -1,11 +1,11 @@
 //! The thread of a vantage that captures packets.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
-use floodwatch_model::link::Abstention;
 use floodwatch_model::sample::Delivery;
 
 use super::clock;
@@ -17,22 +17,27 @@ const GATHER: Duration = Duration::from_millis(1);
 const STEP_MS: u8 = 10;
 
 /// Ends only if the socket fails.
-pub(super) fn watch(mut capture: Capture, shared: &Shared) -> io::Result<()> {
-    let mut watched = Err(Abstention::NoSamples);
+pub(super) fn watch(mut capture: Capture, shared: &Arc<Shared>) -> io::Result<()> {
+    let mut watched_until = None;
     loop {
-        let (captured, to) = (capture.read()?, clock::read().now.mono);
-        let revision = shared.revision.read();
-        let mut cell = revision.cells[0].state.lock();
-        if let (Ok(from), Some(Captured { samples, dropped, .. })) = (watched, &captured) {
-            cell.reporter.on_delivery(0, &Delivery { from, to, samples, is_slow: false });
+        let (captured, to) = (capture.read()?, clock::now().mono);
+        let from = std::mem::replace(&mut watched_until, captured.as_ref().map(|_| to));
+        let delivery = from.zip(captured.as_ref()).map(|(from, Captured { samples, dropped, .. })| {
             shared.overflowed.fetch_add(*dropped, Relaxed);
+            Delivery { from, to, samples, is_slow: false }
+        });
+        let cells = shared.cells();
+        match delivery {
+            _ if cells.revision.claims.is_in_use() => {
+                cells.revision.claims.on_captured(delivery.as_ref(), watched_until)
+            }
+            Some(delivery) => cells.collector.on_counted(0, 0, &delivery, None),
+            None => cells.collector.on_blind(0, 0),
         }
-        watched = captured.as_ref().map(|_| to).ok_or(Abstention::NoSamples);
-        cell.captured = Some(watched);
-        drop(cell);
-        revision.step();
-        let tunnel_ends = revision.tunnel_ends.clone();
-        drop(revision);
+        cells.step();
+        (0..cells.collector.cell_count()).for_each(|cell| shared.wake_weigher(cell));
+        let tunnel_ends = cells.revision.tracking.tunnel_ends.clone();
+        drop(cells);
         if captured.is_none_or(|captured| captured.is_drained) {
             thread::sleep(GATHER);
             capture.wait(STEP_MS);

@@ -1,8 +1,11 @@
 //! The daemon: sockets and threads around the cells.
 //!
-//! Traffic has threads of its own, which never wait for a disk, a name server or a reader of the metrics.
+//! Traffic has threads of its own, which never wait for a disk, a name server or a reader of the metrics. Those that
+//! read never wait for those that weigh, either.
 
+mod claims;
 mod clock;
+mod deposits;
 mod fetch;
 mod follow;
 mod forward;
@@ -10,7 +13,7 @@ mod health;
 mod http;
 mod interface;
 mod kept;
-mod pacer;
+mod outboxes;
 mod plan;
 mod receive;
 mod revision;
@@ -18,6 +21,7 @@ mod shared;
 mod state;
 mod survey;
 mod uplink;
+mod weighers;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -29,19 +33,20 @@ use floodwatch_config::read_text;
 use floodwatch_daemon::signals::{Signal, Signals};
 use floodwatch_daemon::systemd::bad_configuration;
 use floodwatch_daemon::{dns, probes};
-use floodwatch_victims::Prefixes;
 use tokio::task::JoinSet;
 use tracing::{error, info, warn};
 
 use self::follow::Follower;
 pub(crate) use self::forward::Forwarding;
 use self::kept::Kept;
+use self::outboxes::Outboxes;
 use self::plan::Plan;
 pub(crate) use self::plan::{Local, Role, Source};
 use self::revision::Revision;
 use self::shared::Shared;
-use self::state::Saved;
+use self::state::State;
 use crate::capture::Capture;
+use crate::tracking::Collector;
 
 const BIND_AGAIN: Duration = Duration::from_secs(1);
 const SAVE_EVERY: Duration = Duration::from_secs(5);
@@ -56,7 +61,6 @@ pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     let kept = Kept::new(&local.state, &issued);
     let (own_source, own_metrics) = (issued.source.clone(), issued.metrics);
     let (plan, part) = kept.load(&local, &issued);
-    let plan = Arc::new(plan);
     if plan.lacks_prefixes {
         info!("reports begin once a server has sent the prefix list");
     }
@@ -64,24 +68,31 @@ pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     // that there could be, since a collector on one core needs the most room for a backlog.
     let most = if matches!(local.role, Role::Collector { .. }) { MOST_THREADS } else { 1 };
     let threads = thread::available_parallelism()?.get().min(most);
-    let revision = Revision::new(plan.clone(), threads, Prefixes::new(&plan.prefixes).into(), &[]);
     let lock = state::lock(&local.state);
-    if let Some(saved) = Saved::load(&local.state, plan.key.sender, lock.as_ref())? {
-        saved.restore(&revision, clock::read().now);
-    }
-    let shared = Arc::new(Shared::new(revision, local.forwarding.start()?));
+    let state = State::load(&local.state, plan.key.sender, lock.as_ref())?;
+    let revision = Revision::first(plan, threads);
+    let mut collector = Collector::new(&revision.tracking, clock::now(), rand::random());
+    let outboxes = Outboxes::restore(&local.state, &mut collector)?;
+    let shared = Arc::new(Shared::new(revision, collector, local.forwarding.start()?));
+    state.into_iter().for_each(|state| state.restore(&shared.cells()));
     let (saving, path) = (shared.clone(), local.state.clone());
     let save = move || {
-        let saved = Saved::of(&saving.revision.read(), clock::read().now.wall);
-        saved.save(&path)
+        let state = State::of(&saving.cells_for_long());
+        let sender = saving.revision.read().plan.key.sender;
+        state.save(&path, sender)
     };
     save().context("the baseline needs a writable place: set one with --state")?;
+    let stop = outboxes.start(shared.clone())?;
 
     dns::remember_in(local.state.with_added_extension("names"));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let mut tasks = JoinSet::new();
-    tasks.spawn(Follower::new(shared.clone(), local, kept, part, threads, issued).run());
+    if matches!(local.role, Role::Collector { .. }) {
+        tasks.spawn(deposits::keep_fetching(shared.clone()));
+        tasks.spawn(deposits::keep_leaving(shared.clone()));
+    }
+    tasks.spawn(Follower::new(shared.clone(), local, kept, part, issued).run());
     let own = shared.clone();
     tasks.spawn(async move {
         let listen = |address: &Option<_>| {
@@ -116,7 +127,7 @@ pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
             }
         }
         saver.join_all().await;
-        save()
+        save().and(stop())
     });
     // Dropping it would wait for a stuck resolver.
     runtime.shutdown_background();
@@ -162,7 +173,7 @@ fn start_traffic(
         }
         Source::Interface(name) => {
             let (capture, shared) =
-                (Capture::open(name, shared.revision.read().tunnel_ends.clone())?, shared.clone());
+                (Capture::open(name, shared.revision.read().tracking.tunnel_ends.clone())?, shared.clone());
             tasks.spawn_blocking(move || interface::watch(capture, &shared).context("cannot read traffic"));
         }
     }

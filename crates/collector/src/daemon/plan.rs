@@ -8,8 +8,9 @@ use anyhow::{Result, bail};
 use floodwatch_config::{Address, CollectorFile, Dscp, RouterEntry, VantageFile};
 use floodwatch_daemon::parts::Edition;
 use floodwatch_model::groups::{PrefixList, Tolerance};
+use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::SenderKey;
-use floodwatch_model::names::VantageId;
+use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::topology::DEFAULT_TOLERATED_LIARS;
 use floodwatch_model::wire::CellTag;
 use floodwatch_model::wire::budget::Budget;
@@ -44,14 +45,16 @@ pub(crate) enum Source {
 
 #[derive(Clone)]
 pub(super) struct CellPlan {
+    pub(super) id: CellId,
     pub(super) tag: CellTag,
+    pub(super) region: Option<RegionName>,
     pub(super) roster: usize,
     pub(super) judges: Vec<Address>,
     pub(super) routers: Vec<RouterEntry>,
 }
 
 impl CellPlan {
-    fn vantages(&self) -> impl Iterator<Item = VantageId> {
+    pub(super) fn vantages(&self) -> impl Iterator<Item = VantageId> {
         self.routers.iter().map(|router| router.vantage)
     }
 }
@@ -94,8 +97,9 @@ impl Role {
 impl Plan {
     /// Whether both have the same routers under one key. Their prefixes, and how they reach the servers, may differ.
     pub(super) fn does_the_work_of(&self, other: &Self) -> bool {
-        let is_same =
-            |(a, b): (&CellPlan, &CellPlan)| (a.tag, a.roster, &a.routers) == (b.tag, b.roster, &b.routers);
+        let is_same = |(a, b): (&CellPlan, &CellPlan)| {
+            (a.id, a.tag, &a.region, a.roster, &a.routers) == (b.id, b.tag, &b.region, b.roster, &b.routers)
+        };
         (self.revision, self.tolerance, self.cells.len())
             == (other.revision, other.tolerance, other.cells.len())
             && self.has_the_key_of(other)
@@ -154,7 +158,9 @@ impl Plan {
 
     fn collector(file: CollectorFile) -> Self {
         let cells = file.cells.into_iter().map(|cell| CellPlan {
+            id: cell.id.map_or_else(|| CellId::first_named(&cell.name), CellId::from),
             tag: CellTag::of(&cell.name),
+            region: cell.region,
             roster: cell.roster,
             judges: cell.judges,
             routers: cell.routers,
@@ -202,7 +208,9 @@ impl Plan {
             tunnel_ends: file.tunnel_ends,
             other_servers: file.other_servers,
             cells: vec![CellPlan {
+                id: CellId::default(),
                 tag: CellTag::default(),
+                region: None,
                 roster,
                 judges: file.judges,
                 routers: vec![router],

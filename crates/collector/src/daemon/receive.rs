@@ -1,5 +1,6 @@
 //! What a thread does with the routers' datagrams.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,9 +10,8 @@ use std::time::Duration;
 use floodwatch_flow::Scratch;
 use floodwatch_udp::{Datagram, Port, Rhythm};
 
-use super::clock;
-use super::pacer::Pacer;
-use super::shared::Shared;
+use super::shared::{Cells, Shared};
+use super::{claims, clock};
 use crate::Arrival;
 use crate::directory::Place;
 
@@ -42,41 +42,54 @@ pub(super) fn start(
         port: port.clone(),
         overflowed: 0,
         steps: 0,
-        is_step_due: false,
-        is_hurried: false,
-        pacer: Pacer::default(),
+        claims: claims::Poller::default(),
         scratch: Scratch::default(),
         sorted: Vec::new(),
-        is_touched: Vec::new(),
+        touched: BTreeSet::new(),
     };
     floodwatch_udp::start(&port, rhythm, (0..threads).map(reader).collect())?;
     Ok(port.address())
 }
 
 struct Reader {
-    /// Only the first thread weighs. The others are woken because reading is behind, and if they weighed too, they
-    /// would all queue for one cell's lock while the sockets overflow. The lead's next step weighs what they read.
     is_lead: bool,
     shared: Arc<Shared>,
     port: Arc<Port>,
     /// The kernel's wrapping count, as last read.
     overflowed: u32,
     steps: u8,
-    is_step_due: bool,
-    is_hurried: bool,
-    pacer: Pacer,
+    claims: claims::Poller,
     scratch: Scratch,
     /// Each datagram's router, and its place in the batch.
     sorted: Vec<(Place, usize)>,
-    is_touched: Vec<bool>,
+    /// The cells that have had datagrams in this sweep.
+    touched: BTreeSet<usize>,
+}
+
+impl Reader {
+    fn pass_on(&mut self, is_step: bool) {
+        let cells = self.shared.cells();
+        if cells.revision.claims.is_in_use() {
+            if self.is_lead {
+                self.claims.poll(&cells, is_step, &mut self.touched);
+            }
+            return;
+        }
+        if is_step {
+            cells.step();
+            self.touched.extend(0..cells.collector.cell_count());
+        }
+        while let Some(cell) = self.touched.pop_first() {
+            self.shared.wake_weigher(cell);
+        }
+    }
 }
 
 impl floodwatch_udp::Reader for Reader {
     /// A cell at a time: a lock for each datagram would make the processor wait out each cache miss alone.
     fn take(&mut self, datagrams: &[Datagram]) {
-        let Self { shared, scratch, sorted, is_touched, .. } = self;
-        let revision = shared.revision.read();
-        is_touched.resize(revision.cells.len(), false);
+        let Self { shared, scratch, sorted, touched, .. } = self;
+        let Cells { revision, collector, .. } = shared.cells();
         sorted.clear();
         for (index, Datagram { bytes, origin, .. }) in datagrams.iter().enumerate() {
             match revision.directory.find(origin.ip(), bytes) {
@@ -86,7 +99,7 @@ impl floodwatch_udp::Reader for Reader {
         }
         sorted.sort_unstable_by_key(|&(place, index)| (place.cell, index));
         let (clock, mut to_forward) = (clock::read(), Vec::new());
-        self.pacer.on_read(clock.now.mono, clock.arrival(datagrams[0].arrived));
+        self.claims.pacer.on_read(clock.now.mono, clock.arrival(datagrams[0].arrived));
         let arrival = |&(place, index): &(Place, usize)| {
             let Datagram { bytes, arrived, origin, .. } = datagrams[index];
             Arrival { router: place.router as usize, at: clock.arrival(arrived), port: origin.port(), bytes }
@@ -101,8 +114,11 @@ impl floodwatch_udp::Reader for Reader {
                 let Datagram { bytes, origin, .. } = &datagrams[run[turn].1];
                 to_forward.extend(shared.forwarder.is_some().then(|| (origin.ip(), bytes.to_vec())));
             };
-            revision.cells[cell].state.lock().on_datagrams(clock.now.mono, &arrivals, scratch, on_new);
-            is_touched[cell] = true;
+            match revision.claims.cells.get(cell) {
+                Some(claims) => claims.state.lock().on_datagrams(clock.now.mono, &arrivals, scratch, on_new),
+                None => collector.on_datagrams(clock.now, cell, &arrivals, scratch, on_new),
+            }
+            touched.insert(cell);
         }
         let count = to_forward.len() as u64;
         if shared.forwarder.as_ref().is_some_and(|forwarder| forwarder.try_send(to_forward).is_err()) {
@@ -111,34 +127,15 @@ impl floodwatch_udp::Reader for Reader {
     }
 
     fn swept(&mut self) {
-        if !self.is_lead {
-            return;
-        }
-        let revision = self.shared.revision.read();
-        let poll = || {
-            let is_step = std::mem::take(&mut self.is_step_due);
-            if is_step {
-                revision.step();
-            }
-            for (cell, is_touched) in revision.cells.iter().zip(&mut self.is_touched) {
-                if std::mem::take(is_touched) && !is_step {
-                    revision.poll(cell);
-                }
-            }
-            // A cell that another thread holds has a backlog, and then nothing is gathered anyway.
-            let mut cells = revision.cells.iter().filter_map(|cell| cell.state.try_lock());
-            self.is_hurried = cells.any(|cell| cell.reporter.is_hurried());
-        };
-        self.pacer.offer(|| clock::read().now.mono, poll);
+        self.pass_on(false);
     }
 
     fn is_hurried(&self) -> bool {
-        self.is_hurried
+        self.claims.is_hurried
     }
 
     fn step(&mut self) {
-        self.is_step_due = true;
-        self.swept();
+        self.pass_on(true);
         self.steps = self.steps.wrapping_add(1);
         if self.steps == 0 {
             let before = std::mem::replace(&mut self.overflowed, self.port.overflowed());

@@ -5,17 +5,28 @@ use std::net::IpAddr;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::SyncSender;
+use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
+use super::clock;
 use super::forward::Batch;
+use super::plan::Plan;
 use super::revision::Revision;
+use super::weighers::Weighers;
+use crate::tracking::Collector;
 
 const MOST_STRANGERS: usize = 256;
 
 pub(super) struct Shared {
-    /// Read once for each batch of datagrams, and written once for each revision.
+    /// Read for any long work on the cells. A revision waits for that here, where the readers do not queue behind it.
+    long_work: RwLock<()>,
+    /// These two are read once for each batch of datagrams, and written together, once for each revision.
     pub(super) revision: RwLock<Revision>,
+    collector: RwLock<Collector>,
+    /// That of the prefix list in use, which may be later than the revision's.
+    pub(super) version: AtomicU64,
+    pub(super) weighers: Weighers,
     /// Datagrams from each of the first senders that no roster names, with its sFlow agent.
     pub(super) strangers: Mutex<BTreeMap<(IpAddr, Option<IpAddr>), u64>>,
     pub(super) strange_datagrams: AtomicU64,
@@ -26,10 +37,81 @@ pub(super) struct Shared {
     pub(super) unforwarded: AtomicU64,
 }
 
+/// The revision in use, and its cells. No other takes its place meanwhile.
+pub(super) struct Cells<'a> {
+    pub(super) revision: RwLockReadGuard<'a, Revision>,
+    pub(super) collector: RwLockReadGuard<'a, Collector>,
+    _long_work: Option<RwLockReadGuard<'a, ()>>,
+}
+
+impl Cells<'_> {
+    /// The readers' timed work, every few milliseconds. It takes the judges' answers, so that no thread wakes for those.
+    pub(super) fn step(&self) {
+        let Self { revision, collector, .. } = self;
+        let take = |it: &[u8]| revision.claims.on_note(it) || collector.on_answer(clock::now(), it).is_ok();
+        revision.uplinks.iter().for_each(|uplink| uplink.read_notes(take));
+        collector.report(clock::now, revision.sender());
+        revision.claims.cells.iter().for_each(|cell| cell.poll(revision));
+    }
+
+    /// The longest that a cell goes between asking for notes.
+    pub(super) fn note_period(&self) -> Duration {
+        self.collector.note_period().max(self.revision.claims.note_period())
+    }
+}
+
 impl Shared {
-    pub(super) fn new(revision: Revision, forwarder: Option<SyncSender<Batch>>) -> Self {
-        let (strangers, strange_datagrams, overflowed, unforwarded) = Default::default();
-        Self { revision: revision.into(), strangers, strange_datagrams, overflowed, forwarder, unforwarded }
+    pub(super) fn new(
+        revision: Revision,
+        collector: Collector,
+        forwarder: Option<SyncSender<Batch>>,
+    ) -> Self {
+        Self {
+            long_work: RwLock::default(),
+            version: revision.plan.version.into(),
+            revision: revision.into(),
+            collector: collector.into(),
+            weighers: Weighers::default(),
+            strangers: Mutex::default(),
+            strange_datagrams: 0.into(),
+            overflowed: 0.into(),
+            forwarder,
+            unforwarded: 0.into(),
+        }
+    }
+
+    pub(super) fn cells(&self) -> Cells<'_> {
+        Cells { revision: self.revision.read(), collector: self.collector.read(), _long_work: None }
+    }
+
+    /// For work that weighs, or may wait for a weigher.
+    pub(super) fn cells_for_long(&self) -> Cells<'_> {
+        let long_work = self.long_work.read();
+        Cells { _long_work: Some(long_work), ..self.cells() }
+    }
+
+    /// For a plan that differs in nothing else. False if it needs a revision of its own all the same.
+    pub(super) fn take_prefixes_of(&self, plan: &Plan) -> bool {
+        let Cells { revision, collector, .. } = self.cells();
+        if revision.plan.lacks_prefixes
+            || revision.claims.list.as_ref().is_some_and(|(it, _)| *it != plan.prefixes)
+        {
+            return false;
+        }
+        collector.set_prefixes(plan.version, &plan.prefixes);
+        self.version.store(plan.version, Relaxed);
+        true
+    }
+
+    /// Returns for how long traffic waited.
+    pub(super) fn put_in_use(&self, mut next: Revision) -> Duration {
+        let (_no_long_work, began) = (self.long_work.write(), Instant::now());
+        let mut current = self.revision.write();
+        self.collector.write().revise(clock::now().mono, &next.tracking);
+        next.claims.take_over(&mut current.claims, &next.tracking.tunnel_ends);
+        self.version.store(next.plan.version, Relaxed);
+        std::mem::swap(&mut next, &mut current);
+        began.elapsed()
     }
 
     pub(super) fn count_stranger(&self, exporter: IpAddr, datagram: &[u8]) {

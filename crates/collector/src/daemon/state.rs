@@ -1,8 +1,8 @@
 //! What is normal, on disk, so that a collector that restarts in a flood does not learn the flood.
 //!
-//! The file is `FWB`, a version byte, the BLAKE3 hash of the rest, and a [`Saved`] in postcard's encoding.
+//! The file is `FWB`, a version byte and the BLAKE3 hash of the rest, which is its sender and what that has saved, in
+//! postcard's encoding.
 
-use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
 use std::path::Path;
@@ -10,26 +10,31 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::time::{Now, UnixMs};
+use floodwatch_model::time::UnixMs;
 use floodwatch_model::wire::CellTag;
-use floodwatch_score::{Baseline, format1};
+use floodwatch_score::format1;
 use serde::{Deserialize, Serialize};
-use tracing::{error, warn};
+use tracing::error;
 
-use super::revision::Revision;
-use crate::Normals;
+use super::clock;
+use super::shared::Cells;
+use crate::tracking::{Baselines, Normals, Saved};
 
 const MAGIC: [u8; 3] = *b"FWB";
-const VERSION: u8 = 2;
 const MAX_FILE_BYTES: u64 = 1 << 30;
 
+#[derive(Debug, PartialEq)]
+pub(super) enum State {
+    Format2(Format2),
+    Format3(Saved),
+}
+
+/// What the releases 0.4.0 and 0.5.0 saved.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Saved {
-    sender: Sender,
-    at: UnixMs,
-    normals: Vec<(CellTag, Normals)>,
-    /// Each router's templates and sampling rates, as its decoder keeps them.
-    templates: Vec<(VantageId, Vec<u8>)>,
+pub(super) struct Format2 {
+    pub(super) at: UnixMs,
+    pub(super) normals: Vec<(CellTag, Normals)>,
+    pub(super) templates: Vec<(VantageId, Vec<u8>)>,
 }
 
 /// To be held while the process runs. None if another has it.
@@ -37,41 +42,22 @@ pub(super) fn lock(state: &Path) -> Option<File> {
     File::create(state.with_added_extension("lock")).ok().filter(|file| file.try_lock().is_ok())
 }
 
-impl Saved {
-    pub(super) fn of(revision: &Revision, at: UnixMs) -> Self {
-        let sender = revision.plan.key.sender;
-        let mut saved = Self { sender, at, normals: Vec::new(), templates: Vec::new() };
-        for cell in &revision.cells {
-            let state = cell.state.lock();
-            saved.normals.push((cell.tag, state.reporter.save()));
-            for (entry, exporter) in cell.routers.iter().zip(&state.exporters) {
-                saved.templates.extend(exporter.router.save().map(|templates| (entry.vantage, templates)));
-            }
+impl State {
+    pub(super) fn of(Cells { revision, collector, .. }: &Cells) -> Self {
+        match revision.claims.is_in_use() {
+            true => Self::Format2(revision.claims.save(clock::now().wall)),
+            false => Self::Format3(collector.save(clock::now().mono)),
         }
-        saved
     }
 
     /// Before any traffic.
-    pub(super) fn restore(self, revision: &Revision, now: Now) {
-        if now.wall.since(self.at) > Baseline::SHELF_LIFE {
-            for cell in &revision.cells {
-                self.normals.iter().for_each(|(_, normals)| cell.state.lock().reporter.recall(normals));
+    pub(super) fn restore(self, Cells { revision, collector, .. }: &Cells) {
+        match self {
+            Self::Format2(saved) if revision.claims.is_in_use() => {
+                revision.claims.restore(&saved, clock::now())
             }
-            return warn!("what was saved as normal is hours old, so it is learned afresh");
-        }
-        let templates: HashMap<_, _> = self.templates.into_iter().collect();
-        for cell in &revision.cells {
-            let mut state = cell.state.lock();
-            state.reporter.on_absence(now.wall.since(self.at));
-            let normals = self.normals.iter().find(|(tag, _)| *tag == cell.tag);
-            if let Some(Err(why)) = normals.map(|(_, normals)| state.reporter.restore(now.mono, normals)) {
-                warn!("{why}, so they are learned afresh");
-            }
-            for (entry, exporter) in cell.routers.iter().zip(&mut state.exporters) {
-                if let Some(Err(why)) = templates.get(&entry.vantage).map(|it| exporter.router.restore(it)) {
-                    warn!("vantage {} waits for its router's templates: {why}", entry.vantage);
-                }
-            }
+            Self::Format2(saved) => collector.restore(clock::now().mono, &saved.migrate()),
+            Self::Format3(saved) => collector.restore(clock::now().mono, &saved),
         }
     }
 
@@ -88,48 +74,55 @@ impl Saved {
             bytes.starts_with(&MAGIC) || bytes.iter().all(|byte| *byte == 0),
             "{name} is not a baseline: give --state another path"
         );
-        let Some(saved) = Self::decode(&bytes) else {
+        let Some((owner, saved)) = Self::decode(&bytes) else {
             let aside = path.with_added_extension("unreadable");
             fs::rename(path, &aside).with_context(|| format!("cannot set the unreadable {name} aside"))?;
             error!("the baseline is damaged or of a later version; moved it to {}", aside.display());
             return Ok(None);
         };
         let is_heir =
-            lock.is_some() && matches!((saved.sender, sender), (Sender::Collector(_), Sender::Collector(_)));
-        ensure!(
-            saved.sender == sender || is_heir,
-            "{name} belongs to {}: give --state another path",
-            saved.sender
-        );
+            lock.is_some() && matches!((owner, sender), (Sender::Collector(_), Sender::Collector(_)));
+        ensure!(owner == sender || is_heir, "{name} belongs to {}: give --state another path", owner);
         Ok(Some(saved))
     }
 
     /// Atomic, and blocks until it is on the disk.
-    pub(super) fn save(&self, path: &Path) -> Result<()> {
-        let body = postcard::to_stdvec(self)?;
-        let file = [&MAGIC[..], &[VERSION], blake3::hash(&body).as_bytes(), &body].concat();
+    pub(super) fn save(&self, path: &Path, sender: Sender) -> Result<()> {
+        let (version, body) = match self {
+            Self::Format2(saved) => (2, postcard::to_stdvec(&(sender, saved))?),
+            Self::Format3(saved) => (3, postcard::to_stdvec(&(sender, saved))?),
+        };
+        let file = [&MAGIC[..], &[version], blake3::hash(&body).as_bytes(), &body].concat();
         floodwatch_config::replace_durably(path, &file)
     }
 
-    fn decode(bytes: &[u8]) -> Option<Self> {
+    fn decode(bytes: &[u8]) -> Option<(Sender, Self)> {
         let (version, rest) = bytes.strip_prefix(&MAGIC)?.split_first()?;
         let (hash, body) = rest.split_first_chunk::<{ blake3::OUT_LEN }>()?;
-        match *version {
-            _ if blake3::hash(body) != *hash => None,
-            1 => postcard::from_bytes(body).ok().map(Self::migrate),
-            VERSION => postcard::from_bytes(body).ok(),
-            _ => None,
-        }
+        let decoded = match *version {
+            _ if blake3::hash(body) != *hash => return None,
+            1 => postcard::from_bytes(body).map(|(id, it)| (Sender::Vantage(id), Self::from_format1(id, it))),
+            2 => postcard::from_bytes(body).map(|(sender, saved)| (sender, Self::Format2(saved))),
+            3 => postcard::from_bytes(body).map(|(sender, saved)| (sender, Self::Format3(saved))),
+            _ => return None,
+        };
+        decoded.ok()
     }
 
-    fn migrate((vantage, baseline): (VantageId, Option<format1::Baseline>)) -> Self {
+    fn from_format1(vantage: VantageId, baseline: Option<format1::Baseline>) -> Self {
         let links = baseline.iter().map(|baseline| (vantage, baseline.migrate())).collect();
-        Self {
-            sender: Sender::Vantage(vantage),
+        Self::Format2(Format2 {
             at: baseline.map(|baseline| baseline.measured).unwrap_or_default(),
             normals: vec![(CellTag::default(), Normals { links, destinations: None })],
             templates: Vec::new(),
-        }
+        })
+    }
+}
+
+impl Format2 {
+    fn migrate(self) -> Saved {
+        let baselines = self.normals.into_iter().map(|(_, normals)| Baselines::migrated(normals, self.at));
+        Saved { at: self.at, baselines: baselines.collect(), templates: self.templates }
     }
 }
 
@@ -144,17 +137,22 @@ mod tests {
 
     const SENDER: Sender = Sender::Collector(CollectorId(3));
 
-    fn saved() -> Saved {
+    fn saved() -> State {
         let normals =
             vec![(CellTag::default(), Normals { links: Vec::new(), destinations: Some(vec![1, 2, 3]) })];
-        Saved { sender: SENDER, at: UnixMs(5), templates: Vec::new(), normals }
+        State::Format3(Format2 { at: UnixMs(5), templates: Vec::new(), normals }.migrate())
+    }
+
+    fn earlier(file: &[u8]) -> (Sender, Format2) {
+        let Some((sender, State::Format2(saved))) = State::decode(file) else { panic!("it does not open") };
+        (sender, saved)
     }
 
     #[test]
     fn a_baseline_of_format_1_is_migrated() {
-        let saved = Saved::decode(include_bytes!("../../tests/fixtures/v1.baseline")).unwrap();
+        let (sender, saved) = earlier(include_bytes!("../../tests/fixtures/v1.baseline"));
         let [(vantage, baseline)] = &saved.normals[0].1.links[..] else { panic!("{saved:?}") };
-        assert_eq!(saved.sender, Sender::Vantage(*vantage));
+        assert_eq!(sender, Sender::Vantage(*vantage));
         assert!(saved.at > UnixMs(0) && baseline.pps(floodwatch_model::link::Axis::Packets) > 0.0);
     }
 
@@ -162,8 +160,8 @@ mod tests {
     #[test]
     fn a_state_of_format_2_opens_whole() {
         let file = include_bytes!("../../tests/fixtures/v2.state");
-        let saved = Saved::decode(file).unwrap();
-        assert!(file.ends_with(&postcard::to_stdvec(&saved).unwrap()));
+        let (sender, saved) = earlier(file);
+        assert!(file.ends_with(&postcard::to_stdvec(&(sender, &saved)).unwrap()));
         let Normals { links, destinations } = &saved.normals[0].1;
         let routers: Vec<_> = links.iter().map(|(vantage, _)| *vantage).collect();
         assert_eq!(routers, (1..=50).map(VantageId).collect::<Vec<_>>());
@@ -173,26 +171,31 @@ mod tests {
         let prefixes = Prefixes::new(&PrefixList::new(Vec::new()).unwrap()).into();
         let mut tracker = Tracker::new(&routers, 50, Tolerance { share: 0.25, most: Some(1) }, prefixes, 0);
         tracker.restore(Mono::default(), destinations.as_ref().unwrap()).unwrap();
+
+        let snapshot = floodwatch_tracker::Snapshot::from_bytes(destinations.as_ref().unwrap()).unwrap();
+        assert!(snapshot.routers().eq(routers.clone()));
+        let dated: Vec<_> = routers.into_iter().map(|vantage| (vantage, saved.at)).collect();
+        assert_eq!(saved.migrate().baselines[0].routers, dated);
     }
 
     #[test]
     fn the_file_of_a_collector_that_has_stopped_is_taken_over() {
         let dir = tempfile::tempdir().unwrap();
         let (path, heir) = (dir.path().join("state"), Sender::Collector(CollectorId(4)));
-        saved().save(&path).unwrap();
+        saved().save(&path, SENDER).unwrap();
         let running = lock(&path).unwrap();
-        assert!(Saved::load(&path, heir, lock(&path).as_ref()).is_err());
+        assert!(State::load(&path, heir, lock(&path).as_ref()).is_err());
         drop(running);
-        assert_eq!(Saved::load(&path, heir, lock(&path).as_ref()).unwrap(), Some(saved()));
+        assert_eq!(State::load(&path, heir, lock(&path).as_ref()).unwrap(), Some(saved()));
     }
 
     #[test]
     fn damage_is_set_aside_and_a_strangers_file_is_refused() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("state");
-        saved().save(&path).unwrap();
-        assert_eq!(Saved::load(&path, SENDER, None).unwrap(), Some(saved()));
-        let refusal = Saved::load(&path, Sender::Vantage(VantageId(3)), lock(&path).as_ref()).unwrap_err();
+        saved().save(&path, SENDER).unwrap();
+        assert_eq!(State::load(&path, SENDER, None).unwrap(), Some(saved()));
+        let refusal = State::load(&path, Sender::Vantage(VantageId(3)), lock(&path).as_ref()).unwrap_err();
         assert!(refusal.to_string().contains("belongs to collector 3"), "{refusal}");
 
         let whole = fs::read(&path).unwrap();
@@ -200,10 +203,10 @@ mod tests {
             let mut damaged = whole.clone();
             damaged[place] ^= 4;
             fs::write(&path, &damaged).unwrap();
-            assert_eq!(Saved::load(&path, SENDER, None).unwrap(), None);
+            assert_eq!(State::load(&path, SENDER, None).unwrap(), None);
             assert_eq!(fs::read(dir.path().join("state.unreadable")).unwrap(), damaged);
         }
         fs::write(&path, "notes").unwrap();
-        assert!(Saved::load(&path, SENDER, None).is_err() && path.exists());
+        assert!(State::load(&path, SENDER, None).is_err() && path.exists());
     }
 }

@@ -9,7 +9,8 @@ use floodwatch_model::link::{Abstention, LinkReport};
 use floodwatch_model::time::LEASE;
 
 use super::clock;
-use super::shared::Shared;
+use super::shared::{Cells, Shared};
+use crate::tracking::RouterFigures;
 
 #[derive(Default)]
 pub(super) struct Survey {
@@ -37,22 +38,13 @@ pub(super) enum State {
 
 impl Survey {
     pub(super) fn of(shared: &Shared) -> Self {
-        let mut survey = Self::default();
-        for cell in &shared.revision.read().cells {
-            let (state, now) = (cell.state.lock(), clock::read().now.mono);
-            for (place, (entry, exporter)) in cell.routers.iter().zip(&state.exporters).enumerate() {
-                let (counters, description) = (exporter.router.counters(), exporter.router.describe(now));
-                survey.routers.push(RouterSurvey {
-                    entry: entry.clone(),
-                    state: state.report(place, now).into(),
-                    description,
-                });
-                survey.datagrams += counters.datagrams;
-                survey.samples += counters.samples;
-                let refused = counters.refused().chain([("over_share", exporter.over_share)]);
-                add(&mut survey.refused, refused);
-                add(&mut survey.missed, counters.missed());
-            }
+        let (mut survey, Cells { revision, collector, .. }) = (Self::default(), shared.cells());
+        let entry = |cell: usize, router: usize| &revision.plan.cells[cell].routers[router];
+        revision.claims.survey(|cell, router, figures| survey.add(entry(cell, router), &figures));
+        for cell in 0..collector.cell_count() {
+            let add = |router, figures: RouterFigures| survey.add(entry(cell, router), &figures);
+            let thinned = collector.survey(clock::now().mono, cell, add);
+            *survey.missed.entry("thinned").or_default() += thinned;
         }
         let load = |count: &std::sync::atomic::AtomicU64| count.load(std::sync::atomic::Ordering::Relaxed);
         let unread = [
@@ -62,6 +54,15 @@ impl Survey {
         ];
         survey.refused.extend(unread);
         survey
+    }
+
+    fn add(&mut self, entry: &RouterEntry, &RouterFigures { decoder, report, over_share }: &RouterFigures) {
+        let (counters, description) = (decoder.counters(), decoder.describe(clock::now().mono));
+        self.routers.push(RouterSurvey { entry: entry.clone(), state: report.into(), description });
+        self.datagrams += counters.datagrams;
+        self.samples += counters.samples;
+        add(&mut self.refused, counters.refused().chain([("over_share", over_share)]));
+        add(&mut self.missed, counters.missed());
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::time::{Mono, UnixMs};
+use floodwatch_model::time::{LEASE, Mono, UnixMs};
 use floodwatch_score::Baseline;
 use floodwatch_tracker::Snapshot;
 use serde::{Deserialize, Serialize};
@@ -69,7 +69,7 @@ pub(super) enum Knowledge {
 }
 
 impl Collector {
-    /// Keep it on disk every few seconds, and leave its baselines with the servers about once a minute.
+    /// Keep it on disk every few seconds.
     pub fn save(&self, now: Mono) -> Saved {
         let mut saved = Saved { at: self.clock.date(now), ..Saved::default() };
         for cell in &self.cells {
@@ -95,24 +95,36 @@ impl Collector {
         }
     }
 
-    /// The routers whose baselines the servers should be asked for.
-    pub fn lacking(&self) -> Vec<VantageId> {
-        let routers = self.cells.iter().flat_map(|cell| cell.weigher.lock().routers.clone());
-        routers.filter(|router| router.knowledge != Knowledge::Current).map(|router| router.vantage).collect()
+    /// What to leave with the servers, about once a minute. A cell that may have missed something leaves nothing, or it
+    /// would replace what it has yet to fetch.
+    pub fn deposits(&self, now: Mono) -> Vec<Baselines> {
+        let is_current = |cell: &&TrackedCell| {
+            let weigher = cell.weigher.lock();
+            self.clock.date(now).since(weigher.watched_until) <= LEASE
+                && weigher.routers.iter().all(|router| router.knowledge == Knowledge::Current)
+        };
+        self.cells.iter().filter(is_current).map(|cell| cell.baselines(now)).collect()
     }
 
-    /// A server has answered with all that it holds of the routers that were `asked` for.
-    pub fn on_baselines(&self, now: Mono, asked: &[VantageId], held: &[Baselines]) {
-        self.offer(now, held);
+    /// The routers whose baselines the servers should be asked for, each with the date of those that it has.
+    pub fn lacking(&self) -> Vec<(VantageId, UnixMs)> {
+        let routers = self.cells.iter().flat_map(|cell| cell.weigher.lock().routers.clone());
+        let lacking = routers.filter(|router| router.knowledge != Knowledge::Current);
+        lacking.map(|router| (router.vantage, router.known_as_of)).collect()
+    }
+
+    /// The servers have answered with all that they hold of the routers that were `asked` for. Gives the number of
+    /// routers that have newer baselines now.
+    pub fn on_baselines(&self, now: Mono, asked: &[VantageId], held: &[Baselines]) -> usize {
+        let taken = self.offer(now, held);
         for &(cell, router) in asked.iter().filter_map(|vantage| self.places.get(vantage)) {
             self.cells[cell].weigher.lock().routers[router].knowledge = Knowledge::Current;
         }
+        taken.len()
     }
 
-    fn offer(&self, now: Mono, offered: &[Baselines]) {
-        for cell in &self.cells {
-            offered.iter().for_each(|baselines| cell.offer(now, baselines));
-        }
+    fn offer(&self, now: Mono, offered: &[Baselines]) -> BTreeSet<VantageId> {
+        self.cells.iter().flat_map(|cell| offered.iter().flat_map(move |it| cell.offer(now, it))).collect()
     }
 }
 
@@ -131,19 +143,19 @@ impl TrackedCell {
         Baselines { cell: self.plan.id, routers, normals }
     }
 
-    /// Takes those of its routers that are newer than its own.
-    pub fn offer(&self, now: Mono, offered: &Baselines) {
+    /// A router takes them if they span more of the time that it has missed than it has watched since. Gives those that do.
+    pub fn offer(&self, now: Mono, offered: &Baselines) -> BTreeSet<VantageId> {
         let (mut weigher, mut taken, mut newest) = (self.weigher.lock(), BTreeSet::new(), UnixMs(0));
         for &(vantage, date) in &offered.routers {
             let Ok(place) = self.plan.routers.binary_search(&vantage) else { continue };
-            let router = &mut weigher.routers[place];
-            if router.knowledge == Knowledge::Interrupted && router.known_as_of < date {
+            let (watched_since, router) = (weigher.watched_until.since(date), &mut weigher.routers[place]);
+            if router.knowledge == Knowledge::Interrupted && date.since(router.known_as_of) > watched_since {
                 (router.known_as_of, newest) = (date, newest.max(date));
                 taken.insert(vantage);
             }
         }
         if taken.is_empty() {
-            return;
+            return taken;
         }
         let links = offered.normals.links.iter().filter(|(vantage, _)| taken.contains(vantage));
         let links: Vec<_> = links.copied().collect();
@@ -154,5 +166,6 @@ impl TrackedCell {
         if let Some((tracker, snapshot)) = weigher.tracker.as_mut().zip(offered.normals.snapshot()) {
             tracker.restore(now, &snapshot.of_routers(|vantage| taken.contains(&vantage)));
         }
+        taken
     }
 }

@@ -1,5 +1,8 @@
 //! One cell at one sender, and how the cells of a revision take over from those of the last.
 
+use std::sync::Arc;
+
+use floodwatch_model::groups::PrefixList;
 use floodwatch_model::time::Mono;
 use floodwatch_runs::Outbox;
 use parking_lot::Mutex;
@@ -7,7 +10,7 @@ use rand::RngCore;
 
 use super::feeds::Feeds;
 use super::region::{Region, carriers};
-use super::weigher::Weigher;
+use super::weigher::{Notice, Weigher};
 use super::{CellPlan, Collector, Plan};
 use crate::channel::Channel;
 
@@ -33,7 +36,7 @@ impl Collector {
         let mut former = std::mem::take(&mut self.cells);
         for next in &plan.cells {
             let cell = self.successor(now, plan, next, &mut former);
-            leaving.iter().for_each(|baselines| cell.offer(now, baselines));
+            leaving.iter().for_each(|baselines| _ = cell.offer(now, baselines));
             self.cells.push(cell);
         }
         for name in plan.cells.iter().flat_map(|cell| &cell.region) {
@@ -42,6 +45,13 @@ impl Collector {
         }
         self.places = plan.places();
         self.choose_carriers();
+    }
+
+    /// For a version that changes nothing else. Neither reading nor weighing stops for it.
+    pub fn set_prefixes(&self, version: u64, prefixes: &Arc<PrefixList>) {
+        for cell in &self.cells {
+            cell.feeds.lock().notices.push(Notice::Prefixes(version, prefixes.clone()));
+        }
     }
 
     pub(super) fn choose_carriers(&mut self) {

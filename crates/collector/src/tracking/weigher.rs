@@ -1,7 +1,9 @@
 //! The half of a cell that weighs: its tracker. Its work depends on the floods, so it takes its samples in turns.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use floodwatch_model::groups::PrefixList;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{Handover, OwnerClock, Period, Receipt, Run, RunId, RunIds, Versions};
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
@@ -17,6 +19,8 @@ pub(super) enum Notice {
     /// The watermarks were moved on at this time.
     Tick(Mono),
     Maintenance(Maintenance),
+    /// The list of this version of the configuration.
+    Prefixes(u64, Arc<PrefixList>),
     Receipt(RegionName, Receipt),
     Handover(Handover),
 }
@@ -82,7 +86,6 @@ impl Weigher {
         let mut former = std::mem::take(&mut self.routers);
         if let Some(tracker) = &mut self.tracker {
             tracker.set_roster(&roster);
-            tracker.set_prefixes(now, prefixes);
         } else if plan.decides(cell) {
             let settings = Settings { cell: cell.id, roster, prefixes, memory_bytes, seed, clock };
             self.tracker = Some(Tracker::new(settings));
@@ -98,10 +101,15 @@ impl Weigher {
             },
         };
         self.routers = cell.routers.iter().map(router).collect();
+        self.tracker.iter_mut().for_each(|tracker| tracker.set_maintenance(&self.maintenance));
+        self.set_prefixes(now, plan.version, plan.prefixes.clone());
+    }
+
+    fn set_prefixes(&mut self, now: Mono, version: u64, prefixes: Arc<PrefixList>) {
         if let Some(tracker) = &mut self.tracker {
+            tracker.set_prefixes(now, prefixes);
             // Notes do not number the maintenance that they tell of, so the fold holds each run against all of it.
-            tracker.set_versions(Versions { config: plan.version, maintenance: 0 });
-            tracker.set_maintenance(&self.maintenance);
+            tracker.set_versions(Versions { config: version, maintenance: 0 });
         }
     }
 
@@ -119,6 +127,7 @@ impl Weigher {
                     told.update(&mut self.maintenance);
                     self.tracker.iter_mut().for_each(|tracker| tracker.set_maintenance(&self.maintenance));
                 }
+                Notice::Prefixes(version, prefixes) => self.set_prefixes(now, version, prefixes),
                 Notice::Receipt(region, receipt) => outcome.receipts.push((region, receipt)),
                 Notice::Handover(handover) => self.tracker.iter_mut().for_each(|it| it.adopt(now, &handover)),
             }

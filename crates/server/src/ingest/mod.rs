@@ -7,6 +7,7 @@ mod judges;
 mod lists;
 mod parts;
 mod reader;
+mod shelf;
 mod sorter;
 mod texts;
 mod uptake;

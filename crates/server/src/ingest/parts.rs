@@ -3,7 +3,7 @@
 //! Any server answers any sender, so one whose judges have moved learns that from the old ones. The readers of
 //! the port only check a question's key: the rest is done on a thread of its own.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, SyncSender};
@@ -12,6 +12,7 @@ use std::{io, thread};
 
 use floodwatch_config::ServerConfig;
 use floodwatch_daemon::parts::{Answer, Edition, Offer, Question, Summary};
+use floodwatch_daemon::shelf::{LABELS_PER_PAGE, Label};
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::keys::{Sender, SenderKey};
 use floodwatch_model::time::LEASE;
@@ -25,6 +26,7 @@ use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::gauge::Gauge;
 
 use super::lists::Lists;
+use super::shelf::Shelf;
 use super::texts::Texts;
 use super::uptake::{Uptake, judged_by};
 
@@ -66,6 +68,7 @@ struct Catalogue {
 struct Answerer {
     lists: Lists,
     texts: Texts,
+    shelf: Shelf,
 }
 
 impl Parts {
@@ -77,8 +80,8 @@ impl Parts {
         let (catalogue, uptake) = (Catalogue::of(config).into(), uptake.into());
         let parts =
             Arc::new(Self { catalogue, queued: Mutex::default(), queue, uptake, confirmed: None.into() });
-        let own = parts.clone();
-        thread::Builder::new().name("parts".into()).spawn(move || own.serve(&questions, &port))?;
+        let (own, shelf) = (parts.clone(), Shelf::open(&config.data_dir)?);
+        thread::Builder::new().name("parts".into()).spawn(move || own.serve(&questions, &port, shelf))?;
         Ok(parts)
     }
 
@@ -108,10 +111,10 @@ impl Parts {
         is_queued.then(|| *queued += 1).ok_or(DropReason::Excess)
     }
 
-    fn serve(&self, questions: &Receiver<Asked>, port: &Port) {
+    fn serve(&self, questions: &Receiver<Asked>, port: &Port, shelf: Shelf) {
         let mut counted = Instant::now();
         let first = PrefixList::clone(self.catalogue.read().config.topology.prefixes());
-        let mut answerer = Answerer { lists: Lists::new(first), texts: Texts::default() };
+        let mut answerer = Answerer { lists: Lists::new(first), texts: Texts::default(), shelf };
         loop {
             if let Ok(asked) = questions.recv_timeout(COUNT_EVERY) {
                 let Asked { question, key, sequence, origin, .. } = &asked;
@@ -157,6 +160,21 @@ impl Answerer {
         let edition = Edition { revision: topology.revision(), version: topology.version() };
         match asked.question {
             Question::Piece { digest, number } => self.texts.piece(sender, digest, number).map(Answer::Piece),
+            Question::Labels { page } => {
+                let collector = topology.collectors().iter().find(|it| Sender::Collector(it.id) == sender)?;
+                let own: HashSet<_> = collector.vantages.iter().collect();
+                let held = self.shelf.newest_of(|it| own.contains(&it)).skip(page as usize * LABELS_PER_PAGE);
+                let labels = held.take(LABELS_PER_PAGE).map(|(heading, deposit)| Label {
+                    learned_until: heading.learned_until,
+                    text: self.texts.offer(Some(sender), deposit),
+                });
+                Some(Answer::Labels(labels.collect()))
+            }
+            Question::Leave { of, number, ref piece } => {
+                let Sender::Collector(from) = sender else { return None };
+                self.shelf.on_piece(from, of, (number, piece.clone()), |it| topology.place_of(it).is_some());
+                Some(Answer::Taken)
+            }
             _ if !catalogue.is_offered.load(Relaxed) => None,
             // A sender may run a revision that was never applied, or a version that a restore has lost.
             Question::NewerThan { held, .. } if held >= edition && confirmed != Some(edition.version) => None,

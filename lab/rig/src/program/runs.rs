@@ -21,7 +21,7 @@ const SAVE_EVERY: Duration = Duration::from_secs(5);
 const SAVES_PER_UPLOAD: u32 = 12;
 const ASK_EVERY: Duration = Duration::from_millis(250);
 
-/// How baselines pass between collectors and servers. The daemons have no such messages yet.
+/// How baselines pass between collectors and servers. The daemons send them in pieces.
 pub(super) enum Errand {
     Leave(Rc<[Baselines]>),
     Ask(Vec<VantageId>),
@@ -71,14 +71,14 @@ impl Collector {
             if self.saves.is_multiple_of(SAVES_PER_UPLOAD)
                 || self.saves.min(SAVES_PER_UPLOAD).is_power_of_two()
             {
-                let baselines = Rc::<[_]>::from(saved.baselines.clone());
+                let baselines = Rc::<[_]>::from(self.core.deposits(now));
                 servers.clone().for_each(|server| shell.tell(server, Errand::Leave(baselines.clone())));
             }
             shell.disk.files::<Files>().saved = saved;
         }
         if now >= self.question_due {
             self.question_due = now + ASK_EVERY;
-            let lacking = self.core.lacking();
+            let lacking: Vec<_> = self.core.lacking().into_iter().map(|(vantage, _)| vantage).collect();
             if !lacking.is_empty() {
                 servers.for_each(|server| shell.tell(server, Errand::Ask(lacking.clone())));
             }

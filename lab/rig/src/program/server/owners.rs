@@ -1,9 +1,9 @@
 //! A server's dealings with collectors that report runs.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
 
 use floodwatch_collector::tracking::Baselines;
+use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::run::Owner;
 use floodwatch_model::wire::runs::ReceiptPage;
@@ -13,8 +13,8 @@ use super::{Files, Server};
 use crate::program::runs::Errand;
 use crate::program::{Machine, Shell};
 
-/// The last baselines that each collector has left.
-pub(super) type Shelf = BTreeMap<Machine, Rc<[Baselines]>>;
+/// The last baselines that each collector has left of each cell.
+pub(super) type Shelf = BTreeMap<(Machine, CellId), Baselines>;
 
 impl Server {
     pub(super) fn on_tracked_page(
@@ -47,11 +47,11 @@ impl Server {
 pub(super) fn on_errand(shell: &mut Shell, from: Machine, errand: Errand) {
     let shelf = &mut shell.disk.files::<Files>().shelf;
     match errand {
-        Errand::Leave(baselines) => _ = shelf.insert(from, baselines),
+        Errand::Leave(baselines) => shelf.extend(baselines.iter().map(|it| ((from, it.cell), it.clone()))),
         Errand::Ask(asked) => {
             let is_asked_for =
                 |it: &&Baselines| it.routers.iter().any(|(vantage, _)| asked.contains(vantage));
-            let held = shelf.values().flat_map(|left| left.iter()).filter(is_asked_for).cloned().collect();
+            let held = shelf.values().filter(is_asked_for).cloned().collect();
             shell.tell(from, Errand::Answer { asked, held });
         }
         Errand::Answer { .. } => unreachable!("only servers answer"),

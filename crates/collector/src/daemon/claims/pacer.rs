@@ -14,20 +14,20 @@ const READING: u32 = 8;
 const LONGEST: Duration = Duration::from_millis(40);
 
 #[derive(Default)]
-pub(super) struct Pacer {
+pub struct Pacer {
     behind_until: Mono,
     reading_until: Mono,
 }
 
 impl Pacer {
-    pub(super) fn on_read(&mut self, now: Mono, arrived: Mono) {
+    pub fn on_read(&mut self, now: Mono, arrived: Mono) {
         if now.since(arrived) > BACKLOG {
             self.behind_until = now + BACKLOG;
         }
     }
 
     /// Polls, unless that must wait.
-    pub(super) fn offer(&mut self, clock: impl Fn() -> Mono, poll: impl FnOnce()) {
+    pub fn offer(&mut self, clock: impl Fn() -> Mono, poll: impl FnOnce()) {
         let began = clock();
         if began >= self.behind_until.min(self.reading_until) {
             poll();

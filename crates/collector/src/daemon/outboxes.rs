@@ -1,0 +1,94 @@
+//! The outboxes' files: one for each region, in a folder beside the baselines.
+
+use std::fs::{self, File};
+use std::io::Write as _;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+
+use anyhow::{Context, Result};
+use floodwatch_config::replace_durably;
+use floodwatch_model::names::RegionName;
+use floodwatch_model::time::TICK;
+use floodwatch_runs::Write;
+use tracing::{error, info, warn};
+
+use super::clock;
+use super::shared::Shared;
+use crate::tracking::Collector;
+
+const EXTENSION: &str = "runs";
+
+pub(super) struct Outboxes {
+    folder: PathBuf,
+}
+
+impl Outboxes {
+    /// Gives the collector the runs that it held when it last stopped.
+    pub(super) fn restore(state: &Path, collector: &mut Collector) -> Result<Self> {
+        let folder = state.with_added_extension("outbox");
+        for entry in folder.is_dir().then(|| fs::read_dir(&folder)).transpose()?.into_iter().flatten() {
+            let path = entry?.path();
+            let name = path.file_stem().filter(|_| path.extension().is_some_and(|it| it == EXTENSION));
+            let Some(region) = name.and_then(|name| name.to_str()?.parse().ok()) else { continue };
+            let file = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+            if let Err(why) = collector.restore_outbox(clock::now().mono, &region, &file) {
+                let aside = path.with_added_extension("unreadable");
+                fs::rename(&path, &aside).with_context(|| format!("cannot set {} aside", path.display()))?;
+                error!("{why}; moved it to {}", aside.display());
+            }
+        }
+        Ok(Self { folder })
+    }
+
+    /// Keeps the files up to date. What it returns stops the collector, and waits for the last writes.
+    pub(super) fn start(self, shared: Arc<Shared>) -> Result<impl FnOnce() -> Result<()>> {
+        let (running, stopped) = mpsc::channel::<()>();
+        let keep = move || {
+            let mut is_failing = false;
+            while stopped.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout) {
+                self.write_what_is_due(&shared, &mut is_failing);
+            }
+            let cells = shared.cells_for_long();
+            let last = cells.collector.stop(clock::now(), cells.revision.sender());
+            last.iter().try_for_each(|(region, write)| self.write(region, write))
+        };
+        let thread = thread::Builder::new().name("outboxes".into()).spawn(keep)?;
+        Ok(move || {
+            drop(running);
+            thread.join().expect("a panic ends the process")
+        })
+    }
+
+    fn write_what_is_due(&self, shared: &Shared, is_failing: &mut bool) {
+        let writes = shared.cells_for_long().collector.take_writes(clock::now().mono);
+        for (region, write) in writes {
+            let result = self.write(&region, &write);
+            match (&result, std::mem::replace(is_failing, result.is_err())) {
+                (Err(why), false) => warn!("a restart would lose the floods that no server has yet: {why:#}"),
+                (Ok(()), true) => info!("the outbox is on disk again"),
+                _ => {}
+            }
+            if result.is_err() {
+                shared.cells_for_long().collector.on_write_failed(clock::now().mono, &region);
+            }
+        }
+    }
+
+    fn write(&self, region: &RegionName, write: &Write) -> Result<()> {
+        let path = self.folder.join(region.as_str()).with_added_extension(EXTENSION);
+        let append = |bytes| {
+            let mut file = File::options().append(true).open(&path)?;
+            file.write_all(bytes).and_then(|()| file.sync_data())
+        };
+        match write {
+            Write::Append(bytes) => append(bytes).with_context(|| format!("cannot write {}", path.display())),
+            Write::Replace(bytes) => {
+                fs::create_dir_all(&self.folder)
+                    .with_context(|| format!("cannot make {}", self.folder.display()))?;
+                replace_durably(&path, bytes)
+            }
+        }
+    }
+}
