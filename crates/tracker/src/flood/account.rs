@@ -24,7 +24,7 @@ const REPORTED_GROWTH: u64 = 5;
 pub struct Account {
     run: Run,
     pub first_seen: Ms,
-    pub size_now: Size,
+    size_now: Size,
     /// It keeps up with the group's watermark.
     sizer: Sizer,
     /// It waits for the slowest router too, and can only raise the peak.
@@ -74,6 +74,10 @@ impl Account {
             self.raise_peak(measured.from, measured.lower_bound(OPEN_DEVIATIONS));
         }
         self.sizer.from.min(self.late_sizer.from).min(last_seen)
+    }
+
+    pub fn peak(&self) -> Size {
+        self.run.sizes.peak()
     }
 
     fn raise_peak(&mut self, from: Ms, size: Size) {

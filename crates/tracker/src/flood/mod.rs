@@ -30,7 +30,8 @@ use crate::group::Group;
 use crate::intake::Entry;
 use crate::key::Key;
 use crate::listings::Terms;
-use crate::onset::finding::{Finding, Kind};
+use crate::onset::finding::{Finding, Kind, Role};
+use crate::onset::parts::Attack;
 use crate::prefix::Prefix;
 use crate::report::Reporter;
 use crate::routers::{RouterIndex, Routers};
@@ -52,8 +53,10 @@ const RISE: f32 = 3.0;
 /// What all of a flood's tracks share.
 pub struct Facts {
     pub kind: Kind,
-    shape: Shape,
+    pub shape: Shape,
     pub baseline: Baseline,
+    /// How much of it the recent rise in its victim's other traffic would explain.
+    pub excused_pps: f32,
     thresholds: Thresholds,
     /// The mean length of its packets, in bits.
     packet_bits: f32,
@@ -62,6 +65,18 @@ pub struct Facts {
     groups: Vec<Group>,
     /// The guards' routers that carry the victim's usual traffic.
     carriers: Vec<RouterIndex>,
+}
+
+impl Facts {
+    /// A crowd that comes during a flood brings packets of its kind, which must not hold it open. Only half of what
+    /// the crowd explains counts, so that the flood does not end where it could begin.
+    fn thresholds(&self) -> Thresholds {
+        let Thresholds { begins_pps, lasts_pps } = self.thresholds;
+        Thresholds {
+            begins_pps: begins_pps.max(self.excused_pps),
+            lasts_pps: lasts_pps.max(self.excused_pps / 2.0),
+        }
+    }
 }
 
 /// What one track is lent while it works.
@@ -126,7 +141,17 @@ impl Flood {
         let baseline = Baseline::none(weight);
         let thresholds = Thresholds { begins_pps: f32::INFINITY, lasts_pps: f32::INFINITY };
         let (groups, carriers) = (terms.groups.clone(), Vec::new());
-        let facts = Facts { kind, shape, baseline, thresholds, packet_bits, policy, groups, carriers };
+        let facts = Facts {
+            kind,
+            shape,
+            baseline,
+            excused_pps: 0.0,
+            thresholds,
+            packet_bits,
+            policy,
+            groups,
+            carriers,
+        };
         let mut flood = Self {
             facts,
             key: key.prefix,
@@ -173,7 +198,8 @@ impl Flood {
                 selector.classes.iter().find(|&it| !tiers::is_service(Shape::Only(it))).unwrap_or(Class::Udp),
             ),
         };
-        let kind = Kind { selector, vectors, source_ports: handover.source_ports.clone() };
+        let role = if vectors.contains(Vector::Volume) { Role::Volume } else { Role::Shaped };
+        let kind = Kind { selector, role, vectors, source_ports: handover.source_ports.clone() };
         Self::new(kind, shape, peak.sure.bps as f32 / peak.sure.pps.max(1) as f32, key, terms, routers)
     }
 
@@ -199,6 +225,27 @@ impl Flood {
         self.tracks.iter().map(|track| track.last_seen).max().unwrap_or(LONG_AGO)
     }
 
+    /// None unless it has a shape, a baseline, and a run.
+    pub fn as_attack(&self) -> Option<Attack> {
+        let account = self.tracks.iter().find_map(Track::account)?;
+        let Rate { pps, bps } = account.peak().sure;
+        let rate = Size { pps: pps as f32, bps: bps as f32 };
+        (self.facts.kind.role == Role::Shaped && !self.is_cold()).then_some(Attack {
+            victim: self.victim(),
+            vectors: self.facts.kind.vectors,
+            first_seen: account.first_seen,
+            rate,
+        })
+    }
+
+    /// Ends a part of an attack, since the last of the floods that it came with is over.
+    pub fn close_with(&mut self, now: Ms, ended: &Self, routers: &Routers, reporter: &mut Reporter) {
+        for (place, track) in self.tracks.iter_mut().enumerate() {
+            track.cut_short(&Scope::new(now, routers, &self.facts, place), ended.last_seen(), reporter);
+        }
+        self.facts.thresholds.begins_pps = f32::INFINITY;
+    }
+
     pub fn set_carriers(&mut self, carriers: Vec<RouterIndex>) {
         self.facts.carriers = carriers;
     }
@@ -206,7 +253,10 @@ impl Flood {
     fn set_limits(&mut self, limits: &Limits, routers: &Routers) {
         let (victim, is_cold, facts) = (self.victim().into(), self.is_cold(), &mut self.facts);
         let in_pps = |limit: Size| limit.pps.min(limit.bps / facts.packet_bits);
-        let limit_pps = in_pps(tiers::limit(facts.shape, victim, limits));
+        let limit_pps = match facts.kind.role {
+            Role::Part => in_pps(tiers::floor(victim, limits)) * LASTING_SHARE_OF_FLOOR,
+            Role::Shaped | Role::Volume => in_pps(tiers::limit(facts.shape, victim, limits)),
+        };
         let keeps_services_out =
             tiers::is_service(facts.shape) || limits.floor_pps.or(limits.floor_bps).is_some();
         let lasts_pps = limit_pps * if keeps_services_out { LASTING_SHARE } else { LASTING_SHARE_OF_FLOOR };

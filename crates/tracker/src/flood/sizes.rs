@@ -5,20 +5,23 @@
 
 use floodwatch_model::claim;
 use floodwatch_model::run::Size;
-use floodwatch_rule::trim::{self, trimmed};
+use floodwatch_rule::trim::{self, honest_most, trimmed};
 
 use super::Scope;
 use super::stretch::Stretch;
 use super::tallies::{Tallies, end_of_bin, last_bin_end};
 use crate::report::rate_of;
 use crate::routers::RouterIndex;
-use crate::time::Ms;
+use crate::time::{Ms, seconds};
 
 /// So many samples make a size good to 6%.
 const GOOD_SAMPLES: f32 = 256.0;
 /// A stretch lasts at least so long that the dating of single datagrams hardly matters.
 const SHORTEST_MS: Ms = 750;
 const LONGEST_MS: Ms = 20_000;
+/// A router's figure is faint if it is under this share of an honest one, and within so many deviations of nothing.
+const FAINT_SHARE: f32 = 0.25;
+const FAINT_DEVIATIONS: f32 = 4.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Measurement {
@@ -33,7 +36,7 @@ impl Measurement {
     /// The size, less so many deviations of sampling. With a good number of samples, the first deviation is free.
     pub fn lower_bound(&self, deviations: f32) -> Size {
         let slack = (deviations / self.samples.max(1.0).sqrt() - GOOD_SAMPLES.sqrt().recip()).max(0.0);
-        self.size.zip(self.size, |figure, _| (figure as f32 / (1.0 + slack)) as u64)
+        self.size.zip(self.size, |figure, _| (figure as f32 * (-slack).exp()) as u64)
     }
 }
 
@@ -63,27 +66,41 @@ impl Sizer {
         if is_closed {
             self.from = until;
         }
-        Some(Measurement { from, size: size_of_entrances(scope, stretch.entrances())?, samples, is_closed })
+        Some(Measurement {
+            from,
+            size: size_of_entrances(scope, stretch.entrances(), until - from)?,
+            samples,
+            is_closed,
+        })
     }
 }
 
-/// None if the liars could be all the routers that show it.
-pub fn size_of_entrances(scope: &Scope, mut entrances: Vec<(RouterIndex, claim::Size)>) -> Option<Size> {
-    if entrances.len() <= scope.liars {
-        return None;
-    }
-    // A guard's router that carries the prefix and shows no flood may be hiding it. A standby is not.
-    for &carrier in scope.facts.carriers.iter().filter(|_| scope.group.is_guard()) {
-        if scope.group.counts(&scope.routers[carrier])
-            && entrances.iter().all(|&(router, _)| router != carrier)
-        {
-            entrances.push((carrier, claim::Size::default()));
-        }
-    }
+/// The entrances' figures are of `length_ms`. None if the liars could be all the routers that show the flood.
+pub fn size_of_entrances(
+    scope: &Scope,
+    entrances: Vec<(RouterIndex, claim::Size)>,
+    length_ms: Ms,
+) -> Option<Size> {
+    let honest_pps =
+        f32::from_bits(honest_most(entrances.iter().map(|(_, size)| size.pps.to_bits()), scope.liars)?);
+    // The smallest figures count as their neighbours, in case they are lies. A few calm samples must not get that.
+    let (faint, mut clear): (Vec<_>, Vec<_>) = entrances.into_iter().partition(|&(router, size)| {
+        let samples_of = |pps: f32| pps * seconds(length_ms) / scope.weight_of(router);
+        let by_chance = FAINT_DEVIATIONS * (1.0 + samples_of(scope.facts.baseline.pps_of(router)).sqrt());
+        size.pps < FAINT_SHARE * honest_pps && samples_of(size.pps) < by_chance
+    });
     let is_guard =
         |router| scope.facts.groups.iter().any(|it| it.is_guard() && it.counts(&scope.routers[router]));
-    let figures: Vec<_> = entrances.into_iter().map(|(router, size)| (is_guard(router), size)).collect();
-    let sure = rate_of(trim::size(figures.iter().copied(), scope.liars));
-    let reported = rate_of(trim::size(figures.iter().copied(), 0));
-    Some(Size { sure, reported }.max(Size { sure, reported: sure }))
+    let add_up = |entrances: &[(RouterIndex, claim::Size)], liars| {
+        let figures = entrances.iter().map(|&(router, size)| (is_guard(router), size));
+        let [sure, reported] = [liars, 0].map(|liars| rate_of(trim::size(figures.clone(), liars)));
+        Size { sure, reported }.max(Size { sure, reported: sure })
+    };
+    // A guard's router that carries the prefix and shows no flood may be hiding it. A standby is not.
+    for &carrier in scope.facts.carriers.iter().filter(|_| scope.group.is_guard()) {
+        if scope.group.counts(&scope.routers[carrier]) && clear.iter().all(|&(router, _)| router != carrier) {
+            clear.push((carrier, claim::Size::default()));
+        }
+    }
+    Some(add_up(&clear, scope.liars) + add_up(&faint, 0))
 }

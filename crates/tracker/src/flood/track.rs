@@ -103,7 +103,7 @@ impl Track {
         };
         self.witnesses.add(scope, onset.entrances.iter().map(witness).collect(), onset.seen_at);
 
-        let size = size_of_entrances(scope, onset.entrances).unwrap_or_default();
+        let size = size_of_entrances(scope, onset.entrances, onset.seen_at - first_seen).unwrap_or_default();
         let first = Measurement { from: first_seen, size, samples: onset.samples, is_closed: false };
         self.state = State::Active(Account::open(scope, first, reporter));
         self.report(scope, reporter);
@@ -121,6 +121,7 @@ impl Track {
         }
         let needed_from = match &mut self.state {
             State::Active(account) => account.measure_late_routers(scope, &self.tallies, self.last_seen),
+            State::Quiet if !may_begin => scope.now,
             State::Quiet => self.tested_until.max(scope.routers.all_complete_until - LONGEST_WINDOW_MS),
             State::Adopted(_) | State::Unheard { .. } => self.last_seen,
         };
@@ -143,7 +144,8 @@ impl Track {
         let loudest = scope.liars - hearing.silent;
         let stretch = Stretch::new(scope, span.clone(), self.tallies.within(span.clone()));
         let trimmed = stretch.trimmed(loudest, seconds(hearing.heard_ms));
-        match self.test.decide(trimmed, span.end - self.last_seen, hearing.heard_ms, scope.facts.thresholds) {
+        match self.test.decide(trimmed, span.end - self.last_seen, hearing.heard_ms, scope.facts.thresholds())
+        {
             Decision::Seen => {
                 let tallies = self.tallies.within(span.clone());
                 let seen_at = find_edge(
@@ -203,8 +205,15 @@ impl Track {
         };
     }
 
+    /// Ends the track whatever it shows, with a last sight no later than `latest`.
+    pub fn cut_short(&mut self, scope: &Scope, latest: Ms, reporter: &mut Reporter) {
+        let first_seen = self.account().map_or(LONG_AGO, |account| account.first_seen);
+        self.tested_until = scope.now;
+        self.close(scope, self.last_seen.min(latest.max(first_seen))..scope.now, reporter);
+    }
+
     /// Ends the track. The flood was last there at the start of `calm`.
-    pub fn close(&mut self, scope: &Scope, calm: Range<Ms>, reporter: &mut Reporter) {
+    fn close(&mut self, scope: &Scope, calm: Range<Ms>, reporter: &mut Reporter) {
         self.last_seen = calm.start;
         let (progress, calm) = (self.progress(scope), reporter.period(self.heard_part(calm)));
         match self.become_quiet() {
@@ -227,22 +236,29 @@ impl Track {
     /// Begins the track if its tallies pass the rule's counts and limit. Their shape has passed already, in another
     /// group or before a pause.
     fn try_to_begin(&mut self, scope: &Scope, reporter: &mut Reporter) -> bool {
-        let begins_pps = scope.facts.thresholds.begins_pps;
         let all = self.kept_from.max(scope.now - LATEST_MS)..scope.now;
-        let Some(seen_at) =
+        if Stretch::new(scope, all.clone(), self.tallies.within(all.clone())).latest(scope.liars).is_none() {
+            return false;
+        }
+        // A backlog may hold several pulses, so it is taken in the order of time.
+        let earliest = self.tallies.within(all.clone()).map(|tally| tally.at).min().unwrap_or(all.end);
+        let mut ends = (earliest..all.end).step_by(STEP_MS as usize).map(|from| all.end.min(from + STEP_MS));
+        ends.any(|until| self.try_to_begin_in(scope, all.start..until, reporter))
+    }
+
+    fn try_to_begin_in(&mut self, scope: &Scope, all: Range<Ms>, reporter: &mut Reporter) -> bool {
+        let begins_pps = scope.facts.thresholds().begins_pps;
+        let Some(latest) =
             Stretch::new(scope, all.clone(), self.tallies.within(all.clone())).latest(scope.liars)
         else {
             return false;
         };
-        let before = all.start..seen_at;
-        let span = find_edge(
-            Edge::First,
-            scope,
-            before.clone(),
-            self.tallies.within(before),
-            begins_pps,
-            scope.liars,
-        )..seen_at;
+        let edge = |edge, span: Range<Ms>| {
+            find_edge(edge, scope, span.clone(), self.tallies.within(span), begins_pps, scope.liars)
+        };
+        let from = edge(Edge::First, all.start..latest);
+        let seen_at = edge(Edge::Last, from..latest);
+        let span = from..seen_at;
         let (length_ms, length_s) = (span.end - span.start, seconds(span.end - span.start));
         let stretch = Stretch::timed(scope, self.tallies.within(span), |_| length_ms);
         let trimmed = stretch.trimmed(scope.liars, length_s);
@@ -260,7 +276,7 @@ impl Track {
         let lag_ms = (scope.now - self.tested_until).clamp(0, 2 * LATEST_MS);
         Progress {
             last_seen: self.last_seen,
-            end_delay_ms: self.test.calm_needed_ms(scope.facts.thresholds) + lag_ms,
+            end_delay_ms: self.test.calm_needed_ms(scope.facts.thresholds()) + lag_ms,
         }
     }
 

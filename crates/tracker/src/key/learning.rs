@@ -1,14 +1,15 @@
 //! The one place where baselines are learned.
 //!
 //! A sample is learned once its router's watermark has passed it by the longest window. A flood has been named by
-//! then, and its track has taken its samples out of the log, so no flood becomes normal. Nothing is frozen during an
-//! attack. The calm traffic that a track takes with it fades from the recent mean, and the week's peak covers its return.
+//! then, and its track has taken its samples out of the log, so no flood becomes normal. A track takes the calm
+//! traffic of its classes too, so those stand still meanwhile. In the blocks around its victim they fade a little.
 
 use floodwatch_model::claim::{CLASSES, Class};
 
 use super::Key;
 use super::baselines::{Row, has_lengths, length_place};
 use super::level::Level;
+use crate::classes::ClassSet;
 use crate::group::Group;
 use crate::listings::Terms;
 use crate::room::Room;
@@ -51,8 +52,9 @@ struct Learned {
 }
 
 impl Key {
-    /// Moves the samples that have become learnable from the log into the baselines.
-    pub fn learn(&mut self, now: Ms, routers: &Routers, terms: &Terms, room: &mut Room) {
+    /// Moves the samples that have become learnable from the log into the baselines. Those of the `claimed`
+    /// classes are dropped.
+    pub fn learn(&mut self, now: Ms, routers: &Routers, terms: &Terms, claimed: ClassSet, room: &mut Room) {
         let since = self.baselines.learned_second;
         let heard_ms = routers.learnable_since(since, None);
         self.baselines.learned_second = since.max(routers.second);
@@ -60,29 +62,35 @@ impl Key {
         let exposure_ms = self.baselines.exposure_ms;
         let distrusted = self.distrusted.clone();
         self.distrusted.retain(|distrust| distrust.flooded_at > routers[distrust.router].learnable_until);
-        let gain_of = |router: RouterIndex| {
-            let is_trusted = distrusted.iter().all(|distrust| distrust.router != router);
+        let gain_of = |router: RouterIndex, class: Class| {
+            let is_trusted =
+                !claimed.has(class) && distrusted.iter().all(|distrust| distrust.router != router);
             let heard_ms = if is_trusted { routers.learnable_since(since, Some(router)) } else { 0 };
             Gain::new(heard_ms, routers[router].exposure_ms.min(exposure_ms))
         };
 
         let shared_gain = Gain::new(heard_ms, exposure_ms.min(routers.exposure_ms()));
-        self.fade_shared(shared_gain);
-        let learned = self.learn_rows(now, routers, room, gain_of);
+        self.fade_shared(shared_gain, claimed);
+        let learned = self.learn_rows(now, routers, room, claimed, gain_of);
         self.pool_seldom_rows(learned, routers, &terms.groups, shared_gain);
         let lengths = self.baselines.lengths.iter_mut().flat_map(|lengths| lengths.iter_mut());
-        for level in self.baselines.shared.iter_mut().map(|shared| &mut shared.pool).chain(lengths) {
+        let shared =
+            Class::ALL.into_iter().zip(&mut self.baselines.shared).filter(|&(class, _)| has_peaks(class));
+        for level in shared.map(|(_, shared)| &mut shared.pool).chain(lengths) {
             level.note_peak(shared_gain.is_young);
         }
         self.settle(routers, terms);
     }
 
-    fn fade_shared(&mut self, gain: Gain) {
-        for shared in &mut self.baselines.shared {
+    fn fade_shared(&mut self, gain: Gain, claimed: ClassSet) {
+        for class in Class::ALL.into_iter().filter(|&class| !claimed.has(class)) {
+            let shared = &mut self.baselines.shared[class as usize];
             shared.prior *= 1.0 - gain.replaced;
             shared.pool.recent *= 1.0 - gain.replaced;
         }
-        for level in self.baselines.lengths.iter_mut().flat_map(|lengths| lengths.iter_mut()) {
+        // The classes share the levels of lengths, so those stand still with any of them.
+        let lengths = self.baselines.lengths.iter_mut().filter(|_| !claimed.iter().any(has_lengths));
+        for level in lengths.flat_map(|lengths| lengths.iter_mut()) {
             level.recent *= 1.0 - gain.replaced;
         }
     }
@@ -93,14 +101,16 @@ impl Key {
         now: Ms,
         routers: &Routers,
         room: &mut Room,
-        gain_of: impl Fn(RouterIndex) -> Gain,
+        claimed: ClassSet,
+        gain_of: impl Fn(RouterIndex, Class) -> Gain,
     ) -> Vec<Learned> {
         let (policy, lengths) = (self.policy(), &mut self.baselines.lengths);
+        let learns_lengths = !claimed.iter().any(has_lengths);
         // As numbers, they sort by router and class several times faster than entries do.
         let mut additions: Vec<u64> = Vec::with_capacity(self.log.len() / 2);
         self.log.take_learnable(now, routers, room, |entry| {
-            let pps = entry.weight * gain_of(entry.router).per_unit;
-            if has_lengths(entry.class) {
+            let pps = entry.weight * gain_of(entry.router, entry.class).per_unit;
+            if learns_lengths && has_lengths(entry.class) {
                 let level = &mut lengths.get_or_insert_default()[length_place(entry.class, entry.length)];
                 level.recent += pps / policy.thinned(entry.class, routers[entry.router].weight);
             }
@@ -120,9 +130,11 @@ impl Key {
             let mut row = row.unwrap_or_else(|| Row::new(router, class, Level::default()));
             let own = additions.next_if(|same| order_of(same) == order).unwrap_or_default();
             let added_pps: f32 = own.iter().map(|&addition| f32::from_bits(addition as u32)).sum();
-            let gain = gain_of(router);
+            let gain = gain_of(router, class);
             row.level.recent = row.level.recent * (1.0 - gain.replaced) + added_pps;
-            row.level.note_peak(gain.is_young);
+            if has_peaks(class) {
+                row.level.note_peak(gain.is_young);
+            }
             Some(Learned { row, samples: own.len() })
         };
         std::iter::from_fn(next).filter(|it| routers[it.row.router].standing != Standing::Departed).collect()
@@ -160,4 +172,9 @@ impl Key {
             self.baselines.rows.push(row);
         }
     }
+}
+
+/// Downloads have no hostile shape, and their peaks would keep every subscriber's key for a week.
+fn has_peaks(class: Class) -> bool {
+    class != Class::Download
 }

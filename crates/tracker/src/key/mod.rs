@@ -21,6 +21,7 @@ use crate::flood::FloodId;
 use crate::flood::selector::Selector;
 use crate::intake::Entry;
 use crate::listings::{Listed, Terms};
+use crate::onset::finding::Role;
 use crate::prefix::Prefix;
 use crate::routers::{RouterIndex, Routers};
 use crate::sampling::SamplingPolicy;
@@ -30,6 +31,7 @@ use crate::time::Ms;
 #[derive(Clone, Copy, Debug)]
 pub struct Claim {
     pub selector: Selector,
+    pub role: Role,
     pub holder: Holder,
 }
 
@@ -45,13 +47,18 @@ pub enum Holder {
 impl Claim {
     #[inline]
     pub fn takes(&self, entry: &Entry) -> bool {
-        self.selector.selects(entry) && !matches!(self.holder, Holder::Ended { until } if entry.at > until)
+        self.selector.selects(entry) && self.reaches(entry.at)
     }
 
-    /// A flood of any traffic at all leaves its samples in its own key's log too, where other vectors are sought.
+    #[inline]
+    pub fn reaches(&self, time: Ms) -> bool {
+        !matches!(self.holder, Holder::Ended { until } if until < time)
+    }
+
+    /// A flood with no shape of its own leaves its samples in its key's log too, where a shape may still be found.
     #[inline]
     pub fn is_exclusive(&self) -> bool {
-        self.selector.classes != ClassSet::ALL || self.flood().is_none()
+        self.role == Role::Shaped || self.flood().is_none()
     }
 
     pub fn flood(&self) -> Option<FloodId> {
@@ -129,8 +136,7 @@ impl Key {
     pub fn add_claim(&mut self, claim: Claim) {
         self.claims.reserve_exact(1);
         self.claims.push(claim);
-        self.claims
-            .sort_by_key(|claim| (!claim.selector.victim.length(), claim.selector.classes == ClassSet::ALL));
+        self.claims.sort_by_key(|claim| (!claim.selector.victim.length(), claim.role));
     }
 
     pub fn distrust(&mut self, router: RouterIndex, flooded_at: Ms) {

@@ -211,6 +211,16 @@ impl<'a> Evidence<'a> {
             + 0.5
     }
 
+    /// How many packets a second of the shape the rise in other traffic explains, without the loudest routers.
+    pub fn explained_pps(&self) -> f32 {
+        let pps_of = |samples: f32, weight| {
+            samples * self.window.of.key.policy().thinned(self.class(), weight) / self.window.seconds()
+        };
+        let explained =
+            self.sum(self.window.liars, |router| pps_of(router.explained, router.own.router.weight));
+        (explained - pps_of(self.shared_credit, self.window.of.routers.typical_weight)).max(0.0)
+    }
+
     /// Whether the counts alone are enough. Few shapes get further than this.
     pub fn stands(&self, trust: Trust, demand: &Demand) -> bool {
         self.sum(trust.loudest, |router| router.samples) >= demand.samples

@@ -7,6 +7,7 @@ use floodwatch_rule::survey::Survey;
 use floodwatch_rule::{sieve, tiers};
 
 use super::evidence::Evidence;
+use super::parts::Attack;
 use super::timing::Timing;
 use crate::classes::ClassSet;
 use crate::flood::selector::{Mark, Selector};
@@ -18,11 +19,24 @@ use crate::time::Ms;
 /// An amplifier is named if it sends this share of the answers.
 const NAMED_SHARE: f32 = 1.0 / 16.0;
 const NTP_PORT: u16 = 123;
+/// With so many long NTP packets for each short one, the rule for `ntp` drops nearly all of a flood.
+const LONG_FOR_EACH_SHORT: f32 = 8.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    /// It has a hostile shape, and takes its samples out of every log.
+    Shaped,
+    /// It has only risen together with another flood on its victim.
+    Part,
+    /// It is all of its victim's traffic.
+    Volume,
+}
 
 /// What a flood is called.
 #[derive(Clone, Debug)]
 pub struct Kind {
     pub selector: Selector,
+    pub role: Role,
     pub vectors: VectorSet,
     /// Filters are built from these, so a liar must not be able to add one.
     pub source_ports: Vec<u16>,
@@ -61,7 +75,7 @@ impl Evidence<'_> {
         })
     }
 
-    fn count(&self, loudest: usize, is_wanted: impl Fn(&Entry) -> bool) -> f32 {
+    pub fn count(&self, loudest: usize, is_wanted: impl Fn(&Entry) -> bool) -> f32 {
         self.sum(loudest, |router| self.shaped(router).filter(|entry| is_wanted(entry)).count() as f32)
     }
 
@@ -70,6 +84,7 @@ impl Evidence<'_> {
         let classes = sieve::classes(shape).iter().copied().collect();
         let mut kind = Kind {
             selector: Selector { victim: self.victim, classes, mark: Mark::Any },
+            role: Role::Shaped,
             vectors: tiers::vector(shape).into(),
             source_ports: Vec::new(),
         };
@@ -84,6 +99,7 @@ impl Evidence<'_> {
             kind.selector.classes |= Class::Tail.into();
         } else if kind.vectors.contains(Vector::Volume) {
             kind.selector.classes = ClassSet::ALL;
+            kind.role = Role::Volume;
         } else if kind.vectors.contains(Vector::Ack) {
             // With no flags it may as well be SYNs, which the rule for `ack` would let through.
             let with = |lacks_flags| {
@@ -104,10 +120,14 @@ impl Evidence<'_> {
 
     /// Calls the flood after the reflectors that have more than `least` samples each, and returns a bit for each.
     fn name_reflectors(&self, kind: &mut Kind, loudest: usize, least: f32) -> Option<u32> {
-        // The rule for `ntp` spares short packets, so a flood of those must not get that name.
+        // The rule for `ntp` spares short packets, so a flood of those must not get that name. The few that end
+        // the long answers of a heavy flood are no flood of their own.
+        let are_ends = self.is_small_beside_ntp(loudest);
         let reflector_of = |entry: &Entry| match entry.class {
             Class::Amplified => Class::reflector(entry.source_port),
-            Class::Service if entry.source_port != NTP_PORT => Class::reflector(entry.source_port),
+            Class::Service if entry.source_port != NTP_PORT || are_ends => {
+                Class::reflector(entry.source_port)
+            }
             _ => None,
         };
         let all = self.routers.iter().flat_map(|router| self.shaped(router));
@@ -122,6 +142,15 @@ impl Evidence<'_> {
         let (ports, vectors): (_, Vec<_>) = named.iter().map(|&place| REFLECTORS[place]).unzip();
         (kind.vectors, kind.source_ports) = (VectorSet::from_iter(vectors), ports);
         Some(named.into_iter().fold(0, |bits, place| bits | 1 << place))
+    }
+
+    fn is_small_beside_ntp(&self, loudest: usize) -> bool {
+        let is_far_larger = |attack: &Attack| {
+            let pps = Timing::of(self, loudest).map_or(0.0, |timing| timing.rate(self, loudest).pps);
+            attack.rate.pps > LONG_FOR_EACH_SHORT * pps
+        };
+        let attacks = self.window.of.attacks.iter();
+        attacks.filter(|it| it.victim == self.victim && it.vectors.contains(Vector::Ntp)).any(is_far_larger)
     }
 
     /// The source port of most of the shape's plain UDP, if one is.

@@ -5,23 +5,29 @@
 
 pub mod evidence;
 pub mod finding;
+pub mod parts;
 mod senders;
 mod shapes;
 pub mod timing;
 mod trial;
 pub mod window;
 
+use floodwatch_model::claim::Shape;
 use floodwatch_rule::sieve::Sieve;
 use floodwatch_rule::tiers::{self, Demand};
 
 use self::evidence::{Evidence, Trust};
-use self::finding::Finding;
+use self::finding::{Finding, Role};
+use self::parts::Attack;
 use self::trial::Verdict;
 use self::window::{Anchor, Window};
 use crate::carpets;
 use crate::classes::ClassSet;
+use crate::group::Group;
+use crate::intake::Entry;
 use crate::key::Key;
 use crate::listings::Terms;
+use crate::prefix::Prefix;
 use crate::routers::{RouterIndex, Routers};
 use crate::time::{Ms, WINDOWS_MS, seconds};
 
@@ -36,6 +42,8 @@ pub struct Weighing<'a> {
     pub routers: &'a Routers,
     pub key: &'a Key,
     pub terms: &'a Terms,
+    /// The attacks in the key that are young enough for their other parts to be sought.
+    pub attacks: &'a [Attack],
     /// Whether a flood that passes only with the loudest routers is of interest too.
     pub seeks_unconfirmed: bool,
 }
@@ -73,6 +81,20 @@ impl Weighing<'_> {
         outcome
     }
 
+    /// How many packets a second of a shape the rise in a victim's other traffic would bring, if that were a service.
+    /// What explains amplifiers' answers depends on those, which have left the log, so they get no excuse.
+    pub fn explained_pps(&self, shape: Shape, victim: Prefix) -> f32 {
+        if shape.is_amplified() || !self.is_warm() {
+            return 0.0;
+        }
+        let mut gathered = self.gather(&Anchor::at(self.now), WINDOWS_MS[1]);
+        let is_of_a_flood = |entry: &Entry| self.key.claims.iter().any(|claim| claim.takes(entry));
+        gathered.retain(|entry| victim.has(entry.destination) && !is_of_a_flood(entry));
+        let window = self.window(&Group::Cell, &gathered, WINDOWS_MS[1]);
+        let sieve = Sieve::new(shape, &window);
+        Evidence::new(&window, &sieve, victim).explained_pps()
+    }
+
     pub fn is_warm(&self) -> bool {
         self.key.is_warm(self.routers)
     }
@@ -86,7 +108,8 @@ impl Weighing<'_> {
 
     /// Whether all of a host's traffic together could still begin a track.
     fn seeks_volume(&self) -> bool {
-        self.key.prefix.is_host() && self.key.claims.iter().all(|claim| claim.is_exclusive())
+        self.key.prefix.is_host()
+            && self.key.claims.iter().all(|claim| claim.is_exclusive() || claim.role != Role::Volume)
     }
 
     fn weigh_at(&self, anchor: &Anchor, windows: usize, outcome: &mut Outcome) {
@@ -136,6 +159,7 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
             return;
         }
     }
+    outcome.confirmed.extend(window.of.attacks.iter().find_map(|attack| window.find_part(attack, risen)));
 }
 
 fn weigh_victim(mut plain: Evidence, demand: &Demand, suspicion: Option<&Demand>, outcome: &mut Outcome) {

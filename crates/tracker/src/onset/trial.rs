@@ -51,6 +51,7 @@ impl Evidence<'_> {
             tiers::headroom(shape, victim, limits, usual_multiple) * (1.0 + demand.doubt(limits) * noise);
         let ceilings = multiple_of(tiers::ceiling(victim, limits)) * timing.counted_share();
         let samples_needed = if ceilings >= demand.small { demand.samples } else { demand.samples_if_small };
+        let samples_needed = samples_needed.max(demand.samples_against_calls(rate.pps));
         if multiple * timing.counted_share() < needed || self.unexplained(trust, demand) < samples_needed {
             return false;
         }

@@ -65,7 +65,7 @@ impl Survey for Window<'_> {
     }
 
     fn liars(&self) -> usize {
-        self.liars
+        self.liars.min(self.of.routers.roster.saturating_sub(1))
     }
 }
 
@@ -76,11 +76,18 @@ pub struct Anchor {
     is_late: Vec<bool>,
 }
 
+impl Anchor {
+    /// The same for all routers.
+    pub fn at(now: Ms) -> Self {
+        Self { at: now, is_late: Vec::new() }
+    }
+}
+
 impl<'a> Weighing<'a> {
     /// Now; the time of the last late sample; and the latest time that more than f of the loudest late routers have
     /// just told of, which liars cannot draw away from a flood.
     pub fn anchors(&self) -> Vec<Anchor> {
-        let (late, now) = (self.key.log.late(), Anchor { at: self.now, is_late: Vec::new() });
+        let (late, now) = (self.key.log.late(), Anchor::at(self.now));
         let is_risen = |entry: &&Entry| self.key.rise.classes.has(entry.class);
         let mut votes: Vec<_> = late.iter().rev().filter(is_risen).take(ANCHOR_VOTES).collect();
         let Some(last_at) = votes.first().map(|entry| entry.at) else { return vec![now] };

@@ -15,11 +15,13 @@ use crate::flood::{Flood, FloodId};
 use crate::intake::Entry;
 use crate::key::{Claim, Holder};
 use crate::listings::Terms;
-use crate::onset::finding::Finding;
+use crate::onset::Weighing;
+use crate::onset::finding::{Finding, Kind, Role};
+use crate::onset::parts::Attack;
 use crate::prefix::Prefix;
 use crate::report::Reporter;
 use crate::routers::RouterIndex;
-use crate::time::Ms;
+use crate::time::{LONGEST_WINDOW_MS, Ms};
 
 /// Once a victim has this many floods, the next takes its whole class. So a flood that hops through lengths or ports
 /// cannot make each sample pass more claims than this.
@@ -44,8 +46,12 @@ impl Shard {
         let (selector, packet_bits) = (*selector, finding.rate.bps / finding.rate.pps);
         let mut flood =
             Flood::new(finding.kind.clone(), finding.shape, packet_bits, key, terms, context.routers);
-        // A flood of all traffic has counted the samples in the log already, so this one counts from now on.
-        let are_counted = !key.claims.iter().all(Claim::is_exclusive);
+        // A flood with no shape has counted the samples in the log already, so this one counts from now on.
+        let role = finding.kind.role;
+        let are_counted = key
+            .claims
+            .iter()
+            .any(|it| !it.is_exclusive() && !(it.selector.classes & selector.classes).is_empty());
         if are_counted {
             finding.age_ms = 0;
         }
@@ -54,11 +60,21 @@ impl Shard {
             if is_own && !are_counted {
                 flood.count(entry, context.routers);
             }
-            is_own && selector.classes != ClassSet::ALL
+            is_own && role == Role::Shaped
         });
         flood.set_carriers(self.carriers(context, id, terms));
         flood.begin(context.now, finding, context.routers, reporter);
         self.install(context, id, flood);
+    }
+
+    /// The warm floods of a key that began within the longest window, added up by victim.
+    pub(super) fn young_attacks(&self, now: Ms, id: KeyId) -> Vec<Attack> {
+        let mut attacks: Vec<_> =
+            self.keys[id].floods().filter_map(|flood| self.floods[flood].as_attack()).collect();
+        attacks.sort_unstable_by_key(|attack| attack.victim);
+        attacks.dedup_by(|next, kept| (kept.victim == next.victim).then(|| kept.absorb(next)).is_some());
+        attacks.retain(|attack| now < attack.first_seen + LONGEST_WINDOW_MS);
+        attacks
     }
 
     /// Listens for a flood that has no live owner, or gives a cold flood its baseline.
@@ -94,14 +110,15 @@ impl Shard {
     }
 
     fn install(&mut self, context: Context, id: KeyId, flood: Flood) {
-        let (selector, due) = (flood.facts.kind.selector, flood.next_due(context.now));
+        let Kind { selector, role, .. } = flood.facts.kind;
+        let due = flood.next_due(context.now);
         let flood = self.floods.insert(flood);
         if !selector.victim.is_host() {
             self.carpets.insert(flood, OpenCarpet::new(context.now));
         }
         self.to_advance.add(due, flood);
         let key = &mut self.keys[id];
-        key.add_claim(Claim { selector, holder: Holder::Flood(flood) });
+        key.add_claim(Claim { selector, role, holder: Holder::Flood(flood) });
         key.charged_to.take().into_iter().for_each(|router| self.room.release_key(router));
         for block in key.prefix.blocks(key.listed.length) {
             if let Some(block) = self.keys.find(block) {
@@ -122,6 +139,15 @@ impl Shard {
         };
         let guarding = terms.groups.iter().flat_map(|group| group.guarding());
         guarding.filter_map(|&vantage| context.routers.index_of(vantage)).filter(carries).collect()
+    }
+
+    /// The classes of which floods in or around the key have claimed samples from after that time.
+    pub(super) fn claimed_classes(&self, id: KeyId, from: Ms) -> ClassSet {
+        let key = &self.keys[id];
+        let wider =
+            self.keys.around(key.prefix, key.listed.length).flat_map(|block| &self.keys[block].claims);
+        let claims = wider.filter(|claim| claim.selector.victim.contains(key.prefix)).chain(&key.claims);
+        claims.filter(|claim| claim.reaches(from)).flat_map(|claim| claim.selector.classes.iter()).collect()
     }
 
     /// Each sample counts for one flood. A key's log may still hold copies of the samples of a flood that has begun
@@ -165,15 +191,22 @@ impl Shard {
         {
             flood.revise(now, &terms, routers, reporter);
         }
+        let key = &self.keys[self.keys.find(flood.key).expect("a key is kept while it has a flood")];
+        let (shape, victim) = (flood.facts.shape, flood.victim());
+        let terms = (!key.rise.is_over(now) && key.log.len() > 0).then(|| listings.terms(victim)).flatten();
+        flood.facts.excused_pps = terms.map_or(0.0, |terms| {
+            Weighing { now, routers, key, terms: &terms, attacks: &[], seeks_unconfirmed: false }
+                .explained_pps(shape, victim)
+        });
         flood.advance(now, routers, reporter);
         match flood.is_over() {
-            true => self.end(context, id),
+            true => self.end(context, id, reporter),
             false => self.to_advance.add(flood.next_due(now), id),
         }
         Some(reviewed + ADVANCE_WORK)
     }
 
-    fn end(&mut self, context: Context, id: FloodId) {
+    fn end(&mut self, context: Context, id: FloodId, reporter: &mut Reporter) {
         let flood = self.floods.remove(id);
         self.carpets.remove(&id);
         let key = self.keys.find(flood.key).expect("a key is kept while it has a flood");
@@ -182,6 +215,13 @@ impl Shard {
             key.claims.iter_mut().find(|claim| claim.flood() == Some(id)).expect("each flood has a claim");
         claim.holder = Holder::Ended { until: context.now.min(flood.last_seen() + LEAST_CALM_MS) };
         key.stale_classes |= claim.selector.classes;
+        let siblings: Vec<_> =
+            key.floods().filter(|&other| self.floods[other].victim() == flood.victim()).collect();
+        if siblings.iter().all(|&other| self.floods[other].facts.kind.role == Role::Part) {
+            for part in siblings {
+                self.floods[part].close_with(context.now, &flood, context.routers, reporter);
+            }
+        }
         // It has kept the usual traffic of its kind from being learned, and there is no baseline from before it.
         if flood.hid_usual_traffic() {
             self.make_cold(context, flood.victim(), Extent::AllWithin);

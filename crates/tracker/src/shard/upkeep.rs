@@ -6,8 +6,8 @@ use super::picker::RECENT_S;
 use super::table::KeyId;
 use super::unwatched::Extent;
 use super::{Context, Shard};
+use crate::key::Key;
 use crate::key::learning::YOUNG_MS;
-use crate::key::{Claim, Holder, Key};
 use crate::listings::Listings;
 use crate::prefix::Prefix;
 use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms};
@@ -37,19 +37,20 @@ impl Shard {
         let Context { now, day, routers, listings } = context;
         let (_, id) = self.to_learn.take_due(now)?;
         let mut work = LEAST_WORK + self.drop_claimed_samples(now, id);
+        // An ended flood has taken samples from time that is still to be learned, unless the key has started afresh.
+        let unlearned_from =
+            if self.keys[id].baselines.is_warm() { now - LONGEST_WINDOW_MS - LEARN_EVERY_MS } else { now };
+        let claimed = self.claimed_classes(id, unlearned_from);
         let key = &mut self.keys[id];
         // By then every log has been cleared of an ended flood's samples, and no more can come.
         let forgotten = routers.all_complete_until.max(now - LATEST_MS) - 2 * LONGEST_WINDOW_MS;
-        key.claims.retain(|claim| !matches!(claim.holder, Holder::Ended { until } if until < forgotten));
+        key.claims.retain(|claim| claim.reaches(forgotten));
 
         let terms = listings.terms(key.prefix);
         if let Some(terms) = &terms {
-            if !key.claims.iter().all(Claim::is_exclusive) {
-                key.baselines.learned_second = routers.second;
-            }
             let held = key.log.len();
             key.baselines.set_day(day);
-            key.learn(now, routers, terms, &mut self.room);
+            key.learn(now, routers, terms, claimed, &mut self.room);
             work += held - key.log.len() + key.baselines.rows.len();
         }
         match key.claims.is_empty() && (terms.is_none() || is_idle(key, context)) {

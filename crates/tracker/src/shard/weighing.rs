@@ -56,7 +56,9 @@ impl Shard {
             work += self.drop_claimed_samples(now, id);
             let key = &self.keys[id];
             let seeks_unconfirmed = key.rise.unconfirmed.is_none_or(|it| now >= it.report_at);
-            let outcome = Weighing { now, routers, key, terms: &terms, seeks_unconfirmed }.weigh(windows);
+            let attacks = &self.young_attacks(now, id);
+            let outcome =
+                Weighing { now, routers, key, terms: &terms, attacks, seeks_unconfirmed }.weigh(windows);
             work += outcome.work;
             let Some(classes) = outcome.confirmed.first().map(|finding| finding.kind.selector.classes) else {
                 self.conclude(context, id, windows, outcome, reporter);

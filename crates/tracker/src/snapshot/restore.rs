@@ -45,8 +45,10 @@ impl Snapshot {
         if replaced.routers.is_empty() {
             return;
         }
+        self.mark_what_it_never_saw(context, shard);
         for id in Vec::from_iter(shard.keys.within(Prefix::default())) {
-            replaced.forget(&mut shard.keys[id], context.routers);
+            let quiet_ms = shard.unwatched.exposure_ms(shard.keys[id].prefix, context.routers);
+            replaced.forget(&mut shard.keys[id], quiet_ms);
         }
         for saved in &self.keys {
             let prefix = Prefix::from(saved.net);
@@ -74,7 +76,6 @@ impl Snapshot {
                 }
             }
         }
-        self.mark_what_it_never_saw(context, shard);
     }
 
     fn mark_what_it_never_saw(&self, context: Context, shard: &mut Shard) {
@@ -90,7 +91,7 @@ impl Snapshot {
 impl Replaced {
     /// Takes out what the tracker has learned of those routers itself. If it has no others, the key is as quiet as
     /// any that the snapshot lacks.
-    fn forget(&self, key: &mut Key, routers: &Routers) {
+    fn forget(&self, key: &mut Key, quiet_ms: Ms) {
         let baselines = &mut key.baselines;
         baselines.rows.retain(|row| !self.routers.contains(&row.router));
         for shared in &mut baselines.shared {
@@ -99,7 +100,7 @@ impl Replaced {
         }
         if self.kept == 0.0 {
             baselines.lengths = None;
-            baselines.exposure_ms = routers.exposure_ms();
+            baselines.exposure_ms = quiet_ms;
         }
     }
 
@@ -110,7 +111,8 @@ impl Replaced {
         };
         let (policy, baselines) = (key.policy(), &mut key.baselines);
         baselines.set_day(day);
-        baselines.exposure_ms = baselines.exposure_ms.min(at_most_the_memory(saved.exposure_ms));
+        let others_ms = if self.kept > 0.0 { baselines.exposure_ms } else { Ms::MAX };
+        baselines.exposure_ms = others_ms.min(at_most_the_memory(saved.exposure_ms));
         // If the lengths are not known, all of the baseline may be of any one.
         let mut of_any_length = 0.0;
         for shared in &saved.shared {

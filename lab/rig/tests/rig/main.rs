@@ -3,5 +3,6 @@
 mod carpets;
 mod faults;
 mod scorer;
+mod tracker;
 mod traffic;
 mod wiring;

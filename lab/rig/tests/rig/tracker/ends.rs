@@ -1,0 +1,98 @@
+//! When a track ends, and when it must not.
+
+use super::*;
+
+#[test]
+fn a_flood_that_only_just_passes_is_one_attack() {
+    for seed in 1..4 {
+        run(scene(130.0).seed(seed).with(syn(3e4, WARM..120.0))).assert_one(HOST, WARM..60.0, 121.5..124.0);
+    }
+}
+
+#[test]
+fn a_flood_that_weakens_to_a_thin_one_goes_on() {
+    for seed in 1..4 {
+        let outcome = run(scene(76.0).seed(seed).with(ntp(1e6, WARM..33.0)).with(ntp(1e4, 33.0..60.0)));
+        outcome.assert_one(HOST, WARM..30.2, 61.0..76.0);
+    }
+}
+
+#[test]
+fn a_trickle_neither_holds_a_flood_open_nor_begins_it_again() {
+    run(scene(50.0).with(syn(1e6, WARM..33.0)).with(syn(3e3, 33.0..50.0))).assert_one(
+        HOST,
+        WARM..30.2,
+        35.0..37.0,
+    );
+}
+
+#[test]
+fn pulses_are_one_attack_unless_they_are_over_two_seconds_apart() {
+    for (off_s, attacks) in [(1.5, 1), (3.0, 4)] {
+        let outcome = run(scene(50.0).with(syn(1e6, WARM..45.0).pulsed(1.0, off_s)));
+        assert_eq!(outcome.assert_right().attacks().len(), attacks, "{outcome}");
+    }
+}
+
+#[test]
+fn a_crowd_that_comes_in_a_flood_does_not_hold_it_open() {
+    let crowd = service(Role::Web, HOST, 1e6).during(33.0..60.0);
+    run(scene(60.0).with(syn(1e6, WARM..38.0)).with(crowd)).assert_one(HOST, WARM..30.2, 40.0..42.0);
+}
+
+#[test]
+fn witnesses_that_fall_silent_keep_an_attack_open_until_they_are_heard_calm() {
+    let scene = scene(70.0).with(syn(1e6, WARM..40.0).through(0..3)).fault(34.0..60.0, Fault::Silence(0..2));
+    run(scene).assert_one(HOST, WARM..30.2, 60.0..64.0);
+}
+
+#[test]
+fn a_flood_that_is_still_there_after_a_silence_is_the_same_attack() {
+    let scene = scene(60.0).with(syn(1e6, WARM..55.0)).fault(34.0..50.0, Fault::Silence(0..8));
+    assert_peak(run(scene).assert_one(HOST, WARM..30.2, 57.0..57.7), 1e6, 0.15);
+}
+
+#[test]
+fn one_silent_witness_and_one_that_still_sees_the_flood_keep_it_open() {
+    let scene = scene(60.0).with(syn(1e6, WARM..50.0).through(0..2)).fault(34.0..60.0, Fault::Silence(0..1));
+    run(scene).assert_one(HOST, WARM..30.2, 52.0..53.0);
+}
+
+#[test]
+fn lost_or_late_exports_neither_end_a_flood_nor_change_its_size() {
+    for (loss, delay_s) in [(0.5, 0.0), (0.9, 0.0), (0.0, 2.5), (0.0, 6.0)] {
+        let scene = scene(66.0)
+            .with(syn(2e6, WARM..50.0))
+            .fault(31.0..66.0, Fault::Exports { routers: 0..8, loss, delay_s });
+        assert_peak(run(scene).assert_one(HOST, WARM..30.2, 52.0..66.0), 2e6, 0.3);
+    }
+}
+
+#[test]
+fn a_flood_ends_although_its_routers_have_backed_off() {
+    let scene = scene(70.0).with(syn(2e6, WARM..35.0)).with(syn(2e6, 35.0..50.0).coarser(125));
+    run(scene).assert_one(HOST, WARM..30.2, 51.5..66.0);
+}
+
+#[test]
+fn a_restart_in_mid_attack_neither_ends_it_nor_holds_it() {
+    for fault in
+        [Fault::Kill(Collectors(0..1)), Fault::Wipe(Collectors(0..1)), Fault::Pause(Collectors(0..1))]
+    {
+        for (until_s, ended) in [(55.0, 57.0..58.0), (42.0, 45.0..52.0)] {
+            let gre = flood(Vector::Gre, HOST, 2e5).during(35.0..until_s);
+            run(scene(60.0).with(gre).fault(40.0..45.0, fault.clone())).assert_one(HOST, 35.0..35.3, ended);
+        }
+    }
+}
+
+#[test]
+fn routers_in_maintenance_raise_nothing_and_hold_nothing() {
+    let flood = syn(1e6, WARM..50.0).through(0..3);
+    run(scene(36.0).with(flood.clone()).fault(25.0..36.0, Fault::Maintenance(0..3))).assert_victims([]);
+    run(scene(45.0).with(flood).fault(35.0..45.0, Fault::Maintenance(0..3))).assert_one(
+        HOST,
+        WARM..30.2,
+        35.0..40.0,
+    );
+}

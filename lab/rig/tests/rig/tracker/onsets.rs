@@ -1,0 +1,117 @@
+//! What begins a track.
+
+use super::*;
+
+#[test]
+fn each_vector_is_named_sized_dated_and_ended() {
+    use Vector::*;
+    let vectors = [Syn, SynAck, Rst, Ack, Tcp, Udp, Icmp, Gre, Fragment, Reflection, Ntp, Dns, Memcached];
+    let host = |place: usize| format!("10.{}.2.3", place + 1);
+    let floods = vectors
+        .iter()
+        .enumerate()
+        .map(|(place, &vector)| flood(vector, &host(place), 2e6).during(WARM..33.0));
+    let outcome = run(scene(37.0).with_all(floods));
+    assert_eq!(outcome.assert_right().attacks().len(), vectors.len(), "{outcome}");
+    for (place, vector) in vectors.into_iter().enumerate() {
+        let attack = outcome.attacks().into_iter().find(|it| it.victim == Some(net(&host(place)))).unwrap();
+        assert!(
+            attack.vectors.contains(&vector) && attack.shown.start < 30.45 && attack.shown.end < 35.7,
+            "{attack}"
+        );
+        assert_dated(attack, WARM..33.0, 0.1);
+        assert_peak(attack, 2e6, 0.15);
+    }
+}
+
+#[test]
+fn an_abrupt_flood_is_named_as_soon_as_it_is_no_burst() {
+    run(scene(35.0).with(syn(5e6, WARM..31.0))).assert_one(HOST, 30.05..30.1, 33.0..33.7);
+    run(scene(35.0).with(syn(2e6, WARM..30.04))).assert_victims([]);
+}
+
+#[test]
+fn a_flood_that_no_router_samples_twice_a_second_is_one_attack() {
+    for seed in 1..4 {
+        let outcome = run(scene(140.0).seed(seed).sampling(0..8, 8192).with(ntp(2.5e4, 60.0..120.0)));
+        outcome.assert_one(HOST, 60.0..66.0, 120.0..137.0);
+    }
+}
+
+#[test]
+fn a_mix_is_named_by_each_part_even_on_a_busy_host() {
+    let traffic = [service(Role::Web, HOST, 2e5), syn(5e5, WARM..34.0), ntp(5e5, WARM..34.0)];
+    let outcome = run(scene(38.0).with_all(traffic));
+    let attack = outcome.assert_one(HOST, WARM..30.2, 36.0..36.7);
+    assert_eq!(attack.vectors, [Vector::Syn, Vector::Ntp]);
+    assert_peak(attack, 1e6, 0.15);
+}
+
+#[test]
+fn a_part_with_the_shape_of_a_service_has_a_vector_if_it_has_a_tenth_of_its_attack() {
+    for (pps, vectors) in [(2e5, &[Vector::Syn, Vector::Udp][..]), (2e4, &[Vector::Syn])] {
+        let game = only(udp(EPHEMERAL, Port::Is(27_015), [60, 120]));
+        let part = flood(Vector::Udp, HOST, pps).packets(game).during(WARM..45.0);
+        let outcome = run(scene(45.0).with(syn(1e6, WARM..36.0)).with(part));
+        // By itself it is no attack, so it must not hold this one open.
+        let attack = outcome.assert_one(HOST, WARM..30.2, 38.0..38.7);
+        assert_eq!(attack.vectors, vectors);
+        assert_dated(attack, WARM..36.0, 0.1);
+    }
+}
+
+#[test]
+fn the_short_packets_that_end_long_answers_are_no_flood_of_their_own() {
+    let answers = [(11.0, [468; 2]), (1.0, [100, 280])]
+        .map(|(share, bytes)| (share, udp(Port::Is(123), Port::Is(80), bytes)));
+    let outcome = run(scene(36.0).with(ntp(1.2e7, WARM..32.0).packets(Blend::new(1e4, answers.into()))));
+    assert_eq!(outcome.assert_one(HOST, WARM..30.2, 34.0..34.7).vectors, [Vector::Ntp]);
+}
+
+#[test]
+fn a_guard_confirms_what_its_cell_cannot_and_only_for_its_own_addresses() {
+    let listings = [Listing { guards: vec![guard(0..4)], ..listing("10.1.2.0/24") }, listing("10.1.9.0/24")];
+    let floods = [HOST, OTHER].map(|host| flood(Vector::Syn, host, 5e5).through(0..2).during(WARM..33.0));
+    let outcome = run(scene(37.0).routers(12).tolerating(3).listing(listings).with_all(floods));
+    assert_eq!(outcome.assert_one(HOST, WARM..30.3, 35.0..35.7).basis, Basis::Guard);
+}
+
+#[test]
+fn a_customers_limits_replace_the_defaults_and_change_nothing_for_another() {
+    let listings = [
+        listing("10.0.0.0/8"),
+        limited("10.2.0.0/24", Limits { floor_pps: Some(2000), ..Limits::default() }),
+        limited(
+            "10.3.0.0/24",
+            Limits { floor_pps: Some(2_000_000), floor_bps: Some(1 << 32), ..Limits::default() },
+        ),
+        limited("10.4.0.0/24", Limits { is_exempt: true, ..Limits::default() }),
+        limited("10.5.0.0/24", Limits { ceiling_pps: Some(50_000), ..Limits::default() }),
+    ];
+    let floods = [("10.2.0.1", 8e3), (HOST, 8e3), ("10.3.0.1", 3e5), ("10.4.0.1", 3e5)];
+    let floods = floods.map(|(host, pps)| flood(Vector::Syn, host, pps).during(WARM..40.0));
+    let crowds = ["10.5.0.1", OTHER].map(|host| service(Role::Web, host, 1.5e5).during(WARM..40.0));
+    let outcome = run(scene(56.0).listing(listings).with_all(floods).with_all(crowds));
+    outcome.assert_victims(["10.2.0.1", "10.5.0.1"]);
+    assert!(outcome.attacks().iter().all(|attack| attack.shown.end.is_finite()), "{outcome}");
+}
+
+#[test]
+fn traffic_of_the_usual_mix_is_a_flood_on_the_host_that_fills_most_links() {
+    let outcome = run(scene(42.0).with(flood(Vector::Volume, HOST, 1e7).during(WARM..36.0)));
+    assert_eq!(outcome.assert_one(HOST, WARM..31.0, 38.0..39.0).vectors, [Vector::Volume]);
+}
+
+#[test]
+fn many_hosts_that_are_hit_at_once_are_each_named_and_delay_no_large_flood() {
+    let campaign = flood(Vector::Syn, "10.8.0.0/14", 3e7).scattered(500, 32).during(WARM..32.0);
+    let outcome = run(scene(37.0).checked_every(50).with(campaign).with(syn(5e6, 30.3..32.0)));
+    assert!(
+        outcome.attacks().len() == 501 && outcome.victims().iter().all(|it| it.prefix_len() == 32),
+        "{outcome}"
+    );
+    assert!(
+        outcome.attacks().iter().any(|it| it.victim == Some(net(HOST)) && it.shown.start < 30.42),
+        "{outcome}"
+    );
+}
