@@ -27,6 +27,7 @@ pub struct Verified<'a> {
 }
 
 /// All that it takes to answer a page.
+#[derive(Clone)]
 pub struct Reply {
     key: SenderKey,
     header: Header,

@@ -11,6 +11,7 @@ pub mod links;
 mod region;
 mod replays;
 mod twins;
+mod unconfirmed;
 mod unheard;
 pub mod victims;
 

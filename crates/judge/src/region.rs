@@ -24,6 +24,7 @@ use self::tracked::Vouched;
 use crate::assignment::{Source, Span};
 use crate::replays::Window;
 use crate::twins::Twins;
+use crate::unconfirmed::Sightings;
 use crate::unheard::Unheard;
 use crate::{Assignment, Verified, links, victims};
 
@@ -50,6 +51,7 @@ pub struct RegionJudge {
     orders: Vec<Option<(Relearn, Mono)>>,
     unheard: Vec<Unheard>,
     twins: Twins,
+    unconfirmed: Sightings,
     victims: victims::Judge,
     /// In the order of the assignment's sources.
     sources: Vec<SourceState>,
@@ -98,6 +100,7 @@ impl RegionJudge {
             orders: vec![None; cells.len()],
             unheard: cells.iter().map(|_| Unheard::default()).collect(),
             twins: Twins::new(sources.len()),
+            unconfirmed: Sightings::default(),
             victims: victims::Judge::new(region.clone(), &by_reference, *tolerance, prefixes.clone())
                 .beside(elsewhere.clone(), *division),
             sources: sources.iter().map(state).collect(),
@@ -248,6 +251,10 @@ impl RegionJudge {
     pub fn poll(&mut self, now: Now, mut each: impl FnMut(Output)) {
         // First, so that a flood that both tests show is recorded with its victim.
         self.victims.poll(now).map(Output::Victims).into_iter().for_each(&mut each);
+        if let unconfirmed @ Some(_) = self.unconfirmed.poll(now.mono) {
+            let (region, (floods, calms, holds)) = (self.assignment.region.clone(), Default::default());
+            each(Output::Victims(VictimNews { region, floods, calms, holds, unconfirmed }));
+        }
         self.twins.poll(now, &self.assignment.sources, &self.links);
         let cells = self.links.iter_mut().zip(&mut self.unheard).zip(&self.assignment.cells);
         for ((judge, unheard), cell) in cells {
@@ -345,7 +352,7 @@ impl RegionJudge {
     }
 
     pub fn unconfirmed_sightings(&self) -> Vec<UnconfirmedSighting> {
-        self.victims.unconfirmed_sightings()
+        self.victims.unconfirmed_sightings().into_iter().chain(self.unconfirmed.iter().cloned()).collect()
     }
 
     /// For each cell, its vantages' states in the order of its roster.

@@ -10,6 +10,7 @@ use smol_str::SmolStr;
 use utoipa::ToSchema;
 
 use crate::names::{RegionName, VantageId};
+use crate::run::Size;
 use crate::time::{LEASE, UnixMs};
 use crate::wire::CellTag;
 
@@ -105,6 +106,22 @@ pub struct Attack {
     pub entrances: Vec<VantageId>,
     /// Each entrance's own figure now. Empty once no judge sees the flood.
     pub entrance_rates: Vec<Entrance>,
+}
+
+impl Attack {
+    /// Both of its sizes now.
+    pub fn size(&self) -> Size {
+        let sure = Rate { pps: self.pps, bps: self.bps };
+        Size { sure, reported: sure.at_least(Rate { pps: self.reported_pps, bps: self.reported_bps }) }
+    }
+
+    pub fn peak(&self) -> Size {
+        let sure = Rate { pps: self.peak_pps, bps: self.peak_bps };
+        Size {
+            sure,
+            reported: sure.at_least(Rate { pps: self.peak_reported_pps, bps: self.peak_reported_bps }),
+        }
+    }
 }
 
 /// The answer to `GET /v1/attacks`, newest first.

@@ -2,12 +2,30 @@
 
 use std::collections::BTreeSet;
 
-use floodwatch_model::attack::Basis;
+use floodwatch_model::attack::{Basis, Flood};
+use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::topology::{Cell, Topology};
+use floodwatch_model::verdict::Ruling;
 use floodwatch_record::State;
 
-use crate::region::Episode;
+use crate::region::{Episode, Source, episode_of};
+
+pub(crate) fn flood_counts(
+    topology: &Topology,
+    state: &State,
+    region: &RegionName,
+    flood: &Flood,
+    source: Source,
+) -> bool {
+    state.maintenance().number == 0 || counts(topology, state, region, &Episode::of(flood, source))
+}
+
+pub(crate) fn finding_counts(topology: &Topology, state: &State, finding: &Finding, schedule: u64) -> bool {
+    finding.ruling == Ruling::Clear
+        || state.maintenance().number == 0
+        || counts(topology, state, &finding.region, &episode_of(finding, schedule))
+}
 
 /// Whether more routers in service show it than may lie. Those that it does not list may be any of their cell whose
 /// absence its judges did not know of.

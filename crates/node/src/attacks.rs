@@ -8,13 +8,13 @@ use floodwatch_model::names::RegionName;
 use floodwatch_model::run::Size;
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::folded::VictimState;
-use floodwatch_record::{Begin, Key, Profile, RegionState};
+use floodwatch_record::{Begin, Key, Profile, RegionState, State};
 
 use crate::cursor::Cursor;
 use crate::folding::{RunSizes, SizeOfAttack};
 
-/// It shares all that it holds with the node, whose thread thus spends some 20 ns on each attack.
-#[derive(Debug)]
+/// It shares all that it holds with its maker, whose thread thus spends some 20 ns on each attack.
+#[derive(Clone, Debug)]
 pub(crate) struct Open {
     pub key: Key,
     pub begin: Arc<Begin>,
@@ -36,11 +36,16 @@ pub struct OpenAttacks {
 }
 
 impl Open {
+    /// With only what the ledger holds.
+    fn recorded(key: Key, begin: &Arc<Begin>) -> Self {
+        Self { key, begin: begin.clone(), profile: None, peak: begin.profile.peak, flood: None, runs: None }
+    }
+
     pub(crate) fn all(state: &RegionState, sizes: RunSizes) -> Vec<Self> {
         let sizes = Arc::new(sizes);
         let open = state.open().iter().map(|(&key, begin)| {
             let runs = state.folds().victims().get(&begin.victim).map(|runs| (runs.clone(), sizes.clone()));
-            Self { key, begin: begin.clone(), profile: None, peak: begin.profile.peak, flood: None, runs }
+            Self { runs, ..Self::recorded(key, begin) }
         });
         open.collect()
     }
@@ -52,8 +57,15 @@ impl Open {
             self.runs.as_ref().and_then(|(runs, sizes)| sizes.of(runs))
         {
             // No size above the recorded peak is shown, so that no restart lowers one.
-            let Size { sure, .. } = size.zip(self.begin.profile.peaks(), u64::min);
-            return Attack { pps: sure.pps, bps: sure.bps, entrance_rates: entrances, ..attack };
+            let Size { sure, reported } = size.zip(self.begin.profile.peaks(), u64::min);
+            return Attack {
+                pps: sure.pps,
+                bps: sure.bps,
+                reported_pps: reported.pps,
+                reported_bps: reported.bps,
+                entrance_rates: entrances,
+                ..attack
+            };
         }
         let Some(flood) = &self.flood else { return attack };
         let (pps, bps) = (flood.rate.pps.min(self.peak.pps), flood.rate.bps.min(self.peak.bps));
@@ -62,6 +74,42 @@ impl Open {
 }
 
 impl OpenAttacks {
+    /// `sized` gives a region's attacks, if it knows more of them than the ledger does.
+    pub(crate) fn of(
+        cursor: Cursor,
+        state: &State,
+        sized: impl Fn(&RegionName, &RegionState) -> Option<Vec<Open>>,
+    ) -> Self {
+        let regions = state.regions().filter_map(|(name, state)| {
+            let recorded = || state.open().iter().map(|(&key, begin)| Open::recorded(key, begin)).collect();
+            Some((name.clone(), (state.head()?.seq, sized(name, state).unwrap_or_else(recorded))))
+        });
+        Self { cursor, regions: regions.collect() }
+    }
+
+    /// Takes the sizes from a list that may be of an earlier slot. An attack that has begun since has its first size.
+    pub fn with_sizes_of(mut self, sized: &Self) -> Self {
+        for (region, (_, all)) in &mut self.regions {
+            for open in all {
+                match sized.find(region, open.key) {
+                    Some(known) if known.begin == open.begin => *open = known.clone(),
+                    // A later verdict has changed it, so that has its vectors.
+                    Some(known) => {
+                        let (begin, peak) = (open.begin.clone(), known.peak.at_least(open.peak));
+                        *open = Open { begin, profile: None, peak, ..known.clone() };
+                    }
+                    None => open.flood = Some(open.begin.to_flood().into()),
+                }
+            }
+        }
+        self
+    }
+
+    fn find(&self, region: &RegionName, key: Key) -> Option<&Open> {
+        let (_, open) = self.regions.get(region)?;
+        open.binary_search_by_key(&key, |open| open.key).ok().map(|place| &open[place])
+    }
+
     /// A stream that is resumed from it carries every later verdict.
     pub fn cursor(&self) -> Cursor {
         self.cursor
@@ -79,13 +127,16 @@ impl OpenAttacks {
 
     /// None if it is not open.
     pub fn get(&self, id: &AttackId) -> Option<Attack> {
-        let (_, open) = self.regions.get(&id.region)?;
-        let place = open.binary_search_by_key(&Key::of(id), |open| open.key).ok()?;
-        Some(open[place].to_attack(&id.region))
+        Some(self.find(&id.region, Key::of(id))?.to_attack(&id.region))
     }
 
     /// The last to begin first, starting after `before`.
     pub fn newest(&self, before: Option<&Attack>, limit: usize) -> Vec<Attack> {
+        self.newest_first(before).take(limit).collect()
+    }
+
+    /// The same, with no limit. Each is put together only as it is taken.
+    pub fn newest_first(&self, before: Option<&Attack>) -> impl Iterator<Item = Attack> {
         let before = before.map(|attack| (attack.began_ms, &attack.region, Key::of(&attack.id)));
         let all =
             self.regions.iter().flat_map(|(region, (_, open))| open.iter().map(move |open| (region, open)));
@@ -93,6 +144,6 @@ impl OpenAttacks {
             all.map(|(region, open)| ((open.begin.began, region, open.key), open)).collect();
         ranked.retain(|(rank, _)| before.is_none_or(|before| *rank < before));
         ranked.sort_unstable_by_key(|&(rank, _)| std::cmp::Reverse(rank));
-        ranked.iter().take(limit).map(|((_, region, _), open)| open.to_attack(region)).collect()
+        ranked.into_iter().map(|((_, region, _), open)| open.to_attack(region))
     }
 }

@@ -14,18 +14,65 @@ use crate::status::{Lease, Reason};
 /// length of a commit.
 const RECORDING_GRACE: Duration = Duration::from_millis(500);
 
-/// What a server knows of a region beside the ledger.
-pub(crate) struct Grounds<'a> {
-    pub links: &'a Links,
-    /// The end of the newest evidence of a flood on a victim.
-    pub flooded_at: UnixMs,
+/// What a region's lease must know of its floods.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Debt {
     /// Since when a flood has been known that no verdict has.
     pub owed_since: Option<Mono>,
-    /// Since when a majority of the members has answered.
-    pub in_touch_since: Option<Mono>,
+    /// The end of the newest evidence of a flood on a victim.
+    pub flooded_at: UnixMs,
 }
 
-impl Grounds<'_> {
+/// What the node knows of a region beside the ledger. Its size does not depend on the number of floods.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Grounds {
+    pub links: Links,
+    /// By the recorder's last outcome.
+    debt: Debt,
+    /// The newest evidence that the node itself has seen go by. An alarm's lease rests on it while the recorder is behind.
+    flooded_at: UnixMs,
+    /// When the first news came that may be of an unrecorded flood: of that which waits for the recorder's next round,
+    /// and of that which is in its present one.
+    waiting_since: Option<Mono>,
+    in_round_since: Option<Mono>,
+}
+
+impl Grounds {
+    /// The recorder has yet to say whether a flood is owed a verdict. Until it has, one is taken to be.
+    pub(crate) fn on_doubt(&mut self, now: Mono) {
+        self.waiting_since.get_or_insert(now);
+    }
+
+    pub(crate) fn on_round(&mut self) {
+        self.in_round_since = self.waiting_since.take();
+    }
+
+    pub(crate) fn on_outcome(&mut self, debt: Debt) {
+        (self.debt, self.in_round_since) = (debt, None);
+    }
+
+    pub(crate) fn flooded_at(&self) -> UnixMs {
+        self.flooded_at
+    }
+
+    pub(crate) fn on_flooded(&mut self, at: UnixMs) {
+        self.flooded_at = self.flooded_at.max(at);
+    }
+
+    pub(crate) fn tick(&mut self, state: &RegionState, time: Time) {
+        self.links.expire(time);
+        if state.key_of(None).is_none() {
+            self.links.forget_hits();
+        }
+        if time.is_future(self.flooded_at) {
+            self.flooded_at = UnixMs(0);
+        }
+    }
+
+    pub(crate) fn owed_since(&self) -> Option<Mono> {
+        [self.debt.owed_since, self.in_round_since, self.waiting_since].into_iter().flatten().min()
+    }
+
     /// The ledger's majority vouches for the head for `confirmed_for`. An open alarm stands on calm findings too, until
     /// its clear is recorded.
     pub(crate) fn lease(
@@ -33,6 +80,7 @@ impl Grounds<'_> {
         state: &RegionState,
         time: Time,
         confirmed_for: Duration,
+        in_touch_since: Option<Mono>,
         explain: impl Fn(&CellName) -> Reason,
     ) -> Lease {
         if !time.is_known() {
@@ -40,15 +88,18 @@ impl Grounds<'_> {
         }
         let calm = self.links.calm_lease(time);
         let until = if state.is_alarm_open() {
-            let seen = Some(self.flooded_at).filter(|&seen| !time.is_future(seen));
+            let seen = [self.flooded_at, self.debt.flooded_at]
+                .into_iter()
+                .filter(|&seen| !time.is_future(seen))
+                .max();
             let flooded = self.links.flood_lease(time).max(seen.map(|seen| seen + LEASE));
             match flooded.filter(|&until| until > time.latest) {
                 Some(flooded) => flooded.max(calm.unwrap_or(flooded)),
                 None => calm.map_err(explain)?,
             }
-        } else if let Some(owed) = self.owed_since {
+        } else if let Some(owed) = self.owed_since() {
             // To a server that has just come back, the flood may be as old as its absence.
-            let saw_onset = self.in_touch_since.is_some_and(|since| owed.since(since) >= LEASE);
+            let saw_onset = in_touch_since.is_some_and(|since| owed.since(since) >= LEASE);
             let grace = saw_onset.then(|| time.earliest + RECORDING_GRACE - time.mono.since(owed));
             calm.ok().min(grace).filter(|&until| until > time.latest).ok_or(Reason::AlarmPending)?
         } else {

@@ -2,7 +2,7 @@
 //!
 //! [`Node`] combines what the judges of all servers say, proposes verdicts to the log and keeps each
 //! region's lease. What readers may be told leaves it as a [`Feed`], from which each [`Subscriber`] draws
-//! its stream. Nothing here does I/O or reads a clock.
+//! its stream. The work that grows with the number of floods is its [`Recorder`]'s. Nothing here does I/O or reads a clock.
 
 mod absent;
 mod action;
@@ -12,6 +12,7 @@ mod clock;
 mod cursor;
 mod feed;
 mod folding;
+mod held;
 mod kept;
 mod lease;
 mod links;
@@ -22,6 +23,7 @@ mod outbox;
 mod planted;
 mod publisher;
 mod quorum;
+mod recorder;
 mod region;
 mod standing_orders;
 mod status;
@@ -35,9 +37,11 @@ pub use backlog::Backlog;
 pub use clock::Time;
 pub use cursor::{Cursor, CursorError};
 pub use feed::{Feed, Shared};
+pub use held::HeldBatches;
 pub use message::Message;
 pub use node::{Node, OrderError, REVISION_GRACE, RelearnError, Start};
 #[cfg(feature = "planted")]
 pub use planted::Bug;
 pub use quorum::Ticket;
+pub use recorder::{Outcome, Recorder, Round};
 pub use subscriber::{Step, Subscriber};

@@ -83,9 +83,9 @@ pub(crate) enum Item {
 }
 
 impl Item {
-    /// Whether it can clear a region or end an attack.
-    pub(crate) fn is_calm(&self) -> bool {
-        matches!(self, Self::Calm(..) | Self::Finding(Finding { ruling: Ruling::Clear, .. }))
+    /// Whether it counts only if its judge knew the routers and keys that are in force.
+    pub(crate) fn rests_on_a_roster(&self) -> bool {
+        self.is_flood() || matches!(self, Self::Calm(..) | Self::Finding(_))
     }
 
     pub(crate) fn is_flood(&self) -> bool {

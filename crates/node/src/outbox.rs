@@ -1,50 +1,30 @@
-//! Gathers what this server's judges say into each tick's news, and hurries what is new.
+//! Gathers what this server's judges say into each tick's news. The recorder adds their floods.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use floodwatch_model::attack::Flood;
 use floodwatch_model::finding::Finding;
-use floodwatch_model::names::{CellName, RegionName};
+use floodwatch_model::names::CellName;
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, Mono};
 use floodwatch_model::verdict::Ruling;
-use ipnet::IpNet;
 
 use crate::message::Item;
 
-/// A judge repeats an unrecorded flood in each tick. Its peers need it less often.
-const RELAY_EVERY: Duration = Duration::from_millis(250);
-
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Outbox {
-    urgent: Vec<Item>,
     routine: Vec<Item>,
     /// Each cell's last finding of either ruling, and until when it is sent.
     findings: BTreeMap<(CellName, Ruling), (Finding, Mono)>,
     /// The last tick's news, if learners are still owed it.
     undigested: Option<Vec<Item>>,
-    /// The victims that were relayed lately, and until when they rest.
-    resting: BTreeMap<(RegionName, Option<IpNet>), Mono>,
+    late: Vec<Item>,
 }
 
 impl Outbox {
     /// A flood is repeated for as long as it puts off an end. A busy peer skips news, and would take the
     /// calm on both sides of a brief flood for one stretch.
-    pub(crate) fn add_finding(&mut self, now: Mono, finding: Finding, is_new: bool) {
-        if is_new {
-            self.urgent.push(Item::Finding(finding.clone()));
-        }
+    pub(crate) fn add_finding(&mut self, now: Mono, finding: Finding) {
         let until = if finding.ruling == Ruling::Attack { now + CALM_BEFORE_CLEAR } else { now };
         self.findings.insert((finding.cell.clone(), finding.ruling), (finding, until));
-    }
-
-    pub(crate) fn add_flood(&mut self, now: Mono, region: &RegionName, flood: Flood, is_new: bool) {
-        let rest = self.resting.entry((region.clone(), flood.victim)).or_default();
-        if is_new || now >= *rest {
-            *rest = now + RELAY_EVERY;
-            let items = if is_new { &mut self.urgent } else { &mut self.routine };
-            items.push(Item::Flood(region.clone(), flood));
-        }
     }
 
     /// Stops repeating the floods on whole links. Those that go on are found again in the next tick.
@@ -56,17 +36,17 @@ impl Outbox {
         self.routine.push(item);
     }
 
-    pub(crate) fn take_urgent(&mut self) -> Vec<Item> {
-        std::mem::take(&mut self.urgent)
-    }
-
     /// Findings go first: leases depend on them.
     pub(crate) fn take_news(&mut self, now: Mono) -> Vec<Item> {
         let findings = self.findings.values().map(|(finding, _)| Item::Finding(finding.clone()));
         let items = findings.chain(self.routine.drain(..)).collect();
         self.findings.retain(|_, (_, until)| now < *until);
-        self.resting.retain(|_, until| now < *until);
         items
+    }
+
+    /// For news that has missed its tick.
+    pub(crate) fn add_to_digest(&mut self, news: &[Item]) {
+        self.late.extend(news.iter().filter(|item| !matches!(item, Item::Word(..))).cloned());
     }
 
     /// Two ticks' news as one, in every second tick. Learners decide nothing by it, and in a large cluster most
@@ -86,6 +66,7 @@ impl Outbox {
             !matches!(item, Item::Word(..)) && series(item).is_none_or(|it| !renewed.contains(&it))
         });
         items.extend_from_slice(news);
+        items.append(&mut self.late);
         Some(items)
     }
 }

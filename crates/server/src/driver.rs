@@ -1,4 +1,4 @@
-//! The loop that feeds the node and carries out its actions. It never waits for a disk, a peer or a reader.
+//! The loop that feeds the node and carries out its actions. It never waits for a disk, a peer, a reader or the recorder.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -22,6 +22,7 @@ use crate::ingest::Ingest;
 use crate::input::Input;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
+use crate::recorder::RecorderHandle;
 use crate::revisions::Revisions;
 use crate::wakes::Wakes;
 
@@ -41,6 +42,7 @@ type Call = Box<dyn FnOnce(&mut Node, Now) + Send>;
 #[derive(Clone)]
 pub struct NodeHandle {
     pub requests: mpsc::Sender<Request>,
+    pub recorder: RecorderHandle,
     /// Empty only before the node's first tick.
     pub feeds: watch::Receiver<Option<Arc<Feed>>>,
 }
@@ -66,6 +68,7 @@ impl NodeHandle {
 
 pub struct Driver {
     pub node: Node,
+    pub recorder: RecorderHandle,
     pub clock: Clock,
     pub cluster_clock: ClusterClock,
     pub wakes: Wakes,
@@ -119,6 +122,10 @@ impl Driver {
             while let Some(action) = self.node.poll(self.clock.now()) {
                 self.act(action);
             }
+            if let Some(round) = self.node.take_round() {
+                self.recorder.run(round);
+            }
+            self.ingest.set_held(self.node.held_batches());
             self.revisions.on_logged(&self.node);
             let now = self.clock.now();
             let time = self.node.time(now);
@@ -149,6 +156,7 @@ impl Driver {
         match input {
             Input::Finding(finding) => self.node.on_finding(now, finding),
             Input::Victims(news) => self.node.on_victims(now, news),
+            Input::Runs(stamp, page) => self.node.on_runs(now, stamp, page),
             Input::View(view) => {
                 if self.judges(&view.cell) {
                     self.metrics.set_view(&view);
@@ -162,6 +170,7 @@ impl Driver {
                 }
                 self.node.on_states(now, &cell, &states);
             }
+            Input::Outcome(outcome) => self.node.on_outcome(now, *outcome),
             Input::Disk(DiskEvent::Synced) => self.node.on_synced(),
             Input::Disk(DiskEvent::Kept(bytes)) => self.node.on_kept(&bytes),
             Input::Disk(DiskEvent::Loaded(to, range, slots)) => self.node.on_loaded(&to, range, slots),
@@ -210,6 +219,9 @@ impl Driver {
 
     fn publish(&mut self, feed: Arc<Feed>) {
         self.metrics.disk.slots_missing.set(self.node.slots_missing() as i64);
+        let (busy_for, dropped_items) = self.node.recorder_load(self.clock.now().mono);
+        self.metrics.recorder_busy_seconds.set(busy_for.as_secs_f64());
+        self.metrics.recorder_dropped.inc_by(dropped_items - self.metrics.recorder_dropped.get());
         self.disk.store().on_lost(self.node.lost_slots());
         self.ingest.set_cut_off(!feed.is_confirmed());
         self.ingest.confirm_revision(feed.is_confirmed().then(|| feed.config_version()));

@@ -3,13 +3,15 @@
 use floodwatch_model::attack::VictimNews;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, ServerName};
+use floodwatch_model::time::UnixMs;
 use floodwatch_model::view::{CellView, VantageView};
-use floodwatch_node::Message;
+use floodwatch_model::wire::runs::RunsPage;
+use floodwatch_node::{Message, Outcome};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::disk::DiskEvent;
 
-/// From the judges, the peers and the disk.
+/// From the judges, the peers, the disk and the recorder.
 #[expect(
     clippy::large_enum_variant,
     reason = "most inputs are messages, so a box would only add an allocation"
@@ -17,12 +19,15 @@ use crate::disk::DiskEvent;
 pub enum Input {
     Finding(Finding),
     Victims(VictimNews),
+    /// With the stamp in its header.
+    Runs(UnixMs, RunsPage),
     View(CellView),
     /// In the order of the roster.
     States(CellName, Vec<VantageView>),
     /// With the turn that it waited for, if it did.
     Message(ServerName, Message, Option<OwnedSemaphorePermit>),
     Disk(DiskEvent),
+    Outcome(Box<Outcome>),
 }
 
 impl Input {
@@ -30,7 +35,12 @@ impl Input {
         match self {
             Self::Message(_, message, _) => message.is_for_the_log(),
             Self::Disk(_) => true,
-            Self::Finding(_) | Self::Victims(_) | Self::View(_) | Self::States(..) => false,
+            Self::Finding(_)
+            | Self::Victims(_)
+            | Self::Runs(..)
+            | Self::View(_)
+            | Self::States(..)
+            | Self::Outcome(_) => false,
         }
     }
 }

@@ -1,12 +1,14 @@
 //! The server daemon: sockets, threads and HTTP around a node.
 //!
 //! ```text
+//!                               recorder
+//!                                   |
 //! reports -> ingest -- findings --> driver <--> peers
 //!                                   |    \-- feeds --> api -> readers
 //!                                  disk ---- pages ----^
 //! ```
 //!
-//! Ingest, the disk and the API each have their own threads, and every queue between them is bounded.
+//! Ingest, the recorder, the disk and the API each have their own threads, and every queue between them is bounded.
 
 mod api;
 mod backlog;
@@ -25,6 +27,7 @@ mod memory;
 mod metrics;
 mod peers;
 mod priority;
+mod recorder;
 mod revisions;
 mod space;
 mod tls;
@@ -37,9 +40,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use floodwatch_config::ServerConfig;
-use floodwatch_daemon::dns;
 use floodwatch_daemon::signals::{Signal, Signals};
 use floodwatch_daemon::systemd::{Pulse, bad_configuration};
+use floodwatch_daemon::{Pipeline, dns, pipeline};
 use floodwatch_ledger::LedgerId;
 use floodwatch_node::{Node, Start};
 use tokio::sync::{mpsc, watch};
@@ -66,6 +69,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     let (clock, cluster_clock) = (Clock::of(host.clone()), ClusterClock::default());
     let (inputs, inbox) = mpsc::channel(QUEUE);
     let (requests, asked) = mpsc::channel(QUEUE);
+    let (recorder, recorder_thread) = recorder::channel(inputs.clone());
     let (publish, feeds) = watch::channel(None);
 
     memory::keep_trimming()?;
@@ -123,7 +127,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
         inputs,
     )?;
     priority::wake_promptly();
-    let handle = NodeHandle { requests, feeds };
+    let handle = NodeHandle { requests, recorder: recorder.clone(), feeds };
     let api = api::start(
         revisions.clone(),
         peers.clone(),
@@ -160,11 +164,17 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
             token: token.filter(|_| upgrade.is_blank()),
             nonce: rand::random(),
         };
-        let mut node = Node::new(Arc::new(config.topology.clone()), name, start, clock.now());
+        let new_node = match pipeline() {
+            Pipeline::Claims => Node::new,
+            Pipeline::Runs => Node::folding,
+        };
+        let mut node = new_node(Arc::new(config.topology.clone()), name, start, clock.now());
         node.learn_also_from(links.peers.keys().cloned());
         let (unspent, reads, feeds) = (token.map(|_| config), VecDeque::new(), publish);
+        recorder_thread.start(node.detach_recorder().expect("the node is new"), ingest.clone())?;
         let driver = Driver {
             node,
+            recorder,
             clock,
             cluster_clock,
             wakes: Wakes::open(),

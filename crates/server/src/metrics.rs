@@ -1,5 +1,6 @@
 //! Everything that `/metrics` shows. `docs/api.md` lists the same names.
 
+use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use floodwatch_config::Configuration;
@@ -38,6 +39,8 @@ pub struct Metrics {
     pub access_refused: Counter,
     revision: Gauge,
     version: Gauge,
+    pub recorder_busy_seconds: Gauge<f64, AtomicU64>,
+    pub recorder_dropped: Counter,
     ready: Gauge,
     link_up: Labelled<Gauge>,
     link_conflict: Labelled<Gauge>,
@@ -137,6 +140,12 @@ impl Metrics {
             ),
             subscribers: add(r, "subscribers", "Open event streams"),
             access_refused: add(r, "access_refused", "Requests refused for their token or role"),
+            recorder_busy_seconds: add(
+                r,
+                "recorder_busy_seconds",
+                "How long the recorder has been at its round",
+            ),
+            recorder_dropped: add(r, "recorder_dropped", "News of floods that the recorder had no room for"),
             ready: add(r, "ready", "1 if caught up and backed by a majority of the ledger"),
             link_up: add(r, "link_up", "1 if the link to the peer is up"),
             link_conflict: add(r, "link_conflict", "1 if the peer's configuration conflicts with this one"),

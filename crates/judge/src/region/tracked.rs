@@ -1,4 +1,4 @@
-//! Pages from senders that report their victims as runs. No daemon uses this yet.
+//! Pages from senders that report their victims as runs.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use floodwatch_model::keys::Sender;
 use floodwatch_model::run::{BatchId, Incarnation, Owner};
 use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_model::wire::calm::Calm;
-use floodwatch_model::wire::runs::RunsPage;
+use floodwatch_model::wire::runs::{News, RunsPage};
 use floodwatch_model::wire::{DropReason, Kind};
 
 use super::RegionJudge;
@@ -42,7 +42,8 @@ impl Vouched {
 
 impl RegionJudge {
     /// In place of [`Self::on_page`]. `is_held` says whether the ledger holds a batch of this region.
-    /// A page of runs is given back, for the server's node.
+    /// A page of runs is given back, for the server's node. It may be of another region, where its sender has lost its
+    /// last cell and must still empty its outbox.
     pub fn on_tracked_page(
         &mut self,
         now: Now,
@@ -52,10 +53,18 @@ impl RegionJudge {
     ) -> Result<Option<RunsPage>, DropReason> {
         let is_own = |by: Incarnation| matches!((by.owner, page.holder.key.sender), (Owner::Collector(named), Sender::Collector(id)) if named == id);
         if page.header.kind == Kind::Runs {
-            // The fold knows a repeat by its id and corrects a wrong clock, so the page's stamp does not matter.
-            let runs = Some(RunsPage::read(page.body)?);
-            let runs = runs.filter(|runs| runs.region == self.assignment.region && is_own(runs.sender()));
-            return runs.map(Some).ok_or(DropReason::Malformed);
+            return match Some(RunsPage::read(page.body)?).filter(|runs| is_own(runs.sender())) {
+                Some(RunsPage { region, news: News::Unconfirmed { sent_at, sightings, .. } })
+                    if region == self.assignment.region =>
+                {
+                    self.admit(now, page)?;
+                    self.unconfirmed.add(now, sent_at, sightings);
+                    Ok(None)
+                }
+                None | Some(RunsPage { news: News::Unconfirmed { .. }, .. }) => Err(DropReason::Malformed),
+                // The fold knows a repeat by its id and corrects a wrong clock, so the page's stamp does not matter.
+                runs => Ok(runs),
+            };
         }
         let (calm, links) = Calm::read(page.body)?;
         let owner = if let Calm::Tracked { needs, .. } = calm { Some(needs.sender) } else { None };

@@ -31,9 +31,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::dossier::Dossier;
 use self::ends::Trace;
 use self::groups::{Groups, Owner};
-use self::room::{Sender, shortlist};
+use self::room::Sender;
 pub(crate) use self::words::FRESH;
 use self::words::{Sighting, Word};
+use crate::unconfirmed::shortlist;
 
 const UNCONFIRMED_EVERY: Duration = Duration::from_millis(240);
 
@@ -324,7 +325,8 @@ impl Judge {
             dossier.confirmed().any(|it| !around().any(|dossier| dossier.covers(it.finding.victim)))
         });
         self.unrecorded = unrecorded.count();
-        let list = shortlist(self.uncovered().filter_map(Dossier::unconfirmed).collect());
+        let all = self.uncovered().filter_map(Dossier::unconfirmed);
+        let list = shortlist(all.map(|(flood, entrances)| (flood, entrances.iter().map(|it| it.vantage))));
         let had = std::mem::replace(&mut self.has_unconfirmed, !list.is_empty());
         (had || self.has_unconfirmed).then_some(list)
     }

@@ -1,10 +1,8 @@
-//! A judge's room for words and for unconfirmed floods. Each is charged to the least burdened of the routers that
+//! A judge's room for words. Each is charged to the least burdened of the routers that
 //! show it, so liars can fill only their own share, and cannot bury a victim by joining it.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 
-use floodwatch_model::attack::{Entrance, Unconfirmed};
 use floodwatch_model::claim::{Claim, RosterTag};
 use floodwatch_model::names::VantageId;
 use rustc_hash::FxHashMap;
@@ -13,7 +11,6 @@ use super::groups::holds;
 
 /// The keys on which any of one sender's routers may have a word held. They share as many again evenly.
 const WORDS: usize = 16_384;
-const MAX_UNCONFIRMED: usize = 16;
 
 pub struct Sender {
     /// Sorted.
@@ -55,21 +52,4 @@ impl Sender {
             (*count, self.words) = (*count - 1, self.words - 1);
         }
     }
-}
-
-/// Those that are listed. Routers take turns, each with its best-supported first.
-pub fn shortlist(mut all: Vec<(Unconfirmed, &[Entrance])>) -> Vec<Unconfirmed> {
-    let support = |flood: &Unconfirmed| Reverse((flood.vantages, flood.bps));
-    all.sort_by_key(|(flood, _)| support(flood));
-    let mut turns = FxHashMap::<Option<VantageId>, usize>::default();
-    let with_turn = |(flood, entrances): (Unconfirmed, &[Entrance])| {
-        let routers = entrances.iter().map(|entrance| Some(entrance.vantage));
-        let payer = routers.min_by_key(|router| turns.get(router)).flatten();
-        (*turns.entry(payer).and_modify(|turn| *turn += 1).or_default(), flood)
-    };
-    let mut all: Vec<_> = all.into_iter().map(with_turn).collect();
-    all.sort_by_key(|(turn, _)| *turn);
-    let mut listed: Vec<_> = all.into_iter().take(MAX_UNCONFIRMED).map(|(_, flood)| flood).collect();
-    listed.sort_by_key(support);
-    listed
 }

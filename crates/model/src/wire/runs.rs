@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use super::{DropReason, MAX_BODY};
 use crate::names::{MAX_NAME_LEN, RegionName};
 use crate::run::{Batch, Handover, Incarnation, MAX_SOURCE_PORTS, MAX_WITNESSES, Receipt, Run, SizeNow};
+use crate::time::UnixMs;
+use crate::unconfirmed::UnconfirmedSighting;
 
 /// The most that the fields of a page take, apart from its region and the items of its lists.
 const MAX_FIXED_BYTES: usize = 96;
@@ -22,7 +24,16 @@ pub struct RunsPage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum News {
     Batch(Batch),
-    Sizes { sender: Incarnation, sizes: Vec<SizeNow> },
+    Sizes {
+        sender: Incarnation,
+        sizes: Vec<SizeNow>,
+    },
+    /// These are for the judges. `sent_at` is the present by the clock that dated the sightings.
+    Unconfirmed {
+        sender: Incarnation,
+        sent_at: UnixMs,
+        sightings: Vec<UnconfirmedSighting>,
+    },
 }
 
 /// What a server answers.
@@ -51,6 +62,9 @@ impl RunsPage {
                         .all(|watched| watched.period.from <= watched.period.until)
             }
             News::Sizes { .. } => true,
+            News::Unconfirmed { sightings, .. } => sightings
+                .iter()
+                .all(|it| it.victim == it.victim.trunc() && it.entrances.len() <= MAX_WITNESSES),
         })
     }
 
@@ -58,7 +72,7 @@ impl RunsPage {
     pub fn sender(&self) -> Incarnation {
         match &self.news {
             News::Batch(batch) => batch.id.sender,
-            News::Sizes { sender, .. } => *sender,
+            News::Sizes { sender, .. } | News::Unconfirmed { sender, .. } => *sender,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! A server's side of the runs: it takes batches, proposes folds, answers the owners, and gives each region's lease.
+//! A server's side of the runs: it takes batches, proposes folds, and answers the owners.
 //!
 //! Nothing here is agreed with other servers, apart from the log itself. Each proposes a fold of the batches that it has,
 //! and one that was made from a stale state loses its slot.
@@ -35,8 +35,6 @@ pub(crate) struct Folding {
     pub roster: Roster,
     /// Those of the configuration, and those that have left it, whose attacks must still end.
     pub regions: BTreeMap<RegionName, FoldedRegion>,
-    /// Since when a majority of the members has answered.
-    pub in_touch_since: Option<Mono>,
 }
 
 impl Folding {
@@ -48,9 +46,8 @@ impl Folding {
         kept: Kept,
     ) -> Self {
         let me = Incarnation { owner: Owner::Judge(JudgeId::of(server)), boot };
-        let roster = Roster::new(topology.clone(), topology.revision());
-        let mut folding =
-            Self { me, clock: OwnerClock::new(now), roster, regions: BTreeMap::new(), in_touch_since: None };
+        let roster = Roster::new(topology.clone(), topology.version());
+        let mut folding = Self { me, clock: OwnerClock::new(now), roster, regions: BTreeMap::new() };
         for (name, file) in kept.outboxes {
             let own = LinkRuns::new(me, folding.clock, now.mono, &file);
             folding.regions.insert(name.clone(), FoldedRegion::new(name, own));
@@ -71,7 +68,7 @@ impl Folding {
     }
 
     pub(crate) fn set_topology(&mut self, now: Mono, topology: Arc<Topology>) {
-        let next = self.roster.followed_by(topology.clone(), topology.revision());
+        let next = self.roster.followed_by(topology.clone(), topology.version());
         let before = std::mem::replace(&mut self.roster, next);
         let collectors = before.topology().collectors().iter();
         let doubted: Vec<_> = collectors

@@ -17,7 +17,6 @@ use super::migration::Takeover;
 use super::pace::Pace;
 use super::sizes::RunSizes;
 use crate::clock::Time;
-use crate::lease::Grounds;
 use crate::links::Links;
 
 /// So many pages of sizes are passed on in a tick, for the servers that do not hear the region's owners.
@@ -40,10 +39,8 @@ pub(crate) struct FoldedRegion {
     unanswered: BTreeMap<Incarnation, Vec<Handover>>,
     /// Those that have sent this server a batch which the ledger does not hold yet.
     awaiting: BTreeSet<Incarnation>,
-    /// When an owner last said that it sees a flood.
-    flooded_at: UnixMs,
     /// Since when a flood has been known here that no verdict has.
-    owed_since: Option<Mono>,
+    pub owed_since: Option<Mono>,
 }
 
 impl FoldedRegion {
@@ -60,7 +57,6 @@ impl FoldedRegion {
             handovers: Handovers::default(),
             unanswered: BTreeMap::new(),
             awaiting: BTreeSet::new(),
-            flooded_at: UnixMs(0),
             owed_since: None,
         }
     }
@@ -71,25 +67,17 @@ impl FoldedRegion {
         !self.pace.is_planned() || self.pace.is_urgent(now, Some(Priority::highest_of(&batch.runs)))
     }
 
-    /// `stamp` is when the owner sent it.
-    pub(crate) fn on_news(&mut self, state: &FoldState, time: Time, stamp: UnixMs, news: News) {
-        let sees_flood = match news {
+    pub(crate) fn on_news(&mut self, state: &FoldState, now: Mono, news: News) {
+        match news {
             News::Batch(batch) => {
                 let sees_flood = batch.runs.iter().any(|run| run.is_active());
                 if sees_flood && !state.marks(batch.id.sender).have_passed(batch.id) {
-                    self.owed_since.get_or_insert(time.mono);
+                    self.owed_since.get_or_insert(now);
                 }
-                self.inbox.add(time.mono, state, batch);
-                sees_flood
+                self.inbox.add(now, state, batch);
             }
-            News::Sizes { sender, sizes } => {
-                let sees_flood = !sizes.is_empty();
-                self.sizes.add(time.mono, sender, sizes);
-                sees_flood
-            }
-        };
-        if sees_flood && time.is_known() {
-            self.flooded_at = self.flooded_at.max(stamp).min(time.earliest);
+            News::Sizes { sender, sizes } => self.sizes.add(now, sender, sizes),
+            News::Unconfirmed { .. } => {}
         }
     }
 
@@ -103,7 +91,7 @@ impl FoldedRegion {
             News::Sizes { .. } if self.relayed.len() < RELAYED_PAGES => {
                 self.relayed.push((stamp, page.clone()))
             }
-            News::Sizes { .. } => {}
+            News::Sizes { .. } | News::Unconfirmed { .. } => {}
         }
     }
 
@@ -197,15 +185,6 @@ impl FoldedRegion {
             self.pace.room(time, ready_at, self.inbox.highest_priority(folds))?.min(most_bytes);
         context.cells = self.links.evidence(time);
         fold(&context, &self.inbox).inspect(|fold| self.pace.on_proposed(fold, folds))
-    }
-
-    pub(crate) fn grounds(&self, in_touch_since: Option<Mono>) -> Grounds<'_> {
-        Grounds {
-            links: &self.links,
-            flooded_at: self.flooded_at,
-            owed_since: self.owed_since,
-            in_touch_since,
-        }
     }
 }
 

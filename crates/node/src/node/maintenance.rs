@@ -33,7 +33,6 @@ impl Node {
         self.last_schedule = (if now.since(changed) < JUDGES_LAG { earlier } else { before }, now);
         // They would go out under the new number.
         self.outbox.forget_floods();
-        self.unreviewed.extend(self.regions.keys().cloned());
     }
 
     /// The number of the newest schedule that this server's judges must have known for what they say now.

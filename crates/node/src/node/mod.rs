@@ -1,11 +1,11 @@
 //! One server's logic, as a state machine: give it inputs and the time, then poll it until it is idle.
 
-mod keep;
 mod ledger;
 mod maintenance;
 mod news;
 mod orders;
 mod reads;
+mod recording;
 mod revision;
 mod runs;
 
@@ -19,23 +19,21 @@ use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::run::Boot;
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
-use floodwatch_model::topology::{MAX_REGIONS, Topology};
+use floodwatch_model::topology::Topology;
 use floodwatch_record::{ConfigVersion, Given, State};
 
-use self::keep::Keeper;
 pub use self::orders::OrderError;
+use self::recording::{Need, Place, Recording};
 pub use self::revision::REVISION_GRACE;
-use crate::absent;
 use crate::action::Action;
 use crate::clock::{Clock, Time};
-use crate::folding::Folding;
-use crate::kept::Kept;
+use crate::held::HeldBatches;
 use crate::lease::Grounds;
 use crate::message::{Body, Message};
 use crate::outbox::Outbox;
 use crate::publisher::Publisher;
 use crate::quorum::Quorum;
-use crate::region::Region;
+use crate::recorder::{Input, Recorder};
 use crate::views::Views;
 
 /// Every so many ticks the node renews its lease on the ledger.
@@ -73,6 +71,7 @@ pub struct Node {
     /// What the slots up to `applied` add up to.
     state: State,
     applied: Link,
+    held: Arc<HeldBatches>,
     /// An operator's order, until the log holds it.
     wanted_version: Option<ConfigVersion>,
     /// The revisions that were replaced lately, and until when each may still be run.
@@ -86,11 +85,11 @@ pub struct Node {
     last_schedule: (u64, Mono),
     clock: Clock,
     quorum: Quorum,
-    /// Empty in a node that is `folding`.
-    regions: BTreeMap<RegionName, Region>,
-    folding: Option<Folding>,
-    /// The regions with verdicts that their pending floods have not been held against yet.
-    unreviewed: BTreeSet<RegionName>,
+    /// Since when a majority of the members has answered.
+    in_touch_since: Option<Mono>,
+    /// Of each region of the configuration.
+    grounds: BTreeMap<RegionName, Grounds>,
+    recording: Recording,
     /// When the proposal is next worked out, if before the next tick.
     proposal_due: Option<Mono>,
     /// Since when the slot after `applied` has had a ballot.
@@ -99,7 +98,6 @@ pub struct Node {
     /// When each peer's news last came, and whether it was ready.
     peers: BTreeMap<ServerName, (Mono, bool)>,
     outbox: Outbox,
-    keeper: Keeper,
     publisher: Publisher,
     is_feed_due: bool,
     actions: VecDeque<Action>,
@@ -114,26 +112,21 @@ pub struct Node {
 impl Node {
     pub fn new(topology: Arc<Topology>, me: ServerName, start: Start, now: Now) -> Self {
         let kept = start.kept.clone();
-        let mut node = Self::start(topology, me, start, now, None);
-        node.take_kept(now, kept);
+        let mut node = Self::start(topology.clone(), me.clone(), start, now);
+        node.recording.place = Place::Inline(Recorder::of_claims(topology, me, node.time(now), kept).into());
         node
     }
 
     /// One that records the runs of owners, and ignores [`Node::on_victims`]. It takes any number of victims, and an
-    /// outage of all servers loses it no flood. No daemon makes one before the collectors send runs: see
-    /// `journal/runs-and-one-fold.md`.
+    /// outage of all servers loses it no flood.
     pub fn folding(topology: Arc<Topology>, me: ServerName, start: Start, now: Now) -> Self {
-        let folding = Folding::new(now, topology.clone(), &me, Boot(start.nonce), Kept::read(&start.kept));
-        Self::start(topology, me, start, now, Some(folding))
+        let recorder = Recorder::of_runs(topology.clone(), &me, now, Boot(start.nonce), &start.kept);
+        let mut node = Self::start(topology, me, start, now);
+        node.recording.place = Place::Inline(recorder.into());
+        node
     }
 
-    fn start(
-        topology: Arc<Topology>,
-        me: ServerName,
-        start: Start,
-        now: Now,
-        folding: Option<Folding>,
-    ) -> Self {
+    fn start(topology: Arc<Topology>, me: ServerName, start: Start, now: Now) -> Self {
         let Start { stored, token, nonce, .. } = start;
         let servers = topology.servers().iter().map(|server| server.name.clone()).collect();
         let setup =
@@ -145,6 +138,7 @@ impl Node {
             log: Ledger::new(setup, stored, now.mono),
             state: State::default(),
             applied: Link::default(),
+            held: Arc::default(),
             wanted_version: None,
             grace: Vec::new(),
             superseded: None,
@@ -154,15 +148,14 @@ impl Node {
             last_schedule: (0, now.mono),
             clock: Clock::new(nonce),
             quorum: Quorum::default(),
-            regions: BTreeMap::new(),
-            folding,
-            unreviewed: BTreeSet::new(),
+            in_touch_since: None,
+            grounds: BTreeMap::new(),
+            recording: Recording::default(),
             proposal_due: None,
             ballot_since: None,
             views: Views::default(),
             peers: BTreeMap::new(),
             outbox: Outbox::default(),
-            keeper: Keeper::default(),
             publisher: Publisher::default(),
             is_feed_due: false,
             actions: VecDeque::new(),
@@ -172,7 +165,7 @@ impl Node {
             #[cfg(feature = "planted")]
             bug: None,
         };
-        node.set_topology(now, topology);
+        node.adopt(now.mono, topology);
         node
     }
 
@@ -199,19 +192,26 @@ impl Node {
 
     /// Takes the regions, cells and servers of a new configuration. The members follow the log alone.
     pub fn set_topology(&mut self, now: Now, topology: Arc<Topology>) {
+        let distrusted_since = self.distrusted_since(now.mono, &topology);
+        if distrusted_since.is_some() {
+            self.outbox.forget_floods();
+        }
+        let input = Input::Configured { now: now.mono, topology: topology.clone(), distrusted_since };
+        self.recording.add(input, Need::Vital);
+        self.adopt(now.mono, topology);
+    }
+
+    fn adopt(&mut self, now: Mono, topology: Arc<Topology>) {
         let servers: BTreeSet<_> = topology.servers().iter().map(|server| server.name.clone()).collect();
         self.peers.retain(|name, _| servers.contains(name));
         self.log.set_servers(servers);
-        if let Some(folding) = &mut self.folding {
-            folding.set_topology(now.mono, topology.clone());
-        } else {
-            for name in topology.regions() {
-                let new = || Region::new(name.clone(), topology.clone(), now.mono);
-                self.regions.entry(name.clone()).or_insert_with(new);
-            }
+        self.grounds.retain(|name, _| topology.regions().contains(name));
+        for name in topology.regions() {
+            let grounds = self.grounds.entry(name.clone()).or_default();
+            grounds.links.set_cells(topology.cells_of(name).map(|cell| cell.name.clone()));
+            // The recorder may hold floods from the disk, or of a region that is new here.
+            grounds.on_doubt(now);
         }
-        self.regions.values_mut().for_each(|region| region.set_topology(topology.clone()));
-        self.drop_distrusted(now.mono, &topology);
         self.topology = topology;
     }
 
@@ -262,7 +262,8 @@ impl Node {
         }
         match message.body {
             Body::Log(message) => self.log.on_message(now.mono, from, message),
-            Body::News(page) | Body::Urgent(page) | Body::Order(page) => self.on_page(now, from, &page),
+            Body::News(page) | Body::Order(page) => self.on_page(now, from, &page, false),
+            Body::Urgent(page) => self.on_page(now, from, &page, true),
         }
         self.answer_done(now);
     }
@@ -277,6 +278,11 @@ impl Node {
     /// The last [`Action::Write`] is durable.
     pub fn on_synced(&mut self) {
         self.log.on_synced();
+    }
+
+    /// These bytes of an [`Action::Keep`] are durable.
+    pub fn on_kept(&mut self, bytes: &Bytes) {
+        self.recording.add(Input::Kept(bytes.clone()), Need::Vital);
     }
 
     /// Answers an [`Action::Load`], also if nothing could be read.
@@ -297,17 +303,18 @@ impl Node {
 
     /// Call it after each batch of inputs and at `next_timer`, until it returns none.
     pub fn poll(&mut self, now: Now) -> Option<Action> {
-        self.send_urgent(now);
+        self.send_late_news(now);
+        self.record_and_propose(now);
         // One tick for each run of calls. If ticks took longer than their period, the run would never end.
         if now.mono >= self.next_tick && !std::mem::replace(&mut self.has_ticked, true) {
             self.tick(now);
-            self.propose_if_due(now);
+            self.record_and_propose(now);
         }
         loop {
             if let Some(action) = self.actions.pop_front() {
                 return Some(action);
             }
-            self.propose_if_due(now);
+            self.record_and_propose(now);
             match self.log.poll(now.mono) {
                 Some(action) => self.on_log_action(now, action),
                 None => {
@@ -319,39 +326,27 @@ impl Node {
         }
     }
 
-    /// A proposal waits until every chosen slot is applied, so that a page of history costs only one. It also waits
-    /// for a tick that is due, which notices a pause.
-    fn propose_if_due(&mut self, now: Now) {
-        let may_propose = self.applied == self.log.head() && now.mono < self.next_tick;
-        if may_propose && self.proposal_due.take_if(|due| *due <= now.mono).is_some() {
-            self.propose(now);
-        }
-    }
-
     fn tick(&mut self, now: Now) {
         self.next_tick =
             Some(self.next_tick + TICK).filter(|&next| next > now.mono).unwrap_or(now.mono + TICK);
         let time = self.time(now);
         self.ballot_since = self.log.has_ballot().then(|| self.ballot_since.unwrap_or(now.mono));
-        let contact = self.contact(now.mono);
-        for (name, region) in &mut self.regions {
-            let state = self.state.region(name);
-            region.set_cached(|cell| self.views.is_cached(now.mono, cell));
-            region.tick(state, time, contact);
-            region.retain(now.mono, |episode| absent::counts(&self.topology, &self.state, name, episode));
-            self.actions
-                .extend(region.ask(state, time).into_iter().map(|it| Action::Recorded(name.clone(), it)));
+        self.in_touch_since =
+            self.quorum.is_in_touch(now.mono).then(|| self.in_touch_since.unwrap_or(now.mono));
+        for (name, grounds) in &mut self.grounds {
+            grounds.tick(self.state.region(name), time);
         }
+        (self.proposal_due, self.recording.is_tick_due) = (Some(now.mono), true);
+        self.hand_over(now, self.applied == self.log.head());
+        self.give_up_on_greetings(now);
         self.time_out_reads(now);
         if self.ticks.is_multiple_of(TICKS_PER_HEARTBEAT) {
             self.quorum.begin_heartbeat(self.log.read(), now.mono);
         }
-        self.tick_folding(now, time);
         self.send_news(now, time);
-        self.keep_pending(time);
         self.tell_alarms(now);
         self.ticks += 1;
-        (self.proposal_due, self.is_feed_due) = (Some(now.mono), true);
+        self.is_feed_due = true;
     }
 
     fn send(&mut self, now: Now, to: ServerName, body: Body) {
@@ -359,19 +354,9 @@ impl Node {
         self.actions.push_back(Action::Send { to, message });
     }
 
-    /// Of a region of the configuration.
-    fn grounds(&self, name: &RegionName) -> Grounds<'_> {
-        match &self.folding {
-            Some(folding) => folding.regions[name].grounds(folding.in_touch_since),
-            None => self.regions[name].grounds(),
-        }
-    }
-
-    /// In a rolling change, a flood may come from a region that this server does not have yet.
-    fn add_region(&mut self, now: Mono, name: &RegionName) {
-        if self.folding.is_none() && !self.regions.contains_key(name) && self.regions.len() < 4 * MAX_REGIONS
-        {
-            self.regions.insert(name.clone(), Region::new(name.clone(), self.topology.clone(), now));
+    fn doubt(&mut self, now: Mono, region: &RegionName) {
+        if let Some(grounds) = self.grounds.get_mut(region) {
+            grounds.on_doubt(now);
         }
     }
 }

@@ -2,32 +2,26 @@
 
 use std::time::Duration;
 
-use floodwatch_model::attack::VictimNews;
+use floodwatch_model::attack::{Flood, VictimNews};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
-use floodwatch_model::time::{Now, TICK};
+use floodwatch_model::time::Now;
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::{CellView, VantageView};
 use floodwatch_model::wire::note::Relearn;
-use floodwatch_record::RegionState;
 
+use super::recording::Need;
 use super::{Node, RelearnError};
 use crate::absent;
 use crate::action::Action;
 use crate::clock::Time;
-use crate::kept::Peak;
 use crate::message::{Body, Item, PAGE_BYTES, Page, paginate};
-use crate::region::{Episode, Region, Source, episode_of};
+use crate::recorder::{Input, TickNews};
+use crate::region::Source;
 use crate::views::{MAX_UNCONFIRMED, STATES_PER_PART, States};
 
 /// A peer sends news in every second tick at least, so this much silence is no accident.
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(500);
-/// How many of a region's pending floods are repeated to the members in one tick: a verdict's worth.
-const REPEATED_AT_ONCE: usize = 64;
-/// How many are sent to a peer that returns. That is some 40 datagrams.
-const GREETED_WITH: usize = 512;
-/// So many fit the smallest part that a link splits news into.
-const PEAKS_PER_ITEM: usize = 3;
 
 impl Node {
     /// Takes a finding about whole links, from one of this server's own judges.
@@ -36,31 +30,29 @@ impl Node {
             return;
         }
         let time = self.time(now);
-        if let Some(is_new) = self.take_finding(time, &finding, self.judges_schedule(now.mono)) {
-            self.own_finding(now, time, &finding);
-            self.outbox.add_finding(now.mono, finding, is_new);
+        let source = self.source(time);
+        if self.note_finding(time, &finding, source.schedule) {
+            let need = if finding.ruling == Ruling::Attack { Need::Urgent(1) } else { Need::FirstHand(1) };
+            self.recording.add(Input::Finding(time, source, finding.clone()), need);
+            self.outbox.add_finding(now.mono, finding);
         }
     }
 
     /// Takes what one of this server's own judges says about a region's victims.
-    pub fn on_victims(&mut self, now: Now, news: VictimNews) {
-        let (VictimNews { region: name, floods, calms, holds, unconfirmed }, time) = (news, self.time(now));
+    pub fn on_victims(&mut self, now: Now, mut news: VictimNews) {
+        let time = self.time(now);
         let source = self.source(time);
-        for flood in floods {
-            if !self.counts(&name, || Episode::of(&flood, source)) {
-                continue;
-            }
-            let is_new = self.tell(time, &name, |region, state| region.on_flood(state, time, &flood, source));
-            self.outbox.add_flood(now.mono, &name, flood, is_new);
+        if self.lacked_revision(now.mono).is_some() {
+            news.calms.clear();
         }
-        let is_current = self.lacked_revision(now.mono).is_none();
-        let calms = calms.into_iter().filter(|_| is_current).map(|calm| Item::Calm(name.clone(), calm));
-        let holds = holds.into_iter().map(|hold| Item::Hold(name.clone(), hold));
-        let unconfirmed = unconfirmed.map(|mut list| {
+        if let Some(mut list) = news.unconfirmed.take() {
             list.truncate(MAX_UNCONFIRMED);
-            Item::Unconfirmed(name.clone(), list)
-        });
-        holds.chain(calms).chain(unconfirmed).for_each(|item| self.take_own(time, item));
+            self.take_own(time, Item::Unconfirmed(news.region.clone(), list));
+        }
+        news.floods.iter().for_each(|flood| self.note_flood(time, source, &news.region, flood));
+        let items = news.floods.len() + news.calms.len() + news.holds.len();
+        let need = if news.floods.is_empty() { Need::FirstHand(items) } else { Need::Urgent(items) };
+        self.recording.add(Input::Victims(time, source, news), need);
     }
 
     /// Takes the gauges of one of this server's own judges, about four times a second.
@@ -88,7 +80,7 @@ impl Node {
         let found = self.topology.cells().iter().find(|c| c.name == *cell);
         let found = found.ok_or_else(|| RelearnError::UnknownCell(cell.clone()))?;
         let is_open = self.state.region(&found.region).key_of(None).is_some();
-        if !force && (is_open || self.grounds(&found.region).links.flood(time).is_some()) {
+        if !force && (is_open || self.grounds[&found.region].links.flood(time).is_some()) {
             return Err(RelearnError::AlarmOpen(found.region.clone()));
         }
         let judges = found.judges.clone();
@@ -96,7 +88,7 @@ impl Node {
         if judges.contains(&self.me) {
             self.take(time, &self.me.clone(), self.source(time), &order);
         }
-        self.send_items(now, time, &judges, vec![order], Body::Order);
+        self.send_items(now, self.source(time), &judges, vec![order], Body::Order);
         Ok(judges.into_iter().filter(|judge| self.readiness(now, judge).is_some()).collect())
     }
 
@@ -109,24 +101,22 @@ impl Node {
         peer.map(|&(_, is_ready)| is_ready)
     }
 
-    pub(super) fn on_page(&mut self, now: Now, from: &ServerName, page: &Page) {
+    pub(super) fn on_page(&mut self, now: Now, from: &ServerName, page: &Page, is_urgent: bool) {
         self.peers.insert(from.clone(), (now.mono, page.is_ready));
         let time = self.time(now);
         let source = Source { said: page.said, schedule: page.schedule };
         // A judge with another roster may be calm for want of the routers that it does not know, or believe routers
         // and keys that the revision in force does not.
         let is_current = self.is_current(now.mono, page.revision, page.is_ready);
-        let items = page.items.iter().filter(|item| is_current || !(item.is_calm() || item.is_flood()));
+        let items = page.items.iter().filter(|item| is_current || !item.rests_on_a_roster());
         items.for_each(|item| self.take(time, from, source, item));
+        let (from, items) = (from.clone(), page.items.clone());
+        let need = if is_urgent { Need::Urgent(items.len()) } else { Need::Routine(items.len()) };
+        self.recording.add(Input::Page { time, from, source, items, is_current }, need);
     }
 
-    fn source(&self, time: Time) -> Source {
+    pub(super) fn source(&self, time: Time) -> Source {
         Source { said: time.best, schedule: self.judges_schedule(time.mono) }
-    }
-
-    /// Whether a flood stands without the routers that were in maintenance.
-    fn counts(&self, name: &RegionName, episode: impl FnOnce() -> Episode) -> bool {
-        self.maintenance().number == 0 || absent::counts(&self.topology, &self.state, name, &episode())
     }
 
     fn take_own(&mut self, time: Time, item: Item) {
@@ -137,34 +127,12 @@ impl Node {
     fn take(&mut self, time: Time, from: &ServerName, source: Source, item: &Item) {
         let Source { said, schedule } = source;
         match item {
-            Item::Finding(finding) => _ = self.take_finding(time, finding, schedule),
-            Item::Flood(name, flood) => {
-                if self.counts(name, || Episode::of(flood, source)) {
-                    self.tell(time, name, |region, state| region.on_flood(state, time, flood, source));
-                }
-            }
-            Item::Pending(name, episode) => {
-                if self.counts(name, || episode.clone()) {
-                    self.tell(time, name, |region, state| region.on_kept(state, time, episode.clone()));
-                }
-            }
-            Item::Runs(stamp, page) => self.take_runs(time, *stamp, page.clone()),
-            Item::Peaks(name, peaks) => self.take_peaks(time, name, peaks),
-            Item::Calm(name, calm) => {
-                if let Some(region) = self.regions.get_mut(name) {
-                    region.on_calm(self.state.region(name), time, calm, said);
-                }
-            }
-            Item::Hold(name, hold) => {
-                if let Some(region) = self.regions.get_mut(name) {
-                    region.on_hold(self.state.region(name), time, hold);
-                }
-            }
-            Item::Word(name, keys) => {
-                if let Some(region) = self.regions.get_mut(name) {
-                    region.on_word(self.state.region(name), time, from, keys, said);
-                }
-            }
+            Item::Finding(finding) => _ = self.note_finding(time, finding, schedule),
+            Item::Flood(name, flood) => self.note_flood(time, source, name, flood),
+            Item::Pending(name, _) => self.doubt(time.mono, name),
+            Item::Runs(stamp, page) => self.note_runs(time, *stamp, page),
+            // These are only for the recorder.
+            Item::Peaks(..) | Item::Calm(..) | Item::Hold(..) | Item::Word(..) => {}
             Item::Unconfirmed(name, list) => self.views.add_unconfirmed(time.mono, from, name, list),
             Item::View(view) => self.views.add_view(time.mono, from, view),
             Item::States(cell, part, states) => {
@@ -183,99 +151,90 @@ impl Node {
         }
     }
 
-    /// Whether it is of a new flood. None if it does not count.
-    fn take_finding(&mut self, time: Time, finding: &Finding, schedule: u64) -> Option<bool> {
+    /// Notes what it means for its region's lease. Returns whether it counts.
+    fn note_finding(&mut self, time: Time, finding: &Finding, schedule: u64) -> bool {
         #[cfg(feature = "planted")]
         let finding = &*crate::planted::bend(self.bug, finding);
-        let name = &finding.region;
-        if let Some(folding) = &mut self.folding {
-            folding.regions.get_mut(name)?.links.on_finding(finding);
-            return Some(false);
+        let counts = absent::finding_counts(&self.topology, &self.state, finding, schedule);
+        if let Some(grounds) =
+            self.grounds.get_mut(&finding.region).filter(|_| counts && !time.is_future(finding.seen))
+            && grounds.links.on_finding(finding).is_some()
+        {
+            grounds.on_doubt(time.mono);
         }
-        (finding.ruling == Ruling::Clear || self.counts(name, || episode_of(finding, schedule)))
-            .then(|| self.tell(time, name, |region, state| region.on_finding(state, time, finding, schedule)))
+        counts
     }
 
-    pub(super) fn take_peaks(&mut self, time: Time, name: &RegionName, peaks: &[Peak]) {
-        self.add_region(time.mono, name);
-        self.regions
-            .get_mut(name)
-            .into_iter()
-            .for_each(|region| region.on_peaks(self.state.region(name), peaks));
-    }
-
-    /// `news` says whether it was of a new flood. That is acted on at once, and all else at the next tick.
-    pub(super) fn tell(
-        &mut self,
-        time: Time,
-        name: &RegionName,
-        news: impl FnOnce(&mut Region, &RegionState) -> bool,
-    ) -> bool {
-        self.add_region(time.mono, name);
-        let is_new = self.regions.get_mut(name).is_some_and(|region| news(region, self.state.region(name)));
-        if is_new && !self.log.is_deciding() {
-            self.proposal_due = Some(time.mono);
+    /// The same for a victim's flood, in a few steps.
+    fn note_flood(&mut self, time: Time, source: Source, name: &RegionName, flood: &Flood) {
+        let Some(grounds) = self.grounds.get_mut(name) else { return };
+        grounds.on_doubt(time.mono);
+        if flood.seen > grounds.flooded_at()
+            && !time.is_future(flood.seen)
+            && self.state.region(name).key_of(flood.victim).is_some()
+            && absent::flood_counts(&self.topology, &self.state, name, flood, source)
+        {
+            grounds.on_flooded(flood.seen);
         }
-        is_new
     }
 
-    pub(super) fn send_urgent(&mut self, now: Now) {
-        let items = self.outbox.take_urgent();
+    pub(super) fn send_urgent(&mut self, now: Now, source: Source, to: &[ServerName], items: Vec<Item>) {
         if !items.is_empty() {
-            let time = self.time(now);
-            self.send_items(now, time, &self.servers(), items, Body::Urgent);
+            self.send_items(now, source, to, items, Body::Urgent);
         }
     }
 
-    /// A peer that returns may make a quorum at once, and would then date these floods by what little it has seen.
-    pub(super) fn greet(&mut self, now: Now, peer: &ServerName) {
-        let time = self.time(now);
-        let kept = self.regions.iter().flat_map(|(name, region)| to_pending(name, region.kept(time)));
-        let mut items: Vec<_> = kept.take(GREETED_WITH).collect();
-        for (name, region) in &self.regions {
-            items.extend(region.kept_holds().take(GREETED_WITH).map(|hold| Item::Hold(name.clone(), hold)));
-            items.extend(to_peaks(name, &region.shown_peaks(self.state.region(name))));
+    /// Sends the recorder's part of a tick by itself, if it has come after the rest has gone.
+    pub(super) fn send_late_news(&mut self, now: Now) {
+        let Some((source, TickNews { for_all, for_voters, keep })) = self.recording.tick_news.take() else {
+            return;
+        };
+        let (members, learners) = self.members_and_learners();
+        if !learners.is_empty() {
+            self.outbox.add_to_digest(&for_all);
         }
-        if !items.is_empty() {
-            self.send_items(now, time, std::slice::from_ref(peer), items, Body::Urgent);
+        for (to, items) in [(members, for_all), (self.voters(), for_voters)] {
+            if !items.is_empty() {
+                self.send_items(now, source, &to, items, Body::News);
+            }
         }
+        self.actions.extend(keep.map(Action::Keep));
     }
 
     pub(super) fn send_news(&mut self, now: Now, time: Time) {
-        let mut news = self.outbox.take_news(now.mono);
-        let mut repeats = Vec::new();
-        for (name, region) in &mut self.regions {
-            news.extend(to_peaks(name, &region.take_peaks(self.state.region(name))));
-            let word = Some(region.word(self.state.region(name), time.best))
-                .filter(|word| !word.is_empty() && self.log.is_voting());
-            news.extend(word.map(|word| Item::Word(name.clone(), word)));
-            if region.stalled_for(now.mono) >= TICK {
-                repeats.extend(to_pending(name, region.owed()).take(REPEATED_AT_ONCE));
-            }
-        }
+        let recorders = self.recording.tick_news.take().map(|(_, news)| news);
+        let TickNews { for_all, for_voters: mut repeats, keep } = recorders.unwrap_or_default();
+        let (mut news, source) = (self.outbox.take_news(now.mono), self.source(time));
+        news.extend(for_all);
         self.wanted_version = self.wanted_version.take().filter(|wanted| self.is_owed(wanted));
         repeats.extend(self.wanted_version.clone().map(Item::Revision));
         repeats.extend(self.owed_orders(time.best).into_iter().map(Item::Given));
         repeats.extend(self.owed_maintenance().map(Item::Maintenance));
         // Even with no items it carries the clocks.
-        let members = self.log.members();
-        let (members, learners): (Vec<_>, Vec<_>) = self
-            .servers()
-            .into_iter()
-            .partition(|it| members.is_none_or(|members| members.all().any(|m| m == it)));
+        let (members, learners) = self.members_and_learners();
         if let Some(digest) = (!learners.is_empty()).then(|| self.outbox.digest(&news)).flatten() {
-            self.send_items(now, time, &learners, digest, Body::News);
+            self.send_items(now, source, &learners, digest, Body::News);
         }
-        self.send_items(now, time, &members, news, Body::News);
+        self.send_items(now, source, &members, news, Body::News);
         if !repeats.is_empty() {
-            let voters: Vec<_> =
-                self.log.members().iter().flat_map(|members| &members.voters).cloned().collect();
-            self.send_items(now, time, &voters, repeats, Body::News);
+            self.send_items(now, source, &self.voters(), repeats, Body::News);
         }
+        self.actions.extend(keep.map(Action::Keep));
+    }
+
+    fn members_and_learners(&self) -> (Vec<ServerName>, Vec<ServerName>) {
+        let members = self.log.members();
+        self.servers()
+            .into_iter()
+            .partition(|it| members.is_none_or(|members| members.all().any(|m| m == it)))
+    }
+
+    pub(super) fn voters(&self) -> Vec<ServerName> {
+        self.log.members().iter().flat_map(|members| &members.voters).cloned().collect()
     }
 
     /// Those of the configuration, and the members, which may be ahead of it or behind.
-    fn servers(&self) -> Vec<ServerName> {
+    pub(super) fn servers(&self) -> Vec<ServerName> {
         let mut servers: Vec<_> = self.topology.servers().iter().map(|server| server.name.clone()).collect();
         servers.extend(self.log.members().iter().flat_map(|members| members.all()).cloned());
         servers.sort_unstable();
@@ -286,13 +245,12 @@ impl Node {
     pub(super) fn send_items(
         &mut self,
         now: Now,
-        time: Time,
+        Source { said, schedule }: Source,
         to: &[ServerName],
         items: Vec<Item>,
         body: fn(Page) -> Body,
     ) {
-        let (is_ready, me, Source { said, schedule }) =
-            (self.is_ready(now), self.me.clone(), self.source(time));
+        let (is_ready, me) = (self.is_ready(now), self.me.clone());
         let (pages, revision) = (paginate(items, PAGE_BYTES), self.topology.version());
         // A peer's pages go together, so that it wakes once for them.
         for to in to.iter().filter(|&to| *to != me) {
@@ -305,18 +263,4 @@ impl Node {
             }
         }
     }
-}
-
-/// Only this server can tell whether evidence was ahead when it came, so that waits for the time.
-fn to_pending<'a>(
-    name: &RegionName,
-    floods: impl Iterator<Item = &'a Episode>,
-) -> impl Iterator<Item = Item> {
-    floods
-        .filter(|episode| episode.ahead.is_none())
-        .map(|episode| Item::Pending(name.clone(), episode.clone()))
-}
-
-fn to_peaks(name: &RegionName, peaks: &[Peak]) -> impl Iterator<Item = Item> {
-    peaks.chunks(PEAKS_PER_ITEM).map(|some| Item::Peaks(name.clone(), some.to_vec()))
 }

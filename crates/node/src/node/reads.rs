@@ -13,12 +13,14 @@ use floodwatch_model::topology::Cell;
 use floodwatch_model::view::{ClusterView, RegionView, ServerView, VantageView};
 
 use super::Node;
+use super::recording::{self, Need};
 use crate::action::Action;
-use crate::attacks::{Open, OpenAttacks};
+use crate::attacks::OpenAttacks;
 use crate::clock::Time;
 use crate::cursor::{Cursor, Place};
 use crate::feed::Feed;
 use crate::quorum::Ticket;
+use crate::recorder::Input;
 use crate::status::{self, Reason};
 use crate::views::MAX_UNCONFIRMED;
 
@@ -52,22 +54,14 @@ impl Node {
         self.may_answer(now) && self.topology.version() > 0 && !self.log.is_joining()
     }
 
-    /// Of one region, or of all. None until this server holds a ledger.
-    pub fn open_attacks(&self, only: Option<&RegionName>) -> Option<OpenAttacks> {
+    /// None until this server holds a ledger. While the recorder is detached they have no sizes now, which
+    /// [`OpenAttacks::with_sizes_of`] can add.
+    pub fn open_attacks(&self) -> Option<OpenAttacks> {
         let cursor =
             Cursor { ledger: self.log.members()?.ledger, place: Place::after_slot(self.applied.number) };
-        let regions = self.state.regions().filter(|(name, _)| only.is_none_or(|only| only == *name));
-        let regions = regions.filter_map(|(name, state)| {
-            let open = match &self.folding {
-                Some(folding) => Open::all(
-                    state,
-                    folding.regions.get(name).map(|region| region.sizes.clone()).unwrap_or_default(),
-                ),
-                None => self.regions.get(name)?.snapshot(state),
-            };
-            Some((name.clone(), (state.head()?.seq, open)))
-        });
-        Some(OpenAttacks { cursor, regions: regions.collect() })
+        let recorded = OpenAttacks::of(cursor, &self.state, |_, _| None);
+        let recording::Place::Inline(recorder) = &self.recording.place else { return Some(recorded) };
+        Some(recorder.open_attacks().iter().fold(recorded, OpenAttacks::with_sizes_of))
     }
 
     /// None for a region that is not configured. A cell whose judges are all silent is left out.
@@ -106,10 +100,13 @@ impl Node {
     pub(super) fn on_read_done(&mut self, now: Now, id: ReadId) {
         if !self.quorum.is_in_touch(now.mono) {
             (self.proposal_due, self.is_feed_due) = (Some(now.mono), true);
-            self.unreviewed.extend(self.regions.keys().cloned());
+            self.recording.add(Input::QuorumIsBack, Need::Vital);
         }
         let time = self.time(now);
         self.quorum.on_done(id, time);
+        if self.quorum.is_in_touch(now.mono) {
+            self.in_touch_since.get_or_insert(now.mono);
+        }
         self.answer_done(now);
     }
 
@@ -157,7 +154,7 @@ impl Node {
     }
 
     fn feed(&mut self, now: Now, time: Time) -> Feed {
-        self.review(now);
+        self.hand_over(now, false);
         let mut regions: Vec<_> =
             self.topology.regions().iter().map(|name| self.status(time, name)).collect();
         let revision = self.version().unwrap_or(0);
@@ -184,7 +181,8 @@ impl Node {
             }
             Some(confirmed_for) => {
                 let explain = |cell: &CellName| self.views.explain(time.mono, &self.topology, cell);
-                let lease = self.grounds(name).lease(state, time, confirmed_for, explain);
+                let lease =
+                    self.grounds[name].lease(state, time, confirmed_for, self.in_touch_since, explain);
                 let is_watched = |cell: &Cell| {
                     self.views.view(time.mono, &cell.name).is_some_and(|view| view.calm_or_cached)
                 };

@@ -3,17 +3,15 @@
 use std::cmp::Ordering;
 use std::time::Duration;
 
-use floodwatch_model::groups::{Guard, Limits};
 use floodwatch_model::names::ServerName;
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_record::{ConfigVersion, Revision};
-use ipnet::IpNet;
 
 use super::Node;
+use super::recording::Need;
 use crate::action::Action;
-use crate::region::Region;
-use crate::trust::Trust;
+use crate::recorder::Input;
 
 /// Servers have this long from a revision's date to take it, so that a routine change costs no readiness.
 pub const REVISION_GRACE: Duration = Duration::from_secs(2);
@@ -82,28 +80,16 @@ impl Node {
         }
     }
 
-    /// Drops the floods that were found by a revision which was not in force, where `next` might not have found them:
-    /// by one that this server ran for too long, or by a file that was never applied.
-    pub(super) fn drop_distrusted(&mut self, now: Mono, next: &Topology) {
+    /// Since when floods have been found by a revision that was not in force, if `next` replaces such a one: one that
+    /// this server ran for too long, or a file that was never applied.
+    pub(super) fn distrusted_since(&mut self, now: Mono, next: &Topology) -> Option<UnixMs> {
         let since = match next.version().cmp(&self.topology.version()) {
             Ordering::Greater => self.superseded.map(|at| at + REVISION_GRACE),
             Ordering::Less => Some(UnixMs(0)),
-            Ordering::Equal => return,
+            Ordering::Equal => return None,
         };
         self.superseded.take_if(|_| self.state.version() <= Some(next.version()));
-        let Some(since) = since.filter(|_| self.lacked_revision(now).is_some()) else { return };
-        self.outbox.forget_floods();
-        let trust = Trust { before: &self.topology, next };
-        let is_unapplied = next.version() < self.topology.version();
-        for (name, region) in &mut self.regions {
-            let is_distrusted = trust.is_less_in(name);
-            let is_listed_otherwise = |victim| listings(next, victim).ne(listings(&self.topology, victim));
-            region.retain(now, |episode| {
-                let is_doubtful = is_distrusted && !trust.still_shows(name, episode)
-                    || is_unapplied && episode.begin.victim.is_some_and(is_listed_otherwise);
-                episode.begin.began < since || !is_doubtful
-            });
-        }
+        since.filter(|_| self.lacked_revision(now).is_some())
     }
 
     pub(super) fn on_revised(&mut self, now: Now) {
@@ -116,17 +102,10 @@ impl Node {
             self.superseded = self.superseded.or(revised.map(|revised| revised.at));
         }
         if self.lacked_revision(now.mono).is_some() {
-            self.regions.values_mut().for_each(Region::forget_calm);
-            for region in self.folding.iter_mut().flat_map(|folding| folding.regions.values_mut()) {
-                region.links.forget_calm();
-            }
+            self.grounds.values_mut().for_each(|grounds| grounds.links.forget_calm());
+            self.recording.add(Input::CalmIsVoid, Need::Vital);
         }
         self.log.set_members(revision.members.iter().cloned());
         self.actions.push_back(Action::Revision(revision));
     }
-}
-
-/// The listed prefixes around a victim, with what decides whether it is flooded.
-fn listings(topology: &Topology, victim: IpNet) -> impl Iterator<Item = (IpNet, Limits, &[Guard])> {
-    topology.prefixes().around(victim).map(|prefix| (prefix.net, prefix.limits, &prefix.guards[..]))
 }

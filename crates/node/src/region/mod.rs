@@ -37,7 +37,7 @@ use self::watch::{Quiet, Watch, attack_at};
 use crate::attacks::Open;
 use crate::clock::Time;
 use crate::kept::Peak;
-use crate::lease::Grounds;
+use crate::lease::Debt;
 use crate::links::{self, Links};
 
 /// Changes that cannot ride with a verdict wait this long after the last, and ends after the last that had one,
@@ -513,13 +513,8 @@ impl Region {
         (is_first || !draft.is_empty()).then(|| draft.finish())
     }
 
-    pub(crate) fn grounds(&self) -> Grounds<'_> {
-        Grounds {
-            links: &self.links,
-            flooded_at: self.watch.seen(),
-            owed_since: self.owed_since,
-            in_touch_since: self.touch.since,
-        }
+    pub(crate) fn debt(&self) -> Debt {
+        Debt { owed_since: self.owed_since, flooded_at: self.watch.seen() }
     }
 }
 

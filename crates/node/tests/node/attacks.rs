@@ -106,7 +106,7 @@ fn a_new_vector_and_a_doubled_peak_are_recorded_and_the_end_has_the_true_peak() 
     }
     cluster.hosts[0].judge.floods.get_mut(&net(A)).unwrap().vectors = vec![Vector::Ntp];
     cluster.run(1000);
-    let open = cluster.hosts[2].node.open_attacks(None).unwrap().newest(None, 9);
+    let open = cluster.hosts[2].node.open_attacks().unwrap().newest(None, 9);
     assert_eq!((open[0].pps, open[0].peak_pps, open[0].entrance_rates[0].pps), (120_000, 300_000, 60_000));
     cluster.stop(0, A);
     cluster.run(2500);
@@ -169,7 +169,7 @@ fn five_thousand_attacks_begin_and_end_in_bounded_verdicts_a_tick_apart() {
     cluster.run(20);
     cluster.flood(3, A, 1);
     assert_eq!(cluster.feed(1).head(&east()), history.len() as u64 + 2);
-    assert_eq!(cluster.hosts[1].node.open_attacks(None).unwrap().newest(None, 9999).len(), 5001);
+    assert_eq!(cluster.hosts[1].node.open_attacks().unwrap().newest(None, 9999).len(), 5001);
     cluster.hosts.iter_mut().for_each(|host| host.judge.floods.clear());
     cluster.run(6000);
     let history = cluster.history();
@@ -270,7 +270,7 @@ fn a_server_that_jumps_to_a_checkpoint_takes_the_peak_from_it() {
     cluster.cut_off(&[]);
     cluster.run(1000);
     assert!(cluster.feed(3).verdicts_after(&east(), 2).is_none(), "it did not jump");
-    let attack = cluster.hosts[3].node.open_attacks(None).unwrap().get(&"east-2-1".parse().unwrap());
+    let attack = cluster.hosts[3].node.open_attacks().unwrap().get(&"east-2-1".parse().unwrap());
     assert_eq!(attack.unwrap().peak_pps, 900_000);
 }
 

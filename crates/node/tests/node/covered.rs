@@ -358,7 +358,7 @@ fn a_flood_on_a_host_inside_an_open_carpet_adds_its_vectors_to_that_attack() {
     let inside = Flood { vectors: vec![Vector::Ntp], ..flood(net(A), 900_000, cluster.time()) };
     cluster.hosts[3].judge.floods.insert(net(A), inside);
     cluster.run(1500);
-    let open = cluster.hosts[1].node.open_attacks(None).unwrap().newest(None, 9);
+    let open = cluster.hosts[1].node.open_attacks().unwrap().newest(None, 9);
     assert!(open.len() == 1 && open[0].vectors.contains(&Vector::Ntp), "{open:?}");
 }
 
@@ -462,7 +462,7 @@ fn a_carpet_covers_no_flood_in_a_prefix_that_is_listed_apart() {
         cluster.run(1000);
         cluster.cut_off(&[]);
         cluster.run(2000);
-        let open = cluster.hosts[1].node.open_attacks(None).unwrap().newest(None, 9);
+        let open = cluster.hosts[1].node.open_attacks().unwrap().newest(None, 9);
         let vectors: Vec<_> = open.into_iter().map(|attack| attack.vectors).collect();
         assert_eq!(vectors, [[Vector::Ntp], [Vector::Syn]], "{is_kept}");
     }

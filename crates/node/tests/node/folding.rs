@@ -158,8 +158,7 @@ impl Fleet {
         }
         self.settle();
         for server in 0..4 {
-            let now = self.now(server);
-            for page in self.cluster.hosts[server].node.take_receipts(now) {
+            for page in self.cluster.hosts[server].node.take_receipts() {
                 for tracker in &mut self.trackers {
                     if tracker.me == page.receipt.to && tracker.servers.contains(&server) {
                         tracker.outbox.on_receipt(mono, page.receipt);
@@ -171,7 +170,7 @@ impl Fleet {
     }
 
     fn open(&self, server: usize) -> Vec<Attack> {
-        self.hosts[server].node.open_attacks(None).unwrap().newest(None, usize::MAX)
+        self.hosts[server].node.open_attacks().unwrap().newest(None, usize::MAX)
     }
 
     fn status(&self, server: usize) -> Status {

@@ -8,7 +8,7 @@ use crate::judge::{east, flood, net};
 use crate::kept::in_outage;
 
 fn open_on(cluster: &Cluster, host: usize) -> Attack {
-    cluster.hosts[host].node.open_attacks(None).unwrap().newest(None, 1).remove(0)
+    cluster.hosts[host].node.open_attacks().unwrap().newest(None, 1).remove(0)
 }
 
 pub fn tell(cluster: &mut Cluster, host: usize, floods: Vec<Flood>, unconfirmed: Option<Vec<Unconfirmed>>) {

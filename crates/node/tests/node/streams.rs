@@ -149,7 +149,7 @@ fn a_stream_of_one_region_carries_nothing_of_the_others() {
 fn the_open_attacks_and_their_cursor_leave_no_gap() {
     let mut cluster = Cluster::calm();
     storm(&mut cluster, 0..5, |_| {});
-    let open = cluster.hosts[3].node.open_attacks(None).unwrap();
+    let open = cluster.hosts[3].node.open_attacks().unwrap();
     let (newest, rest) = (open.newest(None, 2), open.newest(open.newest(None, 2).last(), 9));
     assert_eq!(newest.iter().chain(&rest).map(|attack| attack.id.seq).collect::<Vec<_>>(), [6, 5, 4, 3, 2]);
     storm(&mut cluster, 5..6, |_| {});

@@ -7,6 +7,7 @@ use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
@@ -87,11 +88,10 @@ type AttackPage = floodwatch_model::attack::AttackPage<DatedAttack>;
 pub async fn list(
     State(api): State<Arc<Api>>,
     query: Result<Query<Selection>, QueryRejection>,
-) -> Answer<Json<AttackPage>> {
+) -> Answer<Response> {
     let Query(selection) = query?;
     let search = selection.search()?;
-    // The last page may have stopped at another region's attack.
-    let open = api.open_attacks_checking(search.region.as_ref(), None).await?;
+    let open = api.open_attacks(search.region.clone()).await?;
     let before = match &selection.before {
         Some(id) if selection.open => Some(api.attack(&open, id).await?),
         Some(id) => Some(api.attack_as_stored(&open, id).await?),
@@ -99,7 +99,10 @@ pub async fn list(
     };
     let limit = |default, most| selection.limit.map_or(default, |limit| limit.get().min(most));
     let Found { attacks, next, is_incomplete } = match selection.open {
-        true => search_open(&open, &search, before.as_ref(), limit(MAX_OPEN_PAGE, MAX_OPEN_PAGE)),
+        true => {
+            let (open, limit) = (open.clone(), limit(MAX_OPEN_PAGE, MAX_OPEN_PAGE));
+            api.compute(move || search_open(&open, &search, before.as_ref(), limit)).await?
+        }
         false => {
             api.stored_up_to(open.last_slot()).await?;
             let (before, limit) = (before.map(|attack| attack.id), limit(DEFAULT_PAGE, MAX_PAGE));
@@ -116,13 +119,17 @@ pub async fn list(
             Found { attacks: told.into_iter().collect::<Answer<_>>()?, next: found.next, is_incomplete }
         }
     };
-    let attacks = attacks.into_iter().map(DatedAttack::from).collect();
-    Ok(Json(AttackPage { attacks, cursor: open.cursor().to_string(), next, incomplete: is_incomplete }))
+    let (cursor, shared) = (open.cursor().to_string(), api.clone());
+    api.compute(move || {
+        let attacks = attacks.into_iter().map(|attack| shared.shown(attack)).collect();
+        Json(AttackPage { attacks, cursor, next, incomplete: is_incomplete }).into_response()
+    })
+    .await
 }
 
 fn search_open(open: &OpenAttacks, search: &Search, before: Option<&Attack>, limit: usize) -> Found {
-    let mut attacks = open.newest(before, usize::MAX);
-    attacks.retain(|attack| search.matches(attack));
+    let found = open.newest_first(before).filter(|attack| search.matches(attack));
+    let mut attacks: Vec<_> = found.take(limit + 1).collect();
     let next = attacks.get(limit).map(|_| attacks[limit - 1].id.clone());
     attacks.truncate(limit);
     Found { attacks, next, is_incomplete: false }
@@ -140,7 +147,7 @@ pub async fn one(
 ) -> Answer<Json<DatedAttack>> {
     let Path(id) = id?;
     let open = api.open_attacks(Some(id.region.clone())).await?;
-    Ok(Json(api.attack(&open, &id).await?.into()))
+    Ok(Json(api.shown(api.attack(&open, &id).await?)))
 }
 
 /// The store may be ahead of `open`, which decides.
@@ -149,22 +156,50 @@ fn as_of(open: &OpenAttacks, stored: Attack) -> Answer<Attack> {
     attack.ok_or_else(|| Refusal::unavailable("this server's index of attacks is damaged: ask another"))
 }
 
-impl Api {
-    /// Behind no verdict that was shown before this call.
-    pub(super) async fn open_attacks(&self, region: Option<RegionName>) -> Answer<OpenAttacks> {
-        self.open_attacks_checking(region.as_ref(), region.clone()).await
-    }
+/// The node's open attacks, with the sizes of one of the recorder's lists.
+pub struct Joined {
+    attacks: Arc<OpenAttacks>,
+    sized: Option<Arc<OpenAttacks>>,
+}
 
-    /// `region` must exist.
-    async fn open_attacks_checking(
-        &self,
-        region: Option<&RegionName>,
-        only: Option<RegionName>,
-    ) -> Answer<OpenAttacks> {
+impl Api {
+    /// Those of all regions, behind no verdict that was shown before this call. `region` must exist.
+    pub(super) async fn open_attacks(&self, region: Option<RegionName>) -> Answer<Arc<OpenAttacks>> {
         let feed = self.confirmed_read().await?;
         region.iter().try_for_each(|region| super::check_region(&feed, region))?;
-        let open = self.call(move |node, _| node.open_attacks(only.as_ref())).await?;
-        open.ok_or_else(|| Refusal::unavailable("this server holds no ledger yet: ask another"))
+        self.open_attacks_as_of(feed.last_slot()).await
+    }
+
+    /// If the recorder is behind that slot, the node says which attacks are open, and the recorder only how large.
+    pub(super) async fn open_attacks_as_of(&self, slot: u64) -> Answer<Arc<OpenAttacks>> {
+        let sized = self.node.recorder.open_attacks().await;
+        if let Some(sized) = sized.as_ref().filter(|sized| sized.last_slot() >= slot) {
+            return Ok(sized.clone());
+        }
+        // Readers share the work, so that no number of them adds to that of the node's thread.
+        let mut last = self.joined.lock().await;
+        let serves = |last: &&Joined| {
+            last.attacks.last_slot() >= slot
+                && last.sized.as_ref().map(Arc::as_ptr) == sized.as_ref().map(Arc::as_ptr)
+        };
+        if let Some(last) = last.as_ref().filter(serves) {
+            return Ok(last.attacks.clone());
+        }
+        let recorded = self.call(|node, _| node.open_attacks()).await?;
+        let recorded =
+            recorded.ok_or_else(|| Refusal::unavailable("this server holds no ledger yet: ask another"))?;
+        let join = move || {
+            let attacks = sized.as_deref().into_iter().fold(recorded, OpenAttacks::with_sizes_of);
+            Joined { attacks: attacks.into(), sized }
+        };
+        let joined = tokio::task::spawn_blocking(join).await.map_err(Refusal::unavailable)?;
+        Ok(last.insert(joined).attacks.clone())
+    }
+
+    fn shown(&self, mut attack: Attack) -> DatedAttack {
+        let config = self.revisions.config();
+        self.charts.lock().add_reported(&mut attack, config.topology.prefixes());
+        attack.into()
     }
 
     pub(super) async fn attack(&self, open: &OpenAttacks, id: &AttackId) -> Answer<Attack> {

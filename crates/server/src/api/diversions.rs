@@ -60,7 +60,7 @@ pub async fn list(
     let Query(Selection { attack: id, past, orders }) = query?;
     let past = past || id.is_some();
     let attack = match &id {
-        Some(id) => Some(api.attack(&api.open_attacks(Some(id.region.clone())).await?, id).await?),
+        Some(id) => Some(api.attack(&*api.open_attacks(Some(id.region.clone())).await?, id).await?),
         None => None,
     };
     let mut page = DiversionPage::default();

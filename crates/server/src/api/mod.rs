@@ -83,6 +83,7 @@ struct Api {
     charts: Mutex<Charts>,
     unconfirmed: SharedHistory,
     computing: Arc<Semaphore>,
+    joined: tokio::sync::Mutex<Option<attacks::Joined>>,
 }
 
 /// Serves for as long as the runtime that it returns lives.
@@ -113,7 +114,8 @@ pub fn start(
         controllers: Controllers::open(&config.data_dir),
         charts: Mutex::new(Charts::restored(chart_file.read())),
         unconfirmed: unconfirmed.history.clone(),
-        computing: Semaphore::new(1).into(),
+        computing: Semaphore::new(WORKERS).into(),
+        joined: Default::default(),
     };
     unconfirmed.start(api.node.clone(), api.peers.clone());
     let api = Arc::new(api);
@@ -226,7 +228,7 @@ impl Api {
         self.archive.read(query).await.map_err(Refusal::unavailable)
     }
 
-    /// Sorts or encodes a long list. That takes one core at most, and never a thread that carries the streams.
+    /// Sorts or encodes a long list. That takes two cores at most, and never a thread that carries the streams.
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Answer<T> {
         let turn = self.computing.clone().acquire_owned().await.map_err(Refusal::unavailable)?;
         spawn_blocking(move || (work(), turn).0).await.map_err(Refusal::unavailable)

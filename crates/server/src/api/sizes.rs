@@ -10,7 +10,8 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
-use floodwatch_model::attack::{Attack, AttackId, Entrance, MAX_ENTRANCES};
+use floodwatch_model::attack::{Attack, AttackId, Entrance, MAX_ENTRANCES, Rate};
+use floodwatch_model::groups::PrefixList;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::view::VantageState::{Abstaining, Late, Silent};
@@ -29,7 +30,7 @@ const SAMPLE_GAP: Duration = Duration::from_millis(500);
 const PAUSE_AFTER_FAILED_SAVE: Duration = Duration::from_secs(60);
 const FIRST_STEP_MS: u64 = 1000;
 const MAX_POINTS: usize = 256;
-/// At under 3 KB each.
+/// At under 5 KB each.
 const MAX_ATTACKS: usize = 20_000;
 
 /// The answer to `GET /v1/attacks/ID/sizes`.
@@ -42,6 +43,11 @@ pub struct Sizes {
     /// The largest size in each step, or null if this server knew none. Empty if it holds nothing.
     pps: Vec<Option<u64>>,
     bps: Vec<Option<u64>>,
+    /// Likewise, the plain sum of what its entrances reported.
+    #[serde(default)]
+    reported_pps: Vec<Option<u64>>,
+    #[serde(default)]
+    reported_bps: Vec<Option<u64>>,
     /// Each entrance's own largest figures, the loudest first.
     entrances: Vec<Entrance>,
 }
@@ -52,6 +58,8 @@ pub struct Saved {
     ledger: Option<String>,
     id: AttackId,
     sizes: Sizes,
+    #[serde(default)]
+    reported_peak: Rate,
 }
 
 pub fn file(data_dir: &std::path::Path) -> LineFile<Saved> {
@@ -61,18 +69,22 @@ pub fn file(data_dir: &std::path::Path) -> LineFile<Saved> {
 struct Series {
     from: UnixMs,
     step_ms: u64,
-    /// Packets and bits a second. Not a number where nothing was noted, which `f32::max` passes over.
-    points: Vec<[f32; 2]>,
+    /// The sure packets and bits a second, and then the reported ones. Not a number where nothing was noted, which `f32::max` passes over.
+    points: Vec<Point>,
+    /// The largest that has been noted or shown.
+    reported_peak: Rate,
     entrances: Vec<Entrance>,
     noted: UnixMs,
     /// What `noted` was when it was last saved.
     saved: Option<UnixMs>,
 }
 
-const GAP: [f32; 2] = [f32::NAN; 2];
+type Point = [f32; 4];
 
-fn larger(a: [f32; 2], b: [f32; 2]) -> [f32; 2] {
-    [a[0].max(b[0]), a[1].max(b[1])]
+const GAP: Point = [f32::NAN; 4];
+
+fn larger(a: Point, b: Point) -> Point {
+    std::array::from_fn(|figure| a[figure].max(b[figure]))
 }
 
 impl Series {
@@ -81,6 +93,7 @@ impl Series {
             from,
             step_ms: FIRST_STEP_MS,
             points: Vec::new(),
+            reported_peak: Rate::default(),
             entrances: Vec::new(),
             noted: from,
             saved: None,
@@ -104,8 +117,10 @@ impl Series {
         self.points.reserve_exact((step + 1).next_power_of_two().saturating_sub(self.points.len()));
         self.points.resize(self.points.len().max(step + 1), GAP);
         if is_known {
-            self.points[step] = larger(self.points[step], [attack.pps as f32, attack.bps as f32]);
+            let sizes = [attack.pps, attack.bps, attack.reported_pps, attack.reported_bps];
+            self.points[step] = larger(self.points[step], sizes.map(|size| size as f32));
         }
+        self.reported_peak = self.reported_peak.at_least(attack.peak().reported);
         let mut entrances = [&self.entrances[..], &attack.entrance_rates].concat();
         entrances.sort_unstable_by_key(|entrance| entrance.vantage);
         entrances.dedup_by(|new, kept| {
@@ -130,25 +145,50 @@ pub struct Charts {
 }
 
 impl From<Sizes> for Series {
-    fn from(Sizes { from_ms: from, step_ms, pps, bps, entrances }: Sizes) -> Self {
-        let point =
-            |(pps, bps)| [pps, bps].map(|size: Option<u64>| size.map_or(f32::NAN, |size| size as f32));
-        let (step_ms, points) =
-            (step_ms.max(FIRST_STEP_MS), Vec::from_iter(pps.into_iter().zip(bps).map(point)));
+    fn from(
+        Sizes { from_ms: from, step_ms, pps, bps, reported_pps, reported_bps, entrances }: Sizes,
+    ) -> Self {
+        let point = |step: usize| {
+            let [pps, bps, reported_pps, reported_bps] =
+                [&pps, &bps, &reported_pps, &reported_bps].map(|sizes| sizes.get(step).copied().flatten());
+            // Charts from before 0.6 have only the sure sizes.
+            [pps, bps, reported_pps.or(pps), reported_bps.or(bps)]
+                .map(|size| size.map_or(f32::NAN, |size| size as f32))
+        };
+        let (step_ms, points) = (step_ms.max(FIRST_STEP_MS), Vec::from_iter((0..pps.len()).map(point)));
         let noted = UnixMs(from.0.saturating_add(step_ms.saturating_mul(points.len() as u64)));
-        Self { from, step_ms, points, entrances, noted, saved: Some(noted) }
+        Self { from, step_ms, points, reported_peak: Rate::default(), entrances, noted, saved: Some(noted) }
     }
 }
 
 impl Charts {
     pub fn restored(saved: impl Iterator<Item = Saved>) -> Self {
         let mut charts = Self::default();
-        for Saved { ledger, id, sizes } in saved {
+        for Saved { ledger, id, sizes, reported_peak } in saved {
             charts.follow(ledger);
-            charts.series.insert(id, sizes.into());
+            charts.series.insert(id, Series { reported_peak, ..sizes.into() });
             charts.make_room(&[]);
         }
         charts
+    }
+
+    /// Verdicts that are made from judges' claims hold only the sure size. So the reported one is added up from the
+    /// entrances' figures, and its peak is kept with the chart.
+    pub fn add_reported(&mut self, attack: &mut Attack, prefixes: &PrefixList) {
+        if attack.reported_pps == 0 {
+            let listed = attack.victim.and_then(|victim| prefixes.longest(victim));
+            let is_guard = |vantage| listed.is_some_and(|prefix| prefix.is_guard(vantage));
+            let sum =
+                Rate::reported(attack.entrance_rates.iter().map(|it| (it.rate(), is_guard(it.vantage))));
+            Rate { pps: attack.reported_pps, bps: attack.reported_bps } = sum.at_least(attack.size().sure);
+        }
+        let mut peak = attack.peak().reported.at_least(attack.size().reported);
+        if let Some(series) = self.series.get_mut(&attack.id).filter(|series| series.from == attack.began_ms)
+        {
+            peak = peak.at_least(series.reported_peak);
+            series.reported_peak = peak;
+        }
+        Rate { pps: attack.peak_reported_pps, bps: attack.peak_reported_bps } = peak;
     }
 
     fn follow(&mut self, ledger: Option<String>) {
@@ -164,7 +204,14 @@ impl Charts {
             series.saved = Some(series.noted);
             id.clone()
         }));
-        ids.into_iter().map(|id| Saved { ledger: self.ledger.clone(), sizes: self.sizes(&id), id }).collect()
+        ids.into_iter()
+            .map(|id| Saved {
+                ledger: self.ledger.clone(),
+                sizes: self.sizes(&id),
+                reported_peak: self.series[&id].reported_peak,
+                id,
+            })
+            .collect()
     }
 
     fn note(
@@ -215,6 +262,8 @@ impl Charts {
             step_ms: *step_ms,
             pps: column(0),
             bps: column(1),
+            reported_pps: column(2),
+            reported_bps: column(3),
             entrances: entrances.clone(),
         }
     }
@@ -226,26 +275,32 @@ pub async fn sample(api: Arc<Api>) {
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         ticks.tick().await;
-        // A server that is behind, or cut off, would note attacks that are over.
-        let known = api.call(|node, now| {
-            let open = node.open_attacks(None).filter(|_| node.is_ready(now))?;
-            Some((node.time(now).best, node.topology().clone(), open))
-        });
-        let Ok(Some((now, topology, open))) = known.await else {
+        if sample_once(&api).await.is_none() {
             api.metrics.attacks.set(&[], Vec::new());
-            continue;
-        };
-        let ledger = api.node.feeds.borrow().as_ref().and_then(|feed| feed.statuses().ledger.clone());
-        let open = open.newest(None, usize::MAX);
-        api.unconfirmed.lock().on_attacks(&open);
-        let unheard = unheard(&api, &open).await;
+        }
+    }
+}
+
+async fn sample_once(api: &Arc<Api>) -> Option<()> {
+    // A server that is behind, or cut off, would note attacks that are over.
+    let known =
+        api.call(|node, now| node.is_ready(now).then(|| (node.time(now).best, node.topology().clone())));
+    let (now, topology) = known.await.ok()??;
+    let feed = api.node.feeds.borrow().clone()?;
+    let open = api.open_attacks_as_of(feed.last_slot()).await.ok()?;
+    let mut open = spawn_blocking(move || open.newest(None, usize::MAX)).await.ok()?;
+    let (unheard, api) = (unheard(api, &open).await, api.clone());
+    let note = move || {
         let is_known = |attack: &Attack| {
             attack.pps > 0
                 || unheard.as_ref().is_some_and(|all| !attack.entrances.iter().any(|own| all.contains(own)))
         };
-        api.charts.lock().note(now, ledger, &open, is_known);
+        open.iter_mut().for_each(|attack| api.charts.lock().add_reported(attack, topology.prefixes()));
+        api.charts.lock().note(now, feed.statuses().ledger.clone(), &open, is_known);
+        api.unconfirmed.lock().on_attacks(&open);
         api.metrics.attacks.set(topology.regions(), open);
-    }
+    };
+    spawn_blocking(note).await.ok()
 }
 
 /// No sample waits for the disk.
@@ -295,6 +350,7 @@ pub async fn sizes(
 #[cfg(test)]
 mod tests {
     use floodwatch_model::attack::Basis;
+    use floodwatch_model::groups::Listing;
     use floodwatch_record::{Begin, Profile};
 
     use super::*;
@@ -325,6 +381,29 @@ mod tests {
         };
         let texts = [fixture, &fixture[..fixture.len() - 9], &fixture.replacen(":1}", ":2}", 1)];
         assert_eq!(texts.map(count), [2, 1, 0]);
+    }
+
+    #[test]
+    fn the_reported_size_adds_entrances_but_no_guard_and_its_peak_outlasts_the_attack_and_a_restart() {
+        let guard = vec![VantageId(8), VantageId(9)];
+        let listing = Listing {
+            net: "192.0.2.0/24".parse().unwrap(),
+            customer: None,
+            guards: vec![guard],
+            limits: Default::default(),
+        };
+        let (prefixes, mut charts) = (PrefixList::new(vec![listing]).unwrap(), Charts::default());
+        let entrance = |(vantage, pps)| Entrance { vantage: VantageId(vantage), pps, bps: 8 * pps };
+        let entrance_rates = [(1, 900), (8, 500), (9, 490), (2, 50), (3, 50)].map(entrance).into();
+        let mut open = Attack { entrance_rates, ..attack(1, 190) };
+        charts.add_reported(&mut open, &prefixes);
+        assert_eq!([open.pps, open.reported_pps, open.peak_reported_pps], [190, 1000, 1000]);
+        charts.note(UnixMs(0), None, &[open], |_| true);
+        let (mut charts, mut ended) =
+            (Charts::restored(charts.take_for_saving(true).into_iter()), attack(1, 0));
+        charts.add_reported(&mut ended, &prefixes);
+        assert_eq!([ended.reported_bps, ended.peak_reported_bps], [0, 8000]);
+        assert_eq!(charts.sizes(&ended.id).reported_pps, [Some(1000)]);
     }
 
     #[test]

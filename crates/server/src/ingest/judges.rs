@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_config::ServerConfig;
-use floodwatch_judge::{Assignment, Authenticator, RegionJudge};
+use floodwatch_judge::{Assignment, Authenticator, RegionJudge, Verified};
 use floodwatch_model::attack::Recorded;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
@@ -61,19 +61,14 @@ struct Told {
 }
 
 impl Revision {
-    /// Returns the region's place if the page has news.
-    pub fn on_datagram(
-        &self,
-        now: Now,
-        bytes: &[u8],
-        answer: impl FnOnce(&[u8]),
-    ) -> Result<Option<usize>, DropReason> {
+    /// The page in a datagram, and the judge that it is for.
+    pub fn open<'a>(&'a self, bytes: &'a [u8]) -> Result<(Verified<'a>, &'a Mutex<RegionJudge>), DropReason> {
         let page = match (self.authenticator.open(bytes), &self.outgoing) {
             (Err(DropReason::Forged), Some(outgoing)) => outgoing.open(bytes),
             (page, _) => page,
         }?;
-        self.region(page.region()).ok_or(DropReason::UnknownKey)?.lock().on_page(now, &page, answer)?;
-        Ok(page.is_urgent().then_some(page.region()))
+        let judge = self.region(page.region()).ok_or(DropReason::UnknownKey)?;
+        Ok((page, judge))
     }
 
     pub fn region(&self, place: usize) -> Option<&Mutex<RegionJudge>> {

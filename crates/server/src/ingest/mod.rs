@@ -5,6 +5,7 @@
 
 mod judges;
 mod lists;
+mod owners;
 mod parts;
 mod reader;
 mod shelf;
@@ -19,16 +20,20 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use floodwatch_config::ServerConfig;
+use floodwatch_daemon::{Pipeline, pipeline};
 use floodwatch_model::attack::Recorded;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::wire;
 use floodwatch_model::wire::note::Relearn;
+use floodwatch_model::wire::runs::ReceiptPage;
+use floodwatch_node::HeldBatches;
 use floodwatch_udp::Rhythm;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
 
 use self::judges::{Judges, Order};
+use self::owners::Owners;
 use self::parts::Parts;
 use self::reader::{Reader, Shared};
 use crate::host::Clock;
@@ -64,6 +69,7 @@ impl Ingest {
             port,
             parts,
             judges,
+            owners: (pipeline() == Pipeline::Runs).then(Owners::default),
             orders: Mutex::default(),
             clock,
             inputs,
@@ -78,6 +84,17 @@ impl Ingest {
             (0..readers).map(|_| Reader::new(shared.clone())).collect(),
         )?;
         Ok(Arc::new(Self(shared)))
+    }
+
+    pub fn set_held(&self, held: &Arc<HeldBatches>) {
+        if let Some(owners) = &self.0.owners {
+            owners.held.lock().clone_from(held);
+        }
+    }
+
+    pub fn send_receipts(&self, pages: &[ReceiptPage]) {
+        let Shared { owners: Some(owners), port, metrics, .. } = &*self.0 else { return };
+        metrics.notes.inc_by(pages.iter().filter(|page| owners.send(port, page)).count() as u64);
     }
 
     pub fn relearn(&self, cell: &CellName, order: Relearn) {

@@ -4,14 +4,16 @@ use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use floodwatch_judge::{Output, RegionJudge};
-use floodwatch_model::time::Mono;
+use floodwatch_judge::{Output, RegionJudge, Verified};
+use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::wire::runs::RunsPage;
 use floodwatch_model::wire::{DropReason, Envelope, Kind};
-use floodwatch_udp::{Datagram, Port};
+use floodwatch_udp::{Datagram, Origin, Port};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
 
 use super::judges::{Judges, Order};
+use super::owners::Owners;
 use super::parts::Parts;
 use super::sorter::SINKS;
 use crate::host::Clock;
@@ -26,6 +28,8 @@ pub struct Shared {
     pub port: Arc<Port>,
     pub judges: RwLock<Judges>,
     pub parts: Arc<Parts>,
+    /// None while senders report claims.
+    pub owners: Option<Owners>,
     /// Emptied at each step.
     pub orders: Mutex<Vec<Order>>,
     pub clock: Clock,
@@ -67,16 +71,26 @@ impl Reader {
 
 impl floodwatch_udp::Reader for Reader {
     fn take(&mut self, datagrams: &[Datagram]) {
-        let Shared { port, judges, parts, clock, metrics, .. } = &*self.shared;
-        let (judges, now) = (judges.read(), clock.now());
+        let shared = &*self.shared;
+        let (judges, parts, now) = (shared.judges.read(), &shared.parts, shared.clock.now());
         for Datagram { bytes, origin, .. } in datagrams {
-            let answer = |note: &[u8]| _ = metrics.notes.inc_by(port.answer(origin, note).into());
-            let mut taken =
-                judges.current.on_datagram(now, bytes, answer).map(|news| self.with_news.extend(news));
+            let mut taken = judges.current.open(bytes).and_then(|(page, judge)| {
+                match shared.judge_page(now, &mut judge.lock(), &page, Some(*origin))? {
+                    // Its owner repeats a batch until the ledger holds it, so no reader waits for room.
+                    Some(runs) => {
+                        shared.inputs.try_send(Input::Runs(page.stamp(), runs)).or(Err(DropReason::Excess))?
+                    }
+                    None => self.with_news.extend(page.is_urgent().then_some(page.region())),
+                }
+                Ok(())
+            });
+            // These take no runs, since the key that sealed them may have been revoked.
             for (_, former) in &judges.former {
-                let is_answered = taken.is_ok();
-                let answer = |note: &[u8]| _ = (!is_answered).then(|| answer(note));
-                taken = former.on_datagram(now, bytes, answer).map(drop).or(taken);
+                let answer_to = taken.is_err().then_some(*origin);
+                let judged = former
+                    .open(bytes)
+                    .and_then(|(page, judge)| shared.judge_page(now, &mut judge.lock(), &page, answer_to));
+                taken = judged.map(drop).or(taken);
             }
             match taken {
                 Ok(()) => self.accepted += 1,
@@ -141,6 +155,30 @@ impl floodwatch_udp::Reader for Reader {
 }
 
 impl Shared {
+    /// A page of runs is given back, for the node.
+    fn judge_page(
+        &self,
+        now: Now,
+        judge: &mut RegionJudge,
+        page: &Verified,
+        answer_to: Option<Origin>,
+    ) -> Result<Option<RunsPage>, DropReason> {
+        let answer = |note: &[u8]| {
+            self.metrics.notes.inc_by(answer_to.is_some_and(|origin| self.port.answer(&origin, note)).into());
+        };
+        let Some(owners) = &self.owners else { return judge.on_page(now, page, answer).map(|()| None) };
+        let (region, held) = (judge.assignment().region.clone(), owners.held.lock().clone());
+        let runs = judge.on_tracked_page(now, page, |batch| held.holds(&region, batch), answer)?;
+        // A collector that has left a region may empty its outbox there, but none may speak for a strange one.
+        if runs.as_ref().is_some_and(|it| it.region != region && !held.knows(&it.region, it.sender().owner)) {
+            return Err(DropReason::Malformed);
+        }
+        if let Some(origin) = answer_to {
+            owners.on_page(runs.as_ref().map_or(&region, |runs| &runs.region), page, origin);
+        }
+        Ok(runs)
+    }
+
     /// Sends under the region's lock, so that its findings arrive in order. It waits for room, since
     /// reports may be dropped and findings may not. Returns when the judge is next due.
     fn poll(&self, judge: &mut RegionJudge) -> Instant {

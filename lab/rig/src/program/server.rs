@@ -187,7 +187,7 @@ impl Program for Server {
         while let Some(action) = self.node.poll(shell.now) {
             self.act(shell, action);
         }
-        self.node.take_receipts(shell.now).iter().for_each(|page| self.send_receipt(shell, page));
+        self.node.take_receipts().iter().for_each(|page| self.send_receipt(shell, page));
         let time = self.node.time(shell.now);
         self.origin = time.is_known().then(|| time.best - time.mono.0);
     }

@@ -1,0 +1,171 @@
+//! Records the runs of owners, by folding them.
+
+use std::sync::Arc;
+
+use floodwatch_ledger::MAX_BATCH;
+use floodwatch_model::names::{RegionName, ServerName};
+use floodwatch_model::run::{Boot, Versions};
+use floodwatch_model::time::{Now, UnixMs};
+use floodwatch_model::topology::Topology;
+use floodwatch_model::wire::runs::{News, RunsPage};
+use floodwatch_record::{Entry, RegionState, State};
+
+use super::{Context, Input, Offer, Outcome, TickNews};
+use crate::attacks::Open;
+use crate::clock::Time;
+use crate::folding::Folding;
+use crate::kept::Kept;
+use crate::lease::Debt;
+use crate::message::Item;
+
+/// The rest of a slot is left for orders and revisions.
+const FOLDS_BYTES: usize = MAX_BATCH / 8 * 7;
+
+#[derive(Clone)]
+pub(super) struct Runs {
+    folding: Folding,
+    /// Whether this round has brought a batch that should not wait.
+    is_urgent: bool,
+}
+
+impl Runs {
+    pub(super) fn new(topology: Arc<Topology>, me: &ServerName, now: Now, boot: Boot, kept: &[u8]) -> Self {
+        let mut folding = Folding::new(now, topology.clone(), me, boot, Kept::read(kept));
+        folding.set_topology(now.mono, topology);
+        Self { folding, is_urgent: false }
+    }
+
+    /// `state` already holds what the input brings to it.
+    pub(super) fn take(&mut self, state: &State, input: Input, context: &Context, outcome: &mut Outcome) {
+        match input {
+            Input::Applied(now, Entry::Folded(fold)) => {
+                self.folding.region(now, &fold.region).on_folded(
+                    now,
+                    state.region(&fold.region).folds(),
+                    &fold,
+                );
+            }
+            Input::Configured { now, topology, .. } => self.folding.set_topology(now, topology),
+            Input::CalmIsVoid => {
+                self.folding.regions.values_mut().for_each(|region| region.links.forget_calm())
+            }
+            Input::PeerIsBack(_, peer) => outcome.greetings.push((peer, Vec::new())),
+            Input::Finding(time, source, finding) => {
+                let topology = self.folding.roster.topology();
+                let versions = Versions { config: topology.version(), maintenance: source.schedule };
+                let Some(region) = self.folding.regions.get_mut(&finding.region) else { return };
+                region.links.on_finding(&finding);
+                region.own.on_finding(time, topology.cell_id(&finding.cell), &finding, versions);
+                self.send_own_batches(state, time, &finding.region, context, outcome);
+            }
+            Input::Runs(time, stamp, page) => {
+                let Some(region) = self.folding.regions.get_mut(&page.region) else { return };
+                region.on_heard(stamp, &page);
+                self.take_or_forward(state, time, (stamp, page), context, outcome);
+            }
+            Input::Page { time, items, is_current, .. } => {
+                items.iter().filter(|_| is_current).for_each(|item| self.take_item(state, time, item));
+            }
+            Input::Applied(..)
+            | Input::Restored(..)
+            | Input::QuorumIsBack
+            | Input::Kept(_)
+            | Input::Victims(..) => {}
+        }
+    }
+
+    pub(super) fn finish(&mut self, state: &State, context: &Context, outcome: &mut Outcome) {
+        let time = context.time;
+        if context.tick.is_some() {
+            self.tick(state, context, outcome);
+        }
+        if context.proposing.is_due(std::mem::take(&mut self.is_urgent)) {
+            let folds = context.jury.as_ref().map(|_| self.folding.propose(state, time, FOLDS_BYTES));
+            outcome.offer = Some(Offer {
+                after_slot: context.slot,
+                next_turn: folds.as_ref().and(self.folding.next_turn(time.mono)),
+                entries: folds.into_iter().flatten().map(Into::into).collect(),
+            });
+        }
+        for (name, region) in &mut self.folding.regions {
+            outcome.debts.insert(name.clone(), Debt { owed_since: region.owed_since, ..Debt::default() });
+            if let Some(ledger) = ledger_tag(context) {
+                outcome.receipts.extend(region.take_receipts(state.region(name).folds(), ledger, time));
+            }
+        }
+    }
+
+    pub(super) fn open_attacks(&self, name: &RegionName, state: &RegionState) -> Option<Vec<Open>> {
+        Some(Open::all(state, self.folding.regions.get(name)?.sizes.clone()))
+    }
+
+    fn tick(&mut self, state: &State, context: &Context, outcome: &mut Outcome) {
+        let (time, mut news) = (context.time, TickNews::default());
+        for (name, _) in state.regions() {
+            self.folding.region(time.mono, name);
+        }
+        for (name, region) in &mut self.folding.regions {
+            region.tick(state.region(name), &self.folding.roster, time, context.is_ready);
+            news.for_all.extend(region.relayed.drain(..).map(|(stamp, page)| Item::Runs(stamp, page)));
+        }
+        news.keep = self.folding.take_file(time.mono).map(Into::into);
+        outcome.tick_news = Some(news);
+        for name in Vec::from_iter(self.folding.regions.keys().cloned()) {
+            self.send_own_batches(state, time, &name, context, outcome);
+        }
+    }
+
+    fn take_item(&mut self, state: &State, time: Time, item: &Item) {
+        match item {
+            Item::Finding(finding) if let Some(region) = self.folding.regions.get_mut(&finding.region) => {
+                region.links.on_finding(finding);
+            }
+            Item::Runs(_, page) => self.take_runs(state, time, page.clone()),
+            _ => {}
+        }
+    }
+
+    /// A judge that has no vote cannot propose, so it passes each batch on to those who have.
+    fn take_or_forward(
+        &mut self,
+        state: &State,
+        time: Time,
+        (stamp, page): (UnixMs, RunsPage),
+        context: &Context,
+        outcome: &mut Outcome,
+    ) {
+        if matches!(page.news, News::Batch(_)) && !context.is_voting {
+            outcome.urgent_for_voters.push(Item::Runs(stamp, page.clone()));
+        }
+        self.take_runs(state, time, page);
+    }
+
+    fn take_runs(&mut self, state: &State, time: Time, RunsPage { region: name, news }: RunsPage) {
+        if let Some(region) = self.folding.regions.get_mut(&name) {
+            self.is_urgent |= region.hastens_proposal(time.mono, &news);
+            region.on_news(state.region(&name).folds(), time.mono, news);
+        }
+    }
+
+    fn send_own_batches(
+        &mut self,
+        state: &State,
+        time: Time,
+        name: &RegionName,
+        context: &Context,
+        outcome: &mut Outcome,
+    ) {
+        let region = self.folding.region(time.mono, name);
+        for batch in region.take_own_batches(state.region(name).folds(), ledger_tag(context), time) {
+            // The findings give the lease, so these pages need no stamp.
+            let page = RunsPage { region: name.clone(), news: News::Batch(batch) };
+            self.take_or_forward(state, time, (UnixMs(0), page), context, outcome);
+        }
+    }
+}
+
+/// None without a quorum, since this may then be a ledger that has been replaced.
+fn ledger_tag(context: &Context) -> Option<u64> {
+    let ledger = context.ledger.filter(|_| context.is_confirmed)?;
+    ledger.0.first_chunk().copied().map(u64::from_le_bytes)
+}
