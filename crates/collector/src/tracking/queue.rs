@@ -28,9 +28,18 @@ pub(super) enum Event<'a> {
     Grown,
 }
 
+struct Queued {
+    router: usize,
+    /// A delivery's samples lie apart from it.
+    event: Event<'static>,
+    /// How many samples it came with, how many it has now, and one in how many were kept.
+    delivered: u32,
+    held: u32,
+    factor: u32,
+}
+
 pub(super) struct Queue {
-    /// Each with its router's place and the number of its samples, which lie in `samples`.
-    events: Vec<(usize, usize, Event<'static>)>,
+    events: Vec<Queued>,
     samples: Vec<Sample>,
     /// When the oldest of the samples arrived.
     pub since: Option<Mono>,
@@ -52,17 +61,22 @@ impl Queue {
             self.thin();
         }
         let delivery = Delivery { from, to, samples: &[], is_slow };
-        self.events.push((router, samples.len(), Event::Delivery { delivery, is_link_cold }));
+        self.push(router, samples.len() as u32, Event::Delivery { delivery, is_link_cold });
         self.samples.extend_from_slice(samples);
         self.since = Some(self.since.map_or(arrived, |since| since.min(arrived)));
     }
 
     pub fn push_coverage(&mut self, router: usize, coverage: Coverage) {
-        self.events.push((router, 0, Event::Coverage(coverage)));
+        self.push(router, 0, Event::Coverage(coverage));
     }
 
     pub fn push_grown(&mut self, router: usize) {
-        self.events.push((router, 0, Event::Grown));
+        self.push(router, 0, Event::Grown);
+    }
+
+    #[inline]
+    fn push(&mut self, router: usize, delivered: u32, event: Event<'static>) {
+        self.events.push(Queued { router, event, delivered, held: delivered, factor: 1 });
     }
 
     /// Empties it, and gives one turn's worth at most. Each event comes with its router's place.
@@ -71,10 +85,10 @@ impl Queue {
             self.thin();
         }
         let mut rest = &self.samples[..];
-        for (router, count, event) in self.events.drain(..) {
+        for Queued { router, event, held, .. } in self.events.drain(..) {
             let mut event: Event = event;
             if let Event::Delivery { delivery, .. } = &mut event {
-                (delivery.samples, rest) = rest.split_at(count);
+                (delivery.samples, rest) = rest.split_at(held as usize);
             }
             take(router, event);
         }
@@ -87,17 +101,19 @@ impl Queue {
     fn thin(&mut self) {
         let factors = [self.factors(false, TURN_SAMPLES), self.factors(true, TURN_FLOWS)];
         let (mut read, mut kept) = (0, 0);
-        for (router, count, event) in &mut self.events {
+        for Queued { router, event, held, factor, .. } in &mut self.events {
             let Event::Delivery { delivery, .. } = event else { continue };
-            let (factor, first) = (factors[usize::from(delivery.is_slow)][*router], kept);
-            for place in read..read + *count {
-                if self.rng.random_ratio(1, factor) {
+            let (before, first) = (*factor, kept);
+            *factor = before.max(factors[usize::from(delivery.is_slow)][*router]);
+            for place in read..read + *held as usize {
+                if self.rng.random_ratio(before, *factor) {
                     let sample = self.samples[place];
-                    self.samples[kept] = Sample { weight: sample.weight.saturating_mul(factor), ..sample };
+                    self.samples[kept] =
+                        Sample { weight: (sample.weight / before).saturating_mul(*factor), ..sample };
                     kept += 1;
                 }
             }
-            (read, *count) = (read + *count, kept - first);
+            (read, *held) = (read + *held as usize, (kept - first) as u32);
         }
         self.thinned += (read - kept) as u64;
         self.samples.truncate(kept);
@@ -106,10 +122,10 @@ impl Queue {
     /// For each router, one in how many of its prompt or slow samples stay.
     fn factors(&self, is_slow: bool, room: usize) -> Vec<u32> {
         let mut counts = Vec::new();
-        for &(router, count, ref event) in &self.events {
+        for &Queued { router, ref event, delivered, .. } in &self.events {
             if matches!(event, Event::Delivery { delivery, .. } if delivery.is_slow == is_slow) {
                 counts.resize(counts.len().max(router + 1), 0);
-                counts[router] += count;
+                counts[router] += delivered as usize;
             }
         }
         let share = fair_share(counts.clone(), room);
@@ -150,7 +166,7 @@ fn overload_keeps_each_routers_packets_and_thins_only_the_loudest() {
         assert!(counts.iter().sum::<usize>() < TURN_SAMPLES * 21 / 20, "{counts:?}");
         assert_eq!(counts[2], rounds * sent[2]);
         for (packets, sent) in packets.into_iter().zip(sent) {
-            assert!((packets / (100 * rounds * sent) as f64 - 1.0).abs() < 0.2, "{packets} of {sent}");
+            assert!((packets / (100 * rounds * sent) as f64 - 1.0).abs() < 0.03, "{packets} of {sent}");
         }
     }
 }
