@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_model::keys::{FleetSecret, Sender};
+use floodwatch_collector::tracking::{CellPlan, Plan};
+use floodwatch_model::keys::{FleetSecret, Sender, SenderKey};
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::budget::Budget;
@@ -23,6 +24,19 @@ impl<'a> Common<'a> {
     pub fn new(world: &'a World, topology: &'a Topology, secret: &'a FleetSecret) -> Self {
         let (budget, prefixes) = (topology.budget(), Arc::new(Prefixes::new(topology.prefixes())));
         Self { world, topology, secret, budget, prefixes }
+    }
+
+    pub fn plan(&self, key: SenderKey, cell: CellPlan) -> Plan {
+        Plan {
+            version: self.topology.version(),
+            key,
+            budget: self.budget,
+            tolerance: self.topology.tolerance(),
+            prefixes: self.topology.prefixes().clone(),
+            tunnel_ends: Arc::default(),
+            reading_threads: 1,
+            cells: vec![cell],
+        }
     }
 }
 

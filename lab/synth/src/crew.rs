@@ -39,24 +39,33 @@ pub(crate) struct Crew {
 
 impl Crew {
     /// None if other fleets play the whole cell.
-    pub fn new(common: &Common, site: &Site, cell: &Cell, wanted: &Range<usize>) -> Option<Self> {
+    pub fn new(
+        common: &Common,
+        site: &Site,
+        cell: &Cell,
+        wanted: &Range<usize>,
+        start: UnixMs,
+    ) -> Option<Self> {
         let Common { world, topology, .. } = common;
         let (script, seed) = (world.script(site), world.scenario().seed);
         let is_wanted = |sender: &Seats| wanted.contains(&(site.vantages.start + sender.first(&script)));
         let posts = layout::senders(site, &script).into_iter().filter(is_wanted);
-        let stations: Vec<_> = posts.map(|sender| Station::new(common, site, cell, sender)).collect();
+        let stations: Vec<_> = posts.map(|sender| Station::new(common, site, cell, sender, start)).collect();
         let index = |name: &ServerName| topology.servers().iter().position(|server| server.name == *name);
         let due_at = |phase| (0..stations.len()).filter(|&it| stations[it].is_due(phase)).collect();
         let coalition = || {
             let rng = stream(seed, Purpose::Search, [site.vantages.start, 0]);
             let floods = world.scenario().floods.iter().filter(|flood| site.is_hit_by(flood));
             let kinds = floods.map(|flood| flood.kind.into()).collect();
-            Box::new(Coalition::new(cell, topology.tolerance(), kinds, rng))
+            Box::new(Coalition::new(cell, topology.tolerance(), kinds, world.pipeline, rng))
         };
         (!stations.is_empty()).then_some(())?;
         Some(Self {
             due: std::array::from_fn(due_at),
-            places: stations.iter().map(Station::sender).zip(0..).collect(),
+            places: (0..)
+                .zip(&stations)
+                .flat_map(|(place, it)| it.senders().map(move |it| (it, place)))
+                .collect(),
             stations,
             judges: cell.judges.iter().filter_map(index).collect(),
             weather: Weather::new(world.scenario(), site.region),
@@ -72,8 +81,8 @@ impl Crew {
         self.stations.iter().map(Station::vantage_count).sum()
     }
 
-    pub fn retire(&mut self, last: VantageId) {
-        self.stations.iter_mut().for_each(|station| station.retire(last));
+    pub fn retire(&mut self, time: UnixMs, last: VantageId) {
+        self.stations.iter_mut().for_each(|station| station.retire(time, last));
     }
 
     /// Plays the slots that end at `time`.
@@ -118,7 +127,7 @@ impl Crew {
 
     pub fn on_note(&mut self, time: UnixMs, sender: Sender, bytes: &[u8]) {
         if let Some(&station) = self.places.get(&sender) {
-            self.stations[station].on_note(time, bytes);
+            self.stations[station].on_note(time, sender, bytes);
         }
     }
 }

@@ -2,18 +2,14 @@
 
 use std::time::Duration;
 
-use floodwatch_collector::Reporter;
-use floodwatch_model::link::Abstention;
-use floodwatch_model::sample::Sample;
+use floodwatch_model::sample::{Delivery, Sample};
 use floodwatch_model::time::{LEASE, Mono};
 use floodwatch_score::Counts;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
 use crate::scenario::Drowning;
-
-/// After this long without a slot, a feed is dead.
-const DEAD: Duration = Duration::from_secs(3);
+use crate::senders::Senders;
 
 /// How late a datagram is, or None if it is lost.
 pub(crate) fn delay<'a>(
@@ -46,7 +42,7 @@ pub(crate) struct Feed {
 impl Feed {
     /// As the decoder of sFlow does, it lets a slot stand for those lost before it, and drops one that
     /// has been overtaken.
-    pub fn deliver(&mut self, slot: &mut Slot, reporter: &mut Reporter) {
+    pub fn deliver(&mut self, slot: &mut Slot, senders: &mut dyn Senders) {
         if self.known.is_some_and(|known| slot.end <= known) {
             return;
         }
@@ -60,10 +56,7 @@ impl Feed {
             slot.samples.iter_mut().for_each(|sample| sample.weight = (sample.weight as f32 * slots) as u32);
         }
         self.known = Some(slot.end);
-        reporter.on_counts(slot.router, from, slot.end, &slot.counts, &slot.samples);
-    }
-
-    pub fn known_until(&self, now: Mono) -> Result<Mono, Abstention> {
-        self.known.filter(|&known| now.since(known) < DEAD).ok_or(Abstention::NoSamples)
+        let delivery = Delivery { from, to: slot.end, samples: &slot.samples, is_slow: false };
+        senders.on_counts(slot.router, &delivery, &slot.counts);
     }
 }

@@ -41,7 +41,7 @@ impl Fleet {
         let common = Common::new(world, topology, secret);
         let crews = (world.sites.iter().zip(topology.cells()))
             .filter(|(site, _)| site.vantages.start < vantages.end && vantages.start < site.vantages.end)
-            .filter_map(|(site, cell)| Crew::new(&common, site, cell, &vantages));
+            .filter_map(|(site, cell)| Crew::new(&common, site, cell, &vantages, start));
         Self { crews: crews.collect(), next: start, t0: None }
     }
 
@@ -86,7 +86,7 @@ impl Fleet {
 
     /// The senders of the first cell take a revision that lacks its `last` vantage.
     pub fn retire(&mut self, last: VantageId) {
-        self.crews[0].retire(last);
+        self.crews[0].retire(self.next, last);
     }
 
     /// The first millisecond not yet played.
@@ -94,7 +94,7 @@ impl Fleet {
         self.next
     }
 
-    /// Delivers a judge's note. One that is forged, or for another fleet's sender, is dropped.
+    /// Delivers a judge's note or receipt. One that is forged, or for another fleet's sender, is dropped.
     pub fn on_note(&mut self, bytes: &[u8]) {
         if let Ok(Envelope { sender, .. }) = Envelope::parse(bytes) {
             self.crews.iter_mut().for_each(|crew| crew.on_note(self.next, sender, bytes));

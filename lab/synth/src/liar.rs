@@ -8,6 +8,7 @@ use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::time::Duration;
 
+use floodwatch_daemon::Pipeline;
 use floodwatch_judge::links::MAX_CLOCK_SKEW;
 use floodwatch_model::keys::SenderKey;
 use floodwatch_model::link::LinkReport;
@@ -19,6 +20,7 @@ use rand::rngs::SmallRng;
 
 use crate::scenario::{Goal, Kind, Strategy};
 use crate::script::{Lie, Script};
+use crate::senders::parts_of_link_page;
 use crate::traffic::{Attack, SLOT, SLOT_MS};
 
 pub(crate) const CALM: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0 };
@@ -91,6 +93,9 @@ impl Forgery {
 pub(crate) struct Mouth {
     vantage: VantageId,
     key: SenderKey,
+    pipeline: Pipeline,
+    /// That of its reporter's last link page. The pages of its own making begin alike.
+    head: Vec<u8>,
     sequence: u32,
     spoke: UnixMs,
     withheld: VecDeque<(UnixMs, Vec<u8>)>,
@@ -99,10 +104,12 @@ pub(crate) struct Mouth {
 }
 
 impl Mouth {
-    pub fn new(vantage: VantageId, key: SenderKey) -> Self {
+    pub fn new(vantage: VantageId, key: SenderKey, pipeline: Pipeline) -> Self {
         Self {
             vantage,
             key,
+            pipeline,
+            head: Vec::new(),
             sequence: 0,
             spoke: UnixMs(0),
             withheld: VecDeque::new(),
@@ -121,11 +128,14 @@ impl Mouth {
         let header = Envelope::parse(page).expect("a reporter's page").header;
         let body = &page[wire::HEADER_LEN..][..page.len() - wire::MIN_LEN];
         let all = 0..plot.judges;
+        if header.kind == Page::Links {
+            parts_of_link_page(self.pipeline, page).0.clone_into(&mut self.head);
+        }
         match strategy {
             // These write their own link reports, but need notes to get a baseline.
             Some(Strategy::Search | Strategy::Spam) if header.kind == Page::Links => {
                 if header.asks_for_note {
-                    self.seal(header, &[], all, send);
+                    self.seal(header, &self.head.clone(), all, send);
                 }
             }
             Some(Strategy::Equivocate) => {
@@ -200,7 +210,7 @@ impl Mouth {
             asks_for_note: false,
             is_claiming: false,
         };
-        self.seal(header, &body[..len], judges, send);
+        self.seal(header, &[&self.head, &body[..len]].concat(), judges, send);
     }
 
     fn seal(

@@ -15,6 +15,7 @@ pub mod scenario;
 mod schedule;
 mod script;
 mod search;
+mod senders;
 mod site;
 mod station;
 mod traffic;

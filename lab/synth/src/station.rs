@@ -1,17 +1,15 @@
-//! One sender: its routers' traffic goes through the real reporter, whose pages are then sent, drowned or abused.
-//!
-//! A pair of collectors hears the same routers, so one reporter plays both, and each page is sealed twice.
+//! A lone vantage or a pair of collectors: their routers' traffic goes in, and their pages are sent, drowned or abused.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use floodwatch_collector::{Reporter, Setup};
+use floodwatch_collector::tracking::{CellPlan, Plan};
 use floodwatch_model::keys::{Sender, SenderKey};
 use floodwatch_model::link::{Abstention, LinkReport};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_model::topology::Cell;
-use floodwatch_model::wire::{self, CellTag, Envelope, Header};
+use floodwatch_model::wire::CellTag;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -22,6 +20,7 @@ use crate::layout::Seats;
 use crate::liar::{Forgery, Mouth, Plot};
 use crate::scenario::Strategy;
 use crate::script::Script;
+use crate::senders::{self, Senders};
 use crate::site::Site;
 use crate::traffic::{Link, Load, SLOT_MS, Weather};
 
@@ -47,11 +46,10 @@ struct Router {
 }
 
 pub(crate) struct Station {
-    setup: Box<dyn Fn() -> Setup + Send>,
-    reporter: Reporter,
-    key: SenderKey,
+    plan: Plan,
+    senders: Box<dyn Senders>,
     /// The other collector of a pair.
-    twin: Option<SenderKey>,
+    twin: Option<Sender>,
     /// A lone vantage's seat, and its say in what is sent under its key.
     lone: Option<(usize, Mouth)>,
     /// By the millisecond of a slot in which theirs end.
@@ -65,16 +63,16 @@ pub(crate) struct Station {
 }
 
 impl Station {
-    pub fn new(common: &Common, site: &Site, cell: &Cell, spoken_for: Seats) -> Self {
+    pub fn new(common: &Common, site: &Site, cell: &Cell, spoken_for: Seats, start: UnixMs) -> Self {
         let (scenario, secret) = (common.world.scenario(), common.secret);
         let id = |seat: usize| VantageId((site.vantages.start + seat) as u32);
-        let (seats, key, twin, tag, lone): (_, SenderKey, _, _, _) = match spoken_for {
+        let (seats, key, twin, tag, lone): (_, SenderKey, Option<SenderKey>, _, _) = match spoken_for {
             Seats::Pack { collectors, seats } => {
                 let [key, twin] = collectors.map(|id| secret.collector_key(id, 0).into());
                 (seats, key, Some(twin), CellTag::of(&cell.name), None)
             }
             Seats::Lone(seat) => {
-                let mouth = Mouth::new(id(seat), secret.key(id(seat), 0).into());
+                let mouth = Mouth::new(id(seat), secret.key(id(seat), 0).into(), common.world.pipeline);
                 (vec![seat], secret.key(id(seat), 0).into(), None, CellTag::default(), Some((seat, mouth)))
             }
         };
@@ -88,38 +86,39 @@ impl Station {
             let phase = first + place / run % phases * SLOT_MS as usize / phases;
             routers[phase % SLOT_MS as usize].push(Router { place, seat, link });
         }
-        let (ids, own_key): (Vec<_>, _) = (seats.iter().copied().map(id).collect(), key.clone());
-        let (roster, tolerance) = (cell.roster.len(), common.topology.tolerance());
-        let (prefixes, budget, seed) =
-            (common.prefixes.clone(), common.budget, draw(Purpose::Tracker).random());
-        let setup = move || Setup {
-            key: own_key.clone(),
-            cell: tag,
-            routers: ids.clone(),
-            roster,
-            tolerance,
-            prefixes: prefixes.clone(),
-            budget,
-            seed,
+        let cell = CellPlan {
+            id: common.topology.cell_id(&cell.name),
+            tag,
+            region: lone.is_none().then(|| cell.region.clone()),
+            roster: cell.roster.len(),
+            routers: seats.iter().copied().map(id).collect(),
+            exports: vec![Default::default(); seats.len()],
+            judges: Vec::new(),
         };
-        let most_skew_ms = scenario.traffic.clock_skew_ms as i64;
+        let (plan, most_skew_ms) = (common.plan(key, cell), scenario.traffic.clock_skew_ms as i64);
+        let skew_ms = draw(Purpose::Clock).random_range(-most_skew_ms..=most_skew_ms);
         Self {
-            reporter: Reporter::new(setup()),
-            setup: Box::new(setup),
-            key,
-            twin,
+            twin: twin.as_ref().map(|twin| twin.sender),
+            senders: senders::start(
+                common,
+                &plan,
+                twin,
+                clocks(start, skew_ms),
+                draw(Purpose::Tracker).random(),
+            ),
+            plan,
             lone,
             routers,
             feeds: vec![Feed::default(); seats.len()],
             held_back: BTreeMap::new(),
-            skew_ms: draw(Purpose::Clock).random_range(-most_skew_ms..=most_skew_ms),
+            skew_ms,
             luck: draw(Purpose::Luck),
             is_down: false,
         }
     }
 
-    pub fn sender(&self) -> Sender {
-        self.key.sender
+    pub fn senders(&self) -> impl Iterator<Item = Sender> {
+        [self.plan.key.sender].into_iter().chain(self.twin)
     }
 
     pub fn vantage_count(&self) -> usize {
@@ -135,18 +134,14 @@ impl Station {
         matches!(script.lie(*seat), Some((Strategy::Search, _))).then_some(*seat)
     }
 
-    fn clocks(&self, time: UnixMs) -> Now {
-        Now { wall: UnixMs(time.0.saturating_add_signed(self.skew_ms)), ..true_clocks(time) }
-    }
-
-    /// Ends the slots that are due, and sends what the reporter then has.
+    /// Ends the slots that are due, and sends what the senders then have.
     pub fn play(&mut self, scene: &Scene, slot: &mut Slot, send: &mut impl FnMut(Datagram<'_>)) {
         if self.feeds.is_empty() {
             return;
         }
         let was_down = std::mem::replace(&mut self.is_down, scene.plot.script.down);
         match (was_down, self.is_down) {
-            (false, true) => self.restart(self.clocks(scene.plot.time)),
+            (false, true) => self.restart(clocks(scene.plot.time, self.skew_ms)),
             (true, true) => {}
             (_, false) => {
                 self.measure(scene, slot);
@@ -155,28 +150,21 @@ impl Station {
         }
     }
 
-    /// Like the daemon, it comes back knowing nothing but what it saved.
     fn restart(&mut self, now: Now) {
-        let saved = self.reporter.save();
-        self.reporter = Reporter::new((self.setup)());
-        self.reporter.restore(now.mono, &saved).expect("it has just saved them");
+        self.senders.restart(now, &self.plan);
         self.feeds.fill(Feed::default());
         self.held_back.clear();
     }
 
     /// Takes a revision in which the cell lacks its last vantage, as the daemon would.
-    pub fn retire(&mut self, last: VantageId) {
-        let before = std::mem::replace(&mut self.setup, Box::new(|| unreachable!("it is replaced next")));
-        self.setup = Box::new(move || {
-            let mut setup = before();
-            setup.routers.retain(|&router| router != last);
-            Setup { roster: setup.roster - 1, ..setup }
-        });
-        let left = self.reporter.routers().iter().filter(|&&router| router != last).count();
+    pub fn retire(&mut self, time: UnixMs, last: VantageId) {
+        let cell = &mut self.plan.cells[0];
+        cell.routers.retain(|&router| router != last);
+        let left = cell.routers.len();
+        cell.exports.truncate(left);
+        cell.roster -= 1;
         if left > 0 {
-            let mut old = std::mem::replace(&mut self.reporter, Reporter::new((self.setup)()));
-            self.reporter.succeed(&mut old);
-            (0..left).for_each(|place| self.reporter.take_router(place, &mut old, place));
+            self.senders.revise(true_clocks(time).mono, &self.plan);
         }
         self.feeds.truncate(left);
         self.routers.iter_mut().for_each(|routers| routers.retain(|router| router.place < left));
@@ -188,7 +176,7 @@ impl Station {
         let (now, mut attacks) = (true_clocks(time).mono, Vec::new());
         while let Some(arrived) = self.held_back.first_entry().filter(|entry| *entry.key() <= time) {
             for mut slot in arrived.remove() {
-                self.feeds[slot.router].deliver(&mut slot, &mut self.reporter);
+                self.feeds[slot.router].deliver(&mut slot, &mut *self.senders);
             }
         }
         for Router { place, seat, link } in &mut self.routers[(time.0 % SLOT_MS) as usize] {
@@ -201,7 +189,7 @@ impl Station {
                 Some(lie) => {
                     // A forgery that is there from the start would only be learned as normal.
                     let is_warm = script.at_s >= 0.0
-                        || self.reporter.report(*place, now, Ok(now)).1
+                        || self.senders.link_report(now, *place)
                             != LinkReport::Abstaining(Abstention::Learning);
                     if is_warm { scene.forgery.load(lie, &scene.plot, *seat, &mut attacks) } else { 0.0 }
                 }
@@ -217,7 +205,7 @@ impl Station {
                 slot.samples.clear();
             }
             match feed::delay(script.drowning(*seat), &mut self.luck) {
-                Some(Duration::ZERO) => self.feeds[*place].deliver(slot, &mut self.reporter),
+                Some(Duration::ZERO) => self.feeds[*place].deliver(slot, &mut *self.senders),
                 Some(delay) => self.held_back.entry(time + delay).or_default().push(slot.clone()),
                 None => {}
             }
@@ -225,23 +213,18 @@ impl Station {
     }
 
     fn report(&mut self, scene: &Scene, send: &mut impl FnMut(Datagram<'_>)) {
-        let now = self.clocks(scene.plot.time);
-        let Self { reporter, feeds, key, twin, lone, luck, .. } = self;
-        let known_until = |router: usize| feeds[router].known_until(now.mono);
+        let now = clocks(scene.plot.time, self.skew_ms);
+        let Self { senders, plan, lone, luck, .. } = self;
         if let Some((seat, mouth)) = lone {
             let strategy = scene.plot.script.lie(*seat).map(|(strategy, _)| strategy);
-            let mut send = to_judge(key.sender, scene, send);
-            reporter.poll(now, known_until, |page| mouth.pass(strategy, &scene.plot, page, &mut send));
+            let mut send = to_judge(plan.key.sender, scene, send);
+            senders.poll(now, &mut |_, page| mouth.pass(strategy, &scene.plot, page, &mut send));
             return mouth.end_slot(strategy, &scene.plot, now.wall, &mut send);
         }
-        let mut buffer = [0; wire::MAX_LEN];
-        reporter.poll(now, known_until, |page| {
-            let copy = twin.as_ref().map(|twin| (twin.sender, reseal(page, twin, &mut buffer)));
-            for (from, bytes) in [(key.sender, page)].into_iter().chain(copy) {
-                for &server in scene.judges {
-                    if let Some(delay) = feed::delay(scene.plot.script.drowning_all(), luck) {
-                        send(Datagram { from, server, bytes, sent: scene.plot.time, delay });
-                    }
+        senders.poll(now, &mut |from, bytes| {
+            for &server in scene.judges {
+                if let Some(delay) = feed::delay(scene.plot.script.drowning_all(), luck) {
+                    send(Datagram { from, server, bytes, sent: scene.plot.time, delay });
                 }
             }
         });
@@ -256,15 +239,19 @@ impl Station {
         send: &mut impl FnMut(Datagram<'_>),
     ) {
         if let Some((_, mouth)) = &mut self.lone {
-            mouth.say(end, report, 0..scene.judges.len(), &mut to_judge(self.key.sender, scene, send));
+            mouth.say(end, report, 0..scene.judges.len(), &mut to_judge(self.plan.key.sender, scene, send));
         }
     }
 
-    pub fn on_note(&mut self, time: UnixMs, bytes: &[u8]) {
+    pub fn on_note(&mut self, time: UnixMs, to: Sender, bytes: &[u8]) {
         if !self.is_down {
-            _ = self.reporter.on_note(self.clocks(time), bytes);
+            self.senders.on_answer(clocks(time, self.skew_ms), to, bytes);
         }
     }
+}
+
+fn clocks(time: UnixMs, skew_ms: i64) -> Now {
+    Now { wall: UnixMs(time.0.saturating_add_signed(skew_ms)), ..true_clocks(time) }
 }
 
 /// Sends to a judge, by its rank in the cell. Liars never drown.
@@ -278,11 +265,4 @@ fn to_judge(from: Sender, scene: &Scene, send: &mut impl FnMut(Datagram<'_>)) ->
             delay: Duration::ZERO,
         })
     }
-}
-
-/// The same page from the other collector, which needs no notes.
-fn reseal<'a>(page: &[u8], key: &SenderKey, buffer: &'a mut [u8; wire::MAX_LEN]) -> &'a [u8] {
-    let header = Header { asks_for_note: false, ..Envelope::parse(page).expect("a reporter's page").header };
-    buffer[..page.len()].copy_from_slice(page);
-    header.seal_in_place(key, buffer, page.len() - wire::MIN_LEN)
 }

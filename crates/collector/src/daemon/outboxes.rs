@@ -52,7 +52,7 @@ impl Outboxes {
             }
             let cells = shared.cells_for_long();
             let last = cells.collector.stop(clock::now(), cells.revision.sender());
-            last.iter().try_for_each(|(region, write)| self.write(region, write))
+            last.into_iter().try_for_each(|(region, file)| self.write(&region, &Write::Replace(file)))
         };
         let thread = thread::Builder::new().name("outboxes".into()).spawn(keep)?;
         Ok(move || {

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use floodwatch_config::{Address, RouterEntry};
 use floodwatch_flow::TunnelEnds;
-use floodwatch_tracker::Tracker;
 
 use super::claims::{self, Claims};
 use super::plan::{CellPlan, Plan};
@@ -60,7 +59,7 @@ impl Revision {
             tolerance: plan.tolerance,
             prefixes: plan.prefixes.clone(),
             tunnel_ends: TunnelEnds::new(plan.tunnel_ends.iter().copied()).into(),
-            memory_bytes: Tracker::DEFAULT_MEMORY_BYTES,
+
             reading_threads: legacy.reading_threads,
             cells: plan.cells.iter().map(cell).collect(),
         };

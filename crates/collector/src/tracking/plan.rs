@@ -27,8 +27,6 @@ pub struct Plan {
     pub tolerance: Tolerance,
     pub prefixes: Arc<PrefixList>,
     pub tunnel_ends: Arc<TunnelEnds>,
-    /// What each cell's tracker may take. One cell's storm takes nothing from another's.
-    pub memory_bytes: usize,
     pub reading_threads: usize,
     pub cells: Vec<CellPlan>,
 }

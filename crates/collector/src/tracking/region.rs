@@ -125,14 +125,14 @@ impl Collector {
         self.regions[region].lock().outbox.on_write_failed(now);
     }
 
-    /// For a process that ends. It tells the servers that its floods are no longer heard here, and gives the last
-    /// writes. The trackers are gone afterwards, so save their baselines first.
-    pub fn stop(&self, now: Now, mut act: impl FnMut(Action)) -> Vec<(RegionName, Write)> {
+    /// For a process that ends. It tells the servers that its floods are no longer heard here, and gives each
+    /// file whole. The trackers are gone afterwards, so save their baselines first.
+    pub fn stop(&self, now: Now, mut act: impl FnMut(Action)) -> Vec<(RegionName, Vec<u8>)> {
         self.cells.iter().for_each(|cell| self.wind_up(now.mono, cell, false));
         let regions = self.regions.values().map(|region| region.lock());
         let last_write = |mut region: parking_lot::MutexGuard<Region>| {
             region.poll(now, &self.cells, &mut act);
-            (region.name.clone(), Write::Replace(region.outbox.whole_file(now.mono)))
+            (region.name.clone(), region.outbox.whole_file(now.mono))
         };
         regions.map(last_write).collect()
     }

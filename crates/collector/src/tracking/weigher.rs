@@ -82,7 +82,8 @@ impl Weigher {
     /// The routers that stay keep all that is known of them. A tracker that no longer decides must be abandoned first.
     pub fn revise(&mut self, now: Mono, plan: &Plan, cell: &CellPlan, seed: u64) {
         let roster = Roster { routers: cell.routers.clone(), tolerance: plan.tolerance };
-        let (prefixes, memory_bytes, clock) = (plan.prefixes.clone(), plan.memory_bytes, self.clock);
+        let (prefixes, memory_bytes, clock) =
+            (plan.prefixes.clone(), Tracker::DEFAULT_MEMORY_BYTES, self.clock);
         let mut former = std::mem::take(&mut self.routers);
         if let Some(tracker) = &mut self.tracker {
             tracker.set_roster(&roster);

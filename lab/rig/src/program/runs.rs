@@ -11,7 +11,6 @@ use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::Mono;
 use floodwatch_runs::Write;
-use floodwatch_tracker::Tracker;
 
 use super::{Config, Machine, Message, Program, SECRET, Share, Shell};
 
@@ -104,7 +103,7 @@ fn plan(sender: Sender, config: &Config) -> Plan {
         tolerance: topology.tolerance(),
         prefixes: topology.prefixes().clone(),
         tunnel_ends: config.tunnel_ends.clone(),
-        memory_bytes: Tracker::DEFAULT_MEMORY_BYTES,
+
         reading_threads: 1,
         cells: config.shares_of(sender).into_iter().map(cell).collect(),
     }

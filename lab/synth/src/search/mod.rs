@@ -7,6 +7,7 @@
 mod aim;
 mod story;
 
+use floodwatch_daemon::Pipeline;
 use floodwatch_judge::links::Judge;
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::keys::Sender;
@@ -15,13 +16,14 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
 use floodwatch_model::verdict::{FloodKind, Ruling};
-use floodwatch_model::wire::{self, Envelope, Kind, links};
+use floodwatch_model::wire::{Envelope, Kind, links};
 use rand::rngs::SmallRng;
 
 use self::aim::Reaction;
 use self::story::Story;
 use crate::common::true_clocks;
 use crate::scenario::Goal;
+use crate::senders::parts_of_link_page;
 
 /// How many neighbours of the best story are tried in each slot.
 const VARIATIONS: usize = 3;
@@ -29,6 +31,7 @@ const VARIATIONS: usize = 3;
 pub(crate) struct Coalition {
     judge: Judge,
     first: VantageId,
+    pipeline: Pipeline,
     /// Pages, with the time at which each reaches the judge.
     in_flight: Vec<(UnixMs, Vec<u8>)>,
     kinds: Vec<FloodKind>,
@@ -41,11 +44,18 @@ pub(crate) struct Coalition {
 
 impl Coalition {
     /// The cell's vantages have consecutive numbers. `kinds` are those of the floods that it ever has.
-    pub fn new(cell: &Cell, tolerance: Tolerance, kinds: Vec<FloodKind>, rng: SmallRng) -> Self {
+    pub fn new(
+        cell: &Cell,
+        tolerance: Tolerance,
+        kinds: Vec<FloodKind>,
+        pipeline: Pipeline,
+        rng: SmallRng,
+    ) -> Self {
         Self {
             judge: Judge::new(cell, tolerance),
             first: cell.roster[0].vantage,
             in_flight: Vec::new(),
+            pipeline,
             kinds,
             story: Story::SILENCE,
             told: UnixMs(0),
@@ -65,13 +75,10 @@ impl Coalition {
             let Ok(Envelope { sender, header, .. }) = Envelope::parse(&page) else { continue };
             if header.kind == Kind::Links {
                 let copy = if let Sender::Collector(id) = sender { id.0 as usize % 2 } else { 0 };
-                _ = links::read(
-                    &page[wire::HEADER_LEN..][..page.len() - wire::MIN_LEN],
-                    |vantage, age_ms, report| {
-                        let end = UnixMs(header.stamp.0.saturating_sub(age_ms));
-                        self.judge.on_report(now, copy, (vantage.0 - self.first.0) as usize, end, report);
-                    },
-                );
+                _ = links::read(parts_of_link_page(self.pipeline, &page).1, |vantage, age_ms, report| {
+                    let end = UnixMs(header.stamp.0.saturating_sub(age_ms));
+                    self.judge.on_report(now, copy, (vantage.0 - self.first.0) as usize, end, report);
+                });
             }
         }
         if self.judge.poll(now).is_some_and(|finding| finding.ruling == Ruling::Attack) {
