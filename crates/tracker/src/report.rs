@@ -3,8 +3,9 @@
 use floodwatch_model::attack::{Entrance, Rate};
 use floodwatch_model::claim::Size;
 use floodwatch_model::ids::{CellId, GroupId};
-use floodwatch_model::run::{OwnerClock, Period, Run, RunIds, SizeNow, Versions};
+use floodwatch_model::run::{MAX_WITNESSES, OwnerClock, Period, Run, RunIds, SizeNow, Versions};
 use floodwatch_model::time::UnixMs;
+use floodwatch_model::unconfirmed::UnconfirmedSighting;
 use ipnet::IpNet;
 
 use crate::time::{Ms, mono};
@@ -28,6 +29,19 @@ pub struct UnconfirmedFlood {
     pub entrances: Vec<Entrance>,
     pub since: UnixMs,
     pub seen: UnixMs,
+}
+
+impl From<UnconfirmedFlood> for UnconfirmedSighting {
+    fn from(UnconfirmedFlood { victim, entrances, since, seen, .. }: UnconfirmedFlood) -> Self {
+        let sum = |part: fn(&Entrance) -> u64| entrances.iter().map(part).fold(0, u64::saturating_add);
+        Self {
+            victim,
+            entrances: entrances.iter().take(MAX_WITNESSES).map(|entrance| entrance.vantage).collect(),
+            reported: Rate { pps: sum(|it| it.pps), bps: sum(|it| it.bps) },
+            first_seen_at: since,
+            last_seen_at: seen,
+        }
+    }
 }
 
 /// Names and dates the reports of one poll.

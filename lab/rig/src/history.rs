@@ -204,7 +204,7 @@ impl Reader {
         }
     }
 
-    pub fn on_unconfirmed(&mut self, victim: IpNet) {
+    fn on_unconfirmed(&mut self, victim: IpNet) {
         let now_s = self.history.until_s;
         extend(self.history.unconfirmed.entry(victim).or_default(), now_s..now_s, LISTING_GAP_S);
     }

@@ -11,14 +11,17 @@ use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
 use floodwatch_model::names::VantageId;
+use floodwatch_tracker::Statistics;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, prometheus_text};
 use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
 
 use super::shared::Shared;
 use super::survey::Survey;
+use crate::tracking;
 
 /// About how many samples confirm a flood of a hostile shape.
 const SAMPLES_TO_CONFIRM: u32 = 16;
@@ -77,9 +80,28 @@ async fn routers(State(shared): State<Arc<Shared>>) -> Json<BTreeMap<&'static st
 
 async fn metrics(State(shared): State<Arc<Shared>>) -> String {
     let (mut registry, mut text) = (Registry::with_prefix("floodwatch_collector"), String::new());
+    register_trackers(&shared.cells_for_long().collector, &mut registry);
     registry.register_collector(Box::new(Metrics(shared)));
     prometheus_text::encode(&mut text, &registry).expect("writing to a string cannot fail");
     text
+}
+
+fn register_trackers(collector: &tracking::Collector, registry: &mut Registry) {
+    let trackers = collector.statistics();
+    let sum = |figure: fn(&Statistics) -> usize| trackers.iter().map(figure).sum();
+    let gauges = [
+        ("followed_keys", "Hosts and blocks whose traffic is followed", sum(|it| it.keys)),
+        ("floods", "Floods that are followed", sum(|it| it.floods)),
+        (
+            "routers_over_quota",
+            "Routers that lately found no room for a key",
+            sum(|it| it.routers_over_quota),
+        ),
+        ("outbox_runs", "Runs that are active, or that the ledger lacks", collector.held_runs()),
+    ];
+    for (name, help, value) in gauges.into_iter().filter(|_| !trackers.is_empty()) {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    }
 }
 
 /// Labels, and a value.

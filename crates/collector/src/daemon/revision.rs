@@ -82,12 +82,8 @@ impl Revision {
         }
     }
 
-    pub(super) fn sender(&self) -> impl Fn(tracking::Action) {
-        |action| {
-            if let tracking::Action::Send { judges, datagram } = action {
-                self.send(judges, datagram);
-            }
-        }
+    pub(super) fn sender(&self) -> impl tracking::Uplinks {
+        |judges, datagram| self.send(judges, datagram)
     }
 }
 

@@ -40,7 +40,8 @@ impl Collector {
             self.cells.push(cell);
         }
         for name in plan.cells.iter().flat_map(|cell| &cell.region) {
-            let empty = || Region::new(name.clone(), self.me, Outbox::new(self.me, self.clock)).into();
+            let empty =
+                || Region::new(name.clone(), self.me, self.clock, Outbox::new(self.me, self.clock)).into();
             self.regions.entry(name.clone()).or_insert_with(empty);
         }
         self.places = plan.places();
@@ -92,7 +93,7 @@ impl Collector {
         weigher.revise(now, plan, next, self.rng.next_u64());
         for (place, vantage) in next.routers.iter().enumerate() {
             if let Some(&(home, from)) = self.places.get(vantage) {
-                feeds.take_router(place, former[home].feeds.get_mut(), from, plan);
+                feeds.take_router(place, former[home].feeds.get_mut(), from);
             }
         }
         TrackedCell {

@@ -17,6 +17,8 @@ const LEAST_SAMPLES: usize = 4;
 const SAMPLE_BYTES: usize = 200;
 /// Some 40 ms of decoding.
 const LEAST_BURST: u32 = 96_000;
+/// A cache sends in sweeps, and nothing makes up for a flow that is left out. So this many count as one sample.
+const FLOWS_PER_SAMPLE: usize = 4;
 /// A cached flow that is left out may be all that tells of a flood until its next record, a timeout later.
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(62);
 
@@ -69,8 +71,10 @@ impl Exporter {
         is_admitted
     }
 
+    /// For a datagram that held so many samples or flows.
     #[inline]
-    pub fn charge(&mut self, arrival: &Arrival, samples: usize) {
+    pub fn charge(&mut self, arrival: &Arrival, records: u64, has_cache: bool) {
+        let samples = records as usize / if has_cache { FLOWS_PER_SAMPLE } else { 1 };
         if self.share.has_more_than(0, arrival.at) {
             let cost = samples.max(arrival.bytes.len() / SAMPLE_BYTES).max(LEAST_SAMPLES);
             self.share.spend_many(cost as u32, arrival.at);

@@ -1,8 +1,9 @@
 //! The half of a cell that reads: its routers' decoders and links. Its work for each sample is small and constant.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_flow::{Refused, Router, Scratch, prefetch};
+use floodwatch_flow::{Refused, Router, Scratch, TunnelEnds, prefetch};
 use floodwatch_model::link::{Axis, LinkReport};
 use floodwatch_model::run::BatchId;
 use floodwatch_model::sample::Delivery;
@@ -24,6 +25,7 @@ const AHEAD: usize = 4;
 pub(super) struct Feeds {
     pub exporters: Vec<Exporter>,
     pub links: Links,
+    tunnel_ends: Arc<TunnelEnds>,
     queue: Queue,
     /// What else the weigher is told in its next turn.
     pub notices: Vec<Notice>,
@@ -46,6 +48,7 @@ impl Feeds {
         Self {
             exporters: cell.exports.iter().map(exporter).collect(),
             links: Links::new(cell.routers.clone(), cell.roster, plan.budget, MAX_HEAD_BYTES, seed),
+            tunnel_ends: plan.tunnel_ends.clone(),
             queue: Queue::new(seed),
             notices: Vec::new(),
             weighing_since: None,
@@ -62,13 +65,17 @@ impl Feeds {
     }
 
     /// Takes a router's decoder and link from a cell of the revision before.
-    pub fn take_router(&mut self, place: usize, home: &mut Self, from: usize, plan: &Plan) {
+    pub fn take_router(&mut self, place: usize, home: &mut Self, from: usize) {
         self.links.take_router(place, &mut home.links, from);
         let own = &mut self.exporters[place];
         let export = own.decoder.export();
         own.succeed(&mut home.exporters[from]);
         own.decoder.set_export(export);
-        own.decoder.set_tunnel_ends(plan.tunnel_ends.clone());
+        // What the tunnels have always held would otherwise be new traffic to its hosts.
+        if home.tunnel_ends != self.tunnel_ends {
+            self.queue.push_grown(place);
+        }
+        own.decoder.set_tunnel_ends(self.tunnel_ends.clone());
     }
 
     pub fn on_datagrams(
@@ -96,19 +103,20 @@ impl Feeds {
     fn on_datagram(&mut self, now: Now, arrival: &Arrival, scratch: &mut Scratch) -> bool {
         let Self { links, queue, exporters, .. } = self;
         let &Arrival { router, at, port, bytes } = arrival;
-        let (exporter, mut samples) = (&mut exporters[router], 0);
+        let exporter = &mut exporters[router];
         if !exporter.admit(now.mono, at, links.vantages[router].is_cached) {
             return false;
         }
         let deliver = |delivery: Delivery| {
-            samples += delivery.samples.len();
             let is_link_cold = !(delivery.is_slow || links.vantages[router].link.is_warm());
             queue.push_delivery(router, at, &delivery, is_link_cold);
             links.on_delivery(router, &delivery);
         };
         exporter.decoder.set_clock(now);
+        let records_before = exporter.decoder.counters().samples;
         let result = exporter.decoder.on_datagram(at, port, bytes, scratch, deliver);
-        exporter.charge(arrival, samples);
+        let records = exporter.decoder.counters().samples - records_before;
+        exporter.charge(arrival, records, links.vantages[router].is_cached);
         if exporter.decoder.is_partial() {
             links.on_partial(router);
         }

@@ -19,6 +19,7 @@ mod plan;
 mod queue;
 mod region;
 mod survey;
+mod telemetry;
 mod weigher;
 
 use std::collections::BTreeMap;
@@ -32,7 +33,7 @@ use floodwatch_model::wire::note::Note;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_model::wire::{DropReason, Envelope, Kind};
 use floodwatch_score::Counts;
-use floodwatch_tracker::{Report, UnconfirmedFlood};
+use floodwatch_tracker::Report;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
@@ -45,15 +46,10 @@ use self::region::Region;
 pub use self::survey::RouterFigures;
 use self::weigher::{Notice, Outcome, Weigher};
 
-/// What the shell around a collector must do.
-pub enum Action<'a> {
-    /// Send it to each of these judges. It may be dropped.
-    Send {
-        judges: &'a [usize],
-        datagram: &'a [u8],
-    },
-    Unconfirmed(UnconfirmedFlood),
-}
+/// Sends a datagram to each of these judges. It may be dropped.
+pub trait Uplinks: FnMut(&[usize], &[u8]) {}
+
+impl<F: FnMut(&[usize], &[u8])> Uplinks for F {}
 
 /// Its calls name a cell by its place in the plan, and a router by its place in that cell.
 pub struct Collector {
@@ -141,19 +137,17 @@ impl Collector {
     }
 
     /// The readers' timed work: it moves the watermarks on, and sends the link pages. Call it at least every 10 ms.
-    pub fn report(&self, clock: impl Fn() -> Now, mut act: impl FnMut(Action)) {
+    pub fn report(&self, clock: impl Fn() -> Now, mut send: impl Uplinks) {
         for TrackedCell { plan, feeds, channel, .. } in &self.cells {
             let (mut feeds, now) = (feeds.lock(), clock());
             feeds.tick(now.mono);
-            feeds.report(now, &mut channel.lock(), |datagram| {
-                act(Action::Send { judges: &plan.judges, datagram })
-            });
+            feeds.report(now, &mut channel.lock(), |datagram| send(&plan.judges, datagram));
         }
     }
 
     /// Weighs what has been read of a cell, and sends its runs. Call it after each batch of datagrams, and at least
     /// every 10 ms. Its work is bounded, and it says whether some is left for another call at once.
-    pub fn weigh(&self, clock: impl Fn() -> Now, cell: usize, mut act: impl FnMut(Action)) -> bool {
+    pub fn weigh(&self, clock: impl Fn() -> Now, cell: usize, mut send: impl Uplinks) -> bool {
         let TrackedCell { plan, weigher, feeds, .. } = &self.cells[cell];
         let weigher = &mut *weigher.lock();
         feeds.lock().hand_over(weigher);
@@ -161,26 +155,26 @@ impl Collector {
         self.file(clock().mono, plan, weigher, outcome);
         let needs = plan.region.as_ref().and_then(|name| {
             let mut region = self.regions[name].lock();
-            region.poll(clock(), &self.cells, &mut act);
+            region.poll(clock(), &self.cells, &mut send);
             region.outbox.calm_needs()
         });
         feeds.lock().take_back(weigher, needs);
         for mut region in self.left_regions.iter().map(|name| self.regions[name].lock()) {
             if region.outbox.runs().len() > 0 {
-                region.poll(clock(), &self.cells, &mut act);
+                region.poll(clock(), &self.cells, &mut send);
             }
         }
         weigher.has_backlog()
     }
 
     /// All the work that is due, for a shell with one thread.
-    pub fn poll(&self, now: Now, mut act: impl FnMut(Action)) {
+    pub fn poll(&self, now: Now, mut send: impl Uplinks) {
         // Runs leave first, so that a link page seldom names a batch that its judge has not seen.
         for (place, cell) in self.cells.iter().enumerate() {
             cell.feeds.lock().tick(now.mono);
-            while self.weigh(|| now, place, &mut act) {}
+            while self.weigh(|| now, place, &mut send) {}
         }
-        self.report(|| now, act);
+        self.report(|| now, send);
     }
 
     /// Puts what a cell's turn has found into the outboxes.

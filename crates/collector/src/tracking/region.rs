@@ -1,71 +1,62 @@
 //! One region's runs, on their way out within the cells' budgets.
 
-use std::collections::VecDeque;
-
 use floodwatch_model::names::RegionName;
-use floodwatch_model::run::{Incarnation, Lane, SizeNow};
+use floodwatch_model::run::{Incarnation, Lane, OwnerClock};
 use floodwatch_model::time::{Mono, Now, TICK};
-use floodwatch_model::wire::runs::{News, RunsPage, page_of};
+use floodwatch_model::wire::runs::{News, RunsPage};
 use floodwatch_model::wire::{self, Header, Kind};
 use floodwatch_runs::{BadOutbox, Outbox, Write};
-use floodwatch_tracker::{Report, UnconfirmedFlood};
+use floodwatch_tracker::Report;
 
 use super::cell::TrackedCell;
-use super::{Action, Collector};
-
-/// A second's sizes of 100,000 runs. Beyond that the oldest are dropped, since newer ones replace them.
-const MAX_SIZES: usize = 1 << 17;
+use super::telemetry::Telemetry;
+use super::{Collector, Uplinks};
 
 pub(super) struct Region {
     name: RegionName,
     me: Incarnation,
+    clock: OwnerClock,
     pub outbox: Outbox,
     /// The places of the cells whose channels it uses.
     pub carriers: Vec<usize>,
-    unconfirmed: Vec<UnconfirmedFlood>,
-    /// Oldest first. They wait for a tick, so that many share a page.
-    sizes: VecDeque<SizeNow>,
-    sizes_due: Mono,
+    telemetry: Telemetry,
+    /// It waits for a tick, so that many items share a page.
+    telemetry_due: Mono,
 }
 
 impl Region {
-    pub fn new(name: RegionName, me: Incarnation, outbox: Outbox) -> Self {
+    pub fn new(name: RegionName, me: Incarnation, clock: OwnerClock, outbox: Outbox) -> Self {
         Self {
             name,
             me,
+            clock,
             outbox,
             carriers: Vec::new(),
-            unconfirmed: Vec::new(),
-            sizes: VecDeque::new(),
-            sizes_due: Mono::default(),
+            telemetry: Telemetry::default(),
+            telemetry_due: Mono::default(),
         }
     }
 
     pub fn take(&mut self, now: Mono, report: Report) {
         match report {
             Report::Run(run) => self.outbox.put(now, run),
-            Report::Size(size) => {
-                self.sizes.drain(..self.sizes.len().saturating_sub(MAX_SIZES));
-                self.sizes.push_back(size);
-            }
-            Report::Unconfirmed(flood) => self.unconfirmed.push(flood),
+            Report::Size(size) => self.telemetry.add_size(size),
+            Report::Unconfirmed(flood) => self.telemetry.add_sighting(flood.into()),
         }
     }
 
-    pub fn poll(&mut self, now: Now, cells: &[TrackedCell], act: &mut impl FnMut(Action)) {
+    pub fn poll(&mut self, now: Now, cells: &[TrackedCell], send: &mut impl Uplinks) {
         for batch in self.outbox.poll_at_most(now.mono, self.room(now.mono, cells, |_| 0)) {
-            self.send(now, News::Batch(batch), cells, act);
+            self.send(now, News::Batch(batch), cells, send);
         }
-        if now.mono >= self.sizes_due {
-            self.sizes_due = now.mono + TICK;
+        if now.mono >= self.telemetry_due {
+            self.telemetry_due = now.mono + TICK;
             // Half of each burst is kept for new runs and new witnesses.
-            while !self.sizes.is_empty() && self.room(now.mono, cells, |burst| burst / 2) > 0 {
-                let sizes = page_of(self.sizes.iter().copied());
-                self.sizes.drain(..sizes.len());
-                self.send(now, News::Sizes { sender: self.me, sizes }, cells, act);
+            for _ in 0..self.room(now.mono, cells, |burst| burst / 2) {
+                let Some(news) = self.telemetry.next_page(self.me, self.clock.date(now.mono)) else { break };
+                self.send(now, news, cells, send);
             }
         }
-        self.unconfirmed.drain(..).map(Action::Unconfirmed).for_each(act);
     }
 
     /// How many pages every carrier can send now, beyond the part of its burst that is `kept`.
@@ -77,7 +68,7 @@ impl Region {
         self.carriers.iter().map(room).min().unwrap_or(0)
     }
 
-    fn send(&self, now: Now, news: News, cells: &[TrackedCell], act: &mut impl FnMut(Action)) {
+    fn send(&self, now: Now, news: News, cells: &[TrackedCell], send: &mut impl Uplinks) {
         let is_urgent = matches!(&news, News::Batch(batch) if batch.id.lane == Lane::New);
         let (page, buffer) = (RunsPage { region: self.name.clone(), news }, &mut [0; wire::MAX_LEN]);
         for TrackedCell { channel, plan, .. } in self.carriers.iter().map(|&cell| &cells[cell]) {
@@ -86,7 +77,7 @@ impl Region {
             let header = Header { is_urgent, ..channel.header(Kind::Runs, now) };
             let datagram = header.seal(&channel.key, buffer, |body| page.write(body));
             drop(channel);
-            act(Action::Send { judges: &plan.judges, datagram });
+            send(&plan.judges, datagram);
         }
     }
 }
@@ -108,7 +99,7 @@ impl Collector {
     /// Call it before any traffic.
     pub fn restore_outbox(&mut self, now: Mono, name: &RegionName, file: &[u8]) -> Result<(), BadOutbox> {
         let outbox = Outbox::restore(self.me, self.clock, now, file)?;
-        self.regions.insert(name.clone(), Region::new(name.clone(), self.me, outbox).into());
+        self.regions.insert(name.clone(), Region::new(name.clone(), self.me, self.clock, outbox).into());
         self.choose_carriers();
         Ok(())
     }
@@ -127,11 +118,11 @@ impl Collector {
 
     /// For a process that ends. It tells the servers that its floods are no longer heard here, and gives each
     /// file whole. The trackers are gone afterwards, so save their baselines first.
-    pub fn stop(&self, now: Now, mut act: impl FnMut(Action)) -> Vec<(RegionName, Vec<u8>)> {
+    pub fn stop(&self, now: Now, mut send: impl Uplinks) -> Vec<(RegionName, Vec<u8>)> {
         self.cells.iter().for_each(|cell| self.wind_up(now.mono, cell, false));
         let regions = self.regions.values().map(|region| region.lock());
         let last_write = |mut region: parking_lot::MutexGuard<Region>| {
-            region.poll(now, &self.cells, &mut act);
+            region.poll(now, &self.cells, &mut send);
             (region.name.clone(), region.outbox.whole_file(now.mono))
         };
         regions.map(last_write).collect()

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use floodwatch_collector::Arrival;
-use floodwatch_collector::tracking::{self, Action, Baselines, CellPlan, Plan, Saved};
+use floodwatch_collector::tracking::{self, Baselines, CellPlan, Plan, Saved};
 use floodwatch_flow::Scratch;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{RegionName, VantageId};
@@ -128,7 +128,7 @@ impl Program for Collector {
     }
 
     fn poll(&mut self, shell: &mut Shell) {
-        self.core.poll(shell.now, |action| act(shell, action));
+        self.core.poll(shell.now, |judges, datagram| shell.report(judges, datagram));
         for (region, write) in self.core.take_writes(shell.now.mono) {
             let file = shell.disk.files::<Files>().outboxes.entry(region).or_default();
             match write {
@@ -145,12 +145,5 @@ impl Program for Collector {
 
     fn check_invariants(&self) {
         self.core.check_invariants();
-    }
-}
-
-fn act(shell: &mut Shell, action: Action) {
-    match action {
-        Action::Send { judges, datagram } => shell.report(judges, datagram),
-        Action::Unconfirmed(flood) => shell.reader.on_unconfirmed(flood.victim),
     }
 }

@@ -1,6 +1,6 @@
 //! Senders that report runs. Each of a pair owns its runs, so each has its own tracker and outbox.
 
-use floodwatch_collector::tracking::{Action, Collector, Plan};
+use floodwatch_collector::tracking::{Collector, Plan};
 use floodwatch_model::keys::{Sender, SenderKey};
 use floodwatch_model::link::LinkReport;
 use floodwatch_model::sample::Delivery;
@@ -42,11 +42,7 @@ impl Senders for Pair {
 
     fn poll(&mut self, now: Now, send: &mut dyn FnMut(Sender, &[u8])) {
         for (key, member) in &self.members {
-            member.poll(now, |action| {
-                if let Action::Send { datagram, .. } = action {
-                    send(key.sender, datagram);
-                }
-            });
+            member.poll(now, |_, datagram| send(key.sender, datagram));
         }
     }
 
@@ -56,7 +52,7 @@ impl Senders for Pair {
 
     fn restart(&mut self, now: Now, plan: &Plan) {
         for (key, member) in &mut self.members {
-            let (saved, outboxes) = (member.save(now.mono), member.stop(now, |_| {}));
+            let (saved, outboxes) = (member.save(now.mono), member.stop(now, |_, _| {}));
             *member = Collector::new(&plan_of(key, plan), now, self.seeds.random());
             member.restore(now.mono, &saved);
             for (region, file) in outboxes {
