@@ -52,17 +52,35 @@ pub(crate) struct History {
     pub server: usize,
     pub region: RegionName,
     pub asked: UnixUs,
+    #[serde(with = "as_json")]
     pub verdicts: Option<Vec<Verdict>>,
 }
 
 /// Servers are numbered as in the topology. Times are true times, not a server's.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Record {
+    #[serde(with = "as_json")]
     pub(crate) verdicts: Vec<Verdict>,
     pub(crate) statuses: Vec<Statuses>,
     pub(crate) streams: BTreeMap<StreamId, Vec<Event>>,
     pub(crate) polls: Vec<Poll>,
     pub(crate) histories: Vec<History>,
+}
+
+/// A verdict leaves out the fields that it lacks, so only a format that names its fields can hold one.
+mod as_json {
+    use serde::de::DeserializeOwned;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+    pub fn serialize<S: Serializer>(value: &impl Serialize, serializer: S) -> Result<S::Ok, S::Error> {
+        serde_json::to_string(value).map_err(ser::Error::custom)?.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: DeserializeOwned>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        serde_json::from_str(&String::deserialize(deserializer)?).map_err(de::Error::custom)
+    }
 }
 
 impl Record {
