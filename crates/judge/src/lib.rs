@@ -6,6 +6,7 @@
 
 mod assignment;
 mod authenticator;
+mod entrances;
 mod judges;
 pub mod links;
 mod region;
@@ -17,5 +18,6 @@ pub mod victims;
 
 pub use assignment::Assignment;
 pub use authenticator::{Authenticator, Reply, Verified};
+pub use entrances::Entrances;
 pub use judges::Judges;
 pub use region::{Output, RegionJudge};

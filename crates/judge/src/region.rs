@@ -26,7 +26,7 @@ use crate::replays::Window;
 use crate::twins::Twins;
 use crate::unconfirmed::Sightings;
 use crate::unheard::Unheard;
-use crate::{Assignment, Verified, links, victims};
+use crate::{Assignment, Entrances, Verified, links, victims};
 
 /// How far ahead of a judge's clock a page may be stamped.
 const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
@@ -51,6 +51,7 @@ pub struct RegionJudge {
     orders: Vec<Option<(Relearn, Mono)>>,
     unheard: Vec<Unheard>,
     twins: Twins,
+    entrances: Entrances,
     unconfirmed: Sightings,
     victims: victims::Judge,
     /// In the order of the assignment's sources.
@@ -100,6 +101,7 @@ impl RegionJudge {
             orders: vec![None; cells.len()],
             unheard: cells.iter().map(|_| Unheard::default()).collect(),
             twins: Twins::new(sources.len()),
+            entrances: Entrances::default(),
             unconfirmed: Sightings::default(),
             victims: victims::Judge::new(region.clone(), &by_reference, *tolerance, prefixes.clone())
                 .beside(elsewhere.clone(), *division),
@@ -292,6 +294,11 @@ impl RegionJudge {
         self.alarm = Some(alarm);
     }
 
+    /// These read as witnesses, and are no suspects.
+    pub fn set_entrances(&mut self, entrances: Entrances) {
+        self.entrances = entrances;
+    }
+
     /// Whether its server has no quorum.
     pub fn set_cut_off(&mut self, is_cut_off: bool) {
         self.is_cut_off = is_cut_off;
@@ -346,7 +353,9 @@ impl RegionJudge {
 
     pub fn views(&mut self, now: Now) -> impl Iterator<Item = CellView> {
         for judge in self.links.iter_mut() {
-            judge.excuse(|vantage| self.victims.may_be_entrance(vantage));
+            judge.excuse(|vantage| {
+                self.victims.may_be_entrance(vantage) || self.entrances.may_contain(vantage)
+            });
         }
         self.links.iter_mut().map(move |judge| judge.view(now))
     }
@@ -359,7 +368,11 @@ impl RegionJudge {
     pub fn states(&self, now: Now) -> impl Iterator<Item = (CellName, Vec<VantageView>)> {
         self.assignment.cells.iter().zip(&self.links).map(move |(cell, judge)| {
             let states = judge.states(now).zip(&cell.roster).map(|(state, seat)| match state {
-                VantageState::Calm if self.victims.is_witness(seat.vantage) => VantageState::Witness,
+                VantageState::Calm
+                    if self.victims.is_witness(seat.vantage) || self.entrances.contains(seat.vantage) =>
+                {
+                    VantageState::Witness
+                }
                 state => state,
             });
             let view = |(seat, state)| VantageView {

@@ -132,6 +132,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
         revisions.clone(),
         peers.clone(),
         handle.clone(),
+        ingest.clone(),
         disk.archive(),
         metrics.clone(),
         unconfirmed,

@@ -58,6 +58,7 @@ use self::sizes::Charts;
 use crate::disk::Archive;
 use crate::driver::NodeHandle;
 use crate::gate::Gate;
+use crate::ingest::Ingest;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
 use crate::revisions::Revisions;
@@ -73,6 +74,7 @@ const STORE_POLL: Duration = Duration::from_millis(2);
 
 struct Api {
     node: NodeHandle,
+    ingest: Arc<Ingest>,
     archive: Archive,
     metrics: Arc<Metrics>,
     callers: tokio::sync::watch::Receiver<Callers>,
@@ -91,6 +93,7 @@ pub fn start(
     revisions: Arc<Revisions>,
     peers: Peers,
     node: NodeHandle,
+    ingest: Arc<Ingest>,
     archive: Archive,
     metrics: Arc<Metrics>,
     unconfirmed: Keeper,
@@ -105,6 +108,7 @@ pub fn start(
     let chart_file = sizes::file(&config.data_dir);
     let api = Api {
         node,
+        ingest,
         archive,
         metrics,
         callers: access::follow(revisions.watch()),

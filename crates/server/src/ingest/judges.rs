@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_config::ServerConfig;
-use floodwatch_judge::{Assignment, Authenticator, RegionJudge, Verified};
+use floodwatch_judge::{Assignment, Authenticator, Entrances, RegionJudge, Verified};
 use floodwatch_model::attack::Recorded;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
@@ -22,6 +22,8 @@ pub enum Order {
     Relearn(CellName, Relearn),
     Recorded(RegionName, Recorded),
     Alarm(RegionName, Alarm),
+    /// A region that is left out has none.
+    Entrances(HashMap<RegionName, Entrances>),
     /// Whether the server has no quorum.
     CutOff(bool),
     /// The vantages that are out of service from now on.
@@ -119,6 +121,12 @@ impl Judges {
             Order::Maintenance(out) => {
                 self.all().for_each(|judge| judge.lock().set_maintenance(&out));
                 self.out = out;
+            }
+            Order::Entrances(all) => {
+                for mut judge in self.all().map(Mutex::lock) {
+                    let own = all.get(&judge.assignment().region).cloned();
+                    judge.set_entrances(own.unwrap_or_default());
+                }
             }
             Order::CutOff(is_cut_off) => self.all().for_each(|judge| judge.lock().set_cut_off(is_cut_off)),
             Order::Alarm(region, alarm) => {

@@ -13,7 +13,7 @@ mod sorter;
 mod texts;
 mod uptake;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -21,7 +21,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use floodwatch_config::ServerConfig;
 use floodwatch_daemon::{Pipeline, pipeline};
-use floodwatch_model::attack::Recorded;
+use floodwatch_judge::Entrances;
+use floodwatch_model::attack::{Attack, Recorded};
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::wire;
@@ -89,6 +90,17 @@ impl Ingest {
     pub fn set_held(&self, held: &Arc<HeldBatches>) {
         if let Some(owners) = &self.0.owners {
             owners.held.lock().clone_from(held);
+        }
+    }
+
+    /// Tells the judges which routers carry these attacks.
+    pub fn set_open_attacks(&self, open: &[Attack]) {
+        if self.0.owners.is_some() {
+            let mut entrances = HashMap::<_, Entrances>::new();
+            for attack in open {
+                entrances.entry(attack.region.clone()).or_default().add(attack);
+            }
+            self.0.orders.lock().push(Order::Entrances(entrances));
         }
     }
 
