@@ -82,7 +82,11 @@ fn history_starts_at_a_time_and_spreadsheets_get_plain_times() {
     let began = format!("{},r1,10,attack,began,r1-10-1,203.0.113.0/24,acme [2J,syn,", time(&all[9]));
     assert!(rows.len() == 3 && rows[1].starts_with(&began), "{rows:?}");
     let [heading, row] = &lines("attacks --csv")[..] else { panic!("one attack is open") };
-    assert!(heading.split(',').count() == row.split(',').count() && row.ends_with(",2 edge1"), "{row}");
+    assert!(
+        heading.split(',').count() == row.split(',').count()
+            && row.ends_with(",2 edge1,1200000,500000000,1200000,500000000"),
+        "{row}"
+    );
 }
 
 #[test]

@@ -286,6 +286,7 @@ fn paced(body: Body, world: Arc<Mutex<World>>) -> Body {
 async fn open_attacks(State((index, world)): State<Server>) -> Result<Json<AttackPage>, StatusCode> {
     let world = world.lock().unwrap();
     let page = AttackPage {
+        unwatched: Vec::new(),
         attacks: world.open(),
         cursor: world.cursor(world.ledger.len()),
         next: None,

@@ -1,18 +1,19 @@
 //! Statuses, attacks and verdicts as people read them.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fmt::Write;
 
 use floodwatch_model::attack::Attack;
 use floodwatch_model::names::VantageId;
+use floodwatch_model::run::Size;
 use floodwatch_model::status::{RegionStatus, Status};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::verdict::{Evidence, Ruling, Verdict};
 
-use crate::Board;
 pub use crate::words::timestamp;
-use crate::words::{self, and_more, count, printable, size};
+use crate::words::{self, and_more, both_sizes, count, printable, size};
+use crate::{Board, totals};
 
 const TARGETS_IN_A_ROW: usize = 2;
 const ENTRANCES_IN_A_ROW: usize = 3;
@@ -32,9 +33,9 @@ pub fn regions(board: &Board, mut statuses: Vec<RegionStatus>, open: &[Attack], 
         let (word, paint) = look(status);
         let word = if colour { format!("\x1b[{paint}m{word:8}\x1b[0m") } else { format!("{word:8}") };
         let own: Vec<_> = open.iter().filter(|attack| attack.region == status.region).collect();
-        let largest = own.iter().min_by_key(|attack| Reverse(attack.bps)).map(|attack| {
+        let largest = own.iter().min_by_key(|attack| Reverse(attack.size().reported.bps)).map(|attack| {
             let flood = words::flood(&attack.vectors, attack.victim, attack.customer.as_deref());
-            format!("{flood}, {}{}", size_now(attack), and_more(own.len() - 1))
+            format!("{flood}, {}{}", size_now(&[attack]), and_more(own.len() - 1))
         });
         let recorded =
             || board.verdict(&status.region).map(|verdict| summary(&verdict.evidence, TARGETS_IN_A_ROW));
@@ -45,31 +46,41 @@ pub fn regions(board: &Board, mut statuses: Vec<RegionStatus>, open: &[Attack], 
     table
 }
 
-/// `now` is for the age of those that are open.
+/// `now` is for the age of those that are open. A victim that several regions see at once has one row.
 pub fn attacks<'a>(attacks: impl IntoIterator<Item = &'a Attack>, names: &Names, now: UnixMs) -> String {
-    let row = |attack: &Attack| {
-        [
-            attack.id.to_string(),
-            words::victim(attack.victim),
-            attack.customer.as_deref().unwrap_or("-").into(),
-            words::mix(&attack.vectors),
-            size_now(attack),
-            size(attack.peak_pps, attack.peak_bps),
-            format!("{:.0}", timestamp(attack.began_ms)),
-            words::age(attack.ended_ms.unwrap_or(now).since(attack.began_ms)),
-            entrances(names, &attack.entrances, attack.routers as usize),
-        ]
-    };
     let heading = ["ID", "VICTIM", "CUSTOMER", "VECTORS", "NOW", "PEAK", "BEGAN", "FOR", "ENTRANCES"];
-    columns(heading, attacks.into_iter().map(row))
+    columns(heading, totals::rows(attacks).into_iter().map(|parts| attack_row(parts, names, now)))
 }
 
-fn size_now(attack: &Attack) -> String {
-    match attack {
-        Attack { ended_ms: Some(_), .. } => "ended".into(),
-        Attack { victim: None, .. } => size(0, 0),
-        Attack { pps: 0, .. } => "not seen now".into(),
-        Attack { pps, bps, .. } => size(*pps, *bps),
+fn attack_row(mut parts: Vec<&Attack>, names: &Names, now: UnixMs) -> [String; 9] {
+    parts.sort_by_key(|attack| Reverse(attack.peak().reported.bps));
+    let (largest, all) = (parts[0], || parts.iter().copied());
+    let vectors: BTreeSet<_> = all().flat_map(|attack| attack.vectors.iter().copied()).collect();
+    let listed: Vec<_> = all().flat_map(|attack| attack.entrances.iter().copied()).collect();
+    let began = all().map(|attack| attack.began_ms).fold(largest.began_ms, UnixMs::min);
+    let until = all().map(|attack| attack.ended_ms.unwrap_or(now)).fold(began, UnixMs::max);
+    [
+        Vec::from_iter(all().map(|attack| attack.id.to_string())).join(","),
+        words::victim(largest.victim),
+        largest.customer.as_deref().unwrap_or("-").into(),
+        words::mix(&Vec::from_iter(vectors)),
+        size_now(&parts),
+        both_sizes(all().map(Attack::peak).sum()),
+        format!("{:.0}", timestamp(began)),
+        words::age(until.since(began)),
+        entrances(names, &listed, all().map(|attack| attack.routers as usize).sum()),
+    ]
+}
+
+/// The total of one victim's attacks.
+fn size_now(parts: &[&Attack]) -> String {
+    let total: Size = parts.iter().copied().map(Attack::size).sum();
+    if parts.iter().all(|attack| attack.ended_ms.is_some()) {
+        "ended".into()
+    } else if parts[0].victim.is_some() && total.reported.pps == 0 {
+        "not seen now".into()
+    } else {
+        both_sizes(total)
     }
 }
 
@@ -110,7 +121,7 @@ pub fn verdict_lines(verdict: &Verdict) -> Vec<String> {
         format!(
             "ATTACK {} began: {flood}, {}, {}",
             a.id,
-            size(a.pps, a.bps),
+            both_sizes(a.size()),
             count(a.routers as usize, "router")
         )
     });
@@ -119,12 +130,11 @@ pub fn verdict_lines(verdict: &Verdict) -> Vec<String> {
             "{} changed: {}, peak {}",
             a.id,
             words::flood(&a.vectors, a.victim, None),
-            size(a.peak_pps, a.peak_bps)
+            both_sizes(a.peak())
         )
     });
-    let ended = (verdict.ended.iter()).map(|a| {
-        format!("{} ended: {}, peak {}", a.id, words::victim(a.victim), size(a.peak_pps, a.peak_bps))
-    });
+    let ended = (verdict.ended.iter())
+        .map(|a| format!("{} ended: {}, peak {}", a.id, words::victim(a.victim), both_sizes(a.peak())));
     let mut lines: Vec<_> = began.chain(changed).chain(ended).collect();
     match verdict.status {
         Ruling::Clear => lines.push("clear".into()),
@@ -185,4 +195,27 @@ fn detail(status: &RegionStatus, flood: Option<String>) -> String {
 /// Puts r2 before r10.
 fn natural_order(name: &str) -> (String, usize) {
     (name.trim_end_matches(|c: char| c.is_ascii_digit()).to_owned(), name.len())
+}
+
+#[test]
+fn a_victim_in_two_regions_has_one_row_with_the_total_of_both_sizes() {
+    let attack = |id: &str, began_ms: u64, ended_ms: Option<u64>, sure_gbps: u64| -> Attack {
+        let (bps, reported) = (sure_gbps * 1_000_000_000, 60_000_000_000_u64);
+        let fields = serde_json::json!({
+            "id": id, "region": &id[..2], "victim": "192.0.2.7/32", "vectors": ["ntp"], "source_ports": [], "basis": "cell",
+            "slow": false, "began_ms": began_ms, "ended_ms": ended_ms, "pps": 1, "bps": bps, "peak_pps": 1, "peak_bps": bps,
+            "reported_bps": reported, "peak_reported_bps": reported, "routers": 3, "entrances": [], "entrance_rates": [],
+        });
+        serde_json::from_value(fields).unwrap()
+    };
+    let all = [
+        attack("eu-9-1", 9000, None, 20),
+        attack("us-4-1", 8000, None, 3),
+        attack("us-2-1", 1000, Some(5000), 46),
+    ];
+    let table = attacks(&all, &Names::new(), UnixMs(20_000));
+    let [_, open, ended] = table.lines().collect::<Vec<_>>()[..] else { panic!("{table}") };
+    assert!(open.starts_with("eu-9-1,us-4-1") && open.ends_with("12s  6 routers"), "{table}");
+    assert_eq!(open.matches("120.0 Gbit/s (23.0 Gbit/s sure)").count(), 2, "{table}");
+    assert!(ended.contains("60.0 Gbit/s") && !ended.contains("sure"), "{table}");
 }

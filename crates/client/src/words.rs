@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use floodwatch_model::attack::{Unconfirmed, Vector};
+use floodwatch_model::attack::{Unconfirmed, Unwatched, Vector};
 use floodwatch_model::names::list;
+use floodwatch_model::run::Size;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::Serialize;
@@ -19,6 +20,21 @@ pub fn size(pps: u64, bps: u64) -> String {
         (0, 0) => "size unknown".into(),
         _ => format!("{}pps, {}bit/s", scaled(pps), scaled(bps)),
     }
+}
+
+/// The reported size, with the sure one beside it if that is a quarter lower or more.
+pub fn both_sizes(Size { sure, reported }: Size) -> String {
+    let differs = sure.bps < reported.bps && sure.bps <= reported.bps / 4 * 3;
+    let beside = if differs { format!(" ({}bit/s sure)", scaled(sure.bps)) } else { String::new() };
+    size(reported.pps, reported.bps) + &beside
+}
+
+/// Such as "nobody watched cell ams of r1 from 2027-01-05T10:40:00Z until now".
+pub fn unwatched(Unwatched { region, cells, from_ms, until_ms }: &Unwatched) -> String {
+    let names = some_of(cells.iter().map(ToString::to_string), cells.len(), 3);
+    let until = until_ms.map_or("now".into(), |until| format!("{:.0}", timestamp(until)));
+    let noun = if cells.len() == 1 { "cell" } else { "cells" };
+    format!("nobody watched {noun} {names} of {region} from {:.0} until {until}", timestamp(*from_ms))
 }
 
 /// Such as "dns+ntp on 203.0.113.7/32 (acme)".

@@ -1,5 +1,6 @@
 //! Attacks: one victim, in the region whose group confirmed the flood.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use utoipa::ToSchema;
 
-use crate::names::{RegionName, VantageId};
+use crate::names::{CellName, RegionName, VantageId};
 use crate::run::Size;
 use crate::time::{LEASE, UnixMs};
 use crate::wire::CellTag;
@@ -111,16 +112,14 @@ pub struct Attack {
 impl Attack {
     /// Both of its sizes now.
     pub fn size(&self) -> Size {
-        let sure = Rate { pps: self.pps, bps: self.bps };
-        Size { sure, reported: sure.at_least(Rate { pps: self.reported_pps, bps: self.reported_bps }) }
+        Size::of_figures((self.pps, self.bps), (Some(self.reported_pps), Some(self.reported_bps)))
     }
 
     pub fn peak(&self) -> Size {
-        let sure = Rate { pps: self.peak_pps, bps: self.peak_bps };
-        Size {
-            sure,
-            reported: sure.at_least(Rate { pps: self.peak_reported_pps, bps: self.peak_reported_bps }),
-        }
+        Size::of_figures(
+            (self.peak_pps, self.peak_bps),
+            (Some(self.peak_reported_pps), Some(self.peak_reported_bps)),
+        )
     }
 }
 
@@ -135,6 +134,20 @@ pub struct AttackPage<A = Attack> {
     /// Present, and true, if the page may lack attacks that began or ended in a slot which every server has lost.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub incomplete: bool,
+    /// On a search's first page: its newest 100 times in which a flood could have gone unseen. Absent if there is none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unwatched: Vec<Unwatched>,
+}
+
+/// A time in which no collector heard enough of some cells' routers to find a flood.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Unwatched {
+    pub region: RegionName,
+    /// Each was unwatched for all of that time, or a part of it.
+    pub cells: BTreeSet<CellName>,
+    pub from_ms: UnixMs,
+    /// Null while it lasts.
+    pub until_ms: Option<UnixMs>,
 }
 
 /// What a flood is made of. Stored by its place in this list, so new ones go last.

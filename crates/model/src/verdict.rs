@@ -7,6 +7,7 @@ use utoipa::ToSchema;
 
 use crate::attack::{AttackId, Basis, Vector};
 use crate::names::{RegionName, VantageId};
+use crate::run::Size;
 use crate::time::{Epoch, UnixMs};
 
 /// The most prefixes in a verdict's `targets`.
@@ -73,6 +74,12 @@ pub struct Began {
     pub within: Option<AttackId>,
 }
 
+impl Began {
+    pub fn size(&self) -> Size {
+        Size::of_figures((self.pps, self.bps), (self.reported_pps, self.reported_bps))
+    }
+}
+
 /// An open attack has a new vector, has reached another cell, or its peak has doubled.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
 pub struct Changed {
@@ -93,6 +100,12 @@ pub struct Changed {
     pub peak_reported_bps: Option<u64>,
 }
 
+impl Changed {
+    pub fn peak(&self) -> Size {
+        Size::of_figures((self.peak_pps, self.peak_bps), (self.peak_reported_pps, self.peak_reported_bps))
+    }
+}
+
 /// The end of an attack.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
 pub struct Ended {
@@ -108,6 +121,12 @@ pub struct Ended {
     pub peak_reported_pps: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub peak_reported_bps: Option<u64>,
+}
+
+impl Ended {
+    pub fn peak(&self) -> Size {
+        Size::of_figures((self.peak_pps, self.peak_bps), (self.peak_reported_pps, self.peak_reported_bps))
+    }
 }
 
 /// What a verdict says. Unknown is never recorded.

@@ -35,6 +35,16 @@ pub struct OpenAttacks {
     pub(crate) regions: BTreeMap<RegionName, (u64, Vec<Open>)>,
 }
 
+/// Which open attacks come first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Sort {
+    #[default]
+    Newest,
+    /// Those with the highest reported peak, in bits a second.
+    Peak,
+}
+
 impl Open {
     /// With only what the ledger holds.
     fn recorded(key: Key, begin: &Arc<Begin>) -> Self {
@@ -132,16 +142,23 @@ impl OpenAttacks {
 
     /// The last to begin first, starting after `before`.
     pub fn newest(&self, before: Option<&Attack>, limit: usize) -> Vec<Attack> {
-        self.newest_first(before).take(limit).collect()
+        self.sorted(Sort::Newest, before).take(limit).collect()
     }
 
-    /// The same, with no limit. Each is put together only as it is taken.
-    pub fn newest_first(&self, before: Option<&Attack>) -> impl Iterator<Item = Attack> {
-        let before = before.map(|attack| (attack.began_ms, &attack.region, Key::of(&attack.id)));
+    /// Those that follow `before`. Each is put together only as it is taken.
+    pub fn sorted(&self, sort: Sort, before: Option<&Attack>) -> impl Iterator<Item = Attack> {
+        let figure = move |began: UnixMs, peak_bps: u64| match sort {
+            Sort::Newest => began.0,
+            Sort::Peak => peak_bps,
+        };
+        let before =
+            before.map(|it| (figure(it.began_ms, it.peak().reported.bps), &it.region, Key::of(&it.id)));
+        let figure = |open: &Open| {
+            figure(open.begin.began, open.begin.profile.peaks().reported.bps.max(open.peak.bps))
+        };
         let all =
             self.regions.iter().flat_map(|(region, (_, open))| open.iter().map(move |open| (region, open)));
-        let mut ranked: Vec<((UnixMs, _, _), _)> =
-            all.map(|(region, open)| ((open.begin.began, region, open.key), open)).collect();
+        let mut ranked: Vec<_> = all.map(|(region, open)| ((figure(open), region, open.key), open)).collect();
         ranked.retain(|(rank, _)| before.is_none_or(|before| *rank < before));
         ranked.sort_unstable_by_key(|&(rank, _)| std::cmp::Reverse(rank));
         ranked.into_iter().map(|((_, region, _), open)| open.to_attack(region))

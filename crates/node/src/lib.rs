@@ -29,10 +29,11 @@ mod standing_orders;
 mod status;
 mod subscriber;
 mod trust;
+mod unwatched;
 mod views;
 
 pub use action::Action;
-pub use attacks::OpenAttacks;
+pub use attacks::{OpenAttacks, Sort};
 pub use backlog::Backlog;
 pub use clock::Time;
 pub use cursor::{Cursor, CursorError};

@@ -28,9 +28,21 @@ interface Attack {
   bps: number;
   peak_pps: number;
   peak_bps: number;
+  /** Verdicts from before 0.6 lack these. */
+  reported_pps?: number;
+  reported_bps?: number;
+  peak_reported_pps?: number;
+  peak_reported_bps?: number;
   routers: number;
   entrances: number[];
   entrance_rates: Entrance[];
+}
+
+interface Unwatched {
+  region: string;
+  cells: string[];
+  from_ms: number;
+  until_ms: number | null;
 }
 
 interface Entrance {
@@ -44,6 +56,8 @@ interface Sizes {
   step_ms: number;
   pps: (number | null)[];
   bps: (number | null)[];
+  reported_pps: (number | null)[];
+  reported_bps: (number | null)[];
   entrances: Entrance[];
 }
 
@@ -53,7 +67,7 @@ interface Verdict {
   epoch: number;
   status: "attack" | "clear";
   began?: Omit<Attack, "region" | "peak_pps" | "peak_bps" | "ended_ms" | "entrance_rates">[];
-  changed?: Pick<Attack, "id" | "victim" | "vectors" | "peak_bps" | "routers" | "entrances">[];
+  changed?: Pick<Attack, "id" | "victim" | "vectors" | "peak_bps" | "peak_reported_bps" | "routers" | "entrances">[];
   ended?: Pick<Attack, "id" | "victim">[];
   evidence: Evidence;
 }

@@ -4,7 +4,10 @@ import { chips } from "./chips.js";
 import { byId, el, show, table } from "./dom.js";
 import { orderButton } from "./order.js";
 import { Pager, ROWS } from "./pager.js";
+import { beganOf, rowsOf, totalNow, totalPeak, vectorsOf } from "./totals.js";
 import * as words from "./words.js";
+
+/** @typedef {import("./totals.js").Row} Row */
 
 const ENTRANCES = 2;
 const HEADINGS = ["victim", "customer", "vectors", "now", "peak", "for", "mitigation", "acknowledged", "region", "entrances"];
@@ -18,59 +21,72 @@ byId("attacks").addEventListener("click", ({ target }) => pager.turn(target));
  */
 export function showAttackList(floor, selected) {
   const { attacks, mitigation } = floor;
-  const all = attacks.list().filter(({ region }) => !selected || region === selected);
-  const { first = [], rest = [] } = Object.groupBy(all, (attack) => (mitigation.proposals(attack.id).length ? "first" : "rest"));
+  const shown = attacks.list().filter(({ region }) => !selected || region === selected);
+  const ranked = rowsOf(shown).map((parts) => ({ parts, bps: totalPeak(parts).bps }));
+  const all = ranked.sort((a, b) => b.bps - a.bps).map(({ parts }) => parts);
+  const { first = [], rest = [] } = Object.groupBy(all, (parts) => (parts.some(({ id }) => mitigation.proposals(id).length) ? "first" : "rest"));
   if (pager.first >= all.length) pager.first = 0;
   const open = pager.rows([...first, ...rest]);
   const range = all.length > ROWS && el("span", { class: "quiet" }, `${words.number(pager.first + 1)} to ${words.number(pager.first + open.length)}`);
-  const title = `${words.count(all.length, "open attack")}${selected && ` in ${selected}`}`;
+  const title = `${words.count(shown.length, "open attack")}${selected && ` in ${selected}`}`;
   const stale = !attacks.isFresh && el("span", { class: "stale" }, "No server gives the list, so it may be out of date.");
   byId("attacks").hidden = byId("to-attacks").hidden = !open.length && !stale;
   show(byId("attacks-title"), open.length ? title : "Open attacks", range, stale);
-  show(byId("attacks-table"), open.length > 0 && table(HEADINGS, open.map((attack) => row(floor, attack)), open.map(({ id }) => id)));
+  show(byId("attacks-table"), open.length > 0 && table(HEADINGS, open.map((parts) => row(floor, parts)), open.map(([{ id }]) => id)));
   show(byId("more-attacks"), pager.buttons("Previous", pager.first + ROWS < all.length && "Next"));
 }
 
 /** @param {{id: string, victim: string | null}} attack */
 export const attackLink = (attack) => el("a", { class: "victim", href: `#/attack/${attack.id}` }, words.victim(attack));
 
+/** @param {Attack[]} parts each is linked under its region's name */
+export const regionLinks = (parts) => el("span", {}, ...parts.flatMap(({ id, region }) => [el("a", { href: `#/attack/${id}` }, region), " "]));
+
+/** @param {Row} parts */
+export const regions = (parts) => (parts.length > 1 ? regionLinks(parts) : parts[0].region);
+
 /**
  * @param {Floor} floor
- * @param {Attack} attack
+ * @param {Row} parts
  */
-export function entrances({ routers }, attack) {
-  const names = attack.entrances.map((vantage) => routers.name(attack.region, vantage));
-  return el("span", { title: names.join(", ") }, words.someOf(names, ENTRANCES, attack.routers));
+export function entrances({ routers }, parts) {
+  const names = parts.flatMap(({ region, entrances }) => entrances.map((vantage) => routers.name(region, vantage)));
+  const total = parts.reduce((sum, attack) => sum + attack.routers, 0);
+  return el("span", { title: names.join(", ") }, words.someOf(names, ENTRANCES, total));
 }
 
 /**
  * @param {Floor} floor
- * @param {Attack} attack
+ * @param {Row} parts
  */
-function row(floor, attack) {
+function row(floor, parts) {
   const { attacks, mitigation } = floor;
-  const acknowledged = mitigation.acknowledgement(attack);
-  const confirm = mitigation.isKnown && mitigation.proposals(attack.id).length > 0 && orderButton("confirm", attack);
+  const [[largest], peak] = [parts, totalPeak(parts)];
+  const acknowledged = parts.map((attack) => mitigation.acknowledgement(attack)).find(Boolean);
+  const proposing = parts.find(({ id }) => mitigation.isKnown && mitigation.proposals(id).length > 0);
+  const done = new Map(parts.flatMap((attack) => chips(floor, attack)).map((chip) => [chip.textContent, chip]));
   return [
-    attackLink(attack),
-    attack.customer,
-    words.vectors(attack),
-    attacks.isFresh ? sizeNow(floor, attack) : "?",
-    attack.victim && words.rate(attack.peak_bps, "bit/s"),
-    words.age(floor.time() - attack.began_ms),
-    el("span", { class: "chips" }, ...chips(floor, attack), confirm),
-    acknowledged ? el("span", { title: acknowledged.note ?? "" }, `✓ ${acknowledged.by}`) : orderButton("acknowledge", attack),
-    attack.region,
-    entrances(floor, attack),
+    attackLink(largest),
+    largest.customer,
+    words.vectors(vectorsOf(parts)),
+    attacks.isFresh ? sizeNow(floor, parts) : "?",
+    largest.victim && words.rate(peak.bps, "bit/s") + words.sure(peak),
+    words.age(floor.time() - beganOf(parts)),
+    el("span", { class: "chips" }, ...done.values(), proposing && orderButton("confirm", proposing)),
+    acknowledged ? el("span", { title: acknowledged.note ?? "" }, `✓ ${acknowledged.by}`) : orderButton("acknowledge", largest),
+    regions(parts),
+    entrances(floor, parts),
   ];
 }
 
 /**
- * A flood that no judge sees has stopped only if the routers that carried it are heard.
+ * A flood that nobody sees has stopped only if the routers that carried it are heard.
  * @param {Floor} floor
- * @param {Attack} attack
+ * @param {Row} parts
  */
-export function sizeNow({ routers }, attack) {
-  const { victim, bps, pps } = attack;
-  return !victim ? "" : pps ? words.size(bps, pps) : routers.areHeard(attack.region, attack.entrances) ? "not seen" : "?";
+export function sizeNow({ routers }, parts) {
+  const total = totalNow(parts);
+  if (!parts[0].victim) return "";
+  if (total.pps) return words.bothSizes(total);
+  return parts.every(({ region, entrances }) => routers.areHeard(region, entrances)) ? "not seen" : "?";
 }

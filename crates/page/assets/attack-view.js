@@ -1,6 +1,6 @@
 // One attack: what a post-mortem asks, and the orders that can be given about it.
 
-import { sizeNow } from "./attack-list.js";
+import { regionLinks, sizeNow } from "./attack-list.js";
 import { Refusal } from "./cluster.js";
 import { byId, el, table } from "./dom.js";
 import { diversionTable } from "./mitigation-view.js";
@@ -8,6 +8,7 @@ import { extent, newestReports } from "./mitigation.js";
 import { orderButton } from "./order.js";
 import { Poll } from "./poll.js";
 import { sizeChart } from "./size-chart.js";
+import { totalPeak } from "./totals.js";
 import * as words from "./words.js";
 
 /** A server that has restarted lacks the earlier sizes, so several are asked. */
@@ -123,6 +124,7 @@ export class AttackView {
     const { id, region, victim, customer, began_ms, ended_ms, source_ports } = attack;
     /** @param {Record<string, string>} query @param {string} text */
     const search = (query, text) => el("a", { href: `#/search?${new URLSearchParams(query)}`, title: "Search for its other attacks" }, text);
+    const elsewhere = ended_ms === null && victim ? this.#floor.attacks.list().filter((other) => other.victim === victim && other.id !== id) : [];
     /** @type {[string, import("./dom.js").Child][]} */
     const facts = [
       ["Victim", victim ? search({ prefix: victim }, victim) : "None: whole links show the flood"],
@@ -130,12 +132,13 @@ export class AttackView {
       ["Began", `${words.date(began_ms)} UTC`],
       ["Ended", ended_ms !== null && `${words.date(ended_ms)} UTC`],
       [ended_ms === null ? "Open for" : "Lasted", words.age((ended_ms ?? this.#floor.time()) - began_ms, true)],
-      ["Now", ended_ms === null && victim && (this.#isLive ? unbroken(sizeNow(this.#floor, attack)) : "?")],
-      ["Peak", victim && unbroken(words.size(attack.peak_bps, attack.peak_pps))],
+      ["Now", ended_ms === null && victim && (this.#isLive ? unbroken(sizeNow(this.#floor, [attack])) : "?")],
+      ["Peak", victim && unbroken(words.bothSizes(totalPeak([attack])))],
       ["Vectors", words.vectors(attack)],
       ["Source ports", source_ports.join(", ") || "No reflector's"],
       ["Confirmed by", `${BASES[attack.basis]}${attack.slow ? ", from cached flows: the times are coarse" : ""}`],
       ["Region", el("a", { href: `#${region}` }, region)],
+      ["Also attacked in", elsewhere.length > 0 && regionLinks(elsewhere)],
       ["Id", id],
     ];
     return el("dl", {}, ...facts.map(([name, fact]) => fact && el("div", { "data-key": name }, el("dt", {}, name), el("dd", {}, fact))));
@@ -154,7 +157,7 @@ export class AttackView {
     }
     // The calm that it took to end the attack is no part of it.
     const steps = Math.ceil(((attack.ended_ms ?? Infinity) - sizes.from_ms) / sizes.step_ms) + 1;
-    const shown = { ...sizes, pps: sizes.pps.slice(0, steps), bps: sizes.bps.slice(0, steps) };
+    const shown = { ...sizes, pps: sizes.reported_pps.slice(0, steps), bps: sizes.reported_bps.slice(0, steps) };
     const marks = [...diversions, ...past].flatMap(({ since_ms }) => since_ms ?? []);
     const width = byId("view-body").querySelector("figure")?.clientWidth ?? 600;
     return /** @type {const} */ (["bps", "pps"]).map((key) => sizeChart(shown, key, marks, width));
@@ -176,7 +179,7 @@ export class AttackView {
 }
 
 /** @param {string} size whose line may break only between its figures */
-const unbroken = (size) => el("div", {}, ...size.split(/(?<=,) /).flatMap((figure) => [el("span", {}, figure), " "]));
+const unbroken = (size) => el("div", {}, ...size.split(/(?<=,) | (?=\()/).flatMap((figure) => [el("span", {}, figure), " "]));
 
 /**
  * @param {Attack} attack

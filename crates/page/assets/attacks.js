@@ -1,6 +1,10 @@
 // The open attacks: fetched again and again for their sizes, and begun and ended at once by verdicts.
 
 import { Poll } from "./poll.js";
+import { peakBps } from "./totals.js";
+
+/** A long list is fetched seldom, so the sizes of its first rows are fetched by themselves. */
+const LARGEST = 200;
 
 export class Attacks {
   /** @type {Map<string, Attack>} */
@@ -30,6 +34,15 @@ export class Attacks {
     await this.#poll.rest(all?.length);
   }
 
+  /** @param {import("./cluster.js").Cluster} cluster */
+  async pollLargest(cluster) {
+    if (this.#open.size < 2 * LARGEST) return;
+    /** @type {{attacks: Attack[]} | undefined} */
+    const page = await cluster.get(`/v1/attacks?open=true&sort=peak&limit=${LARGEST}`);
+    for (const attack of page?.attacks ?? []) Object.assign(this.#open.get(attack.id) ?? {}, attack);
+    this.#sorted = undefined;
+  }
+
   /** Whether the sizes are live. */
   get isFresh() {
     return this.#poll.isFresh;
@@ -37,7 +50,7 @@ export class Attacks {
 
   /** The largest first. By their peaks, so that rows do not change places under the pointer every second. */
   list() {
-    return (this.#sorted ??= [...this.#open.values()].sort((a, b) => b.peak_bps - a.peak_bps || a.id.localeCompare(b.id)));
+    return (this.#sorted ??= [...this.#open.values()].sort((a, b) => peakBps(b) - peakBps(a) || a.id.localeCompare(b.id)));
   }
 
   /** @param {string} id */
@@ -49,7 +62,8 @@ export class Attacks {
   #apply({ region, began = [], changed = [], ended = [] }) {
     for (const attack of began) {
       const rest = { region, peak_pps: attack.pps, peak_bps: attack.bps, ended_ms: null, entrance_rates: [] };
-      if (!this.#open.has(attack.id)) this.#open.set(attack.id, { ...attack, ...rest });
+      const peak = { peak_reported_pps: attack.reported_pps ?? 0, peak_reported_bps: attack.reported_bps ?? 0 };
+      if (!this.#open.has(attack.id)) this.#open.set(attack.id, { ...attack, ...rest, ...peak });
     }
     for (const change of changed) Object.assign(this.#open.get(change.id) ?? {}, change);
     for (const { id } of ended) this.#open.delete(id);

@@ -139,6 +139,7 @@ turn(true);
 every(1000, () => cluster.refreshView());
 every(2000, () => cluster.checkLedger());
 every(100, () => attacks.poll(cluster));
+every(1000, () => attacks.pollLargest(cluster));
 every(100, () => floor.mitigation.poll(cluster));
 every(1000, () => floor.routers.pollUnheard(cluster));
 every(1000, () => floor.routers.pollCoverage(cluster));

@@ -166,7 +166,7 @@ function verdictRow(verdict) {
   const { seq, status, began = [], changed = [], ended = [], evidence } = verdict;
   const news = [
     ...began.map((attack) => ({ attack, text: `began: ${words.vectors(attack)}` })),
-    ...changed.map((attack) => ({ attack, text: `at ${words.rate(attack.peak_bps, "bit/s")}` })),
+    ...changed.map((attack) => ({ attack, text: `at ${words.rate(attack.peak_reported_bps ?? attack.peak_bps, "bit/s")}` })),
     ...ended.map((attack) => ({ attack, text: "ended" })),
   ];
   const lines = news.slice(0, 2).map(({ attack, text }) => el("div", {}, attackLink(attack), ` ${text}`));

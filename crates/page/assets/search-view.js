@@ -1,10 +1,11 @@
 // Searches the attacks, open and past. The search is in the address, so it can be linked.
 
-import { attackLink, entrances } from "./attack-list.js";
+import { attackLink, entrances, regions } from "./attack-list.js";
 import { sleep } from "./clock.js";
 import { Refusal } from "./cluster.js";
 import { byId, el, table } from "./dom.js";
 import { Pager, ROWS } from "./pager.js";
+import { beganOf, rowsOf, totalPeak, vectorsOf } from "./totals.js";
 import { UnconfirmedList } from "./unconfirmed-list.js";
 import * as words from "./words.js";
 
@@ -41,6 +42,8 @@ export class SearchView {
   #error = "";
   #isRefused = false;
   #isIncomplete = false;
+  /** @type {Unwatched[]} */
+  #unwatched = [];
   #query = new URLSearchParams();
   #floor;
   #unconfirmed;
@@ -79,11 +82,12 @@ export class SearchView {
       this.#query.set("limit", String(this.#wanted - this.#found.length));
       if (this.#next) this.#query.set("before", this.#next);
       try {
-        /** @type {{attacks: Attack[], next: string | null, incomplete?: boolean}} */
+        /** @type {{attacks: Attack[], next: string | null, incomplete?: boolean, unwatched?: Unwatched[]}} */
         const page = await cluster.ask(`/v1/attacks?${this.#query}`);
         [this.#next, this.#error] = [page.next, ""];
         this.#found.push(...page.attacks);
         this.#isIncomplete ||= page.incomplete === true;
+        this.#unwatched.push(...(page.unwatched ?? []));
       } catch (error) {
         this.#isRefused = error instanceof Refusal && error.status === 400;
         this.#error = error instanceof Refusal && this.#isRefused ? error.message : "No server can vouch for the history just now. Trying again.";
@@ -101,29 +105,39 @@ export class SearchView {
 
   draw() {
     const found = `${this.#next === null ? "" : "The newest "}${words.count(this.#found.length, "attack")}.${this.pager.first ? ` These are from number ${words.number(this.pager.first + 1)} on.` : ""}`;
-    const status = this.#error || (this.#isSearching ? "Searching…" : this.#found.length ? found : "No attack matches.");
+    const none = this.#unwatched.length ? "No recorded attack matches." : "No attack matches.";
+    const status = this.#error || (this.#isSearching ? "Searching…" : this.#found.length ? found : none);
     const caveat = this.#isIncomplete ? " Every server has lost a part of the history, so some attacks may be missing." : "";
-    const rows = this.pager.rows(this.#found).map((attack) => this.#row(attack));
+    const rows = rowsOf(this.pager.rows(this.#found)).map((parts) => this.#row(parts));
     return [
       el("p", { role: "status", class: this.#error || caveat ? "advisory" : "quiet" }, status + caveat),
+      el("div", { id: "unwatched" }, ...this.#gaps()),
       el("div", {}, rows.length > 0 && table(HEADINGS, rows)),
       this.pager.buttons("Newer", rows.length > 0 && (Boolean(this.#next) || this.#found.length > this.#wanted) && "Older"),
       el("section", { id: "unconfirmed" }, el("h3", {}, "Unconfirmed floods"), ...this.#unconfirmed.draw()),
     ];
   }
 
-  /** @param {Attack} attack */
-  #row(attack) {
-    const isOpen = this.#floor.attacks.isFresh && this.#floor.attacks.get(attack.id) !== undefined;
+  #gaps() {
+    if (!this.#unwatched.length) return [];
+    const items = this.#unwatched.map((gap) => el("li", {}, words.unwatched(gap)));
+    return [el("p", { class: "advisory" }, "Nobody was watching at these times (UTC), so a flood would be missing:"), el("ul", {}, ...items)];
+  }
+
+  /** @param {import("./totals.js").Row} parts */
+  #row(parts) {
+    const { attacks } = this.#floor;
+    const isOpen = attacks.isFresh && parts.some(({ id }) => attacks.get(id));
+    const [began, ended] = [beganOf(parts), Math.max(...parts.map(({ ended_ms }) => ended_ms ?? Infinity))];
     return [
-      attackLink(attack),
-      attack.customer,
-      words.vectors(attack),
-      attack.victim && words.size(attack.peak_bps, attack.peak_pps),
-      el("time", {}, words.date(attack.began_ms)),
-      isOpen ? el("span", { class: "badge attack" }, "▲ open") : attack.ended_ms === null ? "?" : words.age(attack.ended_ms - attack.began_ms, true),
-      attack.region,
-      entrances(this.#floor, attack),
+      attackLink(parts[0]),
+      parts[0].customer,
+      words.vectors(vectorsOf(parts)),
+      parts[0].victim && words.bothSizes(totalPeak(parts)),
+      el("time", {}, words.date(began)),
+      isOpen ? el("span", { class: "badge attack" }, "▲ open") : ended === Infinity ? "?" : words.age(ended - began, true),
+      regions(parts),
+      entrances(this.#floor, parts),
     ];
   }
 }

@@ -2,6 +2,7 @@
 
 import { byId, el, show } from "./dom.js";
 import { unheard } from "./routers.js";
+import { totalNow } from "./totals.js";
 import * as words from "./words.js";
 
 const TILE_ASPECT = 1.5;
@@ -29,7 +30,7 @@ export function showWall(readings, floor, selected) {
 function tile(reading, open, { attacks, mitigation, routers }, selected) {
   const { region, status, reason, alarmOpen, unconfirmed } = reading;
   const largest = status === "attack" && open[0];
-  const bps = open.reduce((sum, { bps }) => sum + bps, 0);
+  const { bps } = totalNow(open);
   const size = attacks.isFresh && bps ? ` · ${words.rate(bps, "bit/s")}` : "";
   const doubts = words.someOf(unconfirmed.map(words.victim), 1);
   const coverage = Object.hasOwn(routers.coverage, region) ? routers.coverage[region] : undefined;

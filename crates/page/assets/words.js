@@ -57,6 +57,18 @@ export function someOf(items, most, total = items.length) {
  */
 export const size = (bps, pps) => `${rate(bps, "bit/s")}, ${rate(pps, "pps")}`;
 
+/** @param {import("./totals.js").Total} total whose sure size is told if it is a quarter lower or more */
+export const sure = ({ bps, sureBps }) => (bps > 0 && sureBps <= 0.75 * bps ? ` (${rate(sureBps, "bit/s")} sure)` : "");
+
+/** @param {import("./totals.js").Total} total */
+export const bothSizes = (total) => `${rate(total.bps, "bit/s")}${sure(total)}, ${rate(total.pps, "pps")}`;
+
+/** @param {Unwatched} gap */
+export function unwatched({ region, cells, from_ms, until_ms }) {
+  const until = until_ms === null ? "now" : date(until_ms);
+  return `${cells.length === 1 ? "Cell" : "Cells"} ${someOf(cells, 3)} of ${region}, from ${date(from_ms)} until ${until}`;
+}
+
 /** @param {number} ms */
 export function age(ms, withSeconds = false) {
   const s = Math.max(0, Math.floor(ms / 1000));

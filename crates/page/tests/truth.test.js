@@ -17,7 +17,7 @@ const ATTACK = {
 async function start(t, more = {}) {
   const stage = await open(t);
   const { page, world, until } = stage;
-  Object.assign(world, { controllers: [CONTROLLER], attacks: [ATTACK], past: [], next: null, pps: [], bps: [], entrances: [], ...more });
+  Object.assign(world, { controllers: [CONTROLLER], attacks: [ATTACK], past: [], next: null, pps: [], bps: [], reported_pps: [], reported_bps: [], entrances: [], ...more });
   await stage.connected();
   await stage.say(0, "attack", 1);
   const shows = (selector, text) => until(() => page.locator(selector, { hasText: text }).count());
@@ -98,7 +98,7 @@ test("of a controller that is down, the newest report that any server has is sho
 
 test("nothing looks live a second after the servers fall silent", limit, async (t) => {
   const { page, world, shows, go } = await start(t, { diversions: [ROUTE] });
-  world.answer = ({ pathname }) => (pathname === "/v1/attacks/eu-1-1" ? ATTACK : undefined);
+  world.answer = ({ pathname }) => (pathname === "/v1/attacks/eu-1-1" ? { ...ATTACK, reported_pps: 1e6, reported_bps: 1e9 } : undefined);
   await go("#/attack/eu-1-1");
   await shows("#view", /Now1 Gbit.*diverted/);
   world.answer = () => null;
@@ -263,4 +263,25 @@ test("a search lists unconfirmed floods too, and the routers that show them are 
   await shows("#routers-unconfirmed", "edge3 1 flood");
   await page.click("#routers-unconfirmed a");
   await shows("#view", /router #3.*198.51.100.9/s);
+});
+
+test("a victim in two regions is one row with the reported total, and the sure size beside it", limit, async (t) => {
+  const uneven = { ...ATTACK, id: "us-4-1", region: "us", vectors: ["ntp"], reported_bps: 5e9, peak_reported_bps: 5e9 };
+  const { page, shows, go } = await start(t, { attacks: [ATTACK, uneven] });
+  await shows("#attacks-table", /NTP \+ SYN6 Gbit\/s \(2 Gbit\/s sure\), 2 Mpps.*us eu/);
+  assert.equal(await page.locator("#attacks-table .victim").count(), 1);
+  await page.setViewportSize({ width: 360, height: 700 });
+  await assertFitsAPhone(page);
+  await go("#eu");
+  await shows("#attacks-table", /SYN1 Gbit\/s, 1 Mpps/);
+  await go("#/search");
+  await shows("#view", /6 Gbit\/s \(2 Gbit\/s sure\).*eu us/);
+});
+
+test("a search names the times in which nobody was watching", limit, async (t) => {
+  const unwatched = [{ region: "eu", cells: ["<b>ams"], from_ms: SERVER_TIME - 60_000, until_ms: null }];
+  const { page, shows, go } = await start(t, { attacks: [], unwatched });
+  await go("#/search?customer=acme");
+  await shows("#unwatched", "Cell <b>ams of eu, from 2027-01-15 07:59:00 until now");
+  assert.doesNotMatch(await page.innerText("#view"), /No attack matches/);
 });

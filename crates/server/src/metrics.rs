@@ -7,6 +7,7 @@ use floodwatch_config::Configuration;
 use floodwatch_model::attack::Attack;
 use floodwatch_model::link::Abstention;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
+use floodwatch_model::run::Size;
 use floodwatch_model::status::{Status, Statuses};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::view::{CellView, VantageState, VantageView};
@@ -89,6 +90,9 @@ pub struct AttackMetrics {
     pps: Labelled<Gauge>,
     bps: Labelled<Gauge>,
     largest_bps: Labelled<Gauge>,
+    reported_pps: Labelled<Gauge>,
+    reported_bps: Labelled<Gauge>,
+    largest_reported_bps: Labelled<Gauge>,
     by_vector: Labelled<Gauge>,
     /// Those of the last sample, which a scrape shows.
     sampled: Mutex<(Vec<RegionName>, Vec<Attack>)>,
@@ -278,6 +282,13 @@ impl AttackMetrics {
             pps: add(r, "attacks_pps", "Packets a second in the open attacks"),
             bps: add(r, "attacks_bps", "Bits a second in the open attacks"),
             largest_bps: add(r, "attacks_largest_bps", "Bits a second in the largest open attack"),
+            reported_pps: add(r, "attacks_reported_pps", "Packets a second that their entrances report"),
+            reported_bps: add(r, "attacks_reported_bps", "Bits a second that their entrances report"),
+            largest_reported_bps: add(
+                r,
+                "attacks_largest_reported_bps",
+                "The most bits a second that one attack's entrances report",
+            ),
             by_vector: add(r, "attacks_by_vector", "Open attacks that have used the vector"),
             sampled: Mutex::default(),
         }
@@ -290,13 +301,29 @@ impl AttackMetrics {
 
     fn show(&self) {
         let (regions, open) = &*self.sampled.lock();
-        let by_region = [&self.open, &self.pps, &self.bps, &self.largest_bps];
+        let by_region = [
+            &self.open,
+            &self.pps,
+            &self.bps,
+            &self.largest_bps,
+            &self.reported_pps,
+            &self.reported_bps,
+            &self.largest_reported_bps,
+        ];
         by_region.into_iter().chain([&self.by_vector]).for_each(Family::clear);
         for region in regions {
-            let own: Vec<_> = open.iter().filter(|attack| attack.region == *region).collect();
-            let sum = |size: fn(&&Attack) -> u64| own.iter().map(size).fold(0, u64::saturating_add);
-            let largest = own.iter().map(|attack| attack.bps).max().unwrap_or(0);
-            let figures = [own.len() as u64, sum(|attack| attack.pps), sum(|attack| attack.bps), largest];
+            let sizes = open.iter().filter(|attack| attack.region == *region).map(Attack::size);
+            let (Size { sure, reported }, largest) =
+                (sizes.clone().sum(), sizes.clone().fold(Size::default(), Size::max));
+            let figures = [
+                sizes.count() as u64,
+                sure.pps,
+                sure.bps,
+                largest.sure.bps,
+                reported.pps,
+                reported.bps,
+                largest.reported.bps,
+            ];
             for (family, figure) in by_region.into_iter().zip(figures) {
                 get(family, &[("region", region.as_str())]).set(figure.try_into().unwrap_or(i64::MAX));
             }

@@ -74,12 +74,21 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let page = match &args.id {
         Some(id) => {
             let attack = client.fetch(&format!("/v1/attacks/{id}")).await?;
-            AttackPage { attacks: vec![attack], cursor: String::new(), next: None, incomplete: false }
+            AttackPage {
+                attacks: vec![attack],
+                cursor: String::new(),
+                next: None,
+                incomplete: false,
+                unwatched: Vec::new(),
+            }
         }
         None => args.list(&client).await?,
     };
     if page.incomplete {
         eprintln!("warning: every server has lost a part of the history, so this list may lack attacks");
+    }
+    for gap in &page.unwatched {
+        eprintln!("warning: {}, so a flood there would be missing", words::unwatched(gap));
     }
     if args.json {
         match args.id {

@@ -2,7 +2,8 @@
 
 use std::io::{self, Write};
 
-use floodwatch_model::attack::Attack;
+use floodwatch_model::attack::{Attack, Rate};
+use floodwatch_model::run::Size;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::verdict::Verdict;
 
@@ -10,8 +11,10 @@ use crate::table::{self, Names};
 use crate::words::{self, printable, word};
 
 pub const ATTACK_HEADING: &str = "id,region,victim,customer,vectors,source_ports,basis,began_at,ended_at,\
-    began_ms,ended_ms,pps,bps,peak_pps,peak_bps,routers,entrances";
-pub const VERDICT_HEADING: &str = "decided_at,region,seq,status,event,attack,victim,customer,vectors,pps,bps";
+    began_ms,ended_ms,pps,bps,peak_pps,peak_bps,routers,entrances,\
+    reported_pps,reported_bps,peak_reported_pps,peak_reported_bps";
+pub const VERDICT_HEADING: &str =
+    "decided_at,region,seq,status,event,attack,victim,customer,vectors,pps,bps,reported_pps,reported_bps";
 
 pub fn attack(out: &mut impl Write, attack: &Attack, names: &Names) -> io::Result<()> {
     let Attack { id, region, began_ms, ended_ms, pps, bps, peak_pps, peak_bps, routers, .. } = attack;
@@ -30,7 +33,8 @@ pub fn attack(out: &mut impl Write, attack: &Attack, names: &Names) -> io::Resul
         joined(ended_ms.map(|ended| ended.0)),
     ];
     let sizes = [*pps, *bps, *peak_pps, *peak_bps, u64::from(*routers)].map(|size| size.to_string());
-    row(out, fields.into_iter().chain(sizes).chain([joined(entrances)]))
+    let reported = [attack.size().reported, attack.peak().reported].into_iter().flat_map(figures);
+    row(out, fields.into_iter().chain(sizes).chain([joined(entrances)]).chain(reported))
 }
 
 /// A row for each attack that it begins, changes or ends, or else one for the verdict itself.
@@ -39,29 +43,30 @@ pub fn verdict(out: &mut impl Write, verdict: &Verdict) -> io::Result<()> {
     let began = verdict.began.iter().map(|a| {
         (
             ["began".into(), a.id.to_string(), joined(a.victim), joined(&a.customer), words::mix(&a.vectors)],
-            a.pps,
-            a.bps,
+            a.size(),
         )
     });
     let changed = verdict.changed.iter().map(|a| {
-        (
-            ["changed".into(), a.id.to_string(), joined(a.victim), "".into(), words::mix(&a.vectors)],
-            a.peak_pps,
-            a.peak_bps,
-        )
+        (["changed".into(), a.id.to_string(), joined(a.victim), "".into(), words::mix(&a.vectors)], a.peak())
     });
-    let ended = verdict.ended.iter().map(|a| {
-        (["ended".into(), a.id.to_string(), joined(a.victim), "".into(), "".into()], a.peak_pps, a.peak_bps)
-    });
+    let ended = verdict
+        .ended
+        .iter()
+        .map(|a| (["ended".into(), a.id.to_string(), joined(a.victim), "".into(), "".into()], a.peak()));
     let mut events: Vec<_> = began.chain(changed).chain(ended).collect();
     if events.is_empty() {
         let (targets, kind) = (joined(&evidence.targets), joined(evidence.kind.as_ref().map(word)));
-        events.push((["".into(), "".into(), targets, "".into(), kind], evidence.pps, evidence.bps));
+        let rate = Rate { pps: evidence.pps, bps: evidence.bps };
+        events.push((["".into(), "".into(), targets, "".into(), kind], Size { sure: rate, reported: rate }));
     }
-    events.into_iter().try_for_each(|(event, pps, bps)| {
+    events.into_iter().try_for_each(|(event, size)| {
         let head = [epoch.start().plain(), region.to_string(), seq.to_string(), word(status)];
-        row(out, head.into_iter().chain(event).chain([pps.to_string(), bps.to_string()]))
+        row(out, head.into_iter().chain(event).chain(figures(size.sure)).chain(figures(size.reported)))
     })
+}
+
+fn figures(rate: Rate) -> [String; 2] {
+    [rate.pps.to_string(), rate.bps.to_string()]
 }
 
 fn joined(items: impl IntoIterator<Item = impl ToString>) -> String {

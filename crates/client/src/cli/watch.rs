@@ -1,7 +1,7 @@
 //! `floodwatch watch`.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{self, IsTerminal, Write};
 use std::sync::Arc;
 use std::time::Duration;
@@ -206,8 +206,14 @@ async fn poll_attacks(clients: watch::Receiver<Client>, latest: watch::Sender<Op
         let (mut pause, client) = (POLL_ATTACKS, clients.borrow().clone());
         if let Ok((mut open, _)) = client.open_attacks().await {
             pause = pause.max(PAUSE_FOR_AN_ATTACK * open.len() as u32);
-            open.sort_by_key(|attack| Reverse(attack.bps));
-            let shown = open.iter().take(ATTACKS_ON_SCREEN);
+            // A victim's attacks stay together, so that its row has the total.
+            let mut totals = HashMap::<_, u64>::new();
+            for attack in &open {
+                let total = totals.entry(attack.victim).or_default();
+                *total = total.saturating_add(attack.size().reported.bps);
+            }
+            open.sort_by_key(|attack| (Reverse(totals[&attack.victim]), attack.victim));
+            let shown = on_screen(&open);
             let unnamed = shown
                 .map(|attack| attack.region.clone())
                 .filter(|region| named.insert(region.clone()))
@@ -220,6 +226,14 @@ async fn poll_attacks(clients: watch::Receiver<Client>, latest: watch::Sender<Op
         }
         sleep(pause).await;
     }
+}
+
+/// The attacks on the first few victims.
+fn on_screen(attacks: &[Attack]) -> impl Iterator<Item = &Attack> {
+    attacks
+        .chunk_by(|one, other| one.victim.is_some() && one.victim == other.victim)
+        .take(ATTACKS_ON_SCREEN)
+        .flatten()
 }
 
 struct Screen {
@@ -265,7 +279,7 @@ impl View for Screen {
         let attacks = if is_fresh { &open.attacks[..] } else { &[] };
         let mut table = table::regions(board, board.statuses(now), attacks, colour());
         if !attacks.is_empty() {
-            let largest = table::attacks(attacks.iter().take(ATTACKS_ON_SCREEN), &open.names, now.wall);
+            let largest = table::attacks(on_screen(attacks), &open.names, now.wall);
             table += &format!("\nOpen attacks: {}. The largest:\n{largest}", attacks.len());
         }
         if board.is_in_touch(now) {

@@ -22,6 +22,15 @@ pub struct Size {
 }
 
 impl Size {
+    /// From the API's packets and bits a second. Verdicts from before 0.6 have only the sure figures.
+    pub(crate) fn of_figures((pps, bps): (u64, u64), reported: (Option<u64>, Option<u64>)) -> Self {
+        let sure = Rate { pps, bps };
+        Self {
+            sure,
+            reported: sure.at_least(Rate { pps: reported.0.unwrap_or(0), bps: reported.1.unwrap_or(0) }),
+        }
+    }
+
     /// The larger of each figure.
     pub fn max(self, other: Self) -> Self {
         self.zip(other, u64::max)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_ledger::{ReadId, Standing};
-use floodwatch_model::attack::Unconfirmed;
+use floodwatch_model::attack::{Unconfirmed, Unwatched};
 use floodwatch_model::link::Abstention;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::status::{RegionStatus, Statuses};
@@ -22,6 +22,7 @@ use crate::feed::Feed;
 use crate::quorum::Ticket;
 use crate::recorder::Input;
 use crate::status::{self, Reason};
+use crate::unwatched;
 use crate::views::MAX_UNCONFIRMED;
 
 /// A read waits for another member's clock, rather than lose more of its leases than this.
@@ -62,6 +63,14 @@ impl Node {
         let recorded = OpenAttacks::of(cursor, &self.state, |_, _| None);
         let recording::Place::Inline(recorder) = &self.recording.place else { return Some(recorded) };
         Some(recorder.open_attacks().iter().fold(recorded, OpenAttacks::with_sizes_of))
+    }
+
+    /// The times in which nobody watched a cell, region by region.
+    pub fn unwatched(&mut self, now: Now) -> Vec<Unwatched> {
+        let time = self.time(now).best;
+        let gaps =
+            |name| unwatched::gaps(&self.topology, name, self.state.region(name).folds().watched(), time);
+        self.topology.regions().iter().flat_map(gaps).collect()
     }
 
     /// None for a region that is not configured. A cell whose judges are all silent is left out.

@@ -8,10 +8,10 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use floodwatch_model::attack::{Attack, AttackId};
+use floodwatch_model::attack::{Attack, AttackId, Unwatched};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
-use floodwatch_node::OpenAttacks;
+use floodwatch_node::{OpenAttacks, Sort};
 use floodwatch_store::{Found, Search};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -23,6 +23,7 @@ use super::{Api, parameters};
 const MAX_OPEN_PAGE: usize = 20_000;
 const DEFAULT_PAGE: usize = 100;
 const MAX_PAGE: usize = 1000;
+const MAX_GAPS: usize = 100;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -31,6 +32,10 @@ pub struct Selection {
     /// Only those that are open.
     #[serde(default)]
     open: bool,
+    /// The order of the open ones: `newest` first, or by their reported `peak`.
+    #[serde(default)]
+    #[param(value_type = Option<String>)]
+    sort: Sort,
     /// Only those of this region.
     #[param(value_type = Option<String>)]
     region: Option<RegionName>,
@@ -52,6 +57,9 @@ pub struct Selection {
 
 impl Selection {
     fn search(&self) -> Answer<Search> {
+        if self.sort != Sort::Newest && !self.open {
+            return Err(Refusal::new(StatusCode::BAD_REQUEST, "sort=peak needs open=true"));
+        }
         let (since, until) = parameters::period(self.since.as_deref(), self.until.as_deref())?;
         let prefix = self.prefix.as_deref().map(parameters::prefix).transpose()?;
         Ok(Search { region: self.region.clone(), prefix, customer: self.customer.clone(), since, until })
@@ -97,11 +105,13 @@ pub async fn list(
         Some(id) => Some(api.attack_as_stored(&open, id).await?),
         None => None,
     };
+    let unwatched =
+        if selection.open || before.is_some() { Vec::new() } else { api.unwatched(&search).await? };
     let limit = |default, most| selection.limit.map_or(default, |limit| limit.get().min(most));
     let Found { attacks, next, is_incomplete } = match selection.open {
         true => {
             let (open, limit) = (open.clone(), limit(MAX_OPEN_PAGE, MAX_OPEN_PAGE));
-            api.compute(move || search_open(&open, &search, before.as_ref(), limit)).await?
+            api.compute(move || search_open(&open, &search, selection.sort, before.as_ref(), limit)).await?
         }
         false => {
             api.stored_up_to(open.last_slot()).await?;
@@ -122,13 +132,19 @@ pub async fn list(
     let (cursor, shared) = (open.cursor().to_string(), api.clone());
     api.compute(move || {
         let attacks = attacks.into_iter().map(|attack| shared.shown(attack)).collect();
-        Json(AttackPage { attacks, cursor, next, incomplete: is_incomplete }).into_response()
+        Json(AttackPage { attacks, cursor, next, incomplete: is_incomplete, unwatched }).into_response()
     })
     .await
 }
 
-fn search_open(open: &OpenAttacks, search: &Search, before: Option<&Attack>, limit: usize) -> Found {
-    let found = open.newest_first(before).filter(|attack| search.matches(attack));
+fn search_open(
+    open: &OpenAttacks,
+    search: &Search,
+    sort: Sort,
+    before: Option<&Attack>,
+    limit: usize,
+) -> Found {
+    let found = open.sorted(sort, before).filter(|attack| search.matches(attack));
     let mut attacks: Vec<_> = found.take(limit + 1).collect();
     let next = attacks.get(limit).map(|_| attacks[limit - 1].id.clone());
     attacks.truncate(limit);
@@ -194,6 +210,19 @@ impl Api {
         };
         let joined = tokio::task::spawn_blocking(join).await.map_err(Refusal::unavailable)?;
         Ok(last.insert(joined).attacks.clone())
+    }
+
+    /// Newest first.
+    async fn unwatched(&self, search: &Search) -> Answer<Vec<Unwatched>> {
+        let mut gaps = self.call(|node, now| node.unwatched(now)).await?;
+        gaps.retain(|gap| {
+            search.region.as_ref().is_none_or(|region| *region == gap.region)
+                && search.until.is_none_or(|until| gap.from_ms <= until)
+                && search.since.zip(gap.until_ms).is_none_or(|(since, until)| since <= until)
+        });
+        gaps.sort_by_key(|gap| std::cmp::Reverse(gap.from_ms));
+        gaps.truncate(MAX_GAPS);
+        Ok(gaps)
     }
 
     fn shown(&self, mut attack: Attack) -> DatedAttack {

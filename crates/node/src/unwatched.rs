@@ -1,0 +1,42 @@
+//! The times in which nobody watched some of a region's routers. The lack of an attack means nothing there.
+
+use std::time::Duration;
+
+use floodwatch_model::attack::Unwatched;
+use floodwatch_model::names::{CellName, RegionName};
+use floodwatch_model::time::UnixMs;
+use floodwatch_model::topology::Topology;
+use floodwatch_record::folded::WatchLog;
+use floodwatch_runs::{IDLE_HEARTBEAT, LIVE_FOR};
+
+/// An owner with no flood says only now and then that it is watching. A longer silence is a gap that still lasts.
+const SILENCE: Duration = IDLE_HEARTBEAT.saturating_add(LIVE_FOR);
+
+/// Oldest first. Gaps of several cells are one if they overlap. None lies before a cell was first watched.
+pub(crate) fn gaps(topology: &Topology, region: &RegionName, log: &WatchLog, now: UnixMs) -> Vec<Unwatched> {
+    let mut of_cells: Vec<(UnixMs, Option<UnixMs>, &CellName)> = Vec::new();
+    for cell in topology.cells_of(region) {
+        let id = topology.cell_id(&cell.name);
+        of_cells.extend(log.gaps(id).map(|gap| (gap.from, Some(gap.until), &cell.name)));
+        let silent_since =
+            log.extent(id).map(|extent| extent.until).filter(|&until| now.since(until) > SILENCE);
+        of_cells.extend(silent_since.map(|since| (since, None, &cell.name)));
+    }
+    of_cells.sort_unstable();
+    let mut gaps: Vec<Unwatched> = Vec::new();
+    for (from_ms, until_ms, cell) in of_cells {
+        match gaps.last_mut().filter(|last| last.until_ms.is_none_or(|until| from_ms <= until)) {
+            Some(last) => {
+                last.until_ms = last.until_ms.zip(until_ms).map(|(one, other)| one.max(other));
+                last.cells.insert(cell.clone());
+            }
+            None => gaps.push(Unwatched {
+                region: region.clone(),
+                cells: [cell.clone()].into(),
+                from_ms,
+                until_ms,
+            }),
+        }
+    }
+    gaps
+}
