@@ -20,4 +20,4 @@ pub use assignment::Assignment;
 pub use authenticator::{Authenticator, Reply, Verified};
 pub use entrances::Entrances;
 pub use judges::Judges;
-pub use region::{Output, RegionJudge};
+pub use region::{Output, RegionJudge, Vouched};

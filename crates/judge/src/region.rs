@@ -20,7 +20,7 @@ use floodwatch_model::wire::note::{IN_TURN, Kinds, MAX_OUT, MAX_VICTIMS, Mainten
 use floodwatch_model::wire::{self, DropReason, Kind};
 use ipnet::IpNet;
 
-use self::tracked::Vouched;
+pub use self::tracked::Vouched;
 use crate::assignment::{Source, Span};
 use crate::replays::Window;
 use crate::twins::Twins;

@@ -28,7 +28,7 @@ impl HeldBatches {
 
     pub(crate) fn update(&mut self, name: &RegionName, state: &RegionState) {
         let marks = state.folds().senders().iter().map(|(&sender, state)| (sender, state.marks));
-        let is_alarm_owed = !state.is_alarm_open() && state.folds().waiting() > 0;
+        let is_alarm_owed = !state.is_alarm_open() && state.folds().has_waiting_victim();
         self.0.insert(name.clone(), RegionMarks { marks: marks.collect(), is_alarm_owed }.into());
     }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use floodwatch_model::attack::SILENCE_HOLDS;
 use floodwatch_model::run::{Batch, BatchId, Incarnation, Lane, Marks, Owner, Run};
-use floodwatch_model::time::Mono;
+use floodwatch_model::time::{LEASE, Mono};
 use floodwatch_model::wire::runs::encoded_len;
 use floodwatch_record::folded::FoldState;
 
@@ -97,6 +97,12 @@ impl Inbox {
 
     pub fn has_batches_of(&self, sender: Incarnation) -> bool {
         self.senders.contains_key(&sender)
+    }
+
+    /// Whether an owner is still sending a new run that the ledger lacks. What a dead one has left may never be folded.
+    pub fn has_fresh_news(&self, now: Mono, state: &FoldState) -> bool {
+        let mut arrivals = self.ready(state, Lane::New).flatten().chain(self.overtaking(state));
+        arrivals.any(|arrival| now.since(arrival.at) < LEASE)
     }
 
     /// That of the first new run which could be folded now.

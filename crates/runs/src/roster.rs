@@ -17,6 +17,7 @@ use smol_str::SmolStr;
 pub struct Roster {
     topology: Arc<Topology>,
     version: u64,
+    routers_version: u64,
     /// Places in the topology's cells.
     cells: BTreeMap<CellId, usize>,
     /// The withdrawals of keys that this server has seen, by region. The next fold of each puts them in the ledger.
@@ -26,11 +27,28 @@ pub struct Roster {
 impl Roster {
     pub fn new(topology: Arc<Topology>, version: u64) -> Self {
         let ids = topology.cells().iter().map(|cell| topology.cell_id(&cell.name));
-        Self { cells: ids.zip(0..).collect(), topology, version, revoked: BTreeMap::new() }
+        Self {
+            cells: ids.zip(0..).collect(),
+            topology,
+            version,
+            routers_version: version,
+            revoked: BTreeMap::new(),
+        }
     }
 
     /// The roster of a later version.
     pub fn followed_by(&self, topology: Arc<Topology>, version: u64) -> Self {
+        let (old, new) = (&self.topology, &topology);
+        if (old.cells(), old.collectors(), old.tolerance())
+            == (new.cells(), new.collectors(), new.tolerance())
+        {
+            return Self {
+                topology,
+                version,
+                routers_version: self.routers_version.min(version),
+                ..self.clone()
+            };
+        }
         let mut next = Self { revoked: self.revoked.clone(), ..Self::new(topology, version) };
         let seats = self.topology.cells().iter().flat_map(|cell| &cell.roster);
         let rekeyed = seats.filter(|old| {
@@ -60,6 +78,11 @@ impl Roster {
 
     pub(crate) fn version(&self) -> u64 {
         self.version
+    }
+
+    /// Since this version no router, collector or key has changed. Prefixes may change many times a second.
+    pub fn routers_version(&self) -> u64 {
+        self.routers_version
     }
 
     pub(crate) fn revoked(&self, region: &RegionName) -> Option<&BTreeMap<VantageId, u64>> {

@@ -14,7 +14,7 @@ use crate::Verified;
 
 /// How far one sender's calm counts.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Vouched {
+pub struct Vouched {
     /// The ledger holds every flood that the sender could name by then.
     until: UnixMs,
     /// The oldest word that still waits for its batch. In a stream of new floods the newest batch is never held, so
@@ -23,7 +23,8 @@ pub(super) struct Vouched {
 }
 
 impl Vouched {
-    fn on_page(&mut self, stamp: UnixMs, calm: Calm, is_held: impl Fn(BatchId) -> bool) -> UnixMs {
+    /// Gives the time until which the sender's calm links count.
+    pub fn on_page(&mut self, stamp: UnixMs, calm: Calm, is_held: impl Fn(BatchId) -> bool) -> UnixMs {
         if let Some((_, until)) = self.waiting.take_if(|(batch, _)| is_held(*batch)) {
             self.until = self.until.max(until);
         }

@@ -18,14 +18,14 @@ pub enum Owner {
     Judge(JudgeId),
 }
 
-/// Stands for a server's name. Two names that share one are still told apart by their [`Boot`]s.
+/// Stands for a server's name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct JudgeId(pub u16);
+pub struct JudgeId(pub u32);
 
 impl JudgeId {
     pub fn of(server: &ServerName) -> Self {
-        let [low, high, ..] = *blake3::hash(server.as_str().as_bytes()).as_bytes();
-        Self(u16::from_le_bytes([low, high]))
+        let [a, b, c, d, ..] = *blake3::hash(server.as_str().as_bytes()).as_bytes();
+        Self(u32::from_le_bytes([a, b, c, d]))
     }
 }
 
@@ -86,7 +86,7 @@ impl fmt::Display for Owner {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Collector(collector) => write!(f, "collector {collector}"),
-            Self::Judge(JudgeId(judge)) => write!(f, "judge {judge:04x}"),
+            Self::Judge(JudgeId(judge)) => write!(f, "judge {judge:08x}"),
         }
     }
 }

@@ -134,6 +134,11 @@ impl Curve {
         self.at(UnixMs(u64::MAX))
     }
 
+    /// Since when no packet has been sure, if that is so now.
+    pub fn stopped_at(&self) -> Option<UnixMs> {
+        self.changes().next_back().filter(|_| self.latest().sure.pps == 0)
+    }
+
     /// The times at which the size changed, oldest first.
     pub fn changes(&self) -> impl DoubleEndedIterator<Item = UnixMs> {
         self.steps.iter().skip(1).map(|step| step.from)

@@ -1,12 +1,15 @@
 //! A server's judges as the owner of floods on whole links: one run for each cell that they find flooded.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use floodwatch_model::attack::{Rate, SILENCE_HOLDS};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::ids::{CellId, GroupId};
-use floodwatch_model::run::{Incarnation, OwnerClock, Period, Run, RunIds, RunState, Size, Versions};
-use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, UnixMs};
+use floodwatch_model::run::{
+    Boot, Incarnation, OwnerClock, Period, Run, RunId, RunIds, RunState, Size, Versions,
+};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::verdict::Ruling;
 use floodwatch_record::folded::FoldState;
 use floodwatch_runs::Outbox;
@@ -14,11 +17,16 @@ use floodwatch_runs::Outbox;
 use crate::clock::Time;
 use crate::links::flood_from;
 
+/// The calm that an end needs, and the usual age of a report. If the calm comes later, the run is unheard until then.
+const END_DELAY: Duration = CALM_BEFORE_CLEAR.saturating_add(Duration::from_millis(250));
+
 #[derive(Clone, Debug)]
 pub(crate) struct LinkRuns {
     pub(super) me: Incarnation,
     pub(super) outbox: Outbox,
     clock: OwnerClock,
+    /// Whether the members' time has ever borne `clock` out.
+    is_clock_checked: bool,
     ids: RunIds,
     /// Those that are active or unheard.
     open: BTreeMap<CellId, Run>,
@@ -30,7 +38,44 @@ impl LinkRuns {
     /// A file that cannot be read is passed over, since each cell has other judges.
     pub(super) fn new(me: Incarnation, clock: OwnerClock, now: Mono, file: &[u8]) -> Self {
         let outbox = Outbox::restore(me, clock, now, file).unwrap_or_else(|_| Outbox::new(me, clock));
-        Self { me, outbox, clock, ids: RunIds::new(me), open: BTreeMap::new(), calms: BTreeMap::new() }
+        Self {
+            me,
+            outbox,
+            clock,
+            is_clock_checked: false,
+            ids: RunIds::new(me),
+            open: BTreeMap::new(),
+            calms: BTreeMap::new(),
+        }
+    }
+
+    /// Goes on under a new boot if its clock has parted from the members'. That clock was wrong at the start, or the
+    /// machine has stood still since, and may then have been restored from a snapshot.
+    pub(super) fn keep_time(&mut self, time: Time) {
+        let date = self.clock.date(time.mono);
+        if time.is_known() && !(time.earliest - TICK..=time.latest + TICK).contains(&date) {
+            let me = Incarnation { boot: Boot(self.me.boot.0.rotate_left(17) ^ time.best.0), ..self.me };
+            let clock = OwnerClock::new(Now { wall: time.best, mono: time.mono });
+            let right = if self.is_clock_checked { date } else { time.best };
+            let mut outbox =
+                self.outbox.rebooted(me, clock, time.mono, |at| at + right.since(date) - date.since(right));
+            // The judges' trackers go on, and say nothing of a steady flood.
+            for run in self.outbox.runs().filter(|run| run.is_active() && run.victim.is_some()) {
+                let mut run = Run { id: RunId { by: me, ..run.id }, ..run.clone() };
+                run.redate(|at| at + time.best.since(date) - date.since(time.best));
+                outbox.put(time.mono, run);
+            }
+            *self = Self { outbox, ..Self::new(me, clock, time.mono, &[]) };
+        }
+        self.is_clock_checked |= time.is_known();
+    }
+
+    /// It watches no victims, so it speaks only of runs: its own, or those that an earlier boot has left active.
+    pub(super) fn has_news(&self, state: &FoldState) -> bool {
+        let mut boots =
+            state.senders().iter().filter(|(sender, state)| sender.owner == self.me.owner && state.is_live);
+        self.outbox.runs().len() > 0
+            || boots.any(|(&sender, _)| sender != self.me && state.active_runs_of(sender).next().is_some())
     }
 
     pub(super) fn put_all(&mut self, now: Mono, runs: Vec<Run>) {
@@ -40,6 +85,7 @@ impl LinkRuns {
     }
 
     pub(crate) fn on_finding(&mut self, time: Time, cell: CellId, finding: &Finding, versions: Versions) {
+        self.keep_time(time);
         // A finding is dated by its senders' stamps. No judge uses a report that is older than a lease.
         let until = self.clock.date(time.mono) - time.best.since(finding.seen).min(LEASE);
         let period = Period { from: until - finding.seen.since(finding.since), until };
@@ -53,6 +99,7 @@ impl LinkRuns {
         self.calms.remove(&cell);
         let mut run = self.open.remove(&cell).filter(Run::is_active).unwrap_or_else(|| Run {
             confirmed_at: self.clock.date(now),
+            end_delay_ms: END_DELAY.as_millis() as u32,
             // A vantage with no normal abstains, so a judge is never cold.
             baseline: Some(Rate::default()),
             ..Run::new(self.ids.next_id(), GroupId::Cell(cell), None, flooded.from)
@@ -68,7 +115,12 @@ impl LinkRuns {
     }
 
     fn on_calm(&mut self, now: Mono, cell: CellId, calm: Period) {
-        self.calms.insert(cell, calm);
+        if self.calms.insert(cell, calm).is_none()
+            && let Some(run) = self.open.get_mut(&cell).filter(|run| run.is_active())
+        {
+            run.sizes.record(run.last_seen_at, Size::default());
+            self.outbox.put(now, run.clone());
+        }
         if calm.length() >= CALM_BEFORE_CLEAR
             && let Some(run) = self.open.remove(&cell)
         {
@@ -81,7 +133,7 @@ impl LinkRuns {
         let date = self.clock.date(now);
         for (cell, run) in &mut self.open {
             let heard_until = self.calms.get(cell).map_or(UnixMs(0), |calm| calm.until).max(run.last_seen_at);
-            if run.is_active() && heard_until + LEASE < date {
+            if run.is_active() && (heard_until + LEASE).min(run.last_seen_at + END_DELAY) < date {
                 run.state = RunState::Unheard;
                 self.outbox.put(now, run.clone());
             }

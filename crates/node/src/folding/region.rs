@@ -106,7 +106,7 @@ impl FoldedRegion {
     }
 
     fn note_owed(&mut self, now: Mono, state: &FoldState) {
-        let is_owed = state.waiting() > 0 || self.inbox.highest_priority(state).is_some();
+        let is_owed = state.waiting() > 0 || self.inbox.has_fresh_news(now, state);
         self.owed_since = is_owed.then(|| self.owed_since.unwrap_or(now));
     }
 
@@ -114,6 +114,7 @@ impl FoldedRegion {
     pub(crate) fn tick(&mut self, state: &RegionState, roster: &Roster, time: Time, is_confirmed: bool) {
         self.links.expire(time);
         self.sizes.expire(time.mono);
+        self.own.keep_time(time);
         self.own.tick(time.mono);
         self.inbox.prune(time.mono, state.folds());
         self.note_owed(time.mono, state.folds());
@@ -143,8 +144,7 @@ impl FoldedRegion {
         if let Some(ledger) = ledger {
             self.own.outbox.on_receipt(time.mono, receipt(state, ledger, time, self.own.me));
         }
-        // It watches no victims, so with no run it has nothing to say.
-        if self.own.outbox.runs().len() == 0 { Vec::new() } else { self.own.outbox.poll(time.mono) }
+        if self.own.has_news(state) { self.own.outbox.poll(time.mono) } else { Vec::new() }
     }
 
     pub(crate) fn take_receipts(&mut self, state: &FoldState, ledger: u64, time: Time) -> Vec<ReceiptPage> {

@@ -52,7 +52,8 @@ impl Runs {
             Input::PeerIsBack(_, peer) => outcome.greetings.push((peer, Vec::new())),
             Input::Finding(time, source, finding) => {
                 let topology = self.folding.roster.topology();
-                let versions = Versions { config: topology.version(), maintenance: source.schedule };
+                let versions =
+                    Versions { config: self.folding.roster.routers_version(), maintenance: source.schedule };
                 let Some(region) = self.folding.regions.get_mut(&finding.region) else { return };
                 region.links.on_finding(&finding);
                 region.own.on_finding(time, topology.cell_id(&finding.cell), &finding, versions);

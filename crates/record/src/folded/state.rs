@@ -27,7 +27,7 @@ pub struct FoldState {
 /// All of it follows from `victims`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Index {
-    active_runs: BTreeMap<RunId, Victim>,
+    active_runs: BTreeSet<(RunId, Victim)>,
     reviews: BTreeSet<(Uptime, Victim)>,
     handovers: BTreeSet<(GroupId, Victim)>,
     attacks: usize,
@@ -66,14 +66,9 @@ impl FoldState {
         self.revoked.get(&vantage).copied()
     }
 
-    /// The victim of a run that the ledger holds as active.
-    pub fn victim_of(&self, run: RunId) -> Option<Victim> {
-        self.index.active_runs.get(&run).copied()
-    }
-
     pub fn active_runs_of(&self, owner: Incarnation) -> impl Iterator<Item = (RunId, Victim)> {
-        let runs = self.index.active_runs.range(RunId { by: owner, number: 0 }..);
-        runs.take_while(move |(id, _)| id.by == owner).map(|(&id, &victim)| (id, victim))
+        let runs = self.index.active_runs.range((RunId { by: owner, number: 0 }, None)..);
+        runs.take_while(move |(id, _)| id.by == owner).copied()
     }
 
     /// The victims that must be looked at again, the earliest first.
@@ -104,6 +99,12 @@ impl FoldState {
     /// How many victims have a flood or an end that is not recorded yet. No region reads clear while one has.
     pub fn waiting(&self) -> usize {
         self.index.waiting
+    }
+
+    /// Whole links do not count: what they wait for is their judges' calm.
+    pub fn has_waiting_victim(&self) -> bool {
+        let links = self.victims.get(&None).and_then(|state| state.progress.waiting_since);
+        self.index.waiting > usize::from(links.is_some())
     }
 
     pub(crate) fn apply(&mut self, fold: &Fold) {
@@ -246,7 +247,7 @@ impl Index {
 
     fn remove(&mut self, victim: Victim, state: &VictimState) {
         for held in state.runs.iter().filter(|held| held.run.is_active()) {
-            self.active_runs.remove(&held.run.id);
+            self.active_runs.remove(&(held.run.id, victim));
         }
         if let Some(at) = state.progress.review_at {
             self.reviews.remove(&(at, victim));

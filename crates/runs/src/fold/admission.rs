@@ -55,7 +55,7 @@ pub(super) fn admits(context: &Context, groups: &mut Groups, run: &Run, last_see
     let unlisted = (run.routers as usize).saturating_sub(run.witnesses.len());
     let out = run.witnesses.iter().filter(|witness| is_out(witness.vantage)).count()
         + doubtful.iter().filter(|&&vantage| is_out(vantage) && !is_listed(vantage)).take(unlisted).count();
-    if out == 0 && known.config >= context.roster.version() {
+    if out == 0 && known.config >= context.roster.routers_version() {
         return true;
     }
     let liars = context.roster.topology().tolerance().liars(members.len());

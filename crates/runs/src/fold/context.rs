@@ -1,6 +1,7 @@
 //! All that the fold reads, apart from the batches.
 
 use floodwatch_model::names::RegionName;
+use floodwatch_model::run::Run;
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_model::verdict::Evidence;
 use floodwatch_record::folded::FoldState;
@@ -53,6 +54,13 @@ impl<'a> Context<'a> {
     /// A server has 2 s to take a new version. Until then it cannot tell that a group or a prefix is not listed.
     pub(super) fn is_roster_behind(&self) -> bool {
         Some(self.roster.version()) < self.ledger.version()
+    }
+
+    /// Its owner may know of a group or a prefix that this server has yet to hear of.
+    pub(super) fn may_be_listed(&self, run: &Run) -> bool {
+        self.is_roster_behind()
+            || run.judged_under.config > self.roster.version()
+            || self.roster.lists(self.region, run)
     }
 
     pub(super) fn folds(&self) -> &'a FoldState {

@@ -15,6 +15,8 @@ use crate::{DATING_ERROR, HEARTBEAT};
 
 /// Floods on one victim that lie this close are one attack.
 pub(super) const JOIN_WITHIN: Duration = CALM_BEFORE_CLEAR;
+/// The longest calm that an end needs, and so the longest gap between a flood's samples.
+pub(super) const LONGEST_CALM: Duration = Duration::from_secs(15);
 /// Another run's calm counts only if it reaches this far past a flood, so that an error of dating is no end.
 const CALM_MARGIN: Duration = Duration::from_millis(DATING_ERROR.as_millis() as u64 / 2);
 
@@ -55,7 +57,11 @@ pub(super) struct Extent {
 
 /// When a run that was still active at `active_at` was last flooded, to within [`DATING_ERROR`] if it ended then.
 pub(crate) fn likely_last_sight(run: &Run, active_at: UnixMs) -> UnixMs {
-    run.last_seen_at.max(active_at - run.end_delay().saturating_sub(DATING_ERROR))
+    let (sure, likely) =
+        (active_at - run.end_delay(), active_at - run.end_delay().saturating_sub(DATING_ERROR));
+    // After an older stop than that, the flood must have come back.
+    let stopped_at = run.sizes.stopped_at().filter(|&at| at >= sure);
+    run.last_seen_at.max(stopped_at.unwrap_or(likely).min(active_at))
 }
 
 /// The time until which the run's flood is known to have lasted.
@@ -141,11 +147,28 @@ fn first_calm(run: &Run, all: &[HeldRun], until: UnixMs, counts: impl Fn(&Run) -
     let calms = leg.filter_map(|other| Some((other.calm()?, other.vectors)));
     let mut calms: Vec<_> = calms.filter(|(calm, _)| calm.from < calm.until && until <= calm.until).collect();
     calms.sort_by_key(|(calm, _)| calm.until);
-    let mut unheard = run.vectors;
+    // Whole links are calm only if they are so in every respect.
+    let mut unheard = if run.victim.is_some() { run.vectors } else { VectorSet::default() };
     calms.into_iter().find_map(|(calm, vectors)| {
         unheard = unheard - vectors;
         unheard.is_empty().then_some(calm)
     })
+}
+
+/// The ends of a thin flood are as uncertain as its samples are far apart.
+pub(super) fn end_error(run: &Run) -> Duration {
+    (run.end_delay().min(LONGEST_CALM) / 2).max(DATING_ERROR)
+}
+
+/// Whether a live owner has yet to say if its flood went on after `until`, and no other has heard calm.
+pub(super) fn may_outlast(all: &[HeldRun], until: UnixMs, senders: &Senders) -> bool {
+    let is_unsettled = |held: &&HeldRun| {
+        let calm = first_calm(&held.run, all, sure_last_sight(held, senders) + CALM_MARGIN, |_| true);
+        held.admission != Admission::Refused && senders.follows(held) && calm.is_none()
+    };
+    let mut unsettled = all.iter().filter(is_unsettled).peekable();
+    unsettled.peek().is_some()
+        && unsettled.all(|held| sure_last_sight(held, senders) <= until + end_error(&held.run))
 }
 
 /// Whether the group's trackers must be told of this unfinished run: because nobody as warm follows its flood, or
@@ -170,6 +193,10 @@ pub(super) fn merge(held: &HeldRun, new: HeldRun, senders: &Senders) -> HeldRun 
         RunState::Unheard => (1, 0, held.run.last_seen_at),
         RunState::Closed { .. } | RunState::Absent { .. } => (2, 0, UnixMs(0)),
     };
+    // A machine that was restored from a snapshot gives out its ids again.
+    if new.run.first_seen_at > sure_last_sight(held, senders) + DATING_ERROR && new.round > held.round {
+        return new;
+    }
     if progress(&new) < progress(held) {
         return held.clone();
     }

@@ -108,10 +108,9 @@ impl Recorded<'_> {
     fn is_followed_victim(self, key: Key) -> bool {
         let victim = self.draft.attack(key).victim;
         let is_followed = |state: &VictimState| {
-            state
-                .runs
-                .iter()
-                .any(|held| held.run.is_active() && !state.progress.handovers.contains(&held.run.id))
+            let unowned = &state.progress.handovers;
+            unowned.is_empty()
+                || state.runs.iter().any(|held| held.run.is_active() && !unowned.contains(&held.run.id))
         };
         let is_old = self.context.state.open().contains_key(&key) && !self.draft.ended().contains_key(&key);
         victim.is_some()

@@ -13,11 +13,11 @@ use floodwatch_record::folded::{Admission, HeldRun, Position, Progress, Victim};
 use floodwatch_record::{Begin, Profile};
 use serde::Serialize;
 
-use super::leg::{Extent, Standing, needs_handover};
+use super::leg::{Extent, LONGEST_CALM, Standing, may_outlast, needs_handover};
 use super::nesting::Recorded;
 use super::profile::Parts;
 use super::senders::Senders;
-use super::timeline::{Cover, FOR_EVER, LONGEST_CALM, Stretch, Timeline};
+use super::timeline::{Cover, FOR_EVER, Stretch, Timeline};
 use crate::{DATING_ERROR, LIVE_FOR};
 
 /// Word that is older than this comes from an outage or a backlog. If it is younger, no owner can have heard an end since.
@@ -152,7 +152,7 @@ impl<'a> Review<'a> {
             }
             let is_void = matches!(run.state, RunState::Absent { .. })
                 || (run.is_cold() && overruled.contains(&run.id));
-            let is_listed = context.is_roster_behind() || context.roster.lists(context.region, run);
+            let is_listed = context.may_be_listed(run);
             let extent = (!is_refused && !is_void)
                 .then(|| Extent::of(held, self.runs, self.senders, self.now.at, is_listed));
             self.extents.push(extent);
@@ -187,8 +187,9 @@ impl<'a> Review<'a> {
                 self.review_in(if self.victim.is_none() { REVIEW_EVERY } else { UNOWNED_REVIEW_EVERY });
             }
         } else if matches!(extent.standing, Standing::Followed { .. }) {
-            // Its owner will either close it, or show that the flood has outlasted the ended attack.
-            self.await_evidence();
+            // Its owner will either close it, or show that the flood has outlasted the ended attack. A judge
+            // that still sees a flood finds no calm, so nothing else need hold a clear back for it.
+            if self.victim.is_some() { self.await_evidence() } else { self.review_in(REVIEW_EVERY) }
         }
     }
 
@@ -214,7 +215,11 @@ impl<'a> Review<'a> {
                 // The verdict that ends it begins its successor, so that no mitigation has a gap.
                 let ends = stretch.is_over()
                     && self.is_time_known()
-                    && if has_successor { next.is_some() } else { self.has_heard_all(stretch) };
+                    && if has_successor {
+                        next.is_some()
+                    } else {
+                        self.has_heard_all(stretch) && self.have_links_spoken(stretch)
+                    };
                 self.go_on(stretch, ends);
             } else if place >= unfinished || self.outcome.events.len() >= MAX_PAST_ATTACKS {
                 unrecorded.push(place);
@@ -230,6 +235,7 @@ impl<'a> Review<'a> {
             if Some(place) != next || self.outcome.progress.attack.is_some() {
                 self.await_evidence();
             } else if was_open
+                || self.recorded.draft.closes_the_alarm()
                 || (self.may_begin() && (!self.is_late(stretch) || self.wait_for(GATHER_ONSETS_FOR)))
             {
                 self.open(stretch);
@@ -263,6 +269,18 @@ impl<'a> Review<'a> {
 
     fn has_heard_all(&mut self, ended: &Stretch) -> bool {
         ended.extent.joins_until + FRESH_FOR >= self.now.at || self.wait_for(GATHER_FOR)
+    }
+
+    /// The last attack waits for a flood on whole links that may outlast it, so that no clear comes between them.
+    fn have_links_spoken(&mut self, ended: &Stretch) -> bool {
+        let links = self.recorded.context.folds().victims().get(&None);
+        let is_last = self.victim.is_some() && self.recorded.draft.open_count() == 1;
+        let until = ended.extent.flooded.until;
+        let must_wait = is_last && links.is_some_and(|links| may_outlast(&links.runs, until, self.senders));
+        if must_wait {
+            self.await_evidence();
+        }
+        !must_wait
     }
 
     fn open(&mut self, stretch: &Stretch) {

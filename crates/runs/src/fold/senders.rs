@@ -1,6 +1,7 @@
 //! Which owners are live, and until when their heartbeats speak for their runs.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwatch_model::run::{Incarnation, Marks};
@@ -31,8 +32,23 @@ impl<'a> Senders<'a> {
         self.edits.insert(sender, Some(state));
     }
 
+    /// An owner that has started again will say no more under its earlier boots, so nothing waits for those.
+    fn retire_earlier_boots(&mut self) {
+        let all = BTreeSet::from_iter(self.state.senders().keys().chain(self.edits.keys()).copied());
+        let all = all
+            .into_iter()
+            .filter_map(|sender| Some((sender, self.get(sender).filter(|state| state.is_live)?)));
+        for boots in Vec::from_iter(all).chunk_by_mut(|(one, _), (other, _)| one.owner == other.owner) {
+            boots.sort_by_key(|(_, state)| Reverse(state.current_at));
+            for &(earlier, state) in &boots[1..] {
+                self.put(earlier, SenderState { is_live: false, ..state });
+            }
+        }
+    }
+
     /// Call it once the batches have been taken.
     pub(super) fn expire(&mut self, now: Position) {
+        self.retire_earlier_boots();
         for (&sender, state) in self.state.senders() {
             if lapses_at(self.state, sender).is_some_and(|at| at <= now.uptime) {
                 self.edits.entry(sender).or_insert(Some(SenderState { is_live: false, ..*state }));

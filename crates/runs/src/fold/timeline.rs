@@ -9,11 +9,9 @@ use floodwatch_model::run::{Period, Run};
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::folded::EndedAttack;
 
-use super::leg::{Extent, Standing};
+use super::leg::{Extent, Standing, end_error};
 use crate::DATING_ERROR;
 
-/// The longest calm that an end needs, and so the longest gap between a flood's samples.
-pub(super) const LONGEST_CALM: Duration = Duration::from_secs(15);
 /// The longest window in which a tracker counts samples, and so the furthest that it dates a flood back.
 const LONGEST_WINDOW: Duration = Duration::from_secs(10);
 pub(super) const FOR_EVER: UnixMs = UnixMs(u64::MAX);
@@ -86,9 +84,7 @@ impl Timeline {
 
     /// `covers` are in the order of their beginnings. A scrap that is only an error of dating is left out.
     fn add_uncovered(&mut self, place: usize, run: &Run, mut extent: Extent, covers: &[Cover]) -> bool {
-        // The ends of a thin flood are as uncertain as its samples are far apart. And an owner that was only slow to
-        // confirm a flood dates it earlier than the one that began the attack.
-        let end_error = (run.end_delay().min(LONGEST_CALM) / 2).max(DATING_ERROR);
+        // An owner that was only slow to confirm a flood dates it earlier than the one that began the attack.
         let mut start_error = DATING_ERROR + run.confirmed_at.since(extent.flooded.from).min(LONGEST_WINDOW);
         for &Cover { period, calm } in covers {
             let Period { from, until } = extent.flooded;
@@ -105,7 +101,7 @@ impl Timeline {
                         Extent::over(Period { from, until: period.from }, period.from, UnixMs(0)),
                     );
                 }
-                if extent.sure_until <= period.until + end_error {
+                if extent.sure_until <= period.until + end_error(run) {
                     return false;
                 }
                 extent.flooded.from = period.until;

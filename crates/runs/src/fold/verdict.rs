@@ -82,6 +82,10 @@ impl<'a> Draft<'a> {
         self.state.open().len() + self.began.len() - self.ended.len()
     }
 
+    pub(super) fn closes_the_alarm(&self) -> bool {
+        self.state.is_alarm_open() && self.open_count() == 0
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.began.is_empty() && self.changed.is_empty() && self.ended.is_empty()
     }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use floodwatch_model::run::{OwnerClock, SenderClock};
-use floodwatch_model::time::{Mono, UnixMs};
+use floodwatch_model::time::{LEASE, Mono, UnixMs};
 
 /// A receipt that was delayed understates the time, so the best of this many counts.
 const SAMPLES: usize = 8;
@@ -26,9 +26,13 @@ impl Clock {
         self.own.date(at)
     }
 
-    pub(super) fn on_time(&mut self, now: Mono, time: UnixMs) {
-        self.leads_ms.push_front(time.0.wrapping_sub(self.date(now).0) as i64);
+    /// Says whether the own clock has stood still for over a lease.
+    pub(super) fn on_time(&mut self, now: Mono, time: UnixMs) -> bool {
+        let lead_ms = time.0.wrapping_sub(self.date(now).0) as i64;
+        let lost_ms = self.leads_ms.iter().max().map_or(0, |&before_ms| lead_ms.saturating_sub(before_ms));
+        self.leads_ms.push_front(lead_ms);
         self.leads_ms.truncate(SAMPLES);
+        lost_ms > LEASE.as_millis() as i64
     }
 
     pub(super) fn stamp(&self, now: Mono) -> SenderClock {

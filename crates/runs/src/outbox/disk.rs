@@ -74,7 +74,7 @@ pub(super) fn is_worth_writing(old: &Run, new: &Run) -> bool {
     !new.is_active()
         || (old.vectors, old.is_cold()) != (new.vectors, new.is_cold())
         || old.source_ports != new.source_ports
-        || old.sizes.peak() != new.sizes.peak()
+        || old.sizes != new.sizes
 }
 
 impl Outbox {

@@ -16,8 +16,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_model::ids::CellId;
 use floodwatch_model::run::{
-    Batch, BatchId, Heartbeat, Incarnation, Lane, OwnerClock, Period, Receipt, Run, RunId, SenderClock,
-    Watched,
+    Batch, BatchId, Heartbeat, Incarnation, Lane, OwnerClock, Period, Receipt, Run, RunId, RunState,
+    SenderClock, Watched,
 };
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
 use floodwatch_model::wire::runs::{ITEM_BYTES, encoded_len, page_of};
@@ -81,6 +81,26 @@ impl Outbox {
             watched_until: BTreeMap::new(),
             disk: Disk::default(),
         }
+    }
+
+    /// The outbox of an owner that goes on under a new boot and clock, as if it had restarted. `redate` puts the dates of
+    /// its own runs right.
+    pub fn rebooted(
+        &self,
+        me: Incarnation,
+        clock: OwnerClock,
+        now: Mono,
+        redate: impl Fn(UnixMs) -> UnixMs,
+    ) -> Self {
+        let mut outbox = Self::new(me, clock);
+        for mut run in self.runs().cloned() {
+            run.state = run.state.max(RunState::Unheard);
+            if run.id.by == self.me {
+                run.redate(&redate);
+            }
+            outbox.put(now, run);
+        }
+        outbox
     }
 
     /// Takes a run's newest version. It may be called for any change, however small.
@@ -160,9 +180,7 @@ impl Outbox {
         if receipt.to != self.me {
             return;
         }
-        if let Some(time) = receipt.time {
-            self.clock.on_time(now, time);
-        }
+        let has_lost_time = receipt.time.is_some_and(|time| self.clock.on_time(now, time));
         let last = self.last_receipt.map_or(receipt, |(last, _)| last);
         if last.ledger == receipt.ledger && receipt.folds < last.folds {
             return;
@@ -171,8 +189,15 @@ impl Outbox {
         let mark = |lane| if receipt.marks.round == self.round { receipt.marks.of(lane) } else { 0 };
         let marks = [Lane::New, Lane::Changes].map(|lane| (lane, mark(lane)));
         let is_forgotten = marks.iter().any(|&(lane, mark)| mark < self.lane(lane).acknowledged);
-        if is_forgotten || last.ledger != receipt.ledger || receipt.marks.round > self.round {
-            return self.start_round(now, receipt.marks.round.max(self.round.saturating_add(1)));
+        // A machine that was restored from a snapshot has sent batches that it does not remember.
+        let may_be_restored =
+            has_lost_time || marks.iter().any(|&(lane, mark)| mark > self.lane(lane).newest());
+        if is_forgotten
+            || may_be_restored
+            || last.ledger != receipt.ledger
+            || receipt.marks.round > self.round
+        {
+            return self.start_round(now, receipt.marks.round.max(self.round).saturating_add(1));
         }
         for (lane, mark) in marks {
             for batch in self.lanes[lane as usize].acknowledge(now, mark) {

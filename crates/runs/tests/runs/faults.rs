@@ -30,7 +30,8 @@ fn no_random_history_breaks_a_promise() {
 fn each_tempting_mistake_breaks_a_promise() {
     for mistake in MISTAKES {
         let is_caught = |script| check(&Script { mistake: Some(mistake), ..script }).is_err();
-        assert!(single_faults(2100).any(is_caught), "{mistake:?}");
+        let random = (0..5000).into_par_iter().map(|seed| Script::random(seed, 6));
+        assert!(random.any(is_caught), "{mistake:?}");
     }
 }
 
