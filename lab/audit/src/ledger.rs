@@ -47,7 +47,7 @@ impl Story<'_> {
                 breach(format!("gives its attack {place} the id {}", begin.id));
             }
             let covers = |open: Option<IpNet>| match (open, begin.victim) {
-                (Some(open), Some(victim)) => open.contains(&victim),
+                (Some(open), Some(victim)) if begin.within.is_none() => open.contains(&victim),
                 (open, victim) => open == victim,
             };
             let mut open = self.open.iter().filter(|(_, k)| covers(self.attacks[**k].1.victim));

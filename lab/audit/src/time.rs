@@ -102,7 +102,7 @@ impl Span {
         starts.zip(ends).map(move |(start, end)| self.overlap(Self { start, end }))
     }
 
-    pub(crate) fn without_first(self, part: Duration) -> Self {
+    pub fn without_first(self, part: Duration) -> Self {
         Self { start: self.start + part, ..self }
     }
 }

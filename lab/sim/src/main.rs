@@ -20,6 +20,9 @@ struct Args {
     /// Run the real detector in every seed that can, rather than in one of 16.
     #[arg(long)]
     real: bool,
+    /// Run it in none.
+    #[arg(long, conflicts_with = "real")]
+    scripted: bool,
     /// Trace the plan, faults and statuses. Twice adds findings and writes.
     #[arg(short, action = ArgAction::Count)]
     verbose: u8,
@@ -44,9 +47,16 @@ fn main() -> ExitCode {
     }));
     let tally = |seed| {
         SEED.set(seed);
-        let outcome =
-            floodwatch_sim::run(seed, if args.real { Detector::Real } else { Detector::of(seed) }, None);
-        outcome.breaches.iter().for_each(|breach| println!("seed {seed}: {breach}"));
+        let detector = match args {
+            Args { real: true, .. } => Detector::Real,
+            Args { scripted: true, .. } => Detector::Scripted,
+            _ => Detector::of(seed),
+        };
+        let outcome = floodwatch_sim::run(seed, floodwatch_sim::pipeline(), detector, None);
+        outcome
+            .breaches
+            .iter()
+            .for_each(|breach| println!("seed {seed}: {breach} ({} faults)", outcome.faults));
         let failed = usize::from(!outcome.breaches.is_empty());
         [failed, outcome.faults, outcome.floods, outcome.verdicts, outcome.simulated.as_millis() as usize]
     };

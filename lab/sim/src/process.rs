@@ -88,10 +88,16 @@ impl Process {
     }
 
     pub fn on_report(&mut self, now: Now, report: &Report, send_note: impl FnOnce(&[u8])) {
-        let now = self.judges_clock(now);
+        let (own, now) = (now, self.judges_clock(now));
         match (&mut self.detection, report) {
             (Detection::Real(judges), Report::Real(bytes)) => _ = judges.on_datagram(now, bytes, send_note),
             (Detection::Scripted(judges), Report::Scripted(report)) => judges.on_report(now, report),
+            (Detection::Scripted(judges), Report::Owned(page)) => match &page.body {
+                script::Body::Runs(runs) if judges.has(&page.cell) => {
+                    self.node.on_runs(own, page.stamp, runs.clone())
+                }
+                _ => judges.on_page(now, page, |region, batch| self.node.holds(region, batch)),
+            },
             _ => unreachable!("sites and judges are of one kind"),
         }
     }

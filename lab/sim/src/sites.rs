@@ -1,5 +1,6 @@
 //! The senders of reports, real or scripted.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use floodwatch_audit::{Span, UnixUs};
@@ -11,8 +12,8 @@ use floodwatch_synth::{Fleet, true_clocks};
 use rand::Rng;
 
 use crate::plan::{Plan, Script};
-use crate::script;
 use crate::time::{T0, ms, unix_ms};
+use crate::{Pipeline, script};
 
 pub const SECRET: FleetSecret = FleetSecret([7; 32]);
 /// How far ahead of the servers the senders are played. A note may take this much longer to act.
@@ -24,6 +25,7 @@ const WARM_UP: Duration = ms(16_500);
 pub enum Report {
     Real(Vec<u8>),
     Scripted(script::Report),
+    Owned(Rc<script::Page>),
 }
 
 pub enum Sites {
@@ -37,16 +39,12 @@ impl Sites {
         if plan.script.is_none() {
             return Self::Real(warm_fleet(plan, now));
         }
+        if plan.pipeline == Pipeline::Runs {
+            return Self::Scripted(Vec::new());
+        }
         let skew_ms = plan.world.scenario().traffic.clock_skew_ms as i64;
-        let site = |cell: &floodwatch_model::topology::Cell| {
-            let twins = || plan.revisions.iter().flat_map(|it| it.cells()).filter(|it| it.name == cell.name);
-            let servers = plan.topology.servers().iter().zip(0..);
-            let judges = servers.filter(|(server, _)| twins().any(|twin| twin.judges.contains(&server.name)));
-            (
-                now + TICK.mul_f64(rng.random()),
-                rng.random_range(-skew_ms..=skew_ms),
-                judges.map(|it| it.1).collect(),
-            )
+        let site = |cell| {
+            (now + TICK.mul_f64(rng.random()), rng.random_range(-skew_ms..=skew_ms), plan.judges_of(cell))
         };
         Self::Scripted(plan.topology.cells().iter().map(site).collect())
     }
@@ -100,7 +98,7 @@ fn onset(script: &Script, cell: usize, step: Span) -> Option<UnixUs> {
 }
 
 /// How long the scenario's drowning holds a report back. None if it is lost, or its vantages are restarting.
-fn hindrance(plan: &Plan, at: UnixUs, rng: &mut impl Rng) -> Option<Duration> {
+pub fn hindrance(plan: &Plan, at: UnixUs, rng: &mut impl Rng) -> Option<Duration> {
     let (scenario, at_s) = (plan.world.scenario(), at.seconds_from(T0));
     if scenario.faults.iter().any(|fault| fault.schedule(scenario.duration_s).is_on(at_s)) {
         return None;

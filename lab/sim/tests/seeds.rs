@@ -1,12 +1,12 @@
 //! The promises hold over a sweep of seeds, and on each seed that once broke one.
 
-use floodwatch_sim::{Detector, Outcome};
+use floodwatch_sim::{Detector, Outcome, pipeline};
 use rayon::prelude::*;
 
 const SWEEP: u64 = 2000;
 
 fn run(seed: u64) -> Outcome {
-    floodwatch_sim::run(seed, Detector::of(seed), None)
+    floodwatch_sim::run(seed, pipeline(), Detector::of(seed), None)
 }
 
 #[test]
@@ -100,7 +100,7 @@ macro_rules! once_failed {
         #[test]
         fn $name() {
             for detector in [Detector::Real, Detector::Scripted] {
-                $(assert_eq!(floodwatch_sim::run($seed, detector, None).breaches, [], "seed {}", $seed);)+
+                $(assert_eq!(floodwatch_sim::run($seed, pipeline(), detector, None).breaches, [], "seed {}", $seed);)+
             }
         }
     )*};

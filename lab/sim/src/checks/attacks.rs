@@ -27,8 +27,15 @@ const ENDED_WITHIN: Duration = ms(3000);
 /// A victim's attack that begins this soon after a flood on whole links stands for it.
 const COINCIDENCE: Duration = ms(5000);
 
+/// A machine that sees floods, and must remember them until they are recorded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Observer {
+    Server(usize),
+    Collector(usize),
+}
+
 pub(super) struct Sighting {
-    server: usize,
+    by: Observer,
     region: RegionName,
     victim: Option<IpNet>,
     /// When it was told, and the time of its evidence.
@@ -49,8 +56,9 @@ struct Attack<'a> {
 
 impl Insider {
     pub fn on_output(&mut self, told: UnixUs, server: usize, output: &Output) {
+        let by = Observer::Server(server);
         if let Output::Finding(it) = output {
-            self.hearings.entry((it.region.clone(), server)).or_default().push(it.seen.into());
+            self.hearings.entry((it.region.clone(), by)).or_default().push(it.seen.into());
         }
         let (region, floods) = match output {
             Output::Finding(it) => {
@@ -60,16 +68,25 @@ impl Insider {
                 (&it.region, it.floods.iter().map(|flood| (flood.victim, flood.seen)).collect())
             }
         };
-        let sighting = |(victim, seen)| Sighting {
-            server,
-            region: region.clone(),
-            victim,
-            told,
-            seen: UnixUs::from(seen),
-        };
+        let sighting =
+            |(victim, seen)| Sighting { by, region: region.clone(), victim, told, seen: UnixUs::from(seen) };
         // Nothing is owed for a stamp from the future, or from when the time was lost.
         let owed = self.time_lost..told + TICK;
         self.sightings.extend(floods.into_iter().map(sighting).filter(|it| owed.contains(&it.seen)));
+    }
+
+    /// What a scripted collector hears in one tick. It is owed a record whether or not any server hears of it then.
+    pub fn on_sights(
+        &mut self,
+        at: UnixUs,
+        by: Observer,
+        region: &RegionName,
+        victims: impl Iterator<Item = IpNet>,
+    ) {
+        self.hearings.entry((region.clone(), by)).or_default().push(at);
+        let sighting =
+            |victim| Sighting { by, region: region.clone(), victim: Some(victim), told: at, seen: at };
+        self.sightings.extend(victims.map(sighting));
     }
 
     /// When a judge last told of a flood that is owed a record.
@@ -83,7 +100,7 @@ impl Insider {
             .sightings
             .iter()
             .filter(|it| it.region == *region && it.victim == victim && it.seen <= span.start);
-        saw.filter_map(|it| self.hearings.get(&(region.clone(), it.server))).any(|times| {
+        saw.filter_map(|it| self.hearings.get(&(region.clone(), it.by))).any(|times| {
             let during = times.iter().copied().filter(|&at| span.contains(at)).chain([span.end]);
             let (mut since, mut last) = (span.start, span.start);
             during.into_iter().any(|at| {
@@ -95,10 +112,10 @@ impl Insider {
         })
     }
 
-    /// The server has lost its memory, and its disk too unless that `was_sound` up to some time.
-    pub fn on_amnesia(&mut self, server: usize, was_sound: Option<UnixUs>) {
+    /// The observer has lost its memory, and its disk too unless that `was_sound` up to some time.
+    pub fn on_amnesia(&mut self, of: Observer, was_sound: Option<UnixUs>) {
         self.sightings
-            .retain(|it| it.server != server || was_sound.is_some_and(|until| it.told + KEPT_WITHIN < until));
+            .retain(|it| it.by != of || was_sound.is_some_and(|until| it.told + KEPT_WITHIN < until));
     }
 
     pub fn on_time_lost(&mut self, at: UnixUs) {
@@ -162,7 +179,11 @@ impl Insider {
             );
         }
         let is_recorded = |sighting: &Sighting| {
-            let holds = |(attacked, seen): (IpNet, IpNet)| attacked.contains(&seen);
+            // What a collector sees is owed an attack under its own name.
+            let holds = |(attacked, seen): (IpNet, IpNet)| match sighting.by {
+                Observer::Server(_) => attacked.contains(&seen),
+                Observer::Collector(_) => attacked == seen,
+            };
             let names = |attack: &&Attack| {
                 sighting.victim.is_none() || attack.victim.zip(sighting.victim).is_some_and(holds)
             };
@@ -190,16 +211,19 @@ impl Insider {
             // have begun when it was seen.
             let own =
                 floods.iter().filter(|it| Some(it.net) == sighting.victim && it.span.contains(sighting.seen));
+            // Judges refuse all reports while most clocks are wrong. A collector's flood is recorded, but misdated.
+            let is_undated = matches!(sighting.by, Observer::Collector(_))
+                && lost.is_some_and(|lost| own.clone().any(|flood| flood.span.start < lost.end));
             let last = own.map(|flood| flood.span.end).fold(sighting.seen, UnixUs::max);
             attacks.iter().filter(names).any(|attack| {
                 let by = if attack.victim == sighting.victim { last } else { sighting.seen };
-                reach(attack).start <= by && sighting.seen < reach(attack).end
+                is_undated || reach(attack).start <= by && sighting.seen < reach(attack).end
             })
         };
         if let Some(it) = self.sightings.iter().find(|it| it.region == *region && !is_recorded(it)) {
             let what = format!(
-                "server {} saw {:?} flooded in {region} at {:?}, which was never recorded",
-                it.server,
+                "{:?} saw {:?} flooded in {region} at {:?}, which was never recorded",
+                it.by,
                 it.victim,
                 it.told.since(crate::time::T0)
             );
@@ -329,6 +353,6 @@ fn late_end(
     let is_hindered = !truth.outages.is_empty()
         || !truth.hindered.is_empty()
         || truth.floods.iter().any(|flood| flood.span.extended(LEASE).overlaps(wait));
-    (script.is_some() && !is_hindered && closed > last + ENDED_WITHIN + truth.network_delay)
+    (!is_hindered && closed > last + ENDED_WITHIN + truth.network_delay + script?.wait_for_twin())
         .then_some((Promise::Progress, "was ended late"))
 }

@@ -2,6 +2,7 @@
 
 use floodwatch_audit::{Promise, UnixUs};
 use floodwatch_ledger::{Members, Slot, Write};
+use floodwatch_record::Entry;
 
 use super::Insider;
 use crate::machine::Machine;
@@ -15,6 +16,17 @@ impl Insider {
                     at,
                     format_args!("server {server} chose another slot {}", slot.number()),
                 );
+            }
+        }
+        while let Some(slot) = self.chosen.get(&(self.applied + 1)) {
+            self.applied += 1;
+            for bytes in slot.entries() {
+                let entry = Entry::decode(bytes).expect("this release wrote it");
+                self.state.apply(&entry);
+                if let Entry::Folded(fold) = entry {
+                    assert!(bytes.len() <= floodwatch_runs::VERDICT_BYTES);
+                    self.state.region(&fold.region).check_invariants();
+                }
             }
         }
     }

@@ -15,13 +15,15 @@ use floodwatch_model::status::{RegionStatus, Status};
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::verdict::Verdict;
 use floodwatch_node::{Feed, Shared};
+use floodwatch_record::State;
 
+pub use self::attacks::Observer;
 use self::attacks::Sighting;
 use crate::Breach;
 use crate::readers::Reader;
 use crate::time::{T0, ms, unix_ms};
 
-/// About 16 KB of begins, changes and ends, and the targets.
+/// About 16 KB of begins, changes and ends, and the targets. A fold is held to its stored bytes instead.
 const MAX_VERDICT_BYTES: usize = 24 << 10;
 
 /// How long a screen may show each status past its lease. None if nothing can tell the reader the time.
@@ -40,9 +42,12 @@ pub struct Insider {
     pub last_shown: u64,
     /// Every slot that any server took for chosen.
     chosen: BTreeMap<u64, Slot>,
-    /// The floods that judges have told of, and that their servers have no excuse to forget.
-    /// The times of the evidence that each server's judges had about each region.
-    hearings: BTreeMap<(RegionName, usize), Vec<UnixUs>>,
+    /// What the first `applied` of them add up to.
+    state: State,
+    applied: u64,
+    /// The times of the evidence that each observer had about each region.
+    hearings: BTreeMap<(RegionName, Observer), Vec<UnixUs>>,
+    /// The floods that observers have seen, and have no excuse to forget.
     sightings: Vec<Sighting>,
     /// Until when most clocks were last wrong together. No date before that is promised.
     pub time_lost: UnixUs,
@@ -74,7 +79,9 @@ impl Insider {
                 let what = format_args!("server {server} holds another {} #{}", head.region, head.seq);
                 self.breach(Promise::Durable, at, what);
             }
-            if first.json().len() > MAX_VERDICT_BYTES {
+            if self.state.region(&head.region).folds().position().number == 0
+                && first.json().len() > MAX_VERDICT_BYTES
+            {
                 self.breach(Promise::Records, at, format_args!("{} #{} is too large", head.region, head.seq));
             }
         }

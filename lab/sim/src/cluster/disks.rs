@@ -9,6 +9,7 @@ use tracing::debug;
 
 use super::Cluster;
 use crate::Sabotage;
+use crate::checks::Observer;
 use crate::disk::Disk;
 use crate::fault::{Damage, Harm, RESYNC, YOUNGEST_SNAPSHOT};
 use crate::machine::{Machine, Snapshot};
@@ -35,7 +36,7 @@ impl Cluster {
         if self.may_lose_disk(server) {
             debug!("{} has its disk harmed", self.stamp(server));
             self.machines[server].disk = harmed;
-            self.insider.on_amnesia(server, None);
+            self.insider.on_amnesia(Observer::Server(server), None);
         }
     }
 
@@ -132,7 +133,7 @@ impl Cluster {
             (snapshot.process.snapshot(), snapshot.disk.clone(), snapshot.config.clone());
         debug!("{} goes back to {:.4}", self.stamp(server), taken.seconds_from(T0));
         self.crash(server);
-        self.insider.on_amnesia(server, None);
+        self.insider.on_amnesia(Observer::Server(server), None);
         let machine = &mut self.machines[server];
         (machine.process, machine.disk, machine.config) = (process, disk, config);
         let deluded = machine.process.as_ref().map(|process| (taken, process.node.nonce()));

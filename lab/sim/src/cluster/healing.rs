@@ -15,6 +15,7 @@ use floodwatch_record::Entry;
 use super::Cluster;
 use crate::machine::Machine;
 use crate::plan::Weather;
+use crate::script::Owner;
 use crate::time::{T0, ms};
 
 /// After the last fault, for every server.
@@ -98,11 +99,18 @@ impl Cluster {
     }
 
     fn open_attack(&self) -> Option<String> {
-        self.serving().find_map(|(server, machine)| {
-            let statuses = machine.process.as_ref()?.feed.as_ref()?.statuses();
-            let is_open = statuses.regions.iter().any(|status| status.status == Status::Attack);
-            is_open.then(|| format!("server {server} still reads attack"))
-        })
+        self.serving()
+            .find_map(|(server, machine)| {
+                let statuses = machine.process.as_ref()?.feed.as_ref()?.statuses();
+                let is_open = statuses.regions.iter().any(|status| status.status == Status::Attack);
+                is_open.then(|| format!("server {server} still reads attack"))
+            })
+            .or_else(|| {
+                let is_listed =
+                    |owner: &Owner| self.in_force().cells().iter().any(|cell| cell.name == owner.cell.name);
+                let owner = self.owners.iter().position(|owner| owner.has_runs() && is_listed(owner))?;
+                Some(format!("collector {owner} still holds a run"))
+            })
     }
 
     /// None if the members are as wanted, and every server knows every region's status at the end of the log, has all

@@ -4,6 +4,7 @@ mod disks;
 mod faults;
 mod healing;
 mod operator;
+mod owners;
 mod serve;
 mod siege;
 mod wakes;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use floodwatch_audit::{Expect, Span, UnixUs, audit};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{LEASE, TICK};
+use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_node::Node;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -24,6 +26,7 @@ use crate::machine::{Input, Machine};
 use crate::network::Network;
 use crate::plan::{Plan, Weather};
 use crate::readers::{Readers, Request};
+use crate::script::Owner;
 use crate::sites::{self, Sites};
 use crate::time::{Agenda, BOOT, T0, draw_ms, ms};
 use crate::{Breach, Outcome, Sabotage};
@@ -40,6 +43,9 @@ enum Event {
     Ambushed(usize),
     Raided,
     Input(usize, Input),
+    OwnerTicks(usize),
+    OwnerWakes(usize),
+    Receipt(usize, ReceiptPage),
 }
 
 pub struct Cluster {
@@ -49,6 +55,7 @@ pub struct Cluster {
     now: UnixUs,
     agenda: Agenda<Event>,
     sites: Sites,
+    owners: Vec<Owner>,
     network: Network,
     machines: Vec<Machine>,
     readers: Readers,
@@ -89,6 +96,7 @@ impl Cluster {
         Self {
             network: Network::new(plan.delay(), plan.links_share_queues),
             sites: Sites::new(&plan, now, &mut rng),
+            owners: Vec::new(),
             insider: Insider::default(),
             faults: Vec::new(),
             siege_shifts: T0,
@@ -106,6 +114,7 @@ impl Cluster {
     }
 
     pub fn run(mut self) -> Outcome {
+        self.add_owners();
         while let Some((at, event)) = self.agenda.pop() {
             self.now = at;
             match event {
@@ -119,6 +128,9 @@ impl Cluster {
                 Event::Ambushed(server) => self.rob(server),
                 Event::Raided => self.rob_holders(),
                 Event::Input(server, input) => self.deliver(server, input),
+                Event::OwnerTicks(owner) => self.tick_owner(owner),
+                Event::OwnerWakes(owner) => self.wake_owner(owner),
+                Event::Receipt(owner, page) => self.on_receipt(owner, &page),
             }
         }
         let mut truth = self.plan.truth(&self.faults);
@@ -229,7 +241,7 @@ mod tests {
             (1, Harm::FailingSync, 3413, 3512),
         ];
         let mut rng = SmallRng::seed_from_u64(60_484_568);
-        let mut plan = Plan::draw(60_484_568, Detector::Real, &mut rng);
+        let mut plan = Plan::draw(60_484_568, crate::pipeline(), Detector::Real, &mut rng);
         let fault =
             |(server, harm, from, to)| plan.fault(server, harm, Span::new(T0 + ms(from), T0 + ms(to)));
         (plan.faults, plan.storm) = (schedule.map(fault).into(), Span::default());

@@ -8,7 +8,6 @@ use floodwatch_judge::Output;
 use floodwatch_model::names::ServerName;
 use floodwatch_model::time::Now;
 use floodwatch_node::{Action, Feed, Message, Ticket};
-use floodwatch_record::Entry;
 use rand::Rng;
 use tracing::{debug, trace};
 
@@ -44,6 +43,7 @@ impl Cluster {
         while let Some(action) = self.node(server).and_then(|node| node.poll(now)) {
             self.act(server, action);
         }
+        self.send_receipts(server);
         self.set_timer(server, now);
     }
 
@@ -165,9 +165,10 @@ impl Cluster {
                 for slot in write.slots.iter().filter(|slot| {
                     self.insider.chosen().next_back().is_none_or(|it| it.number() < slot.number())
                 }) {
-                    let entries = || slot.entries().iter().map(|it| Entry::decode(it)).collect::<Vec<_>>();
+                    let entries =
+                        || slot.entries().iter().map(|it| crate::trace::entry(it)).collect::<Vec<_>>();
                     debug!(
-                        "{} has slot {}: {:?} {:?}",
+                        "{} has slot {}: {3:?} {2:?}",
                         self.stamp(server),
                         slot.number(),
                         slot.members(),

@@ -3,6 +3,7 @@
 mod change;
 mod members;
 mod outage;
+mod owners;
 mod traffic;
 mod victims;
 
@@ -12,7 +13,7 @@ use std::time::Duration;
 
 use floodwatch_audit::{Span, Truth, UnixUs};
 use floodwatch_model::time::{LEASE, TICK};
-use floodwatch_model::topology::{Parts, Topology};
+use floodwatch_model::topology::{Cell, Parts, Topology};
 use floodwatch_synth::{Scenario, World};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -20,10 +21,11 @@ use rand::seq::IndexedRandom;
 use self::change::Change;
 pub use self::members::Command;
 use self::members::Move;
+pub use self::owners::{FIRST_PPS, Mishap, Seat};
 pub use self::victims::{Blow, Script};
-use crate::Detector;
 use crate::fault::{self, Fault, Harm, REJOIN, YOUNGEST_SNAPSHOT};
 use crate::time::{BOOT, T0, draw_ms, ms, pick};
+use crate::{Detector, Pipeline};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Weather {
@@ -60,6 +62,7 @@ struct Shape {
 }
 
 pub struct Plan {
+    pub pipeline: Pipeline,
     pub weather: Weather,
     /// In the drill's own format.
     scenario: String,
@@ -111,7 +114,7 @@ fn parts_of(topology: &Topology) -> Parts {
 }
 
 impl Plan {
-    pub fn draw(seed: u64, detector: Detector, rng: &mut impl Rng) -> Self {
+    pub fn draw(seed: u64, pipeline: Pipeline, detector: Detector, rng: &mut impl Rng) -> Self {
         let weather = match rng.random_range(0..10) {
             // Not drawn, so that the seeds that once failed keep their plans.
             _ if seed % 16 == 15 => Weather::Rebound,
@@ -127,12 +130,18 @@ impl Plan {
         let shape = Shape::draw(weather, rng);
         let (scenario, trouble) = traffic::draw(shape, weather, rng);
         let world = traffic::world(Scenario::parse(&scenario).expect("a valid scenario"), weather);
-        let topology = Arc::new(world.topology(shape.members).expect("a valid topology"));
+        let mut topology = Arc::new(world.topology(shape.members).expect("a valid topology"));
+        let mut script = (detector == Detector::Scripted || needs_a_script(seed)).then(|| Script::of(&world));
+        if let Some(script) = script.as_mut().filter(|_| pipeline == Pipeline::Runs) {
+            script.owners = Seat::draw_all(topology.cells().len(), rng);
+            topology = owners::with_collectors(&topology, &script.owners).into();
+        }
         let run = Span::new(T0, T0 + shape.duration);
         let mut plan = Self {
             weather,
             scenario,
-            script: (detector == Detector::Scripted || needs_a_script(seed)).then(|| Script::of(&world)),
+            pipeline,
+            script,
             world,
             revisions: vec![topology.clone()],
             topology,
@@ -161,7 +170,18 @@ impl Plan {
             plan.add_relapse(rng);
         }
         plan.slots_per_checkpoint = pick(rng, &[1, 2, 4, u64::MAX]);
+        plan.add_mishaps(rng);
         plan
+    }
+
+    /// The servers that judge the cell in any revision.
+    pub fn judges_of(&self, cell: &Cell) -> Vec<usize> {
+        let versions = || self.revisions.iter().flat_map(|it| it.cells()).filter(|it| it.name == cell.name);
+        let servers = self.topology.servers().iter().enumerate();
+        servers
+            .filter(|(_, server)| versions().any(|it| it.judges.contains(&server.name)))
+            .map(|it| it.0)
+            .collect()
     }
 
     /// One way, between any two machines.
@@ -193,10 +213,14 @@ impl Plan {
     }
 
     /// The real judges wait up to 15 s to end a flood that they have seldom sampled, or know only from the ledger.
+    /// An attack also waits for a twin that has fallen silent, until that is no longer live.
     pub fn longer_calm(&self, faults: &[Fault]) -> Duration {
+        if let Some(script) = &self.script {
+            return script.wait_for_twin();
+        }
         let scenario = self.world.scenario();
         let is_plain = faults.is_empty() && scenario.drowning.is_empty() && scenario.faults.is_empty();
-        if self.script.is_some() || is_plain { Duration::ZERO } else { ms(13_000) }
+        if is_plain { Duration::ZERO } else { ms(13_000) }
     }
 
     /// `faults` are those that were planned, and those that a storm added.

@@ -14,7 +14,7 @@ use floodwatch_synth::scenario::Kind;
 use ipnet::IpNet;
 use rand::Rng;
 
-use super::{Plan, Weather};
+use super::{Mishap, Plan, Seat, Weather};
 use crate::fault::{HOUR_MS, Harm};
 use crate::time::{T0, draw_ms, ms, pick};
 
@@ -53,7 +53,11 @@ pub struct Script {
     /// When every site's clock is wrong, and by how many milliseconds.
     pub wrong_clock: Option<(Span, i64)>,
     /// When the sites are down for a restart.
-    restarts: Vec<Span>,
+    pub(super) restarts: Vec<Span>,
+    /// Empty if the sites send claims.
+    pub owners: Vec<Seat>,
+    /// Each with a place in `owners`.
+    pub mishaps: Vec<(usize, Mishap, Span)>,
 }
 
 impl Script {
@@ -84,7 +88,12 @@ impl Script {
         }
         let scenario = world.scenario();
         let restarts = scenario.faults.iter().flat_map(|fault| fault.schedule(scenario.duration_s).spells());
-        Self { blows, wrong_clock: None, restarts: restarts.map(|spell| Span::of(spell, T0)).collect() }
+        Self { blows, restarts: restarts.map(|spell| Span::of(spell, T0)).collect(), ..Self::default() }
+    }
+
+    /// By how much a twin's mishap may put an attack's end off.
+    pub fn wait_for_twin(&self) -> Duration {
+        if self.mishaps.is_empty() { Duration::ZERO } else { floodwatch_runs::LIVE_FOR }
     }
 
     /// Whether the sites know nothing `at` that time of a flood that ended at `end`.
@@ -139,6 +148,15 @@ impl Script {
                 peak_pps: 1000.0..=blow.pps as f64,
             });
         }
+        let lingering = |it: Victim| Victim {
+            linger: it.linger + self.wait_for_twin(),
+            owed: Owed::Nothing,
+            peak_pps: 0.0..=0.0,
+            ..it
+        };
+        truth
+            .victims
+            .extend(truth.all_victims().into_iter().map(lingering).filter(|_| !self.mishaps.is_empty()));
         if let Some((span, _)) = self.wrong_clock {
             truth.hindered.extend(topology.regions().iter().map(|region| (region.clone(), span)));
             let unheard = truth.floods.iter_mut().filter(|flood| flood.span.overlaps(span.extended(TICK)));
@@ -254,6 +272,9 @@ impl fmt::Display for Script {
             |span: Span| format!("{:.3} to {:.3}", span.start.seconds_from(T0), span.end.seconds_from(T0));
         for Blow { cell, victim, span, .. } in &self.blows {
             writeln!(f, "{victim:?} is flooded through cell {cell} from {}", seconds(*span))?;
+        }
+        for (owner, mishap, span) in &self.mishaps {
+            writeln!(f, "c{owner} suffers {mishap:?} from {}", seconds(*span))?;
         }
         self.wrong_clock
             .iter()

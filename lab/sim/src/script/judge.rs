@@ -4,17 +4,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use floodwatch_judge::Output;
 use floodwatch_judge::links::{self, MAX_CLOCK_SKEW};
+use floodwatch_judge::{Output, Vouched};
 use floodwatch_model::attack::{Basis, Calm, CellSize, Entrance, Flood, Hold, Rate, Recorded, VictimNews};
-use floodwatch_model::link::{AXES, FULL_SCORE, LinkReport, pack_scores};
-use floodwatch_model::names::{RegionName, ServerName};
+use floodwatch_model::link::{AXES, Axis, FULL_SCORE, LinkReport, pack_scores};
+use floodwatch_model::names::{CellName, RegionName, ServerName};
+use floodwatch_model::run::BatchId;
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::{Cell, Topology};
 use floodwatch_model::view::CellView;
 use floodwatch_model::wire::CellTag;
 use ipnet::IpNet;
 
+use super::owner::{Body, Page};
 use super::site::{Claim, Report};
 use crate::time::ms;
 
@@ -24,6 +26,7 @@ const CALM_EVERY: Duration = ms(240);
 #[derive(Clone, Default)]
 pub struct Judges {
     cells: Vec<(Cell, links::Judge)>,
+    vouched: BTreeMap<(CellName, usize), Vouched>,
     dossiers: BTreeMap<(RegionName, IpNet), Dossier>,
     news: Vec<VictimNews>,
 }
@@ -50,22 +53,39 @@ impl Judges {
         self.cells = topology.cells_judged_by(me).map(judge).collect();
     }
 
-    pub fn on_report(&mut self, now: Now, report: &Report) {
-        let Some((cell, links)) = self.cells.iter_mut().find(|(cell, _)| cell.name == report.cell) else {
-            return;
-        };
-        if now.wall.since(report.stamp) >= LEASE || report.stamp.since(now.wall) > MAX_CLOCK_SKEW {
-            return;
-        }
-        let stamp = report.stamp.min(now.wall);
-        let mut scores = [0; AXES];
-        report.axis.into_iter().for_each(|axis| scores[axis as usize] = FULL_SCORE);
-        let word = LinkReport::Voting {
-            anomalous: report.axis.map_or(0, |axis| axis.bit()),
-            scores: pack_scores(scores),
-        };
-        (0..cell.roster.len()).for_each(|seat| links.on_report(now, 0, seat, stamp, word));
+    pub fn has(&self, cell: &CellName) -> bool {
+        self.cells.iter().any(|(own, _)| own.name == *cell)
+    }
 
+    /// `is_held` says whether the ledger holds a batch of a region.
+    pub fn on_page(&mut self, now: Now, page: &Page, is_held: impl Fn(&RegionName, BatchId) -> bool) {
+        let Body::Links { twin, axis, calm } = page.body else { return };
+        let Some((place, stamp)) = self.admit(now, &page.cell, page.stamp) else { return };
+        let vouched = self.vouched.entry((page.cell.clone(), twin)).or_default();
+        let calm_until = vouched.on_page(stamp, calm, |batch| is_held(&self.cells[place].0.region, batch));
+        self.on_links(now, place, twin, if axis.is_some() { stamp } else { stamp.min(calm_until) }, axis);
+    }
+
+    /// Gives the cell's place, and the time from which a fresh report counts.
+    fn admit(&self, now: Now, cell: &CellName, stamp: UnixMs) -> Option<(usize, UnixMs)> {
+        let is_fresh = now.wall.since(stamp) < LEASE && stamp.since(now.wall) <= MAX_CLOCK_SKEW;
+        let place = self.cells.iter().position(|(own, _)| own.name == *cell)?;
+        is_fresh.then_some((place, stamp.min(now.wall)))
+    }
+
+    fn on_links(&mut self, now: Now, place: usize, twin: usize, end: UnixMs, axis: Option<Axis>) {
+        let mut scores = [0; AXES];
+        axis.into_iter().for_each(|axis| scores[axis as usize] = FULL_SCORE);
+        let word =
+            LinkReport::Voting { anomalous: axis.map_or(0, |axis| axis.bit()), scores: pack_scores(scores) };
+        let (cell, links) = &mut self.cells[place];
+        (0..cell.roster.len()).for_each(|seat| links.on_report(now, twin, seat, end, word));
+    }
+
+    pub fn on_report(&mut self, now: Now, report: &Report) {
+        let Some((place, stamp)) = self.admit(now, &report.cell, report.stamp) else { return };
+        self.on_links(now, place, 0, stamp, report.axis);
+        let (cell, _) = &self.cells[place];
         let mut news = VictimNews {
             region: cell.region.clone(),
             floods: vec![],

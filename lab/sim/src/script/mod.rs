@@ -1,7 +1,11 @@
 //! The scripted detector: what a site reports, and the judges that hear it.
 
 mod judge;
+mod owner;
 mod site;
+mod tracker;
 
 pub use self::judge::Judges;
+pub use self::owner::{Body, Owner, Page};
 pub use self::site::{Report, report};
+pub use self::tracker::{Sight, Sights};

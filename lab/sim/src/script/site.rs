@@ -9,11 +9,8 @@ use floodwatch_model::names::CellName;
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, UnixMs};
 use ipnet::IpNet;
 
-use crate::plan::{Blow, Script};
+use crate::plan::{Blow, FIRST_PPS, Script};
 use crate::time::{ms, wall};
-
-/// A flood of more than this starts at it, and reaches its size after a second.
-const FIRST_PPS: u64 = 1000;
 
 #[derive(Debug)]
 pub struct Report {
@@ -47,22 +44,16 @@ pub fn report(
             blow.cell == place && blow.blind != Some(judge) && at >= blow.span.start + blow.lag
         })
     };
-    let axis = |blow: &Blow| match blow.vector {
-        Vector::Syn => Axis::Syn,
-        Vector::Udp => Axis::SmallUdp,
-        _ => Axis::Reflected,
-    };
     let claim = |blow: &Blow| {
         let (first, latest) = (at.since(blow.span.start), at.since(blow.span.end));
         let pps = if first < ms(1000) { FIRST_PPS } else { blow.pps };
         let is_known = latest < CALM_BEFORE_CLEAR || !script.forgets(blow.span.end, at);
         is_known.then_some(Claim { victim: blow.victim?, vector: blow.vector, pps, first, latest })
     };
-    let wrong_ms = script.wrong_clock.filter(|(span, _)| span.contains(at)).map_or(0, |(_, ms)| ms);
     Report {
         cell: cell.clone(),
-        stamp: wall(at, skew_ms + wrong_ms),
-        axis: blows().find(|blow| blow.fills_links && at < blow.span.end).map(axis),
+        stamp: wall(at, skew_ms + script.clock_error_ms(at)),
+        axis: script.axis(place, at),
         claims: blows().filter_map(claim).collect(),
     }
 }
