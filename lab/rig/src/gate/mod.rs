@@ -46,15 +46,7 @@ impl Property {
 
     pub fn check(self, story: &Story, pipeline: Pipeline) -> Vec<Check> {
         match self {
-            Self::Right => {
-                let score = story.scene().run(pipeline).score();
-                let (count, inexact) =
-                    (score.floods.len(), score.floods.iter().filter(|flood| !flood.is_exact));
-                vec![
-                    Check::new("nothing is wrong", count, &score.wrong),
-                    Check::new("each flood has its own name", count, inexact.map(|flood| &flood.what)),
-                ]
-            }
+            Self::Right => right(story, pipeline),
             Self::Liars => liars::check(story, pipeline),
             Self::Intervals => intervals::check(story, pipeline),
             Self::Faults => faults::check(story, pipeline),
@@ -62,6 +54,21 @@ impl Property {
             Self::Work => work::check(story, pipeline),
         }
     }
+}
+
+fn right(story: &Story, pipeline: Pipeline) -> Vec<Check> {
+    let outcome = story.scene().run(pipeline);
+    let (score, seconds) = (outcome.score(), story.action().start as u32..story.action().end as u32);
+    let (count, inexact) = (score.floods.len(), score.floods.iter().filter(|flood| !flood.is_exact));
+    let unknown = seconds.clone().map(f64::from).filter_map(|second| {
+        let unknown_s = outcome.unknown_s(second..second + 1.0);
+        (unknown_s > 1e-6).then(|| format!("{unknown_s:.3} s in second {second}"))
+    });
+    vec![
+        Check::new("nothing is wrong", count, &score.wrong),
+        Check::new("each flood has its own name", count, inexact.map(|flood| &flood.what)),
+        Check::new("the region is never unknown", seconds.len(), unknown),
+    ]
 }
 
 /// What is wrong in `changed`, and was not in the `control`.
