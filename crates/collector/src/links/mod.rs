@@ -12,7 +12,7 @@ use std::time::Duration;
 use floodwatch_model::link::{Axis, Level, LinkReport};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Delivery;
-use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::{self, Header, Kind, links};
 use floodwatch_score::{Baseline, Counts, Link};
@@ -48,6 +48,8 @@ pub(crate) struct Links {
     phase: Duration,
     snapshots: usize,
     notes: Notes,
+    /// When repeated news next asks whether its alarm is open.
+    next_question: Mono,
 }
 
 struct Page {
@@ -87,6 +89,7 @@ impl Links {
             phase: period.mul_f64((seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as f64 / 65536.0),
             snapshots: 0,
             notes: Notes::default(),
+            next_question: Mono::default(),
         }
     }
 
@@ -142,9 +145,11 @@ impl Links {
             page.next_news.take_if(|due| *due <= now.mono && is_alarm_open && page.unsent == 0);
             if page.next_news.is_some_and(|due| due <= now.mono) && channel.spare.has_more_than(2, now.mono) {
                 page.next_news = Some(now.mono + NEWS_EVERY).filter(|&next| next < page.news_until);
-                page.unsent = 0;
+                let is_repeat = std::mem::take(&mut page.unsent) == 0;
+                let asks_for_note = is_repeat && now.mono >= self.next_question;
+                self.next_question = if asks_for_note { now.mono + TICK / 2 } else { self.next_question };
                 channel.spare.spend(now.mono);
-                let header = Header { is_urgent: true, ..channel.header(Kind::Links, now) };
+                let header = Header { is_urgent: true, asks_for_note, ..channel.header(Kind::Links, now) };
                 send(
                     header.seal(&channel.key, &mut [0; wire::MAX_LEN], |body| {
                         self.write(place, contents, body)
