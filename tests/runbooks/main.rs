@@ -9,6 +9,7 @@ mod maintenance;
 mod members;
 mod names;
 mod network;
+mod outages;
 mod provision;
 mod revisions;
 mod rotation;

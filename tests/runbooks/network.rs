@@ -87,6 +87,15 @@ impl Network {
         fs::read_to_string(self.site.path(&format!("c{k}.log"))).unwrap()
     }
 
+    /// The bytes of the outboxes on the collectors' disks.
+    pub fn outboxes(&self) -> [Vec<u8>; 2] {
+        self.addresses.map(|address| {
+            let file = self.site.path(&format!("far/{}-{}.toml", address.ip(), address.port()));
+            let state = floodwatch_config::CollectorFile::load(&file).unwrap().state;
+            fs::read(state.with_added_extension("outbox").join("r0.runs")).unwrap_or_default()
+        })
+    }
+
     /// From now on, notes each time that server k reads other than clear or attack.
     pub fn watch(&self, k: usize) {
         let (unknowns, http) = (Arc::downgrade(&self.unknowns), self.site.http());
