@@ -1,14 +1,12 @@
 //! Samples, added up by axis.
 
-use floodwatch_model::attack::REFLECTORS;
+use floodwatch_model::claim::Class;
 use floodwatch_model::link::{AXES, Axis};
 use floodwatch_model::sample::Sample;
 
 /// UDP below this length carries no video, and amplifies nothing.
 const SMALL_BYTES: u16 = 200;
-/// Ordinary DNS answers are seldom as long.
-const LONG_DNS_BYTES: u16 = 1000;
-const DNS: u16 = 53;
+/// Small packets to this port are the acknowledgements of downloads.
 const QUIC: u16 = 443;
 
 /// The traffic of one span of time.
@@ -24,7 +22,7 @@ impl Counts {
     pub fn of(samples: &[Sample]) -> Self {
         let mut packets = [0u64; AXES];
         for sample in samples {
-            packets[class_of(sample) as usize] += u64::from(sample.weight);
+            packets[axis_of(sample) as usize] += u64::from(sample.weight);
         }
         packets[Axis::Packets as usize] = packets.iter().sum();
         Self { samples: samples.len() as f32, packets: packets.map(|count| count as f32) }
@@ -35,25 +33,22 @@ impl Counts {
     }
 }
 
-/// `Packets` for one that is in no class.
+/// Each axis gathers some of the classes that victims are judged by. `Packets` is for the rest.
 #[inline]
-fn class_of(sample: &Sample) -> Axis {
-    let Sample { protocol, flags, length, source_port, destination_port, .. } = *sample;
-    match protocol {
-        _ if flags & Sample::FRAGMENT != 0 => Axis::Fragment,
-        Sample::TCP if flags & Sample::RST != 0 => Axis::Rst,
-        Sample::TCP if flags & Sample::SYN == 0 => Axis::Packets,
-        Sample::TCP if flags & Sample::ACK == 0 => Axis::Syn,
-        Sample::TCP => Axis::SynAck,
-        Sample::ICMP | Sample::ICMPV6 => Axis::Icmp,
-        Sample::UDP if source_port == QUIC || destination_port == QUIC => Axis::Packets,
-        Sample::UDP if length < SMALL_BYTES => Axis::SmallUdp,
-        Sample::UDP if source_port == DNS && length < LONG_DNS_BYTES => Axis::Packets,
-        Sample::UDP if source_port != destination_port && is_reflector(source_port) => Axis::Reflected,
+fn axis_of(sample: &Sample) -> Axis {
+    match Class::of(sample) {
+        _ if sample.flags & Sample::FRAGMENT != 0 => Axis::Fragment,
+        Class::Syn => Axis::Syn,
+        Class::SynAck => Axis::SynAck,
+        Class::Rst => Axis::Rst,
+        Class::OddFlags if sample.flags & Sample::RST != 0 => Axis::Rst,
+        Class::OddFlags if sample.flags & Sample::SYN != 0 => Axis::Syn,
+        Class::Icmp => Axis::Icmp,
+        Class::Amplified if sample.length >= SMALL_BYTES => Axis::Reflected,
+        Class::Amplified => Axis::SmallUdp,
+        Class::Service | Class::Udp if sample.length < SMALL_BYTES && sample.destination_port != QUIC => {
+            Axis::SmallUdp
+        }
         _ => Axis::Packets,
     }
-}
-
-fn is_reflector(port: u16) -> bool {
-    REFLECTORS.iter().any(|&(reflector, _)| reflector == port)
 }
