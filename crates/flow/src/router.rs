@@ -19,7 +19,8 @@ use crate::health::{Counters, Description, Format, Refused};
 use crate::prefetch::prefetch;
 use crate::quality::Quality;
 use crate::scratch::Scratch;
-use crate::timing::{Micros, Pace, micros, mono};
+use crate::settings::Settings;
+use crate::timing::{Dating, Micros, Pace, micros, mono};
 use crate::watermark::{MAJOR_SHARE, Sender, Watermark};
 use crate::{netflow, sflow};
 
@@ -30,8 +31,7 @@ pub fn agent_of(datagram: &[u8]) -> Option<IpAddr> {
 
 /// Turns one router's datagrams into deliveries, at once.
 pub struct Router {
-    tunnels: Arc<TunnelEnds>,
-    roster: ExportSettings,
+    settings: Settings,
     /// The latest time that it was handed, so that it never sees time run backwards.
     now: Micros,
     quality: Quality,
@@ -59,8 +59,7 @@ impl Router {
     pub fn new(tunnels: Arc<TunnelEnds>) -> Self {
         let (quality, background, evenness, netflow, sflow, counters) = Default::default();
         Self {
-            tunnels,
-            roster: ExportSettings::default(),
+            settings: Settings { tunnels, roster: ExportSettings::default(), dating: Dating::default() },
             now: 0,
             quality,
             background,
@@ -73,22 +72,26 @@ impl Router {
         }
     }
 
+    pub fn with_dating(mut self, dating: Dating) -> Self {
+        self.settings.dating = dating;
+        self
+    }
+
     /// What the roster says of it. Whatever the exports state themselves comes first.
     pub fn set_export(&mut self, roster: ExportSettings) {
         let has_history = self.counters.datagrams > 0 || self.netflow.is_some();
-        if has_history && roster.sampling_rate != self.roster.sampling_rate {
+        if has_history && roster.sampling_rate != self.settings.roster.sampling_rate {
             self.rescaling = Rescaling::Pending;
         }
-        (self.roster, self.sflow.roster) = (roster, roster);
-        self.netflow.iter_mut().for_each(|feed| feed.decoder.roster = roster);
+        self.settings.roster = roster;
     }
 
     pub fn export(&self) -> ExportSettings {
-        self.roster
+        self.settings.roster
     }
 
     pub fn set_tunnel_ends(&mut self, tunnels: Arc<TunnelEnds>) {
-        self.tunnels = tunnels;
+        self.settings.tunnels = tunnels;
     }
 
     /// A recent reading of our own clocks, by which an exporter's clock that has been corrected is told from a queue.
@@ -152,14 +155,19 @@ impl Router {
         scratch.samples.clear();
         scratch.flows.clear();
         scratch.flow_spans.clear();
-        let (now, tunnels, counters, mut batch) =
-            (self.now, &self.tunnels, &mut self.counters, Batch::default());
+        let (now, settings, counters, mut batch) =
+            (self.now, &self.settings, &mut self.counters, Batch::default());
         let result = if is_netflow {
-            let feed = self.netflow.get_or_insert_default();
-            feed.decoder.roster = self.roster;
-            feed.on_datagram(now, (port, bytes), tunnels, scratch, counters, &mut batch)
+            self.netflow.get_or_insert_default().on_datagram(
+                now,
+                (port, bytes),
+                settings,
+                scratch,
+                counters,
+                &mut batch,
+            )
         } else {
-            self.sflow.on_datagram(now, bytes, tunnels, scratch, counters, &mut batch)
+            self.sflow.on_datagram(now, bytes, settings, scratch, counters, &mut batch)
         };
         self.quality.on_batch(&batch);
         self.rescaling = match self.rescaling {
@@ -187,7 +195,7 @@ impl Router {
     pub fn poll_coverage(&mut self, now: Mono) -> Option<Coverage> {
         let now = self.now.max(micros(now));
         let netflow = self.netflow.iter_mut().flat_map(|feed| feed.senders(now));
-        let mut senders: SmallVec<[_; 4]> = self.sflow.senders().chain(netflow).collect();
+        let mut senders: SmallVec<[_; 4]> = self.sflow.senders(now).chain(netflow).collect();
         let coverage = self.watermark.advance(now, &mut senders)?;
         Some(Coverage { share: coverage.share * self.quality.usable_share(), ..coverage })
     }
@@ -305,8 +313,8 @@ impl Router {
 
     /// Takes back what [`Self::save`] gave, before the first datagram. An error changes nothing.
     pub fn restore(&mut self, saved: &[u8]) -> Result<(), Refused> {
-        let mut decoder = netflow::Decoder::restore(saved)?;
-        if std::mem::replace(&mut decoder.roster, self.roster).sampling_rate != self.roster.sampling_rate {
+        let decoder = netflow::Decoder::restore(saved)?;
+        if decoder.roster.sampling_rate != self.settings.roster.sampling_rate {
             self.rescaling = Rescaling::Pending;
         }
         let feed = self.netflow.get_or_insert_default();

@@ -4,8 +4,10 @@
 //! the slowest of them, and each counts in its coverage by the traffic that it usually carries.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use floodwatch_model::sample::Coverage;
+use smallvec::SmallVec;
 
 use crate::timing::{Micros, mono};
 
@@ -24,8 +26,33 @@ pub trait Sender {
     /// No more of its samples are expected from before this time.
     fn complete_until(&self, now: Micros) -> Micros;
 
+    /// A time at which its coverage resumed after an outage. No stretch straddles that, since a stretch has one share.
+    fn resumed_at(&self) -> Micros;
+
+    /// As [`Coverage::longest_hole`], for the stretch that was taken last.
+    fn longest_hole(&self) -> Micros {
+        0
+    }
+
+    /// As [`Coverage::inactive_timeout`].
+    fn inactive_timeout(&self) -> Micros {
+        0
+    }
+
     /// The share of its traffic in the stretch that was delivered. Stretches are taken once each, in order.
     fn take_share(&mut self, stretch: &Range<Micros>) -> f32;
+}
+
+/// Leaves out each sender that another has replaced. It would pass for a dead line card, and halve the coverage.
+pub fn without_replaced<T>(
+    all: &mut [T],
+    is_replaced_by: impl Fn(&T, &T) -> bool,
+) -> smallvec::IntoIter<[&mut T; 4]> {
+    let is_current: SmallVec<[_; 16]> =
+        all.iter().map(|old| !all.iter().any(|new| is_replaced_by(old, new))).collect();
+    let current =
+        all.iter_mut().zip(is_current).filter_map(|(sender, is_current)| is_current.then_some(sender));
+    current.collect::<SmallVec<_>>().into_iter()
 }
 
 #[derive(Default)]
@@ -41,18 +68,28 @@ impl Watermark {
         let volumes = || senders.iter().map(|sender| sender.volume(now));
         let (total, major) = (volumes().sum::<f32>(), MAJOR_SHARE * volumes().fold(0.0, f32::max));
         let majors = senders.iter().filter(|sender| sender.is_starting() || sender.volume(now) >= major);
-        let stretch = from..majors.map(|sender| sender.complete_until(now)).min().unwrap_or(now);
+        let resumptions = majors.clone().map(|sender| sender.resumed_at()).filter(|&at| at > from);
+        let stretch =
+            from..majors.map(|sender| sender.complete_until(now)).chain(resumptions).min().unwrap_or(now);
         if stretch.is_empty() {
             return None;
         }
         self.complete_until = Some(stretch.end);
         // The senders of an idle link carry nothing, and count alike.
         let even = 1.0 / senders.len() as f32;
-        let mut share = 0.0;
+        let (mut share, mut longest_hole, mut inactive_timeout) = (0.0, 0, 0);
         for sender in senders {
             let part = if total > 0.0 { sender.volume(now) / total } else { even };
             share += part * sender.take_share(&stretch);
+            longest_hole = longest_hole.max(sender.longest_hole());
+            inactive_timeout = inactive_timeout.max(sender.inactive_timeout());
         }
-        Some(Coverage { from: mono(from), complete_until: mono(stretch.end), share: share.min(1.0) })
+        Some(Coverage {
+            from: mono(from),
+            complete_until: mono(stretch.end),
+            share: share.min(1.0),
+            longest_hole: Duration::from_micros(longest_hole),
+            inactive_timeout: Duration::from_micros(inactive_timeout),
+        })
     }
 }

@@ -1,6 +1,7 @@
 //! What detection knows about traffic: sampled packets, and the time in which they passed.
 
 use std::net::{IpAddr, Ipv6Addr};
+use std::time::Duration;
 
 use crate::time::Mono;
 
@@ -97,11 +98,17 @@ pub struct Delivery<'a> {
 ///
 /// The watermark also passes time in which the router was silent, with a share of zero. So a backlog can still
 /// deliver samples from before it.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Coverage {
     pub from: Mono,
     pub complete_until: Mono,
     /// The share of the router's traffic in this stretch that the weights of its samples account for, from 0 to 1.
     /// A rate is the sum of the weights over `share` times the length, so lost exports are no evidence of calm.
     pub share: f32,
+    /// For how long a steady flood can be missing altogether around this stretch, however high `share` is. One lost
+    /// datagram of a flow cache may have held all of its records for a timeout. So that much calm proves nothing.
+    pub longest_hole: Duration,
+    /// How long a flow cache keeps a flow after its last packet. That long after a flood has stopped, all of it has
+    /// been exported, however far behind the watermark is. It is zero for a router with no cache.
+    pub inactive_timeout: Duration,
 }

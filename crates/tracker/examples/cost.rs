@@ -153,7 +153,12 @@ fn main() {
                 if now_ms % 50 == 0 {
                     tracker.on_coverage(
                         router,
-                        Coverage { from: at(now_ms - 50), complete_until: to, share: 1.0 },
+                        Coverage {
+                            from: at(now_ms - 50),
+                            complete_until: to,
+                            share: 1.0,
+                            ..Coverage::default()
+                        },
                     );
                 }
             }

@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use floodwatch_rule::trim::honest_most;
+
 use crate::time::{LATEST_MS, LONG_AGO, Ms};
 
 /// Gaps are remembered for as long as any test looks back.
@@ -27,11 +29,14 @@ pub struct CoverageHistory {
     known: Range<Ms>,
     /// Oldest first.
     gaps: VecDeque<Gap>,
+    /// As its latest stretch gave them.
+    pub longest_hole_ms: Ms,
+    pub inactive_timeout_ms: Ms,
 }
 
 impl Default for CoverageHistory {
     fn default() -> Self {
-        Self { known: LONG_AGO..LONG_AGO, gaps: VecDeque::new() }
+        Self { known: LONG_AGO..LONG_AGO, gaps: VecDeque::new(), longest_hole_ms: 0, inactive_timeout_ms: 0 }
     }
 }
 
@@ -79,16 +84,42 @@ impl CoverageHistory {
         (until - from - missed_ms.round() as Ms).max(0)
     }
 
-    /// Whether a sample of that time lies in time that was counted as heard. One from a backlog may not.
+    /// As much of that as shows that no flood was there. A lost record may have held a flood for some of it.
+    pub fn vouched_ms(&self, span: Range<Ms>) -> Ms {
+        (self.heard_ms(span) - self.longest_hole_ms).max(0)
+    }
+
+    /// The most of `span` that the samples can account for, once all of it is complete.
+    pub fn most_heard_ms(&self, span: Range<Ms>) -> Ms {
+        (span.end - span.start.max(self.known.end)).max(0) + self.heard_ms(span)
+    }
+
+    /// Whether a sample of that time lies in time that was counted as heard, or still may be. One from a backlog
+    /// may not.
     pub fn was_heard_at(&self, at: Ms) -> bool {
         let is_silence = |gap: &Gap| gap.span.start < at && gap.missed_share() >= 1.0;
-        self.known.start < at
-            && at <= self.known.end
-            && !self.gaps_after(at - 1).next().is_some_and(is_silence)
+        self.known.start < at && !self.gaps_after(at - 1).next().is_some_and(is_silence)
     }
 
     fn gaps_after(&self, time: Ms) -> impl Iterator<Item = &Gap> {
         self.gaps.range(self.gaps.partition_point(|gap| gap.span.end <= time)..)
+    }
+}
+
+/// How far behind the flow caches of a group are, without its f slowest routers.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Caches {
+    pub complete_until: Ms,
+    pub inactive_timeout_ms: Ms,
+}
+
+impl Caches {
+    pub fn of<'a>(routers: impl Iterator<Item = &'a CoverageHistory> + Clone, liars: usize) -> Self {
+        let caches = routers.filter(|it| it.inactive_timeout_ms > 0);
+        Self {
+            complete_until: -honest_most(caches.clone().map(|it| -it.complete_until()), liars).unwrap_or(0),
+            inactive_timeout_ms: honest_most(caches.map(|it| it.inactive_timeout_ms), liars).unwrap_or(0),
+        }
     }
 }
 
@@ -101,6 +132,6 @@ fn losses_silences_and_skipped_time_are_not_heard() {
     assert_eq!([0..9000, 1500..2400, 3000..5000].map(|span| history.heard_ms(span)), [2250, 600, 0]);
     assert_eq!(
         [500, 2500, 4500, 6000, 6001].map(|at| history.was_heard_at(at)),
-        [false, true, false, true, false]
+        [false, true, false, true, true]
     );
 }

@@ -6,6 +6,7 @@ use floodwatch_model::groups::Guard;
 use floodwatch_model::ids::{CellId, GroupId, GuardId};
 use floodwatch_model::names::VantageId;
 
+use crate::coverage::Caches;
 use crate::routers::{Router, Routers};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,6 +48,12 @@ impl Group {
                 Self::Cell => true,
                 Self::Guard(vantages) => vantages.binary_search(&router.vantage).is_ok(),
             }
+    }
+
+    pub fn caches(&self, routers: &Routers) -> Caches {
+        let Self::Guard(vantages) = self else { return routers.caches };
+        let own = vantages.iter().filter_map(|&vantage| Some(&routers[routers.index_of(vantage)?]));
+        Caches::of(own.filter(|it| it.is_in_service()).map(|it| &it.coverage), self.liars(routers))
     }
 
     /// How many of its routers may lie.

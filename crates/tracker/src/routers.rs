@@ -5,7 +5,7 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::{Delivery, Sample};
 use rustc_hash::FxHashMap;
 
-use crate::coverage::CoverageHistory;
+use crate::coverage::{Caches, CoverageHistory};
 use crate::sampling::FINEST_WEIGHT;
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, millis, seconds};
 
@@ -146,6 +146,7 @@ pub struct Routers {
     pub has_warming_router: bool,
     /// The oldest watermark of any router in service.
     pub all_complete_until: Ms,
+    pub caches: Caches,
 }
 
 impl Routers {
@@ -163,6 +164,7 @@ impl Routers {
             typical_weight: FINEST_WEIGHT,
             refinement: 1.0,
             all_complete_until: LONG_AGO,
+            caches: Caches::default(),
         }
     }
 
@@ -269,6 +271,7 @@ impl Routers {
         changes.sort_unstable_by(f32::total_cmp);
         let honest_place = changes.len().saturating_sub(self.liars() + 1);
         let watermarks = serving().map(|router| router.coverage.complete_until());
+        self.caches = Caches::of(serving().map(|router| &router.coverage), self.liars());
         self.has_warming_router = serving().any(|router| !router.is_warm());
         self.all_complete_until = watermarks.min().unwrap_or(LONG_AGO);
         self.refinement = changes.get(honest_place).map_or(1.0, |change| change.max(1.0));

@@ -178,6 +178,8 @@ impl Tracker {
         let router = &mut self.cell.routers[index];
         let share = if router.is_in_service() { coverage.share } else { 0.0 };
         router.coverage.record(millis(coverage.from)..millis(coverage.complete_until), share);
+        [router.coverage.longest_hole_ms, router.coverage.inactive_timeout_ms] =
+            [coverage.longest_hole, coverage.inactive_timeout].map(|length| length.as_millis() as Ms);
         if share > 0.0 {
             self.polled_at.get_or_insert(Ms::MIN);
         }

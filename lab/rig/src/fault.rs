@@ -39,6 +39,9 @@ pub enum Fault {
     Silence(Range<usize>),
     /// These routers' datagrams are lost or late, and alike for every collector.
     Exports { routers: Range<usize>, loss: f64, delay_s: f64 },
+    /// These routers' datagrams are held, and then leave in order at fifty times their speed. They have caught up
+    /// at each multiple of so many seconds.
+    Held { routers: Range<usize>, period_s: f64 },
     /// Of the datagrams that collectors send, only their pages of link reports arrive.
     OnlyLinks,
     /// An operator has taken these routers out of service.
@@ -105,8 +108,11 @@ pub(crate) struct Damage {
 
 impl Fault {
     /// On the way out of a router.
-    pub(crate) fn on_export(&self, router: usize) -> Damage {
+    pub(crate) fn on_export(&self, router: usize, at_s: f64) -> Damage {
         match self {
+            &Self::Held { ref routers, period_s } if routers.contains(&router) => {
+                Damage { loss: 0.0, delay_s: (period_s - at_s % period_s) * 0.98 }
+            }
             Self::Silence(routers) if routers.contains(&router) => Damage { loss: 1.0, delay_s: 0.0 },
             &Self::Exports { ref routers, loss, delay_s } if routers.contains(&router) => {
                 Damage { loss, delay_s }

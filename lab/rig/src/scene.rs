@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use floodwatch_model::groups::{Listing, PrefixList};
 use floodwatch_routers::traffic::Traffic;
-use floodwatch_routers::{Carrier, Player, Script};
+use floodwatch_routers::{BackOff, Carrier, Player, Script};
 use floodwatch_synth::Scenario;
 use floodwatch_synth::scenario::{Format, Routers};
 
@@ -53,7 +53,9 @@ pub struct Scene {
 #[derive(Clone, Copy, Debug)]
 enum Setting {
     Export { format: Format, timeout_s: f64 },
+    InactiveTimeout(f64),
     Sampling(u32),
+    BackOff(BackOff),
     Lying,
 }
 
@@ -123,6 +125,16 @@ impl Scene {
     /// These routers export in `format`. If that has a flow cache, `timeout_s` is its active timeout.
     pub fn exporting(self, routers: Range<usize>, format: Format, timeout_s: f64) -> Self {
         self.set(routers, Setting::Export { format, timeout_s })
+    }
+
+    /// These routers' caches export a flow that has been idle for so long. That is 15 s otherwise.
+    pub fn inactive_timeout(self, routers: Range<usize>, timeout_s: f64) -> Self {
+        self.set(routers, Setting::InactiveTimeout(timeout_s))
+    }
+
+    /// From that time on, these routers sample so many times more coarsely.
+    pub fn backing_off(self, routers: Range<usize>, from_s: f64, times: u32) -> Self {
+        self.set(routers, Setting::BackOff(BackOff { from_s, times }))
     }
 
     /// These routers leave out every real flood that [`Self::with`] adds.
@@ -218,6 +230,8 @@ impl Scene {
                         (router.format, router.timeout_s) = (format, timeout_s)
                     }
                     Setting::Sampling(sampling) => router.sampling = sampling,
+                    Setting::InactiveTimeout(timeout_s) => router.inactive_timeout_s = timeout_s,
+                    Setting::BackOff(back_off) => router.back_off = Some(back_off),
                     Setting::Lying => router.lies = true,
                 }
             }

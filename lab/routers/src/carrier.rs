@@ -21,6 +21,7 @@ const CITIES: [&str; 16] = [
 pub(crate) const MEAN_FRAME_BITS: f64 = 850.0 * 8.0;
 /// The part of an entrance's traffic that is for no customer.
 pub(crate) const TRANSIT: f64 = 0.2;
+const USUAL_INACTIVE_TIMEOUT_S: f64 = 15.0;
 
 #[derive(Clone, Debug)]
 pub struct Router {
@@ -37,9 +38,18 @@ pub struct Router {
     pub format: Format,
     /// The active timeout of its flow cache, if its format has one.
     pub timeout_s: f64,
+    pub inactive_timeout_s: f64,
+    pub back_off: Option<BackOff>,
     pub lies: bool,
     /// Places in the list of collectors.
     pub collectors: Vec<usize>,
+}
+
+/// From that time on, a router takes so many times fewer samples, and each stands for as many more packets.
+#[derive(Clone, Copy, Debug)]
+pub struct BackOff {
+    pub from_s: f64,
+    pub times: u32,
 }
 
 #[derive(Clone, Debug)]
@@ -132,6 +142,8 @@ impl Carrier {
             sampling: table.sampling.unwrap_or_else(power_of_two).min(most),
             format,
             timeout_s,
+            inactive_timeout_s: USUAL_INACTIVE_TIMEOUT_S,
+            back_off: None,
             lies: false,
             collectors,
         });

@@ -20,7 +20,7 @@ pub mod trial;
 mod truth;
 mod vectors;
 
-pub use carrier::{Carrier, Customer, Router};
+pub use carrier::{BackOff, Carrier, Customer, Router};
 pub use draw::Draw;
 pub use player::{Datagram, FRAME_S, Player};
 pub use script::Script;

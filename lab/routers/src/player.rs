@@ -52,6 +52,8 @@ struct Sampler {
     exporter: Exporter,
     /// Samples for each packet of a stream, in this frame.
     chance: f64,
+    /// How many times fewer those are than usual.
+    backed_off: u32,
     /// The expected samples that must pass before the next is taken, which makes a Poisson process.
     wait: f64,
     /// This frame's samples: time, and place in the legs.
@@ -67,7 +69,7 @@ impl Player {
             let (router, mut rng) = (&script.carrier.routers[k], generator(script.seed, Subject::Router, k));
             let exporter = Exporter::new(router, &script.carrier.table, &mut rng);
             let (wait, picked, troubles) = (rng.sample(Exp1), Vec::new(), Vec::new());
-            Sampler { rng, exporter, chance: 0.0, wait, picked, full_s: 0.0, troubles }
+            Sampler { rng, exporter, chance: 0.0, backed_off: 1, wait, picked, full_s: 0.0, troubles }
         };
         Self {
             samplers: range.clone().map(sampler).collect(),
@@ -146,7 +148,9 @@ impl Player {
         self.elephants.cue(&script.carrier, frame);
         for (k, sampler) in self.range.clone().zip(&mut self.samplers) {
             let swing = wander(hash(script.seed, k as u64), frame.start_s, script.carrier.table.roughness);
-            sampler.chance = swing / f64::from(script.carrier.routers[k].sampling);
+            let router = &script.carrier.routers[k];
+            sampler.backed_off = router.back_off.filter(|it| it.from_s <= start_s).map_or(1, |it| it.times);
+            sampler.chance = swing / f64::from(router.sampling) / f64::from(sampler.backed_off);
             sampler.troubles.retain(|(spell, _)| spell.end_s > frame.start_s);
         }
     }
@@ -176,7 +180,7 @@ impl Player {
     fn export(&mut self, frame: Spell) {
         let cost_s = 1.0 / self.script.carrier.table.limit;
         for (router, sampler) in self.range.clone().zip(&mut self.samplers) {
-            let Sampler { rng, exporter, picked, full_s, troubles, .. } = sampler;
+            let Sampler { rng, exporter, picked, full_s, troubles, backed_off, .. } = sampler;
             let in_force = |at_s: f64| {
                 troubles.iter().filter(move |(it, _)| (it.start_s..it.end_s).contains(&at_s)).map(|it| it.1)
             };
@@ -211,7 +215,7 @@ impl Player {
                     Effect::Inflating(times) => times.max(most),
                     Effect::Drowning { .. } => most,
                 });
-                exporter.on_sample(at_s, &leg.stream.draw(rng), inflation, rng, &mut send);
+                exporter.on_sample(at_s, &leg.stream.draw(rng), inflation * *backed_off, rng, &mut send);
             }
             exporter.poll(frame.end_s, &mut send);
         }

@@ -41,7 +41,7 @@ impl Meter {
         (until > self.complete_until).then(|| {
             let from = std::mem::replace(&mut self.complete_until, until);
             let share = std::mem::take(&mut self.counted).div_duration_f32(until.since(from)).min(1.0);
-            Coverage { from, complete_until: until, share }
+            Coverage { from, complete_until: until, share, ..Coverage::default() }
         })
     }
 }

@@ -15,12 +15,18 @@ pub const MAX_TIMEOUT: Micros = MAX_TIMEOUT_MS as Micros * MILLISECOND;
 const GRACE: Micros = 5 * SECOND;
 /// A cache is swept about this often.
 const SWEEP: Micros = SECOND;
+/// A run of losses that is less likely than this, at the path's recent rate of loss, is an outage.
+const CUT_CHANCE: f32 = 1e-4;
 
 pub struct Cache {
     format: Format,
     /// When its first records came, or the first after an outage. Earlier flows may have been exported unheard.
     heard_since: Micros,
     last_heard: Micros,
+    /// How long its latest datagram was on its way. All its other times are those of the export.
+    transit: Micros,
+    /// The datagrams that have been lost since then.
+    lost: u32,
     /// Whether datagrams were lost just before its latest.
     pub follows_loss: bool,
     /// The records of the present window of `MAX_TIMEOUT`, and those of the one before.
@@ -34,7 +40,9 @@ pub struct Window {
     from: Micros,
     sampled: f32,
     packets: f32,
+    /// The most that a flow's start, and its end, lay before its export.
     oldest_ms: u32,
+    idlest_ms: u32,
     /// The longest active timeout that was stated for them.
     stated_ms: u32,
 }
@@ -53,14 +61,26 @@ impl Cache {
             format,
             heard_since: now,
             last_heard: now,
+            transit: 0,
+            lost: 0,
             follows_loss: false,
             windows,
             arrivals: VecDeque::new(),
         }
     }
 
-    pub fn on_datagram(&mut self, now: Micros, format: Format, records: Window, lost_datagrams: u32) {
-        if self.is_overdue(now) {
+    pub fn on_lost(&mut self, datagrams: u32) {
+        self.lost = self.lost.saturating_add(datagrams);
+    }
+
+    /// `journey` runs from the datagram's export to its arrival.
+    pub fn on_datagram(&mut self, journey: Range<Micros>, format: Format, records: Window) {
+        let (now, lost_datagrams) = (journey.start.max(self.last_heard), std::mem::take(&mut self.lost));
+        self.transit = journey.end - now;
+        // Flows that began together leave together, so whole sweeps that are lost may have held all of a flood.
+        let is_cut =
+            now > self.last_heard + SWEEP + SWEEP / 2 && self.chance_of_losing(lost_datagrams) < CUT_CHANCE;
+        if is_cut || self.is_overdue(journey.end) {
             // The outage costs the time before it all its coverage, so its loss is not counted again.
             self.heard_since = now;
             self.arrivals.clear();
@@ -72,6 +92,17 @@ impl Cache {
         }
         (self.format, self.last_heard) = (format, now);
         self.windows[0] = self.windows[0].and(records);
+    }
+
+    /// By Laplace's rule of succession.
+    fn chance_of_losing(&self, datagrams: u32) -> f32 {
+        let Arrivals { came, lost, .. } = self.all_arrivals();
+        ((lost + 1.0) / (came + lost + 2.0)).powf(datagrams as f32)
+    }
+
+    fn all_arrivals(&self) -> Arrivals {
+        let sum = |count: fn(&Arrivals) -> f32| self.arrivals.iter().map(count).sum();
+        Arrivals { until: self.last_heard, came: sum(|second| second.came), lost: sum(|second| second.lost) }
     }
 
     fn count_arrival(&mut self, now: Micros, lost_datagrams: u32) {
@@ -105,7 +136,7 @@ impl Cache {
     }
 
     pub fn is_overdue(&self, now: Micros) -> bool {
-        now > self.last_heard + self.timeout() + GRACE
+        now > self.last_heard + self.transit + self.timeout() + GRACE
     }
 
     pub fn is_forgotten(&self, now: Micros) -> bool {
@@ -130,15 +161,26 @@ impl Sender for Cache {
     }
 
     fn complete_until(&self, now: Micros) -> Micros {
-        let overdue_at = now.saturating_sub(self.timeout() + GRACE);
+        let overdue_at = now.saturating_sub(self.transit + self.timeout() + GRACE);
         self.last_heard.max(overdue_at).saturating_sub(self.timeout())
+    }
+
+    fn resumed_at(&self) -> Micros {
+        self.heard_since
+    }
+
+    fn longest_hole(&self) -> Micros {
+        if self.all_arrivals().lost > 0.0 { self.timeout() } else { 0 }
+    }
+
+    fn inactive_timeout(&self) -> Micros {
+        (Micros::from(self.both_windows().idlest_ms) * MILLISECOND).min(self.timeout()) + self.transit + SWEEP
     }
 
     /// Any datagram since the stretch began may have held its flows, and no weight makes up for a lost record.
     fn take_share(&mut self, stretch: &Range<Micros>) -> f32 {
         self.forget_arrivals_until(stretch.start);
-        let came: f32 = self.arrivals.iter().map(|second| second.came).sum();
-        let lost: f32 = self.arrivals.iter().map(|second| second.lost).sum();
+        let Arrivals { came, lost, .. } = self.all_arrivals();
         let exported_until = stretch.end.min(self.last_heard.saturating_sub(self.timeout()));
         let heard = exported_until.saturating_sub(stretch.start.max(self.heard_since));
         came / (came + lost).max(1.0) * seconds(heard) / seconds(stretch.end - stretch.start)
@@ -150,8 +192,16 @@ impl Window {
     pub fn add(&mut self, flow: &Flow, rate: u32) {
         let sampled = flow.packets.min(u32::MAX.into()) as u32 as f32 * flow.recent;
         let oldest_ms = flow.ages_ms.map_or(flow.timeout_ms.unwrap_or(MAX_TIMEOUT_MS), |[start, _]| start);
+        let idlest_ms = flow.ages_ms.map_or(0, |[_, end]| end);
         let stated_ms = flow.timeout_ms.unwrap_or(0);
-        *self = self.and(Self { from: 0, sampled, packets: sampled * rate as f32, oldest_ms, stated_ms });
+        *self = self.and(Self {
+            from: 0,
+            sampled,
+            packets: sampled * rate as f32,
+            oldest_ms,
+            idlest_ms,
+            stated_ms,
+        });
     }
 
     #[inline(always)]
@@ -161,6 +211,7 @@ impl Window {
             sampled: self.sampled + later.sampled,
             packets: self.packets + later.packets,
             oldest_ms: self.oldest_ms.max(later.oldest_ms),
+            idlest_ms: self.idlest_ms.max(later.idlest_ms),
             stated_ms: self.stated_ms.max(later.stated_ms),
         }
     }

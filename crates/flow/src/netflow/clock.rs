@@ -3,7 +3,7 @@
 use super::fields::{Field, Fields, TimeUnit, Values};
 use super::long_flows::LEAST_TIMEOUT_MS;
 use super::message::Message;
-use crate::timing::{MILLISECOND, Micros, SECOND};
+use crate::timing::{Dating, MILLISECOND, Micros, SECOND};
 
 const NTP_TO_UNIX_S: i64 = 2_208_988_800;
 /// An estimate rests on the readings of the last one or two of these, so that a bad one is forgotten.
@@ -26,6 +26,7 @@ pub struct Clock {
 struct Offset {
     /// The highest in the present window, and in the one before.
     highest: Option<[i64; 2]>,
+    lowest: [i64; 2],
     window_ends: Micros,
 }
 
@@ -46,6 +47,11 @@ pub struct Times {
 }
 
 impl Times {
+    #[inline(always)]
+    pub fn has_both(&self) -> bool {
+        self.start_ms.is_some() && self.end_ms.is_some()
+    }
+
     /// With no end, a flow lasted until its export. One that seems to end after that keeps its length.
     #[inline(always)]
     pub fn ages_ms(&self, is_single: bool) -> Option<[u32; 2]> {
@@ -57,10 +63,12 @@ impl Times {
 
 impl Clock {
     /// A header's Unix time is in whole seconds. The datagram that came soonest after a second began gives the rest.
+    /// But a cache may always export at the same point of its second, which is then taken to be the middle.
     #[inline]
-    pub fn on_message(&mut self, now: Micros, message: &Message) -> ExportTime {
+    pub fn on_message(&mut self, now: Micros, message: &Message, dating: Dating) -> ExportTime {
         let unix_ms = self.unix.read(now, i64::from(message.unix_s) * 1000, EXPORT_DOUBT_MS);
-        ExportTime { unix_ms, uptime_ms: message.uptime_ms }
+        let doubt_ms = if dating == Dating::Exact { (1000 - self.unix.spread_ms()).max(0) } else { 0 };
+        ExportTime { unix_ms: unix_ms + doubt_ms / 2, uptime_ms: message.uptime_ms }
     }
 
     /// A time that is left zero says nothing.
@@ -138,16 +146,23 @@ impl Offset {
     #[inline]
     fn read(&mut self, now: Micros, reading_ms: i64, slack_ms: i64) -> i64 {
         let offset = reading_ms - (now / MILLISECOND) as i64;
-        let [present, before] =
-            self.highest.filter(|it| offset + slack_ms >= it[0].max(it[1])).unwrap_or([offset; 2]);
+        let kept = self.highest.filter(|it| offset + slack_ms >= it[0].max(it[1]));
+        let ([present, before], lowest) = kept.map_or(([offset; 2], [offset; 2]), |it| (it, self.lowest));
         let highest = if now < self.window_ends {
+            self.lowest = [lowest[0].min(offset), lowest[1]];
             [present.max(offset), before]
         } else {
             self.window_ends = now + WINDOW;
+            self.lowest = [offset, lowest[0]];
             [offset, present]
         };
         self.highest = Some(highest);
         self.time(now)
+    }
+
+    #[inline]
+    fn spread_ms(&self) -> i64 {
+        self.time(0) - self.lowest[0].min(self.lowest[1])
     }
 
     #[inline]

@@ -15,7 +15,7 @@ use super::template::{FIRST_ID, Template, V5};
 use super::templates::Templates;
 use crate::headers::TunnelEnds;
 use crate::health::{Format, Refused};
-use crate::timing::Micros;
+use crate::timing::{Dating, Micros};
 
 /// A jumbo datagram of the smallest useful records holds fewer.
 const MAX_RECORDS: u32 = 2048;
@@ -27,6 +27,9 @@ pub struct Decoder {
     pub(super) templates: Templates,
     pub(super) sessions: Sessions,
     pub(crate) roster: ExportSettings,
+    pub(super) dating: Dating,
+    /// How long the datagram in hand has been on its way. Its flows' ages count from its export.
+    pub(super) transit: Micros,
     /// Changes with anything that a record's rate depends on.
     revision: u64,
 }
@@ -82,7 +85,7 @@ impl Decoder {
         tunnels: &TunnelEnds,
         mut each: impl FnMut(Part<'a>),
     ) -> Decoded {
-        let export = self.sessions.all[place].clock.on_message(now, message);
+        let export = self.sessions.all[place].clock.on_message(now - self.transit, message, self.dating);
         let mut reading = Reading { now, message, place, export, tunnels, records: 0 };
         let (format, mut rest, mut result) = (message.domain.format, message.body, Ok(()));
         while !is_padding(rest) {
@@ -123,7 +126,8 @@ impl Decoder {
         each: &mut impl FnMut(Part<'a>),
     ) -> Result<(), Refused> {
         let Reading { now, message, place, export, tunnels, .. } = *reading;
-        let Self { templates, sessions: Sessions { all: sessions, .. }, revision, roster } = self;
+        let Self { templates, sessions: Sessions { all: sessions, .. }, revision, roster, transit, .. } =
+            self;
         let (template, found, may_be_unsampled) = if message.domain.format == Format::Netflow5 {
             (&*V5, &mut None, true)
         } else {
@@ -160,10 +164,11 @@ impl Decoder {
             session.has_traffic = true;
             flow.timeout_ms = timeout_ms;
             flow.is_egress |= !flow.has_direction && roster.direction == Some(Direction::Egress);
-            let times = session.clock.times(now, export, time_unit, fields, &values);
+            let times = session.clock.times(now - *transit, export, time_unit, fields, &values);
             let is_single = flow.packets == 1;
             flow.ages_ms = times.ages_ms(is_single);
             if !is_single || matches!(flow.counting, Counting::Update | Counting::Teardown) {
+                let written_ages_ms = flow.ages_ms.filter(|_| times.has_both());
                 session.long_flows.since_record_before(
                     now,
                     &mut flow,
@@ -174,6 +179,7 @@ impl Decoder {
                 if flow.packets == 0 {
                     continue;
                 }
+                flow.has_packet_times = written_ages_ms.is_some() && flow.ages_ms == written_ages_ms;
             }
             flow.origin = Origin {
                 session: session.id,

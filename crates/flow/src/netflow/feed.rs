@@ -3,8 +3,6 @@
 //! Packet sections, and records from a router with no cache, are samples like sFlow's. A cached flow is
 //! spread over its own start and end, so that a long one exported in a lump is no spike.
 
-use std::ops::Range;
-
 use floodwatch_model::export::Direction;
 use floodwatch_model::sample::Sample;
 use floodwatch_model::time::Now;
@@ -15,21 +13,18 @@ use super::coverage::Coverage;
 use super::decoder::{Decoder, Part};
 use super::flow::Flow;
 use super::message::Message;
+use super::spread::spread;
 use super::stream::Stream;
 use crate::batch::Batch;
 use crate::entrances::Entrances;
-use crate::headers::TunnelEnds;
 use crate::health::{Counters, Description, Format, Refused};
 use crate::scratch::Scratch;
-use crate::timing::{Came, MAX_GAP, MILLISECOND, Micros, Pace, SECOND};
-use crate::watermark::Sender;
+use crate::settings::Settings;
+use crate::timing::{Came, Dating, Departure, MAX_GAP, Micros, Pace};
+use crate::watermark::{Sender, without_replaced};
 
-/// A flow of many sampled packets is given as up to this many samples, since their number is evidence.
-const MAX_COPIES: u64 = 16;
 /// A usual length of a record, for sets that cannot be read.
 const RECORD_BYTES: usize = 64;
-/// Flows share a delivery if their times differ by less than this, or than a sixteenth of their length.
-const SAME_TIME: Micros = 20 * MILLISECOND;
 
 #[derive(Default)]
 pub struct Feed {
@@ -46,7 +41,7 @@ pub struct Feed {
 
 impl Feed {
     pub fn paces(&self) -> impl Iterator<Item = (Format, &Pace)> + Clone {
-        self.streams.iter().map(|stream| (stream.format, &stream.pace))
+        self.streams.iter().map(|stream| (stream.domain.format, &stream.pace))
     }
 
     /// An error may come with the good records of the same datagram.
@@ -54,7 +49,7 @@ impl Feed {
         &mut self,
         now: Micros,
         (port, bytes): (u16, &[u8]),
-        tunnels: &TunnelEnds,
+        settings: &Settings,
         scratch: &mut Scratch,
         counters: &mut Counters,
         batch: &mut Batch,
@@ -73,18 +68,25 @@ impl Feed {
         let place =
             self.streams.iter().position(|stream| stream.session == admitted.id).unwrap_or_else(|| {
                 self.streams.retain(|stream| self.decoder.sessions.place_of(stream.session).is_some());
-                self.streams.push(Stream::new(now, admitted.id, message.domain.format));
+                self.streams.push(Stream::new(now, admitted.id, &message));
                 self.streams.len() - 1
             });
         let stream = &mut self.streams[place];
         stream.port = port;
         let (mut cached, mut at_once, mut rate) = (Window::default(), 0, 0);
-        let roster = self.decoder.roster;
+        let mut prompt_ages_ms = None::<[u32; 2]>;
+        let departure = match settings.dating {
+            Dating::Recent => Departure::JustNow,
+            Dating::Exact => stream.departure(now, &message),
+        };
+        let (sent, roster) = (departure.at_latest(now), settings.roster);
+        (self.decoder.roster, self.decoder.dating) = (roster, settings.dating);
+        self.decoder.transit = now - sent;
         let decoded = self.decoder.decode(
             now,
             admitted,
             &message,
-            tunnels,
+            &settings.tunnels,
             #[inline(always)]
             |part| {
                 let mut flow = match part {
@@ -125,9 +127,13 @@ impl Feed {
                     counters.seen_twice += 1;
                 } else if is_cached || flow.rate.is_none() {
                     cached.add(&flow, weight);
-                    spread(now, &flow, weight, scratch);
+                    spread(sent, &flow, weight, settings.dating, scratch);
                 } else {
                     rate = weight;
+                    if let Some([start, end]) = flow.ages_ms.filter(|_| settings.dating == Dating::Exact) {
+                        let [oldest, newest] = prompt_ages_ms.unwrap_or([start, end]);
+                        prompt_ages_ms = Some([oldest.max(start), newest.min(end)]);
+                    }
                     scratch.samples.push(Sample { weight, ..flow.sample });
                 }
             },
@@ -149,10 +155,14 @@ impl Feed {
                     .iter_mut()
                     .for_each(|it| it.weight = (it.weight as f32 * factor + 0.5) as u32);
             }
+            let departure = match prompt_ages_ms {
+                Some(ages_ms) => stream.date_by_records(now, departure, ages_ms),
+                None => departure,
+            };
             batch.span = stream.pace.place(
                 now,
                 Came {
-                    sent: now,
+                    departure,
                     lag,
                     count: at_once,
                     samples,
@@ -165,9 +175,13 @@ impl Feed {
         if at_once < batch.read as usize {
             let format = message.domain.format;
             self.cache.take_if(|cache| cache.is_forgotten(now));
-            let cache = self.cache.get_or_insert_with(|| Cache::new(now, format));
-            cache.on_datagram(now, format, cached, batch.lost_datagrams);
+            let cache = self.cache.get_or_insert_with(|| Cache::new(sent, format));
+            cache.on_lost(batch.lost_datagrams);
+            cache.on_datagram(sent..now, format, cached);
             cache.follows_loss = follows_loss;
+        } else if let Some(cache) = self.cache.as_mut().filter(|_| at_once == 0) {
+            // The loss may show only in a datagram of templates, and records without theirs are as good as lost.
+            cache.on_lost(batch.lost_datagrams.saturating_add((batch.unread > 0).into()));
         }
         decoded.records.map(drop)
     }
@@ -195,7 +209,13 @@ impl Feed {
     pub fn senders(&mut self, now: Micros) -> impl Iterator<Item = &mut dyn Sender> {
         let has_cache = self.has_cache(now);
         let cache = self.cache.as_mut().filter(|_| has_cache);
-        self.streams.iter_mut().map(|stream| &mut stream.pace as _).chain(cache.map(|cache| cache as _))
+        let current = without_replaced(&mut self.streams, |old, new| {
+            old.domain == new.domain && old.pace.has_given_way_to(&new.pace, now)
+        });
+        current
+            .filter(move |stream| stream.has_pace(now))
+            .map(|stream| &mut stream.pace as _)
+            .chain(cache.map(|cache| cache as _))
     }
 }
 
@@ -207,39 +227,5 @@ fn halve(flow: &mut Flow, weight: &mut u32, has_odd_packet: &mut bool) {
     } else {
         let packets = flow.packets.saturating_add((*has_odd_packet).into());
         (flow.packets, *has_odd_packet) = (packets / 2, packets % 2 == 1);
-    }
-}
-
-/// Adds a cached flow to the slow deliveries.
-#[inline(always)]
-fn spread(now: Micros, flow: &Flow, rate: u32, scratch: &mut Scratch) {
-    let [start, end] =
-        flow.ages_ms.map_or([SECOND, 0], |ages| ages.map(|age| Micros::from(age) * MILLISECOND));
-    let mut packets = flow.packets.saturating_mul(rate.into());
-    if flow.recent < 1.0 {
-        packets = (packets as f64 * f64::from(flow.recent)) as u64;
-    }
-    // Our clock cannot say what came before its own start, so that part of the flow is left out.
-    if start > now {
-        packets = (packets as f64 * now.saturating_sub(end) as f64 / (start - end).max(1) as f64) as u64;
-    }
-    let copies = flow.packets.min(packets).min(MAX_COPIES);
-    if copies == 0 {
-        return;
-    }
-    let weight = if copies == flow.packets && start <= now && flow.recent == 1.0 {
-        rate.into()
-    } else {
-        packets.saturating_add(copies / 2) / copies
-    };
-    let sample = Sample { weight: weight.min(u32::MAX.into()) as u32, ..flow.sample };
-    scratch.flows.extend(std::iter::repeat_n(sample, copies as usize));
-    let span = now.saturating_sub(start)..now - end;
-    let is_like = |other: &Range<Micros>| {
-        other.start.abs_diff(span.start).max(other.end.abs_diff(span.end)) < SAME_TIME.max((start - end) / 16)
-    };
-    match scratch.flow_spans.last_mut() {
-        Some((last, until)) if is_like(last) => *until = scratch.flows.len(),
-        _ => scratch.flow_spans.push((span, scratch.flows.len())),
     }
 }

@@ -69,6 +69,8 @@ pub struct Flow {
     pub(super) timeout_ms: Option<u32>,
     /// How long before the export its first and its last packet passed.
     pub ages_ms: Option<[u32; 2]>,
+    /// Whether those are the times of its first and its last sampled packet.
+    pub has_packet_times: bool,
 }
 
 impl Flow {

@@ -15,6 +15,7 @@ mod rates;
 mod saved;
 mod sessions;
 mod shown;
+mod spread;
 mod stream;
 mod template;
 mod templates;

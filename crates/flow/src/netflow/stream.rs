@@ -4,9 +4,9 @@ use floodwatch_model::time::Now;
 
 use super::decoder::Decoded;
 use super::flow::Flow;
-use super::message::Message;
+use super::message::{Domain, Message};
 use crate::health::Format;
-use crate::timing::{Lag, MAX_GAP, MILLISECOND, Micros, Pace, SECOND, micros};
+use crate::timing::{Departure, ExportClock, MAX_GAP, MILLISECOND, Micros, Pace, SECOND, micros};
 
 /// An exporter has no cache once this many records in a row were single, fresh packets.
 const SINGLES: u32 = 64;
@@ -18,10 +18,12 @@ const FRESH_MS: u32 = 2000;
 const EXACT_DATAGRAMS: u8 = 8;
 /// More datagrams than this in a row are not lost by chance.
 const MAX_LOST_DATAGRAMS: f32 = 128.0;
+/// A record of one packet that is older than this has waited for a sweep, and not just for a full datagram.
+const HELD_BACK: Micros = 500 * MILLISECOND;
 
 pub struct Stream {
     pub session: u32,
-    pub format: Format,
+    pub domain: Domain,
     pub heard: Micros,
     /// The UDP port that it was last heard from.
     pub port: u16,
@@ -29,22 +31,71 @@ pub struct Stream {
     pub pace: Pace,
     /// Whether datagrams have been lost since its latest records of traffic.
     pub has_skipped: bool,
-    lag: Option<Lag>,
+    clock: ExportClock,
     singles: u32,
     cached_until: Micros,
     exact: u8,
+    /// Whether two of its records have been a fraction of a second apart. Many exporters' times are whole seconds.
+    has_fine_times: bool,
+    held_back_until: Micros,
+    has_sections: bool,
 }
 
 impl Stream {
-    pub fn new(now: Micros, session: u32, format: Format) -> Self {
-        let (pace, has_skipped, lag, singles, cached_until, exact) = Default::default();
-        Self { session, format, heard: now, port: 0, pace, has_skipped, lag, singles, cached_until, exact }
+    pub fn new(now: Micros, session: u32, message: &Message) -> Self {
+        let clock = match message.uptime_ms {
+            Some(uptime_ms) => ExportClock::by_uptime(now, uptime_ms),
+            None => ExportClock::by_wall_clock(now, reading_ms(message)),
+        };
+        Self {
+            session,
+            domain: message.domain,
+            heard: now,
+            port: 0,
+            pace: Pace::default(),
+            has_skipped: false,
+            clock,
+            singles: 0,
+            cached_until: 0,
+            exact: 0,
+            has_fine_times: false,
+            held_back_until: 0,
+            has_sections: false,
+        }
+    }
+
+    #[inline]
+    pub fn departure(&self, now: Micros, message: &Message) -> Departure {
+        self.clock.departure(now, reading_ms(message))
+    }
+
+    /// Records that have waited, in a backlog or for a sweep, are dated better by their own times than by their
+    /// datagram's. A cache with a timeout of a second passes for none while its flows are single packets.
+    /// The ages are those of the oldest and the newest record.
+    #[inline]
+    pub fn date_by_records(&mut self, now: Micros, departure: Departure, ages_ms: [u32; 2]) -> Departure {
+        let (sent, [oldest, newest]) =
+            (departure.at_latest(now), ages_ms.map(|age| Micros::from(age) * MILLISECOND));
+        self.has_fine_times |= (oldest - newest) % SECOND != 0;
+        if oldest > HELD_BACK || matches!(departure, Departure::Within(_)) {
+            self.held_back_until = now + HELD_BACK;
+        }
+        match self.has_fine_times && now < self.held_back_until {
+            true => Departure::Within(sent.saturating_sub(oldest)..sent.saturating_sub(newest)),
+            false => departure,
+        }
+    }
+
+    /// Whether any of its traffic comes at once. All its records count as cached from the first sign of a cache.
+    pub fn has_pace(&self, now: Micros) -> bool {
+        self.has_sections || !self.has_cache(now)
     }
 
     /// Whether the record has waited in a cache, or may have.
     #[inline(always)]
     pub fn is_cached(&mut self, now: Micros, flow: &Flow) -> bool {
         if flow.is_section {
+            self.has_sections = true;
             return false;
         }
         let [start, _] = flow.ages_ms.unwrap_or_default();
@@ -64,17 +115,17 @@ impl Stream {
         self.singles > SINGLES && !self.has_cache(now) && now <= self.heard + MAX_GAP
     }
 
-    /// How late the datagram is. IPFIX has no uptime, so the time of its export serves. `clock` is ours.
+    /// How late the datagram is. `clock` is ours.
     #[inline]
     pub fn lag(&mut self, now: Micros, clock: Now, message: &Message, decoded: &Decoded) -> Micros {
-        if let Some(uptime) = message.uptime_ms {
-            return self.lag.get_or_insert_with(|| Lag::new(now, uptime)).of(now, uptime);
+        let own_ms =
+            clock.wall.0.wrapping_add(now / MILLISECOND).wrapping_sub(micros(clock.mono) / MILLISECOND);
+        let own_ms = message.uptime_ms.is_none().then_some(own_ms as u32);
+        // It may be of the second before, and would pass for a wall clock that was set back.
+        if own_ms.is_none() || !decoded.step.is_overtaken {
+            self.clock.on_datagram(now, reading_ms(message), own_ms, decoded.step.follows_loss);
         }
-        let time = message.unix_s.wrapping_mul(1000);
-        let lag = self.lag.get_or_insert_with(|| Lag::by_wall_clock(now, time));
-        let own = clock.wall.0.wrapping_add(now / MILLISECOND).wrapping_sub(micros(clock.mono) / MILLISECOND);
-        // It may be of the second before, and would pass for a clock that was set back.
-        if decoded.step.is_overtaken { lag.latest() } else { lag.beside(now, time, own as u32) }
+        self.clock.lag()
     }
 
     /// The records that were lost just before this datagram.
@@ -85,7 +136,7 @@ impl Stream {
         let skipped = decoded.step.skipped_records;
         let lost = skipped.filter(|&skipped| {
             self.exact >= EXACT_DATAGRAMS
-                && self.format == Format::Ipfix
+                && self.domain.format == Format::Ipfix
                 && now <= self.heard + MAX_GAP
                 && skipped as f32 <= MAX_LOST_DATAGRAMS * self.pace.fill()
         });
@@ -96,4 +147,9 @@ impl Stream {
         };
         lost.unwrap_or(0)
     }
+}
+
+/// IPFIX has no uptime, so the time of its export serves.
+fn reading_ms(message: &Message) -> u32 {
+    message.uptime_ms.unwrap_or(message.unix_s.wrapping_mul(1000))
 }

@@ -1,6 +1,6 @@
 //! Follows one router's sFlow.
 
-use floodwatch_model::export::{Direction, ExportSettings};
+use floodwatch_model::export::Direction;
 use floodwatch_model::sample::Sample;
 
 use super::ports::Ports;
@@ -15,12 +15,12 @@ use crate::headers::TunnelEnds;
 use crate::health::{Counters, Refused};
 use crate::quality::MOST_LOST;
 use crate::scratch::Scratch;
-use crate::timing::{Arrival, Came, MAX_GAP, Micros, Pace};
+use crate::settings::Settings;
+use crate::timing::{Arrival, Came, Dating, Departure, MAX_GAP, Micros, Pace};
 use crate::watermark::Sender;
 
 #[derive(Default)]
 pub struct Feed {
-    pub roster: ExportSettings,
     streams: Streams,
     samplers: Samplers,
     entrances: Entrances,
@@ -34,8 +34,8 @@ impl Feed {
         self.streams.iter().map(|stream| &stream.pace)
     }
 
-    pub fn senders(&mut self) -> impl Iterator<Item = &mut dyn Sender> {
-        self.streams.iter_mut().map(|stream| &mut stream.pace as _)
+    pub fn senders(&mut self, now: Micros) -> impl Iterator<Item = &mut dyn Sender> {
+        self.streams.current(now).map(|stream| &mut stream.pace as _)
     }
 
     #[inline]
@@ -54,7 +54,7 @@ impl Feed {
         &mut self,
         now: Micros,
         bytes: &[u8],
-        tunnels: &TunnelEnds,
+        settings: &Settings,
         scratch: &mut Scratch,
         counters: &mut Counters,
         batch: &mut Batch,
@@ -66,11 +66,14 @@ impl Feed {
             Arrival::Late => None,
             Arrival::Next(lost) => Some(lost),
         };
-        let sent = stream.uptime.sent(now, datagram.uptime_ms);
-        let lag = stream.lag.of(now, datagram.uptime_ms);
+        let recently = stream.uptime.sent(now, datagram.uptime_ms);
+        let departure = match settings.dating {
+            Dating::Recent => Departure::At(recently),
+            Dating::Exact => stream.clock.departure(now, datagram.uptime_ms),
+        };
         let rate = stream.pace.weight().max(1.0);
-        let listed_rate = self.roster.sampling_rate.map_or(0, u32::from);
-        let decoded = read_samples(&datagram, tunnels, listed_rate, scratch, batch, &mut |count| {
+        let listed_rate = settings.roster.sampling_rate.map_or(0, u32::from);
+        let decoded = read_samples(&datagram, &settings.tunnels, listed_rate, scratch, batch, &mut |count| {
             let sampled = self.samplers.on_count(now, stream.id, count);
             self.ports.get_or_insert_default().on_count(now, count, sampled, rate);
         });
@@ -87,7 +90,7 @@ impl Feed {
             run.place = self.samplers.note(now, stream.id, run, &mut scratch.samplers);
             let lag = || self.ports.as_ref()?.lag_of(sampler);
             run.is_repeat =
-                match self.samplers.way(now, run, self.roster.direction == Some(Direction::Both), lag) {
+                match self.samplers.way(now, run, settings.roster.direction == Some(Direction::Both), lag) {
                     Way::Either { is_repeat } => is_repeat,
                     Way::CountedOut => !self.sure_entrances.counts(now, sampler, input, true, MAX_GAP),
                     way => {
@@ -103,6 +106,7 @@ impl Feed {
         // Some agents' datagram numbers skip with nothing lost.
         stream.has_skipped |= lost > Some(0);
         let follows_loss = stream.has_skipped && !self.samplers.are_unbroken(&scratch.samplers);
+        stream.clock.on_datagram(now, datagram.uptime_ms, None, follows_loss);
         // After a long outage the numbers are so far on that they begin a new stream.
         let is_new =
             stream.id > 1 && stream.heard == now && stream.pace.fill() == 0.0 && datagram.sequence > 1;
@@ -126,12 +130,20 @@ impl Feed {
         // Delivering nothing vouches for an idle link, which takes proof.
         let mut is_idle =
             || decoded.is_ok() && self.ports.as_mut().is_some_and(|ports| ports.are_idle(now, rate));
-        if read > 0 || (stream.pace.gap(sent) > MAX_GAP / 4 && is_idle()) {
+        if read > 0 || (stream.pace.gap(departure.at_latest(now)) > MAX_GAP / 4 && is_idle()) {
             let samples = read as f32 + missed;
             let weight =
                 scratch.samples.last().map_or(rate, |last| last.weight as f32 * read as f32 / samples);
             let is_cut = most_lost > 0.0 && missed == 0.0;
-            let came = Came { sent, lag, count: read, samples, weight, follows_loss, is_cut };
+            let came = Came {
+                departure,
+                lag: stream.clock.lag(),
+                count: read,
+                samples,
+                weight,
+                follows_loss,
+                is_cut,
+            };
             (batch.span, stream.has_skipped) = (stream.pace.place(now, came), false);
         }
         decoded

@@ -6,7 +6,8 @@ use smallvec::SmallVec;
 
 use super::wire::Datagram;
 use crate::health::Refused;
-use crate::timing::{Lag, MAX_GAP, Micros, Numbers, Pace, Uptime};
+use crate::timing::{ExportClock, MAX_GAP, Micros, Numbers, Pace, Uptime};
+use crate::watermark::without_replaced;
 
 const MAX_STREAMS: usize = 64;
 
@@ -27,7 +28,7 @@ pub struct Stream {
     pub heard: Micros,
     pub numbers: Numbers,
     pub uptime: Uptime,
-    pub lag: Lag,
+    pub clock: ExportClock,
     pub pace: Pace,
 }
 
@@ -42,8 +43,12 @@ impl Streams {
         self.all.iter()
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Stream> {
-        self.all.iter_mut()
+    /// Without those that have restarted, whose traffic a later stream of the same name now carries.
+    pub fn current(&mut self, now: Micros) -> impl Iterator<Item = &mut Stream> {
+        without_replaced(&mut self.all, |old, new| {
+            (old.agent, old.sub_agent) == (new.agent, new.sub_agent)
+                && old.pace.has_given_way_to(&new.pace, now)
+        })
     }
 
     /// The stream that the datagram continues best. One that restarts, or whose numbers jump, is a new one.
@@ -82,7 +87,7 @@ impl Streams {
             heard: now,
             numbers: Numbers::new(datagram.sequence),
             uptime: Uptime::new(now, datagram.uptime_ms),
-            lag: Lag::new(now, datagram.uptime_ms),
+            clock: ExportClock::by_uptime(now, datagram.uptime_ms),
             pace: Pace::default(),
         });
         Ok(&mut self.all[index])

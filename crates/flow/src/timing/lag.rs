@@ -8,20 +8,20 @@
 use super::{MILLISECOND, Micros, SECOND};
 
 /// A clock is believed once it has run this long, and is surely slower than ours by no more than `PROVEN`.
-const PROBATION: Micros = 3 * SECOND;
+pub(super) const PROBATION: Micros = 3 * SECOND;
 const PROVEN: f64 = 1.0 / 128.0;
 /// A lag that a lease can spare may be drift or a longer path, and fades at `FADING`. That outruns any believed clock.
-const SPARE: Micros = 250 * MILLISECOND;
+pub(super) const SPARE: Micros = 250 * MILLISECOND;
 const FADING: f64 = 2.0 * PROVEN;
 /// A longer one fades only by the clock's measured drift, and by what a crystal can wander.
-const WANDER: f64 = 1e-4;
+pub(super) const WANDER: f64 = 1e-4;
 /// A wall clock that never goes back can be slewed by up to a tenth, and lose a second at once, as at a leap second.
 const SLEW: f64 = 1.0 / 8.0;
 const LEAP: Micros = 1100 * MILLISECOND;
 /// With less lag than this, the clock's drift is being measured.
 const IN_STEP: Micros = 12 * MILLISECOND;
 /// No network holds a datagram for longer (RFC 793), so the clock has stood still.
-const LONGEST: Micros = 120 * SECOND;
+pub(super) const LONGEST: Micros = 120 * SECOND;
 
 pub struct Lag {
     is_wall_clock: bool,
@@ -45,6 +45,8 @@ pub struct Lag {
     /// The most that a step on probation may have come before the datagram that showed it.
     doubt: Micros,
     is_believed: bool,
+    /// Whether its latest step took about as long to arrive. In a backlog it does not.
+    pub is_steady: bool,
     lag: Micros,
 }
 
@@ -67,6 +69,7 @@ impl Lag {
             slip,
             doubt,
             is_believed,
+            is_steady: true,
             lag,
         }
     }
@@ -81,9 +84,39 @@ impl Lag {
         self.lag
     }
 
-    /// How late this datagram is at least.
+    pub fn reading_ms(&self) -> u32 {
+        self.uptime_ms
+    }
+
+    /// The least step of the clock.
+    pub fn tick(&self) -> Micros {
+        Micros::from(self.grain_ms) * MILLISECOND
+    }
+
+    /// How late the latest step was at most, and by how much it may have been less.
+    pub fn behind(&self) -> Micros {
+        self.behind as Micros
+    }
+
+    pub fn unsure(&self) -> Micros {
+        self.unsure
+    }
+
+    /// When the clock's step to that reading would have shown by the quickest path, if the clock is believed.
     #[inline]
-    pub fn of(&mut self, now: Micros, uptime_ms: u32) -> Micros {
+    pub fn due(&self, uptime_ms: u32) -> Option<Micros> {
+        let step = i64::from(uptime_ms.wrapping_sub(self.uptime_ms).cast_signed()) * MILLISECOND as i64;
+        self.stepped.filter(|_| self.is_believed)?.checked_add_signed(step - self.behind as i64)
+    }
+
+    /// The part of the lag that came no faster than a slew has turned out to be the clock's own.
+    pub fn forgive_slew(&mut self) {
+        self.behind = self.behind.min(self.sudden);
+        self.lag = self.lag.min(self.behind());
+    }
+
+    #[inline]
+    pub fn read(&mut self, now: Micros, uptime_ms: u32) {
         let step_ms = uptime_ms.wrapping_sub(self.uptime_ms).cast_signed();
         let gap = now - std::mem::replace(&mut self.arrived, now);
         if step_ms > 0 {
@@ -98,20 +131,18 @@ impl Lag {
         if step_ms < -((SPARE / MILLISECOND) as i32) || self.lag > LONGEST {
             *self = Self { is_wall_clock: self.is_wall_clock, ..Self::new(now, uptime_ms) };
         }
-        self.lag
     }
 
-    /// As [`Self::of`], for a wall clock. `own_ms` is ours.
+    /// As [`Self::read`], for a wall clock. `own_ms` is ours.
     #[inline]
-    pub fn beside(&mut self, now: Micros, time_ms: u32, own_ms: u32) -> Micros {
-        self.of(now, time_ms);
+    pub fn read_beside(&mut self, now: Micros, time_ms: u32, own_ms: u32) {
+        self.read(now, time_ms);
         let apart = f64::from(own_ms.wrapping_sub(time_ms).cast_signed()) * MILLISECOND as f64;
         let is_right = (-(SPARE as f64)..(SPARE + self.unsure) as f64).contains(&apart);
         if self.stepped == Some(now) && is_right && self.sudden < (LEAP + self.unsure) as f64 {
             self.behind = self.behind.min(apart.max(0.0));
             self.lag = self.lag.min((self.behind as Micros).saturating_sub(self.unsure));
         }
-        self.lag
     }
 
     #[inline]
@@ -125,6 +156,7 @@ impl Lag {
         let Some(stepped) = self.stepped.replace(now) else { return };
         let (step, elapsed) = (f64::from(step_ms) * MILLISECOND as f64, (now - stepped) as f64);
         let unsure = gap.min(Micros::from(self.grain_ms) * MILLISECOND);
+        self.is_steady = (step / 2.0..step * 2.0).contains(&elapsed);
         let fading = match self.is_believed {
             false => 0.0,
             true if self.lag < SPARE => FADING,

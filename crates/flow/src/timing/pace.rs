@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use floodwatch_model::link::Abstention;
 
-use super::{MAX_GAP, MILLISECOND, Micros, SECOND, TICK, seconds};
+use super::{Departure, MAX_GAP, MILLISECOND, Micros, SECOND, TICK, seconds};
 use crate::watermark::Sender;
 
 /// The usual rate is that of about this many seconds.
@@ -63,12 +63,20 @@ pub struct Pace {
     held_down: Option<(Micros, Abstention)>,
     /// How much of the time between the router's watermark and `last` its samples cover.
     covered: Micros,
+    /// The start of the coarse clock's tick that late datagrams are filling.
+    filling: Option<Micros>,
+    /// When its first datagram arrived.
+    began: Option<Micros>,
+    /// When the first datagram after its latest outage was sent.
+    resumed_at: Micros,
+    /// The longest of its recent pauses that a backlog followed, and when that is forgotten.
+    stall: Option<(Micros, Micros)>,
 }
 
 /// How a datagram came, and what it holds.
 pub struct Came {
-    pub sent: Micros,
-    /// How long it waited on its way, which may be longer than `sent` is placed back.
+    pub departure: Departure,
+    /// How long it waited on its way, which may be longer than it is dated back.
     pub lag: Micros,
     /// Its own samples. With those that were lost or dropped they are `samples`, each of `weight` packets.
     pub count: usize,
@@ -114,9 +122,14 @@ impl Pace {
     /// The span of a datagram that arrived `now`. `None` if nobody can say when its samples passed.
     #[inline]
     pub fn place(&mut self, now: Micros, came: Came) -> Option<Range<Micros>> {
-        let Came { sent, lag, count, samples, weight, follows_loss, is_cut } = came;
-        let (at, pause) = (sent.max(self.last), now - std::mem::replace(&mut self.arrived, now));
+        let Came { departure, lag, count, samples, weight, follows_loss, is_cut } = came;
+        self.began.get_or_insert(now);
+        let (at, pause) =
+            (departure.at_latest(now).max(self.last), now - std::mem::replace(&mut self.arrived, now));
         self.lag = lag;
+        if pause > MAX_SILENCE && now > at + pause / 2 {
+            self.stall = Some((pause.max(self.patience(now) - MAX_GAP), now + pause + HOLD_DOWN));
+        }
         if pause > PROMPT {
             self.prompt_since = now;
         }
@@ -139,11 +152,13 @@ impl Pace {
         let (last, before) = (std::mem::replace(&mut self.last, at), self.lump.samples);
         self.lump.samples += samples;
         self.lump.datagrams = self.lump.datagrams.saturating_add(1);
+        let tick = if let Departure::Within(tick) = departure { Some(tick) } else { None };
+        self.filling = tick.as_ref().map(|tick| tick.start);
         if self.lump.gap.is_empty() {
-            return None;
+            return tick;
         }
         self.covered += at - last.max(self.lump.gap.start);
-        Some(self.span(last..at, before))
+        tick.or_else(|| Some(self.span(last..at, before)))
     }
 
     /// Nothing was lost in the pause, so the sender or its path held the samples back, or it has too few
@@ -201,6 +216,7 @@ impl Pace {
         let is_busy = was_placed && expected.is_some_and(|samples| samples > self.surely_full());
         let is_outage = is_long && (follows_loss || is_busy);
         if is_first || is_outage {
+            self.resumed_at = at;
             self.lump = Lump { gap: at..at, ..Lump::default() };
             return;
         }
@@ -234,6 +250,16 @@ impl Pace {
         let kept = fading * MEMORY_S / (MEMORY_S + length);
         self.samples = self.samples * kept + if is_burst { most(expected) } else { samples };
         self.seconds = self.seconds * kept + length;
+    }
+
+    /// For how long its silence may still end in a backlog.
+    fn patience(&self, now: Micros) -> Micros {
+        self.stall.filter(|&(_, until)| now < until).map_or(MAX_SILENCE, |(pause, _)| pause + MAX_GAP)
+    }
+
+    /// Whether it fell silent before `other` began, and has stayed so.
+    pub fn has_given_way_to(&self, other: &Self, now: Micros) -> bool {
+        now > self.arrived + MAX_GAP && self.began.is_some() && other.began > Some(self.arrived)
     }
 
     /// Samples a second.
@@ -288,13 +314,19 @@ impl Sender for Pace {
         self.lump.datagrams > 0 && self.rate().is_none()
     }
 
-    /// Datagrams that follow closely still fill the gap before their lump, and no gap is over `MAX_SILENCE`.
+    /// Datagrams that follow closely still fill the gap before their lump.
     fn complete_until(&self, now: Micros) -> Micros {
         let silence = now.saturating_sub(self.arrived);
-        match self.lump.takes(self.last + silence, self.last) {
-            true => self.lump.gap.start,
-            false => self.last + silence.saturating_sub(MAX_SILENCE),
+        if silence > self.patience(now) {
+            return self.last + silence - self.patience(now);
         }
+        let placed =
+            if self.lump.takes(self.last + silence, self.last) { self.lump.gap.start } else { self.last };
+        self.filling.map_or(placed, |from| from.min(placed))
+    }
+
+    fn resumed_at(&self) -> Micros {
+        self.resumed_at
     }
 
     /// The covered time is taken to lie as late as it can, so a loss counts no later than it happened.

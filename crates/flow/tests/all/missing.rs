@@ -294,6 +294,12 @@ fn an_ipfix_clock_that_is_slewed_back_is_no_queue() {
 }
 
 #[test]
+fn an_ipfix_clock_that_stays_wrong_is_no_queue_once_it_has_stood_level_for_a_quarter_of_an_hour() {
+    let lost = |ms: u64| (ms.saturating_sub(10_000) / 12).min(2500);
+    play_ahead(ipfix_until(990_000, lost), |_| 60_000).assert_status(970_000..990_000, Ok(()));
+}
+
+#[test]
 #[should_panic(expected = "at 56000 ms")]
 fn known_bug_an_ipfix_clock_that_is_slewed_to_a_wrong_time_is_no_queue() {
     for ahead_ms in [0, 1000, 60_000, -5000] {

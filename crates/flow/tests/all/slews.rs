@@ -36,6 +36,16 @@ fn known_bug_an_uptime_that_was_slewed_back_is_no_queue() {
 }
 
 #[test]
+fn an_uptime_that_was_slewed_back_is_no_queue_once_it_has_stood_level_for_a_quarter_of_an_hour() {
+    for (uptime_grain_ms, most_ms) in [(1, 3000), (10, 20_000), (1000, 3000)] {
+        let (agent, known_ms) =
+            (Agent { calm_pps: 100_000.0, uptime_grain_ms, ..Agent::default() }, 960_000 + 12 * most_ms);
+        play(slewed(&agent, known_ms + 20_000, ramp(12, most_ms)))
+            .assert_status(known_ms..known_ms + 20_000, Ok(()));
+    }
+}
+
+#[test]
 #[should_panic(expected = "at 50000 ms")]
 fn known_bug_a_router_is_not_late_while_its_clock_is_being_slewed() {
     play(slewed(&Agent::default(), 60_000, ramp(12, 3000))).assert_status(50_000..60_000, Ok(()));

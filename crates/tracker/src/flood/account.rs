@@ -76,6 +76,18 @@ impl Account {
         self.sizer.from.min(self.late_sizer.from).min(last_seen)
     }
 
+    /// The flood is over, so what has come of its last stretches must do.
+    pub fn measure_rest(&mut self, scope: &Scope, tallies: &Tallies, last_seen: Ms) {
+        let ends = (self.late_sizer.from..last_seen)
+            .step_by(GRACE_MS as usize)
+            .map(|from| last_seen.min(from + GRACE_MS));
+        for until in ends {
+            if let Some(measured) = self.late_sizer.measure(scope, tallies, until) {
+                self.raise_peak(measured.from, measured.lower_bound(OPEN_DEVIATIONS));
+            }
+        }
+    }
+
     pub fn peak(&self) -> Size {
         self.run.sizes.peak()
     }

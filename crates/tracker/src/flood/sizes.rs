@@ -8,7 +8,7 @@ use floodwatch_model::run::Size;
 use floodwatch_rule::trim::{self, honest_most, trimmed};
 
 use super::Scope;
-use super::stretch::Stretch;
+use super::stretch::{LEAST_HEARD_MS, Stretch};
 use super::tallies::{Tallies, end_of_bin, last_bin_end};
 use crate::report::rate_of;
 use crate::routers::RouterIndex;
@@ -51,7 +51,8 @@ impl Sizer {
         Self { from: end_of_bin(first_seen) }
     }
 
-    /// Measures the open stretch as far as `until`, and closes it if it has enough.
+    /// Measures the open stretch as far as `until`, and closes it if it has enough. A router that is not complete
+    /// yet counts with what has come, which can only be too little.
     pub fn measure(&mut self, scope: &Scope, tallies: &Tallies, until: Ms) -> Option<Measurement> {
         let (from, until) = (self.from, last_bin_end(until));
         if until <= from {
@@ -59,7 +60,12 @@ impl Sizer {
         }
         let heard =
             tallies.within(from..until).filter(|it| scope.routers[it.router].coverage.was_heard_at(it.at));
-        let stretch = Stretch::new(scope, from..until, heard);
+        let stretch = Stretch::timed(scope, heard, |it| {
+            match scope.routers[it.router].coverage.most_heard_ms(from..until) {
+                heard_ms @ LEAST_HEARD_MS.. => heard_ms,
+                _ => 0,
+            }
+        });
         let loudest = scope.liars.min(stretch.sums.len() / 2);
         let samples = trimmed(stretch.sums.iter().map(|sum| sum.tally.samples), loudest);
         let is_closed = samples >= GOOD_SAMPLES && until - from >= SHORTEST_MS || until - from >= LONGEST_MS;

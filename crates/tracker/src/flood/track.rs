@@ -85,6 +85,7 @@ impl Track {
     pub fn begin(&mut self, scope: &Scope, onset: Onset, reporter: &mut Reporter) {
         let before = self.last_seen.max(self.kept_from).max(onset.seen_at - LATEST_MS).min(onset.seen_at)
             ..onset.seen_at;
+        let before = self.heard_part(before);
         let first_seen = find_edge(
             Edge::First,
             scope,
@@ -146,6 +147,12 @@ impl Track {
         let trimmed = stretch.trimmed(loudest, seconds(hearing.heard_ms));
         match self.test.decide(trimmed, span.end - self.last_seen, hearing.heard_ms, scope.facts.thresholds())
         {
+            // A backlog has filled the silence. The next run begins only where the routers are heard again.
+            Decision::Seen if hearing.heard_ms == 0 && matches!(self.state, State::Unheard { .. }) => {
+                let tallies = self.tallies.within(span.clone());
+                self.last_seen = find_edge(Edge::Last, scope, span, tallies, trimmed.excess_pps, loudest);
+                self.abandon(scope, reporter);
+            }
             Decision::Seen => {
                 let tallies = self.tallies.within(span.clone());
                 let seen_at = find_edge(
@@ -164,8 +171,23 @@ impl Track {
                 self.last_seen = seen_at;
                 account.measure(scope, &self.tallies, seen_at);
             }
+            // Caches that are no witnesses yet may hold most of a short flood.
+            Decision::Calm if scope.now < self.exported_at(scope) => {}
             Decision::Calm => self.close(scope, self.last_seen..span.end, reporter),
             Decision::Undecided => self.notice_silence(scope, reporter),
+        }
+    }
+
+    /// When all but f of the group's caches will have exported enough of the flood to size it.
+    fn exported_at(&self, scope: &Scope) -> Ms {
+        let caches = scope.group.caches(scope.routers);
+        match self.account() {
+            Some(account)
+                if caches.complete_until < self.last_seen.min(account.first_seen + LONGEST_WINDOW_MS) =>
+            {
+                self.last_seen + caches.inactive_timeout_ms
+            }
+            _ => LONG_AGO,
         }
     }
 
@@ -181,7 +203,7 @@ impl Track {
     fn notice_silence(&mut self, scope: &Scope, reporter: &mut Reporter) {
         let until = self.tested_until;
         let lately = until - LEAST_CALM_MS..until;
-        let is_silent = lately.start >= self.last_seen && self.witnesses.hearing(scope, lately).heard_ms == 0;
+        let is_silent = lately.start >= self.last_seen && self.witnesses.are_silent(scope, lately);
         let is_given_up = until - self.last_seen >= SILENCE_HOLDS_MS;
         if !(is_silent || is_given_up) {
             return;
@@ -215,6 +237,9 @@ impl Track {
     /// Ends the track. The flood was last there at the start of `calm`.
     fn close(&mut self, scope: &Scope, calm: Range<Ms>, reporter: &mut Reporter) {
         self.last_seen = calm.start;
+        if let State::Active(account) = &mut self.state {
+            account.measure_rest(scope, &self.tallies, self.last_seen);
+        }
         let (progress, calm) = (self.progress(scope), reporter.period(self.heard_part(calm)));
         match self.become_quiet() {
             State::Active(account) | State::Unheard { account, .. } => {
@@ -276,7 +301,8 @@ impl Track {
         let lag_ms = (scope.now - self.tested_until).clamp(0, 2 * LATEST_MS);
         Progress {
             last_seen: self.last_seen,
-            end_delay_ms: self.test.calm_needed_ms(scope.facts.thresholds()) + lag_ms,
+            end_delay_ms: (self.test.calm_needed_ms(scope.facts.thresholds()) + lag_ms)
+                .max(self.exported_at(scope) - self.last_seen),
         }
     }
 

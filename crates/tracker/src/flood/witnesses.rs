@@ -108,8 +108,14 @@ impl Witnesses {
         marks.into_iter().filter(|&mark| mark >= honest - GRACE_MS).min().unwrap_or(LONG_AGO)
     }
 
-    pub fn hearing(&self, scope: &Scope, span: Range<Ms>) -> Hearing {
+    /// Whether more than f of them were not heard at all.
+    pub fn are_silent(&self, scope: &Scope, span: Range<Ms>) -> bool {
         let mut each: Vec<_> = self.coverages(scope).iter().map(|it| it.heard_ms(span.clone())).collect();
+        without_lowest(&mut each, scope.liars) == Some(0)
+    }
+
+    pub fn hearing(&self, scope: &Scope, span: Range<Ms>) -> Hearing {
+        let mut each: Vec<_> = self.coverages(scope).iter().map(|it| it.vouched_ms(span.clone())).collect();
         let heard_ms = without_lowest(&mut each, scope.liars).unwrap_or(span.end - span.start);
         Hearing { heard_ms, silent: each.iter().filter(|&&own| 2 * own <= heard_ms).count().min(scope.liars) }
     }

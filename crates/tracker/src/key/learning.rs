@@ -61,7 +61,12 @@ impl Key {
         self.baselines.exposure_ms += heard_ms;
         let exposure_ms = self.baselines.exposure_ms;
         let distrusted = self.distrusted.clone();
-        self.distrusted.retain(|distrust| distrust.flooded_at > routers[distrust.router].learnable_until);
+        // A flood that too few routers have shown waits for the slowest cache, which may confirm it.
+        let learnable_until = |router: RouterIndex| match distrusted.iter().any(|it| it.router == router) {
+            true => routers[router].learnable_until.min(routers.all_complete_until),
+            false => routers[router].learnable_until,
+        };
+        self.distrusted.retain(|distrust| distrust.flooded_at > learnable_until(distrust.router));
         let gain_of = |router: RouterIndex, class: Class| {
             let is_trusted =
                 !claimed.has(class) && distrusted.iter().all(|distrust| distrust.router != router);
@@ -71,7 +76,7 @@ impl Key {
 
         let shared_gain = Gain::new(heard_ms, exposure_ms.min(routers.exposure_ms()));
         self.fade_shared(shared_gain, claimed);
-        let learned = self.learn_rows(now, routers, room, claimed, gain_of);
+        let learned = self.learn_rows(now, routers, room, claimed, learnable_until, gain_of);
         self.pool_seldom_rows(learned, routers, &terms.groups, shared_gain);
         let lengths = self.baselines.lengths.iter_mut().flat_map(|lengths| lengths.iter_mut());
         let shared =
@@ -102,13 +107,17 @@ impl Key {
         routers: &Routers,
         room: &mut Room,
         claimed: ClassSet,
+        learnable_until: impl Fn(RouterIndex) -> Ms,
         gain_of: impl Fn(RouterIndex, Class) -> Gain,
     ) -> Vec<Learned> {
         let (policy, lengths) = (self.policy(), &mut self.baselines.lengths);
         let learns_lengths = !claimed.iter().any(has_lengths);
         // As numbers, they sort by router and class several times faster than entries do.
         let mut additions: Vec<u64> = Vec::with_capacity(self.log.len() / 2);
-        self.log.take_learnable(now, routers, room, |entry| {
+        self.log.take_learnable(now, learnable_until, room, |entry| {
+            if !routers[entry.router].coverage.was_heard_at(entry.at) {
+                return;
+            }
             let pps = entry.weight * gain_of(entry.router, entry.class).per_unit;
             if learns_lengths && has_lengths(entry.class) {
                 let level = &mut lengths.get_or_insert_default()[length_place(entry.class, entry.length)];

@@ -6,7 +6,7 @@ use branches::prefetch_read_data;
 
 use crate::intake::Entry;
 use crate::room::Room;
-use crate::routers::Routers;
+use crate::routers::RouterIndex;
 use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms};
 
 /// A sample that arrives more than this long after it passed is late, and so is every cached flow.
@@ -61,17 +61,17 @@ impl Log {
         self.shrink();
     }
 
-    /// Takes out the samples that their routers' watermarks have passed by the longest window. Those of a router
-    /// whose watermark stands still are taken too in the end.
+    /// Takes out the samples that are no longer needed to find a flood. Those of a router whose
+    /// watermark stands still are taken too in the end.
     pub fn take_learnable(
         &mut self,
         now: Ms,
-        routers: &Routers,
+        learnable_until: impl Fn(RouterIndex) -> Ms,
         room: &mut Room,
         mut learn: impl FnMut(&Entry),
     ) {
         let mut try_to_learn = |entry: &Entry| {
-            let until = routers[entry.router].learnable_until.max(now - LATEST_MS - LONGEST_WINDOW_MS);
+            let until = learnable_until(entry.router).max(now - LATEST_MS - LONGEST_WINDOW_MS);
             if entry.at <= until {
                 room.release_entry(entry.router);
                 learn(entry);

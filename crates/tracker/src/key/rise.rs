@@ -54,6 +54,8 @@ pub struct Rise {
     rests_until: Ms,
     /// Whether the last weighing found a flood that lacked only time, so that any further sample may confirm it.
     is_ripening: bool,
+    /// Whether a late sample has come since then. Any window may have been filled at once.
+    pub has_late_news: bool,
     weighed_at: [Ms; WINDOWS_MS.len()],
     /// Whether it has held calm back, which it may do once.
     pub was_suspect: bool,
@@ -74,6 +76,7 @@ impl Default for Rise {
             floor_s: 0.0,
             rests_until: LONG_AGO,
             is_ripening: false,
+            has_late_news: false,
             weighed_at: [LONG_AGO; _],
             was_suspect: false,
             unconfirmed: None,
@@ -145,7 +148,7 @@ impl Rise {
 
     /// How many of the windows are to be weighed now, shortest first.
     pub fn windows_due(&self, now: Ms) -> usize {
-        if self.unconfirmed.is_some_and(|unconfirmed| now >= unconfirmed.report_at) {
+        if self.has_late_news || self.unconfirmed.is_some_and(|unconfirmed| now >= unconfirmed.report_at) {
             return WINDOWS_MS.len();
         }
         // A window can only add to the one before if the rise is thin, or reaches back beyond that one.
@@ -160,6 +163,7 @@ impl Rise {
         self.turn = Turn::Idle;
         self.weighed_samples = self.samples;
         self.floor_s = 0.0;
+        self.has_late_news = false;
         self.weighed_at[..windows].fill(now);
         self.is_ripening = unripe_ms.is_some();
         self.rests_until = now + rest_ms.max(unripe_ms.unwrap_or(0)).max(SOONEST_MS);

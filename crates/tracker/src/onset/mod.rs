@@ -3,6 +3,7 @@
 //! For each group and [`window`], the risen classes suggest some [`shapes`]. The [`evidence`] for each goes to the
 //! [`trial`], and the first to pass becomes a [`finding`]. In a block, the shape's addresses first choose its names.
 
+mod anchor;
 pub mod evidence;
 pub mod finding;
 pub mod parts;
@@ -13,14 +14,14 @@ mod trial;
 pub mod window;
 
 use floodwatch_model::claim::Shape;
-use floodwatch_rule::sieve::Sieve;
 use floodwatch_rule::tiers::{self, Demand};
 
+use self::anchor::Anchor;
 use self::evidence::{Evidence, Trust};
 use self::finding::{Finding, Role};
 use self::parts::Attack;
 use self::trial::Verdict;
-use self::window::{Anchor, Window};
+use self::window::Window;
 use crate::carpets;
 use crate::classes::ClassSet;
 use crate::group::Group;
@@ -91,7 +92,7 @@ impl Weighing<'_> {
         let is_of_a_flood = |entry: &Entry| self.key.claims.iter().any(|claim| claim.takes(entry));
         gathered.retain(|entry| victim.has(entry.destination) && !is_of_a_flood(entry));
         let window = self.window(&Group::Cell, &gathered, WINDOWS_MS[1]);
-        let sieve = Sieve::new(shape, &window);
+        let sieve = window.sieve(shape);
         Evidence::new(&window, &sieve, victim).explained_pps()
     }
 
@@ -136,7 +137,7 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
     }
     for shape in window.shapes(risen) {
         outcome.work += window.routers.iter().map(|own| own.entries.len() + own.rows.len()).sum::<usize>();
-        let (sieve, demand) = (Sieve::new(shape, window), Demand::of(shape));
+        let (sieve, demand) = (window.sieve(shape), Demand::of(shape));
         let suspicion = demand.for_suspicion().filter(|_| window.length_ms <= SUSPECT_WINDOW_MS);
         let evidence = Evidence::new(window, &sieve, window.of.key.prefix);
         if !evidence.could_stand(suspicion.as_ref().unwrap_or(&demand)) {

@@ -2,10 +2,12 @@
 
 use floodwatch_model::claim::Class::{self, *};
 use floodwatch_model::claim::Shape;
-use floodwatch_rule::sieve::SMALL_TALK;
+use floodwatch_rule::sieve::{SMALL_TALK, Sieve};
 use floodwatch_rule::survey::Survey;
+use floodwatch_rule::tiers;
 use floodwatch_rule::trim::trimmed;
 
+use super::trial::SURE_DEVIATIONS;
 use super::window::{RouterSamples, Window};
 use crate::classes::ClassSet;
 use crate::intake::Entry;
@@ -17,6 +19,10 @@ const LATEST_SAMPLES: usize = 32;
 const SHARED_PORTS: usize = 2;
 /// A host that triples a link's packets has two thirds of them. The rest is for uneven links and for sampling.
 const FILLS_LINK: f32 = 0.72;
+/// A resolver at the ceiling of packets, with one large answer in ten, gets this share of the ceiling's bits in those.
+const NEW_RESOLVER_SHARE: f32 = 0.12;
+/// A service that has grown by more than this factor is a new one.
+const MOST_GROWTH: f32 = 32.0;
 
 /// A value that most of one router's samples of a class have.
 struct Majority {
@@ -63,6 +69,32 @@ impl Window<'_> {
             shapes.extend(self.of.terms.listed.has_ceiling().then_some(Shape::Volume));
         }
         shapes
+    }
+
+    pub fn sieve(&self, shape: Shape) -> Sieve {
+        let mut sieve = Sieve::new(shape, self);
+        if shape.is_amplified() && !self.may_have_had(Service) && self.outgrows_a_new_resolver(&sieve) {
+            sieve.take_no_excuse_from(Service);
+        }
+        sieve
+    }
+
+    /// Whether the class can be that of a service which the key had before.
+    fn may_have_had(&self, class: Class) -> bool {
+        let usual = self.expected(self.of.key.gauges.baseline_per_s(class));
+        !self.of.is_warm() || MOST_GROWTH * usual >= self.count(|header| header.class == class)
+    }
+
+    fn outgrows_a_new_resolver(&self, sieve: &Sieve) -> bool {
+        let sum = |figure: fn(&Entry) -> f32| {
+            let own = |own: &RouterSamples| {
+                own.entries.iter().filter(|it| sieve.draws_on(it.class)).map(figure).sum()
+            };
+            trimmed(self.routers.iter().map(own), self.liars)
+        };
+        let sure_bps =
+            sum(Entry::bits) / self.seconds() * (1.0 - SURE_DEVIATIONS / sum(|_| 1.0).max(1.0).sqrt());
+        sure_bps > NEW_RESOLVER_SHARE * tiers::ceiling(self.of.key.prefix.into(), &self.of.terms.limits).bps
     }
 
     /// Usual traffic through many routers outvotes a flood through a few, so the greatest rise is tried too.

@@ -11,8 +11,8 @@ use super::evidence::{Evidence, Trust};
 use super::timing::{BURST_MS, Timing};
 use crate::time::Ms;
 
-/// A rate excuses few sources only if it passes the ceiling by this many deviations of sampling.
-const SURE_DEVIATIONS: f32 = 4.0;
+/// A rate overrules an excuse only if it passes its limit by this many deviations of sampling.
+pub const SURE_DEVIATIONS: f32 = 4.0;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Verdict {

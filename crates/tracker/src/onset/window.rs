@@ -1,14 +1,10 @@
 //! Lays a key's log out by router, and cuts it into windows.
-//!
-//! Windows end now. But a late sample changes the evidence of its own past, so the test is also run again as of
-//! that past: the windows of the routers that have late samples then end at an *anchor*. Those of the other routers
-//! still end now, since what they had at the anchor may have been learned already.
 
 use floodwatch_model::claim::{CLASSES, Class};
 use floodwatch_rule::survey::{Header, Survey};
-use floodwatch_rule::trim::honest_most;
 
 use super::Weighing;
+use super::anchor::Anchor;
 use crate::classes::ClassSet;
 use crate::group::Group;
 use crate::intake::Entry;
@@ -19,8 +15,6 @@ use crate::time::{Ms, WINDOWS_MS, seconds};
 
 /// A long window remembers a flood that is over. Only this long after its last samples can it still begin a track.
 pub const RECENT_MS: Ms = 2000;
-/// So many of the latest arrivals choose the anchors.
-const ANCHOR_VOTES: usize = 1024;
 /// With no baseline, every busy block's handshakes are a rise. They are weighed only with this share of its samples.
 const COLD_BLOCK_SHARE: f32 = 0.2;
 
@@ -69,46 +63,10 @@ impl Survey for Window<'_> {
     }
 }
 
-/// The end of the windows of the routers that have late samples.
-pub struct Anchor {
-    pub at: Ms,
-    /// By router. It is empty if the anchor is now.
-    is_late: Vec<bool>,
-}
-
-impl Anchor {
-    /// The same for all routers.
-    pub fn at(now: Ms) -> Self {
-        Self { at: now, is_late: Vec::new() }
-    }
-}
-
 impl<'a> Weighing<'a> {
-    /// Now; the time of the last late sample; and the latest time that more than f of the loudest late routers have
-    /// just told of, which liars cannot draw away from a flood.
-    pub fn anchors(&self) -> Vec<Anchor> {
-        let (late, now) = (self.key.log.late(), Anchor::at(self.now));
-        let is_risen = |entry: &&Entry| self.key.rise.classes.has(entry.class);
-        let mut votes: Vec<_> = late.iter().rev().filter(is_risen).take(ANCHOR_VOTES).collect();
-        let Some(last_at) = votes.first().map(|entry| entry.at) else { return vec![now] };
-        votes.sort_by_key(|entry| entry.router);
-        let mut loudest: Vec<_> = votes.chunk_by(|one, next| one.router == next.router).collect();
-        loudest.sort_by_key(|own| std::cmp::Reverse(own.len()));
-        let liars = self.terms.groups.iter().map(|group| group.liars(self.routers)).min().unwrap_or(0);
-        let agreed_at = honest_most(loudest.iter().take(2 * liars + 2).map(|own| own[0].at), liars);
-
-        let mut is_late = vec![false; self.routers.len()];
-        late.iter().for_each(|entry| is_late[usize::from(entry.router)] = true);
-        let times = [last_at].into_iter().chain(agreed_at.filter(|at| (at - last_at).abs() > WINDOWS_MS[0]));
-        [now].into_iter().chain(times.map(|at| Anchor { at, is_late: is_late.clone() })).collect()
-    }
-
     /// The samples of the last `length_ms`, each with its age behind the end of its router's windows.
     fn aged(&self, anchor: &Anchor, length_ms: Ms) -> impl Iterator<Item = (&'a Entry, Ms)> {
-        let age = move |entry: &Entry| match anchor.is_late.get(usize::from(entry.router)) {
-            Some(true) => anchor.at - entry.at,
-            _ => self.now - entry.at,
-        };
+        let age = move |entry: &Entry| anchor.end_for(entry.router).unwrap_or(self.now) - entry.at;
         let entries = self.key.log.since(anchor.at - length_ms);
         entries.map(move |entry| (entry, age(entry))).filter(move |(_, age)| (0..=length_ms).contains(age))
     }

@@ -114,6 +114,7 @@ impl Shard {
         if has_risen && let Some(due) = key.rise.add(now, &entry) {
             self.to_weigh.add(due, digest);
         }
+        key.rise.has_late_news |= has_risen && is_late;
     }
 
     /// Returns the key if it is followed from now on. A followed key is not counted, or it would get every key

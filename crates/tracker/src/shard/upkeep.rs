@@ -25,7 +25,8 @@ impl Shard {
         let key = &self.keys[id];
         let wait_ms = 1000 * Ms::from(key.baselines.learned_second.saturating_sub(routers.second));
         // A new router must have its rows by the time that it counts as warm.
-        let every_ms = match key.baselines.exposure_ms < YOUNG_MS || routers.has_warming_router {
+        let is_young = wait_ms > 0 || key.baselines.exposure_ms < YOUNG_MS;
+        let every_ms = match is_young || routers.has_warming_router {
             true => LEARN_EVERY_MS,
             // The busiest keys are all picked at the start, and must not stay in step.
             false => LEARN_EVERY_MS + (self.keys.digester.of(key.prefix) % (2 * LEARN_EVERY_MS) as u64) as Ms,

@@ -35,7 +35,7 @@ impl Network {
     }
 
     pub fn export(&mut self, at: Duration, deployment: &Deployment, router: usize, bytes: &[u8]) {
-        let Some(delay) = self.fate(|fault| fault.on_export(router)) else { return };
+        let Some(delay) = self.fate(|fault| fault.on_export(router, at.as_secs_f64())) else { return };
         let (vantage, bytes) = (deployment.routers[router].vantage, Rc::<[u8]>::from(bytes));
         for sender in deployment.senders_of(router) {
             self.send(

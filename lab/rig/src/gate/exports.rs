@@ -9,6 +9,8 @@ use floodwatch_model::sample::{Delivery, Sample};
 use floodwatch_model::time::Mono;
 use floodwatch_routers::traffic::flood;
 use floodwatch_routers::{Draw, Player};
+use floodwatch_rule::tiers::FLOOR;
+use floodwatch_rule::trim::trimmed;
 use floodwatch_synth::scenario::Format;
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -26,7 +28,7 @@ const CALM_S: f64 = 180.0;
 
 pub(super) fn check(story: &Story, pipeline: Pipeline) -> Vec<Check> {
     let outcome = scene(story).run(pipeline);
-    let (score, proofs) = (outcome.score(), proofs(&outcome, story.liars().len()));
+    let (score, proofs) = (outcome.score(), proofs(&outcome, story.liars().len(), story.rng(11)));
     let late = score.floods.iter().zip(proofs).filter_map(|(flood, proof_s)| {
         let late_s = flood.took_s.unwrap_or(f64::INFINITY) - proof_s?;
         (late_s > WITHIN_S)
@@ -60,16 +62,40 @@ fn scene(story: &Story) -> Scene {
     scene
 }
 
+/// What each router's exports have shown of a flood so far, by the second in which it passed.
 #[derive(Clone, Default)]
 struct Evidence {
     first_seen_at: [Option<Mono>; ROUTERS],
-    samples: [usize; ROUTERS],
+    seconds: BTreeMap<u64, Second>,
     proved_after_s: Option<f64>,
 }
 
-/// For each flood, how long after its onset the exports held enough samples beyond their f loudest routers'.
+#[derive(Clone, Default)]
+struct Second {
+    samples: [f32; ROUTERS],
+    packets: [f32; ROUTERS],
+}
+
+impl Evidence {
+    /// Says whether the sample completes a proof.
+    fn add(&mut self, router: usize, at: Mono, weight: u32, liars: usize) -> bool {
+        let first_seen_at = self.first_seen_at[router].get_or_insert(at);
+        *first_seen_at = at.min(*first_seen_at);
+        if at.since(*first_seen_at) < BURST {
+            return false;
+        }
+        let Second { samples, packets } = self.seconds.entry(at.0.as_secs()).or_default();
+        samples[router] += 1.0;
+        packets[router] += weight as f32;
+        f64::from(trimmed(samples.iter().copied(), liars)) >= ENOUGH_SAMPLES
+            && trimmed(packets.iter().copied(), liars) >= 2.0 * FLOOR.pps
+    }
+}
+
+/// For each flood, how long after its onset the exports proved it: beyond their f loudest routers, one of its seconds
+/// had enough samples, and twice the floor.
 /// It plays the routers again, and uses the decoders and nothing else.
-fn proofs(outcome: &Outcome, liars: usize) -> Vec<Option<f64>> {
+fn proofs(outcome: &Outcome, liars: usize, mut rng: impl Rng) -> Vec<Option<f64>> {
     let events = &outcome.script.events;
     let victims =
         events.iter().filter_map(|event| event.target).map(|net| Sample::destination_of(net.addr()));
@@ -80,14 +106,13 @@ fn proofs(outcome: &Outcome, liars: usize) -> Vec<Option<f64>> {
     while player.clock_s() < outcome.history.until_s {
         player.step(|datagram| {
             let count = |delivery: Delivery| {
-                for &place in delivery.samples.iter().filter_map(|sample| places.get(&sample.destination)) {
-                    let flood = &mut floods[place];
-                    let first_seen_at = *flood.first_seen_at[datagram.router].get_or_insert(delivery.from);
-                    flood.samples[datagram.router] += usize::from(delivery.to.since(first_seen_at) >= BURST);
-                    let mut samples = flood.samples;
-                    samples.sort_unstable();
-                    if samples[..ROUTERS - liars].iter().sum::<usize>() as f64 >= ENOUGH_SAMPLES {
-                        flood.proved_after_s.get_or_insert(datagram.at_s - events[place].spell.start_s);
+                for sample in delivery.samples {
+                    let Some(&place) = places.get(&sample.destination) else { continue };
+                    let at = delivery.from + delivery.to.since(delivery.from).mul_f64(rng.random());
+                    if floods[place].add(datagram.router, at, sample.weight, liars) {
+                        floods[place]
+                            .proved_after_s
+                            .get_or_insert(datagram.at_s - events[place].spell.start_s);
                     }
                 }
             };

@@ -1,8 +1,10 @@
 //! Tests of the rig itself, and of what every pipeline must do in it.
 
 mod carpets;
+mod exports;
 mod faults;
 mod scorer;
+mod shapes;
 mod tracker;
 mod traffic;
 mod wiring;

@@ -6,11 +6,10 @@ use std::net::IpAddr;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
+use crate::carrier::Router;
 use crate::packet::{Fragment, Packet};
 
 const SWEEP_S: f64 = 1.0;
-/// The usual default of the inactive timeout.
-const MOST_IDLE_S: f64 = 15.0;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Flow {
@@ -41,12 +40,19 @@ impl Flow {
 pub(crate) struct Cache {
     flows: BTreeMap<(u32, u16, u16, u8, IpAddr), Flow>,
     timeout_s: f64,
+    inactive_timeout_s: f64,
     sweep_s: f64,
 }
 
 impl Cache {
-    pub fn new(timeout_s: f64, rng: &mut SmallRng) -> Self {
-        Self { flows: BTreeMap::new(), timeout_s, sweep_s: rng.random_range(0.0..SWEEP_S) }
+    pub fn new(router: &Router, rng: &mut SmallRng) -> Self {
+        let Router { timeout_s, inactive_timeout_s, .. } = *router;
+        Self {
+            flows: BTreeMap::new(),
+            timeout_s,
+            inactive_timeout_s,
+            sweep_s: rng.random_range(0.0..SWEEP_S),
+        }
     }
 
     pub fn add(&mut self, new: Flow) {
@@ -68,7 +74,8 @@ impl Cache {
         }
         let at_s = self.sweep_s;
         self.flows.retain(|_, flow| {
-            let is_due = at_s - flow.first_s >= self.timeout_s || at_s - flow.last_s >= MOST_IDLE_S;
+            let is_due =
+                at_s - flow.first_s >= self.timeout_s || at_s - flow.last_s >= self.inactive_timeout_s;
             is_due.then(|| export(at_s, flow)).is_none()
         });
         self.sweep_s += SWEEP_S;

@@ -27,7 +27,7 @@ impl Exporter {
         if router.format == Format::Sflow {
             return Self::Sflow(sflow::Agent::new(router.address, router.sampling, flush_s, rng));
         }
-        let cache = router.format.is_cached().then(|| Cache::new(router.timeout_s, rng));
+        let cache = router.format.is_cached().then(|| Cache::new(router, rng));
         Self::Netflow(netflow::Exporter::new(router.format, router.sampling, flush_s, rng), cache)
     }
 

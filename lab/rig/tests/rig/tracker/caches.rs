@@ -13,7 +13,7 @@ fn cached_flows_show_one_attack_with_its_true_size_and_dates() {
                 run(scene(140.0 + 2.0 * timeout_s).exporting(0..8, Format::Ipfix, timeout_s).with(flood));
             let attack = outcome.assert_one(HOST, LATER..LATER + timeout_s + 1.5, 132.0..137.0 + timeout_s);
             assert!(attack.is_slow);
-            assert_peak(attack, 1e6, 0.25);
+            assert_peak(attack, 1e6, 0.2);
             assert_dated(attack, LATER..130.0, 1.0);
         }
     }

@@ -1,0 +1,129 @@
+//! The times in the past at which a key is weighed again.
+//!
+//! Windows end now. But a late sample changes the evidence of its own past, so the test is also run as of that past.
+//! The windows then end at an *anchor*. Those of a prompt router that has nothing left from that time still end now,
+//! since what it had may have been learned already.
+
+use std::cmp::Reverse;
+
+use floodwatch_rule::trim::{honest_most, trimmed};
+use rustc_hash::FxHashMap;
+
+use super::Weighing;
+use super::window::RECENT_MS;
+use crate::intake::Entry;
+use crate::routers::RouterIndex;
+use crate::time::{LONG_AGO, Ms, WINDOWS_MS};
+
+/// So many of each router's latest arrivals are news.
+const NEWS: u16 = 64;
+/// A cache is swept about this often, so each of its exports tells of about this much time.
+const SLOT_MS: Ms = 1000;
+
+pub struct Anchor {
+    pub at: Ms,
+    /// By router. It is empty if the anchor is now.
+    holds_for: Vec<bool>,
+}
+
+impl Anchor {
+    /// The same for all routers.
+    pub fn at(now: Ms) -> Self {
+        Self { at: now, holds_for: Vec::new() }
+    }
+
+    /// None if the router's windows end now.
+    #[inline]
+    pub fn end_for(&self, router: RouterIndex) -> Option<Ms> {
+        (self.holds_for.get(usize::from(router)) == Some(&true)).then_some(self.at)
+    }
+}
+
+/// Some of one router's samples.
+#[derive(Clone, Copy)]
+struct Tally {
+    samples: u16,
+    latest_at: Ms,
+}
+
+impl Tally {
+    const EMPTY: Self = Self { samples: 0, latest_at: LONG_AGO };
+
+    fn add(&mut self, at: Ms) {
+        *self = Self { samples: self.samples.saturating_add(1), latest_at: self.latest_at.max(at) };
+    }
+}
+
+impl Weighing<'_> {
+    /// Now; the busiest time that there is news of, which suits a heavy flood; and the latest time that more than f
+    /// of the loudest routers have news of, which suits a thin one, and which liars cannot draw away.
+    pub fn anchors(&self) -> Vec<Anchor> {
+        let mut anchors = vec![Anchor::at(self.now)];
+        if self.key.log.late().is_empty() {
+            return anchors;
+        }
+        let liars = self.terms.groups.iter().map(|group| group.liars(self.routers));
+        let (news, slots) = self.news();
+        let mut times: Vec<_> = liars
+            .flat_map(|liars| {
+                let loudest = news.iter().take(2 * liars + 2).map(|tally| tally.latest_at);
+                [self.busiest(&slots, liars), honest_most(loudest, liars)]
+            })
+            .flatten()
+            .collect();
+        times.sort_unstable_by_key(|&at| Reverse(at));
+        times.dedup_by(|next, kept| *kept - *next <= WINDOWS_MS[0]);
+        anchors.extend(times.into_iter().map(|at| self.anchor(at)));
+        anchors
+    }
+
+    fn has_risen(&self, entry: &Entry) -> bool {
+        self.key.rise.classes.has(entry.class)
+    }
+
+    /// Each router's latest late samples, the loudest router first, and the slots that those lie in, sorted.
+    fn news(&self) -> (Vec<Tally>, Vec<Ms>) {
+        let (mut tallies, mut slots) = (vec![Tally::EMPTY; self.routers.len()], Vec::new());
+        for entry in self.key.log.late().iter().rev().filter(|entry| self.has_risen(entry)) {
+            let tally = &mut tallies[usize::from(entry.router)];
+            let is_news = tally.samples < NEWS;
+            tally.add(if is_news { entry.at } else { LONG_AGO });
+            slots.extend(is_news.then_some(entry.at.div_euclid(SLOT_MS)));
+        }
+        tallies.retain(|tally| tally.samples > 0);
+        tallies.sort_by_key(|tally| Reverse(tally.samples));
+        slots.sort_unstable();
+        slots.dedup();
+        (tallies, slots)
+    }
+
+    /// The end of the samples in that slot which, with the one before it, has most without the loudest routers.
+    fn busiest(&self, slots: &[Ms], liars: usize) -> Option<Ms> {
+        let mut tallies = FxHashMap::default();
+        for entry in self.key.log.since((slots.first()? - 1) * SLOT_MS).filter(|entry| self.has_risen(entry))
+        {
+            let own = entry.at.div_euclid(SLOT_MS);
+            for slot in [own, own + 1].into_iter().filter(|slot| slots.binary_search(slot).is_ok()) {
+                tallies.entry((slot, entry.router)).or_insert(Tally::EMPTY).add(entry.at);
+            }
+        }
+        let mut tallies: Vec<_> = tallies.into_iter().map(|((slot, _), tally)| (slot, tally)).collect();
+        tallies.sort_unstable_by_key(|&(slot, _)| slot);
+        let samples = |slot: &&[(Ms, Tally)]| {
+            [liars, 0].map(|loudest| {
+                trimmed(slot.iter().map(|(_, tally)| f32::from(tally.samples)), loudest) as u64
+            })
+        };
+        let slot = tallies.chunk_by(|one, next| one.0 == next.0).max_by_key(samples)?;
+        honest_most(slot.iter().map(|(_, tally)| tally.latest_at), liars.min(slot.len() - 1))
+    }
+
+    fn anchor(&self, at: Ms) -> Anchor {
+        let mut holds_for = vec![false; self.routers.len()];
+        let is_near = |entry: &&Entry| self.has_risen(entry) && (at - RECENT_MS..=at).contains(&entry.at);
+        for entry in self.key.log.since(at - RECENT_MS).filter(is_near).chain(self.key.log.late()) {
+            holds_for[usize::from(entry.router)] = true;
+        }
+        Anchor { at, holds_for }
+    }
+}

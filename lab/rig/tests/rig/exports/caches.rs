@@ -1,0 +1,59 @@
+//! Flow caches.
+
+use super::*;
+
+/// By then a cache with a timeout of a minute is warm.
+const LATER: f64 = 100.0;
+
+#[test]
+fn flows_whose_samples_are_seconds_apart_add_little_to_the_peak_as_they_end() {
+    for (timeout_s, sources) in [(2.0, 20), (5.0, 100), (10.0, 400), (10.0, 3000), (60.0, 400), (60.0, 3000)]
+    {
+        println!("{timeout_s} s, {sources} sources");
+        let end_s = LATER + 1.5 * timeout_s + 6.0;
+        let scene = scene(end_s + timeout_s + 10.0).exporting(0..8, Format::Ipfix, timeout_s);
+        let outcome = scene.with(long_flows(sources, 5e5, LATER..end_s)).run(Pipeline::Runs);
+        let attack = outcome.assert_one(HOST, LATER..LATER + timeout_s + 2.0, end_s..end_s + timeout_s + 6.0);
+        assert_true_to(attack, 5e5, LATER..end_s);
+    }
+}
+
+#[test]
+fn an_attack_stays_open_until_its_long_flows_are_first_exported() {
+    for sources in [10, 20, 30] {
+        let scene = scene(260.0).exporting(0..8, Format::Ipfix, 60.0).inactive_timeout(0..8, 1.0);
+        let outcome = scene.with(long_flows(sources, 5e5, LATER..190.0)).run(Pipeline::Runs);
+        assert_true_to(outcome.assert_one(HOST, LATER..162.0, 192.0..256.0), 5e5, LATER..190.0);
+    }
+}
+
+#[test]
+fn a_caches_last_sweep_begins_no_second_attack() {
+    for (timeout_s, sources, pps) in [(15.0, u32::MAX, 3e5), (30.0, 30, 3e4)] {
+        let flood = |case: u32| {
+            let lasting = LATER..120.0 + 1.3 * f64::from(case);
+            flood(Vector::Ntp, &format!("10.{}.2.3", case + 1), pps).sources(sources).port(80).during(lasting)
+        };
+        let scene = scene(190.0).exporting(0..8, Format::Netflow9, timeout_s).with_all((0..12).map(flood));
+        let outcome = scene.run(Pipeline::Runs);
+        assert_eq!(outcome.assert_right().attacks().len(), 12, "{outcome}");
+    }
+}
+
+#[test]
+fn a_cache_with_a_timeout_of_a_second_shows_a_flood_in_its_next_sweeps() {
+    for format in [Format::Ipfix, Format::Netflow9, Format::Netflow5] {
+        println!("{format:?}");
+        for flood in [forged(1e6, WARM..40.0), long_flows(100, 1e6, WARM..40.0)] {
+            let outcome = scene(48.0).exporting(0..8, format, 1.0).with(flood).run(Pipeline::Runs);
+            assert_true_to(outcome.assert_one(HOST, 31.0..32.25, 42.0..47.0), 1e6, WARM..40.0);
+        }
+    }
+}
+
+#[test]
+fn a_flood_in_the_first_sweep_after_a_restart_is_not_stretched() {
+    let scene = scene(60.0).exporting(0..8, Format::Ipfix, 1.0).with(forged(4e6, WARM..41.0));
+    let outcome = scene.fault(40.0..40.1, Fault::Kill(Collectors(0..1))).run(Pipeline::Runs);
+    assert_true_to(outcome.assert_one(HOST, WARM..32.2, 41.0..50.0), 4e6, WARM..41.0);
+}

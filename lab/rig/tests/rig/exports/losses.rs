@@ -1,0 +1,51 @@
+//! Exports that are lost, and routers that sample less in a flood.
+
+use super::*;
+
+#[test]
+fn a_size_is_right_while_a_collector_drops_most_datagrams() {
+    for format in [Format::Sflow, Format::IpfixPackets, Format::Ipfix, Format::Netflow9, Format::Netflow5] {
+        println!("{format:?}");
+        for loss in [0.3, 0.7] {
+            println!("{loss:?}");
+            let scene = scene(80.0).exporting(0..8, format, 5.0).with(forged(2e6, 35.0..50.0));
+            let outcome = scene.fault(34.0..58.0, Fault::Lossy(Collectors(0..1), loss)).run(Pipeline::Runs);
+            assert_true_to(outcome.assert_one(HOST, 35.0..41.5, 52.0..70.0), 2e6, 35.0..50.0);
+        }
+    }
+}
+
+#[test]
+fn an_attack_ends_in_time_behind_routers_that_have_backed_off_to_1_in_131_072() {
+    for format in [Format::Sflow, Format::IpfixPackets] {
+        println!("{format:?}");
+        let scene = scene(90.0).exporting(0..8, format, 0.0).with(forged(2e7, WARM..45.0));
+        let outcome = scene.backing_off(0..8, 32.0, 128).run(Pipeline::Runs);
+        assert_true_to(outcome.assert_one(HOST, WARM..30.2, 47.0..62.0), 2e7, WARM..45.0);
+    }
+}
+
+fn on_lossy_path(sources: u32, seed: u64) -> Scene {
+    let flood = long_flows(sources, 2e6, 40.0..110.0).through(0..2);
+    let scene = scene(155.0).seed(seed).exporting(0..8, Format::Ipfix, 10.0).with(flood);
+    scene.fault(20.0..155.0, Fault::Exports { routers: 0..2, loss: 0.04, delay_s: 0.0 })
+}
+
+#[test]
+fn on_a_path_that_always_loses_some_the_loss_of_all_long_flows_ends_no_attack() {
+    for seed in 1..4 {
+        // The flood's flows leave together, every 11 s.
+        let outages = on_lossy_path(10, seed).fault(60.5..63.0, Fault::Silence(0..2));
+        let outcome = outages.fault(82.5..85.0, Fault::Silence(0..2)).run(Pipeline::Runs);
+        // It takes a timeout for the watermark, one for what may be lost, and the calm that ends a thin flood.
+        outcome.assert_one(HOST, 50.0..74.0, 112.0..153.0);
+    }
+}
+
+#[test]
+fn a_flood_that_stops_just_after_a_first_loss_ends_though_losses_go_on() {
+    let scene = scene(110.0).exporting(0..8, Format::Netflow9, 10.0).with(long_flows(300, 1e6, 40.0..70.0));
+    let losses = Fault::Exports { routers: 0..8, loss: 0.03, delay_s: 0.0 };
+    let outcome = scene.fault(65.0..110.0, losses).run(Pipeline::Runs);
+    assert_true_to(outcome.assert_one(HOST, 50.0..52.0, 72.0..100.0), 1e6, 40.0..70.0);
+}
