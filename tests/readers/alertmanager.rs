@@ -27,10 +27,13 @@ fn an_alert_fires_while_the_alarm_is_open_even_across_restarts() {
         let read = async { http.get(format!("http://{address}/api/v2/alerts")).send().await?.json().await };
         bench.cluster.runtime.block_on(read).ok()
     };
-    let until_one_alert_names = |target| {
-        bench.until(&format!("one alert names {target}"), || {
-            matches!(firing().as_deref(), Some::<&[Value]>([alert])
-                if alert["labels"]["region"] == "r0" && alert["annotations"]["summary"].to_string().contains(target))
+    let until_alerts_name = |target| {
+        bench.until(&format!("the region's alert and one of its own name {target}"), || {
+            matches!(firing().as_deref(), Some::<&[Value]>(alerts) if ["FloodAttack", "FloodVictim"].iter().all(|name| {
+                let names = |alert: &&Value| alert["annotations"]["summary"].to_string().contains(target);
+                let labels = alerts.iter().filter(names).map(|alert| &alert["labels"]);
+                labels.filter(|labels| labels["alertname"] == *name && labels["region"] == "r0").count() == 1
+            }))
         });
     };
     let until_none_fires =
@@ -38,20 +41,20 @@ fn an_alert_fires_while_the_alarm_is_open_even_across_restarts() {
 
     let (alertmanager, controller) = (start(), bench.controller("state"));
     bench.cluster.attack("r0", &[A]);
-    until_one_alert_names(A);
+    until_alerts_name(A);
     bench.cluster.attack("r0", &[A, B]);
-    until_one_alert_names(B);
+    until_alerts_name(B);
 
     drop(alertmanager);
     let _alertmanager = start();
-    until_one_alert_names(B);
+    until_alerts_name(B);
 
     drop(controller);
     bench.cluster.clear("r0");
     let _controller = bench.controller("state");
     until_none_fires();
     bench.cluster.attack("r0", &[A]);
-    until_one_alert_names(A);
+    until_alerts_name(A);
 
     // To an Alertmanager whose clock is behind, a clear ends in the future, and the later end wins.
     bench.cluster.world().last_epoch += 60;
@@ -60,8 +63,7 @@ fn an_alert_fires_while_the_alarm_is_open_even_across_restarts() {
 }
 
 #[test]
-#[should_panic(expected = "it fires on after the flood")]
-fn known_bug_an_alert_outlasts_its_flood_if_the_controller_dies() {
+fn an_alert_expires_soon_after_its_controller_dies() {
     let (bench, (sender, posts)) = (Bench::new(), std::sync::mpsc::channel());
     let take = async move |Json(alerts): Json<Value>| _ = sender.send(alerts[0].clone());
     let url = bench.cluster.serve(Router::new().fallback(take));
@@ -73,5 +75,5 @@ fn known_bug_an_alert_outlasts_its_flood_if_the_controller_dies() {
     drop(controller);
     bench.cluster.clear("r0");
     let ends = UnixMs::from_plain(alert["endsAt"].as_str().unwrap()).unwrap();
-    assert!(ends < UnixMs::from(SystemTime::now() + Duration::from_hours(1)), "it fires on after the flood");
+    assert!(ends < UnixMs::from(SystemTime::now() + Duration::from_mins(3)), "it fires on after the flood");
 }

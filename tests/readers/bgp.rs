@@ -1,13 +1,13 @@
-//! The controller, ExaBGP, and BIRD as the router, in a network of their own.
+//! The controller, ExaBGP or its own speaker, and BIRD as the router, in a network of their own.
 //!
 //! `EXABGP` names another ExaBGP to test than the system's.
 
 use std::collections::BTreeSet;
-use std::io::{BufRead, BufReader, Read, Write};
-use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::harness::{A, B, Bench, finish, signal};
 use crate::support::{FLOODWATCH, Process, enter_private_network};
@@ -81,6 +81,40 @@ impl Lab {
         Self { bench }
     }
 
+    /// With `floodwatch bgp` in the place of ExaBGP.
+    fn for_own_speaker(output_keys: &str) -> Self {
+        let lab = Self::new(output_keys);
+        lab.edit(
+            "rules.toml",
+            "'exabgp'",
+            "'bgp'\nlocal_as = 64500\npeer_as = 64500\nrouter_id = '192.0.2.2'",
+        );
+        lab.edit(
+            "rules.toml",
+            "socket = 'relay.sock'",
+            "neighbor = '127.0.0.1'\nport = 1790\nlocal_address = '127.0.0.2'",
+        );
+        lab
+    }
+
+    fn speaker(&self) -> Process {
+        self.bench
+            .spawn("speaker", &mut self.bench.command(FLOODWATCH, "bgp --rules rules.toml --state-dir state"))
+    }
+
+    fn birdc(&self, order: &str) -> String {
+        finish(&mut self.bench.command("birdc", &format!("-s bird.sock {order}"))).out
+    }
+
+    /// Each IPv4 route's prefix and next hop.
+    fn next_hops(&self) -> BTreeSet<(String, String)> {
+        let table = self.birdc("show route table master4 all");
+        let prefixes =
+            table.lines().filter_map(|line| line.split(' ').next().filter(|word| word.contains('/')));
+        let hops = table.lines().filter_map(|line| Some(line.split_once("next_hop: ")?.1));
+        prefixes.zip(hops).map(|(prefix, hop)| (prefix.into(), hop.into())).collect()
+    }
+
     fn bird(&self) -> Process {
         self.bench.spawn("bird", &mut self.bench.command("bird", "-f -c bird.conf -s bird.sock"))
     }
@@ -111,7 +145,7 @@ impl Lab {
     }
 
     fn table(&self) -> String {
-        finish(&mut self.bench.command("birdc", "-s bird.sock show route table all all")).out
+        self.birdc("show route table all all")
     }
 
     /// The rules that have passed the router's validation, without their braces.
@@ -180,7 +214,7 @@ fn diversions_outlast_restarts_of_exabgp_the_router_and_the_controller() {
 
 #[test]
 #[ignore = "needs exabgp and bird2"]
-fn two_controllers_share_one_exabgp_for_a_blackhole() {
+fn a_second_controller_on_one_exabgp_takes_over_when_the_first_has_gone() {
     let lab = Lab::new("blackhole = true");
     let [one, _two] = ["one", "two"].map(|name| lab.bench.controller(name));
     lab.bench.cluster.attack("r0", &[A]);
@@ -188,29 +222,6 @@ fn two_controllers_share_one_exabgp_for_a_blackhole() {
     lab.until_the_router_has(&[A]);
     assert!(lab.table().contains("(65535,666) (65535,65281)"), "{}", lab.table());
     drop(one);
-    lab.bench.cluster.clear("r0");
-    lab.until_the_router_has(&[]);
-}
-
-#[test]
-#[ignore = "needs exabgp and bird2"]
-fn a_slow_controllers_withdrawal_never_reaches_the_router() {
-    let lab = Lab::new("");
-    let _running = (lab.bird(), lab.exabgp(), lab.bench.controller("state"));
-    lab.bench.cluster.attack("r0", &[A]);
-    lab.until_the_router_has(&[A]);
-    // The relay hangs up on everybody when it first sees the session.
-    lab.until_the_states_are(&["announced"]);
-    let mut slow = BufReader::new(UnixStream::connect(lab.bench.path("relay.sock")).unwrap());
-    let mut order = |verb, prefix, answer| {
-        writeln!(slow.get_mut(), "v1 7 {verb} route {prefix} next-hop 192.0.2.66").unwrap();
-        assert_eq!(slow.by_ref().lines().next().unwrap().unwrap(), answer);
-    };
-    order("withdraw", A, "kept");
-    lab.bench.until("the relay keeps it", || lab.bench.read("exabgp.err").contains(&format!("kept {A}")));
-    order("announce", B, "done");
-    lab.until_the_router_has(&[A, B]);
-    order("withdraw", B, "done");
     lab.bench.cluster.clear("r0");
     lab.until_the_router_has(&[]);
 }
@@ -301,11 +312,10 @@ fn routes_return_soon_after_a_reset_though_exabgp_keeps_none() {
     let _running = (lab.bird(), lab.exabgp(), lab.bench.controller("state"));
     lab.bench.cluster.attack("r0", &[A]);
     lab.until_the_router_has(&[A]);
-    let birdc = |order: &str| finish(&mut lab.bench.command("birdc", &format!("-s bird.sock {order}"))).out;
-    // From then on, reminders are 16 s apart.
-    std::thread::sleep(Duration::from_secs(18));
-    birdc("restart floodwatch");
-    lab.bench.until("the session is back", || birdc("show protocols").contains("Established"));
+    // ExaBGP gives a session's age in whole seconds, so a younger one could pass for the next.
+    std::thread::sleep(Duration::from_secs(3));
+    lab.birdc("restart floodwatch");
+    lab.bench.until("the session is back", || lab.birdc("show protocols").contains("Established"));
     let back = Instant::now();
     lab.until_the_router_has(&[A]);
     assert!(back.elapsed() < Duration::from_secs(5), "{:?}", back.elapsed());
@@ -342,6 +352,7 @@ fn a_mistyped_neighbor_is_corrected_at_once_or_after_a_drain() {
     for (wrong, answer, is_drained) in [
         ("127.0.0.9", "ExaBGP refused", false),
         ("127.0.0.9", "ExaBGP refused", true),
+        ("127.0.0.21", "no BGP session", false),
         ("127.0.0.21", "no BGP session", true),
     ] {
         let lab = Lab::new(&format!("neighbor = '{wrong}'"));
@@ -356,14 +367,13 @@ fn a_mistyped_neighbor_is_corrected_at_once_or_after_a_drain() {
             });
             assert_eq!(count("keeps its old rules"), 0, "{}", lab.bench.read("state.err"));
         };
-        let sessions = || finish(&mut lab.bench.command("birdc", "-s bird.sock show protocols")).out;
+        let sessions = || lab.birdc("show protocols");
         lab.bench.until("the session is up", || sessions().contains("Established"));
         lab.bench.cluster.attack("r0", &[A]);
         let order = serde_json::json!({"id": 1, "kind": "divert", "prefix": B, "by": "noc", "given_ms": 1, "up_to": {}});
         lab.bench.cluster.world().orders = vec![order];
         lab.until_the_states_are(&["sending", "sending"]);
-        // A try that is under way may yet be taken. After so many they are 2 s apart.
-        lab.bench.until("ExaBGP has answered both, many times", || count(answer) >= 12);
+        lab.bench.until("ExaBGP has answered", || count(answer) > 0);
         if is_drained {
             lab.edit("rules.toml", "neighbor", "actions = []\nneighbor");
             reload();
@@ -384,48 +394,6 @@ fn a_mistyped_neighbor_is_corrected_at_once_or_after_a_drain() {
         lab.bench.cluster.world().orders.clear();
         lab.until_the_router_has(&[]);
     }
-}
-
-#[test]
-#[ignore = "needs exabgp and bird2"]
-fn a_controller_that_missed_a_flood_does_not_withdraw_what_another_still_holds() {
-    let lab = Lab::new("");
-    let _daemons = (lab.bird(), lab.exabgp());
-    let hasty = lab.bench.controller("hasty");
-    lab.bench.until("it has its place in r0", || {
-        lab.bench.read("hasty/state.jsonl").contains(r#""r0",{"done":1,"#)
-    });
-    drop(hasty);
-    lab.edit("rules.toml", "hold_s = 0.2", "hold_s = 3600");
-    let _patient = lab.bench.controller("patient");
-    lab.bench.cluster.attack("r0", &[A]);
-    lab.until_the_states_are(&["announced"]);
-    lab.bench.cluster.clear("r0");
-    lab.edit("rules.toml", "hold_s = 3600", "hold_s = 0.2");
-    let _hasty = lab.bench.controller("hasty");
-    lab.bench.until("the relay keeps it", || lab.bench.read("hasty.err").contains("still wants it"));
-    lab.until_the_router_has(&[A]);
-}
-
-#[test]
-#[ignore = "needs exabgp and bird2"]
-fn a_route_that_new_rules_forbid_stays_for_a_twin_only_until_that_is_paused() {
-    let lab = Lab::new("");
-    let _daemons = (lab.bird(), lab.exabgp());
-    let [strict, twin] = ["strict", "twin"].map(|name| lab.bench.controller(name));
-    lab.bench.cluster.attack("r0", &[A]);
-    lab.until_the_router_has(&[A]);
-    // By then each has told the relay again, after it hung up at the start of the session.
-    std::thread::sleep(Duration::from_secs(4));
-    lab.edit("rules.toml", &format!("'{A}', "), "");
-    signal(&strict, Signal::SIGHUP);
-    lab.bench.until("the relay keeps it", || lab.bench.read("strict.err").contains("still wants it"));
-    std::thread::sleep(Duration::from_secs(5));
-    assert!(lab.table().contains(A) && !lab.bench.read("exabgp.err").contains("does not answer"));
-    signal(&twin, Signal::SIGSTOP);
-    lab.until_the_router_has(&[]);
-    signal(&twin, Signal::SIGCONT);
-    lab.until_the_router_has(&[A]);
 }
 
 #[test]
@@ -457,7 +425,7 @@ fn a_blackhole_outlasts_a_diversion(diverting: &str, discarding: &str) {
     lab.until_the_states_are(&["announced", "announced"]);
     lab.bench.until("it is blackholed", || lab.table().contains("(64500,666)"));
     let updates = || {
-        let all = finish(&mut lab.bench.command("birdc", "-s bird.sock show protocols all")).out;
+        let all = lab.birdc("show protocols all");
         let withdrawn = all.lines().find(|line| line.contains("Import withdraws")).unwrap().to_owned();
         (withdrawn, lab.table().contains("(64500,666)"))
     };
@@ -526,7 +494,7 @@ fn the_blackhole_of_an_output_that_is_given_up_yields_to_a_diversion() {
     lab.edit("rules.toml", discard, "");
     lab.edit("rules.toml", "hold_s", "give_up = ['discard']\nhold_s");
     signal(&controller, Signal::SIGHUP);
-    lab.bench.until("it is given up", || lab.bench.read("state.err").contains("giving up"));
+    lab.until_the_router_has(&[]);
     lab.bench.cluster.attack("r0", &[A]);
     lab.bench.until("it is diverted", || lab.table().contains("192.0.2.66"));
     lab.bench.cluster.clear("r0");
@@ -590,4 +558,72 @@ fn a_hung_exabgp_has_no_route_announced_and_gets_no_line_that_was_given_up() {
     lab.bench.until("all is withdrawn", || lab.bench.cluster.world().diversions.iter().all(is_withdrawn));
     std::thread::sleep(Duration::from_secs(1));
     lab.until_the_router_has(&[]);
+}
+
+#[test]
+#[ignore = "needs bird2"]
+fn after_random_crashes_reloads_and_resets_the_router_has_just_what_is_wanted() {
+    let seed = std::env::var("FIRST_SEED").map_or(0, |text| text.parse().unwrap());
+    let mut random = StdRng::seed_from_u64(seed);
+    let lab = Lab::for_own_speaker("blackhole = {next_hop_v4 = '192.0.2.99', next_hop_v6 = '100::1'}");
+    lab.edit("rules.toml", "allow = [", "allow = ['10.0.0.0/8', ");
+    let (bench, _bird) = (&lab.bench, lab.bird());
+    let (mut speaker, mut controller) = (Some(lab.speaker()), Some(bench.controller("state")));
+    let (mut hops, mut backup) = (["192.0.2.66", "192.0.2.67"], String::new());
+    for round in 1..=16 {
+        let [kills_controller, kills_speaker, changes_rules, resets] =
+            [0.6, 0.3, 0.4, 0.2].map(|p| random.random_bool(p));
+        controller.take_if(|_| kills_controller);
+        speaker.take_if(|_| kills_speaker);
+
+        let victims = Vec::from_iter((0..8).filter(|_| random.random()).map(|k| format!("10.0.{k}.0/24")));
+        bench.cluster.attack("r0", &Vec::from_iter(victims.iter().map(String::as_str)));
+        let blackholed = format!("10.0.{}.0/24", random.random_range(0..8));
+        bench.cluster.world().orders = vec![
+            serde_json::json!({"id": round, "kind": "blackhole", "prefix": blackholed, "by": "noc", "given_ms": round, "up_to": {}}),
+        ];
+        if changes_rules {
+            lab.edit("rules.toml", hops[0], hops[1]);
+            hops.reverse();
+            controller.iter().for_each(|controller| signal(controller, Signal::SIGHUP));
+        }
+        if resets {
+            lab.birdc("restart floodwatch");
+        }
+        match random.random_range(0..3) {
+            0 if kills_controller => std::fs::remove_file(bench.path("state/state.jsonl")).unwrap(),
+            1 if kills_controller => bench.write("state/state.jsonl", &backup),
+            _ => backup = bench.read("state/state.jsonl"),
+        }
+        speaker.get_or_insert_with(|| lab.speaker());
+        controller.get_or_insert_with(|| bench.controller("state"));
+
+        let diverted =
+            victims.into_iter().filter(|victim| *victim != blackholed).map(|victim| (victim, hops[0].into()));
+        let wanted = BTreeSet::from_iter(diverted.chain([(blackholed.clone(), "192.0.2.99".into())]));
+        bench.until(&format!("round {round} ends with {wanted:?}"), || {
+            lab.next_hops() == wanted && bench.path("state/state.jsonl").exists()
+        });
+    }
+}
+
+#[test]
+#[ignore = "needs exabgp and bird2"]
+fn a_relay_that_is_ended_costs_no_route_and_strands_none() {
+    let lab = Lab::new("");
+    let (_bird, exabgp, controller) = (lab.bird(), lab.exabgp(), lab.bench.controller("state"));
+    lab.bench.cluster.attack("r0", &[A, B]);
+    lab.until_the_router_has(&[A, B]);
+    lab.bench.until("both are saved", || lab.bench.read("state/routes.jsonl").contains(B));
+    drop(controller);
+    let relay = std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", exabgp.0.id())).unwrap();
+    nix::sys::signal::kill(nix::unistd::Pid::from_raw(relay.trim().parse().unwrap()), Signal::SIGTERM)
+        .unwrap();
+    lab.bench.cluster.attack("r0", &[A]);
+    let _controller = lab.bench.controller("state");
+    lab.bench.until("the other is withdrawn", || {
+        let table = lab.table();
+        assert!(table.contains(A));
+        !table.contains(B)
+    });
 }

@@ -220,6 +220,7 @@ fn it_notices_a_restored_ledger_that_has_grown_past_its_cursor() {
     let controller = bench.controller("state");
     bench.cluster.attack("r0", &[A]);
     bench.until("A is diverted", || routes(&bench) == [A]);
+    bench.until("its cursor is saved", || bench.read("state/state.jsonl").contains(r#""r0",{"done":2,"#));
     drop(controller);
     bench.cluster.world().ledger.truncate(2);
     (0..3).for_each(|_| bench.cluster.attack("r0", &[B]));
@@ -248,24 +249,32 @@ fn a_dry_run_touches_no_output_and_no_state() {
 }
 
 #[test]
-fn it_refuses_to_start_where_it_could_strand_routes() {
+fn no_start_strands_a_route() {
     let bench = with_logger("");
     let controller = bench.controller("state");
     bench.cluster.attack("r0", &[A]);
     bench.until("A is diverted", || routes(&bench) == [A]);
-    bench.until("that is saved", || bench.read("state/state.jsonl").contains(A));
+    bench.until("that is saved", || {
+        bench.read("state/state.jsonl").contains(A) && bench.path("state/destinations").exists()
+    });
     drop(controller);
     let start = || bench.run("controller --rules rules.toml --state-dir state");
-    bench.write("rules.toml", &LOGGER.replace("output.log", "output.renamed"));
-    start().assert_refused("lists 1 diverted prefixes, but no output has that name");
+    bench.script("other.sh", "cat >> elsewhere");
+    bench.write("rules.toml", &format!("{LIMITS}{}", LOGGER.replace("log.sh", "other.sh")));
+    let controller = bench.controller("state");
+    bench.until("A has moved", || routes(&bench).is_empty() && bench.read("elsewhere").contains("divert"));
+    drop(controller);
     bench.write("rules.toml", &format!("{LIMITS}{LOGGER}"));
+    let controller = bench.controller("state");
+    bench.until("A is back", || routes(&bench) == [A]);
+    drop(controller);
     bench.write("state/state.jsonl", &bench.read("state/state.jsonl").replace("route", "r0ute"));
     bench.cluster.clear("r0");
     let controller = bench.controller("state");
     bench.until("the route of the lost lines is withdrawn", || routes(&bench).is_empty());
     assert!(bench.read("state.err").contains("state.jsonl is damaged"));
     drop(controller);
-    bench.write("state/state.jsonl", "{\"version\":5}\n");
+    bench.write("state/state.jsonl", "{\"version\":6}\n");
     start().assert_refused("upgrade Floodwatch");
 }
 

@@ -116,7 +116,11 @@ fn an_attack_is_confirmed_released_and_explained_afterwards() {
     order(&cluster, &format!("acknowledge {id}"));
     order(&cluster, &format!("confirm {id}"));
     until_in_force_at(&cluster, 0, &["one"]);
-    order(&cluster, &format!("release {VICTIM}"));
+    // A script is told whom a wider release bares, and is not asked.
+    let around = format!("{}/24", std::net::Ipv4Addr::from_bits(VICTIM.to_bits() & !0xff));
+    let released =
+        floodwatch(cluster.path(""), &format!("release {around} --config admin.toml")).output().unwrap();
+    assert!(released.status.success() && String::from_utf8_lossy(&released.stderr).contains(&id.to_string()));
     until_in_force_at(&cluster, 0, &[]);
     fleet.flood(false);
     wait_for("its end", || {

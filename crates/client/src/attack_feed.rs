@@ -254,8 +254,10 @@ impl AttackFeed {
             attack.entrances.clone_from(&changed.entrances);
             (attack.routers, attack.peak_pps, attack.peak_bps) =
                 (changed.routers, changed.peak_pps, changed.peak_bps);
-            attack.peak_reported_pps = attack.peak_reported_pps.max(changed.peak_pps);
-            attack.peak_reported_bps = attack.peak_reported_bps.max(changed.peak_bps);
+            attack.peak_reported_pps =
+                attack.peak_reported_pps.max(changed.peak_reported_pps.unwrap_or(changed.peak_pps));
+            attack.peak_reported_bps =
+                attack.peak_reported_bps.max(changed.peak_reported_bps.unwrap_or(changed.peak_bps));
         }
         self.ages.extend(verdict.began.iter().map(|began| (began.id.clone(), age)));
         for ended in &verdict.ended {
@@ -280,9 +282,12 @@ pub fn begun(began: Began) -> Attack {
         began_ms,
         pps,
         bps,
+        reported_pps,
+        reported_bps,
         slow,
         ..
     } = began;
+    let (reported_pps, reported_bps) = (reported_pps.unwrap_or(pps), reported_bps.unwrap_or(bps));
     Attack {
         region: id.region.clone(),
         id,
@@ -298,10 +303,10 @@ pub fn begun(began: Began) -> Attack {
         bps,
         peak_pps: pps,
         peak_bps: bps,
-        reported_pps: pps,
-        reported_bps: bps,
-        peak_reported_pps: pps,
-        peak_reported_bps: bps,
+        reported_pps,
+        reported_bps,
+        peak_reported_pps: reported_pps,
+        peak_reported_bps: reported_bps,
         routers,
         entrances,
         entrance_rates: Vec::new(),

@@ -2,10 +2,12 @@
 //!
 //! It plays one server and the far end of the output itself, on loopback.
 //!
-//!     verdict_to_route target/release/floodwatch exabgp|webhook|command [OPEN] [FLOODS]
+//!     verdict_to_route target/release/floodwatch bgp|webhook|command [OPEN] [FLOODS]
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::os::unix::net::UnixDatagram;
 use std::path::Path;
 use std::process::Stdio;
@@ -17,12 +19,16 @@ use axum::response::sse::{Event, Sse};
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use floodwatch_model::time::{LEASE, UnixMs};
+use floodwatch_routes::{Notice, SPEAKER_SOCKET, Update, split};
 use futures_util::stream;
 use serde_json::{Value, json};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, UnixListener};
 use tokio::sync::{broadcast, mpsc, watch};
 use tokio::time::{sleep, timeout};
+
+/// At the end so many attacks begin at once, in verdicts of this size.
+const CAMPAIGN: u32 = 10_000;
+const VERDICT: u32 = 2_500;
 
 /// What the far end was told, and when.
 type Heard = mpsc::UnboundedSender<(Instant, String)>;
@@ -41,7 +47,7 @@ fn main() -> Result<()> {
             count(2, 5_000)?,
             count(3, 200)?.max(1),
         )),
-        _ => bail!("usage: verdict_to_route FLOODWATCH exabgp|webhook|command [OPEN] [FLOODS]"),
+        _ => bail!("usage: verdict_to_route FLOODWATCH bgp|webhook|command [OPEN] [FLOODS]"),
     }
 }
 
@@ -57,7 +63,7 @@ fn network(number: u32) -> Ipv4Addr {
 fn attack(number: u32, seq: u64) -> Value {
     json!({
         "id": format!("r0-{seq}-{}", number + 1), "region": "r0", "victim": format!("{}/32", network(number)),
-        "customer": "acme", "vectors": ["syn"], "source_ports": [], "basis": "cell", "slow": false, "began_ms": now(),
+        "customer": "acme", "vectors": ["syn"], "source_ports": [], "basis": "cell", "slow": false, "began_ms": seq,
         "pps": 1_000_000, "bps": 1_000_000_000, "peak_pps": 1_000_000, "peak_bps": 1_000_000_000, "routers": 3,
         "entrances": [1, 2, 3], "entrance_rates": [],
     })
@@ -86,9 +92,9 @@ fn server(open: u32, ledger: watch::Receiver<Vec<Value>>, events: broadcast::Sen
         .route("/v1/stream", get(events))
 }
 
-fn verdict(seq: u64, began: Option<Value>) -> Value {
+fn verdict(seq: u64, began: Vec<Value>) -> Value {
     let evidence = floodwatch_model::verdict::Evidence::default();
-    json!({"region": "r0", "seq": seq, "epoch": now().epoch(), "status": "attack", "began": began.as_slice(), "evidence": evidence})
+    json!({"region": "r0", "seq": seq, "epoch": now().epoch(), "status": "attack", "began": began, "evidence": evidence})
 }
 
 fn statuses(ledger: &[Value]) -> Value {
@@ -125,24 +131,27 @@ async fn far_end(kind: &str, socket: &Path, heard: Heard) -> Result<String> {
             format!("program = {:?}\nargs = ['--tell', {socket:?}]", env::current_exe()?)
         }
         _ => {
-            let listener = UnixListener::bind(socket)?;
+            let listener = UnixListener::bind(socket.with_file_name(SPEAKER_SOCKET))?;
             tokio::spawn(async move {
-                let (lines, mut answers) = listener.accept().await?.0.into_split();
-                let mut lines = BufReader::new(lines).lines();
-                while let Some(line) = lines.next_line().await? {
-                    hear(line);
-                    answers.write_all(b"done\n").await?;
+                let (mut updates, mut notices) = split::<Update, Notice>(listener.accept().await?.0);
+                notices.send(&Notice::Hello { tables: Default::default() }).await?;
+                while let Some(update) = updates.receive().await? {
+                    hear(format!("{update:?}"));
+                    notices.send(&Notice::Acknowledged { number: update.number() }).await?;
                 }
                 anyhow::Ok(())
             });
-            format!("socket = {socket:?}\nnext_hop_v4 = '192.0.2.66'\npace = 5000")
+            "neighbor = '192.0.2.20'\nlocal_as = 1\npeer_as = 1\nrouter_id = '192.0.2.21'\nnext_hop_v4 = '192.0.2.66'".into()
         }
     })
 }
 
 async fn measure(binary: &Path, kind: &str, open: u32, floods: u32) -> Result<()> {
     let (dir, (heard, mut hearing)) = (tempfile::tempdir()?, mpsc::unbounded_channel());
-    let (ledger, events) = (watch::Sender::new(vec![verdict(1, None)]), broadcast::Sender::new(1_000));
+    let (ledger, events) = (
+        watch::Sender::new(vec![verdict(1, (0..open).map(|k| attack(k, 1)).collect())]),
+        broadcast::Sender::new(1_000),
+    );
     let url = serve(server(open, ledger.subscribe(), events.clone())).await?;
     let (beats, head) = (events.clone(), ledger.subscribe());
     tokio::spawn(async move {
@@ -152,36 +161,48 @@ async fn measure(binary: &Path, kind: &str, open: u32, floods: u32) -> Result<()
         }
     });
     let keys = far_end(kind, &dir.path().join("socket"), heard).await?;
-    let rules = format!("allow = ['10.0.0.0/8']\nmax_routes = 65536\n[output.o]\nkind = '{kind}'\n{keys}");
+    let rules = format!("allow = ['10.0.0.0/7']\nmax_routes = 131072\n[output.o]\nkind = '{kind}'\n{keys}");
     fs::write(dir.path().join("rules.toml"), rules)?;
     let mut command = tokio::process::Command::new(binary);
-    command.args(["controller", "--server", &url, "--rules", "rules.toml", "--state-dir", "state"]);
+    command.args(["controller", "--server", &url, "--rules", "rules.toml", "--state-dir", "."]);
     let _controller = command.current_dir(&dir).stderr(Stdio::null()).kill_on_drop(true).spawn()?;
 
-    let mut until = async |number| loop {
-        let next = timeout(Duration::from_secs(30), hearing.recv()).await;
-        let (at, text) = next.ok().flatten().context("the controller says nothing")?;
-        if text.contains(&format!("{}/24", network(number))) {
-            break anyhow::Ok(at);
+    let mut until = async |numbers: Range<u32>| {
+        let mut awaited = HashSet::<_>::from_iter(numbers.map(|number| format!("{}/24", network(number))));
+        loop {
+            let next = timeout(Duration::from_secs(30), hearing.recv()).await;
+            let (at, text) = next.ok().flatten().context("the controller says nothing")?;
+            text.split(['"', ' ', ',']).for_each(|word| _ = awaited.remove(word));
+            if awaited.is_empty() {
+                break anyhow::Ok(at);
+            }
         }
     };
     let (started, mut times) = (Instant::now(), Vec::new());
-    if let Some(last) = open.checked_sub(1) {
-        println!("all {open} were diverted {:.2?} after the start", until(last).await? - started);
+    if open > 0 {
+        println!("all {open} were diverted {:.2?} after the start", until(0..open).await? - started);
     }
     sleep(LEASE).await;
     for (number, seq) in (open..open + floods).zip(2..) {
         sleep(Duration::from_millis(53)).await;
-        let verdict = verdict(seq, Some(attack(number, seq)));
+        let verdict = verdict(seq, vec![attack(number, seq)]);
         let (event, sent) = (Event::default().event("verdict").data(verdict.to_string()), Instant::now());
         _ = events.send(event);
         ledger.send_modify(|ledger| ledger.push(verdict));
-        times.push(until(number).await? - sent);
+        times.push(until(number..number + 1).await? - sent);
     }
     times.sort();
     let [median, p90, p99, most] = [50, 90, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
     println!(
         "{kind}, {open} open, {floods} floods: median {median:.1?}, p90 {p90:.1?}, p99 {p99:.1?}, most {most:.1?}"
     );
+
+    let (first, sent) = (open + floods, Instant::now());
+    for (part, seq) in (0..CAMPAIGN / VERDICT).zip(2 + u64::from(floods)..) {
+        let verdict = verdict(seq, (0..VERDICT).map(|k| attack(first + part * VERDICT + k, seq)).collect());
+        _ = events.send(Event::default().event("verdict").data(verdict.to_string()));
+        ledger.send_modify(|ledger| ledger.push(verdict));
+    }
+    println!("{CAMPAIGN} more were diverted in {:.2?}", until(first..first + CAMPAIGN).await? - sent);
     Ok(())
 }

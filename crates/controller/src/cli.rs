@@ -1,4 +1,4 @@
-//! `floodwatch controller` and its relay.
+//! `floodwatch controller`, its BGP speaker, and its adapter for ExaBGP.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use floodwatch_client::cli::ClusterArgs;
+use floodwatch_daemon::systemd::bad_configuration;
 use floodwatch_model::mitigation::is_controller_name;
 use tokio::runtime::Builder;
 
 use crate::daemon::{self, Mode, Settings};
+use crate::exabgp;
 use crate::output::host_name;
-use crate::{relay, rules};
+use crate::rules::{self, Rules};
 
 /// The plan has a thread to itself. These parse the cluster's answers and make the deliveries.
 const WORKERS: usize = 3;
@@ -27,6 +29,24 @@ Examples:
   floodwatch controller --config reader.toml --dry-run
   floodwatch controller --config controller-token.toml --rules controller.toml --state-dir /var/lib/floodwatch/controller")]
     Controller(Box<Args>),
+    /// Announce a controller's routes and Flowspec rules to its BGP peers
+    #[command(after_help = "\
+Give it the same --rules and --state-dir as its controller. It follows that controller's reloads, and keeps the routes
+while the controller is down.
+
+Example:
+  floodwatch bgp --rules controller.toml --state-dir /var/lib/floodwatch/controller")]
+    Bgp {
+        /// The controller's rules, with an output of kind "bgp" for each peer
+        #[arg(long, value_name = "FILE", env = "FLOODWATCH_RULES")]
+        rules: PathBuf,
+        /// The controller's state folder
+        #[arg(long, value_name = "DIR", env = "FLOODWATCH_STATE_DIR")]
+        state_dir: PathBuf,
+        /// Serve /metrics, /healthz and /readyz here, with no token
+        #[arg(long, value_name = "ADDRESS:PORT", env = "FLOODWATCH_METRICS")]
+        metrics: Option<SocketAddr>,
+    },
     /// Pass a controller's routes to ExaBGP, which must be the one to run this
     #[command(after_help = "\
 Example, in exabgp.conf:
@@ -74,12 +94,18 @@ pub struct Args {
 pub fn run(command: Command) -> Result<ExitCode> {
     let runtime = match command {
         Command::Controller(_) => Builder::new_multi_thread().worker_threads(WORKERS).enable_all().build()?,
-        Command::ExabgpRelay { .. } => Builder::new_current_thread().enable_all().build()?,
+        Command::Bgp { .. } | Command::ExabgpRelay { .. } => {
+            Builder::new_current_thread().enable_all().build()?
+        }
     };
     let outcome = runtime.block_on(async {
         match command {
             Command::Controller(args) => daemon::run(args.settings()?).await,
-            Command::ExabgpRelay { socket } => relay::run(&socket).await,
+            Command::Bgp { rules, state_dir, metrics } => {
+                let peers = Rules::load(&rules).and_then(|rules| rules.peers()).map_err(bad_configuration)?;
+                floodwatch_bgp::run(floodwatch_bgp::Settings { state_dir, peers, metrics }).await
+            }
+            Command::ExabgpRelay { socket } => exabgp::run(&socket).await,
         }
     });
     // A blocked read of standard input, or a name lookup, must not hold up the exit.

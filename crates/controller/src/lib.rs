@@ -1,14 +1,18 @@
 //! Turns attacks and operators' orders into routes, Flowspec rules, commands and alerts.
 //!
-//! `plan` decides, within the `rules`, and is pure. `daemon` feeds it from the cluster, keeps its `state`
-//! and hands its events to each `output`.
+//! The `planner` decides, within the `rules`, what each output should hold, and `delivery` works out what to tell it.
+//! Both are pure, and so is the `plan` that joins them. `daemon` feeds that from the cluster, keeps its `state`, and
+//! hands its events to each `output` and its tables to each BGP speaker.
 
 pub mod cli;
 mod daemon;
+mod delivery;
+mod effects;
 mod event;
+mod exabgp;
 mod flowspec;
 mod output;
 mod plan;
-mod relay;
+mod planner;
 mod rules;
 mod state;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -195,6 +196,17 @@ pub struct OutputStatus {
     pub queued: usize,
     /// Why a delivery is failing.
     pub error: Option<String>,
+    /// Null unless the output is a BGP peer. `error` says why a session is down.
+    #[serde(default)]
+    pub session: Option<SessionStatus>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SessionStatus {
+    /// Null for every neighbor of an ExaBGP.
+    #[schema(value_type = Option<String>)]
+    pub neighbor: Option<IpAddr>,
+    pub established: bool,
 }
 
 /// The body of `PUT /v1/controllers/NAME`.
@@ -235,4 +247,22 @@ pub struct DiversionPage {
     pub past: Vec<Arc<Diversion>>,
     pub orders: Vec<Order>,
     pub controllers: Vec<ControllerStatus>,
+}
+
+/// The answer to `GET /v1/release-preview`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReleasePreview {
+    #[schema(value_type = Vec<Diversion>)]
+    pub withdrawn: Vec<Arc<Diversion>>,
+    /// The open attacks that those routes and rules protect, the newest first.
+    pub unprotected: Vec<Unprotected>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Unprotected {
+    pub id: AttackId,
+    #[schema(value_type = String)]
+    pub victim: IpNet,
+    #[schema(value_type = Option<String>)]
+    pub customer: Option<SmolStr>,
 }

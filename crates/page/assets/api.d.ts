@@ -168,7 +168,17 @@ interface Controller {
   up: boolean;
   heard_ms: number;
   trouble: string | null;
-  outputs: ({ name: string; kind: string; error: string | null } & Record<"routes" | "max_routes" | "rules" | "max_rules" | "queued", number>)[];
+  outputs: ({ name: string; kind: string; error: string | null; session?: Session | null } & Record<"routes" | "max_routes" | "rules" | "max_rules" | "queued", number>)[];
+}
+
+interface Session {
+  neighbor: string | null;
+  established: boolean;
+}
+
+interface ReleasePreview {
+  withdrawn: Diversion[];
+  unprotected: { id: string; victim: string; customer: string | null }[];
 }
 
 interface DiversionPage {

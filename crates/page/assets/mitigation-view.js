@@ -52,17 +52,18 @@ function controllers(all, time, isFresh) {
     const head = () => [name, el("span", { class: state === "up" ? "chip done" : "chip waits" }, state)];
     /** @param {number} used @param {number} most */
     const budget = (used, most) => (most < 1e9 ? `${words.number(used)} of ${words.number(most)}` : words.number(used));
-    const own = outputs.map(({ name, kind, routes, max_routes, rules, max_rules, queued, error }) => [
+    const own = outputs.map(({ name, kind, routes, max_routes, rules, max_rules, queued, session, error }) => [
       ...head(),
       `${name} (${kind})`,
       budget(routes, max_routes),
       budget(rules, max_rules),
       words.number(queued),
+      session && el("span", { class: session.established ? "chip done" : "chip waits" }, `${session.neighbor ?? "any neighbor"}: ${session.established ? "up" : "down"}`),
       error && el("span", { class: "stale" }, error),
     ]);
     return own.length ? own : [[...head(), "no output"]];
   });
-  return table(["controller", "state", "output", "routes", "rules", "queued", "error"], rows);
+  return table(["controller", "state", "output", "routes", "rules", "queued", "BGP session", "error"], rows);
 }
 
 /**

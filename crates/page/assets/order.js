@@ -24,12 +24,12 @@ const SPANS_S = [900, 3600, 4 * 3600, 24 * 3600];
 
 /**
  * @param {OrderKind} kind
- * @param {{id?: string, victim: string | null}} [about] an attack, or just a prefix
+ * @param {{id?: string, victim: string | null, meant?: string | null}} [about] an attack, or just a prefix. A release may be `meant` for a narrower victim.
  */
 export function orderButton(kind, about) {
   const { verb } = KINDS[kind];
   const name = about?.victim ? `${verb} ${words.victim(about)}` : verb;
-  return el("button", { type: "button", "aria-label": name, "data-order": kind, "data-attack": about?.id ?? "", "data-prefix": about?.victim ?? "" }, verb);
+  return el("button", { type: "button", "aria-label": name, "data-order": kind, "data-attack": about?.id ?? "", "data-prefix": about?.victim ?? "", "data-meant": about?.meant ?? "" }, verb);
 }
 
 /** @param {string} name */
@@ -52,6 +52,32 @@ function proposed(proposals) {
 }
 
 /**
+ * What a person must accept before a release, one line for each.
+ * @param {import("./cluster.js").Cluster} cluster
+ * @param {string} prefix
+ * @param {string} meant the victim that the person has in mind
+ */
+async function losses(cluster, prefix, meant) {
+  /** @type {ReleasePreview | undefined} */
+  const preview = await cluster.get(`/v1/release-preview?${new URLSearchParams({ prefix })}`);
+  if (!preview) return ["No server says which."];
+  const others = preview.unprotected.filter(({ victim }) => victim !== (meant || prefix));
+  return others.map(({ id, victim, customer }) => `${id} on ${words.victim({ victim })}${customer ? ` (${customer})` : ""}`);
+}
+
+/**
+ * @param {string[]} lines
+ * @param {string} meant
+ */
+function showLosses(lines, meant) {
+  const advice = meant && el("p", {}, `To release only its own attack, give the prefix ${meant}.`);
+  const list = el("ul", {}, ...lines.map((line) => el("li", {}, line)));
+  show(byId("order-losses"), lines.length > 0 && el("div", {}, "These open attacks would lose their protection:", list, advice));
+  field("anyway").checked = false;
+  offer("anyway", lines.length > 0);
+}
+
+/**
  * @param {import("./cluster.js").Cluster} cluster
  * @param {Floor} floor
  */
@@ -59,20 +85,20 @@ export function takeOrders(cluster, { mitigation }) {
   const dialog = /** @type {HTMLDialogElement} */ (byId("order"));
   /**
    * Its `doubts` are the orders that it has sent with no answer. They are told of if the dialog closes.
-   * The ledger takes only one try at each, so `spans` has the times that they asked for.
-   * @type {{kind: OrderKind, attack: string | undefined, key: string, closed: AbortController, doubts: Map<string, string>, spans: Map<string, Set<number | undefined>>} | undefined}
+   * The ledger takes only one try at each, so `spans` has the times that they asked for. `warned` has the prefix whose losses it shows.
+   * @type {{kind: OrderKind, attack: string | undefined, meant: string, warned: Set<string>, key: string, closed: AbortController, doubts: Map<string, string>, spans: Map<string, Set<number | undefined>>} | undefined}
    */
   let draft;
 
   document.addEventListener("click", ({ target }) => {
     if (!(target instanceof HTMLElement) || !target.dataset["order"]) return;
     const kind = /** @type {OrderKind} */ (target.dataset["order"]);
-    const { attack = "", prefix = "" } = target.dataset;
+    const { attack = "", prefix = "", meant = "" } = target.dataset;
     const { verb, effect, needs, lasts } = KINDS[kind];
     // The key makes an order count once, to however many servers it must be sent.
     const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
     draft?.closed.abort();
-    draft = { kind, key, attack: needs === "attack" ? attack : undefined, closed: new AbortController(), doubts: new Map(), spans: new Map() };
+    draft = { kind, key, meant, warned: new Set(), attack: needs === "attack" ? attack : undefined, closed: new AbortController(), doubts: new Map(), spans: new Map() };
     const { closed, doubts } = draft;
     closed.signal.onabort = () => doubts.forEach((what, id) => notify(id, `${what}: no server has confirmed the order, though it may have been given.`));
     show(byId("order-title"), needs === "attack" ? `${verb} ${attack} on ${words.victim({ victim: prefix || null })}` : verb);
@@ -85,7 +111,13 @@ export function takeOrders(cluster, { mitigation }) {
     field("by").value = localStorage.getItem("name") ?? "";
     offer("prefix", needs === "prefix");
     offer("for", lasts !== undefined);
+    showLosses([], "");
     dialog.showModal();
+  });
+
+  field("prefix").addEventListener("input", () => {
+    draft?.warned.clear();
+    showLosses([], "");
   });
 
   byId("order-cancel").addEventListener("click", () => dialog.close());
@@ -101,8 +133,19 @@ export function takeOrders(cluster, { mitigation }) {
     if (!draft || field("give").ariaDisabled) return;
     /** @param {string} name */
     const given = (name) => (!field(name).disabled && field(name).value.trim()) || undefined;
-    const { kind, attack, key, closed, doubts, spans } = draft;
+    const { kind, attack, meant, warned, key, closed, doubts, spans } = draft;
     const prefix = given("prefix")?.replace(/^[^/]*$/, (host) => `${host}/${host.includes(":") ? 128 : 32}`);
+    if (kind === "release" && prefix) {
+      field("give").ariaDisabled = "true";
+      const lines = await losses(cluster, prefix, meant);
+      if (closed.signal.aborted) return;
+      field("give").ariaDisabled = null;
+      // In a campaign the list never stands still, so it is asked about once.
+      if (lines.length > 0 && !warned.has(prefix)) {
+        warned.add(prefix);
+        return showLosses(lines, meant === prefix ? "" : meant);
+      }
+    }
     const order = { kind, attack, key, prefix, for_s: Number(given("for")) || undefined, by: given("by"), note: given("note") };
     const what = [KINDS[kind].verb, attack ?? prefix].filter(Boolean).join(" ");
     const post = { token: given("token") ?? cluster.token, body: JSON.stringify(order), cancelled: closed.signal };

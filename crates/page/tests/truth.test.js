@@ -216,6 +216,22 @@ test("an attack's Release reaches every piece of its route", limit, async (t) =>
   assert.equal(await page.getAttribute(".actions [data-order=release]", "data-prefix"), ROUTE.prefix);
 });
 
+test("a release that would bare another customer's attack names it, and waits for a second word", limit, async (t) => {
+  const unprotected = [ATTACK, { id: "eu-2-1", victim: "203.0.113.200/32", customer: "<b>bank" }];
+  const { page, world, shows, until } = await startAtAttack(t, ATTACK, { diversions: [{ ...ROUTE, attacks: [ATTACK.id] }], unprotected });
+  let orders = 0;
+  world.answer = ({ pathname }) => void (orders += Number(pathname === "/v1/admin/orders"));
+  await page.click(".actions [data-order=release]");
+  await page.click("#order-give");
+  await shows("#order-losses", "eu-2-1 on 203.0.113.200 (<b>bank)");
+  assert.doesNotMatch(await page.innerText("#order-losses"), /eu-1-1/);
+  await page.click("#order-give");
+  await page.check("#order-anyway");
+  assert.equal(orders, 0);
+  await page.click("#order-give");
+  await until(() => orders > 0);
+});
+
 test("a release is not done while a wider route stays", limit, async (t) => {
   const { page, shows } = await start(t, { diversions: [{ ...ROUTE, prefix: "203.0.112.0/23", action: "blackhole" }] });
   const order = { id: 1, kind: "release", prefix: ROUTE.prefix, by: "noc" };

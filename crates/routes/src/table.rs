@@ -33,6 +33,11 @@ impl Family {
 }
 
 impl Target {
+    /// The target of a unicast route.
+    pub fn route(prefix: IpNet) -> Self {
+        Self { prefix, filter: None }
+    }
+
     pub fn family(self) -> Family {
         match (self.prefix, self.filter) {
             (IpNet::V4(_), None) => Family::Ipv4Unicast,

@@ -76,7 +76,7 @@ pub(super) fn render(page: &DiversionPage) -> String {
     parts.push(match page.controllers.is_empty() {
         true => "No controller has reported to this server. One that is down withdraws nothing.\n".into(),
         false => columns(
-            ["CONTROLLER", "STATE", "OUTPUT", "ROUTES", "RULES", "QUEUED", "TROUBLE"],
+            ["CONTROLLER", "STATE", "OUTPUT", "ROUTES", "RULES", "QUEUED", "SESSION", "TROUBLE"],
             page.controllers.iter().flat_map(|controller| {
                 controller.outputs.iter().map(move |output| output_row(controller, output))
             }),
@@ -120,7 +120,7 @@ fn row(done: &Diversion) -> [String; 9] {
     ]
 }
 
-fn output_row(controller: &ControllerStatus, output: &OutputStatus) -> [String; 7] {
+fn output_row(controller: &ControllerStatus, output: &OutputStatus) -> [String; 8] {
     let share = |used, most| if most == 0 { "-".into() } else { format!("{used}/{most}") };
     let troubles: Vec<_> = [&controller.trouble, &output.error].into_iter().flatten().cloned().collect();
     [
@@ -130,6 +130,7 @@ fn output_row(controller: &ControllerStatus, output: &OutputStatus) -> [String; 
         share(output.routes, output.max_routes),
         share(output.rules, output.max_rules),
         output.queued.to_string(),
+        output.session.map_or("-", |session| if session.established { "up" } else { "down" }).into(),
         troubles.join("; "),
     ]
 }

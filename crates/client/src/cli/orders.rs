@@ -1,6 +1,6 @@
 //! The commands that give an order to the controllers.
 
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{
-    Action, Diversion, DiversionPage, DiversionState, NewOrder, Order, OrderKind,
+    Action, Diversion, DiversionPage, DiversionState, NewOrder, Order, OrderKind, ReleasePreview, Unprotected,
 };
 use ipnet::IpNet;
 use tokio::time::sleep;
@@ -16,6 +16,7 @@ use tokio::time::sleep;
 use super::admin::in_turn;
 use super::{ClusterArgs, diversions, write_json_line};
 use crate::Client;
+use crate::table::columns;
 
 /// Controllers read the orders four times a second, and report soon after.
 const OBEYED_WITHIN: Duration = Duration::from_millis(1_200);
@@ -45,6 +46,8 @@ Examples:
     /// Order every controller to withdraw a prefix's routes and rules (needs an operator's token)
     #[command(after_help = "\
 A later attack on the prefix is mitigated as usual. So is one that is still open when the order expires.
+It first names the open attacks, but for one on just that prefix, that would lose their protection. At a terminal
+it then asks.
 
 Examples:
   floodwatch release --config admin.toml 203.0.113.0/24
@@ -56,6 +59,9 @@ Examples:
         /// Withdraw everything, and let no policy act until `resume` or the order's end
         #[arg(long, conflicts_with = "prefix")]
         all: bool,
+        /// Do not ask, whichever attacks would lose their protection
+        #[arg(long)]
+        yes: bool,
         /// Such as 90s, 30m, 2h or 7d [default: 1h]
         #[arg(long = "for", value_name = "TIME", value_parser = seconds)]
         for_s: Option<u32>,
@@ -116,7 +122,12 @@ pub async fn run(command: Command) -> Result<()> {
             for_s,
             giver,
         ),
-        Command::Release { prefix, all, for_s, giver } => {
+        Command::Release { prefix, all, yes, for_s, giver } => {
+            if let Some(prefix) = prefix {
+                // A script is never asked: it gives no terminal, or takes what is printed.
+                let asks = !yes && !giver.json && io::stdin().is_terminal() && io::stdout().is_terminal();
+                warn_of_release(&giver.cluster.client()?, prefix, asks).await?;
+            }
             (if all { OrderKind::Pause } else { OrderKind::Release }, prefix, None, for_s, giver)
         }
         Command::Resume(giver) => (OrderKind::Resume, None, None, None, giver),
@@ -143,6 +154,34 @@ pub async fn run(command: Command) -> Result<()> {
         !is_refused(&order, &page),
         "every controller's rules refuse the order, which stands until it is released"
     );
+    Ok(())
+}
+
+/// Fails if it `asks`, and the person says no.
+async fn warn_of_release(client: &Client, prefix: IpNet, asks: bool) -> Result<()> {
+    let warning = match client.fetch::<ReleasePreview>(&format!("/v1/release-preview?prefix={prefix}")).await
+    {
+        Ok(ReleasePreview { mut unprotected, .. }) => {
+            unprotected.retain(|attack| attack.victim != prefix);
+            if unprotected.is_empty() {
+                return Ok(());
+            }
+            let row = |Unprotected { id, victim, customer }| {
+                [id.to_string(), victim.to_string(), customer.as_deref().unwrap_or("-").into()]
+            };
+            let table = columns(["ATTACK", "VICTIM", "CUSTOMER"], unprotected.into_iter().map(row));
+            format!("These open attacks lose their protection if {prefix} is released:\n{table}")
+        }
+        Err(_) if !asks => return Ok(()),
+        Err(error) => format!("No server says which attacks would lose their protection: {error}\n"),
+    };
+    write!(io::stderr(), "{warning}")?;
+    if asks {
+        write!(io::stderr(), "Release it? [y/N] ")?;
+        let mut answer = String::new();
+        io::stdin().read_line(&mut answer)?;
+        ensure!(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()), "nothing was released");
+    }
     Ok(())
 }
 

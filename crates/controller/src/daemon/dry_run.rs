@@ -12,14 +12,14 @@ use smol_str::SmolStr;
 use crate::event::Target;
 use crate::plan::Plan;
 use crate::rules::{Profile, Rules, Verdicts};
-use crate::state::{Claim, Fact, Phase, Victim};
+use crate::state::{AttackState, Fact, Victim};
 
 /// A real service can look like these.
 const LIKE_A_SERVICE: [Vector; 3] = [Vector::Udp, Vector::Tcp, Vector::Volume];
 
 /// Keeps one output of each sort that would act differently. Only the first prints the verdicts.
 pub fn printing(mut rules: Rules) -> Rules {
-    let mut kept: BTreeMap<String, Profile> = BTreeMap::new();
+    let mut kept: BTreeMap<SmolStr, Profile> = BTreeMap::new();
     for (name, profile) in
         std::mem::take(&mut rules.profiles).into_iter().filter(|(_, own)| !own.actions.is_empty())
     {
@@ -65,12 +65,12 @@ impl Tally {
     pub fn take(&mut self, facts: Vec<Fact>, plan: &Plan) {
         for fact in facts {
             match fact {
-                Fact::Claim(victim, Some(claim)) if !matches!(claim.phase, Phase::Missed(_)) => {
+                Fact::Victim(victim, Some(state)) => {
                     let is_proposed = plan.is_proposed(&victim);
-                    self.on_claim(victim, &claim, is_proposed);
+                    self.on_attack(victim, &state.latest, is_proposed);
                 }
-                Fact::Claim(victim, _) => _ = self.attacks.remove(&victim),
-                Fact::Route(output, target, Some(sent)) if sent.since_ms.is_some() => {
+                Fact::Victim(victim, None) => _ = self.attacks.remove(&victim),
+                Fact::Route(output, target, Some(sent)) => {
                     let (outputs, action) =
                         (self.routes.entry(target).or_default(), sent.route.measure.action);
                     let is_new = outputs.iter().all(|&(_, other)| other != action);
@@ -98,19 +98,19 @@ impl Tally {
             .or_insert_with(|| Customer { customer: name, ..Customer::default() })
     }
 
-    fn on_claim(&mut self, victim: Victim, claim: &Claim, is_proposed: bool) {
-        let counted = self.attacks.remove(&victim).filter(|(attack, _)| *attack == claim.attack);
+    fn on_attack(&mut self, victim: Victim, attack: &AttackState, is_proposed: bool) {
+        let counted = self.attacks.remove(&victim).filter(|(id, _)| *id == attack.id);
         let was_proposed = counted.as_ref().is_some_and(|&(_, was)| was);
-        self.attacks.insert(victim, (claim.attack.clone(), was_proposed || is_proposed));
-        let customer = self.customer(claim.customer.clone());
-        customer.attacks += u64::from(counted.is_none() && claim.attack.is_some());
+        self.attacks.insert(victim, (attack.id.clone(), was_proposed || is_proposed));
+        let customer = self.customer(attack.customer.clone());
+        customer.attacks += u64::from(counted.is_none() && attack.id.is_some());
         customer.proposed += u64::from(is_proposed && !was_proposed);
-        customer.peak_pps = customer.peak_pps.max(claim.peak.pps);
-        customer.peak_bps = customer.peak_bps.max(claim.peak.bps);
-        if claim.attack.is_some() && claim.vectors.iter().all(|vector| LIKE_A_SERVICE.contains(vector)) {
+        customer.peak_pps = customer.peak_pps.max(attack.peak.pps);
+        customer.peak_bps = customer.peak_bps.max(attack.peak.bps);
+        if attack.id.is_some() && attack.vectors.iter().all(|vector| LIKE_A_SERVICE.contains(vector)) {
             let floor = customer.floor.get_or_insert_default();
-            floor.pps = floor.pps.max(with_room(claim.peak.pps));
-            floor.bps = floor.bps.max(with_room(claim.peak.bps));
+            floor.pps = floor.pps.max(with_room(attack.peak.pps));
+            floor.bps = floor.bps.max(with_room(attack.peak.bps));
         }
     }
 
@@ -159,10 +159,10 @@ impl fmt::Display for Tally {
 fn what_may_be_a_service_is_advised_a_floor_and_no_ceiling() {
     let region: floodwatch_model::names::RegionName = "r0".parse().unwrap();
     let cause = crate::event::Cause { epoch: Default::default(), region: region.clone(), seq: 1, kind: None };
-    let (attack, peak) = ("r0-1-1".parse().ok(), Rate { pps: 8_500, bps: 100_000_000 });
-    let claim = Claim { attack, vectors: vec![Vector::Udp], peak, ..Claim::bare(cause) };
+    let (id, peak) = ("r0-1-1".parse().ok(), Rate { pps: 8_500, bps: 100_000_000 });
+    let attack = AttackState { id, vectors: vec![Vector::Udp], peak, ..AttackState::bare(cause) };
     let mut tally = Tally::default();
-    tally.on_claim(Victim { region, net: Default::default(), is_confirmed: true }, &claim, false);
+    tally.on_attack(Victim { region, net: Default::default(), is_confirmed: true }, &attack, false);
     assert!(tally.to_json().contains(r#""floor":{"#) && tally.to_string().contains("FLOOR"));
     assert!(!(tally.to_json() + &tally.to_string()).to_lowercase().contains("ceiling"));
 }

@@ -16,7 +16,8 @@ use floodwatch_model::status::{Statuses, VerdictPage};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::plan::{Clocks, Plan, is_watched};
+use crate::plan::Plan;
+use crate::planner::{Clocks, is_watched};
 
 const ORDERS_EVERY: Duration = Duration::from_millis(250);
 const SIZES_EVERY: Duration = Duration::from_secs(1);
@@ -32,7 +33,7 @@ const TRIES_FOR_A_TOKEN: u32 = 10;
 pub enum Input {
     Feed(AttackUpdate),
     Orders(Result<OrderPage, Error>),
-    PastOrders(OrderPage),
+    PastOrders(Option<OrderPage>),
     Sizes(Vec<Attack>),
     Proof(Clocks, Option<Statuses>),
     Prefixes(Result<PrefixPage, Error>),
@@ -60,6 +61,7 @@ pub struct Intake {
     reading: BTreeSet<(RegionName, u64)>,
     /// Since when those reads have failed.
     unread: BTreeMap<(RegionName, u64), Instant>,
+    is_reading_past_orders: bool,
     is_sizing: bool,
     is_proving: bool,
     is_refused: bool,
@@ -94,6 +96,7 @@ impl Intake {
             is_sizing,
             is_refused,
             unread: BTreeMap::new(),
+            is_reading_past_orders: false,
             is_proving: false,
             is_listing: false,
             is_rereading: false,
@@ -142,6 +145,7 @@ impl Intake {
                 // What is under way may be of the old ledger.
                 (self.tasks, self.reading, self.is_sizing, self.is_refused) = Default::default();
                 (self.is_listing, self.is_proving, self.is_rereading, self.revision) = Default::default();
+                self.is_reading_past_orders = false;
                 self.read_orders(Duration::ZERO);
             }
             Input::Orders(answer) => {
@@ -150,15 +154,18 @@ impl Intake {
                         let mut orders = [page.orders, page.replaced].concat();
                         orders.sort_by_key(|order| order.id);
                         plan.on_orders(orders, page.now_ms);
-                        if self.orders_read.replace(Instant::now()).is_none() {
-                            self.read_past_orders();
-                        }
+                        self.orders_read = Some(Instant::now());
                     }
                     Err(error) => self.check_access(&error),
                 }
                 self.read_orders(ORDERS_EVERY);
             }
-            Input::PastOrders(page) => plan.on_past_orders(&page.orders),
+            Input::PastOrders(page) => {
+                self.is_reading_past_orders = false;
+                if let Some(page) = page {
+                    plan.on_past_orders(&page.orders);
+                }
+            }
             Input::Sizes(attacks) => {
                 self.is_sizing = false;
                 plan.on_sizes(&attacks);
@@ -247,7 +254,7 @@ impl Intake {
             self.in_touch = Instant::now();
         }
         self.read_what_is_missing(plan);
-        is_current && plan.sweep_one()
+        is_current && plan.read_missed_verdict()
     }
 
     pub fn trouble(&self) -> Option<String> {
@@ -273,16 +280,18 @@ impl Intake {
     fn read_past_orders(&mut self) {
         let client = self.client.clone();
         self.tasks.spawn(async move {
-            loop {
-                match client.fetch("/v1/orders?all=true").await {
-                    Ok(page) => return Input::PastOrders(page),
-                    Err(_) => sleep(PAUSE_AFTER_FAILED_READ).await,
-                }
+            let page = client.fetch("/v1/orders?all=true").await.ok();
+            if page.is_none() {
+                sleep(PAUSE_AFTER_FAILED_READ).await;
             }
+            Input::PastOrders(page)
         });
     }
 
     fn read_what_is_missing(&mut self, plan: &Plan) {
+        if plan.needs_past_orders() && !std::mem::replace(&mut self.is_reading_past_orders, true) {
+            self.read_past_orders();
+        }
         let missing = plan.missing();
         self.unread.retain(|asked, _| missing.contains(asked));
         for asked in missing.into_iter().filter(|asked| self.reading.insert(asked.clone())) {

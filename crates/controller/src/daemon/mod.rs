@@ -1,9 +1,10 @@
 //! The loop around the plan. It never waits for a server, an output or the disk.
 
 mod dry_run;
-mod http;
 mod intake;
+mod metrics;
 mod outputs;
+mod speakers;
 mod status;
 
 use std::io::{self, Write};
@@ -14,21 +15,22 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_client::cli::ClusterArgs;
-use floodwatch_client::clock;
+use floodwatch_client::{Client, clock};
 use floodwatch_config::{folder_of, make_private_folder};
-use floodwatch_daemon::dns;
 use floodwatch_daemon::signals::{Signal, Signals};
 use floodwatch_daemon::systemd::{Pulse, bad_configuration};
+use floodwatch_daemon::{dns, health};
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use self::dry_run::Tally;
 use self::intake::Intake;
-use self::outputs::{Built, Outcome, Outputs};
+use self::outputs::{Built, Outputs};
+use self::speakers::Speakers;
 use self::status::{Status, start_reports};
 use crate::event::News;
-use crate::plan::Plan;
+use crate::plan::{Outgoing, Plan};
 use crate::rules::Rules;
 use crate::state::{Fact, Journal, Progress, State, StateDir};
 
@@ -59,7 +61,7 @@ enum Memory {
         progress: watch::Receiver<Progress>,
         /// The last change that gave a route a place, and until when it is waited for.
         awaited: (u64, Instant),
-        _dir: StateDir,
+        _locked: StateDir,
     },
     Tally(Tally),
 }
@@ -78,6 +80,7 @@ struct Controller {
     plan: Plan,
     intake: Intake,
     outputs: Outputs,
+    speakers: Speakers,
     memory: Memory,
     status: watch::Sender<Status>,
     reports: JoinSet<()>,
@@ -91,10 +94,10 @@ pub async fn run(settings: Settings) -> Result<()> {
     let prints = if let Mode::DryRun { json, .. } = settings.mode { Some(json) } else { None };
     let (client, mut outputs) =
         (settings.cluster.client().map_err(bad_configuration)?, Outputs::new(folder, prints));
-    settings.load(&outputs).map_err(bad_configuration)?;
+    settings.load(&outputs, &client).map_err(bad_configuration)?;
     let status = watch::Sender::new(Status::default());
     if let Some(address) = settings.listen {
-        http::start(address, status.subscribe())?;
+        health::start(address, status.subscribe())?;
     }
     if let Mode::Act { state_dir } = &settings.mode {
         make_private_folder(state_dir)?;
@@ -110,16 +113,22 @@ pub async fn run(settings: Settings) -> Result<()> {
         dir = start => dir?,
         () = async { while signals.next().await != Signal::Stop {} } => return Ok(()),
     };
-    outputs.place = dir.as_ref().map(StateDir::place).transpose()?.unwrap_or_default();
     // A standby may have waited for months.
-    let ((rules, built), client) = (settings.load(&outputs)?, settings.cluster.client()?);
-    outputs.install(built);
-    let state = dir.as_ref().map_or_else(|| Ok(State::default()), |dir| dir.load(&rules))?;
-    let mut plan = Plan::new(clock::now(), settings.name.as_str().into(), rules, state.clone())?;
+    let client = settings.cluster.client()?;
+    let (rules, built) = settings.load(&outputs, &client)?;
+    // A dry run has left nothing behind, so it has no past order to look into.
+    let blank = State { last_order: Some(u64::MAX), ..State::default() };
+    let state = dir.as_ref().map_or(Ok(blank), |dir| dir.load(&rules))?;
+    let mut plan = Plan::new(clock::now(), settings.name.as_str().into(), rules, state.clone());
+    outputs.install(built, &plan);
+    let speakers = match &settings.mode {
+        Mode::Act { state_dir } => Speakers::new(state_dir.clone()),
+        Mode::DryRun { .. } => Speakers::new(PathBuf::new()),
+    };
     let memory = match dir {
         Some(dir) => {
             let journal = dir.keep(state)?;
-            Memory::Disk { progress: journal.progress(), journal, awaited: (0, Instant::now()), _dir: dir }
+            Memory::Disk { progress: journal.progress(), journal, awaited: (0, Instant::now()), _locked: dir }
         }
         None => {
             plan.on_saved(u64::MAX);
@@ -133,6 +142,7 @@ pub async fn run(settings: Settings) -> Result<()> {
         plan,
         intake,
         outputs,
+        speakers,
         memory,
         status,
         reports: JoinSet::new(),
@@ -144,7 +154,7 @@ pub async fn run(settings: Settings) -> Result<()> {
 }
 
 impl Settings {
-    fn load(&self, outputs: &Outputs) -> Result<(Rules, Built)> {
+    fn load(&self, outputs: &Outputs, client: &Client) -> Result<(Rules, Built)> {
         let mut rules = self.rules.as_deref().map_or_else(|| Ok(Rules::allowing_all()), Rules::load)?;
         if let Mode::DryRun { hold, .. } = self.mode {
             rules = dry_run::printing(Rules { hold: hold.unwrap_or(rules.hold), ..rules });
@@ -154,7 +164,7 @@ impl Settings {
             "the rules have no [output.NAME] table: add one, or use --dry-run"
         );
         let path = self.rules.as_deref().unwrap_or(Path::new(""));
-        let built = outputs.build(&rules).with_context(|| format!("in {}", path.display()))?;
+        let built = outputs.build(&rules, client).with_context(|| format!("in {}", path.display()))?;
         Ok((rules, built))
     }
 }
@@ -165,10 +175,11 @@ impl Controller {
         let mut end = std::pin::pin!(sleep(lasts.unwrap_or(Duration::MAX)));
         let (mut wake, mut tick, mut pulse) = (Instant::now(), Instant::now(), Pulse::default());
         loop {
-            let (mut input, mut outcome, mut signal, mut saved) = (None, None, None, None);
+            let (mut input, mut outcome, mut notice, mut signal, mut saved) = (None, None, None, None, None);
             tokio::select! {
                 next = self.intake.next() => input = Some(next),
-                next = self.outputs.next() => outcome = Some(next),
+                Some(next) = self.outputs.next() => outcome = Some(next),
+                next = self.speakers.next() => notice = Some(next),
                 Some(next) = self.memory.saved() => saved = Some(next),
                 next = signals.next() => signal = Some(next),
                 () = &mut end => signal = Some(Signal::Stop),
@@ -184,10 +195,11 @@ impl Controller {
             if input.map(|input| self.intake.take(input, &mut self.plan)).transpose()? == Some(true) {
                 self.start_reports();
             }
-            match outcome {
-                Some(Outcome::Of(delivery, outcome)) => self.plan.on_outcome(&delivery, outcome),
-                Some(Outcome::Reset(output)) => self.plan.on_output_reset(&output, true),
-                None => {}
+            if let Some((delivery, outcome)) = outcome {
+                self.plan.on_outcome(&delivery, outcome);
+            }
+            if let Some((speaker, notice)) = notice {
+                self.plan.on_notice(&speaker, notice);
             }
             let has_more = self.intake.review(&mut self.plan);
             self.act()?;
@@ -202,7 +214,13 @@ impl Controller {
     }
 
     fn act(&mut self) -> Result<()> {
-        let (deliveries, timeout) = (self.plan.deliveries(), self.plan.rules().timeout);
+        let (Outgoing { deliveries, updates, delivered }, timeout) =
+            (self.plan.poll(), self.plan.rules().timeout);
+        for (speaker, update) in updates {
+            self.speakers.send(&speaker, update);
+        }
+        self.speakers.keep(self.plan.speakers());
+        self.outputs.on_delivered(delivered);
         let facts = self.plan.take_facts();
         match &mut self.memory {
             Memory::Tally(tally) => tally.take(facts, &self.plan),
@@ -227,10 +245,10 @@ impl Controller {
 
     fn reload(&mut self) {
         let mut reload = || {
-            let ((rules, built), intake) =
-                (self.settings.load(&self.outputs)?, self.intake.renewed(&self.plan)?);
-            self.plan.set_rules(rules)?;
-            self.outputs.install(built).iter().for_each(|output| self.plan.on_output_reset(output, false));
+            let intake = self.intake.renewed(&self.plan)?;
+            let (rules, built) = self.settings.load(&self.outputs, &intake.client)?;
+            self.plan.set_rules(rules);
+            self.outputs.install(built, &self.plan);
             self.intake = intake;
             anyhow::Ok(())
         };

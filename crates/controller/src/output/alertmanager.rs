@@ -1,52 +1,105 @@
-//! One alert for each region, firing while its alarm is open.
+//! One alert for each region, firing while its alarm is open, and the alerts of its victims.
 //!
 //! Alertmanager knows an alert by its labels, so all that changes during a flood is an annotation. It
 //! keeps alerts in memory only, so the plan's reminders are what brings them back after its restart. They
 //! also repeat a clear, which Alertmanager acknowledges but ignores while its own clock is before the clear's.
 
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use floodwatch_client::clock;
 use floodwatch_client::table::{summary, timestamp};
+use floodwatch_client::{clock, words};
 use floodwatch_model::names::list;
-use floodwatch_model::verdict::{Evidence, Ruling};
-use serde_json::json;
+use floodwatch_model::time::UnixMs;
+use floodwatch_model::verdict::{Evidence, Ruling, Verdict};
+use ipnet::IpNet;
+use serde_json::{Value, json};
 
 use super::webhook::Webhook;
-use crate::event::{Event, News};
+use crate::event::{ALERT_LIFETIME, Alert, AlertScope, Event, News, Sighting};
 use crate::rules::Hook;
 
-/// With no end of its own, an alert would read "resolved" five minutes after the controller died.
-const FIRES_FOR: Duration = Duration::from_hours(7 * 24);
 const TARGETS_IN_SUMMARY: usize = 8;
 
-pub fn new(hook: &Hook, folder: &Path) -> Result<Webhook> {
-    let mut hook = hook.clone();
-    (hook.url.path_segments_mut().map_err(|()| anyhow!("url must start with http:// or https://"))?)
-        .pop_if_empty()
-        .extend(["api", "v2", "alerts"]);
-    Webhook::new(&hook, folder)
+pub struct Alertmanager {
+    webhook: Webhook,
+    /// The address of the operators' page, with no slash at its end.
+    page_url: String,
 }
 
-pub async fn deliver(webhook: &Webhook, Event { news, victims, .. }: &Event) -> Result<()> {
-    let News::Verdict(verdict) = news else { return Ok(()) };
-    let (region, decided) = (&verdict.region, verdict.epoch.start());
-    let targets = if victims.is_empty() { &verdict.evidence.targets } else { victims };
-    let evidence = Evidence { targets: targets.clone(), ..verdict.evidence };
-    let (ends, text) = match verdict.status {
-        Ruling::Attack => (
-            clock::now().wall.max(decided) + FIRES_FOR,
-            format!("{region} is under attack: {}", summary(&evidence, TARGETS_IN_SUMMARY)),
-        ),
-        Ruling::Clear => (decided, format!("{region} is clear")),
-    };
-    let alerts = json!([{
-        "labels": {"alertname": "FloodAttack", "region": region, "severity": "critical"},
-        "annotations": {"summary": text, "targets": list(&verdict.evidence.targets), "seq": verdict.seq.to_string()},
-        "startsAt": timestamp(decided).to_string(),
-        "endsAt": timestamp(ends).to_string(),
-    }]);
-    webhook.post(&alerts, &news.key()).await
+impl Alertmanager {
+    pub fn new(hook: &Hook, folder: &Path, page_url: &str) -> Result<Self> {
+        let mut hook = hook.clone();
+        (hook.url.path_segments_mut().map_err(|()| anyhow!("url must start with http:// or https://"))?)
+            .pop_if_empty()
+            .extend(["api", "v2", "alerts"]);
+        Ok(Self { webhook: Webhook::new(&hook, folder)?, page_url: page_url.trim_end_matches('/').into() })
+    }
+
+    pub async fn deliver(&self, Event { news, victims, .. }: &Event) -> Result<()> {
+        let now = clock::now().wall;
+        let alerts = match news {
+            News::Verdict(verdict) => vec![self.of_region(verdict, victims, now)],
+            News::Alerts(alerts) => alerts.iter().map(|alert| self.of_victims(alert, now)).collect(),
+            _ => return Ok(()),
+        };
+        self.webhook.post(&alerts, &news.key()).await
+    }
+
+    fn of_region(&self, verdict: &Verdict, victims: &[IpNet], now: UnixMs) -> Value {
+        let (region, decided) = (&verdict.region, verdict.epoch.start());
+        let targets = if victims.is_empty() { &verdict.evidence.targets } else { victims };
+        let evidence = Evidence { targets: targets.to_vec(), ..verdict.evidence };
+        let (ends, text) = match verdict.status {
+            Ruling::Attack => (
+                now.max(decided) + ALERT_LIFETIME,
+                format!("{region} is under attack: {}", summary(&evidence, TARGETS_IN_SUMMARY)),
+            ),
+            Ruling::Clear => (decided, format!("{region} is clear")),
+        };
+        json!({
+            "labels": {"alertname": "FloodAttack", "region": region, "severity": "critical"},
+            "annotations": {"summary": text, "targets": list(&verdict.evidence.targets), "seq": verdict.seq.to_string()},
+            "generatorURL": format!("{}/#{region}", self.page_url),
+            "startsAt": timestamp(decided).to_string(),
+            "endsAt": timestamp(ends).to_string(),
+        })
+    }
+
+    fn of_victims(&self, Alert { key, since_ms, attacks, largest }: &Alert, now: UnixMs) -> Value {
+        let severity = if key.is_critical { "critical" } else { "warning" };
+        let mut labels = json!({"alertname": "FloodCampaign", "region": key.region, "severity": severity});
+        let mut link = format!("{}/#{}", self.page_url, key.region);
+        if let AlertScope::Victim { customer: Some(customer), .. } | AlertScope::Customer(Some(customer)) =
+            &key.scope
+        {
+            labels["customer"] = json!(customer);
+        }
+        if let AlertScope::Victim { victim, .. } = &key.scope {
+            (labels["alertname"], labels["victim"]) = (json!("FloodVictim"), json!(victim));
+            if let Some(attack) = largest.first() {
+                link = format!("{}/#/attack/{}", self.page_url, attack.id);
+            }
+        }
+        let describe = |Sighting { victim, customer, vectors, size, .. }: &Sighting| {
+            format!(
+                "{}, {}",
+                words::flood(vectors, Some(*victim), customer.as_deref()),
+                words::size(size.pps, size.bps)
+            )
+        };
+        let floods = Vec::from_iter(largest.iter().map(describe)).join("; ");
+        let (ends, text) = match attacks {
+            0 => (now, "The flood has ended".into()),
+            1 => (now + ALERT_LIFETIME, floods),
+            _ => (now + ALERT_LIFETIME, format!("{attacks} attacks, the largest first: {floods}")),
+        };
+        json!({
+            "labels": labels,
+            "annotations": {"summary": text, "link": link},
+            "generatorURL": link,
+            "startsAt": timestamp(now.min(*since_ms)).to_string(),
+            "endsAt": timestamp(ends).to_string(),
+        })
+    }
 }

@@ -41,6 +41,7 @@ impl Command {
                 ("attack", verdict.region.to_string())
             }
             News::Verdict(verdict) => ("clear", verdict.region.to_string()),
+            news @ (News::Sync(_) | News::Alerts(_)) => (news.name(), "all".into()),
             news @ (News::Announce(route) | News::Withdraw(route, _)) => {
                 (news.name(), route.target.prefix.to_string())
             }

@@ -2,7 +2,6 @@
 
 mod alertmanager;
 mod command;
-mod exabgp;
 mod syslog;
 mod webhook;
 
@@ -13,14 +12,13 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use floodwatch_client::{clock, table};
 
+use self::alertmanager::Alertmanager;
 use self::command::Command;
-use self::exabgp::ExaBgp;
 use self::syslog::Syslog;
 pub use self::syslog::host_name;
 use self::webhook::{Busy, Webhook};
+use crate::delivery::Failure;
 use crate::event::{Event, News};
-use crate::plan::Failure;
-use crate::relay::Identity;
 use crate::rules::Destination;
 
 /// Marks an error after which the far end is certain not to have acted.
@@ -28,21 +26,13 @@ use crate::rules::Destination;
 #[error("{0}")]
 struct Refused(String);
 
-/// Marks an error that says that the far end has no route in force.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-struct Down(String);
-
-#[derive(Debug, thiserror::Error)]
-#[error("another controller on this ExaBGP still wants it")]
-struct Kept;
-
 pub enum Output {
     Command(Command),
     Webhook(Webhook),
-    Alertmanager(Webhook),
-    ExaBgp(ExaBgp),
+    Alertmanager(Alertmanager),
     Syslog(Syslog),
+    /// A former output whose files are gone, and why it cannot be used.
+    Unusable(String),
     /// With the name of the output that it stands in for, if they differ in what they would do.
     DryRun {
         json: bool,
@@ -51,26 +41,24 @@ pub enum Output {
 }
 
 impl Output {
-    /// Checks and reads the files that it names, relative to `folder`. It contacts no one. `on_reset` is called
-    /// when the far end is seen to have lost what it was told.
-    pub fn new(
-        destination: &Destination,
-        folder: &Path,
-        identity: Identity,
-        on_reset: impl Fn() + Send + 'static,
-    ) -> Result<Self> {
-        Ok(match destination {
+    /// Checks and reads the files that it names, relative to `folder`. It contacts no one. Alerts link to `server`
+    /// unless they name another page. None for a BGP peer, which is sent no events.
+    pub fn new(destination: &Destination, folder: &Path, server: &str) -> Result<Option<Self>> {
+        Ok(Some(match destination {
             Destination::Command { program, args } => {
                 Self::Command(Command::new(&folder.join(program), args)?)
             }
             Destination::Webhook(hook) => Self::Webhook(Webhook::new(hook, folder)?),
-            Destination::Alertmanager(hook) => Self::Alertmanager(alertmanager::new(hook, folder)?),
-            Destination::ExaBgp(peering) => Self::ExaBgp(ExaBgp::new(peering, folder, identity, on_reset)),
+            Destination::Alertmanager { hook, page_url } => {
+                let page_url = page_url.as_ref().map_or(server, |url| url.as_str());
+                Self::Alertmanager(Alertmanager::new(hook, folder, page_url)?)
+            }
+            Destination::Peer(_) => return Ok(None),
             Destination::SyslogSocket(socket) => {
                 Self::Syslog(Syslog::Local(folder.join(socket), Default::default()))
             }
             Destination::SyslogServer(address) => Self::Syslog(Syslog::Remote(address.clone())),
-        })
+        }))
     }
 
     pub async fn deliver(&self, event: &Event, timeout: Duration) -> Result<(), Failure> {
@@ -78,8 +66,8 @@ impl Output {
             match self {
                 Self::Command(command) => command.deliver(event).await,
                 Self::Webhook(webhook) => webhook.post(event, &event.news.key()).await,
-                Self::Alertmanager(webhook) => alertmanager::deliver(webhook, event).await,
-                Self::ExaBgp(exabgp) => exabgp.deliver(event).await,
+                Self::Alertmanager(alertmanager) => alertmanager.deliver(event).await,
+                Self::Unusable(why) => Err(anyhow!(Refused(why.clone()))),
                 Self::Syslog(syslog) => syslog.deliver(&event.news).await,
                 Self::DryRun { json, name } => print(event, *json, name.as_deref()),
             }
@@ -90,8 +78,6 @@ impl Output {
             why: format!("{error:#}"),
             retry_after: error.downcast_ref::<Busy>().map(|busy| busy.retry_after),
             is_refusal: error.is::<Refused>(),
-            is_down: error.is::<Down>(),
-            is_kept: error.is::<Kept>(),
         })
     }
 }

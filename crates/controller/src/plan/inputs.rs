@@ -1,4 +1,4 @@
-//! What the plan makes of the cluster's news: attacks, statuses and history.
+//! What the plan makes of the cluster's news: attacks, orders, statuses and history.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -6,28 +6,27 @@ use std::time::Duration;
 
 use floodwatch_client::{begun, is_confirmed};
 use floodwatch_model::attack::{Attack, AttackId, Rate};
+use floodwatch_model::mitigation::{Order, OrderKind};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, VerdictPage};
 use floodwatch_model::time::{Epoch, LEASE, UnixMs};
 use floodwatch_model::verdict::{Began, FloodKind, Verdict};
 use ipnet::IpNet;
 
-use super::claims::{Clocks, absorb, is_watched, larger};
-use super::decide;
-use super::effects::Effects;
-use super::route::{Reason, Told};
-use super::trail::Trail;
-use super::{Plan, Wait};
+use super::Plan;
+use crate::delivery::{Stage, Start, Told, Trail};
+use crate::effects::Effects;
 use crate::event::Cause;
-use crate::state::{Claim, Phase, Victim};
+use crate::planner::{Awaited, Case, Clocks, Reported, Wait, is_watched};
+use crate::state::{AttackState, Fact, Victim, larger};
 
-/// Of the floods that came and went unseen, at most so many wait out their hold. The history keeps the rest.
-const MOST_MISSED: usize = 20_000;
+/// The floods that came and went unseen are read only while fewer victims than this are waiting out a hold.
+const MAX_ENDED_VICTIMS: usize = 200_000;
 /// A verdict that is older than this on arrival was held up, and its floods may be over.
 const HELD_UP_AFTER: Duration = Duration::from_secs(2);
 /// If they are, their ends follow within this.
 const WAIT_FOR_END: Duration = Duration::from_secs(3);
-/// An attack from a snapshot waits so long for the verdict that began it, whose epoch every controller puts in its keys.
+/// An attack from a snapshot waits so long for the verdict that began it.
 const WAIT_FOR_VERDICT: Duration = Duration::from_secs(1);
 /// Verdicts wait so long for the plan to catch up, so that the routes which they ask for come first.
 const WAIT_FOR_PLAN: Duration = Duration::from_secs(3);
@@ -35,9 +34,11 @@ const WAIT_FOR_PLAN: Duration = Duration::from_secs(3);
 const WAIT_FOR_HISTORY: Duration = Duration::from_secs(60);
 /// The longest pause between two looks for the last verdicts of a region that is no longer listed.
 const LOOK_AT_REMOVED_EVERY: Duration = Duration::from_secs(600);
+/// Less is the jitter of a request.
+const SKEW_WORTH_SAVING_MS: u64 = 500;
 
 impl Plan {
-    /// All the open attacks, and the `age` at which each one's size arrived. Any other has ended.
+    /// All the open attacks, and the `age` at which each one's first verdict arrived. Any other has ended.
     pub fn on_open_attacks<'a>(
         &mut self,
         open: impl Iterator<Item = &'a Attack>,
@@ -47,97 +48,146 @@ impl Plan {
         self.catches_up_until = Some(now + WAIT_FOR_HISTORY);
         let open: BTreeMap<_, _> =
             open.filter_map(|attack| Some((victim_of(&attack.id, attack.victim)?, attack))).collect();
-        let is_gone = |victim: &Victim, claim: &Claim| {
-            let is_listed = open.get(victim).is_some_and(|own| claim.attack.as_ref() == Some(&own.id));
-            claim.phase == Phase::Open && victim.is_confirmed && !is_listed
-        };
-        let gone = self.claims.iter().filter(|(victim, claim)| is_gone(victim, claim));
-        for victim in gone.map(|(victim, _)| victim.clone()).collect::<Vec<_>>() {
-            self.end(&victim, None);
+        let is_listed =
+            |victim: &Victim| open.get(victim).is_some_and(|own| self.latest(&own.id, own.victim).is_some());
+        for victim in
+            Vec::from_iter(self.planner.victims().attacked().iter().filter(|own| !is_listed(own)).cloned())
+        {
+            self.planner.end(&victim, None);
         }
-        for (victim, attack) in open {
-            let claim = claim_of(attack, (attack.id.seq, attack.began_ms.epoch()));
-            let claim = Claim { is_undated: true, is_unseen: self.is_starting, ..claim };
-            if self.is_news(&victim, &claim) {
-                // One that no judge sees may be long over, as in a ledger that was restored from a backup.
-                let wait = match (attack.pps, attack.bps) == (0, 0) || age(&attack.id) > HELD_UP_AFTER {
-                    true => Wait::ForEnd(now + WAIT_FOR_END),
-                    false => Wait::ForNews(now + WAIT_FOR_VERDICT),
-                };
-                if age(&attack.id) > HELD_UP_AFTER {
-                    self.history_from = now + WAIT_FOR_END;
-                }
-                self.held_up.insert(victim.clone(), wait);
+        for (victim, listed) in open {
+            let attack = AttackState { is_undated: true, ..state_of(listed, listed.began_ms.epoch()) };
+            let (is_news, is_old) = (self.is_news(&victim, &attack), age(&listed.id) > HELD_UP_AFTER);
+            self.planner.begin(&victim, attack);
+            self.planner.on_reported(&victim, reported(listed));
+            if is_news && is_old {
+                self.history_from = now + WAIT_FOR_END;
             }
-            self.begin(&victim, claim);
-            if self.is_starting && self.claims.get(&victim).is_some_and(|own| !own.is_undated) {
-                self.act_on(&victim);
+            // An attack that no judge sees may be long over, as in a ledger that was restored from a backup.
+            if is_news && (is_old || (listed.pps, listed.bps) == (0, 0)) {
+                self.wait_for(&victim, Awaited::End, WAIT_FOR_END);
+            } else if is_news {
+                self.wait_for(&victim, Awaited::Verdict, WAIT_FOR_VERDICT);
+            } else {
+                self.stop_waiting(&victim, Awaited::Listing);
             }
+            if is_news && self.stage != Stage::Current {
+                self.planner.suspect(&victim);
+            }
+        }
+        self.recovery.listed_at.get_or_insert(now);
+        self.begin_reading();
+    }
+
+    fn begin_reading(&mut self) {
+        if self.stage < Stage::Reading && self.recovery.has_orders && self.recovery.listed_at.is_some() {
+            self.stage = Stage::Reading;
+            self.catches_up_until = Some(self.effects.now.mono + WAIT_FOR_HISTORY);
         }
     }
 
-    fn act_on(&mut self, victim: &Victim) {
-        if let Some(Wait::ForNews(_)) = self.held_up.get(victim) {
-            self.held_up.remove(victim);
-            self.decide(victim, &Reason::default());
+    fn wait_for(&mut self, victim: &Victim, awaited: Awaited, at_most: Duration) {
+        self.planner.set_wait(victim, Some(Wait { awaited, until: self.effects.now.mono + at_most }));
+    }
+
+    fn stop_waiting(&mut self, victim: &Victim, arrived: Awaited) {
+        if self.planner.victims().awaited(victim) == Some(arrived) {
+            self.planner.set_wait(victim, None);
         }
     }
 
     /// Newer figures for attacks that are open. The ledger records a peak only when it doubles, and no new router.
     pub fn on_sizes(&mut self, attacks: &[Attack]) {
         for attack in attacks {
-            let peak = Rate { pps: attack.peak_pps.max(attack.pps), bps: attack.peak_bps.max(attack.bps) };
-            let open =
-                self.claim_by_id(&attack.id, attack.victim).filter(|(_, own)| own.phase == Phase::Open);
-            let Some((victim, claim)) = open else { continue };
-            let (peak, routers) = (larger(peak, claim.peak), attack.routers.max(claim.routers));
-            self.set_claim(&victim, Some(Claim { peak, routers, ..claim.clone() }), &Reason::default());
+            let Some((victim, known)) = self.latest(&attack.id, attack.victim) else { continue };
+            if self.planner.victims().is_open(&victim) {
+                let (peak, reported_peak) = peaks(attack);
+                let has_grown = larger(known.peak, peak) != known.peak
+                    || larger(known.reported_peak, reported_peak) != known.reported_peak
+                    || attack.routers > known.routers;
+                if has_grown {
+                    self.planner.edit(&victim, |state| {
+                        state.latest.raise_peaks(peak, reported_peak);
+                        state.latest.routers = state.latest.routers.max(attack.routers);
+                    });
+                }
+                self.planner.on_reported(&victim, reported(attack));
+            }
         }
     }
 
     /// A verdict as it happens, `age` after its decision.
     pub fn on_verdict(&mut self, verdict: Verdict, age: Duration) {
-        for began in &verdict.began {
-            let Some((victim, claim)) = begun_by(&verdict, began) else { continue };
-            if claim.ended.is_some() {
-                self.come_and_go(&victim, claim);
+        for (began, victim, attack) in begun_by(&verdict) {
+            if attack.ended.is_some() {
+                self.planner.come_and_go(&victim, attack, false);
                 continue;
             }
-            if age > HELD_UP_AFTER && self.is_news(&victim, &claim) {
-                self.held_up.insert(victim.clone(), Wait::ForEnd(self.effects.now.mono + WAIT_FOR_END));
-            } else if self.is_news(&victim, &claim)
-                || self.claims.get(&victim).is_some_and(|own| own.is_undated)
-            {
-                self.held_up.remove(&victim);
+            let is_news = self.is_news(&victim, &attack);
+            self.planner.begin(&victim, attack);
+            self.planner.on_reported(&victim, reported(&begun(began.clone())));
+            match is_news {
+                true if age > HELD_UP_AFTER => self.wait_for(&victim, Awaited::End, WAIT_FOR_END),
+                true => self.planner.set_wait(&victim, None),
+                false => self.stop_waiting(&victim, Awaited::Verdict),
             }
-            self.begin(&victim, claim);
         }
-        self.take_changes(&verdict);
+        self.take_figures(&verdict);
         for ended in &verdict.ended {
-            if let Some((victim, Claim { phase: Phase::Open, .. })) =
-                self.claim_by_id(&ended.id, ended.victim)
-            {
-                self.end(&victim, Some((verdict.epoch, Rate { pps: ended.peak_pps, bps: ended.peak_bps })));
+            let known = self.latest(&ended.id, ended.victim).map(|(victim, _)| victim);
+            if let Some(victim) = known.filter(|victim| self.planner.victims().is_open(victim)) {
+                self.planner.end(&victim, Some(verdict.epoch));
             }
         }
         let verdict = Arc::new(verdict);
         self.each_trail(|trail, effects| trail.offer(&verdict, effects));
-        self.sweep.pass(&verdict, &mut self.effects);
+        self.history.pass(&verdict, &mut self.effects);
+    }
+
+    /// The orders that stand, the oldest first, and the cluster's time by which they do.
+    pub fn on_orders(&mut self, mut orders: Vec<Order>, cluster_time: Option<UnixMs>) {
+        if let Some(time) = cluster_time {
+            let now = self.effects.now;
+            self.cluster_time = Some((time, now.mono));
+            let skew_ms = time.0.cast_signed() - now.wall.0.cast_signed();
+            if self.skew_ms.is_none_or(|saved| saved.abs_diff(skew_ms) >= SKEW_WORTH_SAVING_MS) {
+                self.skew_ms = Some(skew_ms);
+                self.effects.facts.push(Fact::Skew(skew_ms));
+            }
+        }
+        self.note_orders(&orders);
+        orders.retain(|order| order.kind != OrderKind::Acknowledge);
+        self.planner.set_orders(orders, &mut self.effects);
+        self.recovery.has_orders = true;
+        self.begin_reading();
+    }
+
+    pub(super) fn cluster_now(&self) -> Option<UnixMs> {
+        self.cluster_time.map(|(time, at)| time + self.effects.now.mono.since(at))
+    }
+
+    /// For when the cluster cannot say so. It waits a little, so that a list which is on its way revives none.
+    pub(super) fn expire_orders(&mut self) {
+        let Some(time) = self.cluster_now() else { return };
+        let stands = |order: &&Order| order.expires_ms.is_none_or(|expires| time < expires + LEASE);
+        let orders = self.planner.orders().all();
+        if !orders.iter().all(|order| stands(&order)) {
+            self.planner.set_orders(orders.iter().filter(stands).cloned().collect(), &mut self.effects);
+        }
     }
 
     /// The regions whose history must be read, and after which `seq`.
     pub fn missing(&self) -> BTreeSet<(RegionName, u64)> {
+        let undated = self.planner.victims().undated();
         let mut missing: BTreeSet<_> =
-            self.claims.undated().map(|id| (id.region.clone(), id.seq - 1)).collect();
+            undated.map(|id| (id.region.clone(), id.seq.saturating_sub(1))).collect();
         if self.follows_history() {
-            let lacking = self.trails().flat_map(Trail::missing);
-            let is_due = |region| {
-                self.removed
-                    .get(region)
-                    .is_some_and(|looked| looked.due(LOOK_AT_REMOVED_EVERY) <= self.effects.now.mono)
-            };
+            let trails = self.outlets.values().filter_map(|outlet| Some(&outlet.reports.as_ref()?.trail));
+            let lacking = trails.chain([&self.history]).flat_map(Trail::missing);
+            let is_due = |looked: &Told| looked.due(LOOK_AT_REMOVED_EVERY) <= self.effects.now.mono;
             // From its last known verdict, which an output that gets only the latest may not have had.
-            let removed = self.sweep.marks().filter(|(region, _)| is_due(*region));
+            let removed =
+                self.history.marks().filter(|(region, _)| self.removed.get(region).is_some_and(is_due));
             let removed = removed.filter_map(|(region, mark)| Some((region, mark.head?.0.saturating_sub(1))));
             missing.extend(lacking.chain(removed).map(|(region, after)| (region.clone(), after)));
         }
@@ -151,27 +201,20 @@ impl Plan {
         }
         let lost = after.saturating_add(1)..=after.saturating_add(page.lost.unwrap_or(0));
         if !lost.is_empty() {
-            let began_there = |claim: &Claim| {
-                claim.attack.as_ref().is_some_and(|id| id.region == *region && lost.contains(&id.seq))
-            };
+            let is_lost = |id: &AttackId| id.region == *region && lost.contains(&id.seq);
             // Every controller is left with the same date for them.
-            for (victim, claim) in self.claims.to_vec().into_iter().filter(|(_, own)| began_there(own)) {
-                self.set_claim(&victim, Some(Claim { is_undated: false, ..claim }), &Reason::default());
-                self.act_on(&victim);
+            for victim in
+                self.planner.victims().select(|_, state| state.latest.id.as_ref().is_some_and(is_lost))
+            {
+                self.planner.edit(&victim, |state| state.latest.is_undated = false);
+                self.stop_waiting(&victim, Awaited::Verdict);
             }
             self.each_trail(|trail, effects| trail.skip(region, &lost, effects));
         }
-        for verdict in &page.verdicts {
-            for began in &verdict.began {
-                let undated = self.claim_by_id(&began.id, began.victim).filter(|(_, claim)| claim.is_undated);
-                let (Some((victim, claim)), Some((_, Claim { cause, .. }))) =
-                    (undated, begun_by(verdict, began))
-                else {
-                    continue;
-                };
-                let claim = Claim { cause, is_undated: false, ..claim.clone() };
-                self.set_claim(&victim, Some(claim), &Reason::default());
-                self.act_on(&victim);
+        for (began, victim, dated) in page.verdicts.iter().flat_map(begun_by) {
+            if self.latest(&began.id, began.victim).is_some_and(|(_, known)| known.is_undated) {
+                self.planner.edit(&victim, |state| state.latest.absorb(&dated));
+                self.stop_waiting(&victim, Awaited::Verdict);
             }
         }
         if self.follows_history() {
@@ -186,22 +229,30 @@ impl Plan {
         self.history_from <= now && self.behind_since.is_none_or(|since| now.since(since) >= WAIT_FOR_PLAN)
     }
 
-    /// The ledger no longer holds what was read of this region. Its claims stay until their attacks are seen gone.
+    /// The ledger no longer holds what was read of this region. Its attacks stay until they are seen to be gone.
     pub fn on_rewound(&mut self, region: &RegionName) {
-        self.sweep.rewind(region, &mut self.effects);
-        self.claims.rewind();
-        let reports = self.outlets.values_mut().filter_map(|outlet| outlet.reports.as_mut());
-        reports.for_each(|reports| reports.rewind(region, &mut self.effects));
+        self.history.start = Start::Next;
+        self.history.rewind(region, &mut self.effects);
+        self.planner.holds.forget_proofs();
         // Orders may be numbered again too, and any release from now on is newer than these confirmations.
-        self.last_order = None;
-        for (victim, mut claim) in self.claims.to_vec() {
-            let earlier = claim.earlier.iter_mut().map(|own| &mut own.confirmed);
-            earlier.chain([&mut claim.confirmed]).flatten().for_each(|(id, _)| *id = 0);
-            claim.is_undated &= victim.region != *region;
-            claim.is_of_old_ledger |= victim.region == *region;
-            self.set_claim(&victim, Some(claim), &Reason::default());
+        self.recovery.last_order = None;
+        for victim in self.planner.victims().select(|_, _| true) {
+            self.planner.edit(&victim, |state| {
+                for confirmation in state.attacks_mut().filter_map(|attack| attack.confirmation.as_mut()) {
+                    confirmation.order = 0;
+                }
+                if victim.region == *region {
+                    (state.latest.is_undated, state.latest.is_of_old_ledger) = (false, true);
+                }
+            });
         }
-        self.outlets.values_mut().for_each(|outlet| outlet.table.forget_attacks(region, &mut self.effects));
+        self.settle();
+        for outlet in self.outlets.values_mut() {
+            outlet.register.forget_attacks(region, &mut self.effects);
+            if let Some(reports) = &mut outlet.reports {
+                reports.rewind(region, &mut self.effects);
+            }
+        }
         self.effects.forget_attacks(region);
     }
 
@@ -210,172 +261,180 @@ impl Plan {
     pub fn on_statuses(&mut self, statuses: &[RegionStatus], is_current: bool) {
         let now = self.effects.now.mono;
         self.expire_orders();
-        for (victim, _) in self
-            .held_up
-            .extract_if(.., |_, (Wait::ForEnd(until) | Wait::ForNews(until))| *until <= now)
-            .collect::<Vec<_>>()
-        {
-            self.decide(&victim, &Reason::default());
+        for victim in self.planner.victims().overdue(now) {
+            self.planner.set_wait(&victim, None);
         }
         // A reader's board keeps a region's last `seq` through an outage.
         let is_in_touch =
             statuses.iter().any(|status| is_watched(status) || status.alarm_open == Some(false));
-        let is_dating =
-            self.held_up.keys().any(|victim| self.claims.get(victim).is_some_and(|own| own.is_undated));
-        self.behind_since =
-            (!is_current || is_dating).then(|| self.behind_since.filter(|_| is_in_touch).unwrap_or(now));
+        let is_behind = !is_current || self.planner.victims().is_dating();
+        self.behind_since = is_behind.then(|| self.behind_since.filter(|_| is_in_touch).unwrap_or(now));
         self.each_trail(|trail, effects| {
             trail.on_regions(statuses.iter().map(|status| &status.region), effects);
             for status in statuses.iter().filter(|own| is_confirmed(own)) {
                 trail.on_head(&status.region, status.seq.zip(status.epoch), effects);
             }
         });
-        let reports = self.outlets.values_mut().filter_map(|outlet| outlet.reports.as_mut());
-        reports.for_each(|reports| reports.review(statuses, |region| self.claims.is_dropped(region)));
+        for reports in self.outlets.values_mut().filter_map(|outlet| outlet.reports.as_mut()) {
+            reports.review(statuses, |region| self.planner.holds.is_dropped(region));
+        }
         if is_in_touch {
             self.note_removed(statuses);
         }
-        let has_caught_up =
-            |until| until <= now || (is_current && !statuses.is_empty() && !self.sweep.is_behind());
-        if self.catches_up_until.is_some_and(has_caught_up) {
+        let has_read_all = is_current
+            && !statuses.is_empty()
+            && !self.history.is_behind(statuses.iter().map(|status| &status.region))
+            && !self.needs_past_orders();
+        if self.catches_up_until.is_some_and(|until| has_read_all || until <= now) {
             self.catch_up();
         }
         let statuses = if is_current { statuses } else { &[] };
         self.take_unconfirmed(statuses);
-        let statuses = if self.catches_up_until.is_none() { statuses } else { &[] };
-        let passed = self.reviewed.replace(now).map(|then| now.since(then).min(LEASE)).unwrap_or_default();
-        for victim in self.claims.run_holds(statuses, passed, &mut self.effects) {
-            self.end_phase(&victim);
+        let do_holds_run = self.stage == Stage::Current && self.catches_up_until.is_none();
+        let statuses = if do_holds_run { statuses } else { &[] };
+        let passed =
+            self.holds_ran_at.replace(now).map(|then| now.since(then).min(LEASE)).unwrap_or_default();
+        for victim in self.planner.holds.run(statuses, passed, &mut self.effects) {
+            self.planner.end_phase(&victim);
         }
     }
 
     /// Unless this is empty, holds wait for a read of the statuses that begins now.
     pub fn unproven(&self) -> Clocks {
-        self.claims.unproven()
+        self.planner.holds.unproven()
     }
 
     /// That read's answer.
     pub fn on_proof(&mut self, clocks: Clocks, statuses: &[RegionStatus]) {
-        self.claims.on_proof(clocks, statuses);
+        self.planner.holds.on_proof(clocks, statuses);
     }
 
     fn note_removed(&mut self, statuses: &[RegionStatus]) {
         let listed = BTreeSet::from_iter(statuses.iter().map(|status| &status.region));
         self.removed.retain(|region, _| !listed.contains(region));
-        for (region, _) in self.sweep.marks().filter(|(region, _)| !listed.contains(region)) {
+        for (region, _) in self.history.marks().filter(|(region, _)| !listed.contains(region)) {
             self.removed.entry(region.clone()).or_insert(Told::again(None, self.effects.now.mono));
         }
     }
 
-    /// The plan knows of every flood that came while it was away.
-    fn catch_up(&mut self) {
-        (self.catches_up_until, self.waits_until) = (None, None);
-        if std::mem::take(&mut self.is_starting) {
-            for (victim, claim) in self.claims.to_vec() {
-                match claim.phase {
-                    Phase::Released(_) => self.decide(&victim, &Reason::over("its hold has ended")),
-                    _ => self.sweep_released(&victim),
-                }
-            }
-            self.former_rules.clone().iter().for_each(|former| self.sweep_former(former));
-            self.save_rules();
-            self.give_up_unclaimed();
-        }
-    }
-
-    /// Takes in one verdict that came while the controller was away, and returns whether there was one. Its floods
-    /// are withdrawn after their hold, since a second controller, or this one on a full disk, may have acted on them.
-    /// Call it only while the plan is current.
-    pub fn sweep_one(&mut self) -> bool {
-        let Some(verdict) = self.sweep.next().next().cloned() else { return false };
-        if self.claims.missed() >= MOST_MISSED {
+    /// Takes in one verdict that came while the controller was not listening, and returns whether there was one.
+    /// Call it only while the plan is current with the open attacks.
+    pub fn read_missed_verdict(&mut self) -> bool {
+        let Some(verdict) = self.history.next().next().cloned() else { return false };
+        // A missed attack shares only in what is still granted.
+        self.settle();
+        let victims = self.planner.victims();
+        if victims.iter().len() - victims.attacked().len() >= MAX_ENDED_VICTIMS {
             self.catch_up();
             return false;
         }
-        for (victim, claim) in verdict.began.iter().filter_map(|began| begun_by(&verdict, began)) {
-            self.come_and_go(&victim, Claim { is_unseen: claim.ended.is_none(), ..claim });
+        for (_, victim, attack) in begun_by(&verdict) {
+            let was_open = attack.ended.is_none();
+            self.planner.come_and_go(&victim, attack, was_open);
         }
-        self.take_changes(&verdict);
-        for ended in &verdict.ended {
-            let known = self.claim_by_id(&ended.id, ended.victim).filter(|(_, own)| own.phase != Phase::Open);
-            let Some((victim, old)) = known else { continue };
-            let peak = larger(old.peak, Rate { pps: ended.peak_pps, bps: ended.peak_bps });
-            let claim = Claim { peak, ended: Some(verdict.epoch), ..old.clone() };
-            self.set_claim(&victim, Some(claim), &Reason::default());
+        self.take_figures(&verdict);
+        // A new vector may have brought more rules.
+        for changed in &verdict.changed {
+            if let Some(victim) = victim_of(&changed.id, changed.victim) {
+                self.planner.suspect_one(&victim, |attack| attack.id.as_ref() == Some(&changed.id));
+            }
         }
-        self.sweep.pass(&verdict, &mut self.effects);
+        self.history.pass(&verdict, &mut self.effects);
         true
     }
 
     fn each_trail(&mut self, mut call: impl FnMut(&mut Trail, &mut Effects)) {
         let reports =
             self.outlets.values_mut().filter_map(|outlet| Some(&mut outlet.reports.as_mut()?.trail));
-        reports.chain([&mut self.sweep]).for_each(|trail| call(trail, &mut self.effects));
+        for trail in reports.chain([&mut self.history]) {
+            call(trail, &mut self.effects);
+        }
     }
 
-    fn is_news(&self, victim: &Victim, claim: &Claim) -> bool {
-        self.claims.get(victim).is_none_or(|old| !old.is_of_attack(claim))
+    fn is_news(&self, victim: &Victim, attack: &AttackState) -> bool {
+        self.planner.victims().get(victim).is_none_or(|state| !state.latest.is_same(attack))
     }
 
-    fn claim_by_id(&self, id: &AttackId, net: Option<IpNet>) -> Option<(Victim, &Claim)> {
+    /// The attack with that id, if it is its victim's latest.
+    fn latest(&self, id: &AttackId, net: Option<IpNet>) -> Option<(Victim, &AttackState)> {
         let victim = victim_of(id, net)?;
-        let claim = self.claims.get(&victim).filter(|own| own.attack.as_ref() == Some(id))?;
-        Some((victim, claim))
+        let latest = &self.planner.victims().get(&victim)?.latest;
+        (latest.id.as_ref() == Some(id)).then_some((victim, latest))
     }
 
-    fn take_changes(&mut self, verdict: &Verdict) {
+    fn edit_attack(&mut self, id: &AttackId, net: Option<IpNet>, change: impl FnOnce(&mut AttackState)) {
+        if let Some(victim) = victim_of(id, net) {
+            self.planner.edit(&victim, |state| {
+                state.attacks_mut().find(|attack| attack.id.as_ref() == Some(id)).map(change);
+            });
+        }
+    }
+
+    /// Takes the vectors, the sizes and the dates of the ends.
+    fn take_figures(&mut self, verdict: &Verdict) {
+        let rate = |pps: Option<u64>, bps: Option<u64>| Rate { pps: pps.unwrap_or(0), bps: bps.unwrap_or(0) };
         for changed in &verdict.changed {
-            let Some((victim, old)) = self.claim_by_id(&changed.id, changed.victim) else { continue };
-            let (vectors, source_ports) = (changed.vectors.clone(), changed.source_ports.clone());
-            let peak = Rate { pps: changed.peak_pps, bps: changed.peak_bps };
-            let mut claim = Claim { vectors, source_ports, routers: changed.routers, peak, ..old.clone() };
-            absorb(&mut claim, old);
-            self.set_claim(&victim, Some(claim), &Reason::default());
+            self.edit_attack(&changed.id, changed.victim, |attack| {
+                attack.add_vectors(&changed.vectors, &changed.source_ports);
+                attack.routers = attack.routers.max(changed.routers);
+                let peak = Rate { pps: changed.peak_pps, bps: changed.peak_bps };
+                attack.raise_peaks(peak, rate(changed.peak_reported_pps, changed.peak_reported_bps));
+            });
+        }
+        for ended in &verdict.ended {
+            self.edit_attack(&ended.id, ended.victim, |attack| {
+                attack.ended = Some(verdict.epoch);
+                let peak = Rate { pps: ended.peak_pps, bps: ended.peak_bps };
+                attack.raise_peaks(peak, rate(ended.peak_reported_pps, ended.peak_reported_bps));
+            });
         }
     }
 
-    /// Only a policy that asks for them makes a claim of these.
+    /// Only a policy that asks for unconfirmed floods makes anything of them.
     fn take_unconfirmed(&mut self, statuses: &[RegionStatus]) {
-        if self.unconfirmed.is_empty()
-            && !self.rules.policies.written().iter().any(|policy| policy.unconfirmed)
-        {
-            return;
-        }
-        let is_unlisted = |victim: &&Victim| {
-            statuses.iter().any(is_watched) && statuses.iter().all(|status| status.region != victim.region)
+        let is_over = |victim: &&Victim| match statuses.iter().find(|status| status.region == victim.region) {
+            Some(status) => {
+                is_watched(status) && status.unconfirmed.iter().all(|flood| flood.victim != victim.net)
+            }
+            None => statuses.iter().any(is_watched),
         };
-        for victim in Vec::from_iter(self.unconfirmed.iter().filter(is_unlisted).cloned()) {
-            self.end(&victim, None);
+        for victim in Vec::from_iter(self.planner.victims().unconfirmed().iter().filter(is_over).cloned()) {
+            self.planner.end(&victim, Some(self.cluster_now().unwrap_or(self.effects.now.wall).epoch()));
         }
-        for status in statuses {
-            let lists = |victim: &Victim| status.unconfirmed.iter().any(|flood| flood.victim == victim.net);
-            let is_over =
-                |victim: &&Victim| victim.region == status.region && is_watched(status) && !lists(victim);
-            for victim in self.unconfirmed.iter().filter(is_over).cloned().collect::<Vec<_>>() {
-                self.end(&victim, None);
+        if self.rules().policies.written().iter().any(|policy| policy.unconfirmed) {
+            for status in statuses {
+                self.begin_unconfirmed(status);
             }
-            // A lease dates it by the cluster's clock, as attacks and orders are dated.
-            let time = status.valid_until_ms.map_or(self.effects.now.wall, |until| until - LEASE);
-            for flood in &status.unconfirmed {
-                let region = status.region.clone();
-                let victim =
-                    Victim { region: region.clone(), net: flood.victim.trunc(), is_confirmed: false };
-                // Nothing says when it began, so it may be as old as the last status without it.
-                let began_ms = match self.claims.get(&victim) {
-                    Some(old) if old.phase == Phase::Open => old.began_ms,
-                    _ => self.watched.get(&region).copied().unwrap_or(UnixMs(0)),
-                };
-                let cause = Cause { epoch: time.epoch(), region, seq: status.seq.unwrap_or(0), kind: None };
-                let peak = Rate { pps: 0, bps: flood.bps };
-                let claim = Claim { routers: flood.vantages, peak, began_ms, ..Claim::bare(cause) };
-                if decide::policies(&victim, &claim, &self.rules).next().is_some() {
-                    self.begin(&victim, claim);
-                    self.act_on(&victim);
-                }
+        }
+    }
+
+    fn begin_unconfirmed(&mut self, status: &RegionStatus) {
+        // A lease dates it by the cluster's clock, as attacks and orders are dated.
+        let time = status.valid_until_ms.map_or(self.effects.now.wall, |until| until - LEASE);
+        for flood in &status.unconfirmed {
+            let region = status.region.clone();
+            let victim = Victim { region: region.clone(), net: flood.victim.trunc(), is_confirmed: false };
+            // Nothing says when it began, so it may be as old as the last status without it.
+            let began_ms = match self.planner.victims().get(&victim) {
+                Some(known) if self.planner.victims().is_open(&victim) => known.latest.began_ms,
+                _ => self.watched.get(&region).copied().unwrap_or(UnixMs(0)),
+            };
+            let cause = Cause { epoch: time.epoch(), region, seq: status.seq.unwrap_or(0), kind: None };
+            let peak = Rate { pps: 0, bps: flood.bps };
+            let attack = AttackState {
+                routers: flood.vantages,
+                peak,
+                reported_peak: peak,
+                began_ms,
+                ..AttackState::bare(cause)
+            };
+            if (Case { victim: &victim, attack: &attack, rules: self.rules() }).policies().next().is_some() {
+                self.planner.begin(&victim, attack);
+                self.stop_waiting(&victim, Awaited::Listing);
             }
-            if is_watched(status) {
-                self.watched.insert(status.region.clone(), time);
-            }
+        }
+        if is_watched(status) {
+            self.watched.insert(status.region.clone(), time);
         }
     }
 }
@@ -385,26 +444,43 @@ fn victim_of(id: &AttackId, net: Option<IpNet>) -> Option<Victim> {
 }
 
 /// An attack that the same verdict ends was over before it could be recorded, and was never open.
-fn begun_by(verdict: &Verdict, began: &Began) -> Option<(Victim, Claim)> {
-    let mut claim = claim_of(&begun(began.clone()), (verdict.seq, verdict.epoch));
-    if let Some(ended) = verdict.ended.iter().find(|ended| ended.id == began.id) {
-        claim.peak = larger(claim.peak, Rate { pps: ended.peak_pps, bps: ended.peak_bps });
-        claim.ended = Some(verdict.epoch);
-    }
-    Some((victim_of(&began.id, began.victim)?, claim))
+fn begun_by(verdict: &Verdict) -> impl Iterator<Item = (&Began, Victim, AttackState)> {
+    let ended = BTreeMap::from_iter(verdict.ended.iter().map(|ended| (&ended.id, ended)));
+    verdict.began.iter().filter_map(move |began| {
+        let mut attack = state_of(&begun(began.clone()), verdict.epoch);
+        if let Some(ended) = ended.get(&began.id) {
+            attack.raise_peaks(Rate { pps: ended.peak_pps, bps: ended.peak_bps }, Rate::default());
+            attack.ended = Some(verdict.epoch);
+        }
+        Some((began, victim_of(&began.id, began.victim)?, attack))
+    })
 }
 
-fn claim_of(attack: &Attack, (seq, epoch): (u64, Epoch)) -> Claim {
+/// The sure peak and the reported one.
+fn peaks(attack: &Attack) -> (Rate, Rate) {
+    let sure = Rate { pps: attack.peak_pps.max(attack.pps), bps: attack.peak_bps.max(attack.bps) };
+    let recorded = Rate { pps: attack.peak_reported_pps, bps: attack.peak_reported_bps };
+    (sure, larger(larger(sure, recorded), reported(attack).rate))
+}
+
+fn reported(attack: &Attack) -> Reported {
+    let rate = Rate { pps: attack.reported_pps.max(attack.pps), bps: attack.reported_bps.max(attack.bps) };
+    Reported { rate, basis: attack.basis }
+}
+
+fn state_of(attack: &Attack, epoch: Epoch) -> AttackState {
     let kind = FloodKind::of(attack.victim, &attack.vectors);
-    Claim {
-        attack: Some(attack.id.clone()),
+    let (peak, reported_peak) = peaks(attack);
+    let mut state = AttackState {
+        id: Some(attack.id.clone()),
         customer: attack.customer.clone(),
-        vectors: attack.vectors.clone(),
-        source_ports: attack.source_ports.clone(),
         routers: attack.routers,
-        peak: Rate { pps: attack.peak_pps, bps: attack.peak_bps },
+        peak,
+        reported_peak,
         began_ms: attack.began_ms,
         is_slow: attack.slow,
-        ..Claim::bare(Cause { epoch, region: attack.region.clone(), seq, kind })
-    }
+        ..AttackState::bare(Cause { epoch, region: attack.region.clone(), seq: attack.id.seq, kind })
+    };
+    state.add_vectors(&attack.vectors, &attack.source_ports);
+    state
 }

@@ -2,8 +2,10 @@
 
 mod bounds;
 mod outputs;
+mod peering;
 mod policy;
 mod prefix_map;
+mod profile;
 mod values;
 
 use std::collections::BTreeMap;
@@ -12,15 +14,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{Version, parse_toml, read_text};
+use floodwatch_config::{Version, folder_of, parse_toml, read_text};
+use floodwatch_routes::PeerSettings;
 use ipnet::IpNet;
 use serde::Deserialize;
+use smol_str::SmolStr;
 
 pub use self::bounds::{Bounds, Lengths};
 use self::outputs::OutputEntry;
-pub use self::outputs::{Destination, Hook, Peering, Profile, Verdicts};
-pub use self::policy::{Policies, Policy, Zone};
-pub use self::prefix_map::{halves, overlaps};
+pub use self::peering::{EVERY_NEIGHBOR, Peering, Speaker};
+pub use self::policy::{Customers, Policies, Policy, Size, Zone};
+pub use self::prefix_map::{PrefixMap, halves, overlaps};
+pub use self::profile::{Budgets, Destination, Hook, Profile, Verdicts};
 pub use self::values::hold;
 use self::values::{MONTH_S, check_prefixes, seconds};
 
@@ -41,7 +46,7 @@ struct RulesFile {
     timeout_s: f64,
     give_up: Vec<String>,
     policy: Vec<Policy>,
-    output: BTreeMap<String, OutputEntry>,
+    output: BTreeMap<SmolStr, OutputEntry>,
 }
 
 impl Default for RulesFile {
@@ -78,8 +83,8 @@ pub struct Rules {
     pub timeout: Duration,
     /// The outputs whose former receiver is gone, and need not confirm a withdrawal.
     pub give_up: Vec<String>,
-    pub profiles: BTreeMap<String, Profile>,
-    pub destinations: BTreeMap<String, Destination>,
+    pub profiles: BTreeMap<SmolStr, Profile>,
+    pub destinations: BTreeMap<SmolStr, Destination>,
     /// Of an output with the file's own budgets.
     pub plain: Profile,
     /// The file, without what may be secret. It gives the same routes.
@@ -88,7 +93,28 @@ pub struct Rules {
 
 impl Rules {
     pub fn load(path: &Path) -> Result<Self> {
-        Self::parse(&read_text(path)?).with_context(|| format!("in {}", path.display()))
+        let mut rules = Self::parse(&read_text(path)?).with_context(|| format!("in {}", path.display()))?;
+        let folder = std::path::absolute(folder_of(path))?;
+        for peering in rules.profiles.values_mut().filter_map(|profile| profile.peering.as_mut()) {
+            peering.resolve_paths(&folder);
+        }
+        Ok(rules)
+    }
+
+    /// The peers of the controller's own speaker.
+    pub fn peers(&self) -> Result<Vec<PeerSettings>> {
+        let mut peers = BTreeMap::new();
+        for (name, profile) in &self.profiles {
+            let Some(settings) = profile.peering.as_ref().and_then(|own| own.settings.as_ref()) else {
+                continue;
+            };
+            let (first, known) = *peers.entry(settings.address).or_insert((name, settings));
+            ensure!(
+                known == settings,
+                "output.{first} and output.{name} have one neighbor, and so one session: give both the same settings for it"
+            );
+        }
+        Ok(peers.into_values().map(|(_, settings)| settings.clone()).collect())
     }
 
     pub fn parse(text: &str) -> Result<Self> {
@@ -96,7 +122,9 @@ impl Rules {
         if let Some(prefix) = file.allow.iter().find(|prefix| prefix.prefix_len() == 0) {
             anyhow::bail!("allow holds {prefix}: list the prefixes that are yours to divert");
         }
-        Ok(Rules { text: without_secrets(text)?.into(), ..file.settle()? })
+        let rules = Rules { text: without_secrets(text)?.into(), ..file.settle()? };
+        rules.peers()?;
+        Ok(rules)
     }
 
     /// For a dry run with no file, which shows every victim.

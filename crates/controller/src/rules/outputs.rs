@@ -1,23 +1,25 @@
 //! The `[output.NAME]` tables: what each output is, what it takes, and how much.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use floodwatch_config::{Address, Url};
 use floodwatch_model::mitigation::Action;
-use floodwatch_routes::{BLACKHOLE, Community};
+use floodwatch_routes::{BLACKHOLE, Community, PeerSettings};
 use ipnet::IpNet;
 use serde::Deserialize;
-use smol_str::SmolStr;
 
 use super::bounds::{Bounds, Lengths};
+use super::peering::{EVERY_NEIGHBOR, Endpoint, Peering, Speaker};
+use super::profile::{ACTIONS, Destination, Hook, MAX_PACE, Profile, Verdicts, default_lengths};
 
-const ACTIONS: [Action; 3] = [Action::Divert, Action::Blackhole, Action::Flowspec];
-const BGP_PACE: u32 = 200;
-const MAX_PACE: u32 = 1_000_000;
-const PARALLEL: usize = 16;
+const EXABGP_PACE: u32 = 200;
+/// So many large communities leave room for a rule in an UPDATE of 4,096 bytes.
+const MAX_COMMUNITIES: usize = 200;
+/// A flood of this size fills the commonest customer's port.
+const CRITICAL_BPS: f64 = 1e9;
 
 /// Every key of every kind. `settle` refuses those that are not the kind's.
 #[derive(Clone, Debug, Deserialize)]
@@ -45,6 +47,19 @@ pub struct OutputEntry {
     next_hop_v6: Option<Ipv6Addr>,
     communities: Option<Vec<Community>>,
     local_preference: Option<u32>,
+    sync: Option<bool>,
+    critical_bps: Option<f64>,
+    #[serde(default, deserialize_with = "unquoted_url")]
+    page_url: Option<Url>,
+    port: Option<u16>,
+    local_address: Option<IpAddr>,
+    local_as: Option<u32>,
+    peer_as: Option<u32>,
+    router_id: Option<Ipv4Addr>,
+    md5_password_file: Option<PathBuf>,
+    ttl_security_hops: Option<u8>,
+    hold_time_s: Option<u16>,
+    graceful_restart_s: Option<u16>,
 }
 
 /// The library's own error quotes the URL, which may hold a secret.
@@ -58,8 +73,15 @@ enum Kind {
     Command,
     Webhook,
     Alertmanager,
+    Bgp,
     Exabgp,
     Syslog,
+}
+
+impl Kind {
+    fn is_bgp(self) -> bool {
+        matches!(self, Self::Bgp | Self::Exabgp)
+    }
 }
 
 /// An `[output.NAME.ACTION]` table.
@@ -72,123 +94,6 @@ pub struct ActionEntry {
     next_hop_v6: Option<Ipv6Addr>,
     pub communities: Option<Vec<Community>>,
     pub local_preference: Option<u32>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Hook {
-    pub url: Url,
-    pub token_file: Option<PathBuf>,
-    pub ca_file: Option<PathBuf>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Peering {
-    pub socket: PathBuf,
-    /// With none, every neighbor that lists the relay.
-    pub neighbor: Option<IpAddr>,
-    pub attributes: BTreeMap<Action, ActionEntry>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Destination {
-    Command { program: PathBuf, args: Vec<String> },
-    Webhook(Hook),
-    Alertmanager(Hook),
-    ExaBgp(Peering),
-    SyslogSocket(PathBuf),
-    SyslogServer(Address),
-}
-
-impl Destination {
-    /// The same for as long as it leads to one receiver. A digest, since a URL may hold a secret.
-    fn receiver(&self) -> SmolStr {
-        let words = match self {
-            Self::Command { program, args } => serde_json::json!(["command", program, args]),
-            Self::Webhook(Hook { url, .. }) => {
-                let port = url.port_or_known_default();
-                serde_json::json!(["webhook", url.host_str(), port, url.path(), url.query()])
-            }
-            Self::ExaBgp(Peering { socket, neighbor, .. }) => serde_json::json!(["exabgp", socket, neighbor]),
-            Self::Alertmanager(_) | Self::SyslogSocket(_) | Self::SyslogServer(_) => {
-                return SmolStr::default();
-            }
-        };
-        blake3::hash(words.to_string().as_bytes()).to_hex()[..16].into()
-    }
-}
-
-/// Which verdicts an output gets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdicts {
-    None,
-    Every,
-    /// Each region's latest, again and again.
-    Latest,
-}
-
-/// What the plan must know of an output.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Profile {
-    pub kind: &'static str,
-    /// The actions that it takes, and how far it widens a victim for each.
-    pub actions: BTreeMap<Action, Lengths>,
-    /// Those that it would take but for `actions = []`.
-    pub drained: Vec<Action>,
-    /// Whether it blackholes what a policy diverts, as `blackhole = true` asks.
-    pub blackholes_diversions: bool,
-    pub max_routes: usize,
-    pub max_rules: usize,
-    /// Announcements and withdrawals a second.
-    pub pace: u32,
-    pub verdicts: Verdicts,
-    pub max_parallel: usize,
-    /// Whether a new route may be sent while another delivery has only just begun.
-    pub overlaps: bool,
-    /// Whether announcing a prefix again replaces what was announced for it.
-    pub replaces: bool,
-    /// The one BGP neighbor that it speaks to.
-    pub neighbor: Option<IpAddr>,
-    /// Stands for whoever gets its routes.
-    pub receiver: SmolStr,
-}
-
-impl Profile {
-    /// Of a command with no keys but its program.
-    pub fn plain(max_routes: usize, max_rules: usize) -> Self {
-        Self {
-            kind: "command",
-            actions: ACTIONS.map(|action| (action, default_lengths(action))).into(),
-            drained: Vec::new(),
-            blackholes_diversions: false,
-            max_routes,
-            max_rules,
-            pace: MAX_PACE,
-            verdicts: Verdicts::Every,
-            max_parallel: PARALLEL,
-            overlaps: false,
-            replaces: false,
-            neighbor: None,
-            receiver: SmolStr::default(),
-        }
-    }
-
-    /// Whether one BGP table may get the routes of both.
-    pub fn may_share_peer(&self, other: &Self) -> bool {
-        self.replaces
-            && other.replaces
-            && self.neighbor.zip(other.neighbor).is_none_or(|(own, other)| own == other)
-    }
-
-    /// What it does when a policy asks for `action`.
-    pub fn does(&self, action: Action) -> Option<(Action, Lengths)> {
-        let action =
-            if self.blackholes_diversions && action == Action::Divert { Action::Blackhole } else { action };
-        Some((action, *self.actions.get(&action)?))
-    }
-}
-
-fn default_lengths(action: Action) -> Lengths {
-    if action == Action::Divert { Lengths::ROUTABLE } else { Lengths::HOST }
 }
 
 impl ActionEntry {
@@ -230,16 +135,23 @@ impl OutputEntry {
             Kind::Alertmanager => {
                 (profile.kind, profile.verdicts) = ("alertmanager", Verdicts::Latest);
                 profile.actions.clear();
-                Destination::Alertmanager(self.take_hook()?)
+                let critical_bps = self.critical_bps.take().unwrap_or(CRITICAL_BPS);
+                ensure!((0.0..1e16).contains(&critical_bps), "critical_bps must be a size like 10e9");
+                profile.critical_bps = Some(critical_bps as u64);
+                Destination::Alertmanager { hook: self.take_hook()?, page_url: self.page_url.take() }
+            }
+            Kind::Bgp => {
+                profile.kind = "bgp";
+                let settings = self.take_peer_settings()?;
+                let endpoint = Endpoint { speaker: Speaker::Own, peer: settings.address };
+                self.take_peering(endpoint, Some(settings), &mut profile, bounds)?
             }
             Kind::Exabgp => {
-                let (verdicts, pace) = (Verdicts::None, BGP_PACE);
-                profile =
-                    Profile { kind: "exabgp", verdicts, pace, max_parallel: 1, replaces: true, ..profile };
-                let attributes = self.take_actions(&mut profile, bounds)?;
-                let (socket, neighbor) = (needed("socket", &mut self.socket)?, self.neighbor.take());
-                profile.neighbor = neighbor;
-                Destination::ExaBgp(Peering { socket, neighbor, attributes })
+                (profile.kind, profile.pace) = ("exabgp", EXABGP_PACE);
+                let speaker = Speaker::ExaBgp(needed("socket", &mut self.socket)?);
+                let peer =
+                    self.neighbor.take().map_or(EVERY_NEIGHBOR, |neighbor| SocketAddr::new(neighbor, 0));
+                self.take_peering(Endpoint { speaker, peer }, None, &mut profile, bounds)?
             }
             Kind::Syslog => {
                 profile.kind = "syslog";
@@ -261,6 +173,50 @@ impl OutputEntry {
         Ok((profile, destination))
     }
 
+    fn take_peering(
+        &mut self,
+        endpoint: Endpoint,
+        settings: Option<PeerSettings>,
+        profile: &mut Profile,
+        bounds: &Bounds,
+    ) -> Result<Destination> {
+        let attributes = self.take_actions(profile, bounds)?;
+        profile.verdicts = Verdicts::None;
+        profile.peering = Some(Peering { endpoint: endpoint.clone(), settings, attributes });
+        Ok(Destination::Peer(endpoint))
+    }
+
+    /// Every family is offered, so that no change of the tables or of `allow` resets the session.
+    fn take_peer_settings(&mut self) -> Result<PeerSettings> {
+        let neighbor = needed("neighbor", &mut self.neighbor)?;
+        let address = SocketAddr::new(neighbor, self.port.take().unwrap_or(PeerSettings::PORT));
+        let (local_as, peer_as) =
+            (needed("local_as", &mut self.local_as)?, needed("peer_as", &mut self.peer_as)?);
+        let settings = PeerSettings {
+            local_address: self.local_address.take(),
+            md5_password_file: self.md5_password_file.take(),
+            ttl_security_hops: self.ttl_security_hops.take(),
+            hold_time_s: self.hold_time_s.take().unwrap_or(PeerSettings::HOLD_TIME_S),
+            graceful_restart_s: self.graceful_restart_s.take().unwrap_or(PeerSettings::GRACEFUL_RESTART_S),
+            ..PeerSettings::new(address, local_as, peer_as, needed("router_id", &mut self.router_id)?)
+        };
+        ensure!(
+            !neighbor.is_unspecified() && !neighbor.is_multicast(),
+            "neighbor must be a router's address"
+        );
+        ensure!(address.port() > 0, "port must be from 1 to 65535");
+        ensure!(local_as > 0 && peer_as > 0, "local_as and peer_as must be from 1 to 4294967295");
+        ensure!(!settings.router_id.is_unspecified(), "router_id must not be 0.0.0.0");
+        ensure!(
+            settings.local_address.is_none_or(|local| local.is_ipv4() == neighbor.is_ipv4()),
+            "local_address and neighbor must both be IPv4, or both IPv6"
+        );
+        ensure!(settings.ttl_security_hops != Some(0), "ttl_security_hops must be from 1 to 255");
+        ensure!(settings.hold_time_s >= 3, "hold_time_s must be from 3 to 65535");
+        ensure!(settings.graceful_restart_s <= 4_095, "graceful_restart_s must be from 0 to 4095");
+        Ok(settings)
+    }
+
     fn take_hook(&mut self) -> Result<Hook> {
         let (token_file, ca_file) = (self.token_file.take(), self.ca_file.take());
         Ok(Hook { url: needed("url", &mut self.url)?, token_file, ca_file })
@@ -271,11 +227,12 @@ impl OutputEntry {
         profile: &mut Profile,
         bounds: &Bounds,
     ) -> Result<BTreeMap<Action, ActionEntry>> {
-        let is_bgp = self.kind == Kind::Exabgp;
+        let is_bgp = self.kind.is_bgp();
         profile.max_routes = self.max_routes.take().unwrap_or(profile.max_routes);
         profile.max_rules = self.max_rules.take().unwrap_or(profile.max_rules);
         profile.pace = self.pace.take().unwrap_or(profile.pace);
         profile.max_parallel = self.max_parallel.take_if(|_| !is_bgp).unwrap_or(profile.max_parallel);
+        profile.syncs = self.sync.take_if(|_| !is_bgp).unwrap_or(false);
         ensure!(profile.max_routes.min(profile.max_rules) > 0, "max_routes and max_rules must be at least 1");
         ensure!((1..=MAX_PACE).contains(&profile.pace), "pace must be from 1 to {MAX_PACE}");
         ensure!((1..=256).contains(&profile.max_parallel), "max_parallel must be from 1 to 256");
@@ -299,7 +256,10 @@ impl OutputEntry {
         profile.actions.clear();
         for action in actions {
             let table = tables.entry(action).or_default();
-            ensure!(is_bgp || !table.has_attributes(), "{action}: only an exabgp output has BGP attributes");
+            ensure!(
+                is_bgp || !table.has_attributes(),
+                "{action}: only a bgp or exabgp output has BGP attributes"
+            );
             if action == Action::Flowspec {
                 let is_plain = ActionEntry { communities: None, ..table.clone() };
                 ensure!(!is_plain.has_attributes(), "a Flowspec rule has no next hop or local preference");
@@ -310,6 +270,8 @@ impl OutputEntry {
             if action == Action::Blackhole && is_bgp {
                 table.communities.get_or_insert(BLACKHOLE.into());
             }
+            let communities = table.communities.as_ref().map_or(0, Vec::len);
+            ensure!(communities <= MAX_COMMUNITIES, "{action} has over {MAX_COMMUNITIES} communities");
             profile.actions.insert(action, table.lengths(action)?);
         }
         Ok(tables)
@@ -318,7 +280,7 @@ impl OutputEntry {
     /// The attributes beside `kind` are those of a diversion or, with `blackhole = true`, of a blackhole.
     fn take_tables(&mut self, profile: &mut Profile) -> Result<BTreeMap<Action, ActionEntry>> {
         let mut main = self.divert.take();
-        if self.kind == Kind::Exabgp {
+        if self.kind.is_bgp() {
             let table = main.clone().unwrap_or_default();
             let table = ActionEntry {
                 next_hop_v4: table.next_hop_v4.or(self.next_hop_v4.take()),
@@ -331,7 +293,7 @@ impl OutputEntry {
         }
         let (divert, blackhole) = match self.blackhole.take() {
             None | Some(toml::Value::Boolean(false)) => (main, None),
-            Some(toml::Value::Boolean(true)) if self.kind == Kind::Exabgp => {
+            Some(toml::Value::Boolean(true)) if self.kind.is_bgp() => {
                 profile.blackholes_diversions = true;
                 let mut table = main.unwrap_or_default();
                 table.communities.get_or_insert_default().extend(BLACKHOLE);
@@ -351,7 +313,9 @@ impl OutputEntry {
             ($($key:ident)*) => { None$(.or(self.$key.as_ref().map(|_| stringify!($key))))* };
         }
         first_set!(actions max_routes max_rules pace max_parallel divert blackhole flowspec program args url
-            token_file ca_file address socket neighbor next_hop_v4 next_hop_v6 communities local_preference)
+            token_file ca_file address socket neighbor next_hop_v4 next_hop_v6 communities local_preference
+            sync critical_bps page_url port local_address local_as peer_as router_id md5_password_file
+            ttl_security_hops hold_time_s graceful_restart_s)
     }
 }
 

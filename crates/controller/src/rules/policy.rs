@@ -8,12 +8,20 @@ use floodwatch_model::attack::Rate;
 use floodwatch_model::listed::Listed;
 use floodwatch_model::mitigation::Action;
 use ipnet::IpNet;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use smol_str::{SmolStr, StrExt};
 
 use super::prefix_map::{PrefixMap, halves};
 use super::values::{check_prefixes, hold};
-use crate::state::Customers;
+
+/// The part of the cluster's prefix list that the policies need.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Customers {
+    /// The names that were looked for, in lower case.
+    pub names: BTreeSet<SmolStr>,
+    /// Their prefixes, and all that are listed inside those.
+    pub prefixes: Vec<Listed>,
+}
 
 /// A `[[policy]]` table.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -24,6 +32,7 @@ pub struct Policy {
     action: Choice,
     from_pps: Option<f64>,
     from_bps: Option<f64>,
+    pub size: Size,
     pub confirm: bool,
     min_routers: Option<u32>,
     pub unconfirmed: bool,
@@ -41,6 +50,17 @@ enum Choice {
     Blackhole,
     Flowspec,
     None,
+}
+
+/// Which of an attack's two sizes a policy's thresholds go by.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Size {
+    /// The plain sum over all regions. It only proposes whatever drops ordinary traffic.
+    #[default]
+    Reported,
+    /// The figure that liars cannot inflate.
+    Sure,
 }
 
 impl Policy {

@@ -11,9 +11,41 @@ pub struct PrefixMap<T> {
     lengths: BTreeSet<u8>,
 }
 
+impl<T> Default for PrefixMap<T> {
+    fn default() -> Self {
+        Self::new(BTreeMap::new())
+    }
+}
+
+impl<T> PrefixMap<Vec<T>> {
+    pub fn push(&mut self, net: IpNet, item: T) {
+        self.lengths.insert(net.prefix_len());
+        self.items.entry(net).or_insert_with(|| Vec::with_capacity(1)).push(item);
+    }
+
+    pub fn retain_at(&mut self, net: IpNet, keep: impl Fn(&T) -> bool) {
+        if let Some(items) = self.items.get_mut(&net) {
+            items.retain(keep);
+            if items.is_empty() {
+                self.items.remove(&net);
+            }
+        }
+    }
+}
+
 impl<T> PrefixMap<T> {
     pub fn new(items: BTreeMap<IpNet, T>) -> Self {
         Self { lengths: items.keys().map(IpNet::prefix_len).collect(), items }
+    }
+
+    pub fn get(&self, net: IpNet) -> Option<&T> {
+        self.items.get(&net)
+    }
+
+    /// The items of the prefixes around `net`, its own, and those of the prefixes inside it.
+    pub fn overlapping(&self, net: IpNet) -> impl Iterator<Item = &T> {
+        let inside = self.items.range(net..).take_while(move |(own, _)| net.contains(*own));
+        self.around(net).filter(move |(own, _)| **own != net).chain(inside).map(|(_, item)| item)
     }
 
     /// The widest first, and `net` itself too.

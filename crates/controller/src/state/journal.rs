@@ -5,7 +5,7 @@
 //! write has failed, that thread writes it anew from its own copy of the state. Space is set aside beyond
 //! its end, so that lines can still be added when others have filled the disk.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Seek, SeekFrom, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -16,21 +16,21 @@ use std::{iter, mem, thread};
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::replace_durably;
 use nix::fcntl::{FallocateFlags, fallocate};
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::sync::watch;
 
 use super::facts::{Fact, State};
+use super::v4;
 
-const VERSION: u64 = 4;
-const HEADER: &str = "{\"version\":4}\n";
-/// It has no rules, and the same lines otherwise.
-const HEADER_3: &str = "{\"version\":3}\n";
-/// Its lines are bare facts.
-const HEADER_2: &str = "{\"version\":2}\n";
+const VERSION: u64 = 5;
+/// The lines of this version have no checksums.
+const OLDEST_VERSION: u64 = 2;
 /// Of `["0123456789abcdef",`.
 const SUM_BYTES: usize = 20;
 /// Beside the state file, with its routes once more. Nothing else could give back all that damage takes of those.
 pub const ROUTES: &str = "routes.jsonl";
+pub const DESTINATIONS: &str = "destinations";
 const QUEUE: usize = 4_096;
 /// About a gigabyte. Only a disk that hangs for days lets so many wait.
 const MOST_WAITING: usize = 4_000_000;
@@ -39,35 +39,56 @@ const SMALLEST_REWRITE_BYTES: usize = 1 << 20;
 const RESERVE_BYTES: usize = 16 << 20;
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 
-/// A last line without its end was cut off by a crash, and nothing was done on its word. Any other that is not sound is
-/// damage. It also returns where lines can be added, if they can.
+fn header(version: u64) -> String {
+    format!("{{\"version\":{version}}}\n")
+}
+
+/// It also returns where lines can be added, if they can.
 pub fn read(path: &Path) -> Result<(State, Option<u64>)> {
-    let (mut file, mut line) = (BufReader::new(File::open(path)?), Vec::new());
-    file.read_until(b'\n', &mut line)?;
-    let version = serde_json::from_slice::<Value>(&line).ok().and_then(|header| header["version"].as_u64());
-    ensure!(version <= Some(VERSION), "a later release wrote it: upgrade Floodwatch");
-    let has_sums = line != HEADER_2.as_bytes();
-    let is_known = [HEADER, HEADER_3].iter().any(|header| line == header.as_bytes());
-    let (mut state, mut is_damaged) = (State::default(), has_sums && !is_known);
-    let mut sound_bytes = line.len() as u64;
+    let (mut file, mut first) = (BufReader::new(File::open(path)?), Vec::new());
+    file.read_until(b'\n', &mut first)?;
+    let named = serde_json::from_slice::<Value>(&first).ok().and_then(|header| header["version"].as_u64());
+    ensure!(named <= Some(VERSION), "a later release wrote it: upgrade Floodwatch");
+    let version = (OLDEST_VERSION..=VERSION).find(|&version| first == header(version).as_bytes());
+    let mut state = State::default();
+    let sound_bytes = match version {
+        Some(VERSION) | None => read_lines(file, true, |fact| state.apply(fact))?,
+        Some(old) => {
+            let mut facts = Vec::new();
+            let sound_bytes = read_lines(file, old > OLDEST_VERSION, |fact| facts.push(fact))?;
+            state = v4::migrate(facts);
+            sound_bytes
+        }
+    };
+    if sound_bytes.is_none() || version.is_none() {
+        state.is_damaged = true;
+        state.note_loss();
+    }
+    Ok((state, sound_bytes.filter(|_| version == Some(VERSION)).map(|bytes| first.len() as u64 + bytes)))
+}
+
+/// Returns how many bytes are sound, or None after damage. A last line without its end is no damage: a crash cut it
+/// off, and nothing was done on its word.
+fn read_lines<F: DeserializeOwned>(
+    mut file: impl BufRead,
+    has_sums: bool,
+    mut take: impl FnMut(F),
+) -> Result<Option<u64>> {
+    let (mut line, mut sound_bytes) = (Vec::new(), Some(0));
     loop {
         line.clear();
         file.read_until(b'\n', &mut line)?;
-        let Some((&end, text)) = line.split_last() else { break };
+        let Some((&end, text)) = line.split_last() else { return Ok(sound_bytes) };
         let json = checked(text).or((!has_sums).then_some(text));
-        match (json.and_then(|json| serde_json::from_slice::<Vec<Fact>>(json).ok()), end) {
+        match (json.and_then(|json| serde_json::from_slice::<Vec<F>>(json).ok()), end) {
             (Some(facts), b'\n') => {
-                facts.into_iter().for_each(|fact| state.apply(fact));
-                sound_bytes += line.len() as u64;
+                facts.into_iter().for_each(&mut take);
+                sound_bytes = sound_bytes.map(|bytes| bytes + line.len() as u64);
             }
-            (None, b'\n') | (Some(_), _) => is_damaged = true,
+            (None, b'\n') | (Some(_), _) => sound_bytes = None,
             (None, _) => {}
         }
     }
-    if is_damaged {
-        state.note_damage();
-    }
-    Ok((state, (has_sums && !is_damaged).then_some(sound_bytes)))
 }
 
 fn checked(line: &[u8]) -> Option<&[u8]> {
@@ -136,14 +157,20 @@ fn keep(
     progress: &watch::Sender<Progress>,
     on_written: impl FnOnce(),
 ) {
-    let routes = State { routes: state.routes.clone(), ..State::default() };
+    let routes =
+        State { routes: state.routes.clone(), receivers: state.receivers.clone(), ..State::default() };
     let (mut copy, mut writer) = (Writer::new(path.with_file_name(ROUTES), routes), Writer::new(path, state));
     let (mut on_written, mut batch, mut facts) = (Some(on_written), Vec::<Vec<_>>::new(), 0);
+    let (destinations_path, mut unsaved_destinations) = (writer.path.with_file_name(DESTINATIONS), None);
     loop {
-        let is_route = |fact: &&Fact| matches!(fact, Fact::Route(..));
+        let is_route = |fact: &&Fact| matches!(fact, Fact::Route(..) | Fact::Receivers(_));
         let (count, routes) =
             (batch.len() as u64, Vec::from_iter(batch.iter().flatten().filter(is_route).cloned()));
         facts += batch.iter().map(Vec::len).sum::<usize>() as u64;
+        unsaved_destinations = take_destinations(&mut batch).or(unsaved_destinations);
+        let failure =
+            unsaved_destinations.as_ref().and_then(|text| replace_if_changed(&destinations_path, text).err());
+        unsaved_destinations.take_if(|_| failure.is_none());
         writer.write(mem::take(&mut batch));
         if writer.file.is_some() {
             on_written.take().into_iter().for_each(|call| call());
@@ -151,7 +178,7 @@ fn keep(
         progress.send_modify(|progress| {
             progress.changes += count;
             progress.saved = if writer.file.is_some() { facts } else { progress.saved };
-            progress.error.clone_from(&writer.error);
+            progress.error = writer.error.clone().or(failure.map(|error| format!("{error:#}")));
         });
         copy.write(Vec::from_iter((!routes.is_empty()).then_some(routes)));
         match queue.recv_timeout(RETRY_EVERY) {
@@ -160,6 +187,18 @@ fn keep(
             Err(RecvTimeoutError::Disconnected) => return,
         }
     }
+}
+
+/// Takes them out of the batch, and returns the text of the newest.
+fn take_destinations(batch: &mut [Vec<Fact>]) -> Option<Vec<u8>> {
+    let taken =
+        batch.iter_mut().flat_map(|facts| facts.extract_if(.., |fact| matches!(fact, Fact::Destinations(_))));
+    let Fact::Destinations(newest) = taken.last()? else { return None };
+    Some(serde_json::to_vec(&newest).expect("they were read from text"))
+}
+
+fn replace_if_changed(path: &Path, text: &[u8]) -> Result<()> {
+    if fs::read(path).is_ok_and(|found| found == text) { Ok(()) } else { replace_durably(path, text) }
 }
 
 struct Writer {
@@ -218,7 +257,11 @@ impl Writer {
 
     fn rewrite(&mut self) -> Result<()> {
         self.tried = Some(Instant::now());
-        let text = [HEADER.as_bytes(), &lines(self.state.clone().into_facts().map(|fact| [fact]))].concat();
+        let text = [
+            header(VERSION).as_bytes(),
+            &lines(self.state.clone().into_facts().into_iter().map(|fact| [fact])),
+        ]
+        .concat();
         let replaced = replace_durably(&self.path, &text);
         // It can fail after the old file has lost its name.
         self.file.take_if(|old| !old.metadata().is_ok_and(|found| found.nlink() > 0));
@@ -275,7 +318,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let (path, old) = (dir.path().join("file"), lines([[Fact::LastOrder(1)]].iter()));
         let broken = lines([vec![Fact::LastOrder(9); 20]].iter());
-        std::fs::write(&path, [HEADER.as_bytes(), &old, &broken[..200]].concat()).unwrap();
+        std::fs::write(&path, [header(VERSION).as_bytes(), &old, &broken[..200]].concat()).unwrap();
         let mut writer = Writer::new(path.clone(), read(&path).unwrap().0);
         writer.path = dir.path().join("no folder/file");
         writer.write(vec![vec![Fact::Skew(7)]]);

@@ -3,18 +3,19 @@
 mod facts;
 mod journal;
 mod v1;
+mod v4;
+mod victim;
 
 use std::fs::{self, File, TryLockError};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use floodwatch_config::{make_private_folder, read_text};
 use floodwatch_model::mitigation::Action;
 
-pub use self::facts::{Calm, Claim, Customers, Fact, MOST_PAST, Mark, Phase, Sent, State, Victim};
+pub use self::facts::{Calm, Fact, MOST_PAST, Mark, SavedRules, Sent, State};
 pub use self::journal::{Journal, Progress};
-use crate::event::Ending;
+pub use self::victim::{AttackState, Confirmation, Grant, Phase, Victim, VictimState, larger};
 use crate::rules::Rules;
 
 const FILE: &str = "state.jsonl";
@@ -43,15 +44,19 @@ impl StateDir {
         Ok(Self { path: path.to_owned(), _lock: lock })
     }
 
-    /// Its device and inode.
-    pub fn place(&self) -> Result<[u64; 2]> {
-        let found =
-            fs::metadata(&self.path).with_context(|| format!("cannot use {}", self.path.display()))?;
-        Ok([found.dev(), found.ino()])
+    pub fn load(&self, rules: &Rules) -> Result<State> {
+        let mut state = self.read_state(rules)?;
+        // An earlier release refused rules that changed a receiver, and noted receivers only beside routes.
+        if let Some(saved) = state.rules.as_mut().filter(|saved| saved.receivers.is_empty()) {
+            saved.receivers = SavedRules::of(rules).receivers;
+            saved.receivers.extend(state.receivers.clone());
+        }
+        let destinations = fs::read(self.path.join(journal::DESTINATIONS)).unwrap_or_default();
+        Ok(State { destinations: serde_json::from_slice(&destinations).unwrap_or_default(), ..state })
     }
 
-    /// No file is a first start. Of a damaged one the sound lines count, and a copy is kept.
-    pub fn load(&self, rules: &Rules) -> Result<State> {
+    /// Of a damaged file the sound lines count, and a copy is kept. No file is a first start, or a folder that was lost.
+    fn read_state(&self, rules: &Rules) -> Result<State> {
         let unusable = |path: &Path| {
             format!("cannot use {}; to start afresh, withdraw its routes and delete it", path.display())
         };
@@ -64,15 +69,14 @@ impl StateDir {
                 let advice = match copy.as_ref().is_some_and(|copy| !copy.is_damaged) {
                     true => "its routes are taken from their copy",
                     false => {
-                        "so is the copy of its routes: look at the receivers for those of unconfirmed floods or of former rules"
+                        "so is the copy of its routes: look at webhooks and commands for those of unconfirmed floods or of former rules"
                     }
                 };
                 tracing::error!("{} is damaged, and {advice}", path.display());
-                // The line that was lost may have been its withdrawal.
-                if copy.as_ref().is_some_and(|copy| !copy.is_damaged) {
-                    state.routes.values_mut().for_each(|sent| _ = sent.ending.get_or_insert(Ending::Stray));
+                if let Some(copy) = copy {
+                    state.routes.extend(copy.routes);
+                    state.receivers.extend(copy.receivers);
                 }
-                state.routes.extend(copy.into_iter().flat_map(|copy| copy.routes));
             }
             return Ok(state);
         }
@@ -83,6 +87,9 @@ impl StateDir {
             let action = does.map_or(Action::Divert, |(action, _)| action);
             v1::migrate(&mut state, &output, action, &read_text(&path)?).with_context(|| unusable(&path))?;
         }
+        if state == State::default() {
+            state.note_loss();
+        }
         Ok(state)
     }
 
@@ -91,7 +98,7 @@ impl StateDir {
         let old = self.old_files()?;
         let set_aside =
             move || old.iter().for_each(|path| _ = fs::rename(path, path.with_extension("json.v1")));
-        Journal::start(self.path.join(FILE), state, set_aside)
+        Journal::start(self.path.join(FILE), State { destinations: Vec::new(), ..state }, set_aside)
     }
 
     fn old_files(&self) -> Result<Vec<PathBuf>> {
@@ -145,9 +152,9 @@ mod tests {
 
     #[test]
     fn opens_version_2_with_every_kind_of_fact() {
-        let State { claims, calms, routes, marks, orders, past, .. } =
+        let State { victims, calms, routes, marks, orders, past, .. } =
             load(FILE, VERSION_2.as_bytes()).unwrap();
-        let counts = [claims.len(), calms.len(), routes.len(), marks.len(), orders.len(), past.len()];
+        let counts = [victims.len(), calms.len(), routes.len(), marks.len(), orders.len(), past.len()];
         assert!(!counts.contains(&0), "{counts:?}");
         assert!(load(FILE, VERSION_2.replacen("claim", "clam", 1).as_bytes()).unwrap().is_damaged);
     }
@@ -157,14 +164,14 @@ mod tests {
         let text = "allow = ['10.0.0.0/8']\n[[policy]]\naction = 'flowspec'\nbroad = true\nrate_bps = 1e6\nconfirm = true
             [output.out]\nkind = 'command'\nprogram = 'x'";
         let (rules, state) = (Rules::parse(text).unwrap(), load(FILE, VERSION_2.as_bytes()).unwrap());
-        let plan = Plan::new(Default::default(), "test".into(), rules, state).unwrap();
+        let plan = Plan::new(Default::default(), "test".into(), rules, state);
         assert_eq!(plan.diversions().iter().filter(|own| own.state == DiversionState::Held).count(), 2);
     }
 
     #[test]
     fn opens_version_3_and_believes_no_flipped_bit() {
-        let State { claims, routes, customers, skew_ms, .. } = load(FILE, VERSION_3.as_bytes()).unwrap();
-        assert!(claims.values().any(|claim| !claim.earlier.is_empty()) && routes.len() == 2);
+        let State { victims, routes, customers, skew_ms, .. } = load(FILE, VERSION_3.as_bytes()).unwrap();
+        assert!(victims.values().any(|state| !state.earlier.is_empty()) && routes.len() == 2);
         assert!(!customers.prefixes.is_empty() && skew_ms.is_some());
         let dir = tempfile::tempdir().unwrap();
         for at in (0..VERSION_3.len()).rev().step_by(7) {
@@ -175,14 +182,15 @@ mod tests {
             assert!(state.is_damaged, "byte {at}");
             assert!(state.routes.keys().all(|key| routes.contains_key(key)), "byte {at}");
         }
-        assert!(load(FILE, VERSION_3.replacen(":3}", ":5}", 1).as_bytes()).is_err());
+        assert!(load(FILE, VERSION_3.replacen(":3}", ":6}", 1).as_bytes()).is_err());
     }
 
     #[test]
     fn opens_version_4_with_its_rules() {
-        let State { rules, routes, is_damaged, .. } = load(FILE, VERSION_4.as_bytes()).unwrap();
-        assert!(Rules::parse(&rules.unwrap()).is_ok() && !is_damaged);
-        assert!(routes.values().any(|sent| sent.is_only_ordered && sent.beside.is_some()));
+        let State { rules, routes, strays, is_damaged, .. } = load(FILE, VERSION_4.as_bytes()).unwrap();
+        assert!(Rules::parse(&rules.unwrap().text).is_ok() && !is_damaged);
+        let actions = routes.values().chain(strays.values().flatten()).map(|sent| sent.route.measure.action);
+        assert!(actions.eq([Action::Divert, Action::Blackhole]));
     }
 
     #[test]

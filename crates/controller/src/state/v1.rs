@@ -11,7 +11,7 @@ use floodwatch_model::verdict::Verdict;
 use ipnet::IpNet;
 use serde::Deserialize;
 
-use super::facts::{Claim, Mark, Phase, Sent, State, Victim};
+use super::{AttackState, Grant, Mark, Phase, Sent, State, Victim, VictimState};
 use crate::event::{Cause, Measure, Route, Target};
 
 #[derive(Deserialize)]
@@ -49,19 +49,21 @@ pub fn migrate(state: &mut State, output: &str, action: Action, text: &str) -> R
         state.marks.entry((None, region)).or_insert(Mark { done: verdict.seq, head, waits: false });
     }
     for (prefix, OldClaim { cause, regions, diverted }) in claims {
-        let began_ms = cause.epoch.start();
-        let phase = if diverted { Phase::Held(Duration::ZERO) } else { Phase::Missed(Duration::ZERO) };
-        let claim = Claim { phase, is_unseen: !diverted, ..Claim::bare(cause.clone()) };
+        let target = Target::route(prefix);
         for region in regions {
             let victim = Victim { region, net: prefix, is_confirmed: true };
-            if diverted || !state.claims.contains_key(&victim) {
-                state.claims.insert(victim, claim.clone());
+            let held = || VictimState::new(AttackState::bare(cause.clone()), Phase::Held(Duration::ZERO));
+            let known = state.victims.entry(victim.clone()).or_insert_with(held);
+            if diverted {
+                known.grant(Grant { output: output.into(), target, action });
+            } else {
+                state.unseen.insert(victim);
             }
         }
         if diverted {
-            let (target, measure) = (Target { prefix, filter: None }, Measure { action, rate_bps: None });
+            let (since_ms, measure) = (cause.epoch.start(), Measure::plain(action));
             let route = Route { target, measure, cause, attacks: Vec::new(), customer: None, by: None };
-            state.routes.insert((output.into(), target), Sent::new(route, Some(began_ms)));
+            state.routes.insert((output.into(), target), Sent::new(route, since_ms));
         }
     }
     Ok(())

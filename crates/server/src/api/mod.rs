@@ -21,6 +21,7 @@ mod parameters;
 mod prefixes;
 mod provision;
 mod regions;
+mod release;
 mod room;
 mod serve;
 mod sizes;
@@ -149,6 +150,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/v1/vantages", get(vantages::list))
         .route("/v1/diversions", get(diversions::list))
         .route(prefixes::PATH, get(prefixes::list))
+        .route("/v1/release-preview", get(release::preview))
         .route("/v1/orders", get(orders::list))
         .route("/metrics", get(state::metrics))
         .route_layer(only(Role::Read));

@@ -6,8 +6,8 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
-    admin, apply, attacks, changes, diversions, maintenance, orders, prefixes, provision, regions, sizes,
-    state, stream, unconfirmed, vantages,
+    admin, apply, attacks, changes, diversions, maintenance, orders, prefixes, provision, regions, release,
+    sizes, state, stream, unconfirmed, vantages,
 };
 
 #[derive(OpenApi)]
@@ -31,6 +31,7 @@ use super::{
         diversions::forget,
         maintenance::list,
         maintenance::change,
+        release::preview,
         orders::list,
         orders::give,
         prefixes::list,

@@ -2,10 +2,10 @@ use std::time::Duration;
 
 use floodwatch_model::verdict::Ruling;
 
-use super::rig::{COMMAND, Rig, rules};
+use super::rig::{COMMAND, Rig};
 use super::{A, B};
+use crate::delivery::Failure;
 use crate::event::News;
-use crate::plan::Failure;
 
 #[test]
 fn a_failed_release_is_dropped_when_the_flood_returns() {
@@ -99,17 +99,6 @@ fn a_slower_controllers_release_is_undone_within_as_long_as_it_was_late() {
         rig.wait(late.clamp(1, 60));
         rig.has(&[A]);
     }
-}
-
-#[test]
-fn an_output_that_has_lost_its_routes_gets_them_at_once() {
-    let mut rig = Rig::new("");
-    let attacks = [rig.begin("10.0.1.7"), rig.begin("10.0.2.7")];
-    rig.end(&attacks[0]);
-    rig.in_force.clear();
-    rig.plan.on_output_reset("out", true);
-    rig.settle();
-    rig.has(&[A, B]);
 }
 
 #[test]
@@ -215,18 +204,6 @@ fn an_alert_ends_though_the_restored_ledger_has_no_verdict_of_its_region() {
 }
 
 #[test]
-fn an_acknowledgement_from_before_a_reset_counts_for_nothing() {
-    let mut rig = Rig::new("");
-    rig.hangs = vec!["divert"];
-    rig.begin("10.0.1.7");
-    rig.hangs.clear();
-    rig.plan.on_output_reset("out", true);
-    rig.plan.on_outcome(&rig.hung.remove(0), Ok(()));
-    rig.settle();
-    rig.has(&[A]);
-}
-
-#[test]
 fn a_pause_that_one_receiver_asked_for_does_not_hold_up_the_next() {
     let mut rig = Rig::new("");
     rig.hangs = vec!["divert"];
@@ -236,17 +213,6 @@ fn a_pause_that_one_receiver_asked_for_does_not_hold_up_the_next() {
     rig.plan.on_outcome(&rig.hung.remove(0), Err(busy));
     rig.reload("give_up = ['out']\n[output.out]\nkind = 'command'\nprogram = 'y'");
     rig.wait(1);
-    rig.has(&[A]);
-}
-
-#[test]
-fn routes_that_no_session_carries_hold_up_no_other() {
-    let mut rig = Rig::new("");
-    (rig.fails, rig.is_sessionless) = (vec!["10.1."], true);
-    for k in 0..40 {
-        rig.begin_with("r0", &format!("10.1.{k}.7"), |began| began.bps *= 10);
-    }
-    rig.begin("10.0.1.7");
     rig.has(&[A]);
 }
 
@@ -317,18 +283,9 @@ fn an_alertmanager_at_a_new_address_hears_of_an_open_alarm_within_a_second() {
     rig.begin("10.0.1.7");
     rig.wait(20);
     let tries = rig.tries;
-    rig.plan.on_output_reset("out", false);
+    rig.reload("[output.out]\nkind = 'alertmanager'\nurl = 'http://elsewhere'");
     rig.wait(1);
     assert_eq!(rig.tries, tries + 1);
-}
-
-#[test]
-#[should_panic(expected = "its alert is left behind")]
-fn known_bug_an_alertmanager_with_an_open_alert_can_be_replaced() {
-    let at = |host| format!("[output.out]\nkind = 'alertmanager'\nurl = 'http://{host}'");
-    let mut rig = Rig::new(&at("old"));
-    rig.begin("10.0.1.7");
-    assert!(rig.plan.set_rules(rules(&at("new"))).is_err(), "its alert is left behind");
 }
 
 #[test]

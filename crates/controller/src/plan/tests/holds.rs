@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use floodwatch_model::mitigation::{Order, OrderKind};
+use floodwatch_model::mitigation::OrderKind;
 
 use super::rig::Rig;
 use super::{A, B, C};
@@ -69,7 +69,7 @@ fn nothing_is_released_while_the_plan_is_behind() {
     rig.open.remove(&attack);
     rig.list_open_attacks();
     rig.plan.on_statuses(&rig.statuses(), false);
-    assert_eq!(rig.plan.deliveries(), []);
+    assert_eq!(rig.plan.poll().deliveries, []);
     rig.settle();
     rig.has(&[]);
 }
@@ -135,9 +135,8 @@ fn all_that_was_diverted_on_a_full_disk_is_released_after_a_crash() {
     rig.has(&[A, B, C]);
     rig.is_up = false;
     [earlier, later].iter().for_each(|attack| rig.end(attack));
-    let ended: Vec<_> = rig.orders.drain(..).map(|order| Order { ended_by: Some(9), ..order }).collect();
+    rig.orders.clear();
     rig.restart();
-    rig.plan.on_past_orders(&ended);
     rig.wait(9);
     rig.has(&[A, B]);
     rig.wait(2);
@@ -213,7 +212,7 @@ fn rules_that_would_widen_a_held_route_leave_it_for_the_rest_of_its_hold() {
         let attack = rig.begin("10.0.1.200");
         rig.end(&attack);
         rig.wait(5);
-        rig.plan.set_rules(super::rig::rules("")).unwrap();
+        rig.plan.set_rules(super::rig::rules(""));
         if is_reloaded {
             rig.settle();
         }

@@ -1,3 +1,4 @@
+mod alerts;
 mod budgets;
 mod deliveries;
 mod holds;
@@ -6,6 +7,10 @@ mod model;
 mod policies;
 mod random;
 mod rig;
+mod sizes;
+mod speaker;
+mod speakers;
+mod starts;
 mod withdrawals;
 
 const A: &str = "10.0.1.0/24";

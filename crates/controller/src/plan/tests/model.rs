@@ -1,19 +1,22 @@
 //! A reference model of what must be in force, and the plan held against it on seeded histories of attacks,
 //! orders, reloads, crashes and outages. It shares no code with the plan.
 //!
-//! - An open attack gets what it has earned by its own size, routers and confirmation.
-//! - An ended attack keeps what it had earned and has been in force since, until its victim's hold is over. A
-//!   diversion beneath an ordered blackhole counts as in force. Where new rules would widen a route, it keeps that.
+//! - An open attack gets what it has earned by its size, routers and confirmation. The sum of two regions only
+//!   proposes a blackhole.
+//! - An ended attack keeps what it had, as far as it still earns that, until its victim's hold is over. An attack that
+//!   the controller missed shares in what others have.
+//! - A start announces no held route again that a later run could have withdrawn, but leaves it where it is.
 //! - A release takes away what the attacks before it had earned inside it.
 //! - Of a prefix's orders the newest that the rules accept counts, and goes before any policy. An ordered
 //!   blackhole also takes the place of the policies' diversions inside it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::Action::{self, Blackhole, Divert};
 use floodwatch_model::mitigation::{Order, OrderKind};
+use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -73,7 +76,8 @@ impl Policies {
         let (diverted, blackholed) = match self {
             Self::Divert => (Some(wide), None),
             Self::Ladder => {
-                let is_blackholed = attack.bps >= 5 && (attack.routers >= 3 || is_confirmed);
+                let is_blackholed =
+                    (attack.bps >= 5 && attack.routers >= 3) || (attack.summed_bps >= 5 && is_confirmed);
                 (is_confirmed.then_some(wide), is_blackholed.then_some(victim))
             }
             Self::SpareTheBank => (None, but_the_bank(victim).filter(|_| attack.bps >= 5 || is_confirmed)),
@@ -98,11 +102,14 @@ struct Attack {
     confirmed: Option<u64>,
     /// What is left of its victim's hold. None while it is open.
     hold_s: Option<u32>,
-    /// What it has earned, and has been in force ever since.
+    ended_at: Option<UnixMs>,
+    /// The peak of its sum with the victim's attack in the other region.
+    summed_bps: u64,
     keeps: Vec<Route>,
-    /// What it has earned of the diversions that some attack has had beneath an ordered blackhole, while that prefix
-    /// stays blackholed. It need not keep them, unless `keeps` has them too.
-    may_keep: Vec<Route>,
+    /// What it kept until a start, and what has been in force ever since.
+    leaves: Vec<Route>,
+    /// Whether the controller cannot be sure what was done for it.
+    is_doubtful: bool,
     /// Whether the controller has been up since it began.
     is_known: bool,
 }
@@ -114,15 +121,10 @@ struct Model {
     attacks: Vec<Attack>,
     orders: u64,
     in_force: BTreeMap<IpNet, Action>,
-    /// Those of them that an attack may have earned.
-    earned: BTreeSet<Route>,
-    /// Those that one must have, since no order names them.
-    unordered: Vec<Route>,
-    /// The prefixes that have been blackholed ever since an order replaced their diversion, or that a reload has
-    /// just cut out of one.
-    covered: BTreeSet<IpNet>,
-    /// Those whose diversion an attack has earned beneath an ordered blackhole.
-    beneath: BTreeSet<IpNet>,
+    /// Those of them that no attack has ever kept.
+    only_ordered: Vec<Route>,
+    /// The orders that were given since the controller was last up.
+    missed: Vec<Order>,
 }
 
 impl Model {
@@ -139,7 +141,7 @@ impl Model {
             (7, Some(attack)) if rig.is_up => {
                 (attack.bps, attack.routers) = (attack.bps + 3, attack.routers + 1);
                 let grown = rig.open.get_mut(&attack.id).unwrap();
-                (grown.peak_bps, grown.routers) = (attack.bps, attack.routers);
+                (grown.bps, grown.routers) = (attack.bps, attack.routers);
                 if rig.plan.needs_sizes() {
                     rig.plan.on_sizes(std::slice::from_ref(grown));
                 }
@@ -158,6 +160,7 @@ impl Model {
                 let prefix = if kind == Pause { "" } else { ORDERED.choose(random).unwrap() };
                 self.orders += 1;
                 rig.give(kind, prefix, Some(Duration::from_secs(random.random_range(1..12))));
+                self.missed.extend(rig.orders.last().cloned());
             }
             (13, _) => {
                 _ = rig.unknown.remove(region) || rig.unknown.insert(region);
@@ -169,15 +172,6 @@ impl Model {
             }
             (15, _) if rig.is_up => {
                 self.policies = *Policies::ALL.choose(random).unwrap();
-                // A hold may be left a part of a diversion that new rules take away.
-                let (wide, rest) = (net("10.0.1.0/24"), net("10.0.1.128/25"));
-                let mut beneath = self.attacks.iter().flat_map(|own| &own.may_keep);
-                if self.earned.contains(&(wide, Divert))
-                    || self.covered.contains(&wide)
-                    || beneath.any(|own| *own == (wide, Divert))
-                {
-                    self.covered.insert(rest);
-                }
                 rig.reload(&self.policies.text(self.is_bgp));
                 return format!("{:?}", self.policies);
             }
@@ -199,7 +193,10 @@ impl Model {
             Some(Attack { id, .. }) => {
                 let words = format!("{id} ends");
                 self.rig.end(id);
-                self.attacks.iter_mut().filter(|own| is_its(own)).for_each(|own| own.hold_s = Some(HOLD_S));
+                for attack in self.attacks.iter_mut().filter(|own| is_its(own)) {
+                    attack.hold_s = Some(HOLD_S);
+                    attack.ended_at.get_or_insert(self.rig.now.wall);
+                }
                 words
             }
             None => {
@@ -207,18 +204,20 @@ impl Model {
                 let id =
                     self.rig.begin_with(region, victim, |began| (began.bps, began.routers) = (bps, routers));
                 let (victim, after_order) = (net(victim), self.orders);
-                let (confirmed, hold_s, keeps, may_keep, is_known) = Default::default();
                 self.attacks.push(Attack {
                     id,
                     victim,
                     bps,
                     routers,
                     after_order,
-                    confirmed,
-                    hold_s,
-                    keeps,
-                    may_keep,
-                    is_known,
+                    confirmed: None,
+                    hold_s: None,
+                    ended_at: None,
+                    summed_bps: bps,
+                    keeps: Vec::new(),
+                    leaves: Vec::new(),
+                    is_doubtful: false,
+                    is_known: false,
                 });
                 format!("{} on {victim}: {bps} bit/s, {routers} routers", self.attacks.last().unwrap().id)
             }
@@ -271,109 +270,114 @@ impl Model {
         std::iter::successors(Some(prefix), IpNet::supernet).find_map(|own| self.ordered(own))
     }
 
-    /// A victim's newest attack also keeps what it had earned if another attack has put that in force since. An older
-    /// one, or one that the controller has only just read of, may. None keeps what only an order has put there.
+    /// What a start makes of the attacks, before anything else is decided.
+    fn start(&mut self) {
+        let were_known = Vec::from_iter(self.attacks.iter().map(|attack| attack.is_known));
+        self.decide();
+        let had = Vec::from_iter(self.attacks.iter().flat_map(|attack| attack.keeps.clone()));
+        self.missed.retain(|missed| self.rig.orders.iter().all(|order| order.id != missed.id));
+        for (attack, was_known) in self.attacks.iter_mut().zip(were_known) {
+            if !was_known {
+                attack.keeps =
+                    self.policies.earned(attack).into_iter().filter(|own| had.contains(own)).collect();
+            }
+            let was_released = self.missed.iter().any(|order| match (order.kind, order.prefix) {
+                (OrderKind::Release, Some(net)) => {
+                    order.id > attack.after_order
+                        && (net.contains(&attack.victim) || attack.victim.contains(&net))
+                }
+                (kind, _) => kind == OrderKind::Pause,
+            });
+            let is_stale = |end| was_released || self.rig.now.wall.since(end).as_secs() >= HOLD_S.into();
+            if attack.ended_at.is_some_and(is_stale) {
+                attack.leaves.append(&mut attack.keeps);
+            }
+            attack.is_doubtful = true;
+        }
+    }
+
+    /// Brings what each attack keeps up to date.
+    fn decide(&mut self) {
+        for place in 0..self.attacks.len() {
+            let Attack { victim, hold_s, .. } = self.attacks[place];
+            let beside =
+                self.attacks.iter().filter(|own| own.victim == victim && own.hold_s.or(hold_s).is_none());
+            let sum = beside.map(|own| own.bps).sum::<u64>();
+            self.attacks[place].summed_bps = sum.max(self.attacks[place].summed_bps);
+
+            let earned = self.unreleased(&self.attacks[place]);
+            let Attack { keeps, leaves, .. } = &self.attacks[place];
+            let common = |&(earned, action): &Route| {
+                let alike = keeps.iter().filter(move |kept| kept.1 == action);
+                alike.filter_map(move |&(kept, _)| match earned.contains(&kept) {
+                    true => Some((kept, action)),
+                    false => (kept.contains(&earned) && action == Divert).then_some((earned, action)),
+                })
+            };
+            let mut keeps: Vec<Route> =
+                if hold_s.is_some() { earned.iter().flat_map(common).collect() } else { earned.clone() };
+            keeps.retain(|&(prefix, action)| action == Divert || self.ordered(prefix) != Some(Divert));
+            let leaves = leaves.iter().copied().filter(|&route| self.may_stay(route, &earned)).collect();
+            let attack = &mut self.attacks[place];
+            (attack.keeps, attack.leaves, attack.is_known) = (keeps, leaves, true);
+        }
+    }
+
+    /// Whether the route is in force and `earned`, and undercuts no ordered blackhole.
+    fn may_stay(&self, (prefix, action): Route, earned: &[Route]) -> bool {
+        self.in_force.get(&prefix) == Some(&action)
+            && earned.iter().any(|own| own.1 == action && own.0.contains(&prefix))
+            && (action == Blackhole || self.narrowest_order(prefix) != Some(Blackhole))
+    }
+
     fn check(&mut self) -> Result<(), String> {
-        let before = std::mem::take(&mut self.earned);
-        let kept = BTreeSet::from_iter(
-            self.attacks.iter().flat_map(|own| own.keeps.clone()).chain(self.unordered.drain(..)),
-        );
-        self.in_force =
-            self.rig.in_force.iter().map(|(target, (action, _))| (target.prefix, *action)).collect();
+        self.missed.clear();
+        self.decide();
         if !self.is_bgp && !self.rig.in_force_by_key.iter().eq(self.rig.in_force.keys()) {
             return Err(format!("a key was used twice: {:?}", self.rig.keys));
         }
-        let covering = BTreeSet::from_iter(
-            ORDERED
-                .iter()
-                .chain(&["10.0.1.128/25"])
-                .map(|own| net(own))
-                .filter(|&own| self.narrowest_order(own) == Some(Blackhole)),
-        );
-        let was_in_force = |&&(prefix, action): &&Route| {
-            before.contains(&(prefix, action)) || (action == Divert && self.covered.contains(&prefix))
-        };
-        let uncertain = BTreeSet::from_iter(self.attacks.iter().flat_map(|own| own.may_keep.clone()));
-        let (mut must, mut may) = (Vec::new(), Vec::new());
-        for place in 0..self.attacks.len() {
-            let mut earned = self.unreleased(&self.attacks[place]);
-            let Attack { id, victim, .. } = &self.attacks[place];
-            let is_open_on_it =
-                |own: &&Attack| own.hold_s.is_none() && (&own.id.region, own.victim) == (&id.region, *victim);
-            let widened = self.attacks.iter().find(is_open_on_it).map(|own| self.unreleased(own));
-            let is_newest = !self.attacks[place + 1..]
-                .iter()
-                .any(|own| (&own.id.region, own.victim) == (&id.region, *victim));
-            let attack = &mut self.attacks[place];
-            attack.may_keep.clone_from(&earned);
-            if attack.hold_s.is_some() {
-                let unwidened =
-                    earned.iter().filter(|route| !widened.iter().flatten().any(|own| own == *route));
-                let narrower = unwidened
-                    .filter(|(wide, _)| *wide == net("10.0.1.0/24") && attack.victim != net("10.0.1.7/32"));
-                let narrower = Vec::from_iter(narrower.map(|&(_, action)| (net("10.0.1.128/25"), action)));
-                may.extend(earned.iter().chain(&narrower).filter(was_in_force).copied());
-                may.extend(earned.iter().chain(&narrower).filter(|route| uncertain.contains(route)));
-                attack.may_keep = earned.iter().chain(&narrower).copied().collect();
-                let is_cut_out = |(prefix, action): Route| {
-                    action == Divert
-                        && prefix == net("10.0.1.128/25")
-                        && attack.keeps.contains(&(net("10.0.1.0/24"), Divert))
-                        && !self.in_force.contains_key(&net("10.0.1.0/24"))
-                };
-                earned.retain(|route| {
-                    attack.keeps.contains(route)
-                        || is_cut_out(*route)
-                        || (is_newest
-                            && attack.is_known
-                            && route.1 == Divert
-                            && self.beneath.contains(&route.0))
-                        || (is_newest && attack.is_known && before.contains(route) && kept.contains(route))
-                });
-                earned.extend(narrower.into_iter().filter(|route| attack.keeps.contains(route)));
-            }
-            must.extend(earned.iter().copied());
-            earned.retain(|(prefix, action)| {
-                let is_covered = *action == Divert && covering.contains(prefix);
-                self.in_force.get(prefix) == Some(action) || is_covered
-            });
-            (attack.keeps, attack.is_known) = (earned, true);
-        }
-        self.covered.extend(covering.iter().filter(|&&own| before.contains(&(own, Divert))));
-        self.beneath = covering.iter().copied().filter(|&own| must.contains(&(own, Divert))).collect();
-        for attack in &mut self.attacks {
-            attack.may_keep.retain(|route @ (prefix, action)| {
-                let is_beneath = *action == Divert && self.beneath.contains(prefix);
-                is_beneath || (uncertain.contains(route) && self.in_force.get(prefix) == Some(&Blackhole))
-            });
-        }
-        let routes = self.in_force.iter().map(|(&prefix, &action)| (prefix, action));
-        self.earned = routes.filter(|route| must.contains(route) || may.contains(route)).collect();
-        self.unordered = self.earned.iter().copied().filter(|own| self.ordered(own.0).is_none()).collect();
-        self.covered.retain(|own| self.in_force.get(own) == Some(&Blackhole));
-        let prefixes = must.iter().map(|&(prefix, _)| prefix).chain(self.in_force.keys().copied());
+        let got: BTreeMap<_, _> =
+            self.rig.in_force.iter().map(|(target, (action, _))| (target.prefix, *action)).collect();
+        let kept = Vec::from_iter(self.attacks.iter().flat_map(|attack| attack.keeps.clone()));
+        let prefixes =
+            kept.iter().map(|&(prefix, _)| prefix).chain(got.keys().chain(self.in_force.keys()).copied());
         for prefix in prefixes.chain(ORDERED.map(net)) {
-            let action = |own: &Route| if covering.contains(&prefix) { Blackhole } else { own.1 };
-            let sternest = |routes: &[Route]| routes.iter().filter(|own| own.0 == prefix).map(action).max();
-            let right = [sternest(&must), sternest(&must).max(sternest(&may))]
-                .map(|own| self.ordered(prefix).or(own));
-            let got = self.in_force.get(&prefix).copied();
-            if !right.contains(&got) {
-                return Err(format!("{prefix} has {got:?}, and should have one of {right:?}"));
+            let is_covered = self.narrowest_order(prefix) == Some(Blackhole);
+            let actions = kept
+                .iter()
+                .filter(|own| own.0 == prefix)
+                .map(|own| if is_covered { Blackhole } else { own.1 });
+            let left = self.attacks.iter().flat_map(|attack| &attack.leaves).find(|own| own.0 == prefix);
+            let right = self.ordered(prefix).or(actions.max()).or(left.map(|own| own.1));
+            let got = got.get(&prefix).copied();
+            let is_excused = |action| {
+                let mut doubtful = self.attacks.iter().filter(|attack| attack.is_doubtful);
+                !self.only_ordered.contains(&(prefix, action))
+                    && doubtful.any(|attack| self.may_stay((prefix, action), &self.unreleased(attack)))
+            };
+            if got != right && !(right.is_none() && got.is_some_and(is_excused)) {
+                return Err(format!("{prefix} has {got:?}, and should have {right:?}"));
             }
         }
+        let routes =
+            got.iter().map(|(&prefix, &action)| (prefix, action)).filter(|route| !kept.contains(route));
+        let is_so = |route: &Route| {
+            self.in_force.get(&route.0) != Some(&route.1) || self.only_ordered.contains(route)
+        };
+        self.only_ordered = routes.filter(is_so).collect();
+        self.in_force = got;
         Ok(())
     }
 }
 
 #[test]
 fn the_plan_has_in_force_what_the_model_says() {
-    sweep(play_seed);
+    sweep(2_000, play_seed);
 }
 
-fn sweep(play: fn(u64)) {
+pub fn sweep(usual_seeds: u64, play: fn(u64)) {
     let setting = |name, usual| std::env::var(name).map_or(usual, |text| text.parse().unwrap());
-    let seeds = (setting("FIRST_SEED", 0)..).take(setting("SEEDS", 2_000) as usize);
+    let seeds = (setting("FIRST_SEED", 0)..).take(setting("SEEDS", usual_seeds) as usize);
     let failed = Vec::from_iter(seeds.filter(|&seed| std::panic::catch_unwind(|| play(seed)).is_err()));
     assert!(failed.is_empty(), "these seeds fail: {failed:?}");
 }
@@ -395,10 +399,8 @@ fn start(seed: u64) -> (Model, StdRng) {
         attacks: Vec::new(),
         orders: 0,
         in_force: BTreeMap::new(),
-        earned: BTreeSet::new(),
-        unordered: Vec::new(),
-        covered: BTreeSet::new(),
-        beneath: BTreeSet::new(),
+        only_ordered: Vec::new(),
+        missed: Vec::new(),
     };
     (model, random)
 }
@@ -412,6 +414,9 @@ fn play_seed(seed: u64) {
         model.rig.now.wall.0 += 100;
         model.rig.plan.set_time(model.rig.now);
         history.push(model.play(&mut random));
+        if history.last().is_some_and(|step| step == "restart") {
+            model.start();
+        }
         if model.rig.is_up {
             model.rig.settle();
             model.check().unwrap_or_else(|why| panic!("seed {seed}: {why}, after\n{}", history.join("\n")));
@@ -434,14 +439,13 @@ fn play_seed(seed: u64) {
 #[test]
 fn no_crash_on_a_full_disk_leaves_a_route_behind() {
     [8_383, 21_972, 47_414, 85_668].into_iter().for_each(play_with_full_disks);
-    sweep(play_with_full_disks);
+    sweep(2_000, play_with_full_disks);
 }
 
 /// The same histories, with a disk that fills, and with other rules at a start. Only their end is judged.
 fn play_with_full_disks(seed: u64) {
     let (mut model, mut random) = start(seed);
-    let (mut history, mut given) =
-        (vec![format!("{:?}, BGP {}", model.policies, model.is_bgp)], BTreeMap::new());
+    let mut history = vec![format!("{:?}, BGP {}", model.policies, model.is_bgp)];
     model.rig.stays_full = true;
     for step in 0..=80 {
         model.rig.now.wall.0 += 100;
@@ -460,11 +464,6 @@ fn play_with_full_disks(seed: u64) {
             _ => model.play(&mut random),
         };
         let rig = &mut model.rig;
-        given.values_mut().for_each(|order: &mut Order| order.ended_by = Some(0));
-        given.extend(rig.orders.iter().map(|order| (order.id, order.clone())));
-        if words.starts_with("restart") {
-            rig.plan.on_past_orders(&Vec::from_iter(given.values().cloned()));
-        }
         rig.is_up.then(|| rig.settle());
         history.push(words);
     }

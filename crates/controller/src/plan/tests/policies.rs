@@ -297,8 +297,7 @@ fn a_confirmed_route_stays_whole_when_enough_routers_see_its_flood() {
 }
 
 #[test]
-#[should_panic(expected = "nobody proposed its neighbour")]
-fn known_bug_a_confirmation_widens_a_route_whose_policy_counts_routers_though_it_had_enough() {
+fn a_confirmation_widens_no_route_that_enough_routers_had_seen() {
     let mut rig = Rig::new(BESIDE_ONE_TO_CONFIRM);
     let attack = rig.begin_with("r0", "10.0.1.7", |began| began.routers = 8);
     rig.order(Confirm, &attack.to_string());

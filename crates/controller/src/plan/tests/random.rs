@@ -6,7 +6,7 @@ use floodwatch_model::mitigation::OrderKind;
 use proptest::prelude::*;
 
 use super::rig::{Rig, net};
-use crate::plan::Failure;
+use crate::delivery::Failure;
 
 #[derive(Clone, Debug)]
 enum Step {
@@ -105,7 +105,7 @@ proptest! {
 
         rig.open.clone().keys().for_each(|id| rig.end(id));
         rig.wait(16);
-        prop_assert!(rig.in_force.is_empty() && rig.saved.routes.is_empty() && rig.saved.claims.is_empty());
+        prop_assert!(rig.in_force.is_empty() && rig.saved.routes.is_empty() && rig.saved.victims.is_empty());
         let reported = rig.saved.marks.iter().filter(|((reader, _), _)| reader.is_some()).map(|(_, mark)| mark.done);
         prop_assert_eq!(reported.sum::<u64>(), if is_bgp { 0 } else { rig.ledger.len() as u64 });
     }

@@ -13,9 +13,11 @@ use floodwatch_model::time::{Epoch, Now, UnixMs};
 use floodwatch_model::verdict::{Began, Ended, Evidence, Ruling, Verdict};
 use ipnet::IpNet;
 
-use crate::event::{News, Target, rule};
-use crate::plan::{Delivery, Failure, Plan};
-use crate::rules::Rules;
+use super::speaker::FakeSpeaker;
+use crate::delivery::{Delivery, Failure};
+use crate::event::{Alert, Measure, News, Sync, Target, rule};
+use crate::plan::{Outgoing, Plan};
+use crate::rules::{Rules, Speaker};
 use crate::state::{Fact, State};
 
 pub const COMMAND: &str = "[output.out]\nkind = 'command'\nprogram = 'x'\n";
@@ -56,15 +58,18 @@ pub struct Rig {
     pub fails: Vec<&'static str>,
     /// Whether a failure is certain to have had no effect.
     pub refuses: bool,
-    /// Whether those failures say that no session carries the route.
-    pub is_sessionless: bool,
-    /// Whether they say that another controller wants the route.
-    pub is_kept_for_twin: bool,
     pub hangs: Vec<&'static str>,
     pub hung: Vec<Delivery>,
     pub tries: usize,
-    /// Whether the last withdrawal would have given way to another controller.
-    pub has_yielded: bool,
+    pub speakers: BTreeMap<Speaker, FakeSpeaker>,
+    /// Each post of the victims' alerts, and each `sync`.
+    pub alerts: Vec<Vec<Alert>>,
+    pub syncs: Vec<Sync>,
+    /// Every order that has been given.
+    past_orders: Vec<Order>,
+    /// What the next start finds in its file.
+    pub next_rules: Option<Rules>,
+    pub checks_invariants: bool,
     /// Of the last event.
     pub victims: Vec<IpNet>,
     pub given: u64,
@@ -83,6 +88,14 @@ pub fn net(text: &str) -> IpNet {
     text.parse().unwrap_or_else(|_| text.parse::<std::net::IpAddr>().unwrap().into())
 }
 
+fn line(news: &News) -> String {
+    match (news, news.route()) {
+        (News::Verdict(verdict), _) => format!("verdict {} {}", verdict.region, verdict.seq),
+        (_, Some(route)) => format!("{} {}", news.name(), route.target.prefix),
+        (_, None) => news.name().into(),
+    }
+}
+
 impl Rig {
     pub fn new(more: &str) -> Self {
         Self::with(rules(more))
@@ -93,7 +106,7 @@ impl Rig {
         let (saved, ledger, open, orders, unknown, unlisted, unconfirmed, in_force, told) =
             Default::default();
         let (is_disk_full, fails, hangs, hung, tries, given) = Default::default();
-        let plan = Plan::new(now, "test".into(), rules, State::default()).unwrap();
+        let plan = Plan::new(now, "test".into(), rules, State::default());
         let mut rig = Self {
             plan,
             now,
@@ -119,13 +132,16 @@ impl Rig {
             stays_full: false,
             unsaved: Vec::new(),
             in_force_by_word: BTreeSet::new(),
-            has_yielded: false,
+            speakers: BTreeMap::new(),
+            alerts: Vec::new(),
+            syncs: Vec::new(),
+            past_orders: Vec::new(),
+            next_rules: None,
+            checks_invariants: true,
             prefixes: None,
             in_force_by_key: BTreeSet::new(),
             keys: BTreeSet::new(),
             refuses: false,
-            is_sessionless: false,
-            is_kept_for_twin: false,
             victims: Vec::new(),
         };
         rig.list_open_attacks();
@@ -211,7 +227,7 @@ impl Rig {
     }
 
     pub fn reload(&mut self, more: &str) {
-        self.plan.set_rules(rules(more)).unwrap();
+        self.plan.set_rules(rules(more));
         self.settle();
     }
 
@@ -281,6 +297,7 @@ impl Rig {
             released,
             up_to,
         });
+        self.past_orders.extend(self.orders.last().cloned());
     }
 
     fn head(&self, region: &RegionName) -> Option<&Verdict> {
@@ -329,7 +346,7 @@ impl Rig {
                 continue;
             }
             // Each of the three may leave work for the others.
-            if !(self.read_history() | self.plan.sweep_one() | self.flush()) {
+            if !(self.read_history() | self.plan.read_missed_verdict() | self.flush()) {
                 return;
             }
         }
@@ -342,6 +359,9 @@ impl Rig {
     fn read_orders(&mut self) {
         self.orders.retain(|order| order.expires_ms.is_none_or(|expires| self.now.wall < expires));
         self.plan.on_orders(self.orders.clone(), Some(self.now.wall));
+        if self.plan.needs_past_orders() {
+            self.plan.on_past_orders(&self.past_orders);
+        }
     }
 
     /// Returns whether that changed what is missing.
@@ -362,46 +382,78 @@ impl Rig {
     pub fn flush(&mut self) -> bool {
         let mut has_any = false;
         loop {
-            let (deliveries, facts) = (self.plan.deliveries(), self.plan.take_facts());
-            let is_idle = deliveries.is_empty() && facts.is_empty();
+            let (Outgoing { deliveries, updates, delivered }, facts) =
+                (self.plan.poll(), self.plan.take_facts());
+            if self.checks_invariants
+                && !facts.iter().all(|fact| matches!(fact, Fact::Calm(..) | Fact::Mark(..)))
+            {
+                self.plan.planner.check_invariants();
+            }
+            self.told.extend(delivered.iter().map(|(_, news)| line(news)));
+            let has_facts = !facts.is_empty();
             self.unsaved.extend(facts);
             if !self.is_disk_full {
                 self.unsaved.drain(..).for_each(|fact| self.saved.apply(fact));
-                self.plan.on_saved(self.plan.effects.taken);
+                self.plan.on_saved(self.plan.effects.facts_taken);
             }
-            if is_idle {
+            let has_sent = self.converse(updates) || !deliveries.is_empty();
+            if !has_sent && !has_facts {
                 return has_any;
             }
-            has_any |= !deliveries.is_empty();
+            has_any |= has_sent;
             deliveries.into_iter().for_each(|delivery| self.deliver(delivery));
         }
     }
 
-    fn deliver(&mut self, delivery: Delivery) {
-        self.tries += 1;
-        self.victims.clone_from(&delivery.event.victims);
-        let line = match &delivery.event.news {
-            News::Verdict(verdict) => format!("verdict {} {}", verdict.region, verdict.seq),
-            news @ (News::Announce(route) | News::Withdraw(route, _)) => {
-                format!("{} {}", news.name(), route.target.prefix)
+    /// Returns whether a speaker had anything to say.
+    fn converse(&mut self, updates: Vec<(Speaker, floodwatch_routes::Update)>) -> bool {
+        let has_updates = !updates.is_empty();
+        for (speaker, update) in updates {
+            self.speakers.get_mut(&speaker).unwrap().receive(update);
+        }
+        let linked = Vec::from_iter(self.plan.speakers().cloned());
+        for speaker in &linked {
+            self.speakers.entry(speaker.clone()).or_default();
+        }
+        let mut has_notices = false;
+        for (name, speaker) in &mut self.speakers {
+            for notice in speaker.notices(linked.contains(name)) {
+                self.plan.on_notice(name, notice);
+                has_notices = true;
             }
-        };
+        }
+        if self.checks_invariants && (has_updates || has_notices) {
+            let routes = self
+                .speakers
+                .values()
+                .flat_map(|speaker| speaker.tables.values())
+                .flat_map(|own| own.routes());
+            let routes = routes.map(|route| (route.target(), Measure::of(route)));
+            self.in_force =
+                routes.map(|(target, measure)| (target, (measure.action, rule(target, measure)))).collect();
+        }
+        has_notices
+    }
+
+    fn deliver(&mut self, delivery: Delivery) {
+        match &delivery.event.news {
+            News::Alerts(_) | News::Sync(_) => {}
+            _ => {
+                self.tries += 1;
+                self.victims.clone_from(&delivery.event.victims);
+            }
+        }
+        let line = line(&delivery.event.news);
         if self.hangs.iter().any(|words| line.contains(words)) {
             return self.hung.push(delivery);
         }
         if self.fails.iter().any(|words| line.contains(words)) {
-            return self.plan.on_outcome(
-                &delivery,
-                Err(Failure {
-                    is_refusal: self.refuses,
-                    is_down: self.is_sessionless,
-                    is_kept: self.is_kept_for_twin,
-                    ..Failure::default()
-                }),
-            );
+            return self
+                .plan
+                .on_outcome(&delivery, Err(Failure { is_refusal: self.refuses, ..Failure::default() }));
         }
         self.obey(&delivery);
-        self.told.extend((!delivery.event.repeat).then_some(line));
+        self.told.extend((!delivery.event.repeat && line != "alerts").then_some(line));
         self.plan.on_outcome(&delivery, Ok(()));
     }
 
@@ -418,9 +470,10 @@ impl Rig {
             News::Withdraw(route, _) => {
                 self.in_force.remove(&route.target);
                 self.in_force_by_word.remove(&(route.target, route.measure.action));
-                self.has_yielded = delivery.event.yields;
                 self.in_force_by_key.retain(|own| !is_new || *own != route.target);
             }
+            News::Alerts(alerts) => self.alerts.push(alerts.clone()),
+            News::Sync(sync) => self.syncs.push(sync.clone()),
             News::Verdict(_) => {}
         }
     }
@@ -444,8 +497,9 @@ impl Rig {
     }
 
     pub fn restart_without_cluster(&mut self) {
-        self.plan =
-            Plan::new(self.now, "test".into(), self.plan.rules().clone(), self.saved.clone()).unwrap();
+        let rules = self.next_rules.take().unwrap_or_else(|| self.plan.rules().clone());
+        self.plan = Plan::new(self.now, "test".into(), rules, self.saved.clone());
+        self.speakers.values_mut().for_each(FakeSpeaker::lose_controller);
         (self.is_up, self.is_disk_full) = (true, self.is_disk_full && self.stays_full);
         self.unsaved.clear();
         self.hung.clear();
@@ -454,7 +508,7 @@ impl Rig {
 
     /// The controller crashes, and its rules are changed before it starts again.
     pub fn restart_with(&mut self, more: &str) {
-        self.plan.rules = rules(more);
+        self.next_rules = Some(rules(more));
         self.restart();
     }
 

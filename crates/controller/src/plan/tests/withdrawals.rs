@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::mitigation::Action;
-use floodwatch_model::mitigation::DiversionState::{Announced, Sending};
+use floodwatch_model::mitigation::DiversionState::Sending;
 use floodwatch_model::mitigation::OrderKind::{Blackhole, Confirm, Divert, Pause, Release};
 use floodwatch_model::time::UnixMs;
 
@@ -71,7 +71,7 @@ fn a_timed_order_ends_with_no_cluster_whatever_this_machines_clock_says() {
         rig.plan.on_orders(rig.orders.clone(), Some(rig.now.wall));
         rig.flush();
         if is_restarted {
-            rig.plan = Plan::new(now, "test".into(), rules(""), rig.saved.clone()).unwrap();
+            rig.plan = Plan::new(now, "test".into(), rules(""), rig.saved.clone());
         }
         for (second, expected) in [(4, &["10.0.1.7/32 blackhole", B][..]), (7, &[B])] {
             rig.plan.set_time(now + Duration::from_secs(second));
@@ -173,7 +173,6 @@ fn what_a_full_disk_lost_is_withdrawn_though_the_rules_have_changed_since() {
         } else {
             rig.restart_with(new)
         }
-        rig.plan.on_past_orders(&rig.orders);
         rig.wait(1);
         rig.has(if has_ended { &[] } else { &[A] });
     }
@@ -186,14 +185,12 @@ fn a_saved_order_that_got_its_place_on_a_full_disk_is_withdrawn_after_a_crash() 
     rig.wait(1);
     rig.give(Divert, B, SECONDS_5);
     rig.wait(1);
-    let orders = rig.orders.clone();
     rig.is_disk_full = true;
     rig.wait_ms(3_500);
     rig.has(&[B]);
     rig.is_up = false;
     rig.wait(5);
     rig.restart();
-    rig.plan.on_past_orders(&orders);
     rig.wait(1);
     rig.has(&[]);
 }
@@ -212,16 +209,53 @@ fn a_blackhole_that_replaced_a_diversion_on_a_full_disk_is_withdrawn_in_its_own_
 }
 
 #[test]
-fn an_output_with_routes_leads_elsewhere_only_once_its_receiver_is_given_up() {
-    let mut rig = Rig::new("");
-    rig.begin("10.0.1.7");
-    assert!(rig.plan.set_rules(rules(ELSEWHERE)).is_err());
-    assert!(Plan::new(rig.now, "test".into(), rules(ELSEWHERE), rig.saved.clone()).is_err());
-    let given_up = format!("give_up = ['out']\n{ELSEWHERE}");
-    assert!(Plan::new(rig.now, "test".into(), rules(&given_up), rig.saved.clone()).is_ok());
-    rig.in_force.clear();
-    rig.reload(&given_up);
-    rig.has(&[A]);
+fn an_output_that_leads_elsewhere_is_drained_at_its_former_receiver_unless_that_is_given_up() {
+    for (is_restarted, is_given_up) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut rig = Rig::new("");
+        rig.begin("10.0.1.7");
+        rig.hangs = vec![A];
+        let new = format!("give_up = {:?}\n{ELSEWHERE}", Vec::from_iter(is_given_up.then_some("out")));
+        if is_restarted {
+            rig.restart_with(&new)
+        } else {
+            rig.reload(&new)
+        }
+        rig.hung.sort_by_key(|delivery| delivery.output.clone());
+        let sent = Vec::from_iter(rig.hung.iter().map(|own| (own.output == "out", own.event.news.name())));
+        assert_eq!(sent, [(true, "divert"), (false, "release")][..if is_given_up { 1 } else { 2 }]);
+
+        // Both may be names of one receiver.
+        rig.hangs.clear();
+        for delivery in std::mem::take(&mut rig.hung) {
+            rig.obey(&delivery);
+            rig.plan.on_outcome(&delivery, Ok(()));
+        }
+        rig.settle();
+        rig.has(&[A]);
+        assert_eq!((rig.plan.outputs().len(), rig.saved.routes.len()), (1, 1));
+    }
+}
+
+#[test]
+fn an_output_that_is_renamed_keeps_its_held_routes_and_its_place_in_the_history() {
+    for is_restarted in [false, true] {
+        let mut rig = Rig::new("");
+        let attack = rig.begin("10.0.1.7");
+        rig.fails = vec!["verdict"];
+        rig.end(&attack);
+        rig.record(attack.region, |_| {});
+        rig.fails.clear();
+        let new = format!("# Once [output.out]\n{}", COMMAND.replace(".out", ".new"));
+        if is_restarted {
+            rig.restart_with(&new)
+        } else {
+            rig.reload(&new)
+        }
+        rig.wait(9);
+        assert_eq!((rig.count("release"), rig.count("verdict")), (0, 3));
+        rig.wait(2);
+        rig.has(&[]);
+    }
 }
 
 #[test]
@@ -232,10 +266,9 @@ fn only_a_route_that_was_refused_every_time_needs_no_withdrawal() {
         let attack = rig.begin("10.0.1.7");
         rig.refuses = true;
         rig.wait(5);
-        let moved = Plan::new(rig.now, "test".into(), rules(ELSEWHERE), rig.saved.clone());
         rig.end(&attack);
         rig.wait(11);
-        assert_eq!([moved.is_ok(), rig.saved.routes.is_empty()], [!was_ever_in_doubt; 2]);
+        assert_eq!(rig.saved.routes.is_empty(), !was_ever_in_doubt);
     }
 }
 
@@ -248,16 +281,6 @@ fn an_output_is_drained_though_a_policy_needs_it() {
         rig.reload(&format!("[[policy]]\n{output}actions = []"));
         rig.has(&[]);
     }
-}
-
-#[test]
-fn no_route_reads_announced_at_an_output_that_has_lost_them() {
-    let mut rig = Rig::new("");
-    (0..50).for_each(|k| _ = rig.begin(&format!("10.1.{k}.7")));
-    rig.fails = vec![""];
-    rig.plan.on_output_reset("out", true);
-    rig.settle();
-    assert_eq!([Announced, Sending].map(|state| rig.reasons(state).len()), [0, 50]);
 }
 
 #[test]
@@ -381,12 +404,12 @@ fn new_rules_narrow_a_held_diversion_and_put_nothing_else_in_force() {
             let attack = rig.begin(victim);
             rig.end(&attack);
         }
-        let narrower = rules("never = ['10.0.1.200/32']");
-        match is_restarted {
-            true => rig.plan = Plan::new(rig.now, "test".into(), narrower, rig.saved.clone()).unwrap(),
-            false => rig.plan.set_rules(narrower).unwrap(),
+        let narrower = "never = ['10.0.1.200/32']";
+        if is_restarted {
+            rig.restart_with(narrower)
+        } else {
+            rig.reload(narrower)
         }
-        rig.list_open_attacks();
         rig.wait(9);
         rig.has(&["10.0.1.0/25"]);
         rig.wait(2);
@@ -426,9 +449,9 @@ fn whatever_damage_takes_from_the_state_a_route_lasts_its_hold_and_no_longer() {
         rig.order(Divert, B);
         rig.is_up = false;
         (lost & 1 > 0).then(|| rig.saved.routes.clear());
-        (lost & 2 > 0).then(|| rig.saved.claims.clear());
+        (lost & 2 > 0).then(|| rig.saved.victims.clear());
         (lost & 4 > 0).then(|| rig.saved.marks.clear());
-        rig.saved.note_damage();
+        rig.saved.note_loss();
         rig.restart();
         rig.wait(8);
         rig.has(&[A, B]);
@@ -451,18 +474,6 @@ fn after_a_restore_no_withdrawn_route_names_an_id_that_may_be_used_again() {
 }
 
 const BGP: &str = "[output.out]\nkind = 'exabgp'\nsocket = 's'\nnext_hop_v4 = '192.0.2.1'\nblackhole.next_hop_v4 = '192.0.2.2'";
-
-#[test]
-fn an_order_that_runs_out_gives_way_to_another_controller_and_a_release_does_not() {
-    for is_released in [false, true] {
-        let mut rig = Rig::new("");
-        rig.give(Divert, A, SECONDS_5);
-        rig.wait(1);
-        is_released.then(|| rig.order(Release, A));
-        rig.wait(5);
-        assert_eq!((rig.count("release"), rig.has_yielded), (1, !is_released));
-    }
-}
 
 #[test]
 fn an_action_that_bgp_replaces_is_listed_as_withdrawn_with_its_own_times() {
@@ -519,8 +530,8 @@ fn an_attack_that_comes_and_goes_beneath_an_ordered_blackhole_has_its_hold() {
 fn a_route_whose_claim_was_lost_to_damage_stays_while_the_cluster_is_out_of_reach() {
     let mut rig = Rig::new("");
     let attack = rig.begin("10.0.1.7");
-    rig.saved.claims.clear();
-    rig.saved.note_damage();
+    rig.saved.victims.clear();
+    rig.saved.note_loss();
     rig.restart_without_cluster();
     rig.is_up = false;
     rig.wait(60);
@@ -565,16 +576,15 @@ fn a_wide_blackhole_takes_no_more_places_at_another_peer_and_none_from_an_attack
 }
 
 #[test]
-fn every_start_after_damage_sends_the_routes_again_until_the_ledger_has_been_read() {
+fn no_start_after_damage_changes_a_route_until_the_ledger_has_been_read() {
     let mut rig = Rig::new("");
     let attack = rig.begin("10.0.1.7");
     rig.order(Blackhole, B);
-    (rig.saved.claims, rig.saved.orders, rig.saved.marks) = Default::default();
-    rig.saved.note_damage();
+    (rig.saved.victims, rig.saved.orders, rig.saved.marks) = Default::default();
+    rig.saved.note_loss();
     for _ in 0..3 {
         let facts = std::mem::take(&mut rig.saved).into_facts();
-        facts.for_each(|fact| rig.saved.apply(fact));
-        rig.in_force.clear();
+        facts.into_iter().for_each(|fact| rig.saved.apply(fact));
         rig.restart_without_cluster();
         rig.is_up = false;
         rig.wait(5);
@@ -596,9 +606,9 @@ fn after_damage_a_route_that_the_rules_forbid_goes_without_the_cluster() {
     for forbidding in ["allow = []", "never = ['10.0.1.1/32']", &format!("{COMMAND}actions = []")] {
         let mut rig = Rig::new("");
         rig.begin("10.0.1.7");
-        rig.saved.claims.clear();
-        rig.saved.note_damage();
-        rig.plan.rules = rules(forbidding);
+        rig.saved.victims.clear();
+        rig.saved.note_loss();
+        rig.next_rules = Some(rules(forbidding));
         rig.restart_without_cluster();
         rig.is_up = false;
         rig.wait(5);
@@ -613,7 +623,7 @@ fn after_damage_a_route_that_was_being_withdrawn_is_not_sent_again() {
     rig.order(Blackhole, A);
     rig.hangs = vec!["unblackhole"];
     rig.order(Release, A);
-    rig.saved.note_damage();
+    rig.saved.note_loss();
     rig.restart_without_cluster();
     rig.is_up = false;
     rig.wait(5);
@@ -636,27 +646,22 @@ fn a_diversion_that_was_missed_ends_a_blackhole_that_a_refused_one_had_left() {
 }
 
 #[test]
-#[should_panic(expected = "its route is left behind")]
-fn known_bug_an_output_that_has_an_unsaved_route_can_be_replaced_after_a_crash() {
+fn an_unsaved_route_is_withdrawn_though_its_output_is_replaced_after_a_crash() {
     let mut rig = Rig::new("");
     rig.is_disk_full = true;
     rig.begin("10.0.1.7");
     rig.has(&[A]);
-    let started = Plan::new(rig.now, "test".into(), rules(ELSEWHERE), rig.saved.clone());
-    assert!(started.is_err(), "its route is left behind");
+    rig.restart_with(&format!("{ELSEWHERE}\nactions = []"));
+    rig.has(&[]);
 }
 
 #[test]
-#[should_panic(expected = "the diversion wins by its length")]
-fn known_bug_a_wide_blackhole_leaves_a_diversion_that_another_command_has_inside_it() {
+fn a_wide_blackhole_is_repeated_on_a_diversion_that_another_command_has_inside_it() {
     let other = "[output.other]\nkind = 'command'\nprogram = 'y'\nactions = ['divert']";
     let mut rig = Rig::new(&format!("{COMMAND}actions = ['blackhole']\n{other}"));
     rig.begin("10.0.1.7");
     rig.order(Blackhole, "10.0.0.0/23");
-    assert!(
-        rig.in_force.values().all(|(own, _)| *own == Action::Blackhole),
-        "the diversion wins by its length"
-    );
+    rig.has(&["10.0.0.0/23 blackhole", "10.0.1.0/24 blackhole"]);
 }
 
 #[test]
@@ -670,7 +675,6 @@ fn a_restart_withdraws_no_diversion_that_lies_beneath_a_blackhole_at_the_same_pe
     rig.wait(1);
     rig.told.clear();
     rig.restart();
-    rig.plan.on_past_orders(&rig.orders.clone());
     rig.wait(5);
     assert!(rig.told.iter().all(|line| line.starts_with("blackhole")), "{:?}", rig.told);
 }
@@ -695,7 +699,7 @@ fn known_bug_damage_to_both_state_files_strands_the_route_of_an_unconfirmed_floo
     rig.wait(1);
     rig.has(&[A]);
     (rig.saved, rig.unconfirmed) = Default::default();
-    rig.saved.note_damage();
+    rig.saved.note_loss();
     rig.restart();
     rig.wait(60);
     assert!(rig.in_force.is_empty(), "its route is left behind");

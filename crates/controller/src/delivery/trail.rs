@@ -11,15 +11,17 @@ use floodwatch_model::time::Epoch;
 use floodwatch_model::verdict::Verdict;
 use smol_str::SmolStr;
 
-use super::effects::Effects;
+use crate::effects::Effects;
 use crate::state::{Fact, Mark};
 
 const MOST_KEPT: usize = 1_000;
+/// A region has at most 20 verdicts a second, so these span over three default holds at worst, and mostly months.
+const RECENT_VERDICTS: u64 = 20_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Start {
-    /// With each region's first verdict.
-    First,
+    /// So far back that it meets whatever a run that left no record can still have had in force.
+    Recent,
     /// After the verdict that is the latest at its first start. A region that is added later is read whole.
     Next,
     /// With that verdict.
@@ -31,7 +33,7 @@ pub enum Start {
 #[derive(Debug)]
 pub struct Trail {
     reader: Option<SmolStr>,
-    start: Start,
+    pub start: Start,
     regions: BTreeMap<RegionName, Lane>,
     /// Whether it knows which regions there were at its first start.
     has_started: bool,
@@ -78,7 +80,7 @@ impl Trail {
             let owed_after = self.regions.get(region).map_or(u64::MAX, |lane| lane.mark.done);
             let done = match self.start {
                 _ if is_added => 0,
-                Start::First => 0,
+                Start::Recent => seq.saturating_sub(RECENT_VERDICTS),
                 Start::Next => seq,
                 Start::Latest | Start::AlwaysLatest => seq.saturating_sub(1),
             };
@@ -126,8 +128,10 @@ impl Trail {
             .map(|(region, lane)| (region, lane.mark.done))
     }
 
-    pub fn is_behind(&self) -> bool {
-        self.marks().any(|(_, mark)| mark.head.is_some_and(|(seq, _)| seq > mark.done))
+    /// Whether it has verdicts to go through, or has yet to learn the head of a `listed` region.
+    pub fn is_behind<'a>(&self, mut listed: impl Iterator<Item = &'a RegionName>) -> bool {
+        listed.any(|region| self.regions.get(region).is_some_and(|lane| lane.mark.waits))
+            || self.marks().any(|(_, mark)| mark.head.is_some_and(|(seq, _)| seq > mark.done))
     }
 
     /// Moves past `verdict`, if that is its region's next.
@@ -156,6 +160,23 @@ impl Trail {
         let mark = Mark { done: done.unwrap_or(u64::MAX), head: None, waits: true };
         self.regions.insert(region.clone(), Lane { mark, kept: VecDeque::new() });
         self.save(region, effects);
+    }
+
+    pub fn rename(&mut self, reader: SmolStr, effects: &mut Effects) {
+        if self.reader.as_ref() != Some(&reader) {
+            self.erase(effects);
+            self.reader = Some(reader);
+            for region in self.regions.keys() {
+                self.save(region, effects);
+            }
+        }
+    }
+
+    /// Takes its marks out of the state.
+    pub fn erase(&self, effects: &mut Effects) {
+        effects
+            .facts
+            .extend(self.regions.keys().map(|region| Fact::Mark(self.reader.clone(), region.clone(), None)));
     }
 
     fn save(&self, region: &RegionName, effects: &mut Effects) {

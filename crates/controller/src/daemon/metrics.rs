@@ -1,73 +1,38 @@
 //! The controller's metrics and health.
 
 use std::fmt;
-use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::Instant;
 
-use anyhow::{Context, Result};
-use axum::Router;
-use axum::extract::State;
-use axum::http::StatusCode;
-use axum::routing::get;
 use floodwatch_client::words::word;
-use floodwatch_daemon::probes;
+use floodwatch_daemon::health::Health;
 use floodwatch_model::mitigation::{DiversionState, OutputStatus};
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, prometheus_text};
+use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType;
-use prometheus_client::registry::Registry;
-use tokio::sync::watch;
 
 use super::status::Status;
 
-const STUCK_AFTER: Duration = Duration::from_secs(5);
+impl Health for Status {
+    const PREFIX: &str = "floodwatch_controller";
 
-type Statuses = State<watch::Receiver<Status>>;
+    fn updated_at(&self) -> Option<Instant> {
+        self.at.map(Into::into)
+    }
 
-pub fn start(address: SocketAddr, statuses: watch::Receiver<Status>) -> Result<()> {
-    let listener = probes::listen(address).with_context(|| format!("cannot listen on {address}"))?;
-    let health = async |State(status): Statuses| answer(stuck(&status.borrow()));
-    let readiness = async |State(status): Statuses| answer(not_ready(&status.borrow()));
-    let routes = Router::new()
-        .route("/healthz", get(health))
-        .route("/readyz", get(readiness))
-        .route("/metrics", get(metrics));
-    tokio::spawn(probes::serve(listener, routes.with_state(statuses)));
-    Ok(())
-}
-
-fn stuck(status: &Status) -> Option<String> {
-    status.at.is_some_and(|at| at.elapsed() >= STUCK_AFTER).then(|| "its main loop is stuck".into())
-}
-
-fn not_ready(status: &Status) -> Option<String> {
-    // An output's own words may name a victim, and this needs no token.
-    let failing =
-        |output: &OutputStatus| output.error.as_ref().map(|_| format!("output {} is failing", output.name));
-    (stuck(status).or_else(|| status.at.is_none().then(|| "it is standing by".into())))
-        .or_else(|| status.trouble.clone())
-        .or_else(|| status.outputs.iter().find_map(failing))
-}
-
-fn answer(trouble: Option<String>) -> (StatusCode, String) {
-    trouble
-        .map_or((StatusCode::OK, "ok\n".into()), |trouble| (StatusCode::SERVICE_UNAVAILABLE, trouble + "\n"))
-}
-
-async fn metrics(State(status): Statuses) -> String {
-    let (mut registry, mut text) = (Registry::with_prefix("floodwatch_controller"), String::new());
-    registry.register_collector(Box::new(status.borrow().clone()));
-    prometheus_text::encode(&mut text, &registry).expect("a string takes any text");
-    text
+    fn trouble(&self) -> Option<String> {
+        if self.at.is_none() {
+            return Some("it is standing by".into());
+        }
+        // An output's own words may name a victim.
+        let failing = self.outputs.iter().find(|output| output.error.is_some());
+        self.trouble.clone().or_else(|| failing.map(|output| format!("output {} is failing", output.name)))
+    }
 }
 
 impl Collector for Status {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         use DiversionState::{Announced, Held, Proposed, Queued, Refused, Sending, Withdrawing};
 
-        let mut ready =
-            encoder.encode_descriptor("ready", "1 when /readyz says so", None, MetricType::Gauge)?;
-        ready.encode_gauge(&i64::from(not_ready(self).is_none()))?;
         let mut by_output = |name, help, value: fn(&OutputStatus) -> usize| {
             let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             self.outputs.iter().try_for_each(|output| {

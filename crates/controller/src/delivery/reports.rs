@@ -10,11 +10,11 @@ use floodwatch_model::time::Mono;
 use floodwatch_model::verdict::{Ruling, Verdict};
 use smol_str::SmolStr;
 
-use super::claims::is_watched;
-use super::effects::Effects;
-use super::route::{Retry, Told};
+use super::timers::{Retry, Told};
 use super::trail::{Start, Trail};
+use crate::effects::Effects;
 use crate::event::{Event, News};
+use crate::planner::is_watched;
 use crate::rules::Verdicts;
 
 #[derive(Debug)]
@@ -37,6 +37,11 @@ impl Reports {
     pub fn new(output: SmolStr, which: Verdicts) -> Self {
         let start = if which == Verdicts::Latest { Start::AlwaysLatest } else { Start::Latest };
         Self { trail: Trail::new(Some(output), start), which, regions: BTreeMap::new() }
+    }
+
+    /// For another receiver, which has nothing under way.
+    pub fn handed_over(self) -> Self {
+        Self { regions: BTreeMap::new(), ..self }
     }
 
     /// An alarm is repeated until it is known to be over. A clear needs proof, since repeating an old one
@@ -79,7 +84,7 @@ impl Reports {
         let (_, verdict, _, repeat) = self.first(repeat)?;
         let verdict = verdict.clone();
         self.regions.entry(verdict.region.clone()).or_default().is_in_flight = true;
-        Some(Event { news: News::Verdict(verdict), repeat, yields: false, victims: Vec::new() })
+        Some(Event { repeat, ..Event::new(News::Verdict(verdict)) })
     }
 
     pub fn on_outcome(&mut self, verdict: &Arc<Verdict>, is_done: bool, effects: &mut Effects) {

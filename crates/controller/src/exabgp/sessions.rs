@@ -7,6 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
+use floodwatch_routes::Family;
+
 pub const ABOUT_SESSIONS: &str = "show neighbor summary";
 pub const ABOUT_FAMILIES: &str = "show neighbor extensive";
 /// Its times are whole seconds.
@@ -19,7 +21,7 @@ pub struct Sessions {
     pub answers: bool,
     /// The neighbor that a long answer is about.
     subject: Option<IpAddr>,
-    has_changed: bool,
+    has_new: bool,
 }
 
 #[derive(Debug)]
@@ -27,31 +29,35 @@ struct Session {
     began: Instant,
     listed: Instant,
     /// Those that both sides have. None until they have been read.
-    families: Option<BTreeSet<String>>,
+    families: Option<BTreeSet<Family>>,
 }
 
 impl Sessions {
-    /// Takes any line of an answer. The first sight of a session is no change if that began before `announcing_since`.
-    ///
-    /// Returns whether it begins a summary.
-    pub fn on_line(&mut self, now: Instant, announcing_since: Instant, line: &str) -> bool {
+    /// Takes any line of an answer, and returns whether it begins a summary.
+    pub fn on_line(&mut self, now: Instant, line: &str) -> bool {
         let is_heading = line.split_whitespace().take(2).eq(["Peer", "AS"]);
         self.answers |= is_heading;
-        self.take_line(now, announcing_since, line);
+        self.take_line(now, line);
         is_heading
     }
 
-    fn take_line(&mut self, now: Instant, announcing_since: Instant, line: &str) {
+    fn take_line(&mut self, now: Instant, line: &str) {
         let words: Vec<_> = line.split_whitespace().collect();
         match words[..] {
             ["Neighbor", peer] => self.subject = peer.parse().ok(),
             [version @ ("ipv4" | "ipv6"), kind, local, remote, ..] => {
                 let Some(session) = self.subject.and_then(|peer| self.up.get_mut(&peer)) else { return };
-                let family = format!("{version} {}", kind.trim_end_matches(':'));
+                let family = match (version, kind.trim_end_matches(':')) {
+                    ("ipv4", "unicast") => Some(Family::Ipv4Unicast),
+                    ("ipv4", "flow") => Some(Family::Ipv4Flowspec),
+                    (_, "unicast") => Some(Family::Ipv6Unicast),
+                    (_, "flow") => Some(Family::Ipv6Flowspec),
+                    _ => None,
+                };
                 session
                     .families
                     .get_or_insert_default()
-                    .extend(([local, remote] == ["enabled"; 2]).then_some(family));
+                    .extend(family.filter(|_| [local, remote] == ["enabled"; 2]));
             }
             _ => {
                 let Some((peer, began)) =
@@ -62,9 +68,8 @@ impl Sessions {
                 match self.up.get_mut(&peer).filter(|known| began <= known.began + SLACK) {
                     Some(known) => known.listed = now,
                     None => {
-                        let was_known =
-                            self.up.insert(peer, Session { began, listed: now, families: None }).is_some();
-                        self.has_changed |= was_known || began > announcing_since;
+                        self.up.insert(peer, Session { began, listed: now, families: None });
+                        self.has_new = true;
                     }
                 }
             }
@@ -73,25 +78,27 @@ impl Sessions {
 
     /// The sessions that no summary has listed since `asked` are down.
     pub fn on_answered(&mut self, asked: Instant) {
-        let count = self.up.len();
         self.up.retain(|_, session| session.listed >= asked);
-        self.has_changed |= self.up.len() < count;
     }
 
-    /// Whether a session has ended or started afresh since the last call.
-    pub fn take_change(&mut self) -> bool {
-        std::mem::take(&mut self.has_changed)
+    /// Whether a session has started afresh since the last call.
+    pub fn take_new(&mut self) -> bool {
+        std::mem::take(&mut self.has_new)
     }
 
     pub fn lack_families(&self) -> bool {
         self.up.values().any(|session| session.families.is_none())
     }
 
-    /// Whether a route of this family reaches `neighbor`, or with none any. None if ExaBGP does not tell.
-    pub fn carry(&self, neighbor: Option<IpAddr>, family: &str) -> Option<bool> {
-        let mut sessions = self.up.iter().filter(|&(&peer, _)| neighbor.is_none_or(|own| own == peer));
-        let has_family = |session: &Session| session.families.as_ref().is_none_or(|all| all.contains(family));
-        self.answers.then(|| sessions.any(|(_, session)| has_family(session)))
+    /// The families that reach `neighbor`, or with none any neighbor. None if no such session is up. What ExaBGP
+    /// does not tell is taken to work.
+    pub fn families(&self, neighbor: Option<IpAddr>) -> Option<BTreeSet<Family>> {
+        if !self.answers {
+            return Some(Family::ALL.into());
+        }
+        let sessions = self.up.iter().filter(|&(&peer, _)| neighbor.is_none_or(|own| own == peer));
+        let families = sessions.map(|(_, session)| session.families.clone().unwrap_or(Family::ALL.into()));
+        families.reduce(|some, more| &some | &more)
     }
 }
 
@@ -121,32 +128,30 @@ mod tests {
         let (mut sessions, start) = (Sessions::default(), Instant::now() + Duration::from_secs(200_000));
         for (second, line, is_new) in [
             (1, HEADING, false),
-            (1, "192.0.2.1       64500 1 day, 0:00:02 established           4          4", false),
+            (1, "192.0.2.1       64500 1 day, 0:00:02 established           4          4", true),
             (2, "192.0.2.1       64500 1 day, 0:00:02 established           4          4", false),
             (3, "192.0.2.1       64500        down idle                  0          0", false),
             (9, "192.0.2.1       64500     0:00:00 established           4          4", true),
             (10, "192.0.2.1       64500     0:00:00 established           4          4", false),
             (10, "2001:db8::1     64500     0:00:03 established           4          4", true),
         ] {
-            sessions.on_line(start + Duration::from_secs(second), start, line);
-            assert_eq!(sessions.take_change(), is_new, "{line}");
+            sessions.on_line(start + Duration::from_secs(second), line);
+            assert_eq!(sessions.take_new(), is_new, "{line}");
         }
     }
 
     #[test]
     fn a_route_is_carried_only_by_a_session_that_is_up_and_has_its_family() {
         let (mut sessions, now) = (Sessions::default(), Instant::now() + Duration::from_secs(100));
-        assert_eq!(sessions.carry(None, "ipv4 unicast"), None);
+        assert_eq!(sessions.families(None), Some(Family::ALL.into()));
         let families = "Neighbor 192.0.2.1\n ipv4 unicast: enabled enabled disabled\n ipv4 flow: enabled disabled disabled";
         for line in [HEADING, "192.0.2.1 64500 0:00:09 established 4 4"].into_iter().chain(families.lines()) {
-            sessions.on_line(now, now, line);
+            sessions.on_line(now, line);
         }
         sessions.on_answered(now);
-        let carried =
-            ["ipv4 unicast", "ipv4 flow", "ipv6 unicast"].map(|family| sessions.carry(None, family));
-        assert_eq!((carried, sessions.take_change()), ([true, false, false].map(Some), false));
-        assert_eq!(sessions.carry("192.0.2.9".parse().ok(), "ipv4 unicast"), Some(false));
+        assert_eq!(sessions.families(None), Some([Family::Ipv4Unicast].into()));
+        assert_eq!(sessions.families("192.0.2.9".parse().ok()), None);
         sessions.on_answered(now + Duration::from_secs(1));
-        assert_eq!((sessions.carry(None, "ipv4 unicast"), sessions.take_change()), (Some(false), true));
+        assert_eq!(sessions.families(None), None);
     }
 }

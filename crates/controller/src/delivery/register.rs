@@ -1,0 +1,469 @@
+//! All that one output should hold and may hold, and the jobs that close the gap.
+//!
+//! Each job follows from the present, not from a queue of past decisions: a withdrawal that failed is dropped if the
+//! flood has come back meanwhile. An announcement waits until an acknowledged withdrawal has made room for it, so the
+//! output never holds more than its budget. Each entry is filed in the indexes that apply to it, so no step scans.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use floodwatch_model::mitigation::Diversion;
+use floodwatch_model::names::RegionName;
+use floodwatch_model::time::Mono;
+use floodwatch_routes::Family;
+use smol_str::SmolStr;
+
+use super::entry::{Entry, Flight, Receipt, Tenure, Urgency};
+use super::timers::{Retry, Told};
+use super::{Failure, Stage};
+use crate::effects::Effects;
+use crate::event::{Cause, Event, News, Route, Sync, Target, rule};
+use crate::planner::{Class, Desired, Ground, Rank, Reason};
+use crate::rules::{Budgets, Profile};
+use crate::state::{Fact, Sent};
+
+/// The first that is due goes first, and of those the largest.
+type Job = (Mono, Reverse<Option<Rank>>, Target);
+
+#[derive(Debug, Default)]
+pub struct Register {
+    output: SmolStr,
+    stage: Stage,
+    /// None for an output that is sent tables. It needs no reminders, and an announcement replaces what it has.
+    repeat: Option<Duration>,
+    /// The families for which it has a BGP session.
+    carried: BTreeSet<Family>,
+    entries: BTreeMap<Target, Entry>,
+    jobs: BTreeMap<Urgency, BTreeSet<Job>>,
+    places: Budgets<Places>,
+    unsaved: BTreeSet<Target>,
+    queued: BTreeSet<Target>,
+    uncarried: BTreeSet<Target>,
+}
+
+#[derive(Debug, Default)]
+struct Places {
+    count: usize,
+    used: BTreeSet<Target>,
+    waiting: BTreeSet<(Rank, Reverse<Target>)>,
+    /// Those that are being withdrawn, unless that has failed.
+    freeing: BTreeSet<Target>,
+    /// Those that are only held or, with no rank, only tolerated.
+    evictable: BTreeSet<(Option<Rank>, Target)>,
+    evicted: BTreeSet<Target>,
+}
+
+impl Register {
+    pub fn configure(&mut self, output: SmolStr, profile: &Profile, repeat: Duration, effects: &mut Effects) {
+        self.refile_all(effects, |register| {
+            register.output = output;
+            register.repeat = profile.peering.is_none().then_some(repeat);
+            (register.places.routes.count, register.places.rules.count) =
+                (profile.max_routes, profile.max_rules);
+        });
+    }
+
+    pub fn set_stage(&mut self, stage: Stage, effects: &mut Effects) {
+        if stage != self.stage {
+            self.refile_all(effects, |register| register.stage = stage);
+        }
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.stage
+    }
+
+    pub fn set_carried(&mut self, carried: BTreeSet<Family>, effects: &mut Effects) {
+        if carried != self.carried {
+            self.refile_all(effects, |register| register.carried = carried);
+        }
+    }
+
+    fn takes_tables(&self) -> bool {
+        self.repeat.is_none()
+    }
+
+    pub fn set_desired(
+        &mut self,
+        target: Target,
+        desired: Desired,
+        reason: Option<Reason>,
+        effects: &mut Effects,
+    ) {
+        if desired.queued.is_some() && self.queued.is_empty() {
+            let key = if target.filter.is_some() { "max_rules" } else { "max_routes" };
+            tracing::error!("{} must wait: output {} is at its {key}", target.prefix, self.output);
+        }
+        self.change(target, effects, |entry| {
+            if reason.is_some() && entry.tenure == Tenure::Unclaimed {
+                entry.tenure = Tenure::AsDesired;
+            }
+            if desired.wanted.as_ref().is_some_and(|wanted| wanted.rank.class > Class::Held) {
+                entry.tenure = Tenure::AsDesired;
+            }
+            entry.reason = reason.or(entry.reason.take()).filter(|_| desired.wanted.is_none());
+            entry.desired = desired;
+        });
+    }
+
+    /// Takes a route that the state folder lists.
+    pub fn restore(&mut self, sent: Sent, effects: &mut Effects) {
+        let receipt = match sent {
+            Sent { is_refused: true, .. } => Receipt::Untouched,
+            Sent { ending: None, .. } if !self.takes_tables() => Receipt::Presumed,
+            _ => Receipt::Unknown,
+        };
+        self.change(sent.route.target, effects, |entry| {
+            (entry.sent, entry.receipt, entry.tenure) = (Some(sent), receipt, Tenure::Unclaimed);
+            entry.is_inherited = true;
+        });
+    }
+
+    /// Takes a route that a speaker was found to be announcing.
+    pub fn adopt(&mut self, route: Route, effects: &mut Effects) {
+        let now = effects.now.wall;
+        self.change(route.target, effects, |entry| {
+            if entry.sent.as_ref().is_none_or(|sent| sent.route.measure != route.measure) {
+                (entry.sent, entry.tenure) = (Some(Sent::new(route, now)), Tenure::Unclaimed);
+            }
+            (entry.receipt, entry.is_inherited) = (Receipt::Presumed, true);
+        });
+    }
+
+    /// The route is not to wait for the ledger to be read.
+    pub fn disclaim(&mut self, target: Target, effects: &mut Effects) {
+        self.change(target, effects, |entry| entry.tenure = Tenure::AsDesired);
+    }
+
+    /// Has a route withdrawn once it is neither wanted nor tolerated. A speaker says what it has, and needs no guess.
+    pub fn add_stray(&mut self, stray: Sent, effects: &mut Effects) {
+        if self.takes_tables() {
+            return;
+        }
+        self.change(stray.route.target, effects, |entry| {
+            // That the known causes are over says nothing of a newer one, whose plain key must not be spent.
+            let is_newer =
+                entry.sent.iter().chain(&entry.strays).all(|known| known.route.cause < stray.route.cause);
+            if let Some(reason) = entry.reason.as_mut().filter(|_| is_newer) {
+                reason.ending = None;
+            }
+            match entry
+                .strays
+                .iter_mut()
+                .find(|known| known.route.measure.action == stray.route.measure.action)
+            {
+                Some(known) => known.raise_cause(&stray.route.cause),
+                None => entry.strays.push(stray),
+            }
+        });
+    }
+
+    /// The output must be told these again, or with None all that it should hold.
+    pub fn repeat_now(&mut self, target: Option<Target>, effects: &mut Effects) {
+        for target in target.map_or_else(|| self.targets(), |target| vec![target]) {
+            self.change(target, effects, |entry| {
+                if let Receipt::Told(..) = entry.receipt {
+                    entry.receipt = Receipt::Presumed;
+                }
+                if entry.flight == Flight::UnderWay {
+                    entry.flight = Flight::Overtaken;
+                }
+                entry.retry = None;
+            });
+        }
+    }
+
+    /// The ledger was restored, so the region's ids may be used again.
+    pub fn forget_attacks(&mut self, region: &RegionName, effects: &mut Effects) {
+        for target in self.targets() {
+            self.change(target, effects, |entry| {
+                if let Some(sent) = &mut entry.sent {
+                    sent.route.attacks.retain(|id| id.region != *region);
+                }
+            });
+        }
+    }
+
+    /// Drops every record, and withdraws nothing.
+    pub fn abandon(&mut self, effects: &mut Effects) {
+        for target in self.targets() {
+            self.change(target, effects, |entry| *entry = Entry::default());
+        }
+    }
+
+    pub fn on_saved(&mut self, effects: &mut Effects) {
+        let is_free = |target: &&Target| !must_wait(&self.entries[*target], effects);
+        for target in Vec::from_iter(self.unsaved.iter().filter(is_free).copied()) {
+            self.change(target, effects, |_| {});
+        }
+    }
+
+    /// Gives each free place to the highest rank that waits for one. Call it before looking for jobs.
+    pub fn fill_places(&mut self, effects: &mut Effects) {
+        while let Some((target, step)) =
+            self.places.routes.next_step().or_else(|| self.places.rules.next_step())
+        {
+            // The entry's own fact comes next.
+            let (now, facts) = (effects.now.wall, (!self.takes_tables()).then(|| effects.fact_count() + 1));
+            self.change(target, effects, |entry| match step {
+                Step::Place => {
+                    entry.place(now);
+                    entry.waits_for_facts = facts;
+                }
+                Step::Evict => entry.tenure = Tenure::Evicted,
+                Step::Spare => entry.tenure = Tenure::AsDesired,
+            });
+        }
+    }
+
+    /// When the first job of this urgency is due.
+    pub fn due(&self, urgency: Urgency) -> Option<Mono> {
+        self.first(urgency).map(|(due, _)| due)
+    }
+
+    fn first(&self, urgency: Urgency) -> Option<(Mono, Target)> {
+        let own = self.jobs.get(&urgency).and_then(BTreeSet::first).map(|&(due, _, target)| (due, target));
+        // While something waits for a place, withdrawals are as urgent as that.
+        let is_pressed =
+            urgency == Urgency::New && self.places.iter().any(|places| !places.waiting.is_empty());
+        own.or_else(|| is_pressed.then(|| self.first(Urgency::Withdraw))?)
+    }
+
+    /// Starts the first job of this urgency. Its outcome must be given to `on_outcome`.
+    pub fn start(&mut self, urgency: Urgency, effects: &mut Effects) -> Option<Event> {
+        let ((_, target), stage) = (self.first(urgency)?, self.stage);
+        self.change(target, effects, |entry| {
+            let news = entry.start(stage)?;
+            Some(Event { repeat: matches!(entry.receipt, Receipt::Told(..)), ..Event::new(news) })
+        })
+    }
+
+    /// What is desired may have changed while the event was on its way.
+    pub fn on_outcome(&mut self, news: &News, failure: Option<&Failure>, effects: &mut Effects) {
+        let Some(route) = news.route() else { return };
+        let (now, row) =
+            (effects.now.mono, self.entries.get(&route.target).and_then(|own| self.row(own, effects)));
+        let is_withdrawn = self.change(route.target, effects, |entry| {
+            let flight = std::mem::take(&mut entry.flight);
+            entry.retry = failure.map(|_| Retry::again(entry.retry, now));
+            if let News::Withdraw(..) = news {
+                entry
+                    .strays
+                    .retain(|stray| failure.is_some() || stray.route.measure.action != route.measure.action);
+                return entry.sent.take_if(|sent| failure.is_none() && sent.ending.is_some()).is_some();
+            }
+            let Some(sent) = &mut entry.sent else { return false };
+            match (failure, &entry.receipt) {
+                (Some(failure), Receipt::Untouched) if failure.is_refusal => sent.is_refused = true,
+                (Some(_), Receipt::Untouched) => entry.receipt = Receipt::Unknown,
+                (Some(_), _) => {}
+                (None, _) if flight == Flight::Overtaken => entry.receipt = Receipt::Presumed,
+                (None, Receipt::Told(cause, told)) if *cause == route.cause => {
+                    entry.receipt = Receipt::Told(route.cause.clone(), Told::again(Some(*told), now));
+                }
+                (None, _) => entry.receipt = Receipt::Told(route.cause.clone(), Told::again(None, now)),
+            }
+            false
+        });
+        if let Some(row) = row.filter(|_| is_withdrawn) {
+            effects.remember(row);
+        }
+    }
+
+    pub fn targets(&self) -> Vec<Target> {
+        self.entries.keys().copied().collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn sent(&self, target: Target) -> Option<&Sent> {
+        self.entries.get(&target)?.sent.as_ref()
+    }
+
+    /// The causes that the keys of the target's withdrawals would name.
+    pub fn causes(&self, target: Target) -> impl Iterator<Item = &Cause> {
+        let all =
+            self.entries.get(&target).into_iter().flat_map(|entry| entry.sent.iter().chain(&entry.strays));
+        all.map(|sent| &sent.route.cause)
+    }
+
+    /// The whole table. It lists a route only once that is on record, like any other announcement.
+    pub fn sync(&self, effects: &Effects) -> Sync {
+        let mut sync = Sync { at_ms: effects.now.wall, routes: Vec::new(), may_keep: Vec::new() };
+        for entry in self.entries.values() {
+            match (&entry.desired.wanted, &entry.sent, &entry.receipt) {
+                (Some(_), Some(sent), Receipt::Told(..) | Receipt::Presumed)
+                    if !entry.is_leaving(self.stage) =>
+                {
+                    sync.routes.push(sent.route.clone());
+                }
+                (Some(wanted), ..) => sync.may_keep.push(wanted.route.clone()),
+                (None, ..) => sync.may_keep.extend(entry.desired.tolerated.iter().cloned()),
+            }
+        }
+        sync
+    }
+
+    pub fn used(&self) -> Budgets<usize> {
+        Budgets { routes: self.places.routes.used.len(), rules: self.places.rules.used.len() }
+    }
+
+    pub fn queued(&self) -> usize {
+        self.queued.len()
+    }
+
+    /// Whether a route lacks a BGP session for its family.
+    pub fn has_uncarried(&self) -> bool {
+        !self.uncarried.is_empty()
+    }
+
+    /// The one way in which an entry changes, so that the indexes, the state file and the listing all follow.
+    fn change<T>(
+        &mut self,
+        target: Target,
+        effects: &mut Effects,
+        change: impl FnOnce(&mut Entry) -> T,
+    ) -> T {
+        let mut entry = self.entries.remove(&target).unwrap_or_default();
+        self.file(target, &entry, false);
+        let (sent, strays, was_leaving) =
+            (entry.sent.clone(), entry.strays.clone(), entry.is_leaving(self.stage));
+        let outcome = change(&mut entry);
+        self.tidy(&mut entry, effects);
+        if entry.is_leaving(self.stage) != was_leaving {
+            entry.retry = None;
+        }
+        if entry.sent != sent {
+            effects.facts.push(Fact::Route(self.output.clone(), target, entry.sent.clone()));
+        }
+        if entry.strays != strays {
+            effects.facts.push(Fact::Strays(self.output.clone(), target, entry.strays.clone()));
+        }
+        effects.listing.set_route(&self.output, target, self.row(&entry, effects));
+        let is_in_use = entry.sent.is_some() || !entry.strays.is_empty() || entry.flight != Flight::None;
+        if is_in_use || entry.desired != Desired::default() {
+            self.file(target, &entry, true);
+            self.entries.insert(target, entry);
+        }
+        outcome
+    }
+
+    /// Does for an entry all that needs no word to the output.
+    fn tidy(&self, entry: &mut Entry, effects: &mut Effects) {
+        entry.follow_desired();
+        entry.waits_for_facts = entry.waits_for_facts.filter(|_| must_wait(entry, effects));
+        if entry.flight != Flight::None {
+            return;
+        }
+        let is_announceable = entry.announceable(self.stage).is_some();
+        if !entry.is_leaving(self.stage) {
+            // Its withdrawal was tried, and it is wanted again.
+            if is_announceable && entry.sent.as_ref().is_some_and(|sent| sent.ending.is_some()) {
+                entry.place(effects.now.wall);
+            }
+        } else if let Receipt::Untouched = entry.receipt {
+            (entry.sent, entry.retry) = (None, None);
+        } else if self.takes_tables() && is_announceable && entry.tenure != Tenure::Evicted {
+            effects.remember(self.row(entry, effects).expect("a route that is leaving is listed"));
+            entry.place(effects.now.wall);
+        }
+    }
+
+    /// Changes a setting on which the indexes or the listing depend.
+    fn refile_all(&mut self, effects: &mut Effects, change: impl FnOnce(&mut Self)) {
+        let (entries, old_name) = (std::mem::take(&mut self.entries), self.output.clone());
+        for (&target, entry) in &entries {
+            self.file(target, entry, false);
+        }
+        change(self);
+        for (target, entry) in entries {
+            if self.output == old_name {
+                self.entries.insert(target, entry);
+                self.change(target, effects, |_| {});
+            } else {
+                effects.facts.push(Fact::Route(old_name.clone(), target, None));
+                effects.facts.push(Fact::Strays(old_name.clone(), target, Vec::new()));
+                effects.listing.set_route(&old_name, target, None);
+                self.change(target, effects, |new| *new = entry);
+            }
+        }
+    }
+
+    /// Puts the entry into the indexes that apply to it, or takes it out of them.
+    fn file(&mut self, target: Target, entry: &Entry, is_in: bool) {
+        fn set<T: Ord>(index: &mut BTreeSet<T>, item: Option<T>, is_in: bool) {
+            _ = item.map(|item| if is_in { index.insert(item) } else { index.remove(&item) });
+        }
+        let rank = entry.desired.wanted.as_ref().map(|wanted| wanted.rank);
+        if let Some((urgency, due)) = entry.job(self.stage, self.repeat) {
+            set(self.jobs.entry(urgency).or_default(), Some((due, Reverse(rank), target)), is_in);
+        }
+        set(&mut self.unsaved, entry.waits_for_facts.map(|_| target), is_in);
+        set(&mut self.queued, entry.desired.queued.as_ref().map(|_| target), is_in);
+        let places = self.places.of_mut(target);
+        if entry.sent.is_none() {
+            let waiting = entry.announceable(self.stage).map(|wanted| (wanted.rank, Reverse(target)));
+            return set(&mut places.waiting, waiting, is_in);
+        }
+        set(&mut places.used, Some(target), is_in);
+        let is_carried = self.repeat.is_some() || self.carried.contains(&target.family());
+        set(&mut self.uncarried, (!is_carried).then_some(target), is_in);
+        set(&mut places.evicted, (entry.tenure == Tenure::Evicted).then_some(target), is_in);
+        if entry.is_leaving(self.stage) {
+            set(&mut places.freeing, entry.retry.is_none().then_some(target), is_in);
+        } else if rank.is_none_or(|rank| rank.class <= Class::Held) {
+            set(&mut places.evictable, Some((rank, target)).filter(|_| self.stage != Stage::Starting), is_in);
+        }
+    }
+
+    fn row(&self, entry: &Entry, effects: &Effects) -> Option<Diversion> {
+        let is_carried = |sent: &Sent| self.carried.contains(&sent.route.target.family());
+        let is_carried = !self.takes_tables() || entry.sent.as_ref().is_some_and(is_carried);
+        let (route, state, reason) = entry.row(self.stage, is_carried)?;
+        Some(Diversion {
+            rule: rule(route.target, route.measure),
+            reason: reason.map(Into::into),
+            output: Some(self.output.clone()),
+            attacks: route.attacks.clone(),
+            customer: route.customer.clone(),
+            by: route.by.clone(),
+            since_ms: entry.sent.as_ref().map(|sent| sent.since_ms),
+            ..effects.listing.blank_row(route.target.prefix, route.measure.action, state)
+        })
+    }
+}
+
+enum Step {
+    Place,
+    Evict,
+    Spare,
+}
+
+impl Places {
+    /// All that is wanted fits the budget. So a route waits only for places that tolerated routes have, or that
+    /// failing withdrawals block.
+    fn next_step(&self) -> Option<(Target, Step)> {
+        let first = self.waiting.last().copied();
+        if let Some((_, Reverse(target))) = first.filter(|_| self.used.len() < self.count) {
+            return Some((target, Step::Place));
+        }
+        let lacking = (self.used.len() + self.waiting.len()).saturating_sub(self.count);
+        if lacking == 0 {
+            return self.evicted.first().map(|&target| (target, Step::Spare));
+        }
+        let &(rank, target) = self.evictable.first()?;
+        let is_outranked = rank.is_none() || first.is_some_and(|(first, _)| first.class > Class::Held);
+        (lacking > self.freeing.len() && is_outranked).then_some((target, Step::Evict))
+    }
+}
+
+/// Whether a crash now would lose it. The ledger gives back only what the saved rules make of an attack or an order.
+fn must_wait(entry: &Entry, effects: &Effects) -> bool {
+    let is_in_ledger = entry.desired.wanted.as_ref().is_some_and(|wanted| wanted.ground == Ground::Ledger);
+    entry.sent.is_some()
+        && entry.waits_for_facts > Some(effects.facts_saved)
+        && !(is_in_ledger && effects.has_saved_rules())
+}

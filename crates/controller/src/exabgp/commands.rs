@@ -1,0 +1,226 @@
+//! The lines that bring ExaBGP's neighbors to hold their tables.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use floodwatch_routes::{Community, FlowAction, Match, PeerAddress, Route, Tables, Target, TcpFlags};
+use ipnet::IpNet;
+
+use crate::rules::EVERY_NEIGHBOR;
+
+/// ExaBGP has long since sent so many withdrawals, so their attributes need not be remembered.
+const MAX_WITHDRAWN: usize = 100_000;
+
+/// Why a target is looked at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Occasion {
+    Change,
+    /// The controller knows of a route there, which an earlier adapter may have announced.
+    Withdrawal(PeerAddress),
+    Reminder,
+    NewSession,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Command {
+    pub peer: PeerAddress,
+    pub is_announcement: bool,
+    target: Target,
+    /// A withdrawal has attributes too, for then ExaBGP keeps it and the next announcement in order.
+    attributes: Option<Route>,
+}
+
+#[derive(Debug, Default)]
+pub struct Commands {
+    /// The last command for each neighbor. A neighbor that has none has had only those for every neighbor.
+    last: BTreeMap<Target, BTreeMap<PeerAddress, Command>>,
+    withdrawn: usize,
+}
+
+impl Commands {
+    /// A neighbor holds its own table, and for each other target the route of [`EVERY_NEIGHBOR`].
+    pub fn for_target(&mut self, tables: &Tables, target: Target, occasion: Occasion) -> Vec<Command> {
+        if self.withdrawn >= MAX_WITHDRAWN {
+            self.last.retain(|_, last| last.values().any(|command| command.is_announcement));
+            self.withdrawn = 0;
+        }
+        let last = self.last.entry(target).or_default();
+        let own_route = |peer| tables.get(&peer).and_then(|table| table.get(&target));
+        let general = own_route(EVERY_NEIGHBOR);
+        let is_overridden =
+            tables.keys().any(|&peer| own_route(peer).is_some_and(|own| Some(own) != general));
+
+        // ExaBGP has no word for all neighbors but some. So those with a route of their own get it back at once.
+        let mut named = BTreeSet::from_iter(tables.keys().chain(last.keys()).copied());
+        named.remove(&EVERY_NEIGHBOR);
+        let mut commands = Vec::new();
+        for peer in [EVERY_NEIGHBOR].into_iter().chain(named) {
+            let wanted = own_route(peer).or(general);
+            let before = last.get(&peer).or(last.get(&EVERY_NEIGHBOR));
+            let is_due = match occasion {
+                _ if wanted != before.and_then(Command::announced) => true,
+                Occasion::Change => false,
+                Occasion::Withdrawal(from) => from == peer && !last.contains_key(&peer),
+                Occasion::Reminder if peer == EVERY_NEIGHBOR && is_overridden => false,
+                Occasion::Reminder | Occasion::NewSession => own_route(peer).is_some(),
+            };
+            if !is_due {
+                continue;
+            }
+            let attributes = wanted.cloned().or_else(|| before?.attributes.clone());
+            let command = Command { peer, is_announcement: wanted.is_some(), target, attributes };
+            // ExaBGP 4.2 files what it has yet to send by attributes, and sends the files in any order. Only a
+            // withdrawal takes a route out of its former file, so one goes before each change of attributes.
+            let mut replaced = last.values().filter(|_| peer == EVERY_NEIGHBOR).chain(before);
+            if command.is_announcement && replaced.any(|old| old.attributes != command.attributes) {
+                commands.push(Command { is_announcement: false, ..command.clone() });
+            }
+            if peer == EVERY_NEIGHBOR {
+                last.clear();
+            }
+            last.insert(peer, command.clone());
+            self.withdrawn += usize::from(!command.is_announcement);
+            commands.push(command);
+        }
+        commands
+    }
+}
+
+impl Command {
+    fn announced(&self) -> Option<&Route> {
+        self.attributes.as_ref().filter(|_| self.is_announcement)
+    }
+}
+
+impl fmt::Display for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Target { prefix, filter } = self.target;
+        if self.peer != EVERY_NEIGHBOR {
+            write!(f, "neighbor {} ", self.peer.ip())?;
+        }
+        f.write_str(if self.is_announcement { "announce" } else { "withdraw" })?;
+        match filter {
+            Some(filter) => write!(f, " {}", flow(prefix, filter))?,
+            None => write!(f, " route {prefix}")?,
+        }
+        let communities = match &self.attributes {
+            None if filter.is_some() => return write!(f, " discard"),
+            None => return write!(f, " next-hop {}", prefix.addr()),
+            Some(Route::Unicast(route)) => {
+                write!(f, " next-hop {}", route.next_hop)?;
+                if let Some(preference) = route.local_preference {
+                    write!(f, " local-preference {preference}")?;
+                }
+                &route.communities
+            }
+            Some(Route::Flowspec(rule)) => {
+                match rule.action {
+                    FlowAction::Discard => write!(f, " discard")?,
+                    FlowAction::Limit { rate_bps } => write!(f, " rate-limit {}", rate_bps / 8)?,
+                }
+                &rule.communities
+            }
+        };
+        let (large, standard): (Vec<_>, _) =
+            communities.iter().partition(|own| matches!(own, Community::Large(..)));
+        for (keyword, list) in [("community", standard), ("large-community", large)] {
+            if !list.is_empty() {
+                write!(
+                    f,
+                    " {keyword} [ {} ]",
+                    Vec::from_iter(list.into_iter().map(Community::to_string)).join(" ")
+                )?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn flow(prefix: IpNet, filter: Match) -> String {
+    let Match { protocol, source_port, longer_than, tcp_flags, fragment, first_fragment } = filter;
+    let keyword = if prefix.addr().is_ipv4() { "protocol" } else { "next-header" };
+    let flags = |flags| match flags {
+        TcpFlags::Syn => "syn&!ack",
+        TcpFlags::SynAck => "syn&ack",
+        TcpFlags::Ack => "ack&!syn&!rst",
+        TcpFlags::Rst => "rst",
+        TcpFlags::Odd => "push&syn push&rst syn&fin syn&rst",
+    };
+    let words = [
+        Some(format!("flow route destination {prefix}")),
+        protocol.map(|protocol| format!("{keyword} {}", protocol.number(prefix))),
+        source_port.map(|port| format!("source-port ={port}")),
+        tcp_flags.map(|own| format!("tcp-flags [ {} ]", flags(own))),
+        longer_than.map(|bytes| format!("packet-length >{bytes}")),
+        fragment.then(|| "fragment [ is-fragment ]".into()),
+        first_fragment.then(|| "fragment [ first-fragment ]".into()),
+    ];
+    words.into_iter().flatten().collect::<Vec<_>>().join(" ")
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwatch_routes::{Table, UnicastRoute};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn route(next_hop: u8) -> Route {
+        Route::Unicast(UnicastRoute {
+            prefix: "203.0.113.0/24".parse().unwrap(),
+            next_hop: [192, 0, 2, next_hop].into(),
+            local_preference: None,
+            communities: BTreeSet::new(),
+            is_blackhole: false,
+        })
+    }
+
+    #[test]
+    fn a_change_of_attributes_is_preceded_by_a_withdrawal_with_the_new_ones() {
+        let mut commands = Commands::default();
+        for (is_wanted, hop, verbs) in [
+            (true, 66, &["announce"][..]),
+            (true, 66, &[]),
+            (true, 99, &["withdraw", "announce"]),
+            (false, 99, &["withdraw"]),
+            (true, 66, &["withdraw", "announce"]),
+        ] {
+            let tables = Tables::from([(EVERY_NEIGHBOR, Table::from_iter(is_wanted.then(|| route(hop))))]);
+            let lines = commands.for_target(&tables, route(hop).target(), Occasion::Change);
+            let text = |verb| format!("{verb} route 203.0.113.0/24 next-hop 192.0.2.{hop}");
+            assert!(lines.iter().map(Command::to_string).eq(verbs.iter().map(text)), "{lines:?}");
+        }
+    }
+
+    #[test]
+    fn a_route_of_an_earlier_adapter_is_withdrawn_when_the_controller_names_it() {
+        let occasion = Occasion::Withdrawal(EVERY_NEIGHBOR);
+        let lines = Commands::default().for_target(&Tables::new(), route(66).target(), occasion);
+        assert!(
+            lines.iter().map(Command::to_string).eq(["withdraw route 203.0.113.0/24 next-hop 203.0.113.0"])
+        );
+    }
+
+    proptest! {
+        #[test]
+        fn each_neighbor_ends_with_its_own_route_or_the_general_one_and_a_reminder_changes_none(
+            steps in prop::collection::vec([prop::option::of(1..4_u8), prop::option::of(1..4_u8)], 0..20),
+        ) {
+            let named = "192.0.2.1:0".parse().unwrap();
+            let (mut commands, mut neighbors) = (Commands::default(), [None, None]);
+            for hops in steps {
+                let [own, general] = hops.map(|hop| hop.map(route));
+                let tables = [(named, own.clone()), (EVERY_NEIGHBOR, general.clone())];
+                let tables = Tables::from(tables.map(|(peer, route)| (peer, Table::from_iter(route))));
+                let expected = [own.or(general.clone()), general];
+                for occasion in [Occasion::Change, Occasion::Reminder] {
+                    for command in commands.for_target(&tables, route(1).target(), occasion) {
+                        neighbors[..if command.peer == named { 1 } else { 2 }].fill(command.announced().cloned());
+                        prop_assert!(occasion == Occasion::Change || neighbors == expected);
+                    }
+                    prop_assert_eq!(&neighbors, &expected);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! A start from a state folder that may be old, damaged or empty, or that a full disk has kept behind.
+//!
+//! A BGP speaker says what it is announcing. No other receiver can, so it is taken to have all that the saved rules
+//! give for the attacks and orders that the folder does not know. That is why only such a route may be sent before it
+//! is saved.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwatch_model::mitigation::Order;
+use floodwatch_model::time::{Mono, Now, UnixMs};
+use smol_str::SmolStr;
+
+use super::Plan;
+use super::outlets::base_name;
+use crate::delivery::{Outlet, Stage, Start, Trail};
+use crate::effects::{Effects, Listing};
+use crate::event::Route;
+use crate::planner::{Awaited, Orders, Planner, Victims, Wait, ordered_route, routes_of};
+use crate::rules::{Customers, Profile, Rules};
+use crate::state::{Fact, Phase, SavedRules, Sent, State};
+
+/// Rules that forbid a route must withdraw it even with no cluster to ask, but first the cluster gets this long.
+const WAIT_FOR_CLUSTER: Duration = Duration::from_secs(3);
+const FOR_EVER: Duration = Duration::from_hours(24 * 365 * 100);
+
+#[derive(Debug)]
+pub struct Recovery {
+    started_at: Mono,
+    /// When the open attacks were first listed.
+    pub listed_at: Option<Mono>,
+    pub has_orders: bool,
+    /// The rules that the folder had at the start, until it is known what they may have left in force.
+    former_rules: Option<Rules>,
+    /// What was last given to be saved.
+    saved_rules: Option<(SavedRules, Customers)>,
+    /// The newest order that is known to have left nothing unrecorded.
+    pub last_order: Option<u64>,
+    /// The orders that came and went after that one. None until they have been read.
+    missed_orders: Option<Vec<Order>>,
+}
+
+impl Recovery {
+    pub fn stage_without_cluster(&self, now: Mono, rules: &Rules) -> Stage {
+        match now.since(self.started_at) {
+            waited if waited < WAIT_FOR_CLUSTER => Stage::Starting,
+            waited if waited < rules.repeat => Stage::Blind,
+            _ => Stage::FallenBack,
+        }
+    }
+
+    pub fn has_waited_for_history(&self, now: Mono) -> bool {
+        self.listed_at.is_some_and(|listed_at| now.since(listed_at) >= WAIT_FOR_CLUSTER)
+    }
+}
+
+impl Plan {
+    pub fn new(now: Now, controller: SmolStr, mut rules: Rules, mut state: State) -> Self {
+        rules.policies.set_list(&state.customers);
+        let listing = Listing::new(controller, now, std::mem::take(&mut state.past));
+        let mut effects = Effects { now, listing, ..Effects::default() };
+        let mut plan = Self {
+            planner: Planner::new(
+                rules.clone(),
+                Orders::default(),
+                Victims::default(),
+                BTreeMap::new(),
+                &mut effects,
+            ),
+            outlets: saved_outlets(&rules, &mut state, &mut effects),
+            links: BTreeMap::new(),
+            stage: Stage::Starting,
+            recovery: Recovery {
+                started_at: now.mono,
+                listed_at: None,
+                has_orders: false,
+                former_rules: state.rules.as_ref().and_then(|saved| former_rules(saved, &state.customers)),
+                saved_rules: state.rules.take().map(|saved| (saved, state.customers.clone())),
+                last_order: state.last_order,
+                missed_orders: None,
+            },
+            customers: state.customers.clone(),
+            cluster_time: state
+                .skew_ms
+                .map(|skew_ms| (UnixMs(now.wall.0.saturating_add_signed(skew_ms)), now.mono)),
+            skew_ms: state.skew_ms,
+            watched: BTreeMap::new(),
+            removed: BTreeMap::new(),
+            history: Trail::new(None, if state.is_incomplete { Start::Recent } else { Start::Next }),
+            catches_up_until: None,
+            behind_since: Some(now.mono),
+            history_from: now.mono,
+            holds_ran_at: None,
+            tickets: 0,
+            // The facts so far only repeat the state.
+            effects: Effects { facts: Vec::new(), facts_with_rules: Some(0), ..effects },
+        };
+        plan.restore_marks(&state);
+        let renamed = plan.replace_outlets(&rules);
+        plan.restore_planner(rules, state, &renamed);
+        plan.withdraw_forbidden();
+        plan.save_rules();
+        plan
+    }
+
+    fn restore_marks(&mut self, state: &State) {
+        for ((reader, region), &mark) in &state.marks {
+            let reports = reader.as_ref().map(|name| self.outlets.get_mut(name)?.reports.as_mut());
+            match reports {
+                None => self.history.restore(region.clone(), mark),
+                Some(Some(reports)) => reports.trail.restore(region.clone(), mark),
+                Some(None) => self.effects.facts.push(Fact::Mark(reader.clone(), region.clone(), None)),
+            }
+        }
+    }
+
+    fn restore_planner(&mut self, rules: Rules, state: State, renamed: &BTreeMap<SmolStr, SmolStr>) {
+        let mut victims = Victims::default();
+        for (victim, mut saved) in state.victims {
+            if !renamed.is_empty() {
+                saved.rename_outputs(renamed);
+                self.effects.facts.push(Fact::Victim(victim.clone(), Some(saved.clone().into())));
+            }
+            // It may have ended long ago, and must get nothing new because a pause has run out or the rules differ.
+            let wait = Wait { awaited: Awaited::Listing, until: self.effects.now.mono + FOR_EVER };
+            victims.set_wait(&victim, Some(wait));
+            victims.set(&victim, Some(saved));
+        }
+        let unseen = victims.select(|victim, saved| {
+            saved.phase == Phase::Open || state.is_incomplete || state.unseen.contains(victim)
+        });
+        self.planner =
+            Planner::new(rules, Orders::new(state.orders.clone()), victims, state.calms, &mut self.effects);
+        for victim in &unseen {
+            self.planner.suspect(victim);
+        }
+        self.add_strays_of_orders(&state.orders);
+        self.expire_orders();
+        self.alert_all();
+        for alerts in self.outlets.values_mut().filter_map(|outlet| outlet.alerts.as_mut()) {
+            alerts.presume_posted(self.effects.now.wall);
+        }
+    }
+
+    pub fn needs_past_orders(&self) -> bool {
+        self.recovery.has_orders && self.recovery.missed_orders.is_none()
+    }
+
+    /// All the recent orders, whether they stand or not.
+    pub fn on_past_orders(&mut self, orders: &[Order]) {
+        let mut missed =
+            Vec::from_iter(orders.iter().filter(|order| Some(order.id) > self.recovery.last_order).cloned());
+        self.add_strays_of_orders(&missed);
+        let standing = self.planner.orders().all();
+        missed.retain(|order| standing.binary_search_by_key(&order.id, |standing| standing.id).is_err());
+        self.recovery.missed_orders = Some(missed);
+        self.note_orders(orders);
+    }
+
+    pub(super) fn note_orders(&mut self, orders: &[Order]) {
+        let last = orders.iter().map(|order| order.id).max().unwrap_or(0);
+        if self.recovery.missed_orders.is_some() && self.recovery.last_order < Some(last) {
+            self.recovery.last_order = Some(last);
+            self.effects.facts.push(Fact::LastOrder(last));
+        }
+    }
+
+    fn add_strays_of_orders(&mut self, orders: &[Order]) {
+        for order in orders {
+            if let Some((_, action)) = ordered_route(order) {
+                self.add_strays(|rules| routes_of(order, action, rules));
+            }
+        }
+    }
+
+    /// `routes` gives what a set of rules would have sent to each output.
+    pub(super) fn add_strays(&mut self, routes: impl Fn(&Rules) -> Vec<(SmolStr, Route)>) {
+        for rules in self.recovery.former_rules.iter().chain([self.planner.rules()]) {
+            for (name, route) in routes(rules) {
+                let receiver = &rules.profiles[&name].receiver;
+                let outlets = self.outlets.values_mut().filter(|outlet| outlet.profile.receiver == *receiver);
+                if let Some(outlet) = outlets.max_by_key(|outlet| base_name(&outlet.name) == name) {
+                    outlet.register.add_stray(Sent::new(route, self.effects.now.wall), &mut self.effects);
+                }
+            }
+        }
+    }
+
+    /// The plan knows of every flood and every order that came while it was not listening.
+    pub(super) fn catch_up(&mut self) {
+        self.catches_up_until = None;
+        if self.stage == Stage::Reading {
+            let missed = self.recovery.missed_orders.as_mut().map(std::mem::take).unwrap_or_default();
+            self.planner.doubt_saved_grants(self.cluster_now().unwrap_or(self.effects.now.wall), missed);
+            self.settle();
+            self.stage = Stage::Current;
+            self.recovery.former_rules = None;
+            self.effects.facts.push(Fact::Incomplete(false));
+            self.save_rules();
+        }
+    }
+
+    /// The saved rules stay on the disk until it is known what they may have left in force.
+    pub(super) fn save_rules(&mut self) {
+        let in_force = (SavedRules::of(self.planner.rules()), self.customers.clone());
+        if self.recovery.saved_rules.as_ref() == Some(&in_force) {
+            self.effects.facts_with_rules.get_or_insert(0);
+        } else if self.recovery.former_rules.is_some() {
+            self.effects.facts_with_rules = None;
+        } else {
+            self.effects.facts.extend([Fact::Rules(in_force.0.clone()), Fact::Customers(in_force.1.clone())]);
+            self.effects.facts_with_rules = Some(self.effects.fact_count());
+            self.recovery.saved_rules = Some(in_force);
+        }
+    }
+}
+
+/// The outlets as the last run left them. One whose receiver is not on record is taken to have that of its name.
+fn saved_outlets(rules: &Rules, state: &mut State, effects: &mut Effects) -> BTreeMap<SmolStr, Outlet> {
+    let with_routes = state.routes.keys().chain(state.strays.keys()).map(|(name, _)| name);
+    let with_marks = state.marks.keys().filter_map(|(name, _)| name.as_ref());
+    let mut outlets = BTreeMap::new();
+    for name in state.receivers.keys().chain(with_routes).chain(with_marks) {
+        outlets.entry(name.clone()).or_insert_with(|| {
+            let named = rules.profiles.get(name).map(|profile| &profile.receiver);
+            let receiver = state.receivers.get(name).or(named).cloned().unwrap_or_default();
+            let mut known = rules.destinations.values().chain(&state.destinations);
+            let destination = known.find(|destination| destination.receiver() == receiver);
+            let mut outlet =
+                Outlet::new(name.clone(), Profile::saved(receiver, destination), rules.repeat, effects);
+            outlet.destination = destination.cloned();
+            outlet
+        });
+    }
+    for ((name, _), sent) in std::mem::take(&mut state.routes) {
+        outlets.get_mut(&name).expect("it was just made").register.restore(sent, effects);
+    }
+    for ((name, _), strays) in std::mem::take(&mut state.strays) {
+        for stray in strays {
+            outlets.get_mut(&name).expect("it was just made").register.add_stray(stray, effects);
+        }
+    }
+    outlets
+}
+
+fn former_rules(saved: &SavedRules, customers: &Customers) -> Option<Rules> {
+    let unreadable =
+        |error: &_| tracing::error!("routes that the last run could not save may be left: {error:#}");
+    let mut rules = Rules::parse(&saved.text).inspect_err(unreadable).ok()?;
+    rules.policies.set_list(customers);
+    for (name, profile) in &mut rules.profiles {
+        profile.receiver = saved.receivers.get(name).cloned().unwrap_or_default();
+    }
+    Some(rules)
+}

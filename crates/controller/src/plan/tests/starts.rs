@@ -1,0 +1,120 @@
+//! Starts from a state folder that is old or empty.
+
+use std::time::Duration;
+
+use floodwatch_model::attack::Unconfirmed;
+use floodwatch_model::mitigation::OrderKind::{Blackhole, Release};
+
+use super::rig::{COMMAND, Rig, net};
+use super::speakers::SPEAKER;
+use super::{A, B, C};
+use crate::state::State;
+
+#[test]
+fn an_old_folder_brings_back_no_route_that_was_withdrawn() {
+    for output in [COMMAND, SPEAKER] {
+        let mut rig = Rig::new(output);
+        let [held, open] = ["10.0.1.7", "10.0.2.7"].map(|victim| rig.begin(victim));
+        rig.end(&held);
+        rig.order(Blackhole, C);
+        let old = rig.saved.clone();
+        rig.end(&open);
+        rig.order(Release, C);
+        rig.wait(11);
+        rig.has(&[]);
+
+        (rig.saved, rig.told) = (old, Vec::new());
+        rig.restart();
+        rig.wait(30);
+        assert_eq!(rig.count("divert") + rig.count("blackhole"), 0, "{:?}", rig.told);
+    }
+}
+
+#[test]
+fn an_old_folder_brings_back_no_held_route_that_a_short_release_had_taken() {
+    let mut rig = Rig::new("[[policy]]\naction = 'blackhole'");
+    let attack = rig.begin("10.0.1.7");
+    rig.end(&attack);
+    let old = rig.saved.clone();
+    rig.wait(1);
+    rig.give(Release, A, Some(Duration::from_secs(1)));
+    rig.wait(2);
+    rig.saved = old;
+    rig.restart();
+    rig.wait(2);
+    assert_eq!(rig.count("blackhole"), 1);
+}
+
+#[test]
+fn what_an_old_or_empty_folder_does_not_know_lasts_its_hold_and_no_longer() {
+    for (output, is_empty) in [(COMMAND, true), (COMMAND, false), (SPEAKER, true), (SPEAKER, false)] {
+        let mut rig = Rig::new(output);
+        let old = rig.saved.clone();
+        let [held, _] = ["10.0.1.7", "10.0.2.7"].map(|victim| rig.begin(victim));
+        rig.end(&held);
+        rig.order(Blackhole, C);
+        rig.is_up = false;
+        rig.order(Release, C);
+
+        rig.saved = if is_empty { State::default() } else { old };
+        is_empty.then(|| rig.saved.note_loss());
+        rig.restart();
+        for _ in 0..9 {
+            rig.has(&[A, B]);
+            rig.wait(1);
+        }
+        rig.wait(2);
+        rig.has(&[B]);
+    }
+}
+
+#[test]
+fn with_no_cluster_saved_diversions_are_sent_after_a_while_and_blackholes_never() {
+    for output in [COMMAND, SPEAKER] {
+        let mut rig = Rig::new(output);
+        rig.begin("10.0.1.7");
+        rig.order(Blackhole, B);
+        rig.in_force.clear();
+        rig.speakers.clear();
+        rig.restart_without_cluster();
+        rig.is_up = false;
+        for (seconds, expected) in [(59, &[][..]), (2, &[A]), (600, &[A])] {
+            rig.wait(seconds);
+            rig.flush();
+            rig.has(expected);
+        }
+    }
+}
+
+#[test]
+fn with_no_cluster_a_start_takes_nothing_from_a_receiver() {
+    for (output, is_empty) in [(COMMAND, false), (SPEAKER, false), (SPEAKER, true)] {
+        let mut rig = Rig::new(output);
+        rig.begin("10.0.1.7");
+        rig.order(Blackhole, B);
+        is_empty.then(|| rig.saved = State::default());
+        rig.restart_without_cluster();
+        rig.is_up = false;
+        for _ in 0..20 {
+            rig.wait(5);
+            rig.flush();
+            rig.has(&[A, "10.0.2.0/24 blackhole"]);
+        }
+    }
+}
+
+#[test]
+fn sync_tells_a_receiver_to_drop_even_what_no_record_is_left_of() {
+    let mut rig = Rig::new(&format!("[[policy]]\nunconfirmed = true\n{COMMAND}sync = true"));
+    rig.unconfirmed.push(Unconfirmed { victim: net("10.0.1.7"), vantages: 1, bps: 1 });
+    let [_, held] = ["10.0.2.7", "10.0.3.7"].map(|victim| rig.begin(victim));
+    rig.end(&held);
+    rig.has(&[A, B, C]);
+    (rig.saved, rig.unconfirmed, rig.syncs) = Default::default();
+    rig.saved.note_loss();
+    rig.restart();
+    let prefixes = [&rig.syncs[0].routes, &rig.syncs[0].may_keep]
+        .map(|routes| Vec::from_iter(routes.iter().map(|route| route.target.prefix)));
+    assert_eq!(prefixes, [[net(B)], [net(C)]]);
+    assert!(Rig::new("").syncs.is_empty());
+}

@@ -1,0 +1,198 @@
+//! How a victim passes from one attack to the next, through its hold, and to its release.
+
+use std::collections::BTreeSet;
+use std::mem;
+
+use floodwatch_model::mitigation::Order;
+use floodwatch_model::time::{Epoch, UnixMs};
+
+use super::earned::{Case, Earning};
+use super::holds::stretched_hold;
+use super::request::{Reason, Request, Standing};
+use super::{Orders, Planner, Wait, possible_routes};
+use crate::state::{AttackState, Grant, Phase, Victim, VictimState};
+
+/// Of one victim's earlier attacks that keep nothing of their own, so many are remembered.
+const MAX_EARLIER: usize = 64;
+
+impl Planner {
+    /// Takes an attack that is open, whether it is new or not.
+    pub fn begin(&mut self, victim: &Victim, mut attack: AttackState) {
+        let state = match self.victims.get(victim).cloned() {
+            Some(mut state)
+                if state.latest.is_same(&attack) && (victim.is_confirmed || state.phase == Phase::Open) =>
+            {
+                state.phase = Phase::Open;
+                state.latest.absorb(&attack);
+                (state.latest.ended, state.latest.is_of_old_ledger) = (None, false);
+                state
+            }
+            old => {
+                self.inherit(victim, &mut attack);
+                let mut state = VictimState::new(attack, Phase::Open);
+                if let Some(old) = old {
+                    let has_returned = matches!(old.phase, Phase::Released(_));
+                    state.returns = old.returns.saturating_add(has_returned.into());
+                    state.earlier = still_needed(old.attacks());
+                }
+                state
+            }
+        };
+        self.set(victim, Some(state));
+        self.take_confirmation(victim);
+    }
+
+    /// Takes an attack that was over when it was first heard of. It puts nothing in force, but starts the hold again.
+    /// It `is_unseen` if it was open at a time when this controller was not listening.
+    pub fn come_and_go(&mut self, victim: &Victim, mut attack: AttackState, is_unseen: bool) {
+        let old = self.victims.get(victim).cloned();
+        if old.iter().flat_map(VictimState::attacks).any(|known| known.is_same(&attack)) {
+            return;
+        }
+        self.inherit(victim, &mut attack);
+        if is_unseen {
+            self.suspect_attack(victim, &mut attack);
+        }
+        let held = Phase::Held(self.holds.clock(&victim.region));
+        let state = match old.filter(|old| !matches!(old.phase, Phase::Released(_))) {
+            None => VictimState::new(attack, held),
+            Some(old) if old.phase == Phase::Open || old.latest.cause >= attack.cause => {
+                VictimState { earlier: still_needed(old.earlier.iter().chain([&attack])), ..old }
+            }
+            Some(old) => {
+                VictimState { latest: attack, earlier: still_needed(old.attacks()), phase: held, ..old }
+            }
+        };
+        self.set(victim, Some(state));
+    }
+
+    /// An attack shares in whatever is granted or tolerated for others, as far as it earns that itself.
+    fn inherit(&self, victim: &Victim, attack: &mut AttackState) {
+        let earned = Case { victim, attack, rules: &self.rules }.earned(&[]);
+        for grant in earned.earnings.iter().map(Earning::grant) {
+            if self.tables.has_request(&grant, Request::is_granted) {
+                attack.grants.insert(grant);
+            } else if self
+                .tables
+                .has_request(&grant, |request| request.standing == Standing::Suspects { is_earned: true })
+            {
+                attack.suspected.insert(grant);
+            }
+        }
+    }
+
+    /// Starts the hold. With no `verdict`, the end was not seen.
+    pub fn end(&mut self, victim: &Victim, verdict: Option<Epoch>) {
+        if verdict.is_none() || !self.victims.is_acting(victim) {
+            self.suspect(victim);
+        }
+        self.reported.remove(victim);
+        let held = Phase::Held(self.holds.clock(&victim.region));
+        self.edit(victim, |state| (state.phase, state.latest.ended) = (held, verdict));
+    }
+
+    /// Ends the victim's hold. A victim that had routes is remembered for one phase more, to notice a return.
+    pub fn end_phase(&mut self, victim: &Victim) {
+        let had_routes = |state: &&VictimState| state.attacks().any(|attack| !attack.grants.is_empty());
+        let released = self.victims.get(victim).filter(had_routes).map(|state| VictimState {
+            latest: AttackState {
+                grants: BTreeSet::new(),
+                suspected: BTreeSet::new(),
+                ..state.latest.clone()
+            },
+            earlier: Vec::new(),
+            phase: Phase::Released(self.holds.clock(&victim.region)),
+            returns: state.returns,
+        });
+        self.store(victim, released);
+        self.undecided.insert(victim.clone(), Some(Reason::over("its hold has ended")));
+    }
+
+    pub fn set_wait(&mut self, victim: &Victim, wait: Option<Wait>) {
+        if wait.is_some() || self.victims.awaited(victim).is_some() {
+            self.victims.set_wait(victim, wait);
+            self.undecided.entry(victim.clone()).or_default();
+        }
+    }
+
+    /// A confirmation is kept with its attack, since the order leaves the list when the attack ends.
+    pub(super) fn take_confirmation(&mut self, victim: &Victim) {
+        let Some(VictimState { latest, .. }) = self.victims.get(victim) else { return };
+        let id = latest.id.as_ref().filter(|_| !latest.is_of_old_ledger);
+        let Some(order) = id.and_then(|id| self.orders.confirmation(victim.net, id)) else { return };
+        let order = order.clone();
+        self.edit(victim, |state| state.latest.confirm(&order));
+    }
+
+    /// Another controller, or an earlier run of this one, may have done more for the victim's latest attack than is
+    /// on record. All of that is tolerated until the hold is over.
+    pub fn suspect(&mut self, victim: &Victim) {
+        self.suspect_one(victim, |_| true);
+    }
+
+    /// The same for the newest of the victim's attacks that passes `test`.
+    pub fn suspect_one(&mut self, victim: &Victim, test: impl Fn(&AttackState) -> bool) {
+        let state = self.victims.get(victim).filter(|state| !matches!(state.phase, Phase::Released(_)));
+        let Some(mut state) = state.cloned() else { return };
+        if let Some(attack) = state.attacks_mut().find(|attack| test(attack)) {
+            self.suspect_attack(victim, attack);
+        }
+        self.set(victim, Some(state));
+    }
+
+    fn suspect_attack(&mut self, victim: &Victim, attack: &mut AttackState) {
+        for (output, route) in possible_routes(victim, attack, &self.rules) {
+            let grant = Grant { output, target: route.target, action: route.measure.action };
+            if !attack.grants.contains(&grant) {
+                attack.suspected.insert(grant);
+            }
+        }
+        self.unseen.push((victim.clone(), attack.clone()));
+    }
+
+    /// The state folder may be an old copy, whose routes a later run has withdrawn. So wherever the ledger leaves room
+    /// for that, a held route is only tolerated from now on. `missed` are the orders that the folder does not know.
+    pub fn doubt_saved_grants(&mut self, now: UnixMs, missed: Vec<Order>) {
+        let missed = Orders::new(missed);
+        for victim in self.victims.select(|_, state| state.phase != Phase::Open || !state.earlier.is_empty())
+        {
+            let Some(mut state) = self.victims.get(&victim).cloned() else { continue };
+            let hold = stretched_hold(&victim, &state, &self.rules);
+            let open_attacks = usize::from(state.phase == Phase::Open);
+            for attack in state.attacks_mut().skip(open_attacks) {
+                if let Some(order) = attack.id.as_ref().and_then(|id| missed.confirmation(victim.net, id)) {
+                    attack.confirm(order);
+                }
+                let is_within_hold = attack.ended.is_some_and(|ended| now < ended.start() + hold);
+                if !is_within_hold || !missed.releases(&victim, attack, false).is_empty() {
+                    attack.suspected.extend(mem::take(&mut attack.grants));
+                }
+            }
+            self.set(&victim, Some(state));
+        }
+    }
+}
+
+/// Those of the attacks, which come newest first, that keep something which no newer one does.
+fn still_needed<'a>(attacks: impl Iterator<Item = &'a AttackState>) -> Vec<AttackState> {
+    let mut needed = Vec::<AttackState>::new();
+    let (mut granted, mut suspected) = (BTreeSet::new(), BTreeSet::new());
+    for attack in attacks {
+        let known = granted.len() + suspected.len();
+        granted.extend(&attack.grants);
+        suspected.extend(&attack.suspected);
+        // New rules may give it what they give no smaller attack.
+        let stands_out = !attack.is_spent() && !needed.iter().any(|newer| outdoes(newer, attack));
+        if granted.len() + suspected.len() > known || (stands_out && needed.len() < MAX_EARLIER) {
+            needed.push(attack.clone());
+        }
+    }
+    needed
+}
+
+/// Whether `newer` passes every threshold of a policy that `attack` does.
+fn outdoes(newer: &AttackState, attack: &AttackState) -> bool {
+    let mut both = newer.clone();
+    both.absorb(attack);
+    both == *newer && newer.confirmation.is_some() >= attack.confirmation.is_some()
+}

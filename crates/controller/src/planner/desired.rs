@@ -1,0 +1,235 @@
+//! Every output's whole table, as a pure function of the grants, the orders and the rules.
+//!
+//! [`desired`] builds the tables from nothing. The planner calls it at a start and a reload, and in between replaces
+//! the requests of one source at a time, which gives the same tables: `Planner::check_invariants` asserts that.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use floodwatch_model::mitigation::Action;
+use ipnet::IpNet;
+use smol_str::SmolStr;
+
+use super::grants;
+use super::orders::Orders;
+use super::request::{Class, Desired, Rank, Reason, Request, Source};
+use super::table::{Regrant, Table};
+use super::victims::Victims;
+use crate::event::Target;
+use crate::rules::{PrefixMap, Profile, Rules};
+use crate::state::Grant;
+
+/// `victims` have the attacks, and the grants that each attack holds.
+pub fn desired(victims: &Victims, orders: &Orders, rules: &Rules) -> Tables {
+    let mut tables = Tables::new(rules);
+    for prefix in orders.prefixes() {
+        tables.set(Source::Order(prefix), orders.decide(prefix, rules).requests, None);
+    }
+    for (victim, state) in victims.iter() {
+        let decision = grants::decide(victim, &mut state.clone(), victims.is_acting(victim), rules, orders);
+        tables.set(Source::Victim(victim.clone()), decision.requests, None);
+    }
+    tables.admit();
+    tables
+}
+
+#[derive(Debug)]
+pub struct Tables {
+    outputs: BTreeMap<SmolStr, Output>,
+    requests: BTreeMap<Source, Vec<Request>>,
+    /// What orders ask for, by the route's prefix.
+    ordered: PrefixMap<Vec<Request>>,
+    /// The prefixes whose extension may have to change.
+    unextended: BTreeSet<IpNet>,
+}
+
+#[derive(Debug)]
+struct Output {
+    profile: Profile,
+    table: Table,
+}
+
+/// How one target of one output reads now.
+pub struct Change {
+    pub output: SmolStr,
+    pub target: Target,
+    pub desired: Desired,
+    pub reason: Option<Reason>,
+}
+
+impl Tables {
+    pub fn new(rules: &Rules) -> Self {
+        let output = |profile: &Profile| Output { profile: profile.clone(), table: Table::new(profile) };
+        Self {
+            outputs: rules.profiles.iter().map(|(name, profile)| (name.clone(), output(profile))).collect(),
+            requests: BTreeMap::new(),
+            ordered: PrefixMap::default(),
+            unextended: BTreeSet::new(),
+        }
+    }
+
+    /// Replaces all that `source` asks for. `reason` explains whatever it no longer does.
+    pub fn set(&mut self, source: Source, requests: Vec<Request>, reason: Option<&Reason>) {
+        let old = self.requests.remove(&source).unwrap_or_default();
+        if old != requests {
+            if let Source::Order(_) = source {
+                self.index_order(&old, &requests);
+            }
+            let mut slots = BTreeMap::<_, (Vec<Request>, bool)>::new();
+            for request in &requests {
+                slots.entry((&request.output, request.route.target)).or_default().0.push(request.clone());
+            }
+            for request in &old {
+                let (new, has_lost) = slots.entry((&request.output, request.route.target)).or_default();
+                *has_lost |= new.iter().all(|new| new.action() != request.action());
+            }
+            for ((output, target), (new, has_lost)) in slots {
+                let output = self.outputs.get_mut(output).expect("requests are made for the rules' outputs");
+                output.table.set(target, &source, new, reason.filter(|_| has_lost));
+                if target.filter.is_none() && !matches!(source, Source::Extension(_)) {
+                    self.unextended.insert(target.prefix);
+                }
+            }
+        }
+        if !requests.is_empty() {
+            self.requests.insert(source, requests);
+        }
+    }
+
+    fn index_order(&mut self, old: &[Request], new: &[Request]) {
+        for request in old {
+            self.ordered.retain_at(request.route.target.prefix, |other| other != request);
+        }
+        for request in new {
+            self.ordered.push(request.route.target.prefix, request.clone());
+        }
+        for prefix in BTreeSet::from_iter(old.iter().chain(new).map(|request| request.route.target.prefix)) {
+            self.unextended
+                .extend(self.outputs.values().flat_map(|output| output.table.routes_inside(prefix)));
+        }
+    }
+
+    /// Settles precedence and budgets, once all the requests of one moment are set.
+    pub fn admit(&mut self) {
+        for prefix in mem::take(&mut self.unextended) {
+            let reason = Reason::own("the blackhole around it no longer needs it");
+            self.set(Source::Extension(prefix), self.extensions(prefix), Some(&reason));
+        }
+        for output in self.outputs.values_mut() {
+            output.table.admit();
+        }
+    }
+
+    /// The blackholes of the narrowest order around `prefix`. An order for just that prefix speaks for itself.
+    fn blackholes_around(&self, prefix: IpNet) -> impl Iterator<Item = &Request> {
+        let narrowest = self.ordered.around(prefix).next_back().filter(|&(&wide, _)| wide != prefix);
+        let requests = narrowest.into_iter().flat_map(|(_, requests)| requests);
+        requests.filter(|request| request.action() == Action::Blackhole)
+    }
+
+    /// A router takes the longest prefix. So an ordered blackhole is repeated on each diversion inside it.
+    fn extensions(&self, prefix: IpNet) -> Vec<Request> {
+        let target = Target::route(prefix);
+        let diverts = |request: &Request| request.action() == Action::Divert && request.counts();
+        let is_undercut = |blackhole: &&Request| {
+            let profile = &self.outputs[&blackhole.output].profile;
+            let mut beside = self.outputs.values().filter(|other| other.profile.may_share_router(profile));
+            beside.any(|other| other.table.requests(target).any(diverts))
+        };
+        let extend = |blackhole: &Request| {
+            let mut extension = blackhole.clone();
+            extension.route.target = target;
+            extension.rank = Rank { class: Class::Extension, ..blackhole.rank };
+            extension
+        };
+        self.blackholes_around(prefix).filter(is_undercut).map(extend).collect()
+    }
+
+    pub fn get(&self, output: &str, target: Target) -> Desired {
+        let Some(Output { profile, table }) = self.outputs.get(output) else { return Desired::default() };
+        let mut desired = table.get(target);
+        // Where the blackhole's output has no place for an extension, the diversion has to go instead.
+        let is_unextended = |blackhole: &Request| {
+            let other = &self.outputs[&blackhole.output];
+            other.profile.reaches_every_router_of(profile)
+                && other.table.is_placed(blackhole.route.target)
+                && !other.table.is_placed(target)
+        };
+        if let Some(wanted) = desired.wanted.take_if(|wanted| {
+            wanted.route.measure.action == Action::Divert
+                && self.blackholes_around(target.prefix).any(is_unextended)
+        }) {
+            desired.queued = Some((wanted.route, "an ordered blackhole lies around it"));
+        }
+        // A diversion that is only tolerated gets no extension, since it may not be there at all.
+        let is_beside =
+            |blackhole: &Request| self.outputs[&blackhole.output].profile.may_share_router(profile);
+        if self.blackholes_around(target.prefix).any(is_beside) {
+            desired.tolerated.retain(|route| route.measure.action != Action::Divert);
+        }
+        desired
+    }
+
+    /// Whether any request for just that passes `test`.
+    pub fn has_request(&self, grant: &Grant, test: impl Fn(&Request) -> bool) -> bool {
+        self.outputs.get(&grant.output).is_some_and(|output| {
+            output
+                .table
+                .requests(grant.target)
+                .any(|request| request.action() == grant.action && test(request))
+        })
+    }
+
+    pub fn regrants(&self) -> Vec<Regrant> {
+        self.outputs.values().flat_map(|output| output.table.regrants()).collect()
+    }
+
+    /// All that may read differently than at the last call.
+    pub fn take_changes(&mut self) -> Vec<Change> {
+        let mut targets = BTreeSet::new();
+        let mut reasons = BTreeMap::new();
+        for (name, output) in &mut self.outputs {
+            targets.extend(output.table.changed.keys().copied());
+            reasons.insert(name.clone(), mem::take(&mut output.table.changed));
+        }
+        // Whether an ordered blackhole has its place decides about the diversions inside it.
+        let ordered =
+            targets.iter().map(|target| target.prefix).filter(|&own| self.ordered.get(own).is_some());
+        for wide in Vec::from_iter(ordered) {
+            let inside = self.outputs.values().flat_map(|output| output.table.routes_inside(wide));
+            targets.extend(inside.map(Target::route));
+        }
+        let mut changes = Vec::new();
+        for (output, mut reasons) in reasons {
+            for &target in &targets {
+                let (desired, reason) = (self.get(&output, target), reasons.remove(&target));
+                if reason.is_some() || self.outputs[&output].table.requests(target).next().is_some() {
+                    changes.push(Change {
+                        output: output.clone(),
+                        target,
+                        desired,
+                        reason: reason.flatten(),
+                    });
+                }
+            }
+        }
+        changes
+    }
+
+    /// These tables replace `old`, whose targets must be read again too.
+    pub fn succeed(&mut self, old: Self, renamed: &BTreeMap<SmolStr, SmolStr>, reason: &Reason) {
+        for (name, Output { table: old, .. }) in old.outputs {
+            if let Some(Output { table, .. }) = self.outputs.get_mut(renamed.get(&name).unwrap_or(&name)) {
+                let targets = old.targets().chain(old.changed.keys().copied());
+                table.changed.extend(targets.map(|target| (target, Some(reason.clone()))));
+            }
+        }
+    }
+
+    #[cfg(test)]
+    pub fn all(&self) -> BTreeMap<(SmolStr, Target), Desired> {
+        let targets =
+            self.outputs.iter().flat_map(|(name, own)| own.table.targets().map(move |it| (name, it)));
+        targets.map(|(name, target)| ((name.clone(), target), self.get(name, target))).collect()
+    }
+}

@@ -1,0 +1,296 @@
+//! What the policies give one attack.
+//!
+//! Each attack earns its own actions, and each address gets only what its own policies allow.
+
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodwatch_client::words;
+use floodwatch_model::mitigation::{Action, DiversionState, Order, OrderKind};
+use floodwatch_routes::Match;
+use ipnet::IpNet;
+use smol_str::SmolStr;
+
+use super::request::Reason;
+use crate::event::{Ending, Measure, Target};
+use crate::flowspec;
+use crate::rules::{Lengths, Policy, Profile, Rules, Size, Zone, halves, overlaps};
+use crate::state::{AttackState, Grant, Victim};
+
+#[derive(Debug, Default)]
+pub struct Earned {
+    pub earnings: Vec<Earning>,
+    pub notes: BTreeSet<Note>,
+    /// The order that keeps something from an output.
+    pub overruled: Option<Reason>,
+}
+
+#[derive(Debug)]
+pub struct Earning {
+    pub output: SmolStr,
+    pub target: Target,
+    pub measure: Measure,
+    pub confirmed_by: Option<SmolStr>,
+    /// Whether it may reach a customer whose policies are unknown until the prefix list has been read.
+    pub needs_prefix_list: bool,
+}
+
+impl Earning {
+    pub fn grant(&self) -> Grant {
+        Grant { output: self.output.clone(), target: self.target, action: self.measure.action }
+    }
+}
+
+/// An action that reaches no output, and why.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Note {
+    pub action: Action,
+    pub state: DiversionState,
+    pub why: String,
+    /// For a proposal, the prefix that confirming it would send.
+    pub prefix: IpNet,
+}
+
+impl Note {
+    pub fn refusal(action: Action, prefix: IpNet, why: impl ToString) -> Self {
+        Self { action, state: DiversionState::Refused, why: why.to_string(), prefix }
+    }
+}
+
+/// An action that a policy asks of one output.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Step {
+    measure: Measure,
+    /// None for a route.
+    filter: Option<Match>,
+    /// Why a person must confirm it, or had to.
+    doubt: Option<String>,
+}
+
+/// One attack, and what it is judged by.
+#[derive(Clone, Copy)]
+pub struct Case<'a> {
+    pub victim: &'a Victim,
+    pub attack: &'a AttackState,
+    pub rules: &'a Rules,
+}
+
+impl<'a> Case<'a> {
+    /// `releases` are the pauses and releases that apply to the attack, the newest first.
+    pub fn earned(self, releases: &[&Order]) -> Earned {
+        let mut earned = Earned::default();
+        let zones = self.zones(self.victim.net);
+        for (output, profile) in &self.rules.profiles {
+            let mut parts = BTreeMap::<Step, Vec<IpNet>>::new();
+            for zone in &zones {
+                for step in self.steps(zone, profile, &mut earned.notes) {
+                    parts.entry(step).or_default().push(zone.net);
+                }
+            }
+            for (step, nets) in parts {
+                if self.is_permitted(step.measure.action, &mut earned.notes) {
+                    self.earn(&step, &nets, output, releases, &mut earned);
+                }
+            }
+        }
+        earned
+    }
+
+    /// The policies of all the victim's addresses.
+    pub fn policies(self) -> impl Iterator<Item = &'a Policy> {
+        let all = self.zones(self.victim.net).into_iter().flat_map(|zone| zone.policies());
+        all.filter(move |policy| self.victim.is_confirmed || policy.unconfirmed)
+    }
+
+    fn zones(self, net: IpNet) -> Vec<Zone<'a>> {
+        self.rules.policies.zones(net, self.victim.net, self.attack.customer.as_deref())
+    }
+
+    fn is_permitted(self, action: Action, notes: &mut BTreeSet<Note>) -> bool {
+        let why = match self.rules.bounds.prefixes(self.victim.net, Lengths::HOST) {
+            // With no allow list the controller is there only to report.
+            Err(_) if self.rules.bounds.allowed().next().is_none() => return false,
+            Err(refusal) => refusal.to_string(),
+            Ok(_) if action == Action::Blackhole && !self.victim.is_confirmed => {
+                "an unconfirmed flood is never blackholed".into()
+            }
+            Ok(_) => return true,
+        };
+        notes.insert(Note::refusal(action, self.victim.net, why));
+        false
+    }
+
+    /// Takes one step for the parts of the victim that have it.
+    fn earn(
+        self,
+        step: &Step,
+        parts: &Vec<IpNet>,
+        output: &SmolStr,
+        releases: &[&Order],
+        earned: &mut Earned,
+    ) {
+        let Self { victim, attack, rules } = self;
+        let action = step.measure.action;
+        // Widening may close the gaps between the parts, so they are joined again after it.
+        let widened = |is_confirmed| {
+            let widen = |part| self.widen(part, step, &rules.profiles[output], is_confirmed);
+            IpNet::aggregate(&IpNet::aggregate(parts).into_iter().flat_map(widen).collect())
+        };
+        // A confirmation also lets what was proposed widen over neighbours whose policies ask for one.
+        let (unasked, once_confirmed) = (widened(false), LazyCell::new(|| widened(true)));
+        let was_proposed = step.doubt.is_some()
+            || unasked.iter().any(|&prefix| self.doubt_of_width(action, prefix).is_some());
+        let is_confirmed = was_proposed && attack.confirmation.is_some();
+
+        for prefix in if is_confirmed { once_confirmed.clone() } else { unasked } {
+            let covers = |released: IpNet| released.contains(&victim.net) || released.contains(&prefix);
+            let doubt = step.doubt.clone().or_else(|| self.doubt_of_width(action, prefix));
+            if let Some(order) = releases.iter().find(|order| order.prefix.is_none_or(covers)) {
+                let verb = if order.kind == OrderKind::Pause { "paused" } else { "released" };
+                let words = format!("{verb} by {} (order {})", order.by, order.id);
+                earned.notes.insert(Note::refusal(action, victim.net, &words));
+                earned.overruled =
+                    Some(Reason { words: words.into(), ending: Some(Ending::Order(order.id)) });
+            } else if let Some(why) = doubt.clone().filter(|_| attack.confirmation.is_none()) {
+                let sent = once_confirmed.iter().copied().find(|route| route.contains(&prefix));
+                let prefix = sent.unwrap_or(victim.net);
+                earned.notes.insert(Note { action, state: DiversionState::Proposed, why, prefix });
+            } else {
+                let is_one_customers = prefix.prefix_len() == prefix.max_prefix_len() && victim.is_confirmed;
+                let needs_prefix_list = !rules.policies.is_list_known() && !is_one_customers;
+                if needs_prefix_list {
+                    let why = "the prefix list has not been read".into();
+                    earned.notes.insert(Note {
+                        action,
+                        state: DiversionState::Queued,
+                        why,
+                        prefix: victim.net,
+                    });
+                }
+                earned.earnings.push(Earning {
+                    output: output.clone(),
+                    target: Target { prefix, filter: step.filter },
+                    measure: step.measure,
+                    confirmed_by: doubt.and(attack.confirmation.as_ref()).map(|given| given.by.clone()),
+                    needs_prefix_list,
+                });
+            }
+        }
+    }
+
+    /// What the output would do by the policies of a zone in the victim.
+    fn steps(self, zone: &Zone, profile: &Profile, notes: &mut BTreeSet<Note>) -> Vec<Step> {
+        // Such an attack was taken over from a release that knew only diversions.
+        if self.victim.is_confirmed && self.attack.id.is_none() {
+            let step = |(action, _)| Step { measure: Measure::plain(action), filter: None, doubt: None };
+            return profile.does(Action::Divert).map(step).into_iter().collect();
+        }
+        let mut steps = self.steps_by_policy(zone, profile, notes);
+        // The attack's size and routers are those of the whole victim, and may say little of a part.
+        let is_unasked = |step: &Step| step.measure.action == Action::Blackhole && step.doubt.is_none();
+        if zone.net != self.victim.net && steps.iter().any(is_unasked) {
+            let whole =
+                self.rules.policies.of(self.victim.net, self.victim.net, self.attack.customer.as_deref());
+            if !self.steps_by_policy(&whole, profile, &mut BTreeSet::new()).iter().any(is_unasked) {
+                for step in steps.iter_mut().filter(|step| is_unasked(step)) {
+                    step.doubt = Some("the attack is on a wider prefix, with other policies".into());
+                }
+            }
+        }
+        steps
+    }
+
+    fn steps_by_policy(self, zone: &Zone, profile: &Profile, notes: &mut BTreeSet<Note>) -> Vec<Step> {
+        let Self { victim, attack, .. } = self;
+        let applies = |policy: &&Policy| {
+            let size = if policy.size == Size::Sure { attack.peak } else { attack.reported_peak };
+            (victim.is_confirmed || policy.unconfirmed) && policy.is_reached_by(size)
+        };
+        let mut steps = Vec::new();
+        for policy in zone.policies().filter(applies) {
+            let mut ask = |asked, filter: Option<Match>, is_broad: bool| {
+                let Some((action, _)) = profile.does(asked) else { return };
+                let measure = Measure { action, rate_bps: filter.and(policy.rate_bps()) };
+                let doubt = self.doubt(policy, action, is_broad || action == Action::Blackhole);
+                steps.push(Step { measure, filter, doubt });
+            };
+            match policy.action() {
+                None => {}
+                Some(action @ Action::Flowspec) => {
+                    let narrow = flowspec::cover(&attack.vectors, &attack.source_ports, false).matches;
+                    let mut cover = flowspec::cover(&attack.vectors, &attack.source_ports, policy.broad);
+                    match policy.otherwise {
+                        _ if cover.missed.is_empty() && !cover.matches.is_empty() => {}
+                        Some(otherwise) => ask(otherwise, None, false),
+                        None => {
+                            let missed = words::mix(&cover.missed);
+                            let why = format!("a rule for all of {missed} would drop ordinary traffic too");
+                            notes.insert(Note::refusal(action, victim.net, why));
+                        }
+                    }
+                    if !policy.is_reached_by(attack.peak) {
+                        cover.matches.extend(&narrow);
+                    }
+                    for filter in cover.matches {
+                        ask(action, Some(filter), !narrow.contains(&filter));
+                    }
+                }
+                Some(action) => ask(action, None, false),
+            }
+        }
+        steps
+    }
+
+    /// Why a person must confirm the policy's action.
+    fn doubt(self, policy: &Policy, action: Action, drops_ordinary_traffic: bool) -> Option<String> {
+        // The flood may spread to more routers, but what was confirmed must stay as it was proposed.
+        let routers = self.attack.confirmation.as_ref().map_or(self.attack.routers, |given| given.routers);
+        let needed = policy.min_routers(action);
+        if policy.confirm {
+            Some("its policy asks for a person".into())
+        } else if routers < needed {
+            Some(format!("fewer than {needed} routers see it"))
+        } else if drops_ordinary_traffic && !policy.is_reached_by(self.attack.peak) {
+            Some("too few routers vouch for its size".into())
+        } else {
+            None
+        }
+    }
+
+    /// The pieces of a wide victim add up, so its own width counts too.
+    fn doubt_of_width(self, action: Action, prefix: IpNet) -> Option<String> {
+        let widest = Lengths::ROUTABLE.of(prefix);
+        let is_wide = prefix.prefix_len().min(self.victim.net.prefix_len()) < widest;
+        (action == Action::Blackhole && is_wide && self.attack.id.is_some())
+            .then(|| format!("it is wider than a /{widest}"))
+    }
+
+    /// What to announce for a part of the victim. It is widened only over addresses whose policies bear that.
+    fn widen(self, part: IpNet, step: &Step, profile: &Profile, is_confirmed: bool) -> Vec<IpNet> {
+        let action = step.measure.action;
+        let bears = |zone: &Zone| match action {
+            // A diversion drops nothing, and few networks take a narrower route. So only a wish to be left alone stops it.
+            Action::Divert => {
+                let acts = |policy: &Policy| policy.action().is_some() && (is_confirmed || !policy.confirm);
+                zone.is_general || zone.policies().any(acts)
+            }
+            Action::Blackhole | Action::Flowspec => {
+                self.steps(zone, profile, &mut BTreeSet::new()).iter().any(|own| {
+                    (own.measure, own.filter) == (step.measure, step.filter)
+                        && (is_confirmed || own.doubt.is_none())
+                })
+            }
+        };
+        let mut pieces = self.rules.bounds.prefixes(part, profile.actions[&action]).unwrap_or_default();
+        let mut prefixes = Vec::new();
+        while let Some(piece) = pieces.pop() {
+            let is_borne = || self.zones(piece).iter().all(|zone| overlaps(zone.net, part) || bears(zone));
+            if part.contains(&piece) || is_borne() {
+                prefixes.push(piece);
+            } else {
+                pieces.extend(halves(piece).filter(|&half| overlaps(half, part)));
+            }
+        }
+        prefixes
+    }
+}

@@ -1,0 +1,296 @@
+//! Decides what each output should hold. It never learns what an output has been sent.
+//!
+//! Policies say what an attack has `earned`. With the `orders`, and the `grants` that keep routes through their
+//! `holds`, that gives requests. `desired` settles their precedence and their budgets, in one `table` for each output.
+//! An input touches only the victims that it names, so a new attack costs the same among 100,000 as alone.
+
+mod attacks;
+mod desired;
+mod earned;
+mod grants;
+mod holds;
+mod orders;
+mod request;
+mod sizes;
+mod table;
+mod victims;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use floodwatch_model::mitigation::{Diversion, Order, OrderKind};
+use floodwatch_model::names::RegionName;
+use ipnet::IpNet;
+use smol_str::SmolStr;
+
+pub use self::desired::Change;
+use self::desired::{Tables, desired};
+pub use self::earned::Case;
+use self::earned::Note;
+pub use self::grants::possible_routes;
+pub use self::holds::{Clocks, Holds, is_watched};
+pub use self::orders::{Orders, ordered_route, routes_of};
+pub use self::request::{Class, Desired, Ground, Rank, Reason, Source, Wanted};
+pub use self::sizes::Reported;
+use self::table::Regrant;
+pub use self::victims::{Awaited, Victims, Wait};
+use crate::effects::Effects;
+use crate::event::{Cause, Ending};
+use crate::rules::{Rules, overlaps};
+use crate::state::{AttackState, Calm, Fact, Victim, VictimState};
+
+#[derive(Debug)]
+pub struct Planner {
+    rules: Rules,
+    orders: Orders,
+    victims: Victims,
+    pub holds: Holds,
+    tables: Tables,
+    /// The latest size of each open attack.
+    reported: BTreeMap<Victim, Reported>,
+    /// The victims in several regions whose size has changed in one of them.
+    unsummed: BTreeSet<IpNet>,
+    /// The victims whose requests must be made again, each with the reason for any that it will lose.
+    undecided: BTreeMap<Victim, Option<Reason>>,
+    unsaved: BTreeSet<Victim>,
+    unseen: Vec<(Victim, AttackState)>,
+}
+
+/// What has come of the inputs since the last call of [`Planner::settle`].
+pub struct Settled {
+    pub changes: Vec<Change>,
+    pub victims: BTreeSet<Victim>,
+    /// The attacks for which routes may be in force that this controller has no record of.
+    pub unseen: Vec<(Victim, AttackState)>,
+}
+
+impl Planner {
+    pub fn new(
+        rules: Rules,
+        orders: Orders,
+        victims: Victims,
+        calms: BTreeMap<RegionName, Calm>,
+        effects: &mut Effects,
+    ) -> Self {
+        let mut planner = Self {
+            tables: desired(&victims, &orders, &rules),
+            rules,
+            orders,
+            victims,
+            holds: Holds::new(calms),
+            reported: BTreeMap::new(),
+            unsummed: BTreeSet::new(),
+            undecided: BTreeMap::new(),
+            unsaved: BTreeSet::new(),
+            unseen: Vec::new(),
+        };
+        planner.review_all(effects);
+        planner
+    }
+
+    pub fn rules(&self) -> &Rules {
+        &self.rules
+    }
+
+    pub fn orders(&self) -> &Orders {
+        &self.orders
+    }
+
+    pub fn victims(&self) -> &Victims {
+        &self.victims
+    }
+
+    /// `renamed` gives outputs' new names by their old ones.
+    pub fn set_rules(
+        &mut self,
+        rules: Rules,
+        renamed: &BTreeMap<SmolStr, SmolStr>,
+        reason: &Reason,
+        effects: &mut Effects,
+    ) {
+        self.rules = rules;
+        for victim in self.victims.select(|_, _| !renamed.is_empty()) {
+            self.edit(&victim, |state| state.rename_outputs(renamed));
+        }
+        let old = mem::replace(&mut self.tables, desired(&self.victims, &self.orders, &self.rules));
+        self.tables.succeed(old, renamed, reason);
+        self.review_all(effects);
+    }
+
+    /// Has the holds, the notes and the grants follow tables that were just built.
+    fn review_all(&mut self, effects: &mut Effects) {
+        for prefix in self.orders.prefixes() {
+            self.obey(prefix, None, effects);
+        }
+        for (victim, state) in self.victims.iter() {
+            self.holds.schedule(victim, Some(state), &self.rules);
+            self.undecided.entry(victim.clone()).or_default();
+        }
+    }
+
+    /// `listed` are all the orders that stand, the oldest first.
+    pub fn set_orders(&mut self, listed: Vec<Order>, effects: &mut Effects) {
+        let listed = self.orders.followed_by(listed, &self.rules);
+        if listed == self.orders.all() {
+            return;
+        }
+        effects.facts.push(Fact::Orders(listed.clone()));
+        let (gone, new) = (lacking(self.orders.all(), &listed), lacking(&listed, self.orders.all()));
+        self.orders = Orders::new(listed);
+        for order in &new {
+            tracing::info!("obeying order {} of {}", order.id, order.by);
+        }
+
+        let (mut prefixes, mut victims) = (BTreeSet::new(), BTreeSet::new());
+        for order in gone.iter().chain(&new) {
+            match (ordered_route(order), order.prefix) {
+                (Some((prefix, _)), _) => _ = prefixes.insert(prefix),
+                (None, Some(net)) => {
+                    let cut = self.orders.overlapping(net).filter_map(ordered_route);
+                    prefixes
+                        .extend(cut.filter(|_| order.kind == OrderKind::Release).map(|(prefix, _)| prefix));
+                    victims.extend(self.victims.overlapping(net).cloned());
+                }
+                (None, None) => victims.extend(self.victims.select(|_, _| order.kind == OrderKind::Pause)),
+            }
+        }
+        for prefix in prefixes {
+            let ends =
+                |new: &&Order| new.attack.is_none() && new.prefix.is_none_or(|own| overlaps(own, prefix));
+            let reason = match new.iter().rfind(ends) {
+                Some(order) => Reason::over(format!("ended by {} (order {})", order.by, order.id)),
+                None => Reason::over("its order has ended"),
+            };
+            self.obey(prefix, Some(&reason), effects);
+        }
+        let ending = new.first().map(|first| Ending::Order(first.id));
+        for victim in victims {
+            self.take_confirmation(&victim);
+            self.undecided.insert(victim, Some(Reason { ending, ..Reason::own("an order has changed") }));
+        }
+    }
+
+    fn obey(&mut self, prefix: IpNet, reason: Option<&Reason>, effects: &mut Effects) {
+        let decision = self.orders.decide(prefix, &self.rules);
+        self.tables.set(Source::Order(prefix), decision.requests, reason);
+        let refusal = decision.refusal.map(|(note, by)| Diversion { by: Some(by), ..row(note, effects) });
+        effects.listing.set_notes(Source::Order(prefix), refusal.into_iter().collect());
+    }
+
+    /// Brings the tables and the grants up to date with the inputs so far.
+    pub fn settle(&mut self, effects: &mut Effects) -> Settled {
+        for net in mem::take(&mut self.unsummed) {
+            self.sum_regions(net);
+        }
+        loop {
+            for (victim, reason) in mem::take(&mut self.undecided) {
+                self.decide(&victim, reason, effects);
+            }
+            self.tables.admit();
+            for Regrant { victim, grant, is_granted } in self.tables.regrants() {
+                self.edit(
+                    &victim,
+                    |state| if is_granted { state.grant(grant) } else { state.revoke(&grant) },
+                );
+            }
+            if self.undecided.is_empty() {
+                break;
+            }
+        }
+        let victims = mem::take(&mut self.unsaved);
+        let fact =
+            |victim: &Victim| Fact::Victim(victim.clone(), self.victims.get(victim).cloned().map(Box::new));
+        effects.facts.extend(victims.iter().map(fact));
+        Settled { changes: self.tables.take_changes(), victims, unseen: mem::take(&mut self.unseen) }
+    }
+
+    fn decide(&mut self, victim: &Victim, reason: Option<Reason>, effects: &mut Effects) {
+        let source = Source::Victim(victim.clone());
+        let Some(mut state) = self.victims.get(victim).cloned() else {
+            self.tables.set(source.clone(), Vec::new(), reason.as_ref());
+            return effects.listing.set_notes(source, Vec::new());
+        };
+        let is_acting = self.victims.is_acting(victim);
+        let decision = grants::decide(victim, &mut state, is_acting, &self.rules, &self.orders);
+        let reason = reason.map(|reason| match (reason.ending, decision.overruled) {
+            // An older order may have taken the route away once before, so only a new one goes into a key.
+            (Some(Ending::Order(first_new)), Some(own @ Reason { ending: Some(Ending::Order(id)), .. }))
+                if id >= first_new =>
+            {
+                own
+            }
+            (Some(Ending::Order(_)), _) => Reason { ending: None, ..reason },
+            _ => reason,
+        });
+        self.tables.set(source.clone(), decision.requests, reason.as_ref());
+
+        let AttackState { id, customer, .. } = &state.latest;
+        let about_attack = |note| Diversion {
+            attacks: Vec::from_iter(id.clone()),
+            customer: customer.clone(),
+            ..row(note, effects)
+        };
+        let notes = decision.notes.into_iter().map(about_attack).collect();
+        effects.listing.set_notes(source, notes);
+        self.store(victim, Some(state));
+    }
+
+    /// The one way in which a victim's state changes. Returns whether it has.
+    fn store(&mut self, victim: &Victim, state: Option<VictimState>) -> bool {
+        let has_changed = self.victims.get(victim) != state.as_ref();
+        if has_changed {
+            self.holds.schedule(victim, state.as_ref(), &self.rules);
+            self.victims.set(victim, state);
+            self.unsaved.insert(victim.clone());
+        }
+        has_changed
+    }
+
+    fn set(&mut self, victim: &Victim, state: Option<VictimState>) {
+        if self.store(victim, state) {
+            self.undecided.entry(victim.clone()).or_default();
+        }
+    }
+
+    pub fn edit(&mut self, victim: &Victim, change: impl FnOnce(&mut VictimState)) {
+        if let Some(mut state) = self.victims.get(victim).cloned() {
+            change(&mut state);
+            self.set(victim, Some(state));
+        }
+    }
+
+    /// Whether the order or the attack behind `cause` is not over, and so may ask for `prefix` again.
+    pub fn may_ask_again(&self, prefix: IpNet, cause: &Cause) -> bool {
+        let is_its_attack = |victim| {
+            self.victims.is_open(victim)
+                && self.victims.get(victim).is_some_and(|own| own.latest.cause == *cause)
+        };
+        self.orders.overlapping(prefix).any(|order| Cause::of_order(order.id, order.given_ms) == *cause)
+            || self.victims.overlapping(prefix).any(is_its_attack)
+    }
+
+    /// Call it after `settle`. Returns all of the tables.
+    #[cfg(test)]
+    pub fn check_invariants(&self) -> BTreeMap<(SmolStr, crate::event::Target), Desired> {
+        let all = desired(&self.victims, &self.orders, &self.rules).all();
+        assert_eq!(self.tables.all(), all, "the tables depend on the way by which they were reached");
+        for (name, profile) in &self.rules.profiles {
+            let wanted =
+                all.iter().filter(|((output, _), desired)| output == name && desired.wanted.is_some());
+            let (rules, routes): (Vec<_>, Vec<_>) =
+                wanted.partition(|((_, target), _)| target.filter.is_some());
+            assert!(routes.len() <= profile.max_routes && rules.len() <= profile.max_rules);
+        }
+        all
+    }
+}
+
+/// The orders of `list` that `other` does not have in just that form.
+fn lacking(list: &[Order], other: &[Order]) -> Vec<Order> {
+    let other = BTreeMap::from_iter(other.iter().map(|order| (order.id, order)));
+    list.iter().filter(|order| other.get(&order.id) != Some(order)).cloned().collect()
+}
+
+fn row(Note { action, state, why, prefix }: Note, effects: &Effects) -> Diversion {
+    Diversion { reason: Some(why), ..effects.listing.blank_row(prefix, action, state) }
+}

@@ -1,0 +1,133 @@
+//! The state of every victim, with the indexes that let an input touch only the victims that it names.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodwatch_model::attack::AttackId;
+use floodwatch_model::names::RegionName;
+use floodwatch_model::time::Mono;
+use ipnet::IpNet;
+
+use crate::rules::PrefixMap;
+use crate::state::{Phase, Victim, VictimState};
+
+#[derive(Debug, Default)]
+pub struct Victims {
+    states: BTreeMap<Victim, VictimState>,
+    by_net: PrefixMap<Vec<Victim>>,
+    /// Those with an open attack, and those with an unconfirmed flood.
+    attacked: BTreeSet<Victim>,
+    unconfirmed: BTreeSet<Victim>,
+    /// The attacks whose first verdict has not been read.
+    undated: BTreeMap<RegionName, BTreeSet<AttackId>>,
+    waits: BTreeMap<Victim, Wait>,
+    waits_by_end: BTreeSet<(Mono, Victim)>,
+}
+
+/// An open attack is not acted on yet. Meanwhile it only keeps what is granted.
+#[derive(Clone, Copy, Debug)]
+pub struct Wait {
+    pub awaited: Awaited,
+    /// From then on it is acted on all the same.
+    pub until: Mono,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Awaited {
+    /// The attack is old news, and may be over.
+    End,
+    /// The verdict that began it, whose epoch every controller puts in its keys.
+    Verdict,
+    /// The first list of open attacks after a start.
+    Listing,
+}
+
+impl Victims {
+    pub fn get(&self, victim: &Victim) -> Option<&VictimState> {
+        self.states.get(victim)
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&Victim, &VictimState)> {
+        self.states.iter()
+    }
+
+    pub fn select(&self, test: impl Fn(&Victim, &VictimState) -> bool) -> Vec<Victim> {
+        self.iter().filter(|(victim, state)| test(victim, state)).map(|(victim, _)| victim.clone()).collect()
+    }
+
+    /// The same addresses in each region.
+    pub fn at(&self, net: IpNet) -> impl Iterator<Item = &Victim> {
+        self.by_net.get(net).into_iter().flatten()
+    }
+
+    pub fn overlapping(&self, net: IpNet) -> impl Iterator<Item = &Victim> {
+        self.by_net.overlapping(net).flatten()
+    }
+
+    pub fn attacked(&self) -> &BTreeSet<Victim> {
+        &self.attacked
+    }
+
+    pub fn unconfirmed(&self) -> &BTreeSet<Victim> {
+        &self.unconfirmed
+    }
+
+    /// Each region's first attack whose verdict must be read.
+    pub fn undated(&self) -> impl Iterator<Item = &AttackId> {
+        self.undated.values().filter_map(BTreeSet::first)
+    }
+
+    pub fn is_open(&self, victim: &Victim) -> bool {
+        self.get(victim).is_some_and(|state| state.phase == Phase::Open)
+    }
+
+    pub fn is_acting(&self, victim: &Victim) -> bool {
+        self.is_open(victim) && !self.waits.contains_key(victim)
+    }
+
+    pub fn set(&mut self, victim: &Victim, state: Option<VictimState>) {
+        let open = if victim.is_confirmed { &mut self.attacked } else { &mut self.unconfirmed };
+        if state.as_ref().is_some_and(|state| state.phase == Phase::Open) {
+            open.insert(victim.clone());
+        } else {
+            open.remove(victim);
+            self.set_wait(victim, None);
+        }
+        let old = self.states.remove(victim);
+        let undated = self.undated.entry(victim.region.clone()).or_default();
+        if let Some(id) = old.as_ref().and_then(|old| old.latest.id.as_ref()) {
+            undated.remove(id);
+        }
+        let Some(state) = state else { return self.by_net.retain_at(victim.net, |other| other != victim) };
+        if old.is_none() {
+            self.by_net.push(victim.net, victim.clone());
+        }
+        undated.extend(state.latest.id.clone().filter(|_| state.latest.is_undated));
+        self.states.insert(victim.clone(), state);
+    }
+
+    pub fn awaited(&self, victim: &Victim) -> Option<Awaited> {
+        self.waits.get(victim).map(|wait| wait.awaited)
+    }
+
+    pub fn set_wait(&mut self, victim: &Victim, wait: Option<Wait>) {
+        if let Some(old) = self.waits.remove(victim) {
+            self.waits_by_end.remove(&(old.until, victim.clone()));
+        }
+        if let Some(wait) = wait {
+            self.waits.insert(victim.clone(), wait);
+            self.waits_by_end.insert((wait.until, victim.clone()));
+        }
+    }
+
+    /// Those that have waited long enough.
+    pub fn overdue(&self, now: Mono) -> Vec<Victim> {
+        let overdue = self.waits_by_end.iter().take_while(|(until, _)| *until <= now);
+        overdue.map(|(_, victim)| victim.clone()).collect()
+    }
+
+    /// Whether an attack is waiting whose first verdict has not been read.
+    pub fn is_dating(&self) -> bool {
+        self.undated().next().is_some()
+            && self.waits.keys().any(|victim| self.get(victim).is_some_and(|state| state.latest.is_undated))
+    }
+}

@@ -1,0 +1,195 @@
+//! What the planner remembers of a victim: its attacks, and what each was granted.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use std::{iter, mem};
+
+use floodwatch_model::attack::{AttackId, Rate, Vector};
+use floodwatch_model::mitigation::{Action, Order};
+use floodwatch_model::names::RegionName;
+use floodwatch_model::time::{Epoch, UnixMs};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use crate::event::{Cause, Target};
+
+/// A victim in one region. An unconfirmed flood is kept apart, so that it never passes for an attack.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Victim {
+    pub region: RegionName,
+    pub net: IpNet,
+    pub is_confirmed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VictimState {
+    pub latest: AttackState,
+    /// The attacks in whose hold the latest began, the newest first. They share its hold.
+    pub earlier: Vec<AttackState>,
+    pub phase: Phase,
+    /// How many times running the flood has come back once its routes were gone.
+    pub returns: u8,
+}
+
+/// Each time is a reading of the region's clock for holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Phase {
+    Open,
+    #[serde(alias = "missed")]
+    Held(Duration),
+    /// The victim is remembered for a while, to notice a return.
+    Released(Duration),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttackState {
+    /// None for an unconfirmed flood, and for a diversion that was taken over from 0.3.
+    pub id: Option<AttackId>,
+    pub customer: Option<SmolStr>,
+    pub vectors: Vec<Vector>,
+    pub source_ports: Vec<u16>,
+    pub routers: u32,
+    /// The peak that liars cannot inflate, in this region.
+    pub peak: Rate,
+    /// The peak of the plain sum over all regions. It is never below `peak`.
+    pub reported_peak: Rate,
+    pub began_ms: UnixMs,
+    pub is_slow: bool,
+    pub cause: Cause,
+    /// Whether the epoch in `cause` is only a lower bound, since the verdict that began it has not been read.
+    pub is_undated: bool,
+    /// Whether the ledger has been restored since, so that its id may now be another attack's.
+    pub is_of_old_ledger: bool,
+    /// The epoch of the verdict that ended it.
+    pub ended: Option<Epoch>,
+    pub confirmation: Option<Confirmation>,
+    /// What a budget has admitted for it, and nothing has taken away since.
+    pub grants: BTreeSet<Grant>,
+    /// What may be in force for it besides.
+    pub suspected: BTreeSet<Grant>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Confirmation {
+    pub order: u64,
+    pub by: SmolStr,
+    /// How many routers saw the attack when it was first confirmed.
+    pub routers: u32,
+}
+
+/// An attack's right to one route or rule at one output.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Grant {
+    pub output: SmolStr,
+    pub target: Target,
+    pub action: Action,
+}
+
+impl VictimState {
+    pub fn new(latest: AttackState, phase: Phase) -> Self {
+        Self { latest, earlier: Vec::new(), phase, returns: 0 }
+    }
+
+    /// The newest comes first.
+    pub fn attacks(&self) -> impl Iterator<Item = &AttackState> {
+        iter::once(&self.latest).chain(&self.earlier)
+    }
+
+    pub fn attacks_mut(&mut self) -> impl Iterator<Item = &mut AttackState> {
+        iter::once(&mut self.latest).chain(&mut self.earlier)
+    }
+
+    pub fn grant(&mut self, grant: Grant) {
+        self.latest.suspected.remove(&grant);
+        self.latest.grants.insert(grant);
+    }
+
+    pub fn revoke(&mut self, grant: &Grant) {
+        for attack in self.attacks_mut() {
+            attack.grants.remove(grant);
+        }
+    }
+
+    pub fn rename_outputs(&mut self, renamed: &BTreeMap<SmolStr, SmolStr>) {
+        let rename = |grant: Grant| match renamed.get(&grant.output) {
+            Some(name) => Grant { output: name.clone(), ..grant },
+            None => grant,
+        };
+        for attack in self.attacks_mut() {
+            for grants in [&mut attack.grants, &mut attack.suspected] {
+                *grants = mem::take(grants).into_iter().map(rename).collect();
+            }
+        }
+    }
+}
+
+impl AttackState {
+    /// An attack of which nothing else is known.
+    pub fn bare(cause: Cause) -> Self {
+        Self {
+            id: None,
+            customer: None,
+            vectors: Vec::new(),
+            source_ports: Vec::new(),
+            routers: 0,
+            peak: Rate::default(),
+            reported_peak: Rate::default(),
+            began_ms: cause.epoch.start(),
+            is_slow: false,
+            cause,
+            is_undated: false,
+            is_of_old_ledger: false,
+            ended: None,
+            confirmation: None,
+            grants: BTreeSet::new(),
+            suspected: BTreeSet::new(),
+        }
+    }
+
+    /// A restored ledger may use an id again.
+    pub fn is_same(&self, other: &Self) -> bool {
+        self.id == other.id && self.began_ms == other.began_ms
+    }
+
+    /// Whether it keeps nothing once it has ended.
+    pub fn is_spent(&self) -> bool {
+        self.grants.is_empty() && self.suspected.is_empty()
+    }
+
+    pub fn confirm(&mut self, order: &Order) {
+        let routers = self.confirmation.as_ref().map_or(self.routers, |first| first.routers);
+        self.confirmation = Some(Confirmation { order: order.id, by: order.by.clone(), routers });
+    }
+
+    pub fn raise_peaks(&mut self, sure: Rate, reported: Rate) {
+        self.peak = larger(self.peak, sure);
+        self.reported_peak = larger(self.reported_peak, larger(sure, reported));
+    }
+
+    /// No vector is ever taken away, since a rule that is in force may be hiding it.
+    pub fn add_vectors(&mut self, vectors: &[Vector], source_ports: &[u16]) {
+        self.vectors.extend(vectors);
+        self.vectors.sort_unstable();
+        self.vectors.dedup();
+        self.source_ports.extend(source_ports);
+        self.source_ports.sort_unstable();
+        self.source_ports.dedup();
+    }
+
+    /// Adds what `other` shows of the same attack.
+    pub fn absorb(&mut self, other: &Self) {
+        self.add_vectors(&other.vectors, &other.source_ports);
+        self.routers = self.routers.max(other.routers);
+        self.raise_peaks(other.peak, other.reported_peak);
+        if self.is_undated && !other.is_undated {
+            (self.cause, self.is_undated) = (other.cause.clone(), false);
+        }
+    }
+}
+
+/// The larger of each figure.
+pub fn larger(a: Rate, b: Rate) -> Rate {
+    Rate { pps: a.pps.max(b.pps), bps: a.bps.max(b.bps) }
+}

@@ -1,0 +1,129 @@
+//! What a release would withdraw, by the controllers' last reports.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use floodwatch_model::attack::{Attack, AttackId};
+use floodwatch_model::mitigation::{
+    Action, Diversion, DiversionState, Order, OrderKind, ReleasePreview, Unprotected,
+};
+use ipnet::IpNet;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::error::{Answer, Refusal};
+use super::{Api, parameters};
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Release {
+    /// The prefix or address that would be released.
+    prefix: String,
+}
+
+/// What a release would withdraw, and which open attacks would lose their protection
+#[utoipa::path(get, path = "/v1/release-preview", params(Release), responses(
+    (status = 200, description = "By the controllers' last reports", body = ReleasePreview),
+    (status = 503, description = "This server cannot vouch for the open attacks", body = Refusal),
+))]
+pub async fn preview(
+    State(api): State<Arc<Api>>,
+    query: Result<Query<Release>, QueryRejection>,
+) -> Answer<Json<ReleasePreview>> {
+    let prefix = parameters::prefix(&query?.prefix)?;
+    let open = api.open_attacks(None).await?;
+    let orders = api.call(|node, now| node.standing_orders(now)).await?;
+    let reports = api.controllers.heard.lock().clone();
+    let work_out = move || {
+        let routes = reports.into_values().flat_map(|heard| heard.report.diversions.unwrap_or_default());
+        preview_of(prefix.trunc(), routes.collect(), &open.newest(None, usize::MAX), &orders)
+    };
+    Ok(Json(api.compute(work_out).await?))
+}
+
+/// The reports do not say which ended attacks still hold a route. So a route may be listed here that such a hold keeps.
+fn preview_of(
+    released: IpNet,
+    mut routes: Vec<Arc<Diversion>>,
+    open: &[Attack],
+    orders: &[Order],
+) -> ReleasePreview {
+    let victims: BTreeMap<&AttackId, IpNet> =
+        open.iter().filter_map(|attack| Some((&attack.id, attack.victim?))).collect();
+    let goes = |route: &Diversion| {
+        let is_ordered = orders.iter().any(|order| {
+            matches!(
+                (order.kind, route.action),
+                (OrderKind::Divert, Action::Divert) | (OrderKind::Blackhole, Action::Blackhole)
+            ) && order.prefix.is_some_and(|prefix| prefix == route.prefix)
+        });
+        let mut served = route.attacks.iter().filter_map(|id| victims.get(id));
+        let is_earned_only_inside =
+            !route.attacks.is_empty() && served.all(|victim| released.contains(victim));
+        released.contains(&route.prefix)
+            || (route.prefix.contains(&released) && is_earned_only_inside && !is_ordered)
+    };
+    routes.retain(|route| {
+        matches!(route.state, DiversionState::Announced | DiversionState::Held | DiversionState::Sending)
+            && goes(route)
+    });
+
+    let gone = BTreeSet::from_iter(routes.iter().map(|route| route.prefix));
+    let loses = |victim: IpNet| {
+        successors(Some(victim), IpNet::supernet).any(|around| gone.contains(&around))
+            || gone.range(victim..).next().is_some_and(|inside| victim.contains(inside))
+    };
+    let unprotected = open.iter().filter_map(|attack| {
+        let victim = attack.victim.filter(|&victim| loses(victim))?;
+        Some(Unprotected { id: attack.id.clone(), victim, customer: attack.customer.clone() })
+    });
+    ReleasePreview { unprotected: unprotected.collect(), withdrawn: routes }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    const ROUTE: &str = "192.0.2.0/24";
+
+    /// The first attack has ended, and the others are open, on 192.0.2.2 and so on.
+    fn unprotected(released: &str, attacks: u8, is_ordered: bool) -> Vec<String> {
+        let id = |host| format!("r0-{host}-1");
+        let attack = |host| {
+            json!({"id": id(host), "region": "r0", "victim": format!("192.0.2.{host}/32"), "vectors": [], "source_ports": [],
+                "basis": "cell", "slow": false, "began_ms": 1, "pps": 1, "bps": 1, "peak_pps": 1, "peak_bps": 1,
+                "routers": 2, "entrances": [], "entrance_rates": []})
+        };
+        let open: Vec<Attack> = from_value((2..=attacks).map(attack).collect()).unwrap();
+        let routes = json!([{"prefix": ROUTE, "action": "divert", "state": "announced", "controller": "one",
+            "attacks": Vec::from_iter((1..=attacks).map(id))}]);
+        let order =
+            json!({"id": 1, "kind": "divert", "prefix": ROUTE, "by": "noc", "given_ms": 1, "up_to": {}});
+        let orders = Vec::from_iter(is_ordered.then(|| from_value(order).unwrap()));
+        let preview = preview_of(released.parse().unwrap(), from_value(routes).unwrap(), &open, &orders);
+        preview.unprotected.iter().map(|attack| attack.id.to_string()).collect()
+    }
+
+    #[test]
+    fn releasing_the_route_of_an_ended_attack_names_the_live_ones_behind_it() {
+        assert_eq!(unprotected(ROUTE, 3, false), ["r0-2-1", "r0-3-1"]);
+        assert!(unprotected("198.51.100.0/24", 3, false).is_empty());
+    }
+
+    #[test]
+    fn a_route_around_the_prefix_goes_only_if_no_order_and_no_other_open_attack_needs_it() {
+        assert_eq!(unprotected("192.0.2.2/32", 2, false), ["r0-2-1"]);
+        for (released, attacks, is_ordered) in
+            [("192.0.2.1/32", 2, false), ("192.0.2.2/32", 3, false), ("192.0.2.2/32", 2, true)]
+        {
+            assert!(unprotected(released, attacks, is_ordered).is_empty());
+        }
+    }
+}
