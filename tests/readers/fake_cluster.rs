@@ -311,9 +311,15 @@ async fn history(
     in_halves(json!(page).to_string(), world.answers_break[index])
 }
 
-/// The cursor is a position in the ledger.
-async fn events(State((index, world)): State<Server>, headers: HeaderMap) -> Response {
-    let (identity, end) = world.lock().map(|world| (world.identity, world.ledger.len())).unwrap();
+/// The cursor is a position in the ledger. A stream ends with its token, as a real server's does.
+async fn events(
+    State((index, world)): State<Server>,
+    Query(query): Query<BTreeMap<String, String>>,
+    headers: HeaderMap,
+) -> Response {
+    let wants_orders = query.contains_key("orders");
+    let (identity, token, end) =
+        world.lock().map(|world| (world.identity, world.token, world.ledger.len())).unwrap();
     let position = |id: &str| id.strip_prefix(&format!("{identity}."))?.parse().ok();
     let start = headers.get("last-event-id").map_or(Some(end), |id| position(id.to_str().unwrap()));
     let Some(start) = start.filter(|&start| start <= end) else {
@@ -326,8 +332,8 @@ async fn events(State((index, world)): State<Server>, headers: HeaderMap) -> Res
         sleep(Duration::from_millis(10)).await;
         let mut batch = Vec::new();
         let world = shared.lock().unwrap();
-        let mode =
-            Some(world.modes[index]).filter(|&mode| mode != Mode::Down && world.identity == identity)?;
+        let mode = Some(world.modes[index])
+            .filter(|&mode| mode != Mode::Down && (world.identity, world.token) == (identity, token))?;
         for verdict in world
             .ledger
             .get(sent..)?
@@ -345,8 +351,14 @@ async fn events(State((index, world)): State<Server>, headers: HeaderMap) -> Res
             (status.status, status.seq, status.alarm_open, status.valid_until_ms) =
                 (Status::Unknown, None, None, None);
         }
-        if mode != Mode::Stalled {
-            batch.push(Event::default().event("status").id(world.cursor(sent)).json_data(statuses));
+        let event = Event::default().id(world.cursor(sent));
+        if mode != Mode::Stalled && wants_orders {
+            let orders =
+                json!({"slot": statuses.now_ms, "whole": true, "standing": world.orders, "ended": []});
+            let update = json!({"verdicts": [], "statuses": statuses, "orders": orders});
+            batch.push(event.event("update").json_data(update));
+        } else if mode != Mode::Stalled {
+            batch.push(event.event("status").json_data(statuses));
         }
         drop(world);
         Some((stream::iter(batch), (shared, sent)))

@@ -124,6 +124,11 @@ impl AttackFeed {
         self.subscription.orders(now)
     }
 
+    /// As [`Subscription::cluster_time`].
+    pub fn cluster_time(&self, now: Now) -> Option<UnixMs> {
+        self.subscription.cluster_time(now)
+    }
+
     /// Whether `open` has all that the streams have told of. An attack's absence means its end only while this
     /// holds, and its region does not read unknown.
     pub fn is_current(&self) -> bool {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use floodwatch_model::mitigation::Order;
-use floodwatch_model::time::{LEASE, Mono, Now};
+use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -32,6 +32,8 @@ pub struct Subscription {
     ready: VecDeque<Arrival>,
     /// The newest that either stream has told of, and when one last vouched for them.
     orders: Option<(StandingOrders, Mono)>,
+    /// The cluster's time in the last statuses that came with orders, and when those arrived.
+    orders_stamp: (UnixMs, Mono),
     /// The server that has been of no use, and since when.
     idle: Option<(usize, Mono)>,
     ledger_check: JoinSet<Vec<Seen>>,
@@ -71,6 +73,7 @@ impl Subscription {
             lanes: Lanes::start(client, contents, [0, 1], None),
             ready: VecDeque::new(),
             orders: None,
+            orders_stamp: Default::default(),
             idle: None,
             ledger_check: JoinSet::new(),
         };
@@ -98,6 +101,12 @@ impl Subscription {
     pub fn orders(&self, now: Now) -> Option<&Arc<[Order]>> {
         let (standing, vouched_at) = self.orders.as_ref()?;
         (now.mono.since(*vouched_at) < LEASE).then_some(&standing.orders)
+    }
+
+    /// The cluster's time, by which orders expire. None unless `orders` are known.
+    pub fn cluster_time(&self, now: Now) -> Option<UnixMs> {
+        let (stamp, arrived) = self.orders_stamp;
+        self.orders(now).map(|_| stamp + now.mono.since(arrived))
     }
 
     /// Whether the board holds verdicts that have not been handed out.
@@ -145,6 +154,9 @@ impl Subscription {
         }
         if !self.board.follows(server) {
             return;
+        }
+        if let (Some(statuses), Some(_)) = (&statuses, &orders) {
+            self.orders_stamp = (statuses.now_ms, at.mono);
         }
         if let Some(changed) = orders.and_then(|orders| self.take_orders(orders, at.mono)) {
             self.ready.push_back(arrival(Event::Orders(changed)));

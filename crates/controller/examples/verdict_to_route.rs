@@ -1,8 +1,9 @@
 //! Times a controller from a verdict to its route, while many other attacks are open.
 //!
-//! It plays one server and the far end of the output itself, on loopback.
+//! It plays one server and the far end of the output itself, on loopback. With `bird`, the far end is a real BIRD
+//! behind `floodwatch bgp`, and a route counts when BIRD has logged it.
 //!
-//!     verdict_to_route target/release/floodwatch bgp|webhook|command [OPEN] [FLOODS]
+//!     verdict_to_route target/release/floodwatch bird|bgp|webhook|command [OPEN] [FLOODS]
 
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -22,13 +23,21 @@ use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_routes::{Notice, SPEAKER_SOCKET, Update, split};
 use futures_util::stream;
 use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::net::{TcpListener, UnixListener};
+use tokio::process::Command;
 use tokio::sync::{broadcast, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 /// At the end so many attacks begin at once, in verdicts of this size.
 const CAMPAIGN: u32 = 10_000;
 const VERDICT: u32 = 2_500;
+
+const PEER: &str = "kind = 'bgp'\nneighbor = '127.0.0.1'\nport = 1790\nlocal_address = '127.0.0.2'
+    local_as = 1\npeer_as = 1\nrouter_id = '192.0.2.21'\nnext_hop_v4 = '192.0.2.66'";
+const BIRD: &str = "router id 192.0.2.20; log stderr all; protocol bgp {
+    local 127.0.0.1 port 1790 as 1; neighbor 127.0.0.2 as 1; passive; strict bind;
+    debug { routes }; ipv4 { import all; export none; }; }";
 
 /// What the far end was told, and when.
 type Heard = mpsc::UnboundedSender<(Instant, String)>;
@@ -47,7 +56,7 @@ fn main() -> Result<()> {
             count(2, 5_000)?,
             count(3, 200)?.max(1),
         )),
-        _ => bail!("usage: verdict_to_route FLOODWATCH bgp|webhook|command [OPEN] [FLOODS]"),
+        _ => bail!("usage: verdict_to_route FLOODWATCH bird|bgp|webhook|command [OPEN] [FLOODS]"),
     }
 }
 
@@ -114,12 +123,22 @@ async fn serve(router: Router) -> Result<String> {
     Ok(url)
 }
 
+fn command(program: &Path, args: &str, dir: &Path) -> Command {
+    let mut command = Command::new(program);
+    command.args(args.split(' ')).current_dir(dir).stderr(Stdio::null()).kill_on_drop(true);
+    command
+}
+
 /// Returns the output's keys.
-async fn far_end(kind: &str, socket: &Path, heard: Heard) -> Result<String> {
+async fn far_end(kind: &str, dir: &Path, heard: Heard) -> Result<String> {
+    let socket = &dir.join("socket");
     let hear = move |text| _ = heard.send((Instant::now(), text));
     Ok(match kind {
         "webhook" => {
-            format!("url = '{}'", serve(Router::new().fallback(post(async move |text| hear(text)))).await?)
+            format!(
+                "kind = 'webhook'\nurl = '{}'",
+                serve(Router::new().fallback(post(async move |text| hear(text)))).await?
+            )
         }
         "command" => {
             let (calls, mut buffer) = (tokio::net::UnixDatagram::bind(socket)?, [0; 128]);
@@ -128,10 +147,23 @@ async fn far_end(kind: &str, socket: &Path, heard: Heard) -> Result<String> {
                     hear(String::from_utf8_lossy(&buffer[..length]).into());
                 }
             });
-            format!("program = {:?}\nargs = ['--tell', {socket:?}]", env::current_exe()?)
+            format!("kind = 'command'\nprogram = {:?}\nargs = ['--tell', {socket:?}]", env::current_exe()?)
+        }
+        "bird" => {
+            fs::write(dir.join("bird.conf"), BIRD)?;
+            let mut bird =
+                command("bird".as_ref(), "-f -c bird.conf -s socket", dir).stderr(Stdio::piped()).spawn()?;
+            tokio::spawn(async move {
+                let mut lines = BufReader::new(bird.stderr.as_mut().expect("it is piped")).lines();
+                while let Ok(Some(line)) = lines.next_line().await {
+                    hear(line);
+                }
+                bird.wait().await
+            });
+            PEER.into()
         }
         _ => {
-            let listener = UnixListener::bind(socket.with_file_name(SPEAKER_SOCKET))?;
+            let listener = UnixListener::bind(dir.join(SPEAKER_SOCKET))?;
             tokio::spawn(async move {
                 let (mut updates, mut notices) = split::<Update, Notice>(listener.accept().await?.0);
                 notices.send(&Notice::Hello { tables: Default::default() }).await?;
@@ -141,7 +173,7 @@ async fn far_end(kind: &str, socket: &Path, heard: Heard) -> Result<String> {
                 }
                 anyhow::Ok(())
             });
-            "neighbor = '192.0.2.20'\nlocal_as = 1\npeer_as = 1\nrouter_id = '192.0.2.21'\nnext_hop_v4 = '192.0.2.66'".into()
+            PEER.into()
         }
     })
 }
@@ -156,16 +188,22 @@ async fn measure(binary: &Path, kind: &str, open: u32, floods: u32) -> Result<()
     let (beats, head) = (events.clone(), ledger.subscribe());
     tokio::spawn(async move {
         loop {
-            _ = beats.send(Event::default().event("status").data(statuses(&head.borrow()).to_string()));
+            let orders = json!({"slot": 1, "whole": true, "standing": [], "ended": []});
+            let statuses = statuses(&head.borrow());
+            let update = json!({"verdicts": [], "statuses": statuses, "orders": orders});
+            _ = beats.send(Event::default().event("update").data(update.to_string()));
+            // So that 0.5.0 can be timed too.
+            _ = beats.send(Event::default().event("status").data(statuses.to_string()));
             sleep(LEASE / 4).await;
         }
     });
-    let keys = far_end(kind, &dir.path().join("socket"), heard).await?;
-    let rules = format!("allow = ['10.0.0.0/7']\nmax_routes = 131072\n[output.o]\nkind = '{kind}'\n{keys}");
+    let keys = far_end(kind, dir.path(), heard).await?;
+    let rules = format!("allow = ['10.0.0.0/7']\nmax_routes = 131072\n[output.o]\n{keys}");
     fs::write(dir.path().join("rules.toml"), rules)?;
-    let mut command = tokio::process::Command::new(binary);
-    command.args(["controller", "--server", &url, "--rules", "rules.toml", "--state-dir", "."]);
-    let _controller = command.current_dir(&dir).stderr(Stdio::null()).kill_on_drop(true).spawn()?;
+    let start =
+        |args| command(binary, &format!("{args} --rules rules.toml --state-dir ."), dir.path()).spawn();
+    let _speaker = (kind == "bird").then(|| start("bgp".into())).transpose()?;
+    let _controller = start(format!("controller --server {url}"))?;
 
     let mut until = async |numbers: Range<u32>| {
         let mut awaited = HashSet::<_>::from_iter(numbers.map(|number| format!("{}/24", network(number))));

@@ -13,18 +13,16 @@ use floodwatch_model::listed::PrefixPage;
 use floodwatch_model::mitigation::OrderPage;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{Statuses, VerdictPage};
+use floodwatch_model::time::LEASE;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::plan::Plan;
 use crate::planner::{Clocks, is_watched};
 
-const ORDERS_EVERY: Duration = Duration::from_millis(250);
 const SIZES_EVERY: Duration = Duration::from_secs(1);
 const PREFIXES_EVERY: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_FAILED_READ: Duration = Duration::from_millis(200);
-/// After an outage, attacks wait at most this long for the orders that were given meanwhile.
-const WAIT_FOR_ORDERS: Duration = Duration::from_secs(1);
 const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(3);
 /// For so many seconds the files are read again in the hope of a new token. Then the controller ends, so
 /// that it is not taken for working.
@@ -32,7 +30,6 @@ const TRIES_FOR_A_TOKEN: u32 = 10;
 
 pub enum Input {
     Feed(AttackUpdate),
-    Orders(Result<OrderPage, Error>),
     PastOrders(Option<OrderPage>),
     Sizes(Vec<Attack>),
     Proof(Clocks, Option<Statuses>),
@@ -48,13 +45,11 @@ pub struct Intake {
     args: Arc<ClusterArgs>,
     pub client: Client,
     feed: AttackFeed,
-    /// Since when the plan has not been given the feed's open attacks.
-    behind_since: Option<Instant>,
-    orders_read: Option<Instant>,
+    /// Whether the plan has yet to be given the feed's open attacks. Those wait for the orders that may release them.
+    is_behind: bool,
+    /// When the plan was last given the orders and the cluster's time.
+    orders_given: Option<Instant>,
     in_touch: Instant,
-    /// Whether a server with a quorum was heard at the last review.
-    was_heard: bool,
-    orders: JoinSet<Input>,
     tasks: JoinSet<Input>,
     /// Set when a report has not reached its server, which the streams may not be following.
     pub has_missed_a_server: Arc<AtomicBool>,
@@ -77,19 +72,17 @@ pub struct Intake {
 
 impl Intake {
     pub fn new(args: Arc<ClusterArgs>, client: Client, plan: &Plan) -> Self {
-        let client = client.as_controller();
+        let client = client.as_controller().following_orders();
         let feed = AttackFeed::knowing(&client, plan.seen());
-        let (behind_since, orders_read, tasks, reading, is_sizing, is_refused) = Default::default();
+        let (is_behind, orders_given, tasks, reading, is_sizing, is_refused) = Default::default();
         let in_touch = Instant::now();
-        let mut intake = Self {
+        Self {
             args,
             client,
             feed,
-            behind_since,
-            orders_read,
+            is_behind,
+            orders_given,
             in_touch,
-            was_heard: false,
-            orders: JoinSet::new(),
             has_missed_a_server: Arc::default(),
             tasks,
             reading,
@@ -103,9 +96,7 @@ impl Intake {
             has_statuses: false,
             revision: None,
             misnamed: None,
-        };
-        intake.read_orders(Duration::ZERO);
-        intake
+        }
     }
 
     /// From the files as they are now.
@@ -117,7 +108,6 @@ impl Intake {
     pub async fn next(&mut self) -> Input {
         tokio::select! {
             update = self.feed.next() => Input::Feed(update),
-            Some(input) = self.orders.join_next() => input.expect("a read does not panic"),
             Some(input) = self.tasks.join_next() => input.expect("a read does not panic"),
         }
     }
@@ -125,12 +115,18 @@ impl Intake {
     /// Returns whether `client` has changed.
     pub fn take(&mut self, input: Input, plan: &mut Plan) -> Result<bool> {
         match input {
-            Input::Feed(AttackUpdate::Verdict { verdict, age }) if self.behind_since.is_none() => {
+            Input::Feed(AttackUpdate::Verdict { verdict, age }) if !self.is_behind => {
                 plan.on_verdict(verdict, age)
             }
-            Input::Feed(AttackUpdate::Verdict { .. } | AttackUpdate::Orders(_)) => {}
-            Input::Feed(AttackUpdate::Statuses) => self.has_statuses = true,
-            Input::Feed(AttackUpdate::Replaced) => _ = self.behind_since.get_or_insert_with(Instant::now),
+            Input::Feed(AttackUpdate::Verdict { .. }) => {}
+            Input::Feed(AttackUpdate::Orders(_)) => self.give_orders(plan),
+            Input::Feed(AttackUpdate::Statuses) => {
+                self.has_statuses = true;
+                if self.orders_given.is_none_or(|given| given.elapsed() >= LEASE) {
+                    self.give_orders(plan);
+                }
+            }
+            Input::Feed(AttackUpdate::Replaced) => self.is_behind = true,
             Input::Feed(AttackUpdate::Trouble(error)) => {
                 tracing::warn!("{error}");
                 self.check_access(&error);
@@ -146,19 +142,6 @@ impl Intake {
                 (self.tasks, self.reading, self.is_sizing, self.is_refused) = Default::default();
                 (self.is_listing, self.is_proving, self.is_rereading, self.revision) = Default::default();
                 self.is_reading_past_orders = false;
-                self.read_orders(Duration::ZERO);
-            }
-            Input::Orders(answer) => {
-                match answer {
-                    Ok(page) => {
-                        let mut orders = [page.orders, page.replaced].concat();
-                        orders.sort_by_key(|order| order.id);
-                        plan.on_orders(orders, page.now_ms);
-                        self.orders_read = Some(Instant::now());
-                    }
-                    Err(error) => self.check_access(&error),
-                }
-                self.read_orders(ORDERS_EVERY);
             }
             Input::PastOrders(page) => {
                 self.is_reading_past_orders = false;
@@ -178,20 +161,11 @@ impl Intake {
             }
             Input::Prefixes(answer) => {
                 self.is_listing = false;
-                match answer {
-                    Ok(PrefixPage { revision, prefixes: Some(prefixes) }) => {
-                        self.revision = Some(revision);
-                        plan.on_prefixes(prefixes);
-                        self.misnamed = plan.misnamed();
-                        self.misnamed.iter().for_each(|words| tracing::warn!("{words}"));
-                    }
-                    // Servers that have not been upgraded yet name only the victim's customer.
-                    Err(error)
-                        if is_refused_with(&error, &[404]) && !plan.rules().policies.is_list_known() =>
-                    {
-                        plan.on_prefixes(Vec::new());
-                    }
-                    _ => {}
+                if let Ok(PrefixPage { revision, prefixes: Some(prefixes) }) = answer {
+                    self.revision = Some(revision);
+                    plan.on_prefixes(prefixes);
+                    self.misnamed = plan.misnamed();
+                    self.misnamed.iter().for_each(|words| tracing::warn!("{words}"));
                 }
             }
             Input::History(asked, page) => {
@@ -231,24 +205,18 @@ impl Intake {
     /// Call it after each input, and several times a second. Returns whether it has more to do at once.
     pub fn review(&mut self, plan: &mut Plan) -> bool {
         let statuses = if self.has_statuses { self.feed.board().statuses(clock::now()) } else { Vec::new() };
-        let knows_orders = self.orders_read.is_some_and(|read| read.elapsed() < WAIT_FOR_ORDERS);
-        // A read from the time of a cut may wait for seconds on a dead connection. Or it is only slow, so it stays.
-        let is_heard = self.feed.board().is_in_touch(clock::now());
-        if !std::mem::replace(&mut self.was_heard, is_heard) && is_heard && !knows_orders {
-            self.orders.spawn(fetch_orders(self.client.clone(), Duration::ZERO));
-        }
+        let knows_orders = self.feed.orders(clock::now()).is_some();
         if self.has_missed_a_server.swap(false, Ordering::Relaxed) {
             self.reread_files();
         }
-        let is_due = |since: &mut Instant| {
-            (knows_orders && !statuses.is_empty()) || since.elapsed() >= WAIT_FOR_ORDERS
-        };
         if let Some(open) = self.feed.open()
-            && self.behind_since.take_if(is_due).is_some()
+            && knows_orders
+            && !statuses.is_empty()
+            && std::mem::take(&mut self.is_behind)
         {
             plan.on_open_attacks(open.values(), |id| self.feed.age(id));
         }
-        let is_current = self.feed.is_current() && self.behind_since.is_none();
+        let is_current = self.feed.is_current() && !self.is_behind;
         plan.on_statuses(&statuses, is_current);
         if is_current && knows_orders && statuses.iter().any(is_watched) {
             self.in_touch = Instant::now();
@@ -259,7 +227,7 @@ impl Intake {
 
     pub fn trouble(&self) -> Option<String> {
         match self.in_touch.elapsed() >= OUT_OF_TOUCH_AFTER {
-            _ if self.is_refused && self.in_touch.elapsed() >= ORDERS_EVERY => {
+            _ if self.is_refused && self.feed.orders(clock::now()).is_none() => {
                 Some("its token is refused".into())
             }
             true => Some("it is out of touch with the cluster, or every region reads unknown".into()),
@@ -272,9 +240,12 @@ impl Intake {
         }
     }
 
-    /// It takes the place of any read that is under way.
-    fn read_orders(&mut self, pause: Duration) {
-        self.orders = JoinSet::from_iter([fetch_orders(self.client.clone(), pause)]);
+    fn give_orders(&mut self, plan: &mut Plan) {
+        let now = clock::now();
+        if let Some((orders, cluster_time)) = self.feed.orders(now).zip(self.feed.cluster_time(now)) {
+            plan.on_orders(orders, cluster_time);
+            self.orders_given = Some(Instant::now());
+        }
     }
 
     fn read_past_orders(&mut self) {
@@ -352,11 +323,6 @@ impl Intake {
             self.tasks.spawn(async move { Input::Files(args.reread(old).await) });
         }
     }
-}
-
-async fn fetch_orders(client: Client, pause: Duration) -> Input {
-    sleep(pause).await;
-    Input::Orders(client.fetch("/v1/orders").await)
 }
 
 pub fn is_refused_with(error: &Error, statuses: &[u16]) -> bool {

@@ -144,22 +144,30 @@ impl Plan {
         self.history.pass(&verdict, &mut self.effects);
     }
 
-    /// The orders that stand, the oldest first, and the cluster's time by which they do.
-    pub fn on_orders(&mut self, mut orders: Vec<Order>, cluster_time: Option<UnixMs>) {
-        if let Some(time) = cluster_time {
-            let now = self.effects.now;
-            self.cluster_time = Some((time, now.mono));
-            let skew_ms = time.0.cast_signed() - now.wall.0.cast_signed();
-            if self.skew_ms.is_none_or(|saved| saved.abs_diff(skew_ms) >= SKEW_WORTH_SAVING_MS) {
-                self.skew_ms = Some(skew_ms);
-                self.effects.facts.push(Fact::Skew(skew_ms));
-            }
-        }
-        self.note_orders(&orders);
-        orders.retain(|order| order.kind != OrderKind::Acknowledge);
-        self.planner.set_orders(orders, &mut self.effects);
+    /// The orders that the ledger lists as standing, the oldest first, and the cluster's time.
+    pub fn on_orders(&mut self, orders: &[Order], time: UnixMs) {
+        self.set_cluster_time(time);
+        self.note_orders(orders);
+        // After an outage the ledger lists an order for a moment before it records that the order has expired.
+        let stands = |order: &&Order| {
+            let is_obeyed = self.planner.orders().has(order.id);
+            order.kind != OrderKind::Acknowledge
+                && (is_obeyed || order.expires_ms.is_none_or(|expires| time < expires))
+        };
+        self.planner.set_orders(orders.iter().filter(stands).cloned().collect(), &mut self.effects);
+        self.expire_orders();
         self.recovery.has_orders = true;
         self.begin_reading();
+    }
+
+    fn set_cluster_time(&mut self, time: UnixMs) {
+        let now = self.effects.now;
+        self.cluster_time = Some((time, now.mono));
+        let skew_ms = time.0.cast_signed() - now.wall.0.cast_signed();
+        if self.skew_ms.is_none_or(|saved| saved.abs_diff(skew_ms) >= SKEW_WORTH_SAVING_MS) {
+            self.skew_ms = Some(skew_ms);
+            self.effects.facts.push(Fact::Skew(skew_ms));
+        }
     }
 
     pub(super) fn cluster_now(&self) -> Option<UnixMs> {

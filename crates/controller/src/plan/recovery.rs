@@ -151,8 +151,7 @@ impl Plan {
         let mut missed =
             Vec::from_iter(orders.iter().filter(|order| Some(order.id) > self.recovery.last_order).cloned());
         self.add_strays_of_orders(&missed);
-        let standing = self.planner.orders().all();
-        missed.retain(|order| standing.binary_search_by_key(&order.id, |standing| standing.id).is_err());
+        missed.retain(|order| !self.planner.orders().has(order.id));
         self.recovery.missed_orders = Some(missed);
         self.note_orders(orders);
     }

@@ -48,6 +48,10 @@ impl Orders {
         &self.all
     }
 
+    pub fn has(&self, id: u64) -> bool {
+        self.all.binary_search_by_key(&id, |order| order.id).is_ok()
+    }
+
     /// The prefixes that an order diverts or blackholes.
     pub fn prefixes(&self) -> BTreeSet<IpNet> {
         self.all.iter().filter_map(ordered_route).map(|(prefix, _)| prefix).collect()

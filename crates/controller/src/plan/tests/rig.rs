@@ -358,7 +358,7 @@ impl Rig {
 
     fn read_orders(&mut self) {
         self.orders.retain(|order| order.expires_ms.is_none_or(|expires| self.now.wall < expires));
-        self.plan.on_orders(self.orders.clone(), Some(self.now.wall));
+        self.plan.on_orders(&self.orders, self.now.wall);
         if self.plan.needs_past_orders() {
             self.plan.on_past_orders(&self.past_orders);
         }

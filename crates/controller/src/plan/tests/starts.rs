@@ -118,3 +118,17 @@ fn sync_tells_a_receiver_to_drop_even_what_no_record_is_left_of() {
     assert_eq!(prefixes, [[net(B)], [net(C)]]);
     assert!(Rig::new("").syncs.is_empty());
 }
+
+#[test]
+fn an_order_that_ran_out_in_an_outage_stays_over_though_the_ledger_still_lists_it() {
+    let mut rig = Rig::new("");
+    rig.give(Blackhole, "10.0.1.0/24", Some(Duration::from_secs(5)));
+    rig.wait(1);
+    rig.is_up = false;
+    rig.wait(10);
+    rig.plan.on_statuses(&[], false);
+    rig.flush();
+    rig.plan.on_orders(&rig.orders, rig.now.wall);
+    rig.flush();
+    assert_eq!(rig.told, ["blackhole 10.0.1.0/24", "unblackhole 10.0.1.0/24"]);
+}

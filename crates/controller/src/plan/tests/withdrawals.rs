@@ -68,7 +68,7 @@ fn a_timed_order_ends_with_no_cluster_whatever_this_machines_clock_says() {
         let mut now = rig.now;
         now.wall.0 += 3_600_000;
         rig.plan.set_time(now);
-        rig.plan.on_orders(rig.orders.clone(), Some(rig.now.wall));
+        rig.plan.on_orders(&rig.orders, rig.now.wall);
         rig.flush();
         if is_restarted {
             rig.plan = Plan::new(now, "test".into(), rules(""), rig.saved.clone());
