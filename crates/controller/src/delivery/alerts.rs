@@ -1,19 +1,24 @@
 //! Which alerts the open attacks make, beside their regions' own.
 //!
 //! Alertmanager knows an alert by its labels, and each new set of labels pages. So an attack is given its scope once,
-//! and only its severity changes after that, at most once.
+//! and changes it only if it comes to stand out from its group.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::time::{Mono, UnixMs};
 use ipnet::IpNet;
+use smol_str::SmolStr;
 
 use crate::event::{Alert, AlertKey, AlertScope, Sighting};
 use crate::state::{AttackState, Victim};
 
-/// Up to so many open attacks have an alert each, and up to so many customers have one each for the others. A night
-/// with more is one incident to whoever is on call.
-const MAX_ALERTS: usize = 20;
+/// So many recent victims have an alert each, and so many customers have one each for the others. More than that is one
+/// incident to whoever is on call.
+const MAX_RECENT_ALERTS: usize = 20;
+const RECENT: Duration = Duration::from_mins(10);
+/// Until no attack has been grouped for this long, no more alerts are given out.
+const CAMPAIGN_ENDS_AFTER: Duration = Duration::from_mins(1);
 const ATTACKS_IN_SUMMARY: usize = 8;
 
 #[derive(Debug, Default)]
@@ -26,18 +31,44 @@ pub struct Alerts {
     alerts: BTreeMap<AlertKey, BTreeSet<(u64, IpNet)>>,
     /// The alerts that Alertmanager may have, and when each began.
     posted: BTreeMap<AlertKey, UnixMs>,
+    victims: Quota<IpNet>,
+    customers: Quota<Option<SmolStr>>,
+    /// The largest recent attack with an alert of its own, in bits a second, and when it had that size.
+    largest: (u64, Mono),
+}
+
+/// Who has lately been given an alert. Alerts that have ended count too, since a campaign may hop from host to host.
+#[derive(Debug, Default)]
+struct Quota<K> {
+    given_at: BTreeMap<K, Mono>,
+    refused_at: Option<Mono>,
+}
+
+impl<K: Ord> Quota<K> {
+    fn admit(&mut self, key: K, now: Mono) -> bool {
+        if self.refused_at.is_none_or(|refused_at| now.since(refused_at) >= CAMPAIGN_ENDS_AFTER) {
+            self.given_at.retain(|_, given_at| now.since(*given_at) < RECENT);
+        }
+        let is_admitted = self.given_at.len() < MAX_RECENT_ALERTS || self.given_at.contains_key(&key);
+        if is_admitted {
+            self.given_at.insert(key, now);
+        } else {
+            self.refused_at = Some(now);
+        }
+        is_admitted
+    }
 }
 
 impl Alerts {
     /// Takes the victim's open attack, or that it has none.
-    pub fn set(&mut self, victim: &Victim, attack: Option<&AttackState>) {
+    pub fn set(&mut self, victim: &Victim, attack: Option<&AttackState>, now: Mono) {
         let old = self.attacks.remove(victim);
         let members = old.as_ref().and_then(|(key, old)| Some((self.alerts.get_mut(key)?, old.size.bps)));
         if let Some((members, bps)) = members {
             members.remove(&(bps, victim.net));
         }
         if let Some(sighting) = attack.and_then(|attack| sighting(victim, attack)) {
-            let scope = old.as_ref().map_or_else(|| self.scope_for(&sighting), |(key, _)| key.scope.clone());
+            let scope = self.scope_for(&sighting, old.as_ref().map(|(key, _)| &key.scope), now);
             let is_critical = sighting.size.bps >= self.critical_bps;
             let key = AlertKey { region: victim.region.clone(), scope, is_critical };
             self.revision += u64::from(!self.alerts.contains_key(&key));
@@ -50,16 +81,22 @@ impl Alerts {
         }
     }
 
-    fn scope_for(&self, Sighting { victim, customer, .. }: &Sighting) -> AlertScope {
-        if self.attacks.len() < MAX_ALERTS {
-            return AlertScope::Victim { victim: *victim, customer: customer.clone() };
+    fn scope_for(&mut self, sighting: &Sighting, known: Option<&AlertScope>, now: Mono) -> AlertScope {
+        let Sighting { victim, customer, size, .. } = sighting;
+        let own = AlertScope::Victim { victim: *victim, customer: customer.clone() };
+        let largest_bps = if now.since(self.largest.1) < RECENT { self.largest.0 } else { 0 };
+        let scope = match known {
+            None if self.victims.admit(*victim, now) => own,
+            // A group that is firing pages nobody again. Each of these doubles the mark, so they are few.
+            _ if size.bps >= self.critical_bps && size.bps / 2 > largest_bps => own,
+            Some(known) => known.clone(),
+            None if self.customers.admit(customer.clone(), now) => AlertScope::Customer(customer.clone()),
+            None => AlertScope::Rest,
+        };
+        if matches!(scope, AlertScope::Victim { .. }) && size.bps > largest_bps {
+            self.largest = (size.bps, now);
         }
-        let own = AlertScope::Customer(customer.clone());
-        let groups = self.alerts.keys().map(|key| &key.scope);
-        let groups = BTreeSet::from_iter(groups.filter(|scope| !matches!(scope, AlertScope::Victim { .. })));
-        // While the rest share an alert, a customer's place that comes free is not given out, or each would page.
-        let has_room = groups.len() < MAX_ALERTS && !groups.contains(&AlertScope::Rest);
-        if has_room || groups.contains(&own) { own } else { AlertScope::Rest }
+        scope
     }
 
     /// An earlier run may have posted the alerts of the attacks that it saved.

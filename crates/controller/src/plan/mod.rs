@@ -135,7 +135,7 @@ impl Plan {
         for alerts in self.outlets.values_mut().filter_map(|outlet| outlet.alerts.as_mut()) {
             for victim in victims {
                 let open = self.planner.victims().get(victim).filter(|state| state.phase == Phase::Open);
-                alerts.set(victim, open.map(|state| &state.latest));
+                alerts.set(victim, open.map(|state| &state.latest), self.effects.now.mono);
             }
         }
     }

@@ -1,6 +1,7 @@
 //! The victims' alerts.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::rig::{Rig, net};
 use crate::event::{AlertKey, AlertScope};
@@ -80,4 +81,33 @@ fn a_campaign_that_keeps_moving_makes_few_alerts_and_a_large_flood_in_it_still_p
     assert_eq!(ever_fired(&rig).len(), 20 + 20 + 1);
     rig.begin_with("r0", "10.0.1.7", |began| began.bps = 100);
     assert_eq!(ever_fired(&rig).len(), 20 + 20 + 2);
+}
+
+#[test]
+fn a_flood_that_hops_from_host_to_host_for_an_hour_is_grouped_until_it_stops() {
+    let mut rig = Rig::new(PAGER);
+    rig.checks_invariants = false;
+    for k in 0..240 {
+        let attack = rig.begin_with("r0", &format!("10.1.0.{k}"), |began| began.bps = 1);
+        rig.leap(Duration::from_secs(15));
+        rig.end(&attack);
+    }
+    assert_eq!(ever_fired(&rig).len(), 20 + 1);
+    rig.leap(Duration::from_secs(60));
+    rig.begin_with("r0", "10.0.1.7", |began| began.bps = 1);
+    assert_eq!(firing(&rig), [(of("10.0.1.7"), false)]);
+}
+
+#[test]
+fn a_far_larger_flood_pages_though_its_group_is_critical_already() {
+    let mut rig = Rig::new(PAGER);
+    (0..30).for_each(|k| _ = rig.begin_with("r0", &format!("10.1.0.{k}"), |began| began.bps = 100 + k));
+    let growing = rig.begin_with("r0", "10.0.1.7", |began| began.bps = 100);
+    assert_eq!(ever_fired(&rig).len(), 20 + 1);
+    for bps in [150, 200, 300] {
+        rig.open.get_mut(&growing).unwrap().reported_bps = bps;
+        rig.plan.on_sizes(&[rig.open[&growing].clone()]);
+        rig.wait(1);
+    }
+    assert!(firing(&rig).contains(&(of("10.0.1.7"), true)));
 }
