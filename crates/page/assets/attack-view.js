@@ -115,7 +115,7 @@ export class AttackView {
       el("span", { class: `badge ${isOpen ? "attack" : "clear"}`, "data-key": "state" }, !isOpen ? "✓ ended" : this.#isLive ? "▲ open" : "▲ open when last heard"),
       acknowledged && el("span", { "data-key": "acknowledged" }, `Acknowledged by ${acknowledged.by}`),
       ...kinds.map((kind) => kind && el("span", { "data-key": kind }, orderButton(kind, attack))),
-      widest && el("span", { "data-key": "release" }, orderButton("release", { victim: widest, meant: attack.victim })),
+      widest && el("span", { "data-key": "release" }, orderButton("release", { id: attack.id, victim: widest, meant: attack.victim })),
     );
   }
 

@@ -55,13 +55,13 @@ function proposed(proposals) {
  * What a person must accept before a release, one line for each.
  * @param {import("./cluster.js").Cluster} cluster
  * @param {string} prefix
- * @param {string} meant the victim that the person has in mind
+ * @param {string} from the attack whose button was pressed, if any
  */
-async function losses(cluster, prefix, meant) {
+async function losses(cluster, prefix, from) {
   /** @type {ReleasePreview | undefined} */
   const preview = await cluster.get(`/v1/release-preview?${new URLSearchParams({ prefix })}`);
   if (!preview) return ["No server says which."];
-  const others = preview.unprotected.filter(({ victim }) => victim !== (meant || prefix));
+  const others = preview.unprotected.filter(({ id, victim }) => (from ? id !== from : victim !== prefix));
   return others.map(({ id, victim, customer }) => `${id} on ${words.victim({ victim })}${customer ? ` (${customer})` : ""}`);
 }
 
@@ -86,7 +86,7 @@ export function takeOrders(cluster, { mitigation }) {
   /**
    * Its `doubts` are the orders that it has sent with no answer. They are told of if the dialog closes.
    * The ledger takes only one try at each, so `spans` has the times that they asked for. `warned` has the prefix whose losses it shows.
-   * @type {{kind: OrderKind, attack: string | undefined, meant: string, warned: Set<string>, key: string, closed: AbortController, doubts: Map<string, string>, spans: Map<string, Set<number | undefined>>} | undefined}
+   * @type {{kind: OrderKind, attack: string | undefined, from: string, meant: string, warned: Set<string>, key: string, closed: AbortController, doubts: Map<string, string>, spans: Map<string, Set<number | undefined>>} | undefined}
    */
   let draft;
 
@@ -98,7 +98,7 @@ export function takeOrders(cluster, { mitigation }) {
     // The key makes an order count once, to however many servers it must be sent.
     const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
     draft?.closed.abort();
-    draft = { kind, key, meant, warned: new Set(), attack: needs === "attack" ? attack : undefined, closed: new AbortController(), doubts: new Map(), spans: new Map() };
+    draft = { kind, key, from: attack, meant, warned: new Set(), attack: needs === "attack" ? attack : undefined, closed: new AbortController(), doubts: new Map(), spans: new Map() };
     const { closed, doubts } = draft;
     closed.signal.onabort = () => doubts.forEach((what, id) => notify(id, `${what}: no server has confirmed the order, though it may have been given.`));
     show(byId("order-title"), needs === "attack" ? `${verb} ${attack} on ${words.victim({ victim: prefix || null })}` : verb);
@@ -133,11 +133,11 @@ export function takeOrders(cluster, { mitigation }) {
     if (!draft || field("give").ariaDisabled) return;
     /** @param {string} name */
     const given = (name) => (!field(name).disabled && field(name).value.trim()) || undefined;
-    const { kind, attack, meant, warned, key, closed, doubts, spans } = draft;
+    const { kind, attack, from, meant, warned, key, closed, doubts, spans } = draft;
     const prefix = given("prefix")?.replace(/^[^/]*$/, (host) => `${host}/${host.includes(":") ? 128 : 32}`);
     if (kind === "release" && prefix) {
       field("give").ariaDisabled = "true";
-      const lines = await losses(cluster, prefix, meant);
+      const lines = await losses(cluster, prefix, from);
       if (closed.signal.aborted) return;
       field("give").ariaDisabled = null;
       // In a campaign the list never stands still, so it is asked about once.

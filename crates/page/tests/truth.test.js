@@ -232,6 +232,14 @@ test("a release that would bare another customer's attack names it, and waits fo
   await until(() => orders > 0);
 });
 
+test("a release from an ended attack names the same victim's next attack", limit, async (t) => {
+  const world = { diversions: [{ ...ROUTE, attacks: [ATTACK.id] }], unprotected: [{ ...ATTACK, id: "eu-3-1" }] };
+  const { page, shows } = await startAtAttack(t, { ...ATTACK, ended_ms: ATTACK.began_ms + 1000 }, world);
+  await page.click(".actions [data-order=release]");
+  await page.click("#order-give");
+  await shows("#order-losses", "eu-3-1");
+});
+
 test("a release is not done while a wider route stays", limit, async (t) => {
   const { page, shows } = await start(t, { diversions: [{ ...ROUTE, prefix: "203.0.112.0/23", action: "blackhole" }] });
   const order = { id: 1, kind: "release", prefix: ROUTE.prefix, by: "noc" };

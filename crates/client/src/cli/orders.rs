@@ -18,7 +18,7 @@ use super::{ClusterArgs, diversions, write_json_line};
 use crate::Client;
 use crate::table::columns;
 
-/// Controllers read the orders four times a second, and report soon after.
+/// Controllers obey at once, but may report only once a second.
 const OBEYED_WITHIN: Duration = Duration::from_millis(1_200);
 
 #[derive(clap::Subcommand)]
@@ -125,7 +125,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Release { prefix, all, yes, for_s, giver } => {
             if let Some(prefix) = prefix {
                 // A script is never asked: it gives no terminal, or takes what is printed.
-                let asks = !yes && !giver.json && io::stdin().is_terminal() && io::stdout().is_terminal();
+                let asks = !yes && !giver.json && io::stdin().is_terminal() && io::stderr().is_terminal();
                 warn_of_release(&giver.cluster.client()?, prefix, asks).await?;
             }
             (if all { OrderKind::Pause } else { OrderKind::Release }, prefix, None, for_s, giver)
