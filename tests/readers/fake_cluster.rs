@@ -226,6 +226,7 @@ fn api(server: Server) -> Router {
             "/v1/vantages",
             get(async move || Json(json!({"vantages": [vantage(1, Some("edge1")), vantage(2, None)]}))),
         )
+        .route("/v1/unconfirmed", get(async || Json(json!({"unconfirmed": []}))))
         .route("/v1/orders", get(orders))
         .route("/v1/controllers/{name}", put(report))
         .route("/v1/stream", get(events))

@@ -13,7 +13,8 @@ use floodwatch_model::listed::PrefixPage;
 use floodwatch_model::mitigation::OrderPage;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{Statuses, VerdictPage};
-use floodwatch_model::time::LEASE;
+use floodwatch_model::time::{LEASE, UnixMs};
+use floodwatch_model::unconfirmed::UnconfirmedPage;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -30,7 +31,7 @@ const TRIES_FOR_A_TOKEN: u32 = 10;
 
 pub enum Input {
     Feed(AttackUpdate),
-    PastOrders(Option<OrderPage>),
+    Past(Option<(OrderPage, Option<UnconfirmedPage>)>),
     Sizes(Vec<Attack>),
     Proof(Clocks, Option<Statuses>),
     Prefixes(Result<PrefixPage, Error>),
@@ -143,10 +144,11 @@ impl Intake {
                 (self.is_listing, self.is_proving, self.is_rereading, self.revision) = Default::default();
                 self.is_reading_past_orders = false;
             }
-            Input::PastOrders(page) => {
+            Input::Past(pages) => {
                 self.is_reading_past_orders = false;
-                if let Some(page) = page {
-                    plan.on_past_orders(&page.orders);
+                if let Some((orders, floods)) = pages {
+                    floods.iter().for_each(|page| plan.on_past_unconfirmed(&page.unconfirmed));
+                    plan.on_past_orders(&orders.orders);
                 }
             }
             Input::Sizes(attacks) => {
@@ -248,20 +250,29 @@ impl Intake {
         }
     }
 
-    fn read_past_orders(&mut self) {
+    fn read_past(&mut self, unconfirmed_since: Option<UnixMs>) {
         let client = self.client.clone();
         self.tasks.spawn(async move {
-            let page = client.fetch("/v1/orders?all=true").await.ok();
-            if page.is_none() {
+            let read = async {
+                let floods = match unconfirmed_since {
+                    Some(UnixMs(since)) => {
+                        Some(client.fetch(&format!("/v1/unconfirmed?since={since}&limit=1000")).await.ok()?)
+                    }
+                    None => None,
+                };
+                Some((client.fetch("/v1/orders?all=true").await.ok()?, floods))
+            };
+            let pages = read.await;
+            if pages.is_none() {
                 sleep(PAUSE_AFTER_FAILED_READ).await;
             }
-            Input::PastOrders(page)
+            Input::Past(pages)
         });
     }
 
     fn read_what_is_missing(&mut self, plan: &Plan) {
         if plan.needs_past_orders() && !std::mem::replace(&mut self.is_reading_past_orders, true) {
-            self.read_past_orders();
+            self.read_past(plan.needs_unconfirmed_since());
         }
         let missing = plan.missing();
         self.unread.retain(|asked, _| missing.contains(asked));

@@ -428,14 +428,7 @@ impl Plan {
                 _ => self.watched.get(&region).copied().unwrap_or(UnixMs(0)),
             };
             let cause = Cause { epoch: time.epoch(), region, seq: status.seq.unwrap_or(0), kind: None };
-            let peak = Rate { pps: 0, bps: flood.bps };
-            let attack = AttackState {
-                routers: flood.vantages,
-                peak,
-                reported_peak: peak,
-                began_ms,
-                ..AttackState::bare(cause)
-            };
+            let attack = AttackState::unconfirmed(cause, began_ms, flood.vantages, flood.bps);
             if (Case { victim: &victim, attack: &attack, rules: self.rules() }).policies().next().is_some() {
                 self.planner.begin(&victim, attack);
                 self.stop_waiting(&victim, Awaited::Listing);

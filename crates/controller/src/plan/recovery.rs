@@ -9,16 +9,17 @@ use std::time::Duration;
 
 use floodwatch_model::mitigation::Order;
 use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::unconfirmed::UnconfirmedFlood;
 use smol_str::SmolStr;
 
 use super::Plan;
 use super::outlets::base_name;
 use crate::delivery::{Outlet, Stage, Start, Trail};
 use crate::effects::{Effects, Listing};
-use crate::event::Route;
+use crate::event::{Cause, Route};
 use crate::planner::{Awaited, Orders, Planner, Victims, Wait, ordered_route, routes_of};
 use crate::rules::{Customers, Profile, Rules};
-use crate::state::{Fact, Phase, SavedRules, Sent, State};
+use crate::state::{AttackState, Fact, Phase, SavedRules, Sent, State, Victim};
 
 /// Rules that forbid a route must withdraw it even with no cluster to ask, but first the cluster gets this long.
 const WAIT_FOR_CLUSTER: Duration = Duration::from_secs(3);
@@ -38,6 +39,8 @@ pub struct Recovery {
     pub last_order: Option<u64>,
     /// The orders that came and went after that one. None until they have been read.
     missed_orders: Option<Vec<Order>>,
+    /// The folder is no older than this.
+    saved_after: UnixMs,
 }
 
 impl Recovery {
@@ -78,6 +81,12 @@ impl Plan {
                 saved_rules: state.rules.take().map(|saved| (saved, state.customers.clone())),
                 last_order: state.last_order,
                 missed_orders: None,
+                saved_after: state
+                    .marks
+                    .values()
+                    .filter_map(|mark| Some(mark.head?.1.start()))
+                    .max()
+                    .unwrap_or_default(),
             },
             customers: state.customers.clone(),
             cluster_time: state
@@ -144,6 +153,25 @@ impl Plan {
 
     pub fn needs_past_orders(&self) -> bool {
         self.recovery.has_orders && self.recovery.missed_orders.is_none()
+    }
+
+    /// From when on unconfirmed floods may have left routes. Those must be read along with the past orders.
+    pub fn needs_unconfirmed_since(&self) -> Option<UnixMs> {
+        let all_rules = self.recovery.former_rules.iter().chain([self.rules()]);
+        let mut policies = all_rules.flat_map(|rules| rules.policies.written());
+        policies.any(|policy| policy.unconfirmed).then_some(self.recovery.saved_after)
+    }
+
+    pub fn on_past_unconfirmed(&mut self, floods: &[UnconfirmedFlood]) {
+        for UnconfirmedFlood { victim, region, began_ms, peak_reported_bps, entrances, .. } in floods {
+            let victim = Victim { region: region.clone(), net: victim.trunc(), is_confirmed: false };
+            // A withdrawal must be as new as any announcement, and the flood may have been announced until now.
+            let epoch = self.cluster_now().unwrap_or(self.effects.now.wall).epoch();
+            let cause = Cause { epoch, region: region.clone(), seq: 0, kind: None };
+            let attack =
+                AttackState::unconfirmed(cause, *began_ms, entrances.len() as u32, *peak_reported_bps);
+            self.planner.come_and_go(&victim, attack, true);
+        }
     }
 
     /// All the recent orders, whether they stand or not.

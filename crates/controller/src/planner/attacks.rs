@@ -46,7 +46,10 @@ impl Planner {
     /// It `is_unseen` if it was open at a time when this controller was not listening.
     pub fn come_and_go(&mut self, victim: &Victim, mut attack: AttackState, is_unseen: bool) {
         let old = self.victims.get(victim).cloned();
-        if old.iter().flat_map(VictimState::attacks).any(|known| known.is_same(&attack)) {
+        // Unconfirmed floods have no ids, so one that is released says nothing of the next.
+        let telling =
+            old.iter().filter(|old| victim.is_confirmed || !matches!(old.phase, Phase::Released(_)));
+        if telling.flat_map(VictimState::attacks).any(|known| known.is_same(&attack)) {
             return;
         }
         self.inherit(victim, &mut attack);

@@ -69,7 +69,7 @@ impl StateDir {
                 let advice = match copy.as_ref().is_some_and(|copy| !copy.is_damaged) {
                     true => "its routes are taken from their copy",
                     false => {
-                        "so is the copy of its routes: look at webhooks and commands for those of unconfirmed floods or of former rules"
+                        "so is the copy of its routes: look at webhooks and commands for those of former rules"
                     }
                 };
                 tracing::error!("{} is damaged, and {advice}", path.display());

@@ -126,6 +126,11 @@ impl VictimState {
 }
 
 impl AttackState {
+    pub fn unconfirmed(cause: Cause, began_ms: UnixMs, routers: u32, bps: u64) -> Self {
+        let peak = Rate { pps: 0, bps };
+        Self { routers, peak, reported_peak: peak, began_ms, ..Self::bare(cause) }
+    }
+
     /// An attack of which nothing else is known.
     pub fn bare(cause: Cause) -> Self {
         Self {

@@ -10,6 +10,7 @@ use floodwatch_model::mitigation::{Action, DiversionState, Order, OrderKind};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, Status, VerdictPage};
 use floodwatch_model::time::{Epoch, Now, UnixMs};
+use floodwatch_model::unconfirmed::UnconfirmedFlood;
 use floodwatch_model::verdict::{Began, Ended, Evidence, Ruling, Verdict};
 use ipnet::IpNet;
 
@@ -67,6 +68,8 @@ pub struct Rig {
     pub syncs: Vec<Sync>,
     /// Every order that has been given.
     past_orders: Vec<Order>,
+    /// The servers' record of unconfirmed floods.
+    pub past_unconfirmed: Vec<UnconfirmedFlood>,
     /// What the next start finds in its file.
     pub next_rules: Option<Rules>,
     pub checks_invariants: bool,
@@ -136,6 +139,7 @@ impl Rig {
             alerts: Vec::new(),
             syncs: Vec::new(),
             past_orders: Vec::new(),
+            past_unconfirmed: Vec::new(),
             next_rules: None,
             checks_invariants: true,
             prefixes: None,
@@ -360,6 +364,7 @@ impl Rig {
         self.orders.retain(|order| order.expires_ms.is_none_or(|expires| self.now.wall < expires));
         self.plan.on_orders(&self.orders, self.now.wall);
         if self.plan.needs_past_orders() {
+            self.plan.on_past_unconfirmed(&self.past_unconfirmed);
             self.plan.on_past_orders(&self.past_orders);
         }
     }

@@ -692,15 +692,31 @@ fn an_unconfirmed_flood_ends_with_its_region() {
 }
 
 #[test]
-#[should_panic(expected = "its route is left behind")]
-fn known_bug_damage_to_both_state_files_strands_the_route_of_an_unconfirmed_flood() {
+fn damage_to_both_state_files_strands_no_route_of_an_unconfirmed_flood() {
     let mut rig = Rig::new("[[policy]]\nunconfirmed = true");
     rig.unconfirmed.push(Unconfirmed { victim: net("10.0.1.7"), vantages: 1, bps: 1 });
+    let flood = serde_json::json!([{"victim": "10.0.1.7/32", "region": "r0", "began_ms": rig.now.wall,
+        "entrances": [1], "peak_reported_pps": 1, "peak_reported_bps": 1}]);
+    rig.past_unconfirmed = serde_json::from_value(flood).unwrap();
     rig.wait(1);
-    rig.has(&[A]);
     (rig.saved, rig.unconfirmed) = Default::default();
     rig.saved.note_loss();
     rig.restart();
+    rig.wait(9);
+    rig.has(&[A]);
+    rig.wait(2);
+    rig.has(&[]);
+}
+
+#[test]
+#[should_panic(expected = "its route is left behind")]
+fn known_bug_losing_both_the_state_and_the_rules_strands_a_route_at_a_command() {
+    let mut rig = Rig::new("");
+    let attack = rig.begin("10.0.1.7");
+    rig.end(&attack);
+    rig.saved = Default::default();
+    rig.saved.note_loss();
+    rig.restart_with("allow = ['10.1.0.0/16']");
     rig.wait(60);
     assert!(rig.in_force.is_empty(), "its route is left behind");
 }
