@@ -10,7 +10,7 @@ use std::convert::Infallible;
 use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::os::unix::net::UnixDatagram;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant, SystemTime};
 use std::{env, fs};
@@ -25,13 +25,14 @@ use futures_util::stream;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::net::{TcpListener, UnixListener};
-use tokio::process::Command;
+use tokio::process::{Child, Command};
 use tokio::sync::{broadcast, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 /// At the end so many attacks begin at once, in verdicts of this size.
 const CAMPAIGN: u32 = 10_000;
 const VERDICT: u32 = 2_500;
+const IDLE: Duration = Duration::from_secs(5);
 
 const PEER: &str = "kind = 'bgp'\nneighbor = '127.0.0.1'\nport = 1790\nlocal_address = '127.0.0.2'
     local_as = 1\npeer_as = 1\nrouter_id = '192.0.2.21'\nnext_hop_v4 = '192.0.2.66'";
@@ -129,6 +130,18 @@ fn command(program: &Path, args: &str, dir: &Path) -> Command {
     command
 }
 
+/// Of its main thread, and of all its threads.
+fn cpu_time(process: &Child) -> Result<[Duration; 2]> {
+    let of_thread = |folder: PathBuf| {
+        let text = fs::read_to_string(folder.join("schedstat")).ok()?;
+        Some(Duration::from_nanos(text.split(' ').next()?.parse().ok()?))
+    };
+    let folder = PathBuf::from(format!("/proc/{}", process.id().context("it has ended")?));
+    let all =
+        fs::read_dir(folder.join("task"))?.flatten().filter_map(|thread| of_thread(thread.path())).sum();
+    Ok([of_thread(folder).unwrap_or_default(), all])
+}
+
 /// Returns the output's keys.
 async fn far_end(kind: &str, dir: &Path, heard: Heard) -> Result<String> {
     let socket = &dir.join("socket");
@@ -203,7 +216,7 @@ async fn measure(binary: &Path, kind: &str, open: u32, floods: u32) -> Result<()
     let start =
         |args| command(binary, &format!("{args} --rules rules.toml --state-dir ."), dir.path()).spawn();
     let _speaker = (kind == "bird").then(|| start("bgp".into())).transpose()?;
-    let _controller = start(format!("controller --server {url}"))?;
+    let controller = start(format!("controller --server {url}"))?;
 
     let mut until = async |numbers: Range<u32>| {
         let mut awaited = HashSet::<_>::from_iter(numbers.map(|number| format!("{}/24", network(number))));
@@ -220,7 +233,15 @@ async fn measure(binary: &Path, kind: &str, open: u32, floods: u32) -> Result<()
     if open > 0 {
         println!("all {open} were diverted {:.2?} after the start", until(0..open).await? - started);
     }
-    sleep(LEASE).await;
+    sleep(IDLE).await;
+    let before = cpu_time(&controller)?;
+    sleep(IDLE).await;
+    let after = cpu_time(&controller)?;
+    let [plan, all] = [0, 1].map(|k| 100.0 * (after[k] - before[k]).div_duration_f64(IDLE));
+    println!(
+        "the start took {:.2?} of CPU; idle, it uses {all:.1}% of a core, {plan:.1}% in the plan",
+        before[1]
+    );
     for (number, seq) in (open..open + floods).zip(2..) {
         sleep(Duration::from_millis(53)).await;
         let verdict = verdict(seq, vec![attack(number, seq)]);
