@@ -92,7 +92,7 @@ enum BlockListing {
 pub struct Intake {
     listings: Listings,
     cache: Vec<(Digest, BlockListing)>,
-    /// Its seed changes with the list, so that nothing in the cache matches any more.
+    /// Its seed changes with a wide row of the list, so that nothing in the cache matches any more.
     cache_digester: Digester,
     dice: Dice,
 }
@@ -103,9 +103,17 @@ impl Intake {
         Self { listings, cache, cache_digester: Digester { seed }, dice: Dice { state: seed } }
     }
 
+    /// It must then [forget](Self::forget) each prefix that has changed.
     pub fn set_listings(&mut self, listings: Listings) {
         self.listings = listings;
-        self.cache_digester.seed = self.cache_digester.of(Prefix::default());
+    }
+
+    pub fn forget(&mut self, prefix: Prefix) {
+        let block = cached_block(prefix.first());
+        match block.contains(prefix) {
+            true => self.cache[self.cache_digester.of(block) as usize % CACHED_BLOCKS] = Default::default(),
+            false => self.cache_digester.seed = self.cache_digester.of(Prefix::default()),
+        }
     }
 
     #[inline]
@@ -159,7 +167,7 @@ impl Intake {
     #[inline]
     pub fn listed(&mut self, address: u128) -> Option<Listed> {
         let host = Prefix::host(address);
-        let block = Prefix::new(address, if host.is_v4() { 120 } else { 48 });
+        let block = cached_block(address);
         let digest = self.cache_digester.of(block);
         let cached = &mut self.cache[digest as usize % CACHED_BLOCKS];
         if cached.0 != digest {
@@ -171,6 +179,11 @@ impl Intake {
             BlockListing::Divided => self.listings.listed(host),
         }
     }
+}
+
+#[inline]
+fn cached_block(address: u128) -> Prefix {
+    Prefix::new(address, if Prefix::host(address).is_v4() { 120 } else { 48 })
 }
 
 #[cold]

@@ -21,6 +21,7 @@ mod flood;
 mod group;
 mod intake;
 mod key;
+mod list_digest;
 mod listings;
 mod names;
 mod onset;

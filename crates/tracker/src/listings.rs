@@ -8,16 +8,13 @@ use floodwatch_model::claim::Size;
 use floodwatch_model::groups::{self, Limits, PrefixList};
 use floodwatch_rule::tiers::{self, CEILING, FLOOR};
 use ipnet::IpNet;
-use serde::{Deserialize, Serialize};
 
-use crate::chance::Digester;
 use crate::group::Group;
 use crate::prefix::Prefix;
 use crate::sampling::{Breadth, SamplingPolicy};
 
 /// No limit counts as lower than this share of the default, or every single sample would pick a key.
 const LEAST_FINENESS: f32 = 1e-3;
-const DIGEST_BUCKETS: usize = 4096;
 
 /// What each sample needs to know about its longest listed prefix.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,7 +28,7 @@ pub struct Listed {
 }
 
 impl Listed {
-    fn of(length: u8, limits: &Limits) -> Self {
+    pub fn of(length: u8, limits: &Limits) -> Self {
         // A ceiling in bits limits downloads too, which are counted four times more coarsely than floods.
         let own = [limits.floor_pps, limits.floor_bps, limits.ceiling_pps, limits.ceiling_bps];
         let defaults = [FLOOR.pps, FLOOR.bps, CEILING.pps, CEILING.bps / 4.0];
@@ -62,11 +59,6 @@ pub struct Terms {
     pub groups: Vec<Group>,
 }
 
-/// Tells roughly which rows a list had, so that a snapshot need not hold the list. Rows are hashed into buckets,
-/// and each bucket has the sum of its rows' hashes. It is empty for a list that protects everything.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ListDigest(Vec<u32>);
-
 #[derive(Clone)]
 pub struct Listings(pub Arc<PrefixList>);
 
@@ -93,39 +85,8 @@ impl Listings {
         self.0.within(net).any(|row| row.net != net)
     }
 
-    /// It takes a pass over the whole list.
-    pub fn digest(&self) -> ListDigest {
-        let mut sums = vec![0u32; if self.0.is_empty() { 0 } else { DIGEST_BUCKETS }];
-        for (_, hash) in self.hashed_rows() {
-            let sum = &mut sums[hash as usize % DIGEST_BUCKETS];
-            *sum = sum.wrapping_add((hash >> 32) as u32);
-        }
-        ListDigest(sums)
-    }
-
-    /// Every prefix that is new or has lower limits since a list had that digest, and a few others.
-    pub fn perhaps_changed_since(&self, ListDigest(former): &ListDigest) -> Vec<Prefix> {
-        let ListDigest(own) = self.digest();
-        if own.len() != former.len() {
-            return vec![Prefix::default()];
-        }
-        let differs =
-            |hash: u64| own[hash as usize % DIGEST_BUCKETS] != former[hash as usize % DIGEST_BUCKETS];
-        self.hashed_rows().filter(|&(_, hash)| differs(hash)).map(|(prefix, _)| prefix).collect()
-    }
-
-    fn hashed_rows(&self) -> impl Iterator<Item = (Prefix, u64)> {
-        self.0.iter().filter(|row| !row.limits.is_exempt).map(|row| {
-            let seed = Listed::of(0, &row.limits).fineness.to_bits().into();
-            (row.net.into(), Digester { seed }.of(row.net.into()))
-        })
-    }
-
     /// The prefixes whose rows differ in `next`.
     pub fn changes(&self, next: &Self) -> Vec<Prefix> {
-        if self.0.is_empty() != next.0.is_empty() {
-            return vec![Prefix::default()];
-        }
         self.0.diff(&next.0).into_iter().map(|difference| difference.net.into()).collect()
     }
 

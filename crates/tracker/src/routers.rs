@@ -14,7 +14,7 @@ pub type RouterIndex = u16;
 
 /// A baseline's recent mean is that of about this long.
 pub const MEMORY_MS: Ms = 300_000;
-/// A router's baselines say something once this much of its time has been learned. Every key has learned twice by then.
+/// A router's baselines say something once this much of its time has been learned.
 const WARM_MS: Ms = 6400;
 /// For how many seconds back a key can ask how much of a router's time had been learned.
 const LEARNING_HISTORY: usize = 64;
@@ -78,6 +78,12 @@ impl Router {
         self.exposure_ms >= WARM_MS
     }
 
+    /// How much of its time after `from` has become learnable.
+    #[inline]
+    pub fn exposure_since(&self, from: Option<Ms>) -> Ms {
+        from.map_or(Ms::MAX, |from| self.coverage.heard_ms(from..self.learnable_until)).min(self.exposure_ms)
+    }
+
     /// Takes a sampling weight as the one that its baselines were learned at.
     pub fn set_weight(&mut self, weight: f32) {
         self.weight = weight;
@@ -131,7 +137,7 @@ pub struct Routers {
     pub tolerance: Tolerance,
     /// How many routers the cell has now.
     pub roster: usize,
-    /// How many times [`Self::on_second`] has run. Learning goes by this clock, which stands still in a stall.
+    /// How many times [`Self::on_second`] has run. Learning goes by this clock, which skips most of a long stall.
     pub second: u32,
     /// The router with the most exposure, among those that are heard.
     eldest: usize,
@@ -142,8 +148,7 @@ pub struct Routers {
     /// How many times more samples the same traffic gives now than while it was learned. It is at least 1.
     pub refinement: f32,
     doubt_per_s: f32,
-    /// Whether some router is being learned, and is not warm yet.
-    pub has_warming_router: bool,
+
     /// The oldest watermark of any router in service.
     pub all_complete_until: Ms,
     pub caches: Caches,
@@ -156,7 +161,7 @@ impl Routers {
             indices: FxHashMap::default(),
             tolerance,
             doubt_per_s: 1.0,
-            has_warming_router: false,
+
             roster: 0,
             second: 0,
             eldest: 0,
@@ -240,12 +245,14 @@ impl Routers {
         history[self.second as usize % LEARNING_HISTORY] - history[second as usize % LEARNING_HISTORY]
     }
 
-    pub fn on_second(&mut self) {
+    /// Counts the second that ended `at` that time.
+    pub fn on_second(&mut self, at: Ms) {
         let [last, next] = [0, 1].map(|step| (self.second as usize + step) % LEARNING_HISTORY);
         self.second += 1;
         let mut most_heard_ms = 0;
         for router in &mut self.all {
-            let until = router.learnable_until.max(router.coverage.complete_until() - LONGEST_WINDOW_MS);
+            let until =
+                router.learnable_until.max(router.coverage.complete_until().min(at) - LONGEST_WINDOW_MS);
             let heard_ms = router.coverage.heard_ms(router.learnable_until..until);
             router.learnable_until = until;
             router.learnable_ms[next] = router.learnable_ms[last] + heard_ms;
@@ -272,7 +279,6 @@ impl Routers {
         let honest_place = changes.len().saturating_sub(self.liars() + 1);
         let watermarks = serving().map(|router| router.coverage.complete_until());
         self.caches = Caches::of(serving().map(|router| &router.coverage), self.liars());
-        self.has_warming_router = serving().any(|router| !router.is_warm());
         self.all_complete_until = watermarks.min().unwrap_or(LONG_AGO);
         self.refinement = changes.get(honest_place).map_or(1.0, |change| change.max(1.0));
         self.typical_weight = weights.get(weights.len() / 2).copied().unwrap_or(FINEST_WEIGHT);

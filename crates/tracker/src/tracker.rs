@@ -11,12 +11,14 @@ use floodwatch_model::sample::{Coverage, Delivery};
 use floodwatch_model::time::{LEASE, Mono};
 
 use crate::intake::{Intake, Observation};
+use crate::list_digest::ListDigest;
 use crate::listings::Listings;
+use crate::prefix::Prefix;
 use crate::report::{Report, Reporter};
 use crate::routers::{RouterIndex, Routers, Standing};
 use crate::shard::{Context, Shard};
 use crate::snapshot::Snapshot;
-use crate::time::{Ms, WINDOWS_MS, millis, mono};
+use crate::time::{LONGEST_WINDOW_MS, Ms, WINDOWS_MS, millis, mono};
 
 /// So many samples are counted together.
 const BATCH: usize = 128;
@@ -86,6 +88,7 @@ pub struct Tracker {
     cell: Cell,
     /// By the routers' places in the roster.
     indices: Vec<Option<RouterIndex>>,
+    list_digest: ListDigest,
     intake: Intake,
     batch: Vec<Observation>,
     shard: Shard,
@@ -100,7 +103,7 @@ impl Tracker {
     pub const DEFAULT_MEMORY_BYTES: usize = 1 << 30;
 
     pub fn new(Settings { cell, roster, prefixes, memory_bytes, seed, clock }: Settings) -> Self {
-        let listings = Listings(prefixes);
+        let (list_digest, listings) = (ListDigest::of(&prefixes), Listings(prefixes));
         let mut tracker = Self {
             intake: Intake::new(listings.clone(), seed),
             cell: Cell {
@@ -111,6 +114,7 @@ impl Tracker {
                 listings,
                 versions: Versions::default(),
             },
+            list_digest,
             indices: Vec::new(),
             batch: Vec::new(),
             shard: Shard::new(memory_bytes, seed),
@@ -137,9 +141,15 @@ impl Tracker {
     pub fn set_prefixes(&mut self, now: Mono, prefixes: Arc<PrefixList>) {
         self.cell.set_time(now);
         self.flush();
-        let former = std::mem::replace(&mut self.cell.listings, Listings(prefixes));
+        let former_list = self.cell.listings.0.clone();
+        let former = std::mem::replace(&mut self.cell.listings, Listings(prefixes.clone()));
         self.intake.set_listings(self.cell.listings.clone());
-        for prefix in former.changes(&self.cell.listings) {
+        let mut changes = former.changes(&self.cell.listings);
+        changes.iter().for_each(|&prefix| self.list_digest.update(prefix, [&former_list, &prefixes]));
+        // An empty list protects everything.
+        changes.extend((former_list.is_empty() != prefixes.is_empty()).then(Prefix::default));
+        for prefix in changes {
+            self.intake.forget(prefix);
             self.shard.relist(self.cell.context(), prefix, &former);
         }
     }
@@ -198,13 +208,16 @@ impl Tracker {
         self.cell.set_time(now);
         let now = self.cell.now;
         let Some(polled_at) = self.polled_at.as_mut() else { return };
+        let is_first = *polled_at == Ms::MIN;
         if std::mem::replace(polled_at, now) <= now - millis(Mono(LEASE)) {
             self.shard.doubts.be_blind_until(now + WAKING_MS);
         }
         self.flush();
-        if now >= self.next_second_at {
-            self.next_second_at = (self.next_second_at + 1000).max(now + 500);
-            self.cell.routers.on_second();
+        // A key that was picked just before a stall must find the time of the stall in the seconds that it learns.
+        self.next_second_at = self.next_second_at.max(now - if is_first { 0 } else { 2 * LONGEST_WINDOW_MS });
+        while now >= self.next_second_at {
+            self.cell.routers.on_second(self.next_second_at);
+            self.next_second_at += 1000;
         }
         let mut reporter = self.cell.reporter(ids, &mut emit);
         self.work += self.shard.poll(self.cell.context(), &mut reporter) as u64;
@@ -227,7 +240,7 @@ impl Tracker {
     }
 
     pub fn has_backlog(&self) -> bool {
-        self.shard.has_backlog(self.cell.now)
+        self.polled_at.is_some() && self.shard.has_backlog(self.cell.now)
     }
 
     /// Any flood in the samples that had arrived by then has been reported as a run, or is too thin to be named yet.
@@ -253,7 +266,12 @@ impl Tracker {
 
     /// The baselines. They hold no flood, so they can be taken at any time.
     pub fn snapshot(&self) -> Snapshot {
-        Snapshot::take(self.cell.context(), self.cell.clock.date(mono(self.cell.now)), &self.shard)
+        Snapshot::take(
+            self.cell.context(),
+            self.cell.clock.date(mono(self.cell.now)),
+            &self.list_digest,
+            &self.shard,
+        )
     }
 
     /// Takes the baselines of the snapshot's routers, as far as they are in this cell, in place of what it has learned
@@ -261,7 +279,7 @@ impl Tracker {
     pub fn restore(&mut self, now: Mono, snapshot: &Snapshot) {
         self.cell.set_time(now);
         let shares = snapshot.restore_routers(&mut self.cell.routers);
-        snapshot.restore_keys(self.cell.context(), shares, &mut self.shard);
+        snapshot.restore_keys(self.cell.context(), shares, &self.list_digest, &mut self.shard);
     }
 
     pub fn statistics(&self) -> Statistics {

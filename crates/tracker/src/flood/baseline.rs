@@ -1,6 +1,7 @@
 //! What a flood's victim had of its kind of traffic before it. A flood keeps this for as long as it lasts.
 
 use floodwatch_model::attack::Rate;
+use floodwatch_model::claim::Shape;
 use floodwatch_model::run::Handover;
 use floodwatch_rule::trim::{honest_most, trimmed};
 
@@ -26,6 +27,8 @@ pub struct Baseline {
     pub pool_pps: f32,
     /// What one sample of those two stands for.
     pub shared_weight: f32,
+    /// What the week's peak adds to all that. A service may return with it, which must hold no flood open.
+    pub paused_pps: f32,
     /// The figure that a run gives to the next owner. None while the tracker is cold.
     pub for_run: Option<Rate>,
     /// The flood has been held against this baseline since then.
@@ -40,13 +43,31 @@ impl Baseline {
             prior_pps: 0.0,
             pool_pps: 0.0,
             shared_weight: weight,
+            paused_pps: 0.0,
             for_run: None,
             holds_from: LONG_AGO,
         }
     }
 
-    /// It goes by the recent mean, less any slow ramp. The week's peak decides only whether a flood begins.
-    pub fn of(key: &Key, selector: &Selector, routers: &Routers, weight: f32) -> Self {
+    /// It goes by the recent mean, less any slow ramp.
+    pub fn of(key: &Key, selector: &Selector, shape: Shape, routers: &Routers, weight: f32) -> Self {
+        let [recent, usual] = [f32::min, |_, usual| usual]
+            .map(|pick| Self::picking(pick, key, selector, shape, routers, weight));
+        Self {
+            paused_pps: usual.trimmed_pps(routers.liars()) - recent.trimmed_pps(routers.liars()),
+            ..recent
+        }
+    }
+
+    /// `pick` is given a recent mean, and the figure that a rise is measured against.
+    fn picking(
+        pick: fn(f32, f32) -> f32,
+        key: &Key,
+        selector: &Selector,
+        shape: Shape,
+        routers: &Routers,
+        weight: f32,
+    ) -> Self {
         let share = |class| match selector.mark {
             _ if !selector.classes.has(class) => 0.0,
             Mark::Length(length) => key.share_of_length(class, length, 0.0, routers),
@@ -54,15 +75,18 @@ impl Baseline {
         };
         let mut baseline = Self::none(weight);
         for own in key.baselines.rows.chunk_by(|one, next| one.router == next.router) {
-            let pps: f32 =
-                own.iter().map(|row| share(row.class) * row.level.recent.min(row.baseline_pps)).sum();
+            let pps: f32 = own
+                .iter()
+                .map(|row| share(row.class) * pick(row.level.recent, row.baseline_pps_for(shape)))
+                .sum();
             baseline.rows.extend((pps > 0.0).then_some(RouterBaseline { router: own[0].router, pps }));
         }
         for class in selector.classes.iter() {
             let shared = &key.baselines.shared[class as usize];
             let weight = key.policy().thinned(class, routers.typical_weight) * routers.refinement;
             baseline.prior_pps += shared.prior * weight;
-            baseline.pool_pps += share(class) * shared.pool.recent.min(shared.pool_baseline) * weight;
+            baseline.pool_pps +=
+                share(class) * pick(shared.pool.recent, shared.pool_baseline_for(shape)) * weight;
         }
         baseline
     }

@@ -8,10 +8,13 @@
 //! Liars cannot hold a track open, since they are among the loudest. Nor can they end one that the other routers show
 //! without their own f loudest.
 
+use std::ops::Range;
+
 use floodwatch_model::time::CALM_BEFORE_CLEAR;
 
 use super::stretch::Trimmed;
-use crate::time::{Ms, seconds};
+use crate::onset::parts::TOGETHER_MS;
+use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
 /// Floods that are less than this apart are one.
 pub const LEAST_CALM_MS: Ms = CALM_BEFORE_CLEAR.as_millis() as Ms;
@@ -21,6 +24,8 @@ const MOST_CALM_MS: Ms = 15_000;
 const END_NATS: f32 = 16.0;
 /// Calm passes for the flood once in e^SIGHT_NATS stretches: 400. That only delays an end.
 const SIGHT_NATS: f32 = 6.0;
+/// No flood with fewer samples a second is ever named. So the few that lie beyond a flood's edge hold nothing for long.
+const THINNEST_PER_S: f32 = 4e3 / LONGEST_WINDOW_MS as f32;
 /// The estimate of a flood's rate follows a change in about this long.
 const FOLLOW_S: f32 = 1.0;
 
@@ -34,9 +39,24 @@ pub enum Decision {
 /// How often a flood is sampled, without the loudest routers.
 #[derive(Clone, Copy, Debug)]
 pub struct EndTest {
-    samples_per_s: f32,
-    /// What each of those samples stands for.
+    pps: f32,
+    /// What each of its samples stands for,
     weight: f32,
+    /// and each of a typical witness's then. None until the flood has been seen in complete time.
+    witnesses_weight: Option<f32>,
+    /// When another flood on its victim stopped, unless this one has been seen to outlast that.
+    sibling_stopped_at: Option<Ms>,
+}
+
+/// The time since a flood was last seen.
+#[derive(Clone, Copy, Debug)]
+pub struct Lull {
+    pub samples: Trimmed,
+    pub length_ms: Ms,
+    /// For how much of it the witnesses were heard.
+    pub heard_ms: Ms,
+    /// What a sample of a typical witness stands for now.
+    pub witnesses_weight: f32,
 }
 
 /// A flood's limits, in packets a second above its baseline.
@@ -49,47 +69,64 @@ pub struct Thresholds {
 
 impl EndTest {
     pub fn new(pps: f32, weight: f32) -> Self {
-        Self { samples_per_s: pps / weight, weight }
+        Self { pps, weight, witnesses_weight: None, sibling_stopped_at: None }
     }
 
     /// For a flood of which it is known only how much calm its former owner would have needed.
     pub fn needing(calm_ms: Ms, weight: f32) -> Self {
-        Self { samples_per_s: 2.0 * END_NATS / seconds(calm_ms.clamp(LEAST_CALM_MS, MOST_CALM_MS)), weight }
+        Self::new(weight * 2.0 * END_NATS / seconds(calm_ms.clamp(LEAST_CALM_MS, MOST_CALM_MS)), weight)
     }
 
-    /// The rate of samples that calm must rule out: half of the flood's, or enough to begin it again.
-    fn ruled_out_per_s(&self, thresholds: Thresholds) -> f32 {
-        f32::max(self.samples_per_s / 2.0, thresholds.begins_pps / self.weight)
+    /// The parts of an attack mostly stop together, so it then takes less to believe that this one has.
+    pub fn on_sibling_stopped(&mut self, at: Ms) {
+        self.sibling_stopped_at = Some(at);
+    }
+
+    /// The rate that calm must rule out: half of the flood's, or enough to begin it again.
+    fn ruled_out_pps(&self, thresholds: Thresholds) -> f32 {
+        f32::max(self.pps / 2.0, thresholds.begins_pps)
     }
 
     /// How much heard time ends the flood if it has no samples at all.
     pub fn calm_needed_ms(&self, thresholds: Thresholds) -> Ms {
-        ((1e3 * END_NATS / self.ruled_out_per_s(thresholds)) as Ms).clamp(LEAST_CALM_MS, MOST_CALM_MS)
+        ((1e3 * END_NATS * self.weight / self.ruled_out_pps(thresholds)) as Ms)
+            .clamp(LEAST_CALM_MS, MOST_CALM_MS)
     }
 
-    /// The stretch is `length_ms` long, and the witnesses were heard for `heard_ms` of it.
-    pub fn decide(&self, stretch: Trimmed, length_ms: Ms, heard_ms: Ms, thresholds: Thresholds) -> Decision {
-        let samples = (stretch.expected + stretch.excess_samples).max(0.0);
-        let is_strong = stretch.excess_pps >= thresholds.lasts_pps && stretch.excess_samples > 0.0;
-        if is_strong && deviance(samples, stretch.expected) >= SIGHT_NATS {
+    pub fn decide(&self, lull: Lull, thresholds: Thresholds) -> Decision {
+        let (Trimmed { expected, excess_samples, excess_pps, .. }, heard_s) =
+            (lull.samples, seconds(lull.heard_ms));
+        let samples = (expected + excess_samples).max(0.0);
+        let is_strong = excess_pps >= thresholds.lasts_pps && excess_samples > 0.0;
+        if is_strong && deviance(samples, expected) >= SIGHT_NATS {
             return Decision::Seen;
         }
-        let if_flooded = stretch.expected + self.ruled_out_per_s(thresholds) * seconds(heard_ms);
-        let is_ruled_out = !is_strong && samples < if_flooded && deviance(samples, if_flooded) >= END_NATS;
-        if length_ms >= LEAST_CALM_MS && is_ruled_out || heard_ms >= MOST_CALM_MS {
+        // A router backs off under load, and samples more finely again afterwards.
+        let weight = self.weight * self.witnesses_weight.map_or(1.0, |then| lull.witnesses_weight / then);
+        let haste = if self.sibling_stopped_at.is_some() { END_NATS / SIGHT_NATS } else { 1.0 };
+        let if_flooded = expected + self.ruled_out_pps(thresholds) / weight * heard_s;
+        let may_be_thin = is_strong && excess_samples > THINNEST_PER_S * heard_s;
+        let is_ruled_out =
+            !may_be_thin && samples < if_flooded && haste * deviance(samples, if_flooded) >= END_NATS;
+        if lull.length_ms >= LEAST_CALM_MS && is_ruled_out || haste * heard_s >= seconds(MOST_CALM_MS) {
             return Decision::Calm;
         }
         Decision::Undecided
     }
 
+    /// The flood was there in `seen`, which is the first part of the lull.
+    ///
     /// The mean is geometric, so that it follows a flood that weakens a hundredfold before that can pass for calm.
-    pub fn on_seen(&mut self, stretch: Trimmed, heard_ms: Ms) {
-        let heard_s = seconds(heard_ms);
-        if heard_s > 0.0 {
-            let (samples_per_s, gain) = (stretch.excess_samples / heard_s, -(-heard_s / FOLLOW_S).exp_m1());
-            self.samples_per_s *= (samples_per_s / self.samples_per_s).powf(gain);
-            self.weight = stretch.excess_pps / samples_per_s;
+    pub fn on_seen(&mut self, lull: Lull, seen: Range<Ms>) {
+        let Trimmed { excess_samples, weight, .. } = lull.samples;
+        let seen_s = seconds(lull.heard_ms.min(seen.end - seen.start));
+        if seen_s > 0.0 {
+            self.weight = weight;
+            self.witnesses_weight = Some(lull.witnesses_weight);
+            let (pps, gain) = (self.weight * excess_samples / seen_s, -(-seen_s / FOLLOW_S).exp_m1());
+            self.pps *= (pps / self.pps).powf(gain);
         }
+        self.sibling_stopped_at.take_if(|at| seen.end > *at + TOGETHER_MS);
     }
 }
 

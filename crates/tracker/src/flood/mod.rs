@@ -23,12 +23,13 @@ use floodwatch_rule::{sieve, tiers};
 use self::baseline::Baseline;
 use self::ending::Thresholds;
 use self::selector::Selector;
-use self::stretch::{Stretch, Trimmed};
+use self::stretch::{CARRIES_BASELINES, Stretch, Trimmed};
 use self::track::Track;
 use self::witnesses::Witness;
 use crate::group::Group;
 use crate::intake::Entry;
 use crate::key::Key;
+use crate::key::baselines::RISE;
 use crate::listings::Terms;
 use crate::onset::finding::{Finding, Kind, Role};
 use crate::onset::parts::Attack;
@@ -44,19 +45,19 @@ pub type FloodId = usize;
 /// How often a steady flood is looked at, and one that is young or fading.
 const STEADY_MS: Ms = 1000;
 const KEEN_MS: Ms = 250;
+/// Sampling puts a router this far from its mean once in 30,000 looks.
+const NOISE_DEVIATIONS: f32 = 4.0;
 /// A flood goes on while it has this share of a limit that keeps services out, or of the default floor.
 const LASTING_SHARE: f32 = 0.75;
 const LASTING_SHARE_OF_FLOOR: f32 = 0.5;
-/// A flood begins at three times its baseline.
-const RISE: f32 = 3.0;
 
 /// What all of a flood's tracks share.
 pub struct Facts {
     pub kind: Kind,
     pub shape: Shape,
     pub baseline: Baseline,
-    /// How much of it the recent rise in its victim's other traffic would explain.
-    pub excused_pps: f32,
+    /// How much of it the rise in its victim's other traffic would explain.
+    excused_pps: f32,
     thresholds: Thresholds,
     /// The mean length of its packets, in bits.
     packet_bits: f32,
@@ -96,7 +97,16 @@ impl<'a> Scope<'a> {
 
     /// What one of the router's samples of this flood stands for.
     fn weight_of(&self, router: RouterIndex) -> f32 {
-        self.facts.policy.thinned(sieve::classes(self.facts.shape)[0], self.routers[router].weight)
+        let class =
+            if self.facts.shape == Shape::Volume { Class::Ack } else { sieve::classes(self.facts.shape)[0] };
+        self.facts.policy.thinned(class, self.routers[router].weight)
+    }
+
+    /// Whether sampling can hardly have put a router so far above its baseline, for so many seconds.
+    fn is_beyond_chance(&self, router: RouterIndex, excess_pps: f32, seconds: f32) -> bool {
+        excess_pps
+            > NOISE_DEVIATIONS
+                * (self.facts.baseline.pps_of(router) * self.weight_of(router) / seconds).sqrt()
     }
 }
 
@@ -122,6 +132,8 @@ pub struct Flood {
     pub key: Prefix,
     /// Whether that key had no baselines when the flood began to take its samples.
     is_key_cold: bool,
+    /// How much of its shape the other traffic of that key explained then.
+    explained_before_pps: f32,
     tracks: Vec<Track>,
 }
 
@@ -156,6 +168,7 @@ impl Flood {
             facts,
             key: key.prefix,
             is_key_cold: true,
+            explained_before_pps: 0.0,
             tracks: terms.groups.iter().map(|_| Track::quiet()).collect(),
         };
         flood.take_baseline(LONG_AGO, key, &terms.limits, routers);
@@ -167,15 +180,17 @@ impl Flood {
         if !self.is_cold() {
             return;
         }
-        let Facts { kind, baseline, packet_bits, .. } = &mut self.facts;
+        self.explained_before_pps = key.usually_explained_pps(self.facts.shape, routers);
+        let Facts { kind, shape, baseline, packet_bits, .. } = &mut self.facts;
         *baseline = Baseline {
             holds_from: now,
-            ..Baseline::of(key, &kind.selector, routers, baseline.shared_weight)
+            ..Baseline::of(key, &kind.selector, *shape, routers, baseline.shared_weight)
         };
         self.is_key_cold = !key.is_warm(routers);
         if !self.is_key_cold {
             let widest = Selector::of_vectors(kind.selector.victim, kind.vectors, &kind.source_ports);
-            let pps = Baseline::of(key, &widest, routers, baseline.shared_weight).sure_pps(routers.liars());
+            let pps =
+                Baseline::of(key, &widest, *shape, routers, baseline.shared_weight).sure_pps(routers.liars());
             baseline.for_run = Some(Rate { pps: pps as u64, bps: (pps * *packet_bits) as u64 });
         }
         self.set_limits(limits, routers);
@@ -238,12 +253,27 @@ impl Flood {
         })
     }
 
+    /// Its victim has had another flood, or another group has had this one, that was last seen then.
+    pub fn on_sibling_stopped(&mut self, at: Ms) {
+        self.tracks.iter_mut().for_each(|track| track.on_sibling_stopped(at));
+    }
+
     /// Ends a part of an attack, since the last of the floods that it came with is over.
     pub fn close_with(&mut self, now: Ms, ended: &Self, routers: &Routers, reporter: &mut Reporter) {
         for (place, track) in self.tracks.iter_mut().enumerate() {
             track.cut_short(&Scope::new(now, routers, &self.facts, place), ended.last_seen(), reporter);
         }
         self.facts.thresholds.begins_pps = f32::INFINITY;
+    }
+
+    /// Other traffic goes on being learned, so its rise is what the key has learned since the flood began, and
+    /// `unlearned_pps` more. A key that is wider than the victim has learned others' traffic too.
+    pub fn excuse(&mut self, key: &Key, unlearned_pps: f32, routers: &Routers) {
+        let learned_pps = match self.key == self.victim() && !self.is_key_cold {
+            true => key.usually_explained_pps(self.facts.shape, routers) - self.explained_before_pps,
+            false => 0.0,
+        };
+        self.facts.excused_pps = unlearned_pps + learned_pps.max(0.0);
     }
 
     pub fn set_carriers(&mut self, carriers: Vec<RouterIndex>) {
@@ -278,8 +308,9 @@ impl Flood {
                 Thresholds { begins_pps: limit_pps - baseline_pps, lasts_pps: lasts_pps - baseline_pps }
             }
             _ => Thresholds {
-                begins_pps: limit_pps.max((RISE - 1.0) * baseline_pps),
-                lasts_pps: lasts_pps.max((LASTING_SHARE * RISE - 1.0) * baseline_pps),
+                begins_pps: limit_pps.max((RISE - 1.0) * baseline_pps + RISE * facts.baseline.paused_pps),
+                lasts_pps: lasts_pps
+                    .max(LASTING_SHARE * RISE * (baseline_pps + facts.baseline.paused_pps) - baseline_pps),
             },
         };
     }
@@ -313,7 +344,18 @@ impl Flood {
 
     /// Begins the track of the group that found it. The samples that it was found in must have been counted.
     pub fn begin(&mut self, now: Ms, finding: Finding, routers: &Routers, reporter: &mut Reporter) {
-        let Finding { group, age_ms, rate, samples, weight, entrances, .. } = finding;
+        let Finding { group, age_ms, mut rate, samples, weight, mut entrances, .. } = finding;
+        // The rule holds all of a host's traffic against its ceiling, but the flood is only the rise.
+        if self.facts.shape == Shape::Volume {
+            let baseline = &self.facts.baseline;
+            rate.pps =
+                (rate.pps - baseline.trimmed_pps(routers.liars())).max(self.facts.thresholds.begins_pps);
+            entrances.retain_mut(|(router, size)| {
+                let usual_share = baseline.pps_of(*router) / size.pps;
+                *size = tiers::times(*size, 1.0 - usual_share);
+                CARRIES_BASELINES * usual_share < 1.0
+            });
+        }
         let Some(place) = self.facts.groups.iter().position(|own| *own == group) else { return };
         let onset = Onset { seen_at: now - age_ms, pps: rate.pps, samples, weight, entrances };
         self.tracks[place].begin(&Scope::new(now, routers, &self.facts, place), onset, reporter);
@@ -347,8 +389,11 @@ impl Flood {
     /// Lets each track take in the time that has become complete.
     pub fn advance(&mut self, now: Ms, routers: &Routers, reporter: &mut Reporter) {
         for place in 0..self.tracks.len() {
-            let may_begin = !self.is_covered(place, routers);
+            let (may_begin, was_quiet) = (!self.is_covered(place, routers), self.tracks[place].is_quiet());
             self.tracks[place].advance(&Scope::new(now, routers, &self.facts, place), may_begin, reporter);
+            if self.tracks[place].is_quiet() && !was_quiet {
+                self.on_sibling_stopped(self.tracks[place].last_seen);
+            }
         }
     }
 

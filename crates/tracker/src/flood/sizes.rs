@@ -7,9 +7,9 @@ use floodwatch_model::claim;
 use floodwatch_model::run::Size;
 use floodwatch_rule::trim::{self, honest_most, trimmed};
 
-use super::Scope;
 use super::stretch::{LEAST_HEARD_MS, Stretch};
 use super::tallies::{Tallies, end_of_bin, last_bin_end};
+use super::{NOISE_DEVIATIONS, Scope};
 use crate::report::rate_of;
 use crate::routers::RouterIndex;
 use crate::time::{Ms, seconds};
@@ -19,9 +19,8 @@ const GOOD_SAMPLES: f32 = 256.0;
 /// A stretch lasts at least so long that the dating of single datagrams hardly matters.
 const SHORTEST_MS: Ms = 750;
 const LONGEST_MS: Ms = 20_000;
-/// A router's figure is faint if it is under this share of an honest one, and within so many deviations of nothing.
+/// A router's figure is faint if it is under this share of an honest one, and within the noise of nothing.
 const FAINT_SHARE: f32 = 0.25;
-const FAINT_DEVIATIONS: f32 = 4.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Measurement {
@@ -92,7 +91,7 @@ pub fn size_of_entrances(
     // The smallest figures count as their neighbours, in case they are lies. A few calm samples must not get that.
     let (faint, mut clear): (Vec<_>, Vec<_>) = entrances.into_iter().partition(|&(router, size)| {
         let samples_of = |pps: f32| pps * seconds(length_ms) / scope.weight_of(router);
-        let by_chance = FAINT_DEVIATIONS * (1.0 + samples_of(scope.facts.baseline.pps_of(router)).sqrt());
+        let by_chance = NOISE_DEVIATIONS * (1.0 + samples_of(scope.facts.baseline.pps_of(router)).sqrt());
         size.pps < FAINT_SHARE * honest_pps && samples_of(size.pps) < by_chance
     });
     let is_guard =

@@ -17,7 +17,7 @@ pub const LEAST_HEARD_MS: Ms = 100;
 /// A flood's edge lies where it falls under this share of its rate.
 const EDGE_SHARE: f32 = 0.25;
 /// A router carries a flood if it has this many times its baseline.
-const CARRIES_BASELINES: f32 = 1.5;
+pub const CARRIES_BASELINES: f32 = 1.5;
 
 pub struct RouterSum {
     pub tally: Tally,
@@ -49,6 +49,8 @@ pub struct Trimmed {
     pub expected: f32,
     pub excess_samples: f32,
     pub excess_pps: f32,
+    /// What one of its samples stands for.
+    pub weight: f32,
 }
 
 pub struct Stretch {
@@ -110,6 +112,8 @@ impl Stretch {
     /// `heard_s` is the time for which the shared baseline counts.
     pub fn trimmed(&self, loudest: usize, heard_s: f32) -> Trimmed {
         let counts = || self.sums.iter().map(RouterSum::count);
+        let total =
+            |figure: fn(&Tally) -> f32| trimmed(self.sums.iter().map(|sum| figure(&sum.tally)), loudest);
         let shared = self.shared_per_s * heard_s.max(seconds(LEAST_HEARD_MS));
         Trimmed {
             expected: trimmed(counts().map(|count| count.expected), loudest) + shared,
@@ -117,6 +121,7 @@ impl Stretch {
                 - shared,
             excess_pps: excess(self.sums.iter().map(RouterSum::excess_pps), loudest, self.liars, 0.0)
                 - self.shared_pps,
+            weight: total(|tally| tally.packets).max(1.0) / total(|tally| tally.samples).max(1.0),
         }
     }
 
@@ -158,7 +163,8 @@ pub enum Edge {
 /// When a flood of `flood_pps` above the baseline began or stopped, given that it was there at the other end of `span`.
 ///
 /// This is the change point of a CUSUM: the time up to which the samples most exceed the baseline and a part of the
-/// flood. The `loudest` routers are left out of that, and more than so many routers must have samples that far out.
+/// flood. The `loudest` routers are left out of that, and as many whose baselines would outweigh the flood. More than
+/// so many routers must have samples that far out.
 pub fn find_edge<'a>(
     edge: Edge,
     scope: &Scope,
@@ -171,8 +177,11 @@ pub fn find_edge<'a>(
     let mut outward: Vec<_> = tallies.map(|tally| Tally { at: distance(tally.at), ..*tally }).collect();
     let mut stretch = Stretch::timed(scope, outward.iter(), |_| (span.end - span.start).max(1));
     stretch.sums.sort_unstable_by(|one, other| other.excess_pps().total_cmp(&one.excess_pps()));
-    let (loud, kept) = stretch.sums.split_at(loudest.min(stretch.sums.len()));
-    let mut loud: Vec<_> = loud.iter().map(|sum| sum.tally.router).collect();
+    let mut kept = Vec::from_iter(&stretch.sums);
+    let mut loud: Vec<_> = kept.drain(..loudest.min(kept.len())).map(|sum| sum.tally.router).collect();
+    kept.sort_unstable_by(|one, other| other.baseline_pps.total_cmp(&one.baseline_pps));
+    let poisoned = kept.iter().take(loudest).take_while(|sum| sum.baseline_pps > flood_pps).count();
+    loud.extend(kept.drain(..poisoned).map(|sum| sum.tally.router));
     loud.sort_unstable();
     let drain_pps =
         kept.iter().map(|sum| sum.baseline_pps).sum::<f32>() + stretch.shared_pps + EDGE_SHARE * flood_pps;

@@ -6,12 +6,13 @@ use floodwatch_model::run::Handover;
 use floodwatch_rule::tiers::Demand;
 
 use super::account::Account;
-use super::ending::{Decision, EndTest, LEAST_CALM_MS};
+use super::ending::{Decision, EndTest, LEAST_CALM_MS, Lull};
 use super::sizes::{Measurement, size_of_entrances};
 use super::stretch::{Edge, Stretch, find_edge};
-use super::tallies::{Tallies, last_bin_end};
+use super::tallies::{Tallies, Tally, last_bin_end};
 use super::witnesses::{SILENCE_HOLDS_MS, Witness, Witnesses};
 use super::{Onset, Scope};
+use crate::onset::parts::TOGETHER_MS;
 use crate::onset::timing::BURST_MS;
 use crate::report::{Report, Reporter};
 use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, seconds};
@@ -102,7 +103,13 @@ impl Track {
             pps: size.pps,
             shown_at: onset.seen_at,
         };
-        self.witnesses.add(scope, onset.entrances.iter().map(witness).collect(), onset.seen_at);
+        let lasted_s = seconds((onset.seen_at - first_seen).max(BURST_MS));
+        let shown = onset
+            .entrances
+            .iter()
+            .map(witness)
+            .filter(|it| scope.is_beyond_chance(it.router, it.pps, lasted_s));
+        self.witnesses.add(scope, shown.collect(), onset.seen_at);
 
         let size = size_of_entrances(scope, onset.entrances, onset.seen_at - first_seen).unwrap_or_default();
         let first = Measurement { from: first_seen, size, samples: onset.samples, is_closed: false };
@@ -142,24 +149,31 @@ impl Track {
         let span = self.last_seen.max(self.tested_until - LATEST_MS)..self.tested_until;
         let hearing = self.witnesses.hearing(scope, span.clone());
         // A silent witness may carry the flood as before, so it takes a place among the loudest.
-        let loudest = scope.liars - hearing.silent;
-        let stretch = Stretch::new(scope, span.clone(), self.tallies.within(span.clone()));
+        let loudest = scope.liars - hearing.silent.len();
+        let is_heard = |tally: &Tally| hearing.silent.binary_search(&tally.router).is_err();
+        let tallies = || self.tallies.within(span.clone()).filter(|tally| is_heard(tally));
+        let mut stretch = Stretch::new(scope, span.clone(), tallies());
+        stretch.sums.retain(|sum| is_heard(&sum.tally));
         let trimmed = stretch.trimmed(loudest, seconds(hearing.heard_ms));
-        match self.test.decide(trimmed, span.end - self.last_seen, hearing.heard_ms, scope.facts.thresholds())
-        {
+        let lull = Lull {
+            samples: trimmed,
+            length_ms: span.end - self.last_seen,
+            heard_ms: hearing.heard_ms,
+            witnesses_weight: self.witnesses.typical_weight(scope),
+        };
+        match self.test.decide(lull, scope.facts.thresholds()) {
             // A backlog has filled the silence. The next run begins only where the routers are heard again.
             Decision::Seen if hearing.heard_ms == 0 && matches!(self.state, State::Unheard { .. }) => {
-                let tallies = self.tallies.within(span.clone());
-                self.last_seen = find_edge(Edge::Last, scope, span, tallies, trimmed.excess_pps, loudest);
+                self.last_seen =
+                    find_edge(Edge::Last, scope, span.clone(), tallies(), trimmed.excess_pps, loudest);
                 self.abandon(scope, reporter);
             }
             Decision::Seen => {
-                let tallies = self.tallies.within(span.clone());
                 let seen_at = find_edge(
                     Edge::Last,
                     scope,
                     self.heard_part(span.clone()),
-                    tallies,
+                    tallies(),
                     trimmed.excess_pps,
                     loudest,
                 );
@@ -167,7 +181,7 @@ impl Track {
                 let State::Active(account) = &mut self.state else {
                     return self.begin(scope, Onset::of(&stretch, trimmed, seen_at), reporter);
                 };
-                self.test.on_seen(trimmed, hearing.heard_ms.min(seen_at - span.start));
+                self.test.on_seen(lull, span.start..seen_at);
                 self.last_seen = seen_at;
                 account.measure(scope, &self.tallies, seen_at);
             }
@@ -225,6 +239,12 @@ impl Track {
             State::Unheard { account, .. } => State::Unheard { account, heard_from: self.tested_until },
             other => other,
         };
+    }
+
+    pub fn on_sibling_stopped(&mut self, at: Ms) {
+        if self.last_seen <= at + TOGETHER_MS {
+            self.test.on_sibling_stopped(at);
+        }
     }
 
     /// Ends the track whatever it shows, with a last sight no later than `latest`.

@@ -4,11 +4,12 @@ use std::ops::Range;
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{self, MAX_WITNESSES};
+use floodwatch_rule::trim::honest_most;
 
 use super::Scope;
 use super::stretch::{RouterSum, Stretch};
 use super::tallies::{Tallies, Tally};
-use crate::coverage::CoverageHistory;
+
 use crate::routers::RouterIndex;
 use crate::time::{LONG_AGO, Ms};
 
@@ -28,12 +29,12 @@ pub struct Witness {
 }
 
 /// How well the witnesses were heard in one stretch.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Hearing {
     /// All but f of them were heard for this long.
     pub heard_ms: Ms,
-    /// How many of the f that may be left out have not been heard. They may carry the flood as before.
-    pub silent: usize,
+    /// Those of the other f that have hardly been heard, sorted. They may carry the flood as before.
+    pub silent: Vec<RouterIndex>,
 }
 
 /// Only the loudest are kept: enough that those beyond the liars fill a run's list.
@@ -62,7 +63,9 @@ impl Witnesses {
         let duration_ms = |sum: &Tally| sum.at.max(coverage(sum.router).complete_until()) - start(sum.router);
         let recent =
             Stretch::timed(scope, tallies.all().iter().filter(|it| it.at > start(it.router)), duration_ms);
-        let shown = recent.sums.iter().filter(|sum| sum.carries_flood());
+        let shown = recent.sums.iter().filter(|sum| {
+            sum.carries_flood() && scope.is_beyond_chance(sum.tally.router, sum.excess_pps(), sum.seconds)
+        });
         let witness = |sum: &RouterSum| Witness {
             router: sum.tally.router,
             pps: sum.excess_pps(),
@@ -91,33 +94,48 @@ impl Witnesses {
     }
 
     /// The witnesses that are in service. If maintenance has left too few, the whole group stands in.
-    fn coverages<'a>(&self, scope: &Scope<'a>) -> Vec<&'a CoverageHistory> {
-        let listed = self.list.iter().map(|witness| &scope.routers[witness.router]);
-        let mut routers: Vec<_> = listed.filter(|router| scope.group.counts(router)).collect();
-        if routers.len() <= scope.liars {
-            routers =
-                scope.routers.iter().map(|(_, router)| router).filter(|it| scope.group.counts(it)).collect();
+    fn serving(&self, scope: &Scope) -> Vec<RouterIndex> {
+        let counts = |&router: &RouterIndex| scope.group.counts(&scope.routers[router]);
+        let listed: Vec<_> = self.list.iter().map(|witness| witness.router).filter(counts).collect();
+        match listed.len() > scope.liars {
+            true => listed,
+            false => scope.routers.iter().map(|(index, _)| index).filter(counts).collect(),
         }
-        routers.into_iter().map(|router| &router.coverage).collect()
     }
 
     /// The group's watermark. The liars can neither advance it, nor hold it back by more than [`GRACE_MS`].
     pub fn complete_until(&self, scope: &Scope) -> Ms {
-        let mut marks: Vec<_> = self.coverages(scope).iter().map(|it| it.complete_until()).collect();
+        let mut marks: Vec<_> =
+            self.serving(scope).into_iter().map(|it| scope.routers[it].coverage.complete_until()).collect();
         let Some(honest) = without_lowest(&mut marks, scope.liars) else { return scope.now };
         marks.into_iter().filter(|&mark| mark >= honest - GRACE_MS).min().unwrap_or(LONG_AGO)
     }
 
     /// Whether more than f of them were not heard at all.
     pub fn are_silent(&self, scope: &Scope, span: Range<Ms>) -> bool {
-        let mut each: Vec<_> = self.coverages(scope).iter().map(|it| it.heard_ms(span.clone())).collect();
+        let mut each: Vec<_> = self
+            .serving(scope)
+            .into_iter()
+            .map(|it| scope.routers[it].coverage.heard_ms(span.clone()))
+            .collect();
         without_lowest(&mut each, scope.liars) == Some(0)
     }
 
     pub fn hearing(&self, scope: &Scope, span: Range<Ms>) -> Hearing {
-        let mut each: Vec<_> = self.coverages(scope).iter().map(|it| it.vouched_ms(span.clone())).collect();
+        let mut routers = self.serving(scope);
+        let heard_ms_of = |&router: &RouterIndex| scope.routers[router].coverage.vouched_ms(span.clone());
+        let mut each: Vec<_> = routers.iter().map(heard_ms_of).collect();
         let heard_ms = without_lowest(&mut each, scope.liars).unwrap_or(span.end - span.start);
-        Hearing { heard_ms, silent: each.iter().filter(|&&own| 2 * own <= heard_ms).count().min(scope.liars) }
+        routers.retain(|router| 2 * heard_ms_of(router) <= heard_ms);
+        routers.truncate(scope.liars);
+        routers.sort_unstable();
+        Hearing { heard_ms, silent: routers }
+    }
+
+    /// What a sample of the median witness stands for now.
+    pub fn typical_weight(&self, scope: &Scope) -> f32 {
+        let weights = self.list.iter().map(|witness| scope.weight_of(witness.router).to_bits());
+        honest_most(weights, self.list.len().saturating_sub(1) / 2).map_or(1.0, f32::from_bits)
     }
 
     pub fn vantages(&self, scope: &Scope) -> impl Iterator<Item = VantageId> {

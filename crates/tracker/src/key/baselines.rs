@@ -3,14 +3,19 @@
 //! Each router has its own rows, so a liar can poison only its own. A busy block is seldom seen by most of a
 //! thousand routers, and those share a pool, to which each can add only a few samples' worth.
 
-use floodwatch_model::claim::{CLASSES, Class};
+use floodwatch_model::claim::{CLASSES, Class, Shape};
+use floodwatch_rule::tiers::is_service;
 
 use super::level::Level;
 use crate::routers::{RouterIndex, Routers};
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
+/// A flood begins at this many times its baseline.
+pub const RISE: f32 = 3.0;
 /// How many levels the lengths of a key's packets share.
 pub const LENGTH_LEVELS: usize = 32;
+/// A mean of less time than this says too little of its router.
+const LEAST_LEARNED_MS: Ms = 2000;
 
 /// One router's baseline for one class, in packets a second.
 #[derive(Clone, Copy, Debug)]
@@ -18,13 +23,19 @@ pub struct Row {
     pub router: RouterIndex,
     pub class: Class,
     pub level: Level,
-    /// What a rise is measured against: the usual level, less any slow ramp.
+    /// The usual level, less any slow ramp.
     pub baseline_pps: f32,
 }
 
 impl Row {
     pub fn new(router: RouterIndex, class: Class, level: Level) -> Self {
         Self { router, class, level, baseline_pps: level.usual() }
+    }
+
+    /// What a rise in the shape is measured against. A service may grow to any size.
+    #[inline]
+    pub fn baseline_pps_for(&self, shape: Shape) -> f32 {
+        if is_service(shape) { self.level.usual() } else { self.baseline_pps }
     }
 
     #[inline]
@@ -44,6 +55,12 @@ pub struct Shared {
     pub pool_baseline: f32,
 }
 
+impl Shared {
+    pub fn pool_baseline_for(&self, shape: Shape) -> f32 {
+        if is_service(shape) { self.pool.usual() } else { self.pool_baseline }
+    }
+}
+
 #[derive(Default)]
 pub struct Baselines {
     /// Sorted by router and class.
@@ -54,6 +71,8 @@ pub struct Baselines {
     pub lengths: Option<Box<[Level; LENGTH_LEVELS]>>,
     /// How much time they cover. While that is none, the key is cold: it may always have been busy.
     pub exposure_ms: Ms,
+    /// Samples that passed before this were not counted for the key. None if they always were.
+    pub watched_from: Option<Ms>,
     /// The second, by the routers' clock, up to which the key has learned or must never learn.
     pub learned_second: u32,
     /// The day that the first of each level's peaks is for.
@@ -63,6 +82,14 @@ pub struct Baselines {
 impl Baselines {
     pub fn is_warm(&self) -> bool {
         self.exposure_ms > 0
+    }
+
+    /// Whether they say what one router usually has. A cache tells of its past late, and a router may have been silent.
+    #[inline]
+    pub fn has_learned(&self, router: RouterIndex, routers: &Routers) -> bool {
+        let unlearned_ms = routers.learnable_since(self.learned_second, Some(router));
+        routers[router].is_warm()
+            && routers[router].exposure_since(self.watched_from) - unlearned_ms >= LEAST_LEARNED_MS
     }
 
     /// The log has nothing from before now, and that time must not be learned as a lull.

@@ -4,10 +4,10 @@
 //! then, and its track has taken its samples out of the log, so no flood becomes normal. A track takes the calm
 //! traffic of its classes too, so those stand still meanwhile. In the blocks around its victim they fade a little.
 
-use floodwatch_model::claim::{CLASSES, Class};
+use floodwatch_model::claim::{CLASSES, Class, Shape};
 
 use super::Key;
-use super::baselines::{Row, has_lengths, length_place};
+use super::baselines::{RISE, Row, has_lengths, length_place};
 use super::level::Level;
 use crate::classes::ClassSet;
 use crate::group::Group;
@@ -55,12 +55,14 @@ impl Key {
     /// Moves the samples that have become learnable from the log into the baselines. Those of the `claimed`
     /// classes are dropped.
     pub fn learn(&mut self, now: Ms, routers: &Routers, terms: &Terms, claimed: ClassSet, room: &mut Room) {
+        let growing = if self.is_warm(routers) { claimed } else { ClassSet::default() };
         let since = self.baselines.learned_second;
         let heard_ms = routers.learnable_since(since, None);
         self.baselines.learned_second = since.max(routers.second);
         self.baselines.exposure_ms += heard_ms;
         let exposure_ms = self.baselines.exposure_ms;
-        let distrusted = self.distrusted.clone();
+        self.baselines.watched_from.take_if(|_| exposure_ms > 2 * MEMORY_MS);
+        let (watched_from, distrusted) = (self.baselines.watched_from, self.distrusted.clone());
         // A flood that too few routers have shown waits for the slowest cache, which may confirm it.
         let learnable_until = |router: RouterIndex| match distrusted.iter().any(|it| it.router == router) {
             true => routers[router].learnable_until.min(routers.all_complete_until),
@@ -71,9 +73,11 @@ impl Key {
             let is_trusted =
                 !claimed.has(class) && distrusted.iter().all(|distrust| distrust.router != router);
             let heard_ms = if is_trusted { routers.learnable_since(since, Some(router)) } else { 0 };
-            Gain::new(heard_ms, routers[router].exposure_ms.min(exposure_ms))
+            let watched_ms = routers[router].exposure_since(watched_from);
+            Gain::new(heard_ms.min(watched_ms), watched_ms.min(exposure_ms))
         };
 
+        let explained_pps = self.explained_pps_of(growing, routers);
         let shared_gain = Gain::new(heard_ms, exposure_ms.min(routers.exposure_ms()));
         self.fade_shared(shared_gain, claimed);
         let learned = self.learn_rows(now, routers, room, claimed, learnable_until, gain_of);
@@ -84,7 +88,24 @@ impl Key {
         for level in shared.map(|(_, shared)| &mut shared.pool).chain(lengths) {
             level.note_peak(shared_gain.is_young);
         }
+        self.grow_with_other_traffic(growing, explained_pps, routers);
         self.settle(routers, terms);
+    }
+
+    fn explained_pps_of(&self, classes: ClassSet, routers: &Routers) -> Vec<f32> {
+        classes.iter().map(|class| self.usually_explained_pps(Shape::Only(class), routers)).collect()
+    }
+
+    /// A service that grows during a flood has more packets of the flood's class too, and those cannot be learned. So
+    /// that they are no rise afterwards, the class's threshold grows by as much as the other traffic explains.
+    fn grow_with_other_traffic(&mut self, claimed: ClassSet, before_pps: Vec<f32>, routers: &Routers) {
+        for ((class, before_pps), pps) in
+            claimed.iter().zip(before_pps).zip(self.explained_pps_of(claimed, routers))
+        {
+            let growth_per_s = (pps - before_pps) / self.policy().thinned(class, routers.typical_weight);
+            let prior = &mut self.baselines.shared[class as usize].prior;
+            *prior = (*prior + growth_per_s / RISE).max(0.0);
+        }
     }
 
     fn fade_shared(&mut self, gain: Gain, claimed: ClassSet) {
@@ -115,7 +136,9 @@ impl Key {
         // As numbers, they sort by router and class several times faster than entries do.
         let mut additions: Vec<u64> = Vec::with_capacity(self.log.len() / 2);
         self.log.take_learnable(now, learnable_until, room, |entry| {
-            if !routers[entry.router].coverage.was_heard_at(entry.at) {
+            if Some(entry.at) <= self.baselines.watched_from
+                || !routers[entry.router].coverage.was_heard_at(entry.at)
+            {
                 return;
             }
             let pps = entry.weight * gain_of(entry.router, entry.class).per_unit;

@@ -10,7 +10,6 @@ pub mod rise;
 
 use branches::prefetch_read_data;
 use floodwatch_model::claim::Class;
-use floodwatch_rule::tiers;
 
 use self::baselines::Baselines;
 use self::gauges::Gauges;
@@ -154,8 +153,7 @@ impl Key {
     /// Brings all that depends on the baselines up to date.
     pub fn settle(&mut self, routers: &Routers, terms: &Terms) {
         self.listed = terms.listed;
-        let policy = self.policy();
-        self.baselines.settle(routers, policy, tiers::floor(self.prefix.into(), &terms.limits));
-        self.gauges.set_drains(&self.baselines, routers, policy);
+        self.cap_ramps(routers, &terms.limits);
+        self.gauges.set_drains(&self.baselines, routers, self.policy());
     }
 }

@@ -1,64 +1,100 @@
-//! Keeps a slow ramp out of the baselines of the shapes that no service has.
+//! Keeps a slow ramp out of the baselines of the hostile shapes.
 //!
-//! A mean of five minutes follows a flood that doubles every three, to any size. So in those classes a baseline may
-//! lie above its settled level only by the floor, or by what the key's other traffic explains if that is more.
+//! A mean of five minutes follows a flood that doubles every three, to any size. So a baseline may lie above its
+//! settled level only by an allowance, or by what the key's other traffic explains if that is more. The allowance is the
+//! floor for the shapes that no service has, and the ceiling for the other hostile ones.
 
-use floodwatch_model::claim::{Class, Shape, Size};
-use floodwatch_rule::tiers::Demand;
+use floodwatch_model::claim::{Class, Shape};
+use floodwatch_model::groups::Limits;
+use floodwatch_rule::tiers::{self, Demand};
 use floodwatch_rule::trim::trimmed;
 
-use super::baselines::Baselines;
+use super::Key;
 use super::level::Level;
 use crate::routers::Routers;
-use crate::sampling::SamplingPolicy;
 
-impl Baselines {
+impl Key {
     /// Works out the figures that the rule uses from the levels.
-    pub fn settle(&mut self, routers: &Routers, policy: SamplingPolicy, floor: Size) {
+    pub(super) fn cap_ramps(&mut self, routers: &Routers, limits: &Limits) {
+        let policy = self.policy();
         let mut growth_pps = Class::ALL.map(|class| {
-            growth(self.shared[class as usize].pool) * policy.thinned(class, routers.typical_weight)
+            growth(class, self.baselines.shared[class as usize].pool)
+                * policy.thinned(class, routers.typical_weight)
         });
-        self.rows.iter().for_each(|row| growth_pps[row.class as usize] += growth(row.level));
+        self.baselines
+            .rows
+            .iter()
+            .for_each(|row| growth_pps[row.class as usize] += growth(row.class, row.level));
         let counted = Class::ALL.map(|class| {
-            let floor_pps = floor.pps.min(floor.bps / 8.0 / f32::from(policy.usual_length(class)));
-            let is_suspect =
-                growth_pps[class as usize] > floor_pps && Demand::of(Shape::Only(class)).is_certain;
-            if is_suspect { self.share_of_growth(class, floor_pps, routers, policy) } else { 1.0 }
+            let allowed_pps = self.allowed_growth_pps(class, limits);
+            if growth_pps[class as usize] > allowed_pps {
+                self.share_of_growth(class, allowed_pps, routers)
+            } else {
+                1.0
+            }
         });
-        let baseline = |level: Level, counted: f32| level.usual() - (1.0 - counted) * growth(level);
-        for row in &mut self.rows {
-            row.baseline_pps = baseline(row.level, counted[row.class as usize]);
+        let baseline = |class: Class, level| {
+            usual(class, level) - (1.0 - counted[class as usize]) * growth(class, level)
+        };
+        for row in &mut self.baselines.rows {
+            row.baseline_pps = baseline(row.class, row.level);
         }
-        for (shared, counted) in self.shared.iter_mut().zip(counted) {
-            shared.pool_baseline = baseline(shared.pool, counted);
+        for (class, shared) in Class::ALL.into_iter().zip(&mut self.baselines.shared) {
+            shared.pool_baseline = baseline(class, shared.pool);
         }
+    }
+
+    fn allowed_growth_pps(&self, class: Class, limits: &Limits) -> f32 {
+        if tiers::is_service(Shape::Only(class)) {
+            return f32::INFINITY;
+        }
+        let limit = if is_certain(class) { tiers::floor } else { tiers::ceiling };
+        let limit = limit(self.prefix.into(), limits);
+        limit.pps.min(limit.bps / 8.0 / f32::from(self.policy().usual_length(class)))
     }
 
     /// How much of a class's growth counts. Only growth is ever taken off, so no liar can lower another router's
     /// settled level, and the sums are trimmed, so none can excuse a ramp.
-    fn share_of_growth(
-        &self,
-        class: Class,
-        floor_pps: f32,
-        routers: &Routers,
-        policy: SamplingPolicy,
-    ) -> f32 {
-        let sum = |figure: &dyn Fn(Class, Level) -> f32| {
-            let by_router = self.rows.chunk_by(|one, next| one.router == next.router);
-            let own = by_router.map(|rows| rows.iter().map(|row| figure(row.class, row.level)).sum());
-            let pooled = |class: Class| {
-                figure(class, self.shared[class as usize].pool)
-                    * policy.thinned(class, routers.typical_weight)
-            };
-            trimmed(own, routers.liars()) + Class::ALL.into_iter().map(pooled).sum::<f32>()
+    fn share_of_growth(&self, class: Class, allowed_pps: f32, routers: &Routers) -> f32 {
+        let growth_pps =
+            self.sum_levels(routers, |of, level| if of == class { growth(of, level) } else { 0.0 });
+        (allowed_pps.max(self.most_explained_pps(Shape::Only(class), routers)) / growth_pps).min(1.0)
+    }
+
+    /// How many packets a second of a shape the recent means of the other classes excuse. What explains amplifiers'
+    /// answers depends on their ports, which no mean tells.
+    pub fn usually_explained_pps(&self, shape: Shape, routers: &Routers) -> f32 {
+        if shape.is_amplified() { 0.0 } else { self.most_explained_pps(shape, routers) }
+    }
+
+    fn most_explained_pps(&self, shape: Shape, routers: &Routers) -> f32 {
+        let (demand, own) = (Demand::of(shape), floodwatch_rule::sieve::classes(shape));
+        let explained_by =
+            Class::ALL.map(|class| if own.contains(&class) { 0.0 } else { demand.explained_by(class) });
+        self.sum_levels(routers, |class, level| level.recent * explained_by[class as usize])
+    }
+
+    /// In packets a second, without the loudest routers.
+    fn sum_levels(&self, routers: &Routers, figure: impl Fn(Class, Level) -> f32) -> f32 {
+        let by_router = self.baselines.rows.chunk_by(|one, next| one.router == next.router);
+        let own = by_router.map(|rows| rows.iter().map(|row| figure(row.class, row.level)).sum());
+        let pooled = |class: Class| {
+            figure(class, self.baselines.shared[class as usize].pool)
+                * self.policy().thinned(class, routers.typical_weight)
         };
-        let demand = Demand::of(Shape::Only(class));
-        let growth_pps = sum(&|of, level| if of == class { growth(level) } else { 0.0 });
-        let explained_pps = sum(&|of, level| level.recent * demand.explained_by(of));
-        (floor_pps.max(explained_pps) / growth_pps).min(1.0)
+        trimmed(own, routers.liars()) + Class::ALL.into_iter().map(pooled).sum::<f32>()
     }
 }
 
-fn growth(level: Level) -> f32 {
-    (level.usual() - level.settled()).max(0.0)
+fn is_certain(class: Class) -> bool {
+    Demand::of(Shape::Only(class)).is_certain
+}
+
+/// A service that returns explains its own handshakes, so their peak would only hide a flood while it is away.
+fn usual(class: Class, level: Level) -> f32 {
+    if is_certain(class) { level.recent } else { level.usual() }
+}
+
+fn growth(class: Class, level: Level) -> f32 {
+    (usual(class, level) - level.settled()).max(0.0)
 }

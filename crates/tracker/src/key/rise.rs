@@ -15,6 +15,8 @@ const OVER_MS: Ms = WINDOWS_MS[2];
 const SOONEST_MS: Ms = 2;
 /// Fewer samples than this are cheap to weigh, so that is done whenever they have grown by an eighth.
 const FEW_SAMPLES: u32 = 48;
+/// All windows are weighed once so long has passed for each sample in the log.
+const WAIT_MS_PER_SAMPLE: Ms = 2;
 /// How often a window is weighed in its own length, while the rise is younger than two of it, and afterwards.
 const KEEN_TIMES: Ms = 6;
 const STEADY_TIMES: Ms = 3;
@@ -147,8 +149,13 @@ impl Rise {
     }
 
     /// How many of the windows are to be weighed now, shortest first.
-    pub fn windows_due(&self, now: Ms) -> usize {
-        if self.has_late_news || self.unconfirmed.is_some_and(|unconfirmed| now >= unconfirmed.report_at) {
+    pub fn windows_due(&self, now: Ms, logged: usize) -> usize {
+        // Any sample of a thin flood may be the one that names it, and its whole log is cheap to weigh.
+        let is_cheap = now - self.weighed_at[WINDOWS_MS.len() - 1] >= logged as Ms * WAIT_MS_PER_SAMPLE;
+        if is_cheap
+            || self.has_late_news
+            || self.unconfirmed.is_some_and(|unconfirmed| now >= unconfirmed.report_at)
+        {
             return WINDOWS_MS.len();
         }
         // A window can only add to the one before if the rise is thin, or reaches back beyond that one.

@@ -113,13 +113,14 @@ impl<'a> Evidence<'a> {
             }
         }
         let [mut baseline_pps, mut usually_explained_pps] = [0.0; 2];
-        for row in own.rows.iter().filter(|_| own.router.is_warm()) {
+        for row in own.rows.iter().filter(|_| own.is_warm) {
             let share = if self.sieve.draws_on(row.class) { share } else { 0.0 };
-            baseline_pps += row.baseline_pps * share;
+            baseline_pps += row.baseline_pps_for(self.shape()) * share;
             // A cold key's rows are only bounds, which must not take away what explains its shape.
             if self.window.of.is_warm() {
-                usually_explained_pps +=
-                    row.level.recent * (1.0 - share) * self.sieve.explained_by(row.class);
+                usually_explained_pps += row.level.recent.min(row.baseline_pps)
+                    * (1.0 - share)
+                    * self.sieve.explained_by(row.class);
             }
         }
         let policy = self.window.of.key.policy();
@@ -143,8 +144,9 @@ impl<'a> Evidence<'a> {
         for (class, shared) in Class::ALL.into_iter().zip(&weighing.key.baselines.shared) {
             let mut others_per_s = shared.prior + with_pool * shared.pool.recent;
             if self.sieve.draws_on(class) {
-                expected_per_s += with_prior * shared.prior + with_pool * shared.pool_baseline * share;
-                others_per_s = with_pool * shared.pool.recent * (1.0 - share);
+                expected_per_s +=
+                    with_prior * shared.prior + with_pool * shared.pool_baseline_for(self.shape()) * share;
+                others_per_s = with_pool * shared.pool.recent.min(shared.pool_baseline) * (1.0 - share);
             }
             if weighing.is_warm() && others_per_s > 0.0 {
                 credit_per_s += others_per_s * self.sieve.explained_by(class) * weight_of(class)
@@ -159,7 +161,7 @@ impl<'a> Evidence<'a> {
     }
 
     fn is_cold(&self, router: &RouterEvidence) -> bool {
-        !self.window.of.is_warm() || !router.own.router.is_warm()
+        !self.window.of.is_warm() || !router.own.is_warm
     }
 
     /// The same evidence with a presumed baseline for the routers that have none, or None if all have one.

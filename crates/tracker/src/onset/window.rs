@@ -26,6 +26,8 @@ pub struct RouterSamples<'a> {
     /// Newest first.
     pub entries: &'a [Entry],
     pub rows: &'a [Row],
+    /// Whether its rows, or the lack of any, say what it usually has.
+    pub is_warm: bool,
 }
 
 /// The routers of one group, in one window.
@@ -129,6 +131,7 @@ impl<'a> Weighing<'a> {
                 router: &self.routers[index],
                 entries: &own[..own.partition_point(|entry| entry.at >= self.now - length_ms)],
                 rows: rows.next_if(|own| own[0].router == index).unwrap_or_default(),
+                is_warm: self.key.baselines.has_learned(index, self.routers),
             })
         };
         // A cold key's rows are only lower bounds, so they say nothing of a router that has no samples.

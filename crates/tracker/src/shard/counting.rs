@@ -15,6 +15,7 @@ use crate::key::gauges::Arrival;
 use crate::key::log::PROMPT_MS;
 use crate::listings::Listed;
 use crate::prefix::Prefix;
+use crate::sampling::SamplingPolicy;
 
 /// A key whose recent count is this many times its usual one has only just become busy.
 const SUDDEN: f32 = 3.0;
@@ -165,8 +166,11 @@ impl Shard {
 
     /// Follows a key that is not followed yet, at no router's expense.
     pub fn follow(&mut self, context: Context, prefix: Prefix, listed: Listed) -> KeyId {
-        let exposure_ms = self.unwatched.exposure_ms(prefix, context.routers);
-        let mut baselines = Baselines { exposure_ms, day: context.day, ..Baselines::default() };
+        // Under lowered limits its prior is only a bound, which the first samples that it learns must replace.
+        let exposure_ms = (self.unwatched.exposure_ms(prefix, context.routers))
+            .min(self.refined.exposure_ms(prefix, context.routers).max(1));
+        let watched_from = self.unwatched.watched_from(prefix, context.routers);
+        let mut baselines = Baselines { exposure_ms, watched_from, day: context.day, ..Baselines::default() };
         baselines.learn_only_the_future(context.routers);
         let id = self.keys.insert(Key::new(prefix, listed, baselines));
         for class in Class::ALL {
@@ -180,9 +184,16 @@ impl Shard {
     /// A class's baseline from before the key was followed, in samples a second that are each `share` of the count.
     ///
     /// At more than the rate that picks a key it would have been picked before, so a liar can raise it no further.
-    /// But if honest routers have been refused room, the bound is the baseline of the block around it.
+    /// But if honest routers have been refused room, the bound is the baseline of the block around it. If its
+    /// limits have just been lowered, it may have had as much as the default limits overlook.
     fn prior(&self, Context { now, routers, .. }: Context, id: KeyId, class: Class, share: f32) -> f32 {
         let key = &self.keys[id];
+        if self.refined.exposure_ms(key.prefix, routers) < routers.exposure_ms().min(1) {
+            let (policy, weight) = (key.policy(), routers.typical_weight);
+            let former = SamplingPolicy { fineness: 1.0, ..policy };
+            let [own_weight, former_weight] = [policy, former].map(|it| it.thinned(class, weight));
+            return former_weight / own_weight / (RECENT_S * former.pick_share(class, former_weight, 0));
+        }
         let counted = self.picker.usual_counts_per_s(self.keys.digester.of(key.prefix), class) / share;
         let picking = (RECENT_S * share).recip();
         if counted <= picking || !self.room.is_overrun(now, routers.liars()) {

@@ -193,11 +193,12 @@ impl Shard {
         }
         let key = &self.keys[self.keys.find(flood.key).expect("a key is kept while it has a flood")];
         let (shape, victim) = (flood.facts.shape, flood.victim());
-        let terms = (!key.rise.is_over(now) && key.log.len() > 0).then(|| listings.terms(victim)).flatten();
-        flood.facts.excused_pps = terms.map_or(0.0, |terms| {
+        let terms = (key.log.len() > 0).then(|| listings.terms(victim)).flatten();
+        let unlearned_pps = terms.map_or(0.0, |terms| {
             Weighing { now, routers, key, terms: &terms, attacks: &[], seeks_unconfirmed: false }
                 .explained_pps(shape, victim)
         });
+        flood.excuse(key, unlearned_pps, routers);
         flood.advance(now, routers, reporter);
         match flood.is_over() {
             true => self.end(context, id, reporter),
@@ -217,6 +218,7 @@ impl Shard {
         key.stale_classes |= claim.selector.classes;
         let siblings: Vec<_> =
             key.floods().filter(|&other| self.floods[other].victim() == flood.victim()).collect();
+        siblings.iter().for_each(|&other| self.floods[other].on_sibling_stopped(flood.last_seen()));
         if siblings.iter().all(|&other| self.floods[other].facts.kind.role == Role::Part) {
             for part in siblings {
                 self.floods[part].close_with(context.now, &flood, context.routers, reporter);

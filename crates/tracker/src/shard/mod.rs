@@ -51,6 +51,8 @@ pub struct Shard {
     pub floods: Slab<Flood>,
     pub room: Room,
     pub unwatched: Unwatched,
+    /// The prefixes whose limits have lately been lowered. Only their smallest keys have an unknown past.
+    refined: Unwatched,
     pub doubts: Doubts,
     picker: Picker,
     /// The floods that are on more than a host. While there are none, most samples need not look at any block.
@@ -76,6 +78,7 @@ impl Shard {
             floods: Slab::new(),
             room: Room::new(memory_bytes / 8 * 7, seed),
             unwatched: Unwatched::default(),
+            refined: Unwatched::default(),
             doubts: Doubts::default(),
             picker: Picker::new(memory_bytes / 8),
             carpets: Carpets::default(),

@@ -9,6 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::Context;
 use crate::prefix::Prefix;
 use crate::routers::{MEMORY_MS, Routers};
 use crate::time::{LONGEST_WINDOW_MS, Ms};
@@ -20,48 +21,71 @@ pub enum Extent {
     AllWithin,
 }
 
-/// Times are by [`Routers::learned_ms`], which stands still while no router is heard.
+/// When a prefix's samples began to be counted.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Start {
+    at: Ms,
+    /// What [`Routers::learned_ms`] will be when they begin to be learned. That stands still while no router is heard.
+    learned_ms: Ms,
+}
+
 #[derive(Default)]
 pub struct Unwatched {
-    until: FxHashMap<(Prefix, Extent), Ms>,
+    starts: FxHashMap<(Prefix, Extent), Start>,
     /// The lengths of those prefixes, and perhaps some more.
     lengths: BTreeSet<u8>,
-    oldest_first: VecDeque<((Prefix, Extent), Ms)>,
+    oldest_first: VecDeque<((Prefix, Extent), Start)>,
 }
 
 impl Unwatched {
     /// Its samples are counted from now on.
-    pub fn add(&mut self, prefix: Prefix, extent: Extent, routers: &Routers) {
-        let until = routers.learned_ms() + LONGEST_WINDOW_MS;
-        self.until.insert((prefix, extent), until);
+    pub fn add(&mut self, prefix: Prefix, extent: Extent, Context { now, routers, .. }: Context) {
+        self.forget_before(routers.learned_ms() - MEMORY_MS);
+        let start = Start { at: now, learned_ms: routers.learned_ms() + LONGEST_WINDOW_MS };
+        self.starts.insert((prefix, extent), start);
         self.lengths.insert(prefix.length());
-        self.oldest_first.push_back(((prefix, extent), until));
+        self.oldest_first.push_back(((prefix, extent), start));
     }
 
     /// For how long a key that is picked now is known to have been quiet.
-    pub fn exposure_ms(&mut self, key: Prefix, routers: &Routers) -> Ms {
-        self.forget_before(routers.learned_ms() - MEMORY_MS);
+    pub fn exposure_ms(&self, key: Prefix, routers: &Routers) -> Ms {
+        let since_start =
+            self.start(key, routers).map(|start| (routers.learned_ms() - start.learned_ms).max(0));
+        since_start.unwrap_or(Ms::MAX).min(routers.exposure_ms())
+    }
+
+    /// None if the key has been watched for as long as a baseline remembers.
+    pub fn watched_from(&self, key: Prefix, routers: &Routers) -> Option<Ms> {
+        self.start(key, routers).map(|start| start.at)
+    }
+
+    fn start(&self, key: Prefix, routers: &Routers) -> Option<Start> {
         let around = self
             .lengths
             .range(..=key.length())
             .map(|&length| (Prefix::new(key.first(), length), Extent::AllWithin));
-        let marks = around.chain([(key, Extent::OwnKey)]).filter_map(|mark| self.until.get(&mark));
-        marks.map(|until| (routers.learned_ms() - until).max(0)).fold(routers.exposure_ms(), Ms::min)
+        let starts = around.chain([(key, Extent::OwnKey)]).filter_map(|mark| self.starts.get(&mark));
+        starts.copied().max().filter(|start| routers.learned_ms() <= start.learned_ms + MEMORY_MS)
     }
 
-    /// Those that are still cold.
+    /// Those whose busy keys may not all have been picked yet.
     pub fn cold(&self, routers: &Routers) -> impl Iterator<Item = (Prefix, Extent)> {
-        let newest_first = self.oldest_first.iter().rev();
-        newest_first.take_while(|(_, until)| *until >= routers.learned_ms()).map(|&(mark, _)| mark)
+        let is_cold = |start: &Start| {
+            routers.learned_ms() <= start.learned_ms
+                || routers.all_complete_until <= start.at + LONGEST_WINDOW_MS
+        };
+        self.oldest_first.iter().rev().take_while(move |(_, start)| is_cold(start)).map(|&(mark, _)| mark)
     }
 
-    fn forget_before(&mut self, time: Ms) {
-        while let Some((mark, until)) = self.oldest_first.pop_front_if(|(_, until)| *until < time) {
-            if self.until.get(&mark) == Some(&until) {
-                self.until.remove(&mark);
+    fn forget_before(&mut self, learned_ms: Ms) {
+        while let Some((mark, start)) =
+            self.oldest_first.pop_front_if(|(_, start)| start.learned_ms < learned_ms)
+        {
+            if self.starts.get(&mark) == Some(&start) {
+                self.starts.remove(&mark);
             }
         }
-        if self.until.is_empty() {
+        if self.starts.is_empty() {
             self.lengths.clear();
         }
     }

@@ -24,9 +24,7 @@ impl Shard {
     pub(super) fn schedule_learning(&mut self, Context { now, routers, .. }: Context, id: KeyId) {
         let key = &self.keys[id];
         let wait_ms = 1000 * Ms::from(key.baselines.learned_second.saturating_sub(routers.second));
-        // A new router must have its rows by the time that it counts as warm.
-        let is_young = wait_ms > 0 || key.baselines.exposure_ms < YOUNG_MS;
-        let every_ms = match is_young || routers.has_warming_router {
+        let every_ms = match wait_ms > 0 || key.baselines.exposure_ms < YOUNG_MS {
             true => LEARN_EVERY_MS,
             // The busiest keys are all picked at the start, and must not stay in step.
             false => LEARN_EVERY_MS + (self.keys.digester.of(key.prefix) % (2 * LEARN_EVERY_MS) as u64) as Ms,
@@ -76,7 +74,7 @@ impl Shard {
 
     /// These keys may have traffic that they have never seen, so they learn anew.
     pub fn make_cold(&mut self, context: Context, prefix: Prefix, extent: Extent) {
-        self.unwatched.add(prefix, extent, context.routers);
+        self.unwatched.add(prefix, extent, context);
         let ids: Vec<_> = match extent {
             Extent::OwnKey => self.keys.find(prefix).into_iter().collect(),
             Extent::AllWithin => self.keys.within(prefix).collect(),
@@ -84,7 +82,7 @@ impl Shard {
         for id in ids {
             let key = &mut self.keys[id];
             key.log.take(&mut self.room, |_| true);
-            key.baselines.exposure_ms = 0;
+            (key.baselines.exposure_ms, key.baselines.watched_from) = (0, Some(context.now));
             key.baselines.learn_only_the_future(context.routers);
         }
     }
@@ -106,7 +104,7 @@ impl Shard {
             None => self.make_cold(context, prefix, Extent::AllWithin),
             // Keys that were too small to follow may be above the new floor.
             Some(before) if listed.fineness < before.fineness => {
-                self.unwatched.add(prefix, Extent::AllWithin, context.routers)
+                self.refined.add(prefix, Extent::AllWithin, context)
             }
             // A new key inside a carpet must find that flood again at once, which a cold one might not.
             Some(before)

@@ -46,7 +46,7 @@ impl Shard {
     /// Begins every flood that the key shows, one shape after another, each from the samples that the last has left.
     fn weigh(&mut self, context: Context, id: KeyId, reporter: &mut Reporter) -> usize {
         let Context { now, routers, listings, .. } = context;
-        let windows = self.keys[id].rise.windows_due(now);
+        let windows = self.keys[id].rise.windows_due(now, self.keys[id].log.len());
         let Some(terms) = listings.terms(self.keys[id].prefix) else {
             self.keys[id].rise.on_weighed(now, windows, 0, None);
             return 1;

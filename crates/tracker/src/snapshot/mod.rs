@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::key::Key;
 use crate::key::baselines::LENGTH_LEVELS;
 use crate::key::level::Level;
-use crate::listings::ListDigest;
+use crate::list_digest::ListDigest;
 use crate::prefix::Prefix;
 use crate::routers::Routers;
 use crate::shard::unwatched::Extent;
@@ -80,8 +80,9 @@ struct SavedRow {
 
 impl Snapshot {
     pub(crate) fn take(
-        Context { now, routers, listings, .. }: Context,
+        Context { now, routers, .. }: Context,
         taken_at: UnixMs,
+        list: &ListDigest,
         shard: &Shard,
     ) -> Self {
         let saved = routers.iter().map(|(_, router)| SavedRouter {
@@ -104,7 +105,7 @@ impl Snapshot {
                 .filter(SavedKey::says_anything)
                 .collect(),
             unwatched: unwatched.map(|(prefix, extent)| (prefix.into(), extent)).collect(),
-            list: Some(listings.digest()),
+            list: Some(list.clone()),
         }
     }
 

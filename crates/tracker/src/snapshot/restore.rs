@@ -6,11 +6,12 @@ use super::{SavedKey, Snapshot};
 use crate::key::Key;
 use crate::key::baselines::{Row, has_lengths};
 use crate::key::level::Level;
+use crate::list_digest::ListDigest;
 use crate::prefix::Prefix;
 use crate::routers::{MEMORY_MS, RouterIndex, Routers};
 use crate::shard::unwatched::Extent;
 use crate::shard::{Context, Shard};
-use crate::time::Ms;
+use crate::time::{LATEST_MS, Ms};
 
 /// Whose baselines are replaced.
 pub struct Replaced {
@@ -41,11 +42,19 @@ impl Snapshot {
         }
     }
 
-    pub(crate) fn restore_keys(&self, context: Context, replaced: Replaced, shard: &mut Shard) {
+    pub(crate) fn restore_keys(
+        &self,
+        context: Context,
+        replaced: Replaced,
+        list: &ListDigest,
+        shard: &mut Shard,
+    ) {
         if replaced.routers.is_empty() {
             return;
         }
-        self.mark_what_it_never_saw(context, shard);
+        let relisted = self.list.as_ref().map(|former| list.changes_since(former)).unwrap_or_default();
+        relisted.iter().for_each(|&prefix| shard.unwatched.add(prefix, Extent::AllWithin, context));
+        self.unwatched.iter().for_each(|&(net, extent)| shard.unwatched.add(net.into(), extent, context));
         for id in Vec::from_iter(shard.keys.within(Prefix::default())) {
             let quiet_ms = shard.unwatched.exposure_ms(shard.keys[id].prefix, context.routers);
             replaced.forget(&mut shard.keys[id], quiet_ms);
@@ -63,6 +72,7 @@ impl Snapshot {
                 shard.room.hold_key(row.router);
             }
         }
+        relisted.into_iter().for_each(|prefix| make_blocks_cold(context, prefix, shard));
         for id in Vec::from_iter(shard.keys.within(Prefix::default())) {
             if let Some(terms) = context.listings.terms(shard.keys[id].prefix) {
                 shard.keys[id].settle(context.routers, &terms);
@@ -77,14 +87,15 @@ impl Snapshot {
             }
         }
     }
+}
 
-    fn mark_what_it_never_saw(&self, context: Context, shard: &mut Shard) {
-        for &(net, extent) in &self.unwatched {
-            shard.unwatched.add(net.into(), extent, context.routers);
-        }
-        for prefix in self.list.iter().flat_map(|former| context.listings.perhaps_changed_since(former)) {
-            shard.unwatched.add(prefix, Extent::AllWithin, context.routers);
-        }
+/// Where rows have changed, the blocks in and around them may have gained addresses.
+fn make_blocks_cold(context: Context, relisted: Prefix, shard: &mut Shard) {
+    let around =
+        context.listings.listed(relisted).into_iter().flat_map(|listed| relisted.blocks(listed.length));
+    let within = shard.keys.within(relisted).map(|id| shard.keys[id].prefix).filter(|key| !key.is_host());
+    for block in Vec::from_iter(around.chain(within)) {
+        shard.make_cold(context, block, Extent::OwnKey);
     }
 }
 
@@ -113,6 +124,7 @@ impl Replaced {
         baselines.set_day(day);
         let others_ms = if self.kept > 0.0 { baselines.exposure_ms } else { Ms::MAX };
         baselines.exposure_ms = others_ms.min(at_most_the_memory(saved.exposure_ms));
+        baselines.watched_from.take_if(|_| baselines.exposure_ms >= LATEST_MS);
         // If the lengths are not known, all of the baseline may be of any one.
         let mut of_any_length = 0.0;
         for shared in &saved.shared {

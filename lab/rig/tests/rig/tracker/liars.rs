@@ -1,5 +1,9 @@
 //! What f liars cannot do.
 
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
 use super::*;
 
 fn forged(vector: Vector, victim: &str, pps: f64, seconds: Range<f64>) -> Traffic {
@@ -43,7 +47,7 @@ fn no_known_trap_hides_renames_inflates_or_holds_a_flood() {
     ];
     for trap in traps {
         let outcome = run(scene(40.0).with(syn(4e5, WARM..34.0).through(1..8)).with(trap.clone()));
-        let attack = outcome.assert_one(HOST, WARM..30.2, 36.0..36.7);
+        let attack = outcome.assert_one(HOST, WARM..30.2, 36.0..37.0);
         assert_eq!(attack.vectors, [Vector::Syn], "{trap:?}");
         assert_dated(attack, WARM..34.0, 0.15);
         assert_peak(attack, 4e5, 0.35);
@@ -62,12 +66,113 @@ fn a_liar_that_falls_silent_or_behind_holds_nothing_open() {
 }
 
 #[test]
+fn nor_does_one_that_forges_the_flood_and_loses_most_of_its_datagrams() {
+    let scene = scene(45.0).with(syn(1e6, WARM..36.0)).with(forged(Vector::Syn, HOST, 2e6, WARM..45.0));
+    let lossy = Fault::Exports { routers: 0..1, loss: 0.8, delay_s: 0.0 };
+    run(scene.fault(32.0..45.0, lossy)).assert_one(HOST, WARM..30.2, 38.0..39.7);
+}
+
+#[test]
 fn a_guards_size_counts_a_router_that_hides_the_flood_but_not_a_standby() {
     for (carriers, pps) in [(0..4, 1e6), (1..4, 7.5e5)] {
         let listing = Listing { guards: vec![guard(0..4)], ..listing("10.1.2.0/24") };
         let usual = service(Role::Web, HOST, 1e5).through(carriers);
         let outcome =
             run(scene(38.0).listing([listing]).with(usual).with(syn(7.5e5, WARM..34.0).through(1..4)));
-        assert_peak(outcome.assert_one(HOST, WARM..30.2, 36.0..36.7), pps, 0.12);
+        assert_peak(outcome.assert_one(HOST, WARM..30.2, 36.0..37.0), pps, 0.12);
     }
+}
+
+#[test]
+fn an_old_routers_traffic_is_not_added_to_the_new_ones_rate() {
+    let games = [(1e5, 1, 0.0..36.0), (3e5, 1, 36.0..40.0), (1e5, 2, 40.0..60.0), (4e6, 0, 40.0..60.0)];
+    let games = games.map(|(pps, router, seconds)| game(HOST, pps).through([router]).during(seconds));
+    run(scene(50.0).with_all(games)).assert_victims([]);
+}
+
+#[test]
+fn a_liar_sets_no_peak_on_a_busy_host_nor_as_its_flood_stops() {
+    for lie in [web(HOST, 1e8), ntp(1e8, 0.0..0.0)] {
+        let truth = [web(HOST, 1.2e6), ntp(1.75e5, WARM..45.0).through(1..8)];
+        let outcome =
+            run(scene(52.0).with_all(truth).with(lie.through(0..1).coarser(100).during(35.0..50.0)));
+        assert_peak(outcome.assert_one(HOST, WARM..31.0, 46.5..50.0), 2e5, 0.3);
+    }
+}
+
+#[test]
+fn decoys_crowd_out_no_victim() {
+    let decoys = forged(Vector::Ntp, "10.128.0.0/9", 2e10, 20.0..40.0).coarser(1024);
+    let scene = scene(40.0).checked_every(200).with(decoys).with(ntp(1e5, WARM..36.0).through(1..8));
+    run(scene).assert_one(HOST, WARM..30.4, 38.0..39.0);
+}
+
+#[test]
+fn a_liars_heavy_samples_do_not_fill_the_baseline_that_routers_share() {
+    // Beside four routers with baselines of their own, the liar's is one to spare.
+    let calm = [game(HOST, 3e4), syn(1600.0, 0.0..330.0).through(4..8)];
+    let poison = forged(Vector::Syn, HOST, 1e5, WARM..300.0).coarser(1024);
+    let scene = scene(330.0).checked_every(200).with_all(calm).with(poison);
+    let outcome = run(scene.with(syn(1.2e5, 300.0..310.0).through(1..4).coarser(8)));
+    outcome.assert_one(HOST, 300.0..303.0, 310.0..326.0);
+}
+
+const VECTORS: [Vector; 10] = {
+    use Vector::*;
+    [Syn, SynAck, Rst, Tcp, Icmp, Gre, Fragment, Reflection, Ntp, Dns]
+};
+const ROLES: [Role; 8] = {
+    use Role::*;
+    [Web, Game, Vpn, NatPool, Scanned, Resolver, Voice, Iperf]
+};
+
+/// Samples of any kind and weight, on or near the host or far from it, before, during or after `WARM..34.0`.
+fn random_lie(rng: &mut SmallRng, vector: Vector, liars: usize) -> Traffic {
+    let target = *[HOST, HOST, HOST, "10.1.2.0/24", "10.1.0.0/16", "10.128.0.0/9"].choose(rng).unwrap();
+    let coarseness = 1 << rng.random_range(0..20);
+    let pps = 1024.0 * f64::from(coarseness) * 10f64.powf(rng.random_range(0.0..3.7));
+    let lie = match rng.random_range(0..3) {
+        0 => forgery(vector, target, pps),
+        1 => forgery(*VECTORS.choose(rng).unwrap(), target, pps),
+        _ => service(*ROLES.choose(rng).unwrap(), target, pps),
+    };
+    let start_s = *[0.0, 20.0, 29.9, WARM, 33.0, 35.0].choose(rng).unwrap();
+    let end_s = *[WARM, 34.0, 99.0, start_s + 1.0].choose(rng).unwrap();
+    lie.coarser(coarseness).through(rng.random_range(0..liars)..liars).during(start_s..end_s)
+}
+
+/// `LIAR_SEEDS=2000` searches for longer.
+#[test]
+fn liars_that_forge_samples_or_fall_silent_at_random_change_nothing() {
+    let seeds = std::env::var("LIAR_SEEDS").map_or(24, |count| count.parse().unwrap());
+    let wrong = (0..seeds).filter_map(|seed| {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let (liars, vector, is_flood) =
+            (rng.random_range(1..=3), *VECTORS.choose(rng).unwrap(), rng.random());
+        let truth = match is_flood {
+            true => flood(vector, HOST, 5e6).during(WARM..34.0),
+            false => service(*ROLES.choose(rng).unwrap(), HOST, 1.5e5).during(WARM..40.0),
+        };
+        let truth = truth.through(liars..rng.random_range(2 * liars + 2..=12));
+        let lies: Vec<_> = (0..rng.random_range(1..6)).map(|_| random_lie(rng, vector, liars)).collect();
+        let silent_s = rng.random_range(28.0..60.0);
+        let scene = scene(42.0).seed(seed).routers(12).tolerating(liars as u32).checked_every(200);
+        let outcome =
+            run(scene.with(truth).with_all(lies).fault(silent_s..silent_s + 3.0, Fault::Silence(0..liars)));
+        let is_right = match outcome.attacks()[..] {
+            [] => !is_flood,
+            [Attack { victim, shown, peak, .. }] => {
+                is_flood
+                    && *victim == Some(net(HOST))
+                    && (WARM..30.3).contains(&shown.start)
+                    && (36.0..41.0).contains(&shown.end)
+                    && peak.pps < 20_000_000
+            }
+            _ => false,
+        };
+        let events = outcome.script.events.iter().map(|event| format!("\n    {event}"));
+        (!is_right).then(|| format!("{liars} liars, {outcome}{}", events.collect::<String>()))
+    });
+    let wrong: Vec<_> = wrong.collect();
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }

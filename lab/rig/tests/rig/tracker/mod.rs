@@ -5,8 +5,10 @@ mod caches;
 mod ends;
 mod liars;
 mod onsets;
+mod restarts;
 mod revisions;
 mod services;
+mod silence;
 mod sizes;
 
 use std::ops::Range;
@@ -21,6 +23,11 @@ fn scene(until_s: f64) -> Scene {
     Scene::new(until_s).layout(Layout::Single).servers(1)
 }
 
+/// Few samples, so that many minutes are cheap.
+fn long_scene(until_s: f64) -> Scene {
+    scene(until_s).routers(4).sampling(0..4, 4096).checked_every(200)
+}
+
 fn run(scene: Scene) -> Outcome {
     scene.run(Pipeline::Runs)
 }
@@ -31,6 +38,33 @@ fn syn(pps: f64, seconds: Range<f64>) -> Traffic {
 
 fn ntp(pps: f64, seconds: Range<f64>) -> Traffic {
     flood(Vector::Ntp, HOST, pps).packets(only(udp(Port::Is(123), Port::Is(80), [468; 2]))).during(seconds)
+}
+
+fn icmp(pps: f64, seconds: Range<f64>) -> Traffic {
+    flood(Vector::Icmp, HOST, pps).packets(only(bare(packet::ICMP, [84; 2]))).during(seconds)
+}
+
+/// UDP of one size, to scattered ports. With no baseline it is named only above the ceiling.
+fn spray(victim: &str, pps: f64, seconds: Range<f64>) -> Traffic {
+    flood(Vector::Udp, victim, pps).packets(only(udp(EPHEMERAL, Port::Any, [1382; 2]))).during(seconds)
+}
+
+/// What clients send to a web server. One packet in twelve is a SYN.
+fn web(host: &str, pps: f64) -> Traffic {
+    let packet = |flags, bytes| tcp(flags, Port::Any, Port::Is(443), bytes);
+    let shapes = vec![
+        (8.0, packet(packet::SYN, [60; 2])),
+        (2.0, packet(packet::RST, [40; 2])),
+        (25.0, packet(packet::ACK | packet::PSH, [130, 880])),
+        (15.0, packet(packet::ACK, [40; 2])),
+        (50.0, packet(packet::ACK, [52; 2])),
+    ];
+    service(Role::Web, host, pps).packets(Blend::new(1e5, shapes))
+}
+
+/// Only the ceiling makes this a flood.
+fn game(host: &str, pps: f64) -> Traffic {
+    service(Role::Game, host, pps).packets(only(udp(EPHEMERAL, Port::Is(27_015), [62, 182])))
 }
 
 /// Packets of one shape, from many sources.

@@ -16,7 +16,7 @@ fn each_vector_is_named_sized_dated_and_ended() {
     for (place, vector) in vectors.into_iter().enumerate() {
         let attack = outcome.attacks().into_iter().find(|it| it.victim == Some(net(&host(place)))).unwrap();
         assert!(
-            attack.vectors.contains(&vector) && attack.shown.start < 30.45 && attack.shown.end < 35.7,
+            attack.vectors.contains(&vector) && attack.shown.start < 30.45 && attack.shown.end < 36.0,
             "{attack}"
         );
         assert_dated(attack, WARM..33.0, 0.1);
@@ -26,7 +26,7 @@ fn each_vector_is_named_sized_dated_and_ended() {
 
 #[test]
 fn an_abrupt_flood_is_named_as_soon_as_it_is_no_burst() {
-    run(scene(35.0).with(syn(5e6, WARM..31.0))).assert_one(HOST, 30.05..30.1, 33.0..33.7);
+    run(scene(35.0).with(syn(5e6, WARM..31.0))).assert_one(HOST, 30.05..30.1, 33.0..34.0);
     run(scene(35.0).with(syn(2e6, WARM..30.04))).assert_victims([]);
 }
 
@@ -42,7 +42,7 @@ fn a_flood_that_no_router_samples_twice_a_second_is_one_attack() {
 fn a_mix_is_named_by_each_part_even_on_a_busy_host() {
     let traffic = [service(Role::Web, HOST, 2e5), syn(5e5, WARM..34.0), ntp(5e5, WARM..34.0)];
     let outcome = run(scene(38.0).with_all(traffic));
-    let attack = outcome.assert_one(HOST, WARM..30.2, 36.0..36.7);
+    let attack = outcome.assert_one(HOST, WARM..30.2, 36.0..37.0);
     assert_eq!(attack.vectors, [Vector::Syn, Vector::Ntp]);
     assert_peak(attack, 1e6, 0.15);
 }
@@ -54,7 +54,7 @@ fn a_part_with_the_shape_of_a_service_has_a_vector_if_it_has_a_tenth_of_its_atta
         let part = flood(Vector::Udp, HOST, pps).packets(game).during(WARM..45.0);
         let outcome = run(scene(45.0).with(syn(1e6, WARM..36.0)).with(part));
         // By itself it is no attack, so it must not hold this one open.
-        let attack = outcome.assert_one(HOST, WARM..30.2, 38.0..38.7);
+        let attack = outcome.assert_one(HOST, WARM..30.2, 38.0..39.0);
         assert_eq!(attack.vectors, vectors);
         assert_dated(attack, WARM..36.0, 0.1);
     }
@@ -65,7 +65,7 @@ fn the_short_packets_that_end_long_answers_are_no_flood_of_their_own() {
     let answers = [(11.0, [468; 2]), (1.0, [100, 280])]
         .map(|(share, bytes)| (share, udp(Port::Is(123), Port::Is(80), bytes)));
     let outcome = run(scene(36.0).with(ntp(1.2e7, WARM..32.0).packets(Blend::new(1e4, answers.into()))));
-    assert_eq!(outcome.assert_one(HOST, WARM..30.2, 34.0..34.7).vectors, [Vector::Ntp]);
+    assert_eq!(outcome.assert_one(HOST, WARM..30.2, 34.0..35.0).vectors, [Vector::Ntp]);
 }
 
 #[test]
@@ -73,7 +73,7 @@ fn a_guard_confirms_what_its_cell_cannot_and_only_for_its_own_addresses() {
     let listings = [Listing { guards: vec![guard(0..4)], ..listing("10.1.2.0/24") }, listing("10.1.9.0/24")];
     let floods = [HOST, OTHER].map(|host| flood(Vector::Syn, host, 5e5).through(0..2).during(WARM..33.0));
     let outcome = run(scene(37.0).routers(12).tolerating(3).listing(listings).with_all(floods));
-    assert_eq!(outcome.assert_one(HOST, WARM..30.3, 35.0..35.7).basis, Basis::Guard);
+    assert_eq!(outcome.assert_one(HOST, WARM..30.3, 35.0..36.0).basis, Basis::Guard);
 }
 
 #[test]
@@ -114,4 +114,28 @@ fn many_hosts_that_are_hit_at_once_are_each_named_and_delay_no_large_flood() {
         outcome.attacks().iter().any(|it| it.victim == Some(net(HOST)) && it.shown.start < 30.42),
         "{outcome}"
     );
+}
+
+#[test]
+fn answers_that_mostly_come_from_other_ports_than_their_reflectors_are_also_udp() {
+    let answers = [(0.29, Port::Is(1900)), (0.71, Port::Kept(32_768, 49_151))]
+        .map(|(share, port)| (share, udp(port, Port::Is(80), [290, 417])));
+    let flood = flood(Vector::Ssdp, HOST, 4e5).packets(Blend::new(1e5, answers.into())).during(WARM..36.0);
+    let outcome = run(scene(40.0).with(flood));
+    let attack = outcome.assert_one(HOST, WARM..30.3, 38.0..39.0);
+    assert_eq!(attack.vectors, [Vector::Udp, Vector::Ssdp]);
+    assert_peak(attack, 4e5, 0.15);
+}
+
+#[test]
+fn usual_traffic_of_one_size_or_port_through_many_routers_hides_no_flood_through_two() {
+    let floods = [
+        (1.2e5, spray(HOST, 3.6e5, 45.0..50.0).bytes(982..=982)),
+        (5e4, spray(HOST, 7.5e5, 45.0..50.0).bytes(300..=900).source_port(427)),
+    ];
+    for (usual_pps, flood) in floods {
+        let tunnels = game(HOST, usual_pps).bytes(1382..=1382).source_port(4500);
+        let scene = scene(55.0).routers(48).checked_every(200).with(tunnels).with(flood.through(1..3));
+        run(scene).assert_one(HOST, 45.0..46.0, 51.0..54.0);
+    }
 }

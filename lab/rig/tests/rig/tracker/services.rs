@@ -51,9 +51,7 @@ fn a_few_coarse_samples_do_not_lift_a_service_over_the_ceiling() {
 #[test]
 fn a_host_that_already_serves_may_surge_to_twice_the_ceiling() {
     for (usual_pps, pps, attacks) in [(1.0, 7e5, 1), (2e4, 7e5, 0), (2e4, 1.5e6, 1)] {
-        let game =
-            |pps| service(Role::Game, HOST, pps).packets(only(udp(EPHEMERAL, Port::Is(27_015), [62, 182])));
-        let outcome = run(scene(40.0).with(game(usual_pps)).with(game(pps).during(WARM..40.0)));
+        let outcome = run(scene(40.0).with(game(HOST, usual_pps)).with(game(HOST, pps).during(WARM..40.0)));
         assert_eq!(outcome.attacks().len(), attacks, "{usual_pps} and {pps}: {outcome}");
     }
 }

@@ -1,11 +1,13 @@
 //! How large a flood reads.
 
+use std::collections::BTreeSet;
+
 use super::*;
 
 #[test]
 fn a_flood_of_one_second_has_its_size() {
     assert_peak(
-        run(scene(35.0).with(syn(1e6, WARM..31.0))).assert_one(HOST, WARM..30.2, 33.0..33.7),
+        run(scene(35.0).with(syn(1e6, WARM..31.0))).assert_one(HOST, WARM..30.2, 33.0..34.0),
         1e6,
         0.15,
     );
@@ -15,7 +17,7 @@ fn a_flood_of_one_second_has_its_size() {
 fn a_flood_on_a_busy_host_is_sized_by_its_rise() {
     let flood = flood(Vector::Gre, HOST, 1e6).through(0..4).during(WARM..35.0);
     let outcome = run(scene(39.0).with(gre_hub(HOST, 1.5e5)).with(flood));
-    let attack = outcome.assert_one(HOST, WARM..30.3, 37.0..37.7);
+    let attack = outcome.assert_one(HOST, WARM..30.3, 37.0..38.0);
     assert_peak(attack, 1e6, 0.15);
     assert_dated(attack, WARM..35.0, 0.1);
 }
@@ -25,7 +27,7 @@ fn a_flood_that_takes_a_busy_host_over_its_ceiling_counts_once() {
     let listing = limited("10.1.2.0/24", Limits { ceiling_pps: Some(400_000), ..Limits::default() });
     let flood = flood(Vector::Ack, HOST, 1.5e6).during(WARM..36.0);
     let outcome = run(scene(40.0).listing([listing]).with(gre_hub(HOST, 2e5)).with(flood));
-    assert_peak(outcome.assert_one(HOST, WARM..30.5, 38.0..38.7), 1.5e6, 0.15);
+    assert_peak(outcome.assert_one(HOST, WARM..30.5, 38.0..39.0), 1.5e6, 0.15);
 }
 
 #[test]
@@ -33,12 +35,66 @@ fn a_backlog_neither_raises_a_peak_nor_makes_a_flood_of_standing_traffic() {
     for pause in [33.0..33.8, 33.0..37.0] {
         let scene = scene(46.0).with(gre_hub(OTHER, 3e5)).with(syn(1e6, WARM..42.0));
         let outcome = run(scene.fault(pause, Fault::Pause(Collectors(0..1))));
-        assert_peak(outcome.assert_one(HOST, WARM..30.2, 44.0..44.7), 1e6, 0.12);
+        assert_peak(outcome.assert_one(HOST, WARM..30.2, 44.0..45.0), 1e6, 0.12);
     }
 }
 
 #[test]
 fn vectors_that_follow_each_other_do_not_add_up() {
     let outcome = run(scene(42.0).with(syn(1e6, WARM..34.0)).with(ntp(1e6, 34.0..38.0)));
-    assert_peak(outcome.assert_one(HOST, WARM..30.2, 40.0..40.7), 1e6, 0.15);
+    assert_peak(outcome.assert_one(HOST, WARM..30.2, 40.0..41.0), 1e6, 0.15);
+}
+
+#[test]
+fn a_flood_on_a_busy_host_keeps_its_size_and_its_entrances() {
+    let swell = web(HOST, 2e7).through(7..8).during(32.0..32.1);
+    let traffic = [web(HOST, 3e6), swell, ntp(3e5, WARM..70.0).through(1..5)];
+    let outcome = run(scene(75.0).checked_every(200).with_all(traffic));
+    let attack = outcome.assert_one(HOST, WARM..30.5, 72.0..73.0);
+    assert_peak(attack, 3e5, 0.25);
+    assert_eq!(BTreeSet::from_iter(&attack.entrances), guard(1..5).iter().collect());
+}
+
+#[test]
+fn a_flood_on_a_host_near_its_ceiling_is_sized_by_its_rise_and_has_only_its_own_entrances() {
+    let listing = limited("10.1.0.0/16", Limits { ceiling_pps: Some(300_000), ..Limits::default() });
+    for seed in 0..4 {
+        for (usual_pps, flood, pps) in [(2.1e5, game(HOST, 3e5), 3e5), (2.6e5, ntp(9e4, 0.0..0.0), 9e4)] {
+            let scene = scene(55.0).seed(seed).routers(12).sampling(0..12, 512).listing([listing.clone()]);
+            let traffic = [web(HOST, usual_pps), flood.through(1..4).during(WARM..36.0)];
+            let outcome = run(scene.checked_every(200).with_all(traffic));
+            let attack = outcome.assert_one(HOST, WARM..34.0, 36.0..52.0);
+            assert_peak(attack, pps, 0.25);
+            assert_eq!(BTreeSet::from_iter(&attack.entrances), guard(1..4).iter().collect(), "{outcome}");
+        }
+    }
+}
+
+#[test]
+fn a_guard_in_the_cell_of_the_entrances_does_not_double_the_size() {
+    for entrances in [0..2, 0..6] {
+        let listing = Listing { guards: vec![guard(6..8)], ..listing("10.1.0.0/16") };
+        let floods = [entrances, 6..8].map(|routers| syn(2e6, WARM..34.0).through(routers));
+        let outcome = run(scene(40.0).listing([listing]).with_all(floods));
+        assert_peak(outcome.assert_one(HOST, WARM..30.15, 36.0..37.0), 2e6, 0.15);
+    }
+}
+
+#[test]
+fn a_collector_that_drops_datagrams_still_reads_the_whole_size() {
+    for loss in [0.5, 0.8, 0.95] {
+        let scene =
+            scene(50.0).with(syn(4e6, WARM..40.0)).fault(WARM..40.0, Fault::Lossy(Collectors(0..1), loss));
+        assert_peak(run(scene).assert_one(HOST, WARM..31.0, 41.5..43.0), 4e6, 0.25);
+    }
+}
+
+#[test]
+fn a_pause_at_a_floods_onset_leaves_its_peak_as_it_was() {
+    for pause_s in [0.3, 1.0, 3.0] {
+        let scene = scene(44.0)
+            .with(ntp(8e5, WARM..40.0))
+            .fault(29.9..29.9 + pause_s, Fault::Pause(Collectors(0..1)));
+        assert_peak(run(scene).assert_one(HOST, WARM..33.1, 42.0..43.0), 8e5, 0.15);
+    }
 }

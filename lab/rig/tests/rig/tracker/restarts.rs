@@ -1,0 +1,138 @@
+//! A restart, a return or a move may cost time, but never a right answer.
+
+use super::*;
+
+/// The first collector is back by then, after 100 s.
+const BACK: f64 = 130.0;
+
+fn twins(until_s: f64) -> Scene {
+    scene(until_s).layout(Layout::Twins).checked_every(200)
+}
+
+fn absences() -> [Fault; 2] {
+    [Fault::Kill(Collectors(0..1)), Fault::Lossy(Collectors(0..1), 1.0)]
+}
+
+/// A service that only its baseline tells from a flood.
+fn tunnels(host: &str) -> Traffic {
+    game(host, 8e4).bytes(1382..=1382)
+}
+
+#[test]
+fn a_flood_beside_a_service_outlasts_restarts_of_its_collector_and_its_server() {
+    for flood in [syn(2e6, WARM..80.0), icmp(2e6, WARM..80.0), game(HOST, 2e6).during(WARM..80.0)] {
+        for fault in [Fault::Kill, Fault::Wipe] {
+            let scene = long_scene(90.0).with(web(HOST, 5e4)).with(flood.clone());
+            let scene = scene
+                .fault(35.0..36.0, fault(Collectors(0..1)))
+                .fault(60.0..61.0, Fault::Kill(Servers(0..1)));
+            run(scene).assert_one(HOST, WARM..30.5, 82.0..87.0);
+        }
+    }
+}
+
+#[test]
+fn a_restart_of_the_servers_neither_delays_nor_misdates_an_end() {
+    for at_s in [32.0, 33.5, 34.5] {
+        let outcome =
+            run(scene(40.0).with(syn(1e5, WARM..33.0)).fault(at_s..at_s + 0.2, Fault::Kill(Servers(0..1))));
+        let ended_s = outcome.assert_one(HOST, WARM..30.4, 35.0..36.0).dated.end;
+        assert!((32.9..33.05).contains(&ended_s), "{outcome}");
+    }
+}
+
+#[test]
+fn each_flood_that_is_there_from_a_cold_start_is_found() {
+    let floods = [
+        ntp(1e5, 0.0..60.0),
+        icmp(8e6, 0.0..60.0).coarser(16),
+        game(HOST, 1e8).during(0.0..60.0).coarser(256),
+    ];
+    for flood in floods {
+        run(scene(70.0).with(flood)).assert_one(HOST, 0.0..3.0, 62.0..63.0);
+    }
+}
+
+#[test]
+fn a_pause_does_not_warm_routers_that_are_new() {
+    let scene = scene(90.0).routers(12).sampling(0..12, 4096).with(gre_hub(HOST, 9e4).through(9..12));
+    run(scene.fault(0.0..WARM, Fault::Silence(9..12)).fault(36.0..47.0, Fault::Pause(Collectors(0..1))))
+        .assert_victims([]);
+}
+
+#[test]
+fn a_service_on_a_victim_is_no_attack_if_every_collector_loses_its_disk_in_the_flood() {
+    for (flood, vector) in [(syn(2e6, WARM..60.0), Vector::Syn), (spray(HOST, 2e6, WARM..60.0), Vector::Udp)]
+    {
+        for wiped in [0..1, 0..2] {
+            // A server forgets the baselines that were left with it when it restarts.
+            let scene = twins(100.0)
+                .with(tunnels(HOST))
+                .with(flood.clone())
+                .fault(35.0..36.0, Fault::Kill(Servers(0..1)));
+            let outcome = run(scene.fault(35.0..36.0, Fault::Wipe(Collectors(wiped))));
+            assert_eq!(outcome.assert_one(HOST, WARM..30.15, 62.0..63.0).vectors, [vector]);
+        }
+    }
+}
+
+#[test]
+fn a_twin_that_returns_names_no_service_that_grew_meanwhile() {
+    for absence in absences() {
+        let hubs = [gre_hub(HOST, 4e4), gre_hub(HOST, 1.6e5).during(WARM..220.0).ramp(BACK - WARM)];
+        let scene = twins(220.0).with_all(hubs).fault(WARM..BACK, absence);
+        run(scene.fault(132.0..220.0, Fault::Kill(Collectors(1..2)))).assert_victims([]);
+    }
+}
+
+#[test]
+fn with_no_twin_it_names_a_small_flood_that_began_meanwhile() {
+    for absence in absences() {
+        let scene = scene(180.0).checked_every(200).with(spray(HOST, 1e5, 90.0..170.0));
+        run(scene.fault(WARM..BACK, absence)).assert_one(HOST, BACK..131.0, 171.0..177.0);
+    }
+}
+
+#[test]
+fn it_carries_on_a_flood_that_its_twin_named_or_died_before_naming() {
+    for (start_s, dies_s) in [(120.0, 136.0), (133.0, 136.0), (BACK, BACK), (134.0, 132.0)] {
+        let traffic = [spray(HOST, 3e4, 0.0..200.0), spray(HOST, 2e5, start_s..170.0)];
+        let scene = twins(200.0).with_all(traffic).fault(WARM..BACK, Fault::Kill(Collectors(0..1)));
+        let outcome = run(scene.fault(dies_s..200.0, Fault::Kill(Collectors(1..2))));
+        outcome.assert_one(HOST, start_s..start_s + 1.0, 171.0..177.0);
+    }
+}
+
+#[test]
+fn a_small_flood_just_after_a_move_is_named() {
+    let moves = [
+        Change::Move { routers: 0..8, collectors: vec![1] },
+        Change::Recell { routers: 0..4, cell: "other" },
+    ];
+    for change in moves {
+        for start_s in [WARM, 43.0] {
+            let scene = scene(99.0).with(gre_hub(OTHER, 3e5)).with(spray(HOST, 1e5, start_s..90.0));
+            let outcome = run(scene.checked_every(200).change(40.0, change.clone()));
+            outcome.assert_one(HOST, start_s..start_s + 1.0, 91.0..97.0);
+        }
+    }
+}
+
+#[test]
+fn moves_wear_no_baseline_down() {
+    for apart_s in [4.0, 12.0, 20.0] {
+        let turn = |scene: Scene, turn: u8| {
+            let cell = ["other", "r0-c0"][usize::from(turn % 2)];
+            scene.change(WARM + apart_s * f64::from(turn), Change::Recell { routers: 0..2, cell })
+        };
+        run((0..12).fold(long_scene(60.0 + 12.0 * apart_s).with(gre_hub(HOST, 3e5)), turn))
+            .assert_victims([]);
+    }
+}
+
+#[test]
+fn a_service_that_is_spread_thinly_over_the_routers_that_move_keeps_its_baseline() {
+    let scene = scene(100.0).routers(384).sampling(0..384, 32_768).checked_every(200);
+    let scene = scene.with(gre_hub(HOST, 2e5).through(0..48));
+    run(scene.change(70.0, Change::Recell { routers: 0..48, cell: "other" })).assert_victims([]);
+}
