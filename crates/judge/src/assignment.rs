@@ -5,6 +5,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use floodwatch_model::groups::{PrefixList, Tolerance};
+use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{RegionName, ServerName, VantageId};
 use floodwatch_model::topology::{Cell, Topology};
@@ -13,7 +14,13 @@ use rustc_hash::FxBuildHasher;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Assignment {
     pub region: RegionName,
+    /// The number of the configuration.
+    pub(crate) version: u64,
     pub(crate) cells: Vec<Cell>,
+    /// In the same order.
+    pub(crate) cell_ids: Vec<CellId>,
+    /// The cells that share a guard with another.
+    pub(crate) joined: BTreeSet<CellId>,
     /// The vantages of the region's other cells.
     pub(crate) elsewhere: BTreeSet<VantageId>,
     /// See [`floodwatch_model::attack::CellSize::division`].
@@ -82,9 +89,15 @@ impl Assignment {
         for (place, collector) in topology.collectors().iter().enumerate() {
             collector.vantages.iter().for_each(|&vantage| collectors.entry(vantage).or_default().push(place));
         }
+        let mut families = BTreeMap::<_, Vec<_>>::new();
+        for (cell, family) in topology.cells().iter().zip(topology.joined()) {
+            families.entry(family).or_default().push(topology.cell_id(&cell.name));
+        }
+        let joined: BTreeSet<_> = families.into_values().filter(|cells| cells.len() > 1).flatten().collect();
         let assignment = |region: &RegionName| {
             let cells = topology.cells_of(region).filter(|cell| cell.judges.contains(server));
             let cells: Vec<_> = cells.cloned().collect();
+            let cell_ids: Vec<_> = cells.iter().map(|cell| topology.cell_id(&cell.name)).collect();
             let sources =
                 cells.iter().enumerate().flat_map(|cell| sources(topology, &collectors, cell)).collect();
             let others = topology.cells_of(region).filter(|cell| !cell.judges.contains(server));
@@ -94,7 +107,10 @@ impl Assignment {
             let (tolerance, prefixes) = (topology.tolerance(), topology.prefixes().clone());
             (!cells.is_empty()).then(|| Self {
                 region: region.clone(),
+                version: topology.version(),
+                joined: cell_ids.iter().copied().filter(|id| joined.contains(id)).collect(),
                 cells,
+                cell_ids,
                 elsewhere,
                 division,
                 sources,

@@ -11,6 +11,7 @@ use crate::Assignment;
 pub struct Authenticator {
     // Only the configuration inserts, so a fast hash is safe against chosen collisions.
     holders: FxHashMap<(Sender, u16, CellTag), Holder>,
+    judges_seed: u64,
 }
 
 pub(crate) struct Holder {
@@ -24,6 +25,7 @@ pub struct Verified<'a> {
     pub(crate) holder: &'a Holder,
     pub(crate) header: Header,
     pub(crate) body: &'a [u8],
+    pub(crate) judges_seed: u64,
 }
 
 /// All that it takes to answer a page.
@@ -88,7 +90,7 @@ impl Authenticator {
                 }
             }
         }
-        Self { holders }
+        Self { holders, judges_seed: secret.judges_seed() }
     }
 
     pub fn open<'a>(&'a self, datagram: &'a [u8]) -> Result<Verified<'a>, DropReason> {
@@ -97,8 +99,8 @@ impl Authenticator {
         let holder = self.holders.get(&(sender, generation, header.cell)).ok_or(DropReason::UnknownKey)?;
         let body = envelope.open(&holder.key)?;
         // A note that is sent back to a judge has a right tag.
-        matches!(header.kind, Kind::Links | Kind::Claims | Kind::Runs)
-            .then_some(Verified { holder, header, body })
+        matches!(header.kind, Kind::Links | Kind::Claims | Kind::Runs | Kind::Samples)
+            .then_some(Verified { holder, header, body, judges_seed: self.judges_seed })
             .ok_or(DropReason::Malformed)
     }
 }

@@ -46,6 +46,11 @@ impl Judges {
         self.regions.iter_mut().for_each(|judge| judge.poll(now, &mut each));
     }
 
+    /// See [`RegionJudge::check_invariants`].
+    pub fn check_invariants(&self) {
+        self.regions.iter().for_each(RegionJudge::check_invariants);
+    }
+
     /// None if this server judges no cell of it.
     pub fn region(&mut self, region: &RegionName) -> Option<&mut RegionJudge> {
         self.regions.iter_mut().find(|judge| judge.assignment().region == *region)

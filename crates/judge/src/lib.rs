@@ -11,6 +11,7 @@ mod judges;
 pub mod links;
 mod region;
 mod replays;
+mod trackers;
 mod twins;
 mod unconfirmed;
 mod unheard;

@@ -1,5 +1,6 @@
 //! One server's judge of one region: verified pages in, findings and notes out.
 
+mod forwarded;
 mod tracked;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use floodwatch_model::attack::{Flood, Recorded, VictimNews};
 use floodwatch_model::finding::Finding;
-use floodwatch_model::link::{Alarm, LinkReport};
+use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, VantageId};
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedSighting;
@@ -20,6 +21,7 @@ use floodwatch_model::wire::note::{IN_TURN, Kinds, MAX_OUT, MAX_VICTIMS, Mainten
 use floodwatch_model::wire::{self, DropReason, Kind};
 use ipnet::IpNet;
 
+use self::forwarded::Tracking;
 pub use self::tracked::Vouched;
 use crate::assignment::{Source, Span};
 use crate::replays::Window;
@@ -54,6 +56,7 @@ pub struct RegionJudge {
     entrances: Entrances,
     unconfirmed: Sightings,
     victims: victims::Judge,
+    tracking: Tracking,
     /// In the order of the assignment's sources.
     sources: Vec<SourceState>,
     /// When it, or the judge before it, has heard its senders for that long.
@@ -83,7 +86,7 @@ struct SourceState {
 
 impl RegionJudge {
     pub fn new(assignment: Assignment) -> Self {
-        let Assignment { region, cells, elsewhere, division, sources, tolerance, prefixes } = &assignment;
+        let Assignment { region, cells, elsewhere, division, sources, tolerance, prefixes, .. } = &assignment;
         let state = |source: &Source| SourceState {
             window: Window::default(),
             most_per_second: 2
@@ -105,6 +108,7 @@ impl RegionJudge {
             unconfirmed: Sightings::default(),
             victims: victims::Judge::new(region.clone(), &by_reference, *tolerance, prefixes.clone())
                 .beside(elsewhere.clone(), *division),
+            tracking: Tracking::Unused,
             sources: sources.iter().map(state).collect(),
             acquainted: None,
             alarm: None,
@@ -127,7 +131,7 @@ impl RegionJudge {
         answer: impl FnOnce(&[u8]),
     ) -> Result<(), DropReason> {
         let (header, place) = (&page.header, page.holder.source as usize);
-        if header.kind == Kind::Runs {
+        if matches!(header.kind, Kind::Runs | Kind::Samples) {
             return Err(DropReason::Malformed);
         }
         let stamp = self.admit(now, page)?;
@@ -140,7 +144,7 @@ impl RegionJudge {
             let taken = self.victims.on_page(now, place as u64, vantages, stamp, page.body);
             taken.map_err(|_| DropReason::Malformed)?;
         } else {
-            self.on_links(now, place, stamp, stamp, page.body)?;
+            self.on_links(now, place, stamp, |_, _| stamp, page.body)?;
         }
         self.answer(now, page, answer);
         Ok(())
@@ -170,13 +174,13 @@ impl RegionJudge {
     }
 
     /// A sender's roster can be a revision ahead of ours or behind, so vantages that are not its own are skipped.
-    /// No calm counts beyond `calm_until`.
+    /// No calm counts beyond the vantage's `calm_until`.
     fn on_links(
         &mut self,
         now: Now,
         place: usize,
         stamp: UnixMs,
-        calm_until: UnixMs,
+        calm_until: impl Fn(&Tracking, VantageId) -> UnixMs,
         body: &[u8],
     ) -> Result<(), DropReason> {
         let source = &self.assignment.sources[place];
@@ -188,14 +192,8 @@ impl RegionJudge {
             });
             if let Some(seat) = seat {
                 let end = UnixMs(stamp.0.saturating_sub(age_ms));
-                let is_calm = matches!(report, LinkReport::Voting { anomalous: 0, .. });
-                links.on_report(
-                    now,
-                    span.copy.into(),
-                    seat,
-                    if is_calm { end.min(calm_until) } else { end },
-                    report,
-                );
+                let calm_until = calm_until(&self.tracking, vantage);
+                links.on_vouched_report(now, span.copy.into(), seat, end, report, calm_until);
             }
         })?;
         if let Some((vantage, level)) = level.filter(|it| source.span_near(it.0).seat(it.0).is_some()) {
@@ -258,11 +256,13 @@ impl RegionJudge {
             each(Output::Victims(VictimNews { region, floods, calms, holds, unconfirmed }));
         }
         self.twins.poll(now, &self.assignment.sources, &self.links);
+        let lacks_rises = self.lacks_rises(now);
         let cells = self.links.iter_mut().zip(&mut self.unheard).zip(&self.assignment.cells);
         for ((judge, unheard), cell) in cells {
             let liars = self.assignment.tolerance.liars(cell.roster.len());
             let is_due = |finding: &Finding| match finding.ruling {
                 Ruling::Attack => self.acquainted <= Some(now.mono),
+                Ruling::Clear if lacks_rises => false,
                 // With an attack open, calm renews no clear.
                 Ruling::Clear => !self.open.is_empty() || unheard.count(now.mono) <= liars,
             };
@@ -308,6 +308,7 @@ impl RegionJudge {
     pub fn set_maintenance(&mut self, out: &Arc<BTreeSet<VantageId>>) {
         self.links.iter_mut().for_each(|judge| judge.set_maintenance(|vantage| out.contains(&vantage)));
         self.victims.set_maintenance(out.clone());
+        self.tracking.get_mut().into_iter().for_each(|trackers| trackers.set_maintenance(out));
         for (state, source) in self.sources.iter_mut().zip(&self.assignment.sources) {
             state.out = source.vantages.iter().filter(|vantage| out.contains(vantage)).copied().collect();
         }
@@ -329,6 +330,7 @@ impl RegionJudge {
         self.victims.succeed(&mut old.victims);
         self.victims.recall(old.assignment.sources.iter().map(|source| &source.vantages[..]));
         self.acquainted = old.acquainted;
+        self.take_trackers(old);
         self.links.iter_mut().for_each(|judge| old.links.iter().for_each(|old| judge.succeed(old)));
     }
 
@@ -336,10 +338,16 @@ impl RegionJudge {
     /// anew, which would leave a region unknown for as long as its prefixes keep changing.
     pub fn carries_on_with(&mut self, next: &Assignment) -> bool {
         let can = next.region == self.assignment.region
-            && *next == Assignment { prefixes: next.prefixes.clone(), ..self.assignment.clone() }
+            && *next
+                == Assignment {
+                    prefixes: next.prefixes.clone(),
+                    version: next.version,
+                    ..self.assignment.clone()
+                }
             && self.victims.relist(&next.prefixes);
         if can {
-            self.assignment.prefixes = next.prefixes.clone();
+            (self.assignment.prefixes, self.assignment.version) = (next.prefixes.clone(), next.version);
+            self.tracking.get_mut().into_iter().for_each(|it| it.set_prefixes(Mono::default(), next));
         }
         can
     }

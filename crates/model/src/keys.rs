@@ -29,6 +29,11 @@ impl FleetSecret {
         }
     }
 
+    /// For the tables of the judges' trackers. No sender can work it out.
+    pub fn judges_seed(&self) -> u64 {
+        u128::from_le_bytes(self.derive("floodwatch judges' seed v1", 0, 0)) as u64
+    }
+
     fn derive(&self, context: &str, number: u32, generation: u16) -> [u8; 16] {
         let mut secret = [0; 16];
         blake3::Hasher::new_derive_key(context)

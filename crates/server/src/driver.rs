@@ -156,6 +156,7 @@ impl Driver {
         match input {
             Input::Finding(finding) => self.node.on_finding(now, finding),
             Input::Victims(news) => self.node.on_victims(now, news),
+            Input::Tracked(news) => self.node.on_tracked(now, news),
             Input::Runs(stamp, page) => self.node.on_runs(now, stamp, page),
             Input::View(view) => {
                 if self.judges(&view.cell) {

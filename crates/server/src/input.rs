@@ -3,6 +3,7 @@
 use floodwatch_model::attack::VictimNews;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, ServerName};
+use floodwatch_model::run::TrackerNews;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::view::{CellView, VantageView};
 use floodwatch_model::wire::runs::RunsPage;
@@ -19,6 +20,7 @@ use crate::disk::DiskEvent;
 pub enum Input {
     Finding(Finding),
     Victims(VictimNews),
+    Tracked(TrackerNews),
     /// With the stamp in its header.
     Runs(UnixMs, RunsPage),
     View(CellView),
@@ -37,6 +39,7 @@ impl Input {
             Self::Disk(_) => true,
             Self::Finding(_)
             | Self::Victims(_)
+            | Self::Tracked(_)
             | Self::Runs(..)
             | Self::View(_)
             | Self::States(..)

@@ -32,11 +32,18 @@ pub struct CoverageHistory {
     /// As its latest stretch gave them.
     pub longest_hole_ms: Ms,
     pub inactive_timeout_ms: Ms,
+    all_missed_ms: f64,
 }
 
 impl Default for CoverageHistory {
     fn default() -> Self {
-        Self { known: LONG_AGO..LONG_AGO, gaps: VecDeque::new(), longest_hole_ms: 0, inactive_timeout_ms: 0 }
+        Self {
+            known: LONG_AGO..LONG_AGO,
+            gaps: VecDeque::new(),
+            longest_hole_ms: 0,
+            inactive_timeout_ms: 0,
+            all_missed_ms: 0.0,
+        }
     }
 }
 
@@ -58,6 +65,7 @@ impl CoverageHistory {
             return;
         }
         let missed_ms = (until - from) as f32 * (1.0 - share.max(0.0));
+        self.all_missed_ms += f64::from(missed_ms);
         match self.gaps.back_mut() {
             Some(last) if until <= last.span.start + SHORTEST_GAP_MS => {
                 last.span.end = until;
@@ -70,6 +78,11 @@ impl CoverageHistory {
     /// The watermark: no more samples are expected from before this.
     pub fn complete_until(&self) -> Ms {
         self.known.end
+    }
+
+    /// How much of all the time before the watermark was not heard.
+    pub fn missed_ms(&self) -> Ms {
+        self.all_missed_ms as Ms
     }
 
     /// For how much of `span` the samples account. Time after the watermark counts for nothing.

@@ -145,7 +145,8 @@ impl Intake {
         let class = if is_slow { class_of_flow(sample) } else { Class::of(sample) };
         let (weight, roll) = (sample.weight as f32, self.dice.roll());
         let [host_weight, block_weight] = [Breadth::Host, Breadth::Block].map(|breadth| {
-            let thinned = SamplingPolicy { breadth, fineness: listed.fineness }.thinned(class, weight);
+            let thinned =
+                SamplingPolicy { breadth, fineness: listed.fineness, share: 1.0 }.thinned(class, weight);
             if roll * thinned < weight { thinned } else { 0.0 }
         });
         let entry = Entry {

@@ -9,6 +9,8 @@
 //! 4. When a key rises, the rule in `onset` weighs its log. What passes begins a flood, and leaves the log.
 //! 5. What is still in the log once its time is complete is learned.
 //!
+//! Where no collector hears a whole group, its senders `forward` the keys that rise to a tracker in each judge.
+//!
 //! Every decision is made without the f loudest routers, and every bound on memory or work is charged to the router
 //! that caused it. So f liars can begin no flood, hide none, widen no name and hold none open.
 
@@ -17,7 +19,9 @@ mod carpets;
 mod chance;
 mod classes;
 mod coverage;
+mod duty;
 mod flood;
+mod forward;
 mod group;
 mod intake;
 mod key;
@@ -35,6 +39,8 @@ mod snapshot;
 mod time;
 mod tracker;
 
+pub use duty::Duty;
+pub use forward::{Assembler, Forwarder, Outgoing, SamplesPage, WeighedPage};
 pub use intake::Observation;
 pub use prefix::Prefix;
 pub use report::{Report, UnconfirmedFlood};

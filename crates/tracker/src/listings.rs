@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use floodwatch_model::claim::Size;
 use floodwatch_model::groups::{self, Limits, PrefixList};
+use floodwatch_model::names::VantageId;
 use floodwatch_rule::tiers::{self, CEILING, FLOOR};
 use ipnet::IpNet;
 
+use crate::duty::Duty;
 use crate::group::Group;
 use crate::prefix::Prefix;
 use crate::sampling::{Breadth, SamplingPolicy};
@@ -25,6 +27,8 @@ pub struct Listed {
     pub fineness: f32,
     /// The ceiling on all of a host's traffic. It is infinite unless the operator has set one.
     pub volume_ceiling: Size,
+    /// If its keys are forwarded, the share of their group that is heard here. The ceiling is then only that share too.
+    pub forwarded_share: Option<f32>,
 }
 
 impl Listed {
@@ -35,13 +39,18 @@ impl Listed {
         let shares = own.into_iter().zip(defaults).filter_map(|(own, default)| Some(own? as f32 / default));
         let volume_ceiling =
             tiers::limit(floodwatch_model::claim::Shape::Volume, Prefix::host(0).into(), limits);
-        Self { length, fineness: shares.fold(1.0, f32::min).max(LEAST_FINENESS), volume_ceiling }
+        Self {
+            length,
+            fineness: shares.fold(1.0, f32::min).max(LEAST_FINENESS),
+            volume_ceiling,
+            forwarded_share: None,
+        }
     }
 
     #[inline]
     pub fn policy(self, key: Prefix) -> SamplingPolicy {
         let breadth = if key.is_host() { Breadth::Host } else { Breadth::Block };
-        SamplingPolicy { breadth, fineness: self.fineness }
+        SamplingPolicy { breadth, fineness: self.fineness, share: self.forwarded_share.unwrap_or(1.0) }
     }
 
     #[inline]
@@ -60,37 +69,53 @@ pub struct Terms {
 }
 
 #[derive(Clone)]
-pub struct Listings(pub Arc<PrefixList>);
+pub struct Listings {
+    pub list: Arc<PrefixList>,
+    pub duty: Duty,
+    /// Those that the tracker hears, sorted.
+    pub routers: Arc<[VantageId]>,
+}
 
 impl Listings {
     /// None if the prefix is not protected: it is outside the list, or exempt.
     pub fn listed(&self, prefix: Prefix) -> Option<Listed> {
-        if self.0.is_empty() {
-            return Some(Listed::of(0, &Limits::default()));
+        if self.list.is_empty() {
+            return self.by_duty(Listed::of(0, &Limits::default()), &[]);
         }
         let row = self.longest(prefix).filter(|row| !row.limits.is_exempt)?;
-        Some(Listed::of(Prefix::from(row.net).length(), &row.limits))
+        self.by_duty(Listed::of(Prefix::from(row.net).length(), &row.limits), &row.guards)
+    }
+
+    fn by_duty(&self, listed: Listed, guards: &[groups::Guard]) -> Option<Listed> {
+        let forwarded_share = self.duty.forwarded_share(&self.routers, guards);
+        let volume_ceiling = tiers::times(listed.volume_ceiling, forwarded_share.unwrap_or(1.0));
+        let has_group = self.duty.decides_cell() || guards.iter().any(|guard| self.duty.decides_guard(guard));
+        has_group.then_some(Listed { forwarded_share, volume_ceiling, ..listed })
     }
 
     pub fn terms(&self, prefix: Prefix) -> Option<Terms> {
         let (listed, row) = (self.listed(prefix)?, self.longest(prefix));
-        let guards = row.into_iter().flat_map(|row| &row.guards).map(Group::of);
+        let guards = row.into_iter().flat_map(|row| &row.guards).filter(|it| self.duty.decides_guard(it));
         let limits = row.map(|row| row.limits).unwrap_or_default();
-        Some(Terms { listed, limits, groups: guards.chain([Group::Cell]).collect() })
+        Some(Terms {
+            listed,
+            limits,
+            groups: guards.map(Group::of).chain(self.duty.decides_cell().then_some(Group::Cell)).collect(),
+        })
     }
 
     /// Whether the addresses of `block` have different longest prefixes.
     pub fn is_divided(&self, block: Prefix) -> bool {
         let net = IpNet::from(block);
-        self.0.within(net).any(|row| row.net != net)
+        self.list.within(net).any(|row| row.net != net)
     }
 
     /// The prefixes whose rows differ in `next`.
     pub fn changes(&self, next: &Self) -> Vec<Prefix> {
-        self.0.diff(&next.0).into_iter().map(|difference| difference.net.into()).collect()
+        self.list.diff(&next.list).into_iter().map(|difference| difference.net.into()).collect()
     }
 
     fn longest(&self, prefix: Prefix) -> Option<&groups::Prefix> {
-        self.0.longest(prefix.into())
+        self.list.longest(prefix.into())
     }
 }

@@ -118,6 +118,10 @@ impl Router {
         }
     }
 
+    pub fn set_load(&mut self, packets: f32, at: Ms) {
+        (self.load_packets, self.load_at) = (packets, at);
+    }
+
     /// Its recent packets to all destinations, each [`faded`] by its age.
     #[inline]
     pub fn load(&self, now: Ms) -> f32 {
@@ -137,6 +141,8 @@ pub struct Routers {
     pub tolerance: Tolerance,
     /// How many routers the cell has now.
     pub roster: usize,
+    /// As [`crate::Duty::senders`].
+    pub senders: Option<usize>,
     /// How many times [`Self::on_second`] has run. Learning goes by this clock, which skips most of a long stall.
     pub second: u32,
     /// The router with the most exposure, among those that are heard.
@@ -163,6 +169,7 @@ impl Routers {
             doubt_per_s: 1.0,
 
             roster: 0,
+            senders: None,
             second: 0,
             eldest: 0,
             learnable_ms: [0; LEARNING_HISTORY],

@@ -10,12 +10,13 @@ use floodwatch_model::run::{Handover, OwnerClock, RunIds, Versions};
 use floodwatch_model::sample::{Coverage, Delivery};
 use floodwatch_model::time::{LEASE, Mono};
 
+use crate::duty::Duty;
 use crate::intake::{Intake, Observation};
 use crate::list_digest::ListDigest;
 use crate::listings::Listings;
 use crate::prefix::Prefix;
 use crate::report::{Report, Reporter};
-use crate::routers::{RouterIndex, Routers, Standing};
+use crate::routers::{MEMORY_MS, RouterIndex, Routers, Standing};
 use crate::shard::{Context, Shard};
 use crate::snapshot::Snapshot;
 use crate::time::{LONGEST_WINDOW_MS, Ms, WINDOWS_MS, millis, mono};
@@ -103,7 +104,8 @@ impl Tracker {
     pub const DEFAULT_MEMORY_BYTES: usize = 1 << 30;
 
     pub fn new(Settings { cell, roster, prefixes, memory_bytes, seed, clock }: Settings) -> Self {
-        let (list_digest, listings) = (ListDigest::of(&prefixes), Listings(prefixes));
+        let list_digest = ListDigest::of(&prefixes);
+        let listings = Listings { list: prefixes, duty: Duty::Decide, routers: Arc::default() };
         let mut tracker = Self {
             intake: Intake::new(listings.clone(), seed),
             cell: Cell {
@@ -129,9 +131,24 @@ impl Tracker {
     /// The routers that stay keep all that is known of them. A new one is cold until it has been learned, or
     /// [restored](Self::restore).
     pub fn set_roster(&mut self, roster: &Roster) {
+        self.set_duty(roster, self.cell.listings.duty.clone());
+    }
+
+    /// The same, with another duty. A tracker that stops naming floods must be replaced, and so must one that becomes
+    /// or ceases to be a judge's.
+    pub fn set_duty(&mut self, roster: &Roster, duty: Duty) {
         let routers = &mut self.cell.routers;
         self.indices = routers.enrol(&roster.routers);
-        routers.roster = roster.routers.len();
+        routers.roster =
+            if let Duty::Forward { cell_routers } = duty { cell_routers } else { roster.routers.len() };
+        routers.senders = duty.senders();
+        if routers.senders.is_some() {
+            routers.iter_mut().for_each(|router| router.exposure_ms = MEMORY_MS);
+            self.polled_at.get_or_insert(Ms::MIN);
+        }
+        (self.cell.listings.duty, self.cell.listings.routers) = (duty, roster.routers.as_slice().into());
+        self.intake.set_listings(self.cell.listings.clone());
+        self.intake.forget(Prefix::default());
         routers.tolerance = roster.tolerance;
         routers.summarize();
         self.shard.room.set_routers(routers.len(), roster.routers.len());
@@ -141,8 +158,8 @@ impl Tracker {
     pub fn set_prefixes(&mut self, now: Mono, prefixes: Arc<PrefixList>) {
         self.cell.set_time(now);
         self.flush();
-        let former_list = self.cell.listings.0.clone();
-        let former = std::mem::replace(&mut self.cell.listings, Listings(prefixes.clone()));
+        let former = self.cell.listings.clone();
+        let former_list = std::mem::replace(&mut self.cell.listings.list, prefixes.clone());
         self.intake.set_listings(self.cell.listings.clone());
         let mut changes = former.changes(&self.cell.listings);
         changes.iter().for_each(|&prefix| self.list_digest.update(prefix, [&former_list, &prefixes]));
@@ -232,6 +249,19 @@ impl Tracker {
         }
     }
 
+    pub(crate) fn parts(&mut self) -> (Context<'_>, &mut Shard) {
+        (self.cell.context(), &mut self.shard)
+    }
+
+    pub(crate) fn routers(&self) -> &Routers {
+        &self.cell.routers
+    }
+
+    pub(crate) fn routers_mut(&mut self, now: Mono) -> &mut Routers {
+        self.cell.set_time(now);
+        &mut self.cell.routers
+    }
+
     fn flush(&mut self) {
         for batch in self.batch.chunks(2 * BATCH) {
             self.shard.count(self.cell.context(), batch);
@@ -260,6 +290,13 @@ impl Tracker {
     /// Whether the address is a victim now, or lies in one.
     #[inline]
     pub fn is_flooded(&mut self, address: u128) -> bool {
+        if !self.cell.listings.duty.names_floods() {
+            let lately = self.cell.now - millis(Mono(LEASE));
+            return self
+                .intake
+                .listed(address)
+                .is_some_and(|it| self.shard.was_flooded(address, it.length, lately));
+        }
         !self.shard.floods.is_empty()
             && self.intake.listed(address).is_some_and(|listed| self.shard.is_flooded(address, listed.length))
     }

@@ -26,7 +26,9 @@ impl Collector {
     /// Cells and routers that stay keep all that is known of them, also a router that changes its cell.
     pub fn revise(&mut self, now: Mono, plan: &Plan) {
         // A tracker forgets the routers that leave it, so their baselines are taken first.
-        let is_kept = |cell: &TrackedCell| plan.cells.iter().any(|next| next.holds_all_of(&cell.plan));
+        let is_kept = |cell: &TrackedCell| {
+            plan.cells.iter().any(|next| next.holds_all_of(&cell.plan) && plan.decides(next))
+        };
         let leaving: Vec<_> =
             self.cells.iter().filter(|it| !is_kept(it)).map(|it| it.baselines(now)).collect();
         for cell in &self.cells {

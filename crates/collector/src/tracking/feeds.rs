@@ -31,8 +31,10 @@ pub(super) struct Feeds {
     pub notices: Vec<Notice>,
     /// When the oldest sample of the weigher's present turn arrived.
     weighing_since: Option<Mono>,
-    /// Until when the tracker has looked, and the batch with the last run that it found by then.
-    vouched: Option<(Mono, BatchId)>,
+    /// Until when the tracker has looked, and the batch with the last run that it found by then, if it decides.
+    vouched: Option<(Mono, Option<BatchId>)>,
+    /// When the newest of the keys that are forwarded rose.
+    risen_at: Option<Mono>,
     pub thinned: u64,
     next_tick: Mono,
 }
@@ -53,6 +55,7 @@ impl Feeds {
             notices: Vec::new(),
             weighing_since: None,
             vouched: None,
+            risen_at: None,
             thinned: 0,
             next_tick: Mono::default(),
         }
@@ -148,6 +151,8 @@ impl Feeds {
 
     /// Ends the weigher's turn. `needs` is the batch with the region's last new run.
     pub fn take_back(&mut self, weigher: &mut Weigher, needs: Option<BatchId>) {
+        let needs = if weigher.decides { needs.map(Some) } else { Some(None) };
+        self.risen_at = weigher.forwarder.risen_at();
         (self.weighing_since, self.vouched) = (None, weigher.calm_until().zip(needs));
         self.thinned += std::mem::take(&mut weigher.queue.thinned);
         for (router, packets) in weigher.flooded.drain(..) {
@@ -183,10 +188,12 @@ impl Feeds {
         let Some((looked_until, needs)) = self.vouched else { return Calm::Unknown };
         let until =
             [self.queue.since, self.weighing_since].into_iter().flatten().fold(looked_until, Mono::min);
-        now.since(until)
-            .as_millis()
-            .try_into()
-            .map_or(Calm::Unknown, |age_ms| Calm::Tracked { age_ms, needs })
+        let risen_ms = self.risen_at.map(|at| now.since(at).as_millis().try_into().unwrap_or(u16::MAX));
+        match (now.since(until).as_millis().try_into(), needs) {
+            (Ok(age_ms), Some(needs)) => Calm::Tracked { age_ms, needs, risen_ms },
+            (Ok(age_ms), None) => Calm::Forwarded { age_ms, risen_ms },
+            (Err(_), _) => Calm::Unknown,
+        }
     }
 
     /// What a router's vantage says, and how old that is.

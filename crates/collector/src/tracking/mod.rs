@@ -33,7 +33,7 @@ use floodwatch_model::wire::note::Note;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_model::wire::{DropReason, Envelope, Kind};
 use floodwatch_score::Counts;
-use floodwatch_tracker::Report;
+use floodwatch_tracker::{Report, WeighedPage};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
@@ -126,6 +126,9 @@ impl Collector {
                 cell.feeds.lock().notices.extend(handovers.iter().cloned().map(Notice::Handover));
             }
             cell.feeds.lock().notices.push(Notice::Receipt(region, receipt));
+        } else if answer.header.kind == Kind::Weighed {
+            let page = WeighedPage::read(open(Kind::Weighed)?)?;
+            cell.feeds.lock().notices.push(Notice::Weighed(page));
         } else {
             let note = Note::read(open(Kind::Note)?)?;
             let mut feeds = cell.feeds.lock();
@@ -148,11 +151,12 @@ impl Collector {
     /// Weighs what has been read of a cell, and sends its runs. Call it after each batch of datagrams, and at least
     /// every 10 ms. Its work is bounded, and it says whether some is left for another call at once.
     pub fn weigh(&self, clock: impl Fn() -> Now, cell: usize, mut send: impl Uplinks) -> bool {
-        let TrackedCell { plan, weigher, feeds, .. } = &self.cells[cell];
+        let TrackedCell { plan, weigher, feeds, channel } = &self.cells[cell];
         let weigher = &mut *weigher.lock();
         feeds.lock().hand_over(weigher);
         let outcome = weigher.turn(clock().mono);
         self.file(clock().mono, plan, weigher, outcome);
+        weigher.forward(clock(), channel, |datagram| send(&plan.judges, datagram));
         let needs = plan.region.as_ref().and_then(|name| {
             let mut region = self.regions[name].lock();
             region.poll(clock(), &self.cells, &mut send);

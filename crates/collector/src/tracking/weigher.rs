@@ -6,13 +6,16 @@ use std::sync::Arc;
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{Handover, OwnerClock, Period, Receipt, Run, RunId, RunIds, Versions};
-use floodwatch_model::time::{LEASE, Mono, UnixMs};
+use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_model::wire::note::Maintenance;
-use floodwatch_tracker::{Report, Roster, Settings, Tracker};
+use floodwatch_model::wire::{self, Header, Kind};
+use floodwatch_tracker::{Duty, Forwarder, Outgoing, Report, Roster, Settings, Tracker, WeighedPage};
+use parking_lot::Mutex;
 
 use super::baselines::Knowledge;
 use super::queue::{Event, Queue};
 use super::{CellPlan, Plan};
+use crate::channel::Channel;
 
 /// What the weigher is told, apart from traffic.
 pub(super) enum Notice {
@@ -23,11 +26,15 @@ pub(super) enum Notice {
     Prefixes(u64, Arc<PrefixList>),
     Receipt(RegionName, Receipt),
     Handover(Handover),
+    Weighed(WeighedPage),
 }
 
 pub(super) struct Weigher {
-    /// None if the sender hears only a part of the cell, or is a lone vantage.
+    /// None from when it is abandoned until the next revision.
     pub tracker: Option<Tracker>,
+    /// False if the sender hears only a part of the cell, or is a lone vantage. The judges then decide.
+    pub decides: bool,
+    pub forwarder: Forwarder,
     /// In the order of the plan.
     pub routers: Vec<WatchedRouter>,
     pub clock: OwnerClock,
@@ -67,6 +74,8 @@ impl Weigher {
     pub fn new(ids: RunIds, clock: OwnerClock, seed: u64) -> Self {
         Self {
             tracker: None,
+            decides: false,
+            forwarder: Forwarder::new(seed),
             routers: Vec::new(),
             clock,
             watched_until: UnixMs(0),
@@ -85,13 +94,21 @@ impl Weigher {
         let (prefixes, memory_bytes, clock) =
             (plan.prefixes.clone(), Tracker::DEFAULT_MEMORY_BYTES, self.clock);
         let mut former = std::mem::take(&mut self.routers);
-        if let Some(tracker) = &mut self.tracker {
-            tracker.set_roster(&roster);
-        } else if plan.decides(cell) {
-            let settings = Settings { cell: cell.id, roster, prefixes, memory_bytes, seed, clock };
-            self.tracker = Some(Tracker::new(settings));
+        let tracker = self.tracker.get_or_insert_with(|| {
             former.clear();
-        }
+            self.forwarder = Forwarder::new(seed);
+            Tracker::new(Settings {
+                cell: cell.id,
+                roster: roster.clone(),
+                prefixes,
+                memory_bytes,
+                seed,
+                clock,
+            })
+        });
+        self.decides = plan.decides(cell);
+        let duty = if self.decides { Duty::Decide } else { Duty::Forward { cell_routers: cell.roster } };
+        tracker.set_duty(&roster, duty);
         let router = |&vantage| match former.binary_search_by_key(&vantage, |it| it.vantage) {
             Ok(place) => former[place],
             Err(_) => WatchedRouter {
@@ -121,7 +138,7 @@ impl Weigher {
         for notice in std::mem::take(&mut self.notices) {
             match notice {
                 Notice::Tick(at) if self.hears_most() => {
-                    outcome.watched.push(self.watch(self.clock.date(at)))
+                    outcome.watched.extend(Some(self.watch(self.clock.date(at))).filter(|_| self.decides))
                 }
                 Notice::Tick(_) => {}
                 Notice::Maintenance(told) => {
@@ -130,7 +147,13 @@ impl Weigher {
                 }
                 Notice::Prefixes(version, prefixes) => self.set_prefixes(now, version, prefixes),
                 Notice::Receipt(region, receipt) => outcome.receipts.push((region, receipt)),
-                Notice::Handover(handover) => self.tracker.iter_mut().for_each(|it| it.adopt(now, &handover)),
+                Notice::Handover(handover) => {
+                    self.tracker.iter_mut().for_each(|it| self.forwarder.on_handover(it, &handover));
+                    self.tracker.iter_mut().for_each(|it| it.adopt(now, &handover));
+                }
+                Notice::Weighed(page) => {
+                    self.tracker.iter_mut().for_each(|it| self.forwarder.on_answer(it, &page))
+                }
             }
         }
         if let Some(tracker) = &mut self.tracker {
@@ -158,10 +181,33 @@ impl Weigher {
         });
     }
 
-    /// Drops the tracker, and reports that its floods are no longer heard here.
+    /// Sends the samples that the judges must weigh. Half of the burst is kept for new runs and new witnesses.
+    pub fn forward(&mut self, now: Now, channel: &Mutex<Channel>, mut send: impl FnMut(&[u8])) {
+        let Some(tracker) = &mut self.tracker else { return };
+        let spare = channel.lock().spare.clone();
+        let pages = spare.tokens(now.mono).saturating_sub(spare.size() / 2);
+        self.forwarder.poll(
+            now.mono,
+            tracker,
+            pages as usize,
+            |Outgoing { body, is_urgent, asks_for_answer }| {
+                let (mut channel, buffer) = (channel.lock(), &mut [0; wire::MAX_LEN]);
+                channel.spare.spend(now.mono);
+                buffer[wire::HEADER_LEN..][..body.len()].copy_from_slice(body);
+                let header = Header {
+                    is_urgent,
+                    asks_for_note: asks_for_answer,
+                    ..channel.header(Kind::Samples, now)
+                };
+                send(header.seal_in_place(&channel.key, buffer, body.len()));
+            },
+        );
+    }
+
+    /// Drops a tracker that decides, and reports that its floods are no longer heard here.
     pub fn abandon(&mut self, now: Mono) -> Outcome {
         let mut outcome = Outcome::default();
-        if let Some(mut tracker) = self.tracker.take() {
+        if let Some(mut tracker) = self.tracker.take_if(|_| self.decides) {
             tracker.abandon(now, &mut self.ids, |report| outcome.reports.push(report));
         }
         outcome

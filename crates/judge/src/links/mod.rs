@@ -166,7 +166,23 @@ impl Judge {
     /// that is older than its sender's last, or stamped in the future, is ignored.
     #[inline]
     pub fn on_report(&mut self, now: Now, copy: usize, seat: usize, end: UnixMs, report: LinkReport) {
-        if end < now.wall - LEASE / 2 {
+        self.on_vouched_report(now, copy, seat, end, report, end);
+    }
+
+    /// Calm counts no further than `calm_until`. That makes the vantage late only once its calm has lapsed.
+    #[inline]
+    pub fn on_vouched_report(
+        &mut self,
+        now: Now,
+        copy: usize,
+        seat: usize,
+        sent_end: UnixMs,
+        report: LinkReport,
+        calm_until: UnixMs,
+    ) {
+        let is_calm = matches!(report, LinkReport::Voting { anomalous: 0, .. });
+        let end = if is_calm { sent_end.min(calm_until) } else { sent_end };
+        if sent_end < now.wall - LEASE / 2 || end < now.wall - LEASE {
             self.gauges.on_late(seat, now.mono);
         }
         self.news += usize::from(self.seats[seat].take(now.wall, copy, end, report));

@@ -10,6 +10,7 @@ use floodwatch_model::wire::runs::{News, RunsPage};
 use floodwatch_model::wire::{DropReason, Kind};
 
 use super::RegionJudge;
+use super::forwarded::Tracking;
 use crate::Verified;
 
 /// How far one sender's calm counts.
@@ -20,6 +21,10 @@ pub struct Vouched {
     /// The oldest word that still waits for its batch. In a stream of new floods the newest batch is never held, so
     /// without this the calm would stand still.
     waiting: Option<(BatchId, UnixMs)>,
+    /// It had no key to forward by then.
+    pub(super) quiet_until: UnixMs,
+    /// The stamp of its last word on that, and when the newest of the keys that it forwards rose.
+    pub(super) last_rise: (UnixMs, Option<UnixMs>),
 }
 
 impl Vouched {
@@ -28,7 +33,10 @@ impl Vouched {
         if let Some((_, until)) = self.waiting.take_if(|(batch, _)| is_held(*batch)) {
             self.until = self.until.max(until);
         }
-        if let Calm::Tracked { age_ms, needs } = calm {
+        if let Calm::Forwarded { age_ms, .. } = calm {
+            self.until = self.until.max(stamp - Duration::from_millis(age_ms.into()));
+        }
+        if let Calm::Tracked { age_ms, needs, .. } = calm {
             let until = stamp - Duration::from_millis(age_ms.into());
             // A batch of an earlier boot or round may never be held.
             self.waiting.take_if(|(batch, _)| (batch.sender, batch.round) != (needs.sender, needs.round));
@@ -38,6 +46,17 @@ impl Vouched {
             }
         }
         self.until
+    }
+
+    /// When the newest of the keys that it forwards rose, if it has any.
+    fn risen_at(&mut self, stamp: UnixMs, calm: Calm) -> Option<UnixMs> {
+        let (Calm::Tracked { risen_ms, .. } | Calm::Forwarded { risen_ms, .. }) = calm else { return None };
+        if risen_ms.is_none() {
+            self.quiet_until = self.quiet_until.max(stamp);
+        }
+        let risen_at = risen_ms.map(|age_ms| stamp - Duration::from_millis(age_ms.into()));
+        self.last_rise = self.last_rise.max((stamp, risen_at));
+        risen_at
     }
 }
 
@@ -52,6 +71,10 @@ impl RegionJudge {
         is_held: impl Fn(BatchId) -> bool,
         answer: impl FnOnce(&[u8]),
     ) -> Result<Option<RunsPage>, DropReason> {
+        self.start_trackers(now, page);
+        if page.header.kind == Kind::Samples {
+            return self.on_samples(now, page, answer).map(|()| None);
+        }
         let is_own = |by: Incarnation| matches!((by.owner, page.holder.key.sender), (Owner::Collector(named), Sender::Collector(id)) if named == id);
         if page.header.kind == Kind::Runs {
             return match Some(RunsPage::read(page.body)?).filter(|runs| is_own(runs.sender())) {
@@ -73,7 +96,15 @@ impl RegionJudge {
             return Err(DropReason::Malformed);
         }
         let (stamp, place) = (self.admit(now, page)?, page.holder.source as usize);
-        let calm_until = self.sources[place].vouched.on_page(stamp, calm, is_held);
+        let weighed_until = self.weighed_until(now, place);
+        let vouched = &mut self.sources[place].vouched;
+        let looked_until = vouched.on_page(stamp, calm, is_held).min(weighed_until);
+        let (risen_at, quiet_until) = (vouched.risen_at(stamp, calm), vouched.quiet_until);
+        let cell = self.assignment.cell_ids[self.assignment.sources[place].cell];
+        let calm_until = |tracking: &Tracking, vantage| {
+            let forwarded_until = risen_at.map(|at| tracking.forwarded_until(now, cell, vantage, at));
+            looked_until.min(quiet_until.max(forwarded_until.unwrap_or_default()))
+        };
         self.on_links(now, place, stamp, calm_until, links)?;
         self.answer(now, page, answer);
         Ok(None)
@@ -87,7 +118,11 @@ fn calm_counts_up_to_the_last_word_whose_batch_is_held() {
     let mut vouched = Vouched::default();
     let mut page = |stamp, boot, number, held| {
         let sender = Incarnation { owner: Owner::Collector(Default::default()), boot: Boot(boot) };
-        let calm = Calm::Tracked { age_ms: 10, needs: BatchId { sender, round: 0, lane: Lane::New, number } };
+        let calm = Calm::Tracked {
+            age_ms: 10,
+            needs: BatchId { sender, round: 0, lane: Lane::New, number },
+            risen_ms: None,
+        };
         vouched.on_page(UnixMs(stamp), calm, |batch| batch.sender == sender && batch.number <= held).0
     };
     assert_eq!([page(100, 1, 0, 0), page(200, 1, 1, 0), page(300, 1, 2, 0)], [90, 90, 90]);

@@ -119,6 +119,18 @@ pub struct Versions {
     pub maintenance: u64,
 }
 
+/// What the trackers of one judge have found, for their server's outbox.
+///
+/// They know neither that outbox's owner nor its clock. So ids count from their own `boot`, and dates are readings of
+/// the monotonic clock.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TrackerNews {
+    pub region: crate::names::RegionName,
+    pub boot: Boot,
+    pub runs: Vec<Run>,
+    pub sizes: Vec<SizeNow>,
+}
+
 /// What a group's trackers are told about a flood of an open attack, when no live owner follows it or a cold one does.
 ///
 /// - A tracker with no track for it adopts it: it listens to these witnesses, against this baseline. If it finds the

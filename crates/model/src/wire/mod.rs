@@ -50,6 +50,10 @@ pub enum Kind {
     Runs,
     /// A [`runs::ReceiptPage`].
     Receipt,
+    /// The samples of keys that have risen, for a judge's tracker.
+    Samples,
+    /// A judge's answer to those.
+    Weighed,
 }
 
 /// Stands for a cell's name. A lone vantage is in one cell only, and sends the default.
@@ -149,6 +153,8 @@ impl<'a> Envelope<'a> {
                     Kind::Part,
                     Kind::Runs,
                     Kind::Receipt,
+                    Kind::Samples,
+                    Kind::Weighed,
                 ]
                 .get(usize::from(kind))
                 .ok_or(DropReason::Malformed)?,

@@ -1,6 +1,6 @@
 //! Tells each group's owners, in turn, of the runs that need one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodwatch_model::ids::GroupId;
@@ -28,6 +28,7 @@ impl Handovers {
         now: Mono,
         state: &FoldState,
         roster: &Roster,
+        me: Incarnation,
     ) -> BTreeMap<Incarnation, Vec<Handover>> {
         let (mut parts, mut owners) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
         let mut legs = state.unowned_legs(self.next).peekable();
@@ -36,7 +37,8 @@ impl Handovers {
         }
         for (group, victim) in legs.by_ref().take(VICTIMS_PER_TICK).filter(|(_, victim)| victim.is_some()) {
             for run in state.handovers(group, victim).take_while(|run| run.victim == victim) {
-                for &owner in owners.entry(group).or_insert_with(|| owners_of(state, roster, run)).iter() {
+                for &owner in owners.entry(group).or_insert_with(|| owners_of(state, roster, run, me)).iter()
+                {
                     parts.entry(owner).or_default().push(run.to_handover());
                 }
             }
@@ -49,22 +51,22 @@ impl Handovers {
     }
 }
 
-/// The newest boot of each collector of the run's group, and of each of its judges.
-fn owners_of(state: &FoldState, roster: &Roster, run: &Run) -> Vec<Incarnation> {
+/// The newest boot of each collector of the run's group, and this server if it is one of its judges.
+fn owners_of(state: &FoldState, roster: &Roster, run: &Run, me: Incarnation) -> Vec<Incarnation> {
     let (topology, members) = (roster.topology(), roster.members(run));
     let collectors = topology.collectors().iter();
     let collectors = collectors
         .filter(|collector| members.iter().any(|member| collector.vantages.binary_search(member).is_ok()));
-    let judges = members
+    let mut judges = members
         .first()
         .and_then(|&first| topology.seat(first))
         .into_iter()
         .flat_map(|(cell, _)| &cell.judges);
-    let mut owners: BTreeSet<_> = judges.map(|judge| Owner::Judge(JudgeId::of(judge))).collect();
-    owners.extend(collectors.map(|collector| Owner::Collector(collector.id)));
+    let is_judge = judges.any(|judge| Owner::Judge(JudgeId::of(judge)) == me.owner);
+    let owners = collectors.map(|collector| Owner::Collector(collector.id));
     let newest_boot = |owner| {
         let boots = state.senders().iter().filter(|(sender, _)| sender.owner == owner);
         boots.max_by_key(|(_, sender)| sender.current_at).map(|(&sender, _)| sender)
     };
-    owners.into_iter().filter_map(newest_boot).collect()
+    owners.filter_map(newest_boot).chain(is_judge.then_some(me)).collect()
 }

@@ -1,4 +1,4 @@
-//! A server's judges as the owner of floods on whole links: one run for each cell that they find flooded.
+//! A server's judges as an owner: of one run for each cell whose links they find flooded, and of their trackers' runs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use floodwatch_model::attack::{Rate, SILENCE_HOLDS};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::run::{
-    Boot, Incarnation, OwnerClock, Period, Run, RunId, RunIds, RunState, Size, Versions,
+    Boot, Incarnation, OwnerClock, Period, Run, RunId, RunIds, RunState, Size, SizeNow, TrackerNews, Versions,
 };
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::verdict::Ruling;
@@ -84,6 +84,28 @@ impl LinkRuns {
         }
     }
 
+    /// Gives back the sizes, with the numbers that their runs have now.
+    pub(crate) fn on_tracked(
+        &mut self,
+        now: Mono,
+        TrackerNews { boot, runs, sizes, .. }: TrackerNews,
+    ) -> Vec<SizeNow> {
+        // Each judge's numbers begin at a random place among 2^48, far from those of the links.
+        let first = boot.0 >> 16 | 1 << 48;
+        for mut run in runs {
+            run.id = RunId { by: self.me, number: first + run.id.number };
+            run.redate(|reading| self.clock.date(Mono(Duration::from_millis(reading.0))));
+            self.outbox.put(now, run);
+        }
+        sizes.into_iter().map(|size| SizeNow { number: first + size.number, ..size }).collect()
+    }
+
+    /// The server judges no cell of the region any more, so its trackers are gone.
+    pub(super) fn abandon_victims(&mut self, now: Mono) {
+        let active = self.outbox.runs().filter(|run| run.is_active() && run.victim.is_some());
+        self.put_all(now, active.map(|run| Run { state: RunState::Unheard, ..run.clone() }).collect());
+    }
+
     pub(crate) fn on_finding(&mut self, time: Time, cell: CellId, finding: &Finding, versions: Versions) {
         self.keep_time(time);
         // A finding is dated by its senders' stamps. No judge uses a report that is older than a lease.
@@ -147,7 +169,7 @@ impl LinkRuns {
         for (&cell, &calm) in self.calms.iter().filter(|(_, calm)| calm.length() >= CALM_BEFORE_CLEAR) {
             if let Some(unowned) =
                 state.handovers(GroupId::Cell(cell), None).next().filter(|run| run.victim.is_none())
-                && self.outbox.runs().all(|run| run.group != unowned.group)
+                && self.outbox.runs().all(|run| run.group != unowned.group || run.victim.is_some())
             {
                 self.outbox.put(now, unowned.to_handover().absent(self.ids.next_id(), calm));
             }

@@ -80,6 +80,13 @@ impl Folding {
         }
         for (name, region) in &mut self.regions {
             region.links.set_cells(topology.cells_of(name).map(|cell| cell.name.clone()));
+            region.is_judged_here = topology
+                .cells_of(name)
+                .flat_map(|cell| &cell.judges)
+                .any(|it| Owner::Judge(JudgeId::of(it)) == self.me.owner);
+            if !region.is_judged_here {
+                region.own.abandon_victims(now);
+            }
             region.inbox.forget(|owner| doubted.contains(&owner));
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwatch_model::names::RegionName;
-use floodwatch_model::run::{Batch, Handover, Incarnation, Receipt};
+use floodwatch_model::run::{Batch, Handover, Incarnation, Receipt, TrackerNews};
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_model::wire::runs::{News, ReceiptPage, RunsPage, page_of};
 use floodwatch_record::folded::{Fold, FoldState};
@@ -28,6 +28,7 @@ pub(crate) struct FoldedRegion {
     /// What the judges of all servers say about whole links.
     pub links: Links,
     pub own: LinkRuns,
+    pub is_judged_here: bool,
     pub sizes: RunSizes,
     /// The pages of sizes to pass on, each with its stamp.
     pub relayed: Vec<(UnixMs, RunsPage)>,
@@ -49,6 +50,7 @@ impl FoldedRegion {
             name,
             links: Links::default(),
             own,
+            is_judged_here: false,
             sizes: RunSizes::default(),
             relayed: Vec::new(),
             inbox: Inbox::default(),
@@ -95,6 +97,23 @@ impl FoldedRegion {
         }
     }
 
+    pub(crate) fn on_tracked(&mut self, time: Time, news: TrackerNews) {
+        // The judge of an earlier revision works on for a moment.
+        if !self.is_judged_here {
+            return;
+        }
+        let (sender, mut rest) = (self.own.me, &self.own.on_tracked(time.mono, news)[..]);
+        self.sizes.add(time.mono, sender, rest.to_vec());
+        while !rest.is_empty() && self.relayed.len() < RELAYED_PAGES {
+            let sizes = page_of(rest.iter().copied());
+            rest = &rest[sizes.len()..];
+            self.relayed.push((
+                time.best,
+                RunsPage { region: self.name.clone(), news: News::Sizes { sender, sizes } },
+            ));
+        }
+    }
+
     pub(crate) fn on_folded(&mut self, now: Mono, state: &FoldState, fold: &Fold) {
         self.pace.on_applied(now, fold, state);
         self.inbox.prune(now, state);
@@ -131,7 +150,7 @@ impl FoldedRegion {
             self.own.put_all(time.mono, runs);
         }
         self.own.adopt(time.mono, state.folds());
-        self.unanswered.extend(self.handovers.take(time.mono, state.folds(), roster));
+        self.unanswered.extend(self.handovers.take(time.mono, state.folds(), roster, self.own.me));
     }
 
     /// The batches of this server's own judges that are due.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use floodwatch_model::names::RegionName;
-use floodwatch_model::run::BatchId;
+use floodwatch_model::run::{BatchId, TrackerNews};
 use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_model::wire::runs::{News, ReceiptPage, RunsPage};
 
@@ -25,6 +25,22 @@ impl Node {
             News::Unconfirmed { .. } => return,
         };
         self.recording.add(Input::Runs(time, stamp, page), need);
+    }
+
+    /// Takes what the trackers of one of this server's own judges have found.
+    pub fn on_tracked(&mut self, now: Now, news: TrackerNews) {
+        let time = self.time(now);
+        if let Some(grounds) = self.grounds.get_mut(&news.region) {
+            if news.runs.iter().any(|run| run.is_active()) {
+                grounds.on_doubt(time.mono);
+            }
+            if !news.sizes.is_empty() && time.is_known() {
+                grounds.on_flooded(time.earliest);
+            }
+        }
+        // A tracker reports each change only once.
+        let need = if news.runs.is_empty() { Need::Routine(1) } else { Need::Vital };
+        self.recording.add(Input::Tracked(time, news), need);
     }
 
     /// The pages to send to owners. Call it whenever [`Node::poll`] has returned none.

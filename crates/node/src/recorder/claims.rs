@@ -101,7 +101,7 @@ impl Claims {
                     self.take_item(state, time, &from, source, item);
                 }
             }
-            Input::Applied(..) | Input::Runs(..) => {}
+            Input::Applied(..) | Input::Runs(..) | Input::Tracked(..) => {}
         }
     }
 

@@ -8,6 +8,7 @@ use floodwatch_ledger::LedgerId;
 use floodwatch_model::attack::VictimNews;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
+use floodwatch_model::run::TrackerNews;
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::runs::{ReceiptPage, RunsPage};
@@ -45,6 +46,7 @@ pub(crate) enum Input {
     Kept(Bytes),
     Finding(Time, Source, Finding),
     Victims(Time, Source, VictimNews),
+    Tracked(Time, TrackerNews),
     /// With the stamp in its header.
     Runs(Time, UnixMs, RunsPage),
     /// A peer's news. Unless it `is_current`, its floods and its calm do not count.

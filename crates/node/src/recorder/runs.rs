@@ -59,6 +59,12 @@ impl Runs {
                 region.own.on_finding(time, topology.cell_id(&finding.cell), &finding, versions);
                 self.send_own_batches(state, time, &finding.region, context, outcome);
             }
+            Input::Tracked(time, news) => {
+                let name = news.region.clone();
+                let Some(region) = self.folding.regions.get_mut(&name) else { return };
+                region.on_tracked(time, news);
+                self.send_own_batches(state, time, &name, context, outcome);
+            }
             Input::Runs(time, stamp, page) => {
                 let Some(region) = self.folding.regions.get_mut(&page.region) else { return };
                 region.on_heard(stamp, &page);

@@ -10,6 +10,7 @@ use floodwatch_judge::{Assignment, Authenticator, Entrances, RegionJudge, Verifi
 use floodwatch_model::attack::Recorded;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
+use floodwatch_model::run::Handover;
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::wire::DropReason;
 use floodwatch_model::wire::note::Relearn;
@@ -24,6 +25,7 @@ pub enum Order {
     Alarm(RegionName, Alarm),
     /// A region that is left out has none.
     Entrances(HashMap<RegionName, Entrances>),
+    Adopt(RegionName, Vec<Handover>),
     /// Whether the server has no quorum.
     CutOff(bool),
     /// The vantages that are out of service from now on.
@@ -117,6 +119,9 @@ impl Judges {
                     Recorded::Open(flood) => open.extend(flood.victim.map(|victim| (victim, recorded))),
                     Recorded::Ended { victim, .. } => _ = open.remove(victim),
                 }
+            }
+            Order::Adopt(region, handovers) => {
+                self.judges_of(&region).for_each(|mut judge| judge.adopt(now.mono, &handovers))
             }
             Order::Maintenance(out) => {
                 self.all().for_each(|judge| judge.lock().set_maintenance(&out));

@@ -25,6 +25,7 @@ use floodwatch_judge::Entrances;
 use floodwatch_model::attack::{Attack, Recorded};
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
+use floodwatch_model::run::Owner;
 use floodwatch_model::wire;
 use floodwatch_model::wire::note::Relearn;
 use floodwatch_model::wire::runs::ReceiptPage;
@@ -106,6 +107,9 @@ impl Ingest {
 
     pub fn send_receipts(&self, pages: &[ReceiptPage]) {
         let Shared { owners: Some(owners), port, metrics, .. } = &*self.0 else { return };
+        for page in pages.iter().filter(|page| matches!(page.receipt.to.owner, Owner::Judge(_))) {
+            self.0.orders.lock().push(Order::Adopt(page.region.clone(), page.handovers.clone()));
+        }
         metrics.notes.inc_by(pages.iter().filter(|page| owners.send(port, page)).count() as u64);
     }
 

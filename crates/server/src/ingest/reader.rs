@@ -183,12 +183,15 @@ impl Shared {
     /// reports may be dropped and findings may not. Returns when the judge is next due.
     fn poll(&self, judge: &mut RegionJudge) -> Instant {
         let (now, instant) = (self.clock.now(), Instant::now());
+        if let Some(news) = judge.poll_trackers(now) {
+            _ = self.inputs.blocking_send(Input::Tracked(news));
+        }
         judge.poll(now, |output| {
             _ = self.inputs.blocking_send(match output {
                 Output::Finding(finding) => Input::Finding(finding),
                 Output::Victims(news) => Input::Victims(news),
             });
         });
-        instant + judge.next_poll().since(now.mono)
+        if judge.has_backlog() { instant } else { instant + judge.next_poll().since(now.mono) }
     }
 }

@@ -10,7 +10,7 @@ use crate::intake::Entry;
 use crate::prefix::Prefix;
 
 /// What narrows a flood down within its classes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Mark {
     Any,
     Length(u16),

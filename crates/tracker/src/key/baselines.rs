@@ -73,6 +73,8 @@ pub struct Baselines {
     pub exposure_ms: Ms,
     /// Samples that passed before this were not counted for the key. None if they always were.
     pub watched_from: Option<Ms>,
+    /// At a judge, the routers whose own senders are cold for this key. Sorted.
+    pub cold_routers: Vec<RouterIndex>,
     /// The second, by the routers' clock, up to which the key has learned or must never learn.
     pub learned_second: u32,
     /// The day that the first of each level's peaks is for.
@@ -89,6 +91,7 @@ impl Baselines {
     pub fn has_learned(&self, router: RouterIndex, routers: &Routers) -> bool {
         let unlearned_ms = routers.learnable_since(self.learned_second, Some(router));
         routers[router].is_warm()
+            && self.cold_routers.binary_search(&router).is_err()
             && routers[router].exposure_since(self.watched_from) - unlearned_ms >= LEAST_LEARNED_MS
     }
 

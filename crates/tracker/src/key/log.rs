@@ -38,6 +38,15 @@ impl Log {
         if is_late { self.late.push(entry) } else { self.prompt.push_back(entry) }
     }
 
+    /// For a sample that has been forwarded. It may have been prompt at its sender, and old by now.
+    pub fn insert(&mut self, entry: Entry, is_late: bool, room: &mut Room) {
+        if is_late {
+            return self.push(entry, true, room);
+        }
+        room.hold_entry(entry.router);
+        self.prompt.insert(self.prompt.partition_point(|other| other.at <= entry.at), entry);
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Entry> + Clone {
         self.prompt.iter().chain(&self.late)
     }

@@ -88,6 +88,8 @@ pub struct Key {
     pub stale_classes: ClassSet,
     /// The router whose quota it counts against. A key with a flood is free.
     pub charged_to: Option<RouterIndex>,
+    /// Whether its samples pass from a sender to a judge. Both ends keep such a key.
+    pub is_forwarded: bool,
     pub gauges: Gauges,
     pub rise: Rise,
     pub baselines: Baselines,
@@ -103,6 +105,7 @@ impl Key {
             prefix,
             stale_classes: ClassSet::default(),
             charged_to: None,
+            is_forwarded: false,
             gauges: Gauges::default(),
             rise: Rise::default(),
             baselines,

@@ -63,6 +63,8 @@ pub struct Rise {
     pub was_suspect: bool,
     pub unconfirmed: Option<Unconfirmed>,
     pub naming: Naming,
+    /// When it was last found worth forwarding, and in which classes.
+    pub forwarded: (Ms, ClassSet),
 }
 
 impl Default for Rise {
@@ -83,6 +85,7 @@ impl Default for Rise {
             was_suspect: false,
             unconfirmed: None,
             naming: Naming::default(),
+            forwarded: (LONG_AGO, ClassSet::default()),
         }
     }
 }

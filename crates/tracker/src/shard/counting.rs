@@ -6,8 +6,10 @@ use floodwatch_model::claim::Class;
 use super::picker::RECENT_S;
 use super::reviews::is_released;
 use super::table::KeyId;
+use super::tap::Tapped;
 use super::{Context, Shard};
 use crate::chance::Digest;
+use crate::flood::FloodId;
 use crate::intake::{Entry, Observation};
 use crate::key::Key;
 use crate::key::baselines::Baselines;
@@ -26,6 +28,15 @@ pub struct Step {
     key: Option<KeyId>,
     length: u8,
     digest: Digest,
+}
+
+impl Step {
+    /// With its weight for this key. None if it was thinned out of the blocks.
+    #[inline]
+    fn entry(&self, observation: &Observation) -> Option<Entry> {
+        let weight = if self.length == 128 { observation.entry.weight } else { observation.block_weight };
+        (weight > 0.0).then_some(Entry { weight, ..observation.entry })
+    }
 }
 
 impl Shard {
@@ -67,30 +78,38 @@ impl Shard {
     #[inline]
     fn count_one(&mut self, context: Context, observation: &Observation, mut path: &[Step]) {
         let entry = &observation.entry;
+        let is_late = observation.is_slow || entry.at < context.now - PROMPT_MS;
+        if observation.listed.forwarded_share.is_some() {
+            for step in path.iter().filter(|step| step.key.is_some_and(|id| self.keys[id].is_forwarded)) {
+                let tapped = |entry| Tapped::Sample { key: step.digest, entry, is_late };
+                self.tapped.extend(step.entry(observation).map(tapped));
+            }
+        }
         let mut claims = path.iter().filter_map(|step| step.key).flat_map(|id| &self.keys[id].claims);
-        if let Some(claim) = claims.find(|claim| claim.takes(entry))
-            && !is_released(&self.carpets, context.now, claim, entry)
+        if let Some(&claim) = claims.find(|claim| claim.takes(entry))
+            && context.listings.duty.names_floods()
+            && !is_released(&self.carpets, context.now, &claim, entry)
         {
             if let Some(flood) = claim.flood() {
-                match self.carpets.get_mut(&flood) {
-                    Some(carpet) => self.surging.extend(carpet.hold(observation).then_some(flood)),
-                    None => self.floods[flood].count(entry, context.routers),
-                }
+                self.give_to_flood(context, flood, observation);
             }
             path = &path[..usize::from(!claim.is_exclusive())];
         }
-        let is_late = observation.is_slow || entry.at < context.now - PROMPT_MS;
         for step in path {
-            let weight = if step.length == 128 { entry.weight } else { observation.block_weight };
-            if weight == 0.0 {
-                return;
-            }
-            let entry = Entry { weight, ..*entry };
+            let Some(entry) = step.entry(observation) else { return };
             if let Some(id) =
                 step.key.or_else(|| self.count_unfollowed(context, &entry, step, observation.listed))
             {
                 self.log(context, id, step.digest, entry, is_late);
             }
+        }
+    }
+
+    #[inline]
+    pub(super) fn give_to_flood(&mut self, context: Context, flood: FloodId, observation: &Observation) {
+        match self.carpets.get_mut(&flood) {
+            Some(carpet) => self.surging.extend(carpet.hold(observation).then_some(flood)),
+            None => self.floods[flood].count(&observation.entry, context.routers),
         }
     }
 

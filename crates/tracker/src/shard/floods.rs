@@ -82,7 +82,10 @@ impl Shard {
         let Some(terms) = context.listings.terms(victim) else { return };
         let Some(group) = terms.groups.iter().find(|group| group.id(cell) == handover.group) else { return };
         let Some(prefix) = victim.narrowest_key(terms.listed.length) else { return };
-        if !context.routers.iter().any(|(_, router)| group.counts(router)) {
+        // Calm in one part of a guard says nothing of the whole.
+        let is_whole = group.guarding().iter().all(|&vantage| context.routers.index_of(vantage).is_some());
+        let decides = is_whole && context.listings.duty.names_floods();
+        if !decides || !context.routers.iter().any(|(_, router)| group.counts(router)) {
             return;
         }
         let id = self.keys.find(prefix).unwrap_or_else(|| self.follow(context, prefix, terms.listed));
@@ -228,6 +231,12 @@ impl Shard {
         if flood.hid_usual_traffic() {
             self.make_cold(context, flood.victim(), Extent::AllWithin);
         }
+    }
+
+    /// Whether a judge has given some of the address's samples to a flood, as late as `time`.
+    pub fn was_flooded(&self, address: u128, listed_length: u8, time: Ms) -> bool {
+        let mut claims = self.keys.on_path(address, listed_length).flat_map(|id| &self.keys[id].claims);
+        claims.any(|claim| claim.reaches(time) && claim.selector.victim.has(address))
     }
 
     /// Whether the address is a victim now, or lies in one.

@@ -6,10 +6,12 @@
 
 mod agenda;
 mod counting;
+mod fed;
 mod floods;
 mod picker;
 mod reviews;
 pub mod table;
+pub mod tap;
 pub mod unwatched;
 mod upkeep;
 mod weighing;
@@ -22,6 +24,7 @@ use self::counting::Step;
 use self::picker::Picker;
 use self::reviews::Carpets;
 use self::table::{KeyId, KeyTable};
+use self::tap::Tapped;
 use self::unwatched::Unwatched;
 use crate::calm::Doubts;
 use crate::chance::Digest;
@@ -54,6 +57,8 @@ pub struct Shard {
     /// The prefixes whose limits have lately been lowered. Only their smallest keys have an unknown past.
     refined: Unwatched,
     pub doubts: Doubts,
+    /// What the forwarder has yet to take.
+    pub tapped: Vec<Tapped>,
     picker: Picker,
     /// The floods that are on more than a host. While there are none, most samples need not look at any block.
     carpets: Carpets,
@@ -80,6 +85,7 @@ impl Shard {
             unwatched: Unwatched::default(),
             refined: Unwatched::default(),
             doubts: Doubts::default(),
+            tapped: Vec::new(),
             picker: Picker::new(memory_bytes / 8),
             carpets: Carpets::default(),
             surging: Vec::new(),

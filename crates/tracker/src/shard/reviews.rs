@@ -5,6 +5,7 @@ use rustc_hash::FxHashMap;
 
 use super::{Context, Shard};
 use crate::carpets::open::{OpenCarpet, Review};
+use crate::classes::ClassSet;
 use crate::flood::FloodId;
 use crate::intake::Entry;
 use crate::key::Claim;
@@ -44,7 +45,15 @@ impl Shard {
             }
             is_released
         });
-        self.count(context, &held);
+        if listings.duty.senders().is_some() {
+            // A judge's narrower keys are sent their own copies.
+            let key = self.keys.find(flood.key).expect("a key is kept while it has a flood");
+            held.iter().for_each(|it| _ = self.feed(context, key, it.entry, it.is_slow, ClassSet::ALL));
+        } else {
+            // They have been forwarded already, if they are to be.
+            held.iter_mut().for_each(|observation| observation.listed.forwarded_share = None);
+            self.count(context, &held);
+        }
         work
     }
 }

@@ -46,13 +46,16 @@ impl Shard {
         key.claims.retain(|claim| claim.reaches(forgotten));
 
         let terms = listings.terms(key.prefix);
-        if let Some(terms) = &terms {
+        if listings.duty.senders().is_some() {
+            self.forget_old_samples(context, id);
+        } else if let Some(terms) = &terms {
             let held = key.log.len();
             key.baselines.set_day(day);
             key.learn(now, routers, terms, claimed, &mut self.room);
             work += held - key.log.len() + key.baselines.rows.len();
         }
-        match key.claims.is_empty() && (terms.is_none() || is_idle(key, context)) {
+        let key = &self.keys[id];
+        match key.claims.is_empty() && (terms.is_none() || !key.is_forwarded && is_idle(key, context)) {
             true => self.give_up(context, id),
             false => self.schedule_learning(context, id),
         }
@@ -98,7 +101,9 @@ impl Shard {
                 .for_each(|terms| key.settle(context.routers, &terms));
             self.relisted.extend(key.floods());
         }
-        let Some(listed) = context.listings.listed(prefix) else { return };
+        // A judge's keys are as cold as their senders say.
+        let learns = context.listings.duty.senders().is_none();
+        let Some(listed) = context.listings.listed(prefix).filter(|_| learns) else { return };
         let before = former.listed(prefix);
         match before {
             None => self.make_cold(context, prefix, Extent::AllWithin),

@@ -52,6 +52,13 @@ impl Shard {
             return 1;
         };
         let (mut work, mut has_asked_blocks) = (0, false);
+        if terms.listed.forwarded_share.is_some() {
+            work += self.tap_if_risen(context, id, &terms, windows);
+        }
+        if !listings.duty.names_floods() {
+            self.conclude(context, id, windows, Outcome { work, ..Outcome::default() }, reporter);
+            return work;
+        }
         loop {
             work += self.drop_claimed_samples(now, id);
             let key = &self.keys[id];

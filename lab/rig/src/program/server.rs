@@ -84,6 +84,9 @@ impl Server {
 
     fn poll_judges(&mut self, own: Now) {
         let now = self.judges_clock(own);
+        for news in self.judges.regions().iter_mut().filter_map(|judge| judge.poll_trackers(now)) {
+            self.node.on_tracked(own, news);
+        }
         self.judges.poll(now, |output| match output {
             Output::Finding(finding) => self.node.on_finding(own, finding),
             Output::Victims(news) => self.node.on_victims(own, news),
@@ -192,6 +195,10 @@ impl Program for Server {
         self.origin = time.is_known().then(|| time.best - time.mono.0);
     }
 
+    fn check_invariants(&self) {
+        self.judges.check_invariants();
+    }
+
     fn revise(&mut self, shell: &mut Shell, _: u64) {
         let topology = &shell.config.topology;
         let mut old = std::mem::replace(
@@ -200,7 +207,9 @@ impl Program for Server {
         );
         for judge in self.judges.regions() {
             let region = judge.assignment().region.clone();
-            if let Some(same) = old.region(&region).filter(|old| old.assignment() == judge.assignment()) {
+            if let Some(same) = old.region(&region)
+                && same.carries_on_with(judge.assignment())
+            {
                 std::mem::swap(judge, same);
                 continue;
             }

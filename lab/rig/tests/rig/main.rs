@@ -3,6 +3,7 @@
 mod carpets;
 mod exports;
 mod faults;
+mod forwarding;
 mod scorer;
 mod shapes;
 mod tracker;

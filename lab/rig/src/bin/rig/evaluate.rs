@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use floodwatch_rig::score::ENOUGH_SAMPLES;
-use floodwatch_rig::{Layout, Outcome, Scene};
+use floodwatch_rig::{Fault, Layout, Machines, Outcome, Scene};
 use floodwatch_synth::Scenario;
 use rayon::prelude::*;
 
@@ -22,6 +22,9 @@ pub struct Options {
     /// In place of a pair of collectors for each region
     #[arg(long, value_enum)]
     layout: Option<Layout>,
+    /// The share of the datagrams between senders and servers that is lost, each way, after the warm-up
+    #[arg(long, value_name = "SHARE")]
+    report_loss: Option<f64>,
     /// List this many wrong answers of each run, and as many missed floods that gave 15 samples
     #[arg(long, value_name = "N", default_value_t = 0)]
     list: usize,
@@ -36,6 +39,10 @@ pub fn run(options: &Options) -> Result<()> {
             .with_context(|| format!("in {}", file.display()))?;
         let scene =
             options.layout.into_iter().fold(scene, Scene::layout).checked_every(options.runs.checked_every);
+        let lossy = |scene: Scene, loss| {
+            scene.fault(0.0..f64::MAX, Fault::Lossy(Machines::Servers(0..usize::MAX), loss))
+        };
+        let scene = options.report_loss.into_iter().fold(scene, lossy);
         let run = |&seed: &u64| {
             let outcomes = scene.clone().seed(seed).run_each(pipelines);
             outcomes.iter().map(|outcome| listed(&name, outcome, options.list)).collect()

@@ -1,0 +1,206 @@
+//! A judge's own trackers: one for each cell that no collector hears whole, and one for the guards that span cells.
+//!
+//! Their senders forward the keys that rise. The runs go to this server's outbox.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use floodwatch_model::groups::{Guard, PrefixList};
+use floodwatch_model::ids::{CellId, GroupId};
+use floodwatch_model::keys::Sender;
+use floodwatch_model::names::{RegionName, VantageId};
+use floodwatch_model::run::{
+    Boot, Handover, Incarnation, JudgeId, Owner, OwnerClock, RunIds, TrackerNews, Versions,
+};
+use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_tracker::{Assembler, Duty, Report, Roster, SamplesPage, Settings, Tracker, WeighedPage};
+use rustc_hash::FxBuildHasher;
+
+use crate::Assignment;
+
+/// It holds only the keys that have risen, and their thinned samples.
+const MEMORY_BYTES: usize = Tracker::DEFAULT_MEMORY_BYTES / 2;
+
+pub(crate) struct Trackers {
+    /// None stands for the guards that span cells.
+    all: BTreeMap<Option<CellId>, Assembler>,
+    seed: u64,
+    boot: Boot,
+    ids: RunIds,
+    /// Those that the next poll gives out.
+    reports: Vec<Report>,
+    /// Every guard that the list has had, as of this version of it. They are only listed once they are needed.
+    guards: Option<(Arc<PrefixList>, BTreeSet<Guard>)>,
+    /// Until when the judge's last finding stands of whether it lacks too many rises, and what that was.
+    pub lack: (Mono, bool),
+}
+
+/// The trackers' dates are readings of the monotonic clock, as [`TrackerNews`] has them.
+pub(crate) fn clock() -> OwnerClock {
+    OwnerClock::new(Now { wall: UnixMs(0), mono: Mono::default() })
+}
+
+impl Trackers {
+    /// `secret` must be unknown to every sender.
+    pub fn new(now: Now, assignment: &Assignment, secret: u64) -> Self {
+        let boot = Boot(FxBuildHasher.hash_one((now.wall, now.mono, &assignment.region, assignment.version)));
+        let ids = RunIds::new(Incarnation { owner: Owner::Judge(JudgeId::default()), boot });
+        let mut trackers = Self {
+            all: BTreeMap::new(),
+            seed: secret ^ boot.0,
+            boot,
+            ids,
+            reports: Vec::new(),
+            guards: None,
+            lack: Default::default(),
+        };
+        trackers.revise(now.mono, assignment);
+        trackers
+    }
+
+    /// Each tracker that is still needed keeps its floods.
+    pub fn revise(&mut self, now: Mono, assignment: &Assignment) {
+        let mut former = std::mem::take(&mut self.all);
+        for (cell, routers, duty) in duties(assignment) {
+            let roster = Roster { routers, tolerance: assignment.tolerance };
+            let mut assembler = former.remove(&cell).unwrap_or_else(|| {
+                Assembler::new(Tracker::new(Settings {
+                    cell: cell.unwrap_or_default(),
+                    roster: roster.clone(),
+                    prefixes: assignment.prefixes.clone(),
+                    memory_bytes: MEMORY_BYTES,
+                    seed: self.seed,
+                    clock: clock(),
+                }))
+            });
+            assembler.tracker.set_duty(&roster, duty);
+            self.all.insert(cell, assembler);
+        }
+        for mut assembler in former.into_values() {
+            assembler.tracker.abandon(now, &mut self.ids, |report| self.reports.push(report));
+        }
+        self.guards = None;
+        self.set_prefixes(now, assignment);
+    }
+
+    pub fn set_prefixes(&mut self, now: Mono, assignment: &Assignment) {
+        for Assembler { tracker, .. } in self.all.values_mut() {
+            tracker.set_prefixes(now, assignment.prefixes.clone());
+            tracker.set_versions(Versions { config: assignment.version, maintenance: 0 });
+        }
+    }
+
+    pub fn set_maintenance(&mut self, out: &BTreeSet<VantageId>) {
+        self.all.values_mut().for_each(|assembler| assembler.tracker.set_maintenance(out));
+    }
+
+    /// Those that take a cell's samples.
+    fn of(&mut self, cell: CellId) -> impl Iterator<Item = &mut Assembler> {
+        self.all.iter_mut().filter(move |(own, _)| own.is_none_or(|own| own == cell)).map(|(_, it)| it)
+    }
+
+    pub fn on_page(&mut self, now: Mono, cell: CellId, sender: Sender, written: Mono, page: &SamplesPage) {
+        self.of(cell).for_each(|assembler| assembler.on_page(now, sender, written, page));
+    }
+
+    pub fn answer(&mut self, cell: CellId, page: &SamplesPage) -> WeighedPage {
+        let mut answer = WeighedPage::default();
+        self.of(cell).for_each(|assembler| assembler.answer(page, &mut answer));
+        answer
+    }
+
+    /// Up to when all that has come from the cell has been weighed, and nothing is in doubt.
+    pub fn weighed_until(&mut self, now: Mono, cell: CellId) -> Mono {
+        self.of(cell).map(|it| it.tracker.calm_until().unwrap_or_default()).fold(now, Mono::min)
+    }
+
+    /// Up to when the rises of one of the cell's routers have arrived.
+    pub fn forwarded_until(&self, cell: CellId, vantage: VantageId) -> Mono {
+        let assembler = self.all.get(&Some(cell)).or(self.all.get(&None));
+        assembler.map(|it| it.forwarded_until(vantage)).unwrap_or_default()
+    }
+
+    /// Whether these are more routers of some cell or guard than may lie.
+    pub fn could_confirm(&mut self, assignment: &Assignment, routers: &BTreeSet<VantageId>) -> bool {
+        if routers.is_empty() {
+            return false;
+        }
+        let (listed, guards) = self.guards.get_or_insert_default();
+        let former = std::mem::replace(listed, assignment.prefixes.clone());
+        let differences = former.diff(listed);
+        for guard in differences.iter().filter_map(|it| listed.get(it.net)).flat_map(|row| &row.guards) {
+            if !guards.contains(guard) {
+                guards.insert(guard.clone());
+            }
+        }
+        let are_enough = |members: &mut dyn ExactSizeIterator<Item = VantageId>| {
+            let liars = assignment.tolerance.liars(members.len());
+            members.filter(|member| routers.contains(member)).count() > liars
+        };
+        assignment.cells.iter().any(|cell| are_enough(&mut cell.roster.iter().map(|seat| seat.vantage)))
+            || guards.iter().any(|guard| are_enough(&mut guard.vantages.iter().copied()))
+    }
+
+    pub fn adopt(&mut self, now: Mono, handover: &Handover) {
+        for (cell, assembler) in &mut self.all {
+            if cell.is_some() || matches!(handover.group, GroupId::Guard(_)) {
+                assembler.tracker.adopt(now, handover);
+            }
+        }
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.all.values().any(|assembler| assembler.tracker.has_backlog())
+    }
+
+    /// Gives the floods that are unconfirmed too.
+    pub fn poll(
+        &mut self,
+        now: Mono,
+        region: &RegionName,
+    ) -> (TrackerNews, Vec<floodwatch_tracker::UnconfirmedFlood>) {
+        for assembler in self.all.values_mut() {
+            assembler.poll(now, &mut self.ids, |report| self.reports.push(report));
+        }
+        let (mut news, mut unconfirmed) = (
+            TrackerNews { region: region.clone(), boot: self.boot, runs: Vec::new(), sizes: Vec::new() },
+            Vec::new(),
+        );
+        for report in self.reports.drain(..) {
+            match report {
+                Report::Run(run) => news.runs.push(run),
+                Report::Size(size) => news.sizes.push(size),
+                Report::Unconfirmed(flood) => unconfirmed.push(flood),
+            }
+        }
+        (news, unconfirmed)
+    }
+
+    pub fn check_invariants(&self) {
+        self.all.values().for_each(Assembler::check_invariants);
+    }
+}
+
+/// The trackers that an assignment needs, each with its routers.
+fn duties(assignment: &Assignment) -> Vec<(Option<CellId>, Vec<VantageId>, Duty)> {
+    let (mut duties, mut joined, mut joined_senders) = (Vec::new(), BTreeMap::new(), 0);
+    for sources in assignment.sources.chunk_by(|one, next| one.cell == next.cell) {
+        let (cell, id) = (&assignment.cells[sources[0].cell], assignment.cell_ids[sources[0].cell]);
+        let routers = || cell.roster.iter().map(|seat| seat.vantage);
+        let senders = BTreeSet::from_iter(sources.iter().map(|source| source.vantages[0])).len();
+        let hears_all = |sender, heard| matches!(sender, Sender::Collector(_)) && heard == cell.roster.len();
+        if !sources.iter().all(|source| hears_all(source.sender, source.vantages.len())) {
+            duties.push((Some(id), routers().collect(), Duty::JudgeCell { senders }));
+        }
+        if assignment.joined.contains(&id) {
+            joined.extend(routers().map(|vantage| (vantage, id)));
+            joined_senders += senders;
+        }
+    }
+    if !joined.is_empty() {
+        let routers = joined.keys().copied().collect();
+        duties.push((None, routers, Duty::JudgeGuards { senders: joined_senders, cells: Arc::new(joined) }));
+    }
+    duties
+}

@@ -1,0 +1,134 @@
+//! What a sender holds of one router's samples of one key, and how it words them.
+
+use floodwatch_model::claim::Class;
+
+use super::page::{
+    Amount, ClassBaseline, Compact, Excerpt, KeyBaseline, LISTED_LENGTHS, LONGEST_SPAN_MS, LengthLevel, Rough,
+};
+use super::thinning::{Held, thin};
+use crate::chance::Dice;
+use crate::key::Key;
+use crate::prefix::Prefix;
+use crate::routers::{RouterIndex, Routers};
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, WINDOWS_MS};
+
+/// New samples are sent at once if they add this share to the recent ones. So a flood is forwarded within that share
+/// of its age, and a thin one sample by sample.
+const NEWS_SHARE: f32 = 1.0 / 16.0;
+/// A sample counts as recent for about this long.
+const RECENT_MS: Ms = WINDOWS_MS[2];
+/// So many new samples nearly fill a page. Some shapes need hundreds, so those go at once until the key has a flood.
+const PAGE_OF_SAMPLES: usize = 32;
+/// Samples that wait for the budget are thinned to half of this, whenever there are so many.
+const MOST_UNSENT: usize = 128;
+
+pub struct Draft {
+    /// The window as it was last sent.
+    sent: Vec<Held>,
+    unsent: Vec<Held>,
+    pub unsent_packets: f32,
+    /// As of `sent_at`.
+    recent_packets: f32,
+    pub sent_at: Ms,
+}
+
+impl Default for Draft {
+    fn default() -> Self {
+        Self {
+            sent: Vec::new(),
+            unsent: Vec::new(),
+            unsent_packets: 0.0,
+            recent_packets: 0.0,
+            sent_at: LONG_AGO,
+        }
+    }
+}
+
+impl Draft {
+    /// Only the packets of classes that `have_risen` make it urgent.
+    pub fn add(&mut self, held: Held, has_risen: bool, dice: &mut Dice) {
+        self.unsent_packets += if has_risen { held.entry.weight } else { 0.0 };
+        self.unsent.push(held);
+        if self.unsent.len() >= MOST_UNSENT {
+            forget_old(&mut self.unsent, held.since);
+            thin(&mut self.unsent, MOST_UNSENT / 2, held.since, dice);
+        }
+    }
+
+    pub fn has_news(&self, is_flooded: bool) -> bool {
+        self.unsent_packets > NEWS_SHARE * self.recent_packets
+            || !is_flooded && self.unsent.len() >= PAGE_OF_SAMPLES
+    }
+
+    /// The window in about `most` samples. The new ones get three quarters of that, or more if the rest need less.
+    pub fn take_samples(&mut self, now: Ms, key: Prefix, most: usize, dice: &mut Dice) -> Vec<Compact> {
+        forget_old(&mut self.sent, now);
+        forget_old(&mut self.unsent, now);
+        let most = most.min(Excerpt::most_samples(key));
+        thin(&mut self.sent, most.saturating_sub(self.unsent.len()).max(most / 4), now, dice);
+        thin(&mut self.unsent, most.saturating_sub(self.sent.len()), now, dice);
+        self.sent.extend(self.unsent.drain(..).map(|held| Held { since: now, ..held }));
+
+        let kept_share = ((self.sent_at - now) as f32 / RECENT_MS as f32).exp();
+        self.recent_packets = self.recent_packets * kept_share + std::mem::take(&mut self.unsent_packets);
+        self.sent_at = now;
+        self.sent.iter().map(|held| compact(now, key, held)).collect()
+    }
+}
+
+fn forget_old(samples: &mut Vec<Held>, now: Ms) {
+    samples.retain(|held| now - LONGEST_WINDOW_MS < if held.is_late { held.since } else { held.entry.at });
+}
+
+fn compact(now: Ms, key: Prefix, &Held { entry, is_late, since, .. }: &Held) -> Compact {
+    Compact {
+        sent_ms: (now - since) as u16,
+        waited_ms: (since - entry.at).max(0) as u32,
+        span_ms: entry.span_ms.min(LONGEST_SPAN_MS),
+        is_late,
+        weight: Amount::of(entry.weight),
+        class: entry.class,
+        length: entry.length,
+        ends: [entry.source, entry.source_port, entry.destination_port].map(u16::to_le_bytes),
+        offset: entry.destination - key.first(),
+    }
+}
+
+/// A router's rows, with its part of what belongs to no router. So many routers are `sharing` that.
+pub fn baseline_of(key: &Key, router: RouterIndex, routers: &Routers, sharing: usize) -> KeyBaseline {
+    let (baselines, policy) = (&key.baselines, key.policy());
+    let rows = &baselines.rows[baselines.rows.partition_point(|row| row.router < router)..];
+    let rows = &rows[..rows.partition_point(|row| row.router == router)];
+    let is_warm = key.is_warm(routers) && baselines.has_learned(router, routers);
+    let pps_of = |class, per_s: f32| {
+        per_s * routers.refinement * policy.thinned(class, routers.typical_weight) / sharing as f32
+    };
+    let of_class = |class: Class| {
+        let (own, shared) = (rows.iter().find(|row| row.class == class), baselines.shared[class as usize]);
+        let prior = if is_warm { shared.prior } else { 0.0 };
+        let usual = own.map_or(0.0, |row| row.baseline_pps) + pps_of(class, prior + shared.pool_baseline);
+        let recent = own.map_or(0.0, |row| row.level.recent) + pps_of(class, prior + shared.pool.recent);
+        (usual.max(recent) >= 1.0).then(|| ClassBaseline {
+            class,
+            usual: Rough::of(usual),
+            recent: Rough::of(recent),
+        })
+    };
+
+    let levels = (0..).zip(baselines.lengths.iter().flat_map(|levels| levels.iter()));
+    let mut lengths: Vec<_> = levels
+        .filter(|(_, level)| level.usual() > 0.0)
+        .map(|(place, level)| LengthLevel { place, usual: Rough::of(pps_of(Class::Udp, level.usual())) })
+        .collect();
+    lengths.sort_by_key(|level| std::cmp::Reverse(level.usual));
+    let other_lengths = lengths.get(LISTED_LENGTHS).map(|level| level.usual).unwrap_or_default();
+    lengths.truncate(LISTED_LENGTHS);
+
+    let exposure_s = (baselines.exposure_ms / 1000).clamp(1, u8::MAX.into()) as u8;
+    KeyBaseline {
+        exposure_s: if is_warm { exposure_s } else { 0 },
+        classes: Class::ALL.into_iter().filter_map(of_class).collect(),
+        lengths,
+        other_lengths,
+    }
+}

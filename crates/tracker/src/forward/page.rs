@@ -1,0 +1,244 @@
+//! The bodies of the datagrams. Each is in postcard's encoding.
+
+use floodwatch_model::claim::{CLASSES, Class};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::wire::runs::encoded_len;
+use floodwatch_model::wire::{DropReason, MAX_BODY};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::classes::ClassSet;
+use crate::flood::selector::Mark;
+use crate::key::baselines::LENGTH_LEVELS;
+use crate::prefix::Prefix;
+use crate::time::{LATEST_MS, Ms};
+
+/// So many of a key's levels of length are listed. The rest are taken to be as high as the highest of those.
+pub const LISTED_LENGTHS: usize = 4;
+/// The most that a page takes with one excerpt that has no samples.
+const MOST_FIXED_BYTES: usize = 112;
+/// The most that a sample takes, apart from its destination.
+const MOST_SAMPLE_BYTES: usize = 21;
+/// A sample's span and lead take two bytes up to here.
+pub const LONGEST_SPAN_MS: u16 = (1 << 14) - 1;
+
+/// What a sender forwards in one datagram.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SamplesPage {
+    /// By the sender's monotonic clock. It only tells which samples an earlier page has had.
+    pub(super) written_at: u32,
+    pub(super) items: Vec<Item>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Item {
+    Progress(Progress),
+    Excerpt(Excerpt),
+}
+
+/// How far one router has been heard.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub vantage: VantageId,
+    /// How many of its excerpts are being sent.
+    pub excerpts: u32,
+    /// The age of its watermark.
+    pub lag_ms: u32,
+    /// How much of its time before that has not been heard. It wraps, and only differences count.
+    pub missed_ms: u32,
+    /// As in its latest coverage.
+    pub longest_hole_ms: u32,
+    pub inactive_timeout_ms: u32,
+    pub is_warm: bool,
+}
+
+/// One router's window of one key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Excerpt {
+    pub vantage: VantageId,
+    pub key: IpNet,
+    pub risen: ClassSet,
+    /// One in how many the router samples, and its recent packets to all destinations.
+    pub router_weight: Amount,
+    pub router_load: Amount,
+    pub is_slow: bool,
+    pub lacks_flags: bool,
+    pub baseline: KeyBaseline,
+    pub samples: Vec<Compact>,
+}
+
+/// One router's baselines for one key, in packets a second.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeyBaseline {
+    /// Zero while the router or the key is cold.
+    pub exposure_s: u8,
+    /// Sorted by class.
+    pub classes: Vec<ClassBaseline>,
+    pub lengths: Vec<LengthLevel>,
+    pub other_lengths: Rough,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClassBaseline {
+    pub class: Class,
+    /// What a rise is measured against, and the recent mean.
+    pub usual: Rough,
+    pub recent: Rough,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LengthLevel {
+    pub place: u8,
+    pub usual: Rough,
+}
+
+/// A sample in about 16 bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Compact {
+    /// How long ago it was first sent,
+    pub sent_ms: u16,
+    /// and how long before that it had surely passed.
+    pub waited_ms: u32,
+    pub span_ms: u16,
+    pub is_late: bool,
+    pub weight: Amount,
+    pub class: Class,
+    pub length: u16,
+    /// The digest of its source, its source port and its destination port.
+    pub ends: [[u8; 2]; 3],
+    /// From the key's first address.
+    pub offset: u128,
+}
+
+/// A number from 1 to 2^40, to within 0.03%.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Amount(#[serde(with = "postcard::fixint::le")] pub u16);
+
+impl Amount {
+    const STEPS_PER_DOUBLING: f32 = 1638.0;
+
+    pub fn of(value: f32) -> Self {
+        Self((value.log2() * Self::STEPS_PER_DOUBLING).round() as u16)
+    }
+
+    pub fn value(self) -> f32 {
+        (f32::from(self.0) / Self::STEPS_PER_DOUBLING).exp2()
+    }
+}
+
+/// A number from 0 to 2^32, to within 5%.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Rough(pub u8);
+
+impl Rough {
+    const STEPS_PER_DOUBLING: f32 = 8.0;
+
+    pub fn of(value: f32) -> Self {
+        Self(((1.0 + value).log2() * Self::STEPS_PER_DOUBLING).round() as u8)
+    }
+
+    pub fn value(self) -> f32 {
+        (f32::from(self.0) / Self::STEPS_PER_DOUBLING).exp2() - 1.0
+    }
+}
+
+impl Excerpt {
+    /// So many samples of a key surely fit one page.
+    pub fn most_samples(key: Prefix) -> usize {
+        let offset_bytes = usize::from(128 - key.length()).div_ceil(7).max(1);
+        (MAX_BODY - MOST_FIXED_BYTES) / (MOST_SAMPLE_BYTES + offset_bytes)
+    }
+
+    fn is_well_formed(&self) -> bool {
+        let (key, KeyBaseline { classes, lengths, .. }) = (Prefix::from(self.key), &self.baseline);
+        let is_in_range = |sample: &Compact| {
+            sample.offset <= key.last() - key.first() && Ms::from(sample.waited_ms) <= 2 * LATEST_MS
+        };
+        classes.is_sorted_by(|one, next| one.class < next.class)
+            && lengths.len() <= LISTED_LENGTHS
+            && lengths.iter().all(|level| usize::from(level.place) < LENGTH_LEVELS)
+            && self.samples.iter().all(is_in_range)
+    }
+}
+
+const _: () = assert!(2 * CLASSES <= (MAX_BODY - MOST_FIXED_BYTES) / (MOST_SAMPLE_BYTES + 14));
+
+impl Item {
+    fn vantage(&self) -> VantageId {
+        match self {
+            Self::Progress(progress) => progress.vantage,
+            Self::Excerpt(excerpt) => excerpt.vantage,
+        }
+    }
+}
+
+impl SamplesPage {
+    /// `routers` are those that the sender speaks for, sorted. Its roster can be a revision ahead or behind, so what
+    /// it says of others is passed over.
+    pub fn read(body: &[u8], routers: &[VantageId]) -> Result<Self, DropReason> {
+        let (&written_at, mut rest) = body.split_first_chunk().ok_or(DropReason::Malformed)?;
+        let mut items = Vec::new();
+        while !rest.is_empty() {
+            let item: Item;
+            (item, rest) = postcard::take_from_bytes(rest).map_err(|_| DropReason::Malformed)?;
+            if matches!(&item, Item::Excerpt(excerpt) if !excerpt.is_well_formed()) {
+                return Err(DropReason::Malformed);
+            }
+            items.extend(routers.binary_search(&item.vantage()).is_ok().then_some(item));
+        }
+        Ok(Self { written_at: u32::from_le_bytes(written_at), items })
+    }
+
+    /// The start of a body, to which items are appended.
+    pub(super) fn head(now: Ms) -> Vec<u8> {
+        (now as u32).to_le_bytes().into()
+    }
+}
+
+/// A judge's answer to a [`SamplesPage`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WeighedPage {
+    /// The floods that have lately taken samples of the page's excerpts.
+    pub(super) floods: Vec<FloodSelector>,
+    pub(super) excerpts: Vec<Weighed>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FloodSelector {
+    pub victim: IpNet,
+    pub classes: ClassSet,
+    pub mark: Mark,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Weighed {
+    pub vantage: VantageId,
+    pub key: IpNet,
+    pub judgment: Judgment,
+}
+
+/// What a judge has made of an excerpt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Judgment {
+    Harmless,
+    /// The router shows a flood all by itself.
+    Unconfirmed,
+    /// The key has a flood, which needs the router's samples until it ends.
+    Flooded,
+}
+
+impl WeighedPage {
+    /// An excerpt is answered only if all the floods fit, or its sender would learn one of them.
+    pub fn write(mut self, body: &mut [u8]) -> usize {
+        while encoded_len(&self) > body.len() {
+            if self.excerpts.pop().is_none() {
+                self.floods.pop();
+            }
+        }
+        postcard::to_slice(&self, body).expect("it has been cut to fit").len()
+    }
+
+    pub fn read(body: &[u8]) -> Result<Self, DropReason> {
+        postcard::from_bytes(body).map_err(|_| DropReason::Malformed)
+    }
+}

@@ -1,0 +1,200 @@
+//! The pages and the thinning. Whole floods are tested on the rig.
+
+use std::sync::Arc;
+
+use floodwatch_model::claim::Class;
+use floodwatch_model::groups::Tolerance;
+use floodwatch_model::keys::Sender;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::run::{Boot, Incarnation, JudgeId, Owner, OwnerClock, RunIds};
+use floodwatch_model::time::{Now, UnixMs};
+use floodwatch_model::wire::MAX_BODY;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::page::*;
+use super::thinning::{Held, thin};
+use super::{Assembler, SamplesPage, WeighedPage};
+use crate::chance::Dice;
+use crate::classes::ClassSet;
+use crate::intake::Entry;
+use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, mono};
+use crate::{Duty, Prefix, Report, Roster, Settings, Tracker};
+
+const KEYS: [&str; 6] =
+    ["10.1.2.3/32", "10.1.2.0/24", "10.1.0.0/16", "2001:db8::/32", "2001:db8::/64", "::/0"];
+
+fn held(class: Class, at: Ms, length: u16) -> Held {
+    let entry = Entry {
+        destination: 1,
+        at,
+        span_ms: 0,
+        lead_ms: 0,
+        router: 0,
+        weight: 1024.0,
+        class,
+        length,
+        source: 0,
+        source_port: 0,
+        destination_port: 0,
+    };
+    Held { entry, is_late: false, since: at, merged: 1.0 }
+}
+
+fn body(written_at: Ms, items: &[Item]) -> Vec<u8> {
+    items.iter().fold(SamplesPage::head(written_at), |body, item| postcard::to_extend(item, body).unwrap())
+}
+
+/// `figure` gives each number, up to the most that is well formed.
+fn excerpt(key: &str, class: Class, samples: usize, mut figure: impl FnMut(u128) -> u128) -> Excerpt {
+    let prefix = Prefix::from(key.parse::<ipnet::IpNet>().unwrap());
+    let mut sample = |_| Compact {
+        sent_ms: figure(LONGEST_WINDOW_MS as u128) as u16,
+        waited_ms: figure(2 * LATEST_MS as u128) as u32,
+        span_ms: figure(LONGEST_SPAN_MS.into()) as u16,
+        is_late: figure(1) == 1,
+        weight: Amount(figure(65_535) as u16),
+        class,
+        length: figure(65_535) as u16,
+        ends: [(); 3].map(|()| (figure(65_535) as u16).to_le_bytes()),
+        offset: figure(prefix.last() - prefix.first()),
+    };
+    let samples = (0..samples).map(&mut sample).collect();
+    let mut rough = || Rough(figure(255) as u8);
+    let baseline = KeyBaseline {
+        exposure_s: rough().0,
+        classes: Class::ALL.map(|class| ClassBaseline { class, usual: rough(), recent: rough() }).into(),
+        lengths: (0..LISTED_LENGTHS as u8).map(|place| LengthLevel { place, usual: rough() }).collect(),
+        other_lengths: rough(),
+    };
+    Excerpt {
+        vantage: VantageId(u32::MAX),
+        key: prefix.into(),
+        risen: ClassSet::ALL,
+        router_weight: Amount(figure(65_535) as u16),
+        router_load: Amount(figure(65_535) as u16),
+        is_slow: figure(1) == 1,
+        lacks_flags: figure(1) == 1,
+        baseline,
+        samples,
+    }
+}
+
+#[test]
+fn the_longest_excerpt_fits_a_page_and_is_read_back_only_for_its_own_router() {
+    for key in KEYS {
+        let most = Excerpt::most_samples(key.parse::<ipnet::IpNet>().unwrap().into());
+        let items = vec![Item::Excerpt(excerpt(key, Class::Other, most, |most| most))];
+        let body = body(7, &items);
+        assert!(body.len() <= MAX_BODY, "{key}: {} bytes", body.len());
+        assert_eq!(SamplesPage::read(&body, &[VantageId(u32::MAX)]).unwrap().items, items);
+        assert_eq!(SamplesPage::read(&body, &[VantageId(1)]).unwrap().items, []);
+    }
+}
+
+#[test]
+fn thinning_again_and_again_keeps_every_window_and_the_share_of_a_length() {
+    let (mut dice, mut of_length) = (Dice { state: 1 }, 0.0);
+    for _ in 0..200 {
+        let mut samples = Vec::new();
+        for now in 0..9600 {
+            samples.push(held(Class::Udp, now, now as u16 % 4));
+            if now % 120 == 119 {
+                thin(&mut samples, 24, now, &mut dice);
+            }
+        }
+        let ages = [0..150, 150..600, 600..2400, 2400..9600];
+        assert!(ages.iter().all(|age| samples.iter().any(|it| age.contains(&(9599 - it.entry.at)))));
+        of_length += samples.iter().filter(|it| it.entry.length == 0).map(|it| it.merged).sum::<f32>();
+    }
+    assert!((0.22..0.28).contains(&(of_length / 200.0 / 9600.0)), "{of_length}");
+}
+
+proptest! {
+    #[test]
+    fn thinning_keeps_each_classes_packets(classes in vec(0..5usize, 0..300), most in 5..60usize) {
+        let mut samples: Vec<_> = (0..).zip(&classes).map(|(at, &it)| held(Class::ALL[it], 30 * at, 0)).collect();
+        let packets = |samples: &[Held]| Class::ALL.map(|class| {
+            samples.iter().filter(|it| it.entry.class == class).map(|it| it.entry.weight).sum::<f32>()
+        });
+        let before = packets(&samples);
+        thin(&mut samples, most, 9000, &mut Dice { state: 1 });
+        prop_assert!(samples.len() <= most);
+        prop_assert_eq!(packets(&samples), before);
+    }
+
+    #[test]
+    fn no_bytes_make_a_reader_panic(body in vec(prop_oneof![0..4u8, any::<u8>()], 0..200)) {
+        let _ = (SamplesPage::read(&body, &[VantageId(1)]), WeighedPage::read(&body));
+    }
+}
+
+/// A page of extreme figures, with a few of its bytes changed now and then.
+fn lie(rng: &mut SmallRng, now: Ms, vantage: VantageId) -> Vec<u8> {
+    let (key, class, samples) =
+        (*KEYS.choose(rng).unwrap(), *Class::ALL.choose(rng).unwrap(), rng.random_range(0..30));
+    let mut figure = |most: u128| {
+        *[0, 0, most, rng.random_range(0..=most), rng.random_range(0..=most.min(99))].choose(rng).unwrap()
+    };
+    let [excerpts, lag_ms, missed_ms, longest_hole_ms, inactive_timeout_ms] =
+        [(); 5].map(|()| figure(u32::MAX.into()) as u32);
+    let progress = Progress {
+        vantage,
+        excerpts,
+        lag_ms,
+        missed_ms,
+        longest_hole_ms,
+        inactive_timeout_ms,
+        is_warm: true,
+    };
+    let excerpt = Excerpt { vantage, ..excerpt(key, class, samples, figure) };
+    let mut body = body(now, &[Item::Excerpt(excerpt), Item::Progress(progress)]);
+    while rng.random_ratio(1, 3) {
+        let place = rng.random_range(0..body.len());
+        body[place] = rng.random();
+    }
+    body
+}
+
+#[test]
+fn whatever_the_liars_send_begins_no_run_and_breaks_no_invariant() {
+    for seed in 0..8 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let tolerance = Tolerance { share: 0.25, most: None };
+        let roster = Roster { routers: (1..=8).map(VantageId).collect(), tolerance };
+        let clock = OwnerClock::new(Now { wall: UnixMs(0), mono: mono(0) });
+        let (cell, prefixes, memory_bytes) = (Default::default(), Arc::default(), 1 << 20);
+        let mut tracker =
+            Tracker::new(Settings { cell, roster: roster.clone(), prefixes, memory_bytes, seed, clock });
+        tracker.set_duty(&roster, Duty::JudgeCell { senders: 8 });
+        let (mut assembler, mut unconfirmed) = (Assembler::new(tracker), 0);
+        let ids = &mut RunIds::new(Incarnation { owner: Owner::Judge(JudgeId(0)), boot: Boot(0) });
+        for now in (200_000..230_000).step_by(10) {
+            let liar = VantageId(rng.random_range(1..=2));
+            if let Ok(page) = SamplesPage::read(&lie(rng, now, liar), &[liar]) {
+                assembler.on_page(
+                    mono(now),
+                    Sender::Vantage(liar),
+                    mono(now - rng.random_range(0..30)),
+                    &page,
+                );
+                let mut answer = WeighedPage::default();
+                assembler.answer(&page, &mut answer);
+                answer.write(&mut [0; MAX_BODY]);
+            }
+            assembler.poll(mono(now), ids, |report| {
+                assert!(matches!(report, Report::Unconfirmed(_)), "seed {seed}: {report:?}");
+                unconfirmed += 1;
+            });
+            assert!(
+                now < 201_000 || assembler.tracker.calm_until().is_some(),
+                "seed {seed}: they withhold calm"
+            );
+            assembler.check_invariants();
+        }
+        assert!(unconfirmed > 0, "seed {seed}: no lie was weighed");
+    }
+}

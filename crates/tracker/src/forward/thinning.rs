@@ -1,0 +1,80 @@
+//! Thins samples without changing any class's count of packets.
+//!
+//! Neighbours of one class are merged: one of them is kept, with a chance in proportion to its weight, and gets the
+//! weight of all. So every class keeps its exact total, and any part of a class keeps its mean. Old samples are merged
+//! in larger groups than new ones, so each of the rule's windows keeps about as many.
+
+use floodwatch_model::claim::CLASSES;
+
+use crate::chance::Dice;
+use crate::intake::Entry;
+use crate::time::{Ms, WINDOWS_MS};
+
+/// A sample that a sender holds for an excerpt.
+#[derive(Clone, Copy, Debug)]
+pub struct Held {
+    pub entry: Entry,
+    pub is_late: bool,
+    /// When it was first sent. Until then, when it came.
+    pub since: Ms,
+    /// How many samples have been merged into it, with itself.
+    pub merged: f32,
+}
+
+impl Held {
+    /// A late sample is as fresh as its arrival.
+    fn importance(&self, now: Ms) -> f32 {
+        let age_ms = now - if self.is_late { self.since } else { self.entry.at };
+        self.merged / (age_ms.max(0) + WINDOWS_MS[0]) as f32
+    }
+}
+
+/// One class's samples, while they are merged.
+#[derive(Clone, Copy, Default)]
+struct Merger {
+    /// Of the samples that are still to come.
+    samples: usize,
+    importance: f32,
+    /// How many more may be kept.
+    places: usize,
+    /// The last that was kept, and how much more importance its group takes.
+    kept: usize,
+    room: f32,
+}
+
+/// Leaves `most` samples, or one of each class if that is more. A rare class is thinned last.
+pub fn thin(samples: &mut Vec<Held>, most: usize, now: Ms, dice: &mut Dice) {
+    if samples.len() <= most {
+        return;
+    }
+    let mut mergers = [Merger::default(); CLASSES];
+    for held in samples.iter() {
+        let merger = &mut mergers[held.entry.class as usize];
+        merger.samples += 1;
+        merger.importance += held.importance(now);
+    }
+    let fits = |&each: &usize| mergers.iter().map(|it| it.samples.min(each)).sum::<usize>() <= most;
+    let each = (1..=most).rfind(fits).unwrap_or(1);
+    mergers.iter_mut().for_each(|merger| merger.places = each);
+
+    let mut kept = Vec::<Held>::with_capacity(most);
+    for held in samples.drain(..).rev() {
+        let (merger, importance) = (&mut mergers[held.entry.class as usize], held.importance(now));
+        if merger.places > 0 && (merger.room < importance / 2.0 || merger.samples <= merger.places) {
+            (merger.kept, merger.room) = (kept.len(), merger.importance / merger.places as f32);
+            merger.places -= 1;
+            kept.push(held);
+        } else {
+            let group = &mut kept[merger.kept];
+            let (weight, merged) = (group.entry.weight + held.entry.weight, group.merged + held.merged);
+            if dice.roll() * weight < held.entry.weight {
+                *group = held;
+            }
+            (group.entry.weight, group.merged) = (weight, merged);
+        }
+        merger.samples -= 1;
+        merger.importance -= importance;
+        merger.room -= importance;
+    }
+    samples.extend(kept.into_iter().rev());
+}

@@ -1,0 +1,78 @@
+//! A judge's keys. Each is [fed](crate::forward) its own samples and baselines, and learns nothing.
+
+use super::reviews::is_released;
+use super::table::KeyId;
+use super::{Context, Shard};
+use crate::classes::ClassSet;
+use crate::flood::selector::Selector;
+use crate::intake::{Entry, Observation};
+use crate::key::baselines::Baselines;
+use crate::prefix::Prefix;
+use crate::routers::RouterIndex;
+
+impl Shard {
+    /// None if no sample could have picked that key, or the router has no room for another.
+    pub fn open_key(&mut self, context: Context, prefix: Prefix, router: RouterIndex) -> Option<KeyId> {
+        self.keys.find(prefix).or_else(|| {
+            let listed = context.listings.listed(prefix)?;
+            let is_key = prefix.narrowest_key(listed.length) == Some(prefix);
+            (is_key && self.room.ask_for_key(context.now, router, true)).then(|| {
+                let id = self.follow(context, prefix, listed);
+                self.keys[id].charged_to = Some(router);
+                id
+            })
+        })
+    }
+
+    /// Counts a sample for this key alone, since each key around it is sent its own copy. Returns the flood that takes it.
+    pub fn feed(
+        &mut self,
+        context: Context,
+        id: KeyId,
+        entry: Entry,
+        is_late: bool,
+        risen: ClassSet,
+    ) -> Option<Selector> {
+        let (now, prefix, listed) = (context.now, self.keys[id].prefix, self.keys[id].listed);
+        let claims = self.keys.on_path(entry.destination, listed.length).flat_map(|it| &self.keys[it].claims);
+        let claim = claims.copied().find(|claim| claim.takes(&entry));
+        let claim = claim.filter(|claim| !is_released(&self.carpets, now, claim, &entry));
+        if let Some(flood) = claim.and_then(|it| it.flood()).filter(|&it| self.floods[it].key == prefix) {
+            let observation = Observation { entry, block_weight: entry.weight, listed, is_slow: is_late };
+            self.give_to_flood(context, flood, &observation);
+        }
+        let (digest, key) = (self.keys.digester.of(prefix), &mut self.keys[id]);
+        if claim.is_none_or(|claim| !claim.is_exclusive() && prefix.is_host())
+            && let Some(weight) = self.room.admit(now, digest, &entry, key.log.len())
+        {
+            let entry = Entry { weight, ..entry };
+            key.log.insert(entry, is_late, &mut self.room);
+            if let Some(due) = risen.has(entry.class).then(|| key.rise.add(now, &entry)).flatten() {
+                self.to_weigh.add(due, digest);
+            }
+        }
+        claim.map(|claim| claim.selector)
+    }
+
+    /// None once no router forwards the key.
+    pub fn set_baselines(&mut self, context: Context, id: KeyId, baselines: Option<Baselines>) {
+        let key = &mut self.keys[id];
+        key.is_forwarded = baselines.is_some();
+        key.baselines = baselines.unwrap_or_default();
+        key.gauges.set_drains(&key.baselines, context.routers, key.listed.policy(key.prefix));
+    }
+
+    /// In place of learning.
+    pub(super) fn forget_old_samples(&mut self, Context { now, routers, .. }: Context, id: KeyId) {
+        let key = &mut self.keys[id];
+        key.distrusted.retain(|distrust| distrust.flooded_at > routers[distrust.router].learnable_until);
+        key.log.take_learnable(now, |router| routers[router].learnable_until, &mut self.room, |_| {});
+    }
+
+    pub fn has_flood(&self, context: Context, selector: &Selector) -> bool {
+        let listed = context.listings.listed(selector.victim);
+        let key = listed.and_then(|listed| self.keys.find(selector.victim.narrowest_key(listed.length)?));
+        let mut claims = key.into_iter().flat_map(|id| &self.keys[id].claims);
+        claims.any(|claim| claim.selector == *selector && claim.flood().is_some())
+    }
+}

@@ -1,0 +1,175 @@
+//! Victims behind lone vantages, split cells and guards that span cells: their senders forward, and judges decide.
+
+use floodwatch_rig::prelude::*;
+
+const HOST: &str = "10.1.2.3";
+const LAYOUTS: [Layout; 3] = [Layout::Split, Layout::Scattered, Layout::Lone];
+
+/// It moves too few links for an alarm of theirs.
+fn narrow_flood() -> Traffic {
+    flood(Vector::Syn, HOST, 2e5).through(0..2).during(WARM..40.0)
+}
+
+fn outcomes(scene: Scene) -> impl Iterator<Item = Outcome> {
+    LAYOUTS.into_iter().map(move |layout| scene.clone().layout(layout).checked_every(20).run(Pipeline::Runs))
+}
+
+fn gre_hub(pps: f64) -> Traffic {
+    service(Role::Tunnel, HOST, pps).packets(Blend::new(5e3, vec![(1.0, bare(packet::GRE, [600; 2]))]))
+}
+
+#[track_caller]
+fn assert_peak(outcome: &Outcome, pps: f64, error: f64) {
+    assert!((outcome.attacks()[0].peak.pps as f64 / pps - 1.0).abs() <= error, "not {pps}: {outcome}");
+}
+
+#[test]
+fn a_flood_has_its_name_size_and_end() {
+    for (vector, victim) in
+        [(Vector::Syn, HOST), (Vector::Ntp, "2001:db8:7::9"), (Vector::Syn, "10.1.2.0/24")]
+    {
+        for outcome in
+            outcomes(Scene::new(40.0).servers(1).with(flood(vector, victim, 4e6).during(WARM..35.0)))
+        {
+            outcome.assert_right().assert_one(victim, WARM..30.15, 37.0..38.0);
+            assert_peak(&outcome, 4e6, 0.15);
+            assert_eq!(outcome.unknown_s(25.0..40.0), 0.0, "{outcome}");
+        }
+    }
+}
+
+#[test]
+fn a_thin_flood_is_named_once_and_sized_though_most_pages_are_lost() {
+    let scene = Scene::new(62.0).with(flood(Vector::Ntp, HOST, 6e4).during(WARM..42.0));
+    for outcome in outcomes(scene.fault(25.0..62.0, Fault::Lossy(Servers(0..3), 0.95))) {
+        outcome.assert_right().assert_one(HOST, WARM..31.5, 44.0..52.0);
+        assert_peak(&outcome, 6e4, 0.3);
+    }
+}
+
+#[test]
+fn calm_links_do_not_read_clear_while_the_judges_lack_a_rise() {
+    for outcome in outcomes(Scene::new(45.0).with(narrow_flood()).fault(29.0..35.0, Fault::OnlyLinks)) {
+        let dated = &outcome.assert_right().assert_one(HOST, 35.0..35.2, 42.0..43.0).dated;
+        assert_eq!([dated.start.round(), outcome.clear_s(31.2..35.0)], [WARM, 0.0], "{outcome}");
+    }
+}
+
+#[test]
+fn lost_samples_end_no_attack() {
+    let scene = Scene::new(55.0).servers(1).with(narrow_flood().during(WARM..50.0));
+    for outcome in outcomes(scene.fault(33.0..46.0, Fault::OnlyLinks)) {
+        outcome.assert_right().assert_one(HOST, WARM..30.5, 52.0..53.0);
+    }
+}
+
+#[test]
+fn no_sender_learns_a_long_flood_even_while_no_judge_answers() {
+    let scene =
+        Scene::new(150.0).servers(1).with(flood(Vector::Gre, HOST, 2e5).through(0..4).during(WARM..140.0));
+    for outcome in outcomes(scene.fault(80.0..125.0, Fault::Lossy(Servers(0..1), 1.0))) {
+        outcome.assert_one(HOST, WARM..32.0, 142.0..144.0);
+    }
+}
+
+#[test]
+fn a_standing_service_is_no_attack_and_holds_none_open() {
+    let scene = Scene::new(50.0).servers(1).with(gre_hub(2e5));
+    for outcome in outcomes(scene.with(flood(Vector::Gre, HOST, 2e6).during(40.0..45.0))) {
+        outcome.assert_right().assert_one(HOST, 40.0..40.3, 47.0..48.0);
+    }
+}
+
+#[test]
+fn judges_that_restart_end_an_attack_whose_flood_is_over() {
+    let scene = Scene::new(65.0).with(narrow_flood()).fault(38.0..52.0, Fault::Kill(Servers(0..3)));
+    for outcome in outcomes(scene) {
+        outcome.assert_one(HOST, WARM..30.5, 54.0..63.0);
+    }
+}
+
+#[test]
+fn twins_count_once_and_either_is_enough() {
+    let scene = Scene::new(45.0).layout(Layout::Scattered).with(narrow_flood()).with(gre_hub(2e5));
+    for dead in [[0, 2], [1, 3]] {
+        let wipe = |scene: Scene, it| scene.fault(33.0..36.0, Fault::Wipe(Collectors(it..it + 1)));
+        let outcome = dead.into_iter().fold(scene.clone(), wipe).checked_every(20).run(Pipeline::Runs);
+        outcome.assert_right().assert_one(HOST, WARM..30.5, 42.0..43.0);
+        assert_peak(&outcome, 2e5, 0.2);
+    }
+}
+
+#[test]
+fn a_guard_that_spans_two_cells_names_a_flood_that_neither_cell_confirms() {
+    let guarded = Listing { guards: vec![guard([0, 1, 4, 5])], ..listing("10.1.0.0/16") };
+    let scene = Scene::new(45.0).listing([guarded]).with(narrow_flood().through([0, 4])).checked_every(20);
+    let scene = scene.change(0.0, Change::Recell { routers: 4..8, cell: "other" });
+    for layout in [Layout::Twins, Layout::Lone] {
+        let outcome = scene.clone().layout(layout).run(Pipeline::Runs);
+        assert_eq!(outcome.assert_right().assert_one(HOST, WARM..30.5, 42.0..43.0).basis, Basis::Guard);
+        assert_peak(&outcome, 2e5, 0.2);
+    }
+}
+
+#[test]
+fn a_liars_decoys_are_unconfirmed_and_delay_no_victim() {
+    let decoys = forgery(Vector::Ntp, "11.2.0.0/16", 2e7).scattered(500, 32).through([7]).during(27.0..40.0);
+    for outcome in outcomes(Scene::new(45.0).servers(1).with(decoys).with(narrow_flood().through([1, 3]))) {
+        outcome.assert_right().assert_one(HOST, WARM..30.5, 42.0..43.0);
+        assert!(!outcome.history.unconfirmed.is_empty());
+    }
+}
+
+#[test]
+fn a_liar_cannot_turn_its_collector_to_another_length_or_port() {
+    let of = |port, lengths| Blend::new(1e5, vec![(1.0, udp(port, Port::Is(27015), lengths))]);
+    let pairs = [
+        [of(EPHEMERAL, [1200; 2]), of(EPHEMERAL, [1450; 2])],
+        [of(Port::Is(7001), [200, 1200]), of(Port::Is(4500), [200, 1200])],
+    ];
+    for [real, lie] in pairs {
+        let real = flood(Vector::Udp, HOST, 2e5).packets(real).through(2..4).during(WARM..36.0);
+        let lie = forgery(Vector::Udp, HOST, 3e5).packets(lie).through([0]).during(27.0..36.0);
+        let scene = Scene::new(42.0).servers(1).layout(Layout::Split).with(real).with(lie);
+        scene.checked_every(20).run(Pipeline::Runs).assert_one(HOST, WARM..31.5, 38.0..40.0);
+    }
+}
+
+/// A quarter of its routers may lie.
+fn large_cell(routers: usize, layout: Layout) -> Scene {
+    let scene = Scene::new(27.0).routers(routers).tolerating(routers as u32 / 4).layout(layout);
+    scene.carrier(|routers| routers.median_gbps = 0.2).servers(1).checked_every(200)
+}
+
+#[test]
+fn the_collectors_of_a_large_cell_name_a_flood_together_while_its_liars_hide_it() {
+    for (layout, victim) in [(Layout::Split, HOST), (Layout::Scattered, "10.1.2.0/24")] {
+        let traffic = flood(Vector::Syn, victim, 2e7).through(100..400).during(21.0..23.0);
+        let outcome = large_cell(400, layout).with(traffic).run(Pipeline::Runs);
+        outcome.assert_one(victim, 21.0..21.16, 25.0..26.2);
+        assert_peak(&outcome, 2e7, 0.25);
+    }
+}
+
+#[test]
+fn liars_forge_nothing_however_they_are_placed() {
+    let placings = [Vec::from_iter(0..20), (0..40).step_by(2).collect(), (0..80).step_by(4).collect()];
+    for layout in LAYOUTS {
+        let lies = placings.iter().zip(["10.1.2.3", "10.2.2.3", "10.3.2.0/24"]);
+        let lies = lies.zip([20.0, 22.0, 24.0]).map(|((liars, victim), from_s)| {
+            forgery(Vector::Ntp, victim, 2e6).through(liars.clone()).during(from_s..from_s + 1.0)
+        });
+        let outcome = large_cell(80, layout).with_all(lies).run(Pipeline::Runs);
+        assert!(!outcome.assert_calm().unconfirmed(HOST).is_empty(), "{outcome}");
+    }
+}
+
+#[test]
+fn many_liars_with_a_shape_each_keep_no_flood_from_the_judges() {
+    use Vector::*;
+    let lies = [Syn, SynAck, Rst, Ack, Icmp, Gre, Dns, Ntp, Cldap, Memcached, Fragment].into_iter().zip(0..);
+    let lies = lies.map(|(vector, liar)| forgery(vector, HOST, 3e5).through([2 * liar]).during(20.0..27.0));
+    let real = flood(Udp, HOST, 2e6).bytes(1200..=1200).through(22..38).during(23.0..27.0);
+    let outcome = large_cell(44, Layout::Split).with_all(lies).with(real).run(Pipeline::Runs);
+    assert!(outcome.assert_victims([HOST]).attacks()[0].shown.start < 23.3, "{outcome}");
+}
