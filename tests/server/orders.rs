@@ -220,7 +220,6 @@ fn the_command_lists_a_dead_controllers_routes_that_its_first_server_has_missed(
     until_in_force_at(&cluster, 1, &["one"]);
     drop(one);
     cluster.restart(0);
-    assert_eq!(page(&cluster, 0, "").controllers, []);
     for _ in 0..10 {
         let listed: DiversionPage = serde_json::from_str(&order(&cluster, "diversions --json")).unwrap();
         assert!(listed.diversions.iter().map(|own| own.prefix.to_string()).eq([PREFIX]));
@@ -240,8 +239,7 @@ fn an_order_does_not_wait_for_a_server_that_hangs() {
 }
 
 #[test]
-#[should_panic(expected = "its routes are not listed")]
-fn known_bug_one_server_does_not_list_a_controller_that_came_and_died_while_it_was_down() {
+fn a_server_comes_to_list_a_controller_that_came_and_died_while_it_was_down() {
     let mut cluster = Cluster::write("https").started();
     cluster.kill(0);
     let one = controller(&cluster, "one", "");
@@ -249,5 +247,6 @@ fn known_bug_one_server_does_not_list_a_controller_that_came_and_died_while_it_w
     until_in_force_at(&cluster, 1, &["one"]);
     drop(one);
     cluster.restart(0);
-    assert!(!page(&cluster, 0, "").diversions.is_empty(), "its routes are not listed");
+    until_in_force_at(&cluster, 0, &["one"]);
+    assert!(!page(&cluster, 0, "").controllers[0].up);
 }

@@ -8,6 +8,7 @@ use floodwatch_store::Store;
 use floodwatch_tables::LoadError;
 use tokio::sync::watch;
 
+use crate::api::Controllers;
 use crate::peers::{Desk, Errand, Outcome};
 use crate::revisions::Revisions;
 use crate::unconfirmed::SharedHistory;
@@ -19,6 +20,7 @@ pub fn desk(
     upgrade: Arc<Upgrade>,
     feeds: watch::Receiver<Option<Arc<Feed>>>,
     unconfirmed: SharedHistory,
+    controllers: Arc<Controllers>,
 ) -> impl Desk {
     move |errand| {
         Ok(match errand {
@@ -43,6 +45,7 @@ pub fn desk(
             }
             Errand::NameRevision => Outcome::Running(revisions.config().cluster.revision),
             Errand::FetchUnconfirmed(mark) => Outcome::Unconfirmed(unconfirmed.lock().changes_for_peer(mark)),
+            Errand::FetchLastReport(known) => Outcome::LastReport(controllers.later_than(&known)),
             Errand::DescribeDisk => upgrade.describe(),
             Errand::FetchOld { region, after } => Outcome::Old(upgrade.old_page(&region, after)?),
             Errand::FetchSlots(last) => Outcome::Slots(store.load(1..=last)),

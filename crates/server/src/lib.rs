@@ -29,6 +29,7 @@ mod peers;
 mod priority;
 mod recorder;
 mod revisions;
+mod rota;
 mod space;
 mod tls;
 mod unconfirmed;
@@ -98,6 +99,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     let revisions =
         Arc::new(Revisions::open(config, disk.store().clone(), &stored).map_err(bad_configuration)?);
     let (unconfirmed, sightings) = unconfirmed::Keeper::open(&revisions.config().data_dir);
+    let controllers = Arc::new(api::Controllers::open(&revisions.config().data_dir));
     let (config, desk) = (
         revisions.config(),
         desk::desk(
@@ -106,6 +108,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
             upgrade.clone(),
             feeds.clone(),
             unconfirmed.history.clone(),
+            controllers.clone(),
         ),
     );
     let links = revisions.links();
@@ -135,7 +138,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
         ingest.clone(),
         disk.archive(),
         metrics.clone(),
-        unconfirmed,
+        (unconfirmed, controllers),
     )?;
     let (name, listen) = (config.name.clone(), &config.listen);
     info!(reports = %listen.reports, peers = %listen.peer, api = %listen.api, "server {name} is listening");

@@ -1,4 +1,7 @@
 //! Each controller's last report. A copy is kept on disk, since the routes of a controller that is down stay out.
+//!
+//! A controller that is up reports to every server. The last report of one that is down is copied from whichever
+//! server heard it last.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -17,9 +20,13 @@ use tokio::time::sleep;
 use tracing::warn;
 
 use super::Api;
+use crate::peers::{Errand, Outcome};
+use crate::rota::Rota;
 
 const FILE: &str = "controllers.json";
 const VERSION: u32 = 1;
+pub const MAX_CONTROLLERS: usize = 16;
+const MAX_FORGOTTEN: usize = 256;
 const REPORTS_AT_ONCE: usize = 3;
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 /// Long lists are saved less often, since the ledger shares the disk.
@@ -27,8 +34,12 @@ const PAUSE_FOR_A_BYTE: Duration = Duration::from_micros(1);
 /// How far behind the saved time of the last report may be.
 const HEARD_WITHIN_MS: u64 = 60_000;
 
+pub type ReportDates = BTreeMap<String, UnixMs>;
+
 pub struct Controllers {
     pub heard: Mutex<BTreeMap<String, Heard>>,
+    /// When an operator retired each, so that no copy brings it back.
+    forgotten: Mutex<ReportDates>,
     /// Bounds the memory that bodies take.
     pub turns: Semaphore,
     /// Locked while it is written.
@@ -47,10 +58,12 @@ pub struct Heard {
     pub report: ControllerReport,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Saved {
     version: u32,
     controllers: BTreeMap<String, Heard>,
+    #[serde(default)]
+    forgotten: ReportDates,
 }
 
 impl Heard {
@@ -63,11 +76,57 @@ impl Controllers {
     /// A file that cannot be read stops nothing: every controller that is up reports again.
     pub fn open(data_dir: &Path) -> Self {
         let file = data_dir.join(FILE);
-        let heard = load(&file).unwrap_or_else(|why| {
+        let Saved { controllers: heard, forgotten, .. } = load(&file).unwrap_or_else(|why| {
             warn!("controllers that are down are not listed, since {} is unreadable: {why}", file.display());
-            BTreeMap::new()
+            Saved::default()
         });
-        Self { heard: Mutex::new(heard), turns: Semaphore::new(REPORTS_AT_ONCE), file: Mutex::new(file) }
+        Self {
+            heard: Mutex::new(heard),
+            forgotten: Mutex::new(forgotten),
+            turns: Semaphore::new(REPORTS_AT_ONCE),
+            file: Mutex::new(file),
+        }
+    }
+
+    pub fn forget(&self, name: String, now: UnixMs) {
+        let (mut heard, mut forgotten) = (self.heard.lock(), self.forgotten.lock());
+        let last_heard = heard.remove(&name).map_or(now, |heard| heard.at_ms);
+        forgotten.insert(name, now.max(last_heard));
+        if forgotten.len() > MAX_FORGOTTEN {
+            let oldest = forgotten.values().min().copied();
+            forgotten.retain(|_, at| Some(*at) != oldest);
+        }
+    }
+
+    /// No report from then or earlier is wanted.
+    fn dates(&self) -> ReportDates {
+        let heard = self.heard.lock();
+        let mut dates = self.forgotten.lock().clone();
+        let date = |heard: &Heard| if heard.is_up() { UnixMs(u64::MAX) } else { heard.at_ms };
+        dates.extend(heard.iter().map(|(name, heard)| (name.clone(), date(heard))));
+        dates
+    }
+
+    /// As JSON, the newest last report of a controller that is down, if it is later than the one that a peer knows.
+    pub fn later_than(&self, known: &ReportDates) -> Option<String> {
+        let is_later =
+            |(name, heard): &(&String, &Heard)| !heard.is_up() && known.get(*name) < Some(&heard.at_ms);
+        let heard = self.heard.lock();
+        let later = heard.iter().filter(is_later).max_by_key(|(_, heard)| heard.at_ms);
+        let later = later.map(|(name, heard)| (name.clone(), heard.clone()))?;
+        drop(heard);
+        Some(serde_json::to_string(&later).expect("a report is plain data"))
+    }
+
+    fn take_copy(&self, name: String, copy: Heard) {
+        let mut heard = self.heard.lock();
+        let is_later = match heard.get(&name) {
+            Some(own) => !own.is_up() && own.at_ms < copy.at_ms,
+            None => heard.len() < MAX_CONTROLLERS && self.forgotten.lock().get(&name) < Some(&copy.at_ms),
+        };
+        if is_later {
+            heard.insert(name, Heard { listed_at: Some(Instant::now()), ..copy });
+        }
     }
 
     /// Changes when a save is due.
@@ -82,22 +141,34 @@ impl Controllers {
     pub fn save(&self) -> Result<usize> {
         let file = self.file.lock();
         let controllers = self.heard.lock().clone();
-        let json = serde_json::to_vec(&Saved { version: VERSION, controllers })?;
+        let forgotten = self.forgotten.lock().clone();
+        let json = serde_json::to_vec(&Saved { version: VERSION, controllers, forgotten })?;
         floodwatch_config::replace_durably(&file, &json).map(|()| json.len())
     }
 }
 
-fn load(file: &Path) -> Result<BTreeMap<String, Heard>> {
-    let Saved { version, controllers } = match std::fs::read(file) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(BTreeMap::new()),
+fn load(file: &Path) -> Result<Saved> {
+    let saved: Saved = match std::fs::read(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Saved::default()),
         json => serde_json::from_slice(&json?)?,
     };
-    ensure!(version == VERSION, "it has version {version}");
-    Ok(controllers)
+    ensure!(saved.version == VERSION, "it has version {}", saved.version);
+    Ok(saved)
+}
+
+pub async fn keep_copying(controllers: Arc<Controllers>, mut rota: Rota) {
+    loop {
+        let answer = rota.ask_next(|_| Errand::FetchLastReport(controllers.dates())).await;
+        if let Some((_, Outcome::LastReport(Some(json)))) = answer
+            && let Ok(Ok((name, copy))) = spawn_blocking(move || serde_json::from_str(&json)).await
+        {
+            controllers.take_copy(name, copy);
+        }
+    }
 }
 
 /// No report waits for the disk.
-pub fn keep_saving(api: Arc<Api>) -> impl Future<Output = ()> {
+pub(super) fn keep_saving(api: Arc<Api>) -> impl Future<Output = ()> {
     let (mut saved, mut is_failing) = (api.controllers.gist(), false);
     async move {
         loop {
@@ -129,6 +200,25 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         std::fs::write(dir.path().join(FILE), json).unwrap();
         Controllers::open(dir.path()).heard.into_inner()
+    }
+
+    #[test]
+    fn a_dead_controllers_report_is_copied_once_and_not_after_it_was_retired() {
+        let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        std::fs::write(dirs[0].path().join(FILE), include_str!("../../tests/fixtures/controllers-v1.json"))
+            .unwrap();
+        let [peer, own] = dirs.each_ref().map(|dir| Controllers::open(dir.path()));
+        let (name, copy): (String, Heard) =
+            serde_json::from_str(&peer.later_than(&own.dates()).unwrap()).unwrap();
+        own.take_copy(name.clone(), copy.clone());
+        assert_eq!(own.heard.lock().len(), 1);
+        assert_eq!(peer.later_than(&own.dates()), None);
+        own.forget(name.clone(), UnixMs(0));
+        own.save().unwrap();
+        let own = Controllers::open(dirs[1].path());
+        own.take_copy(name, copy);
+        assert!(own.heard.lock().is_empty());
+        assert_eq!(peer.later_than(&own.dates()), None);
     }
 
     #[test]

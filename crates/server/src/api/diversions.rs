@@ -1,6 +1,4 @@
 //! What the controllers have done, as they last reported it.
-//!
-//! Each controller reports to every server once a second, so none of this is passed on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
@@ -26,11 +24,10 @@ use utoipa::IntoParams;
 
 use super::Api;
 use super::access::{Permit, large_body};
-use super::controllers::Heard;
+use super::controllers::{Heard, MAX_CONTROLLERS};
 use super::error::{Answer, Refusal};
 
 pub const REPORTS: &str = "/v1/controllers/";
-const MAX_CONTROLLERS: usize = 16;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Deserialize, IntoParams)]
@@ -202,7 +199,10 @@ pub async fn forget(
     Extension(permit): Extension<Permit>,
 ) -> Answer<StatusCode> {
     permit.caller_in(&*api.confirmed_read().await?).await?;
-    api.controllers.heard.lock().remove(&name?.0);
+    let Path(name) = name?;
+    if is_controller_name(&name) {
+        api.controllers.forget(name, api.call(|node, now| node.time(now).best).await?);
+    }
     let saved = spawn_blocking(move || api.controllers.save()).await.unwrap_or_else(|why| Err(why.into()));
     saved
         .map_err(|why| Refusal::unavailable(format!("it would be listed again after a restart: {why:#}")))?;

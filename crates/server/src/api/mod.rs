@@ -53,7 +53,7 @@ use tokio::time::{sleep, timeout};
 use tower_http::timeout::RequestBodyTimeoutLayer;
 
 use self::callers::Callers;
-use self::controllers::Controllers;
+pub use self::controllers::Controllers;
 use self::error::{Answer, Refusal};
 use self::sizes::Charts;
 use crate::disk::Archive;
@@ -63,6 +63,7 @@ use crate::ingest::Ingest;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
 use crate::revisions::Revisions;
+use crate::rota::Rota;
 use crate::tls;
 use crate::unconfirmed::{Keeper, SharedHistory};
 
@@ -82,7 +83,7 @@ struct Api {
     revisions: Arc<Revisions>,
     changes: configure::Queue,
     peers: Peers,
-    controllers: Controllers,
+    controllers: Arc<Controllers>,
     charts: Mutex<Charts>,
     unconfirmed: SharedHistory,
     computing: Arc<Semaphore>,
@@ -97,7 +98,7 @@ pub fn start(
     ingest: Arc<Ingest>,
     archive: Archive,
     metrics: Arc<Metrics>,
-    unconfirmed: Keeper,
+    (unconfirmed, controllers): (Keeper, Arc<Controllers>),
 ) -> Result<Runtime> {
     let config = &*revisions.config();
     let runtime =
@@ -116,7 +117,7 @@ pub fn start(
         revisions,
         changes: Default::default(),
         peers,
-        controllers: Controllers::open(&config.data_dir),
+        controllers,
         charts: Mutex::new(Charts::restored(chart_file.read())),
         unconfirmed: unconfirmed.history.clone(),
         computing: Semaphore::new(WORKERS).into(),
@@ -125,6 +126,10 @@ pub fn start(
     unconfirmed.start(api.node.clone(), api.peers.clone());
     let api = Arc::new(api);
     runtime.spawn(controllers::keep_saving(api.clone()));
+    runtime.spawn(controllers::keep_copying(
+        api.controllers.clone(),
+        Rota::new(api.node.clone(), api.peers.clone()),
+    ));
     runtime.spawn(sizes::sample(api.clone()));
     runtime.spawn(sizes::keep_saving(api.clone(), chart_file));
     runtime.spawn(serve::serve(gate, distant::port_for_copies(config.listen.api), tls, router(api)));

@@ -1,11 +1,13 @@
 //! What one server may ask of another outside the log. These are rare, and may be large.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
 use floodwatch_config::{Inventory, Parcel};
 use floodwatch_ledger::Slot;
 use floodwatch_model::names::RegionName;
+use floodwatch_model::time::UnixMs;
 use floodwatch_store::format1::{self, Summary};
 use floodwatch_tables::Digest;
 use serde::{Deserialize, Serialize};
@@ -41,6 +43,8 @@ pub enum Errand {
     FetchUnconfirmed(unconfirmed::Mark),
     /// Start no change of the configuration for this long, so that mine can be logged.
     Yield(Duration),
+    /// The last report of a controller that is down, if you have a later one than these dates say.
+    FetchLastReport(BTreeMap<String, UnixMs>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,6 +65,8 @@ pub enum Outcome {
     Unconfirmed(unconfirmed::Changes),
     /// The parcel left out blobs that the server lacks. It has these.
     Lacking(Inventory),
+    /// As JSON, like a verdict.
+    LastReport(Option<String>),
 }
 
 /// A refusal is in words for the operator.

@@ -19,19 +19,17 @@ use floodwatch_model::unconfirmed::UnconfirmedSighting;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 pub use self::history::{Changes, History, Mark, Rank};
 pub use self::rows::Row;
 use crate::driver::NodeHandle;
 use crate::line_file::LineFile;
 use crate::peers::{Errand, Outcome, Peers};
+use crate::rota::Rota;
 
 const NOTE_EVERY: Duration = Duration::from_millis(500);
 const SAVE_EVERY: Duration = Duration::from_secs(2);
-/// Each copy costs both servers a TLS handshake.
-const COPY_EVERY: Duration = Duration::from_secs(2);
-const COPY_PATIENCE: Duration = Duration::from_secs(5);
 /// The next try writes every row.
 const PAUSE_AFTER_FAILED_SAVE: Duration = Duration::from_secs(60);
 /// Each region's judge sends one list a second.
@@ -59,7 +57,7 @@ impl Keeper {
     /// Starts its tasks on the current runtime.
     pub fn start(self, node: NodeHandle, peers: Peers) {
         tokio::spawn(keep_noting(self.history.clone(), node.clone(), self.sightings));
-        tokio::spawn(keep_copying(self.history.clone(), node, peers));
+        tokio::spawn(keep_copying(self.history.clone(), Rota::new(node, peers)));
         tokio::spawn(keep_saving(self.history, self.file));
     }
 }
@@ -79,26 +77,17 @@ async fn keep_noting(history: SharedHistory, node: NodeHandle, mut sightings: mp
 }
 
 /// One page from one peer at a time, so that a liar's endless floods take little of any link, and hold up no other peer.
-async fn keep_copying(history: SharedHistory, node: NodeHandle, peers: Peers) {
+async fn keep_copying(history: SharedHistory, mut rota: Rota) {
     let mut marks = HashMap::<ServerName, Mark>::new();
-    for turn in 0_usize.. {
-        sleep(COPY_EVERY).await;
-        let Some(view) = node.call(|node, now| node.cluster_view(now, |_| String::new())).await else {
-            return;
-        };
-        let mut reachable = peers.addresses();
-        reachable
-            .retain(|(name, _)| view.servers.iter().any(|server| server.name == *name && server.reachable));
-        let Some((peer, address)) = turn.checked_rem(reachable.len()).map(|place| &reachable[place]) else {
-            continue;
-        };
-        let mark = marks.entry(peer.clone()).or_default();
-        let outcome =
-            timeout(COPY_PATIENCE, peers.ask(peer, address, &Errand::FetchUnconfirmed(*mark))).await;
-        // The links tell of a peer that fails, and its next turn goes on from the mark.
-        if let Ok(Ok(Outcome::Unconfirmed(Changes { rows, up_to }))) = outcome {
-            rows.iter().for_each(|row| history.lock().add_copy(row));
-            *mark = up_to;
+    loop {
+        let answer = rota
+            .ask_next(|peer| Errand::FetchUnconfirmed(marks.get(peer).copied().unwrap_or_default()))
+            .await;
+        if let Some((peer, Outcome::Unconfirmed(Changes { rows, up_to }))) = answer {
+            for row in &rows {
+                history.lock().add_copy(row);
+            }
+            marks.insert(peer, up_to);
         }
     }
 }
