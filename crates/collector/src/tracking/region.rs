@@ -2,7 +2,7 @@
 
 use floodwatch_model::names::RegionName;
 use floodwatch_model::run::{Incarnation, Lane, OwnerClock};
-use floodwatch_model::time::{Mono, Now, TICK};
+use floodwatch_model::time::{LEASE, Mono, Now, TICK};
 use floodwatch_model::wire::runs::{News, RunsPage};
 use floodwatch_model::wire::{self, Header, Kind};
 use floodwatch_runs::{BadOutbox, Outbox, Write};
@@ -22,6 +22,7 @@ pub(super) struct Region {
     telemetry: Telemetry,
     /// It waits for a tick, so that many items share a page.
     telemetry_due: Mono,
+    receipt_due: Mono,
 }
 
 impl Region {
@@ -34,6 +35,7 @@ impl Region {
             carriers: Vec::new(),
             telemetry: Telemetry::default(),
             telemetry_due: Mono::default(),
+            receipt_due: Mono::default(),
         }
     }
 
@@ -47,7 +49,13 @@ impl Region {
 
     pub fn poll(&mut self, now: Now, cells: &[TrackedCell], send: &mut impl Uplinks) {
         for batch in self.outbox.poll_at_most(now.mono, self.room(now.mono, cells, |_| 0)) {
+            self.receipt_due = now.mono + LEASE;
             self.send(now, News::Batch(batch), cells, send);
+        }
+        // A ledger that was restored or founded again lacks the batch on which this sender's calm rests.
+        if now.mono >= self.receipt_due && self.room(now.mono, cells, |_| 0) > 0 {
+            self.receipt_due = now.mono + LEASE;
+            self.send(now, News::Idle(self.me), cells, send);
         }
         if now.mono >= self.telemetry_due {
             self.telemetry_due = now.mono + TICK;

@@ -125,9 +125,13 @@ impl Ledger {
         let ((page, judge), mut answers) = (judges.open(datagram)?, Vec::new());
         let is_held = |id: BatchId| self.marks.get(&id.sender).is_some_and(|it| it.of(id.lane) >= id.number);
         let runs = judge.on_tracked_page(now, &page, is_held, |note| answers.push(note.to_vec()))?;
-        if let Some(RunsPage { region, news: News::Batch(batch) }) = runs {
-            let marks = self.marks.entry(batch.id.sender).or_default();
-            if marks.of(batch.id.lane) + 1 == batch.id.number {
+        if let Some((to, RunsPage { region, news: news @ (News::Batch(_) | News::Idle(_)) })) =
+            runs.map(|page| (page.sender(), page))
+        {
+            let marks = self.marks.entry(to).or_default();
+            if let News::Batch(batch) = news
+                && marks.of(batch.id.lane) + 1 == batch.id.number
+            {
                 *marks.of_mut(batch.id.lane) += 1;
                 for run in &batch.runs {
                     _ = if run.is_active() {
@@ -138,7 +142,7 @@ impl Ledger {
                 }
                 self.runs.extend(batch.runs);
             }
-            let receipt = Receipt { to: batch.id.sender, ledger: 1, folds: 1, marks: *marks, time: None };
+            let receipt = Receipt { to, ledger: 1, folds: 1, marks: *marks, time: None };
             let answer = ReceiptPage { region, receipt, handovers: Vec::new() };
             answers.push(
                 page.reply().seal(Kind::Receipt, &mut [0; wire::MAX_LEN], |it| answer.write(it)).into(),

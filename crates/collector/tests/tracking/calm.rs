@@ -41,6 +41,17 @@ fn a_judge_that_misses_the_runs_finds_no_clear_in_their_flood() {
 }
 
 #[test]
+fn an_idle_collector_counts_as_calm_again_soon_after_the_ledger_has_lost_its_marks() {
+    let mut bench = Bench::narrow();
+    bench.play(20, 0);
+    bench.play(2, 1);
+    bench.play(8, 0);
+    bench.ledger = Default::default();
+    bench.play(3, 0);
+    assert!(bench.clear_until() > Some(bench.now.wall));
+}
+
+#[test]
 fn maintenance_lets_a_flood_read_clear_only_if_judges_would_not_confirm_it() {
     // A quarter of 160 may lie, and more are out than one note lists.
     for (out, is_clear) in [(159..160, false), (43..90, false), (5..45, true)] {

@@ -28,6 +28,8 @@ pub enum News {
         sender: Incarnation,
         sizes: Vec<SizeNow>,
     },
+    /// Asks for a receipt, and adds nothing to the log.
+    Idle(Incarnation),
     /// These are for the judges. `sent_at` is the present by the clock that dated the sightings.
     Unconfirmed {
         sender: Incarnation,
@@ -61,7 +63,7 @@ impl RunsPage {
                         .iter()
                         .all(|watched| watched.period.from <= watched.period.until)
             }
-            News::Sizes { .. } => true,
+            News::Sizes { .. } | News::Idle(_) => true,
             News::Unconfirmed { sightings, .. } => sightings
                 .iter()
                 .all(|it| it.victim == it.victim.trunc() && it.entrances.len() <= MAX_WITNESSES),
@@ -72,7 +74,7 @@ impl RunsPage {
     pub fn sender(&self) -> Incarnation {
         match &self.news {
             News::Batch(batch) => batch.id.sender,
-            News::Sizes { sender, .. } | News::Unconfirmed { sender, .. } => *sender,
+            News::Sizes { sender, .. } | News::Idle(sender) | News::Unconfirmed { sender, .. } => *sender,
         }
     }
 }

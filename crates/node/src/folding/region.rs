@@ -79,7 +79,7 @@ impl FoldedRegion {
                 self.inbox.add(now, state, batch);
             }
             News::Sizes { sender, sizes } => self.sizes.add(now, sender, sizes),
-            News::Unconfirmed { .. } => {}
+            News::Idle(_) | News::Unconfirmed { .. } => {}
         }
     }
 
@@ -90,6 +90,7 @@ impl FoldedRegion {
                 self.unanswered.entry(page.sender()).or_default();
                 self.awaiting.insert(page.sender());
             }
+            News::Idle(sender) => _ = self.unanswered.entry(sender).or_default(),
             News::Sizes { .. } if self.relayed.len() < RELAYED_PAGES => {
                 self.relayed.push((stamp, page.clone()))
             }

@@ -21,7 +21,7 @@ impl Node {
         self.note_runs(time, stamp, &page);
         let need = match &page.news {
             News::Batch(batch) => Need::Urgent(batch.runs.len().max(1)),
-            News::Sizes { .. } => Need::Routine(1),
+            News::Sizes { .. } | News::Idle(_) => Need::Routine(1),
             News::Unconfirmed { .. } => return,
         };
         self.recording.add(Input::Runs(time, stamp, page), need);

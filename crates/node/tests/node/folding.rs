@@ -212,6 +212,64 @@ fn a_run_is_recorded_at_once_and_every_server_shows_its_size() {
 }
 
 #[test]
+fn an_idle_owner_gets_a_receipt_at_no_cost_to_the_log() {
+    let mut fleet = Fleet::new();
+    let (me, now, slot) = (fleet.trackers[0].me, fleet.now(1), fleet.feed(1).last_slot());
+    fleet.hosts[1].node.on_runs(now, now.wall, RunsPage { region: east(), news: News::Idle(me) });
+    fleet.run(200);
+    let told: Vec<_> = fleet.hosts[1].node.take_receipts().iter().map(|page| page.receipt.to).collect();
+    assert_eq!((told, fleet.feed(1).last_slot()), (vec![me], slot));
+}
+
+#[test]
+fn a_stuck_recorder_costs_no_quorum_and_its_server_reads_no_clear_beside_a_flood_that_only_it_heard() {
+    let mut fleet = Fleet::new();
+    let mut recorders = [0, 1].map(|server| fleet.hosts[server].node.detach_recorder().unwrap());
+    fleet.play(3000);
+    assert_eq!([0, 1, 2].map(|server| fleet.status(server)), [Status::Clear; 3]);
+
+    fleet.trackers[0].servers = vec![0];
+    fleet.begin(0, net(A), 100_000);
+    fleet.play(1000);
+    assert_eq!((fleet.status(0), fleet.feed(0).is_confirmed()), (Status::Unknown, true));
+
+    fleet.begin(1, net(B), 100_000);
+    fleet.play(3000);
+    assert_eq!([0, 1, 2].map(|server| fleet.status(server)), [Status::Attack; 3]);
+    assert_eq!((fleet.story(), fleet.open(0).len()), (story(&["+B"]), 1));
+
+    for _ in 0..200 {
+        for (server, recorder) in recorders.iter_mut().enumerate() {
+            let now = fleet.now(server);
+            if let Some(round) = fleet.hosts[server].node.take_round() {
+                fleet.hosts[server].node.on_outcome(now, recorder.run(round));
+            }
+        }
+        fleet.play(5);
+    }
+    assert_eq!(fleet.story(), story(&["+B", "+A"]));
+}
+
+#[test]
+fn a_time_in_which_neither_twin_watched_is_named_and_so_is_a_long_silence() {
+    let mut fleet = Fleet::new();
+    let (cell, start) = (CellId::first_named(&"e1".parse().unwrap()), fleet.time());
+    let at = |seconds: u64| start + ms(1000 * seconds);
+    fleet.play(20_000);
+    for (tracker, from, until) in [(0, 0, 4), (1, 2, 7), (1, 15, 20), (0, 12, 20)] {
+        fleet.trackers[tracker].outbox.watch(cell, Period { from: at(from), until: at(until) });
+    }
+    fleet.play(1000);
+    let gaps = |fleet: &mut Fleet| {
+        let now = fleet.now(3);
+        Vec::from_iter(fleet.hosts[3].node.unwatched(now).iter().map(|gap| (gap.from_ms, gap.until_ms)))
+    };
+    assert_eq!(gaps(&mut fleet), [(at(7), Some(at(12)))]);
+    fleet.play(70_000);
+    assert_eq!(gaps(&mut fleet), [(at(7), Some(at(12))), (at(20), None)]);
+}
+
+#[test]
 fn a_judge_with_no_vote_passes_its_batches_on() {
     let mut fleet = Fleet::new();
     fleet.trackers[0].servers = vec![3];
