@@ -1,0 +1,80 @@
+# Time has a watermark
+
+## The problem
+
+0.5.0 filed samples by their arrival. Nine places estimated lateness or silence, and nothing said how complete a stretch of time was. A review, done by a model, put 19 known faults down to that.
+
+## The design
+
+`flow` alone dates each sample. On every tick it also gives each router's next complete stretch, with three figures:
+
+| figure | who needs it |
+|---|---|
+| the share of the traffic that arrived | Rates are divided by it, and an end needs that much more time. |
+| the longest hole | One lost datagram of a cache can hold all of a flood for a timeout. So on a lossy path, that much calm proves nothing. |
+| the inactive timeout | That long after a flood has stopped, every cache has exported all of it. |
+
+A sender's clock is held against ours by its quickest datagram, as in NTP's clock filter. Whatever comes later has waited, and is dated into its own past.
+
+The claims weigh only the last seconds, and would miss a flood that is dated further back. So the decoders have two settings, `Dating::Recent` for the claims and `Dating::Exact` for the tracker. The first goes when the claims go.
+
+## Floods through mixed caches
+
+`rig gate exports --seed 1 --runs 3 --minutes 40` plays 251 floods through routers with timeouts of 1 to 60 s, beside a few that send sFlow.
+
+| step | named over 200 ms after the proof | wrong |
+|---|---|---|
+| a key is weighed as of its last late sample | 34 | 12: ten too small, two missed |
+| as of the busiest time that a sweep tells of; a short flood waits for the caches; an unconfirmed flood's samples are kept for them | 14 | 0 |
+| every window is weighed after a late sample; the proof includes the floor | 0 | 1: NTP also named `udp` |
+
+Each step has several changes, which were not measured apart. The last also changed the check. It used to take any 15 samples for a proof, but 15 samples in a second at 1 in 1,024 are under the floor. It now asks for twice the floor in one second too.
+
+**A short flood waits for the caches.** In a cell with sFlow and caches, a flood of 7 s was named and ended by the sFlow routers alone. Its size read as little as a seventh, since an ended attack never changes.
+
+| option | verdict |
+|---|---|
+| end at once | The size is wrong, and nothing can mend it. |
+| wait for the whole group's watermark | Every end in a mixed cell is a minute late. |
+| **wait for the inactive timeout, and only if the caches have not yet exported the flood's first ten seconds** | Chosen. A short flood's end is shown about 17 s late, with the right date. It takes more than f caches, so liars hold nothing open. |
+
+## What else was wrong
+
+Each is a test in `lab/rig/tests/rig/exports/`. The figures are peaks, as multiples of the truth. All are now between 0.8 and 1.25.
+
+| scene | before | cause |
+|---|---|---|
+| sFlow is held for 8 s | 10.5 | The backlog's samples were divided by only the time that had been heard. |
+| the same, with that mended | 2.1 | The run after the silence was dated back into the one before, and the fold added them. |
+| records of single packets turn into longer flows | 4.4 | The sender of single packets passed for a dead line card, and took most of the coverage. |
+| a cache with an inactive timeout of 1 s | 1.9 | The same. |
+| IPFIX in lumps 5 s apart | 2.8 | Its header has whole seconds. Records that have waited are now dated by their own times. |
+| flows whose samples are seconds apart | 1.29 | A flow's start and end *are* two of its samples. Spreading those like the rest made each flood bulge in its middle. |
+
+## Clocks that lose time
+
+A clock that is slewed back sends the same bytes as a queue that fills. We take it for the queue, since the other guess vouches for traffic that nobody has seen. 0.5.0 then kept the router `late` for hours.
+
+The lag is now forgiven once it has stood level for a quarter of an hour with no loss. That rests on an assumption: a queue stands level only while it is full, and then it drops. The review proposed ten minutes. An existing test holds a level delay of ten minutes to be a queue, and we kept it. A lag that came at once is never forgiven, since a longer path does that too.
+
+## Wrong guesses
+
+- We expected the watermark to cure sizes by itself. Most wrong sizes came from its edges: samples that lay in time which had been passed as unheard.
+- We took a window that ends at each router's own last sample for the simplest cure for late records. It puts a sample of every router into the shortest window, so a thousand calm caches would make a flood (argued).
+- The time of an IPFIX export was taken from the datagram that came soonest after a second began. A cache that is swept once a second never sends such a one, so its floods were dated up to 1 s late. The middle of what is possible halves that.
+
+## Bugs that it removed
+
+With the tracker:
+
+- A flood whose samples were all over 2 s late was named after 10 s, and one in lumps 5 s apart never.
+- A cache's last sweep began a second attack, and an attack flapped before its long flows were first exported.
+- A peak from cached flows read up to 1.4 times the truth.
+- On a lossy path, a cached flood stayed open for ten minutes, or ended when one more datagram was lost.
+- Sizes read under half while a collector dropped datagrams.
+- An attack stayed open behind a router that had backed off to 1 in 128,000.
+
+With the claims too:
+
+- A router stayed `late` for hours after its clock was slewed.
+- A cached flow whose start and end were swapped read 2.5 times its size.
