@@ -36,7 +36,9 @@ Each step has several changes, which were not measured apart. The last also chan
 |---|---|
 | end at once | The size is wrong, and nothing can mend it. |
 | wait for the whole group's watermark | Every end in a mixed cell is a minute late. |
-| **wait for the inactive timeout, and only if the caches have not yet exported the flood's first ten seconds** | Chosen. A short flood's end is shown about 17 s late, with the right date. It takes more than f caches, so liars hold nothing open. |
+| **wait for the inactive timeout, and only if the caches have not yet exported the flood's first ten seconds** | Chosen. A short flood's end is shown about 17 s late, or a timeout late if the caches do show it. Its date is right. It takes more than f caches, so liars hold nothing open. |
+
+**The other parts of a mixed flood** were sought only in the ten seconds after its start, so never behind a slow cache. And they were held against a size that lacked the caches' share. They are now sought as of a time up to which the flood has been measured.
 
 ## What else was wrong
 

@@ -24,6 +24,7 @@ const REPORTED_GROWTH: u64 = 5;
 pub struct Account {
     run: Run,
     pub first_seen: Ms,
+    pub measured_until: Ms,
     size_now: Size,
     /// It keeps up with the group's watermark.
     sizer: Sizer,
@@ -46,12 +47,22 @@ impl Account {
         let (size_now, sizer) = (first.lower_bound(ONSET_DEVIATIONS), Sizer::starting_at(first.from));
         run.sizes.record(run.first_seen_at, size_now);
         let unclosed = Some(Measurement { size: size_now, ..first });
-        Self { run, first_seen: first.from, size_now, sizer, late_sizer: sizer, unclosed, reported: None }
+        Self {
+            run,
+            first_seen: first.from,
+            measured_until: first.from,
+            size_now,
+            sizer,
+            late_sizer: sizer,
+            unclosed,
+            reported: None,
+        }
     }
 
     /// The flood has been seen up to `until`, which the group's watermark has passed.
     pub fn measure(&mut self, scope: &Scope, tallies: &Tallies, until: Ms) {
         let Some(measured) = self.sizer.measure(scope, tallies, until) else { return };
+        self.measured_until = until;
         if measured.is_closed || measured.samples >= SHOWN_SAMPLES || self.unclosed.is_some() {
             self.size_now = measured.size;
         }

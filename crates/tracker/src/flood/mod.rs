@@ -249,6 +249,7 @@ impl Flood {
             victim: self.victim(),
             vectors: self.facts.kind.vectors,
             first_seen: account.first_seen,
+            measured_until: account.measured_until,
             rate,
         })
     }

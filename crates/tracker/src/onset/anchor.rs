@@ -10,6 +10,7 @@ use floodwatch_rule::trim::{honest_most, trimmed};
 use rustc_hash::FxHashMap;
 
 use super::Weighing;
+use super::parts::Attack;
 use super::window::RECENT_MS;
 use crate::intake::Entry;
 use crate::routers::RouterIndex;
@@ -57,6 +58,7 @@ impl Tally {
 impl Weighing<'_> {
     /// Now; the busiest time that there is news of, which suits a heavy flood; and the latest time that more than f
     /// of the loudest routers have news of, which suits a thin one, and which liars cannot draw away.
+    /// A young attack has an anchor too, for its other parts.
     pub fn anchors(&self) -> Vec<Anchor> {
         let mut anchors = vec![Anchor::at(self.now)];
         if self.key.log.late().is_empty() {
@@ -73,6 +75,7 @@ impl Weighing<'_> {
             .collect();
         times.sort_unstable_by_key(|&at| Reverse(at));
         times.dedup_by(|next, kept| *kept - *next <= WINDOWS_MS[0]);
+        times.extend(self.attacks.iter().filter_map(Attack::anchor_at));
         anchors.extend(times.into_iter().map(|at| self.anchor(at)));
         anchors
     }

@@ -121,7 +121,8 @@ impl Weighing<'_> {
         let gathered = self.gather(anchor, longest_ms);
         for group in &self.terms.groups {
             for &(length_ms, risen) in &candidates {
-                weigh_window(&self.window(group, &gathered, length_ms), risen, outcome);
+                let window = Window { ends_at: anchor.at, ..self.window(group, &gathered, length_ms) };
+                weigh_window(&window, risen, outcome);
                 if !outcome.confirmed.is_empty() {
                     return;
                 }

@@ -16,7 +16,7 @@ use super::timing::Timing;
 use super::window::Window;
 use crate::classes::ClassSet;
 use crate::prefix::Prefix;
-use crate::time::Ms;
+use crate::time::{LONGEST_WINDOW_MS, Ms};
 
 /// A part has this share of its attack's packets or bits,
 const PART_SHARE: f32 = 0.1;
@@ -35,19 +35,31 @@ pub struct Attack {
     pub first_seen: Ms,
     /// The sum of their sure peaks.
     pub rate: Size,
+    pub measured_until: Ms,
 }
 
 impl Attack {
+    /// The best time as of which to seek its parts among late samples.
+    pub fn anchor_at(&self) -> Option<Ms> {
+        let at = self.measured_until.min(self.first_seen + LONGEST_WINDOW_MS / 2);
+        (at >= self.first_seen + TOGETHER_MS).then_some(at)
+    }
+
     pub fn absorb(&mut self, other: &Self) {
         self.vectors |= other.vectors;
         self.first_seen = self.first_seen.max(other.first_seen);
+        self.measured_until = self.measured_until.min(other.measured_until);
         self.rate = Size { pps: self.rate.pps + other.rate.pps, bps: self.rate.bps + other.rate.bps };
     }
 }
 
 impl Window<'_> {
     pub fn find_part(&self, attack: &Attack, risen: ClassSet) -> Option<Finding> {
-        let age_ms = self.of.now - attack.first_seen;
+        let age_ms = self.ends_at - attack.first_seen;
+        // Until the flood's own late samples have been measured, any trickle would pass for a tenth of it.
+        if self.ends_at > attack.measured_until && !self.of.key.log.late().is_empty() {
+            return None;
+        }
         // The window must show that the class was not there before.
         if !(TOGETHER_MS..self.length_ms - 2 * TOGETHER_MS).contains(&age_ms) {
             return None;

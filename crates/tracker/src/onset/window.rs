@@ -35,6 +35,8 @@ pub struct Window<'a> {
     pub of: &'a Weighing<'a>,
     pub group: &'a Group,
     pub liars: usize,
+    /// The time of its anchor. Its samples have been moved so that it seems to end now.
+    pub ends_at: Ms,
     pub length_ms: Ms,
     pub routers: Vec<RouterSamples<'a>>,
 }
@@ -140,6 +142,6 @@ impl<'a> Weighing<'a> {
         let matters = |own: &RouterSamples| !own.entries.is_empty() || self.is_warm() && !own.rows.is_empty();
         let routers =
             std::iter::from_fn(next).filter(|own| group.counts(own.router) && matters(own)).collect();
-        Window { of: self, group, liars: group.liars(self.routers), length_ms, routers }
+        Window { of: self, group, liars: group.liars(self.routers), ends_at: self.now, length_ms, routers }
     }
 }

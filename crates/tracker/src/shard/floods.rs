@@ -68,12 +68,12 @@ impl Shard {
     }
 
     /// The warm floods of a key that began within the longest window, added up by victim.
-    pub(super) fn young_attacks(&self, now: Ms, id: KeyId) -> Vec<Attack> {
+    pub(super) fn young_attacks(&self, complete_until: Ms, id: KeyId) -> Vec<Attack> {
         let mut attacks: Vec<_> =
             self.keys[id].floods().filter_map(|flood| self.floods[flood].as_attack()).collect();
         attacks.sort_unstable_by_key(|attack| attack.victim);
         attacks.dedup_by(|next, kept| (kept.victim == next.victim).then(|| kept.absorb(next)).is_some());
-        attacks.retain(|attack| now < attack.first_seen + LONGEST_WINDOW_MS);
+        attacks.retain(|attack| complete_until < attack.first_seen + LONGEST_WINDOW_MS);
         attacks
     }
 

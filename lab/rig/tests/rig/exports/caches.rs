@@ -57,3 +57,42 @@ fn a_flood_in_the_first_sweep_after_a_restart_is_not_stretched() {
     let outcome = scene.fault(40.0..40.1, Fault::Kill(Collectors(0..1))).run(Pipeline::Runs);
     assert_true_to(outcome.assert_one(HOST, WARM..32.2, 41.0..50.0), 4e6, WARM..41.0);
 }
+
+#[test]
+fn a_part_of_a_cached_flood_has_a_vector_only_if_it_has_a_tenth() {
+    for timeout_s in [1.0, 5.0, 30.0] {
+        for (part_pps, vectors) in [(3e4, &[Vector::Ntp][..]), (2.5e5, &[Vector::Udp, Vector::Ntp])] {
+            for sources in [300, u32::MAX] {
+                let small_talk =
+                    Blend::new(sources.into(), vec![(1.0, udp(EPHEMERAL, Port::Is(80), [62, 182]))]);
+                let part = flood(Vector::Udp, HOST, part_pps).packets(small_talk).during(60.0..80.0);
+                let scene = scene(90.0 + timeout_s).exporting(0..8, Format::Netflow9, timeout_s);
+                let outcome =
+                    scene.with_all([long_flows(sources, 1e6, 60.0..80.0), part]).run(Pipeline::Runs);
+                let attack = outcome.assert_one(HOST, 60.0..62.0 + timeout_s, 82.0..87.0 + timeout_s);
+                assert_eq!(attack.vectors, vectors, "{timeout_s} s, {sources} sources");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_short_flood_has_the_size_that_caches_add_to_it_after_its_end() {
+    let scene = scene(175.0).exporting(2..8, Format::Ipfix, 60.0).with(forged(1e6, LATER..106.0));
+    let outcome = scene.run(Pipeline::Runs);
+    assert_true_to(outcome.assert_one(HOST, LATER..100.4, 108.0..172.0), 1e6, LATER..106.0);
+}
+
+#[test]
+fn one_cache_confirms_a_flood_that_one_prompt_router_showed_long_before() {
+    let flood = forged(4e5, LATER..106.0).through(0..2);
+    let outcome = scene(180.0).exporting(0..1, Format::Netflow9, 60.0).with(flood).run(Pipeline::Runs);
+    assert_true_to(outcome.assert_one(HOST, 115.0..117.5, 116.0..172.0), 4e5, LATER..106.0);
+}
+
+#[test]
+fn a_liar_that_poses_as_a_cache_delays_no_end() {
+    let scene =
+        scene(112.0).exporting(0..1, Format::Ipfix, 60.0).with(forged(1e6, LATER..106.0).through(1..8));
+    scene.run(Pipeline::Runs).assert_one(HOST, LATER..100.2, 108.0..109.1);
+}

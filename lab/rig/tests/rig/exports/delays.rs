@@ -52,3 +52,17 @@ fn a_stall_of_the_path_or_of_the_collector_adds_nothing_to_a_peak() {
         }
     }
 }
+
+/// So many of twelve routers export every 2 s, and some links get so many times their usual traffic.
+fn behind_lumpy_routers(lumpy: usize, times: f64, routers: Range<usize>) -> Outcome {
+    let pps = (times - 1.0) * 1.03e5 * routers.len() as f64;
+    let more = flood(Vector::Volume, "12.0.0.0/6", pps).through(routers).during(45.0..65.0);
+    let scene = scene(65.0).routers(12).with(more);
+    scene.fault(20.0..65.0, Fault::Held { routers: 0..lumpy, period_s: 2.0 }).run(Pipeline::Runs)
+}
+
+#[test]
+fn behind_lumpy_routers_a_crowd_reads_clear_and_a_flood_of_the_usual_mix_does_not() {
+    assert_eq!(behind_lumpy_routers(5, 2.0, 0..12).assert_calm().clear_s(40.0..65.0), 25.0);
+    assert_eq!(behind_lumpy_routers(8, 3.3, 0..8).clear_s(49.0..65.0), 0.0);
+}
