@@ -14,6 +14,7 @@ mod provision;
 mod revisions;
 mod rotation;
 mod routers;
+mod seeds;
 mod site;
 mod slips;
 #[path = "../support/mod.rs"]

@@ -45,11 +45,14 @@ pub struct ClusterFile {
     pub secret_mark: Option<SecretMark>,
     /// PEM text of the company's authorities, if those issue the servers' certificates.
     pub ca: Option<String>,
+    /// Only `seeds.toml` has them, in place of cells. A server reads unknown for these until it has a configuration.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub regions: Vec<RegionName>,
     #[serde(rename = "server")]
     pub servers: Vec<ServerEntry>,
     #[serde(rename = "token", default, skip_serializing_if = "Vec::is_empty")]
     pub tokens: Vec<TokenEntry>,
-    #[serde(rename = "cell")]
+    #[serde(rename = "cell", default, skip_serializing_if = "Vec::is_empty")]
     pub cells: Vec<CellEntry>,
     /// The judges that `init --update` has kept for cells that are not pinned, where placement would move them.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -245,6 +248,7 @@ impl ClusterFile {
             secret_generations: first_generation(),
             secret_mark: None,
             ca: None,
+            regions: Vec::new(),
             servers,
             tokens: Vec::new(),
             cells,
@@ -292,6 +296,15 @@ impl ClusterFile {
 
     /// Checks the whole file.
     pub fn topology(&self) -> Result<Topology> {
+        ensure!(
+            !self.is_seeds(),
+            "a file with `regions` is a seeds.toml, which is only for starting a server: use the deployment's cluster.toml"
+        );
+        let cell_ids = self.cell_ids.iter().map(|(name, id)| (name.clone(), CellId(id.0))).collect();
+        Ok(Topology::try_from(self.parts()?)?.with_cell_ids(cell_ids)?)
+    }
+
+    pub(crate) fn parts(&self) -> Result<Parts> {
         self.check_addresses()?;
         tokens::check(&self.tokens)?;
         let newest = self.newest_generation();
@@ -305,7 +318,7 @@ impl ClusterFile {
             domain: entry.domain.clone().unwrap_or_else(|| entry.name.to_string()),
             member: entry.member,
         });
-        let topology = Topology::try_from(Parts {
+        Ok(Parts {
             cluster: self.name.clone(),
             revision: self.revision,
             tolerance: Tolerance { share: self.tolerated_liars, most: self.max_liars },
@@ -313,9 +326,7 @@ impl ClusterFile {
             cells: self.seated_cells()?,
             collectors: self.working_collectors()?,
             prefixes: self.prefixes.clone(),
-        })?;
-        Ok(topology
-            .with_cell_ids(self.cell_ids.iter().map(|(name, id)| (name.clone(), CellId(id.0))).collect())?)
+        })
     }
 
     fn working_collectors(&self) -> Result<Vec<Collector>> {

@@ -17,6 +17,7 @@ mod ids;
 mod in_force;
 mod prefixes;
 mod secret;
+mod seeds;
 mod server;
 mod tokens;
 mod vantage;

@@ -102,11 +102,10 @@ impl ServerConfig {
     pub fn load(path: &Path) -> Result<Self> {
         let file = ServerFile::load(path)?;
         let cluster: ClusterFile = read_toml(&file.cluster)?;
-        let topology = cluster.topology().with_context(|| format!("in {}", file.cluster.display()))?;
+        let topology =
+            cluster.starting_topology().with_context(|| format!("in {}", file.cluster.display()))?;
         file.check_peers(&cluster)
-            .and_then(|()| {
-                Self::new(path, file.read_certificates()?, file, cluster, topology.with_version(0))
-            })
+            .and_then(|()| Self::new(path, file.read_certificates()?, file, cluster, topology))
             .with_context(|| format!("in {}", path.display()))
     }
 

@@ -16,6 +16,7 @@ pub(crate) enum Reason {
     /// In the ledger's own words.
     Ledger(String),
     Revision(u64),
+    NoConfiguration,
     NoVerdict,
     AlarmPending,
     NoJudge(CellName),
@@ -37,6 +38,9 @@ impl fmt::Display for Reason {
                     f,
                     "this server does not run version {number} of the configuration, which the ledger names"
                 )
+            }
+            Self::NoConfiguration => {
+                f.write_str("this server has no configuration yet: a new cluster needs `floodwatch apply`")
             }
             Self::NoVerdict => f.write_str("the region's first verdict is not recorded yet"),
             Self::AlarmPending => f.write_str("a flood was seen, and its alarm is not recorded yet"),

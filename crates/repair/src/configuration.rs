@@ -75,10 +75,15 @@ impl Known {
 
 /// Whether the server's `cluster.toml` may stand in for the revision that the history names, or follow it.
 fn check_file(config: &ServerConfig, history: &Founding) -> Result<()> {
+    let (file, path) = (&config.cluster, config.file.cluster.display());
+    ensure!(
+        !file.is_seeds(),
+        "the newest configuration is not in this history, and {path} has only seeds: put cluster.toml from the \
+         deployment's folder in its place"
+    );
     let (Some(logged), Some(version)) = (history.state().revision(), history.state().version()) else {
         return Ok(());
     };
-    let (file, path) = (&config.cluster, config.file.cluster.display());
     ensure!(
         file.revision >= logged.number,
         "the history ends under revision {}, and {path} is the older revision {}. Copy cluster.toml here from the \

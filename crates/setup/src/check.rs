@@ -70,7 +70,7 @@ fn load(path: &Path) -> Result<Topology> {
         let applied = SavedVersions::peek(&config.data_dir).map(|saved| saved.in_force().to_file());
         let applied = applied.filter(|applied| applied.revision >= config.cluster.revision);
         check_certificates(path, &config.file, applied.as_ref().unwrap_or(&config.cluster))?;
-        return Ok(config.topology);
+        return applied.filter(|_| config.cluster.is_seeds()).map_or(Ok(config.topology), |it| it.topology());
     }
     let file = if path.is_dir() { &path.join(CLUSTER) } else { path };
     let cluster: ClusterFile = read_toml(file)?;

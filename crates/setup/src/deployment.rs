@@ -23,6 +23,7 @@ use crate::{cell_ids, judges};
 pub(crate) const CLUSTER: &str = "cluster.toml";
 /// The revision from which the files were last issued, against which an edit of `cluster.toml` is read.
 pub(crate) const ISSUED: &str = ".issued";
+const SEEDS: &str = "seeds.toml";
 pub(crate) const SECRETS: &str = "secrets.toml";
 
 #[derive(Debug)]
@@ -153,6 +154,7 @@ impl Deployment {
             replace_durably(&path, with_revision(read_text(&path)?, cluster.revision)?.as_bytes())?;
         }
         replace_durably(&record, text.as_bytes())?;
+        deployment.write_seeds()?;
         Ok(Revised { deployment, before })
     }
 
@@ -299,7 +301,11 @@ impl Deployment {
             }
             write_toml(&path, &file)?;
         }
-        Ok(())
+        self.write_seeds()
+    }
+
+    fn write_seeds(&self) -> Result<()> {
+        write_toml(&self.dir.join(SEEDS), &self.cluster.seeds())
     }
 
     pub fn write_servers_and_clients(&self) -> Result<()> {

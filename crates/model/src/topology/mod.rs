@@ -45,7 +45,7 @@ impl TryFrom<Parts> for Topology {
         let mut seen = HashSet::new();
         let regions: Vec<_> =
             cells.iter().map(|c| c.region.clone()).filter(|r| seen.insert(r.clone())).collect();
-        distinct("server", "servers", MAX_SERVERS, servers.iter().map(|s| s.name.as_str().to_lowercase()))?;
+        check_servers(&servers)?;
         distinct("cell", "cells", MAX_CELLS, cells.iter().map(|c| c.name.as_str().to_lowercase()))?;
         distinct("region", "regions", MAX_REGIONS, regions.iter().map(|r| r.as_str().to_lowercase()))?;
         let mut places = Vec::new();
@@ -56,10 +56,6 @@ impl TryFrom<Parts> for Topology {
         }
         distinct("vantage", "vantages", MAX_VANTAGES, places.iter().map(|place| place.0))?;
         places.sort_unstable();
-        let members = servers.iter().filter(|s| s.member).count();
-        if !(1..=5).contains(&members) {
-            return Err(TopologyError::Members(members));
-        }
         let mut topology = Self {
             cluster,
             revision,
@@ -94,6 +90,27 @@ impl Topology {
         let tolerance = Tolerance { share: tolerated_liars, most: None };
         let (collectors, prefixes) = Default::default();
         Parts { cluster, revision, tolerance, servers, cells, collectors, prefixes }.try_into()
+    }
+
+    /// All that a server knows before the ledger has given it a configuration. Its regions have no cells.
+    pub fn of_seeds(parts: Parts, regions: Vec<RegionName>) -> Result<Self, TopologyError> {
+        let Parts { cluster, revision, tolerance, servers, .. } = parts;
+        check_servers(&servers)?;
+        distinct("region", "regions", MAX_REGIONS, regions.iter().map(|r| r.as_str().to_lowercase()))?;
+        Ok(Self {
+            cluster,
+            revision,
+            version: 0,
+            tolerance,
+            servers,
+            regions,
+            cells: Vec::new(),
+            collectors: Vec::new(),
+            prefixes: Arc::default(),
+            joined: Vec::new(),
+            cell_ids: BTreeMap::new(),
+            places: Vec::new(),
+        })
     }
 
     fn checked_collectors(&self, mut collectors: Vec<Collector>) -> Result<Vec<Collector>, TopologyError> {
@@ -310,6 +327,14 @@ impl Topology {
             line(format_args!("prefixes {}", hex::encode(self.prefixes.digest())));
         }
         hasher.finalize().into()
+    }
+}
+
+fn check_servers(servers: &[Server]) -> Result<(), TopologyError> {
+    distinct("server", "servers", MAX_SERVERS, servers.iter().map(|s| s.name.as_str().to_lowercase()))?;
+    match servers.iter().filter(|s| s.member).count() {
+        1..=5 => Ok(()),
+        members => Err(TopologyError::Members(members)),
     }
 }
 

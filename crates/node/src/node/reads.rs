@@ -188,6 +188,9 @@ impl Node {
             Some(_) if let Some(number) = self.lacked_revision(time.mono) => {
                 status::unconfirmed(name, state.is_alarm_open(), &Reason::Revision(number))
             }
+            Some(_) if self.topology.cells().is_empty() => {
+                status::unconfirmed(name, state.is_alarm_open(), &Reason::NoConfiguration)
+            }
             Some(confirmed_for) => {
                 let explain = |cell: &CellName| self.views.explain(time.mono, &self.topology, cell);
                 let lease =

@@ -27,6 +27,8 @@ pub struct Callers {
     by_digest: HashMap<TokenDigest, (Caller, Option<String>)>,
     /// On loopback, reading needs no token.
     anybody: Option<Caller>,
+    /// Until the server has fetched the configuration, it cannot tell a named token from a wrong one.
+    has_only_seeds: bool,
 }
 
 impl Callers {
@@ -50,7 +52,8 @@ impl Callers {
             let digests = entry.digests.into_iter().chain(initial);
             by_digest.extend(digests.map(|it| (it, (caller.clone(), entry.identity_header.clone()))));
         }
-        Self { version: 0, by_digest, anybody: file.read_token.is_none().then(|| shared("anybody", reading)) }
+        let anybody = file.read_token.is_none().then(|| shared("anybody", reading));
+        Self { version: 0, by_digest, anybody, has_only_seeds: cluster.is_seeds() }
     }
 
     pub fn of(config: &ServerConfig) -> Self {
@@ -73,6 +76,9 @@ impl Callers {
 
     fn stranger(&self, headers: &HeaderMap, needed: Role) -> Answer<Caller> {
         let Some(anybody) = self.anybody.as_ref().filter(|anybody| anybody.role.includes(needed)) else {
+            if self.has_only_seeds && headers.contains_key(header::AUTHORIZATION) {
+                return Err(Refusal::unavailable("this server has yet to fetch the tokens: ask another"));
+            }
             let known = if headers.contains_key(header::AUTHORIZATION) {
                 "that token is unknown or revoked: "
             } else {

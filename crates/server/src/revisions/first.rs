@@ -107,7 +107,9 @@ pub(super) fn is_dated(store: &Store, stored: &Stored) -> bool {
     Founding::on_what_is_left(store, stored).is_ok_and(|history| history.state().revised().is_some())
 }
 
-/// No file changes the members.
+/// No file changes the members. Servers that have only seeds wait for `apply`.
 fn may_propose(own: &ServerConfig, members: &BTreeSet<ServerName>) -> bool {
-    members.contains(&own.name) && *members == own.topology.members().cloned().collect()
+    !own.cluster.is_seeds()
+        && members.contains(&own.name)
+        && *members == own.topology.members().cloned().collect()
 }

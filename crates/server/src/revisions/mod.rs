@@ -177,7 +177,7 @@ impl Revisions {
             !is_new_revision
                 || own.configuration.is_some()
                 || number != own.cluster.revision
-                || **next.applied() == own.cluster,
+                || own.cluster.stands_for(next.applied()),
             "it runs with another cluster.toml that also says revision {number}"
         );
         let mut listens = false;

@@ -25,7 +25,8 @@ impl WholeFile {
     pub(super) fn follow(&self, last: &State) -> Answer<(State, Vec<String>)> {
         let number = last.in_force.revision;
         check_succession(&last.in_force, &self.file).map_err(conflict)?;
-        let is_new_revision = self.file.revision > number;
+        let is_first = last.applied.is_seeds() && last.applied.stands_for(&self.file);
+        let is_new_revision = is_first || self.file.revision > number;
         if !is_new_revision && !self.is_a_copy_of(last) {
             return Err(conflict(format!(
                 "revision {number} is in force, and this is another file with that number: run `floodwatch init \
