@@ -9,12 +9,12 @@ mod first;
 mod follow;
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{ClusterFile, Configuration, Inventory, Parcel, ServerConfig, ServerEntry};
+use floodwatch_config::{Address, ClusterFile, Configuration, Inventory, Parcel, ServerConfig, ServerEntry};
 use floodwatch_ledger::Stored;
 use floodwatch_model::names::ServerName;
 use floodwatch_node::Node;
@@ -45,11 +45,12 @@ fn is_newcomer(own: &ServerConfig, cluster: &ClusterFile) -> bool {
     addresses(cluster) != addresses(&own.cluster)
 }
 
-/// Whether a socket that is `bound` there gets what one at `wanted` would. A name, which is listened for on every
-/// address, is taken to stand for that one.
-fn is_served(wanted: SocketAddr, bound: SocketAddr) -> bool {
-    let (a, b) = (wanted.ip(), bound.ip());
-    wanted.port() == bound.port() && (a == b || a.is_unspecified() || b.is_unspecified())
+/// Whether a socket that is `bound` there gets what is sent to `wanted`. It may wait for the resolver.
+fn is_served(wanted: &Address, bound: SocketAddr) -> bool {
+    let is_bound = |address: SocketAddr| address.ip() == bound.ip();
+    wanted.port == bound.port()
+        && (bound.ip().is_unspecified()
+            || wanted.to_string().to_socket_addrs().is_ok_and(|mut found| found.any(is_bound)))
 }
 
 fn removal(name: &ServerName, number: u64) -> anyhow::Error {
@@ -181,7 +182,7 @@ impl Revisions {
             "it runs with another cluster.toml that also says revision {number}"
         );
         let mut listens = false;
-        if cluster.server(&own.name).is_ok() {
+        if let Ok(entry) = cluster.server(&own.name) {
             let secrets = |cluster: &ClusterFile| (cluster.newest_generation(), cluster.secret_mark.clone());
             let needs_more = secrets(cluster) != secrets(&own.cluster);
             let needs_check = needs_more || cluster.ca != own.cluster.ca;
@@ -192,7 +193,10 @@ impl Revisions {
             if needs_check {
                 tls::check(&next)?;
             }
-            listens = is_served(next.listen.reports, self.reports);
+            // A change by the API moves no server, and must not wait for the resolver.
+            listens = next.listen.reports == self.reports
+                || !is_new_revision
+                || is_served(&entry.reports, self.reports);
         }
         if is_new_revision {
             self.expect_moves(cluster);
@@ -286,10 +290,10 @@ impl Revisions {
 }
 
 #[test]
-fn a_name_for_the_same_port_needs_no_restart_and_another_port_or_address_does() {
-    let is_served =
-        |(wanted, bound): (&str, &str)| is_served(wanted.parse().unwrap(), bound.parse().unwrap());
-    let (own, any) = ("192.0.2.1:7400", "0.0.0.0:7400");
-    let asked = [(own, own), (any, own), (own, any), ("192.0.2.1:7500", any), ("192.0.2.2:7400", own)];
-    assert_eq!(asked.map(is_served), [true, true, true, false, false]);
+fn a_name_for_the_bound_address_needs_no_restart_and_any_other_port_or_address_does() {
+    let is_served = |wanted: &str, bound: &str| is_served(&wanted.parse().unwrap(), bound.parse().unwrap());
+    assert!(is_served("192.0.2.1:7400", "192.0.2.1:7400") && is_served("192.0.2.1:7400", "0.0.0.0:7400"));
+    assert!(!is_served("192.0.2.1:7500", "0.0.0.0:7400") && !is_served("192.0.2.2:7400", "192.0.2.1:7400"));
+    assert!(is_served("localhost:7400", "127.0.0.1:7400") && !is_served("localhost:7400", "127.0.0.2:7400"));
+    assert!(!is_served("fw1.invalid:7400", "192.0.2.1:7400"));
 }
