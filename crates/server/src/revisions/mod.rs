@@ -7,6 +7,7 @@
 mod fetch;
 mod first;
 mod follow;
+mod undated;
 
 use std::collections::BTreeSet;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -92,7 +93,7 @@ impl Revisions {
                 config = from_files.in_version(last).context(CONTEXT)?.into();
                 links = config.clone();
             } else if number < own
-                && first::is_dated(&store, stored)
+                && undated::is_dated(&store, stored)
                 // It fails for a server that has been added again since, or that no longer has those secrets.
                 && let Ok(last) = from_files.in_version(last)
             {
