@@ -84,6 +84,22 @@ fn changes_at_every_server_at_once_lose_nothing_and_are_read_at_once_anywhere() 
 }
 
 #[test]
+fn a_reader_that_has_the_list_is_sent_only_what_has_changed() {
+    let site = with_a_prefix();
+    let since =
+        |digest: &str| site.get(0, &format!("/v1/prefixes?since={digest}")).unwrap().json::<Value>().unwrap();
+    add(&site, 1, "10.1.0.0/24", "acme");
+    let whole = since(&"0".repeat(64));
+    assert_eq!((whole["prefixes"].as_array().unwrap().len(), whole.get("removed")), (2, None));
+    add(&site, 1, "10.2.0.0/24", "acme");
+    admin(&site, "prefixes remove 10.0.0.0/24", 0);
+    let difference = since(whole["digest"].as_str().unwrap());
+    assert_eq!(difference["prefixes"], json!([{"prefix": "10.2.0.0/24", "customer": "acme"}]));
+    assert_eq!(difference["removed"], json!(["10.0.0.0/24"]));
+    assert_eq!(since(difference["digest"].as_str().unwrap())["prefixes"], json!([]));
+}
+
+#[test]
 fn a_bad_row_or_a_dry_run_changes_nothing() {
     let site = with_a_prefix();
     let good = json!({"prefix": "10.1.0.0/24", "vantages": [1, 2], "floor_pps": "400k", "exempt": false});

@@ -1,5 +1,7 @@
 //! The prefix list and the changes of the configuration, as the API gives them.
 
+use std::fmt;
+
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -15,13 +17,26 @@ pub struct Listed {
     pub customer: Option<SmolStr>,
 }
 
+/// Equal lists have equal digests, at every server and in every version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListDigest(#[serde(with = "hex")] pub [u8; 32]);
+
+impl fmt::Display for ListDigest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
 /// What a controller reads of the answer to `GET /v1/prefixes`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PrefixPage {
     /// The version of the configuration that this server runs.
     pub revision: u64,
     /// Null unless that is later than `after`.
     pub prefixes: Option<Vec<Listed>>,
+    pub digest: Option<ListDigest>,
+    /// It is present if `prefixes` has only the rows that differ from the caller's list.
+    pub removed: Option<Vec<IpNet>>,
 }
 
 /// The answer to `POST /v1/admin/prefixes` and `POST /v1/admin/routers`.

@@ -23,6 +23,7 @@ mod host;
 mod ingest;
 mod input;
 mod line_file;
+mod lists;
 mod memory;
 mod metrics;
 mod peers;

@@ -8,15 +8,17 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::response::{IntoResponse, Response};
 use floodwatch_model::groups::{Limits, Prefix, PrefixList};
-use floodwatch_model::listed::Listed;
+use floodwatch_model::listed::{ListDigest, Listed};
 use floodwatch_model::names::VantageId;
 use ipnet::IpNet;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
 use super::error::{Answer, Refusal};
+use crate::lists::Lists;
 
 pub const PATH: &str = "/v1/prefixes";
 
@@ -26,6 +28,9 @@ pub const PATH: &str = "/v1/prefixes";
 pub struct Selection {
     /// The `revision` of the list that the caller has.
     after: Option<u64>,
+    /// The `digest` of the list that the caller has. If this server remembers that list, it gives only what differs.
+    #[param(value_type = Option<String>)]
+    since: Option<ListDigest>,
     /// The most rows to give. By default there is no limit.
     #[param(value_type = Option<u64>)]
     limit: Option<NonZeroUsize>,
@@ -41,8 +46,15 @@ pub struct Selection {
 struct Page {
     /// The version of the configuration that this page is of.
     revision: u64,
+    /// Of the whole list in that version.
+    #[schema(value_type = String)]
+    digest: ListDigest,
     /// Sorted by address, and then by length. Null unless `revision` is later than `after`.
     prefixes: Option<Vec<Row>>,
+    /// It is present if `prefixes` has only the rows that have been added or changed `since`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<String>>)]
+    removed: Option<Vec<IpNet>>,
     /// Where the next page begins. The last page has none.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -81,17 +93,38 @@ pub async fn list(
     query: Result<Query<Selection>, QueryRejection>,
 ) -> Answer<Response> {
     let Query(selection) = query?;
+    let is_partial = selection.limit.is_some() || selection.from.is_some() || selection.customer.is_some();
+    if selection.since.is_some() && is_partial {
+        return Err(Refusal::bad_parameter(
+            "since is for a copy of the whole list: leave out limit, from and customer",
+        ));
+    }
     let config = api.config_from(api.read().await?.config_version().max(1)).await?;
     // A million rows take too long for the threads that serve the streams.
-    let write =
-        move || Json(selection.page(config.topology.version(), config.topology.prefixes())).into_response();
+    let write = move || {
+        Json(selection.page(config.topology.version(), config.topology.prefixes(), &api.lists))
+            .into_response()
+    };
     Ok(spawn_blocking(write).await.expect("a panic aborts"))
 }
 
 impl Selection {
-    fn page(&self, version: u64, list: &PrefixList) -> Page {
+    fn page(&self, version: u64, list: &PrefixList, lists: &Mutex<Lists>) -> Page {
+        let digest = ListDigest(list.digest());
+        let blank = Page { revision: version, digest, prefixes: None, removed: None, next: None };
+        let patch = {
+            let mut lists = lists.lock();
+            lists.go_on_to(list);
+            self.since.and_then(|held| lists.patch_from(held.0))
+        };
         if self.after >= Some(version) {
-            return Page { revision: version, prefixes: None, next: None };
+            return blank;
+        }
+        if let Some(patch) = patch {
+            let nets = patch.edits().iter().map(|&(net, _)| net);
+            let rows = nets.clone().filter_map(|net| list.get(net)).map(Row::from).collect();
+            let removed = nets.filter(|&net| list.get(net).is_none()).collect();
+            return Page { prefixes: Some(rows), removed: Some(removed), ..blank };
         }
         let from = self.from.unwrap_or_default();
         let is_wanted =
@@ -99,7 +132,7 @@ impl Selection {
         let mut rows = list.get(from).into_iter().chain(list.after(from)).filter(is_wanted);
         let page =
             rows.by_ref().take(self.limit.map_or(usize::MAX, NonZeroUsize::get)).map(Row::from).collect();
-        Page { revision: version, prefixes: Some(page), next: rows.next().map(|row| row.net) }
+        Page { prefixes: Some(page), next: rows.next().map(|row| row.net), ..blank }
     }
 }
 

@@ -4,7 +4,6 @@
 //! rate the judges bound. However much arrives here, the most that can happen is that reports are lost.
 
 mod judges;
-mod lists;
 mod owners;
 mod parts;
 mod reader;

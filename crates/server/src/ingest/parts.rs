@@ -25,10 +25,10 @@ use ipnet::IpNet;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::gauge::Gauge;
 
-use super::lists::Lists;
 use super::shelf::Shelf;
 use super::texts::Texts;
 use super::uptake::{Uptake, judged_by};
+use crate::lists::Lists;
 
 const QUEUE: usize = 4096;
 /// So that no sender, and nobody who replays its questions, takes the others' turn.

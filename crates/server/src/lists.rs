@@ -1,4 +1,4 @@
-//! The recent changes of the prefix list, so that a sender fetches only the rows that differ from its own list.
+//! The recent changes of the prefix list, so that a sender or a reader fetches only the rows that differ from its copy.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -49,13 +49,18 @@ impl Lists {
         if let Some(encoded) = self.encoded.get(&held) {
             return Step::Patch(encoded.clone());
         }
-        let Some(first) = self.place_of(held) else { return Step::Whole(self.whole()) };
-        let edits = self.changes.range(first..).flat_map(|(_, patch)| patch.edits()).cloned();
-        let encoded = Blob::encode(&Patch::from_iter(edits));
+        let Some(patch) = self.patch_from(held) else { return Step::Whole(self.whole()) };
+        let encoded = Blob::encode(&patch);
         if self.encoded.len() < MOST_ENCODED {
             self.encoded.insert(held, encoded.clone());
         }
         Step::Patch(encoded)
+    }
+
+    /// What makes the current list of that one. None if that one is unknown, or too old.
+    pub fn patch_from(&self, held: Digest) -> Option<Patch<Terms>> {
+        let first = if held == self.current.digest() { self.changes.len() } else { self.place_of(held)? };
+        Some(self.changes.range(first..).flat_map(|(_, patch)| patch.edits()).cloned().collect())
     }
 
     fn place_of(&self, list: Digest) -> Option<usize> {
