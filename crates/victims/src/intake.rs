@@ -20,7 +20,7 @@ use self::room::Room;
 use crate::classes::{Care, Dice};
 use crate::counters::{Counters, LEAST_SHARE, RECENT_S};
 use crate::key::Key;
-use crate::prefixes::{Match, Prefixes};
+use crate::prefixes::{FormerList, Match, Prefixes};
 use crate::routers::{Millis, Router};
 use crate::watch::{Entry, Watch};
 
@@ -92,7 +92,7 @@ pub struct Intake {
     pub routers: Vec<Router>,
     pub prefixes: Arc<Prefixes>,
     /// Those that recent revisions have added to, and when.
-    former_lists: Vec<(Millis, Arc<Prefixes>)>,
+    former_lists: Vec<(Millis, FormerList)>,
     /// For the default limits.
     cares: [Care; CLASSES],
     /// The list from before some limits may have been lowered, and when that was.

@@ -4,6 +4,7 @@ use floodwatch_judge::victims::tiers::{CEILING, FLOOR};
 use floodwatch_model::claim::Group;
 use floodwatch_model::groups::{Limits, PrefixList};
 use floodwatch_model::names::VantageId;
+use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::key::Key;
@@ -41,6 +42,7 @@ impl Default for Match {
 
 /// The prefix list, flattened into ranges that do not overlap.
 pub struct Prefixes {
+    list: PrefixList,
     owners: Vec<Owner>,
     guards: Vec<(Group, Vec<VantageId>)>,
     /// Each range's first address, and the longest prefix there. They lie apart, so that a search reads few lines.
@@ -54,6 +56,13 @@ pub struct Prefixes {
     guarding: FxHashSet<VantageId>,
     fineness: f32,
     digest: u64,
+}
+
+/// A list that has been replaced. It shares its rows with the present one, so that many can be kept.
+pub(crate) struct FormerList {
+    list: PrefixList,
+    /// The outermost prefixes whose rows differ in the list that replaced it, sorted.
+    changed: Vec<IpNet>,
 }
 
 impl Prefixes {
@@ -104,7 +113,18 @@ impl Prefixes {
         let ranges = firsts.iter().zip(&matches);
         let digest =
             ranges.fold(0, |digest, (&first, found)| Key::host(first).digest(digest ^ counted(found)));
-        Self { owners, guards, firsts, matches, starts, befores, guarding, fineness, digest }
+        Self {
+            list: list.clone(),
+            owners,
+            guards,
+            firsts,
+            matches,
+            starts,
+            befores,
+            guarding,
+            fineness,
+            digest,
+        }
     }
 
     /// None if the list leaves the address out.
@@ -154,27 +174,46 @@ impl Prefixes {
         std::iter::successors(self.owner(owner).around, |&found| self.owner(found).around)
     }
 
-    /// Whether the address's samples are counted for `key`, which contains it.
-    fn counts(&self, address: u128, key: Key) -> bool {
-        let has = |owner: Match| key.is_host() || Key::host(address).blocks(owner.length).any(|it| it == key);
-        self.find(address).is_some_and(|owner| !owner.is_exempt && has(owner))
+    /// What the tracker must remember of this list once it has gone on to `next`.
+    pub(crate) fn replaced_by(&self, next: &Self) -> FormerList {
+        let mut changed: Vec<IpNet> = match self.list.is_empty() == next.list.is_empty() {
+            true => self.list.diff(&next.list).into_iter().map(|row| row.net).collect(),
+            false => vec![Ipv4Net::default().into(), Ipv6Net::default().into()],
+        };
+        changed.dedup_by(|inner, outer| outer.contains(&*inner));
+        FormerList { list: self.list.clone(), changed }
     }
 
     /// Whether some address counts for `key` that did not under the `former` list.
-    pub(crate) fn has_added_to(&self, key: Key, former: &Self) -> bool {
-        let inside =
-            [self, former].map(|it| &it.firsts[it.range_of(key.first()) + 1..=it.range_of(key.last())]);
-        let mut firsts = inside.into_iter().flatten().copied().chain([key.first()]);
-        firsts.any(|first| self.counts(first, key) && !former.counts(first, key))
+    pub(crate) fn has_added_to(&self, key: Key, former: &FormerList) -> bool {
+        let mut borders = former.changed_parts_of(key.net()).flat_map(|part| self.borders_in(part, former));
+        borders.any(|address| self.has_added_at(address, key, former))
     }
 
     /// Whether it has for any key.
-    pub(crate) fn has_added(&self, former: &Self) -> bool {
-        self.firsts.iter().chain(&former.firsts).any(|&first| {
-            let (host, owner) = (Key::host(first), self.find(first));
+    pub(crate) fn has_added(&self, former: &FormerList) -> bool {
+        former.changed.iter().flat_map(|&net| self.borders_in(net, former)).any(|address| {
+            let (host, owner) = (Key::host(address), self.find(address));
             let mut keys = owner.into_iter().flat_map(|owner| host.blocks(owner.length).chain([host]));
-            keys.any(|key| self.counts(first, key) && !former.counts(first, key))
+            keys.any(|key| self.has_added_at(address, key, former))
         })
+    }
+
+    fn has_added_at(&self, address: u128, key: Key, former: &FormerList) -> bool {
+        let host = Key::host(address);
+        let counts = |owner: Match| {
+            !owner.is_exempt && (key.is_host() || host.blocks(owner.length).any(|it| it == key))
+        };
+        self.find(address).is_some_and(counts) && !former.owner_of(host).is_some_and(counts)
+    }
+
+    /// The first address of `net`, and each at which either list changes its longest prefix.
+    fn borders_in(&self, net: IpNet, former: &FormerList) -> impl Iterator<Item = u128> {
+        let (first, last) = (Key::of(net).first(), Key::of(net).last());
+        let own = &self.firsts[self.range_of(first) + 1..=self.range_of(last)];
+        let rows = former.list.within(net).map(|row| Key::of(row.net));
+        let others = rows.flat_map(move |row| [row.first(), row.last().saturating_add(1).min(last)]);
+        [first].into_iter().chain(own.iter().copied()).chain(others)
     }
 
     /// The same for lists under which each key has the same addresses. It is stored.
@@ -191,6 +230,25 @@ impl Prefixes {
     /// The lowest limit that any customer has, as a share of the default.
     pub(crate) fn fineness(&self) -> f32 {
         self.fineness
+    }
+}
+
+impl FormerList {
+    /// Only the match's length, and whether it is exempt, are filled in.
+    pub(crate) fn owner_of(&self, key: Key) -> Option<Match> {
+        let row = self.list.longest(key.net());
+        let found = row.map(|row| Match {
+            length: Key::of(row.net).length(),
+            is_exempt: row.limits.is_exempt,
+            ..Match::default()
+        });
+        found.or(self.list.is_empty().then(Match::default))
+    }
+
+    fn changed_parts_of(&self, net: IpNet) -> impl Iterator<Item = IpNet> {
+        let (before, after) = self.changed.split_at(self.changed.partition_point(|&changed| changed < net));
+        let whole = before.last().filter(|wider| wider.contains(&net)).map(|_| net);
+        whole.into_iter().chain(after.iter().copied().take_while(move |part| net.contains(part)))
     }
 }
 
@@ -211,7 +269,6 @@ mod tests {
     use std::net::Ipv4Addr;
 
     use floodwatch_model::groups::Listing;
-    use ipnet::{IpNet, Ipv4Net};
     use proptest::prelude::*;
 
     use super::*;
@@ -223,6 +280,31 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn looking_only_at_the_changed_rows_finds_all_that_a_walk_over_both_lists_does(
+            rows in prop::collection::btree_map(prefix(), [0..6u8, 0..6], 0..12),
+            sought in prefix(),
+        ) {
+            let [old, new] = [0, 1].map(|side| {
+                let listed = rows.iter().filter(|(_, kinds)| kinds[side] > 1).map(|(&net, kinds)| {
+                    let limits = Limits { is_exempt: kinds[side] == 2, ..Limits::default() };
+                    Listing { net, limits, ..Listing::default() }
+                });
+                Prefixes::new(&PrefixList::new(listed.collect()).unwrap())
+            });
+            let counts = |list: &Prefixes, address, key: Key| {
+                let has = |owner: Match| key.is_host() || Key::host(address).blocks(owner.length).any(|it| it == key);
+                key.contains(Key::host(address)) && list.find(address).is_some_and(|it| !it.is_exempt && has(it))
+            };
+            let (former, host) = (old.replaced_by(&new), Key::host(Key::of(sought).first()));
+            for key in host.blocks(0).chain([host]).chain(rows.keys().map(|&net| Key::of(net))) {
+                let mut addresses = old.firsts.iter().chain(&new.firsts).copied().chain([key.first()]);
+                let is_added = addresses.any(|it| counts(&new, it, key) && !counts(&old, it, key));
+                prop_assert_eq!(new.has_added_to(key, &former), is_added);
+                prop_assert!(!is_added || new.has_added(&former));
+            }
+        }
+
         #[test]
         fn the_match_is_the_longest_prefix(listed in prop::collection::btree_set(prefix(), 1..400), sought in prefix()) {
             let listing = |&net: &IpNet| Listing { net, ..Listing::default() };

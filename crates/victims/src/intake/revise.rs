@@ -12,7 +12,7 @@ use floodwatch_model::names::VantageId;
 use super::Intake;
 use crate::key::Key;
 use crate::peaks::Peak;
-use crate::prefixes::{Match, Prefixes};
+use crate::prefixes::{FormerList, Match, Prefixes};
 use crate::routers::{Millis, PICKED_MS};
 use crate::watch::{Entry, Normal, Watch};
 
@@ -69,13 +69,14 @@ impl Intake {
         let guards = self.prefixes.guard_places();
         let moved = |((guard, vantage), at)| Some(((*guards.get(&before.guard(guard).0)?, vantage), at));
         self.active = mem::take(&mut self.active).into_iter().filter_map(moved).collect();
-        if self.prefixes.has_added(&before) {
-            self.on_added(now, before);
+        let former = before.replaced_by(&self.prefixes);
+        if self.prefixes.has_added(&former) {
+            self.on_added(now, former);
         }
     }
 
     /// Some keys have addresses that they lacked under the `former` list.
-    fn on_added(&mut self, now: Millis, former: Arc<Prefixes>) {
+    fn on_added(&mut self, now: Millis, former: FormerList) {
         for watch in self.watches.iter_mut().filter(|watch| !watch.key.is_host() && !watch.is_attacked) {
             if self.prefixes.has_added_to(watch.key, &former) {
                 watch.make_cold(now);
