@@ -355,8 +355,7 @@ fn known_bug_a_cell_of_new_routers_makes_its_region_unknown_until_they_have_lear
 }
 
 #[test]
-#[should_panic(expected = "it takes the judges of the revision in force")]
-fn known_bug_a_collector_keeps_a_file_that_differs_from_the_revision_of_its_number_only_in_judges() {
+fn a_collector_whose_file_differs_from_the_revision_of_its_number_only_in_judges_reports_to_those_in_force() {
     let mut network = Network::start("http");
     wait_until_parts_are_kept(&network);
     network.stop_collectors();
@@ -372,6 +371,12 @@ fn known_bug_a_collector_keeps_a_file_that_differs_from_the_revision_of_its_numb
     network.restart_collectors();
     wait_until_parts_are_kept(&network);
     assert!(network.collector_log(0).contains("is in force"), "it takes the judges of the revision in force");
+    for _ in 0..2 {
+        wait_for("the judge that its file lacks", || {
+            network.collector_log(0).contains(&format!("{judge} answers"))
+        });
+        network.restart_collectors();
+    }
 }
 
 #[test]

@@ -215,7 +215,8 @@ impl Follower {
         }
         let (local, text) = (self.local.clone(), own.clone());
         let plan = spawn_blocking(move || local.role.plan(&text)).await??;
-        Ok(Some(plan).filter(|plan| self.running.is_some() || !plan.does_the_work_of(&self.plan)))
+        let keeps_file = self.running.is_none() && plan.does_the_work_of(&self.plan);
+        Ok(if keeps_file { self.plan.with_added_judges_of(&plan) } else { Some(plan) })
     }
 
     /// A long list takes longer to fetch and read than replaced judges work on, so reports go to the new ones at once.

@@ -63,10 +63,10 @@ impl Kept {
     pub(super) fn load(&self, local: &Local, issued: &Plan) -> (Plan, Option<Arc<str>>) {
         let (plan, text) = match self.load_part(local, issued) {
             None => return (issued.clone(), None),
-            Some((plan, _)) if plan.does_the_work_of(issued) => (
-                Plan { prefixes: plan.prefixes, lacks_prefixes: plan.lacks_prefixes, ..issued.clone() },
-                None,
-            ),
+            Some((plan, _)) if plan.does_the_work_of(issued) => {
+                let file = issued.with_added_judges_of(&plan).unwrap_or_else(|| issued.clone());
+                (Plan { prefixes: plan.prefixes, lacks_prefixes: plan.lacks_prefixes, ..file }, None)
+            }
             Some((plan, text)) => {
                 info!("revision {} is in {}", plan.revision, self.path.display());
                 (plan, Some(text))

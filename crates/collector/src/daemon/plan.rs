@@ -141,6 +141,18 @@ impl Plan {
         }
     }
 
+    /// For a file that does the work of `in_force`. Judges that differ may have been edited for a NAT, or be those of a
+    /// revision that a restore has lost, so it reports to both. None if it has all the judges in force already.
+    pub(super) fn with_added_judges_of(&self, in_force: &Self) -> Option<Self> {
+        let mut plan = self.clone();
+        for (cell, twin) in plan.cells.iter_mut().zip(&in_force.cells) {
+            let missing: Vec<_> =
+                twin.judges.iter().filter(|it| !cell.judges.contains(it)).cloned().collect();
+            cell.judges.extend(missing);
+        }
+        (plan.servers().count() > self.servers().count()).then_some(plan)
+    }
+
     /// The same work, reported under the names and to the judges that its cells have in `next`. None if it has those already.
     pub(super) fn with_judges_of(&self, next: &Self) -> Option<Self> {
         let (mut plan, mut is_news) = (self.clone(), false);
