@@ -6,6 +6,7 @@ use std::net::TcpStream;
 use floodwatch_config::{ClientFile, Role};
 use floodwatch_model::listed::PrefixPage;
 use floodwatch_model::status::Status;
+use floodwatch_store::SavedVersions;
 use reqwest::Method;
 use reqwest::blocking::RequestBuilder;
 
@@ -218,6 +219,30 @@ fn a_prefix_list_reaches_a_reader_though_its_answer_is_larger_than_any_file() {
     let client = floodwatch_client::Client::new(&[site.api(0).into()], Some(&site.token), None).unwrap();
     let page = tokio::runtime::Runtime::new().unwrap().block_on(client.fetch::<PrefixPage>("/v1/prefixes"));
     assert_eq!(page.unwrap().prefixes.unwrap().len(), COUNT as usize);
+}
+
+#[test]
+fn a_server_that_learns_of_a_revocation_drops_what_the_token_has_reported_meanwhile() {
+    let mut site = start();
+    site.run("token add . stolen --role controller", 0);
+    site.run("token add . honest --role controller", 0);
+    site.apply(0);
+    wait_for("s0 to save it", || SavedVersions::peek(&site.data(0)).is_some_and(|it| it.revision() == 3));
+    let tokens = ["stolen", "honest"].map(|name| (name, token(&site, &format!("tokens/{name}.toml"))));
+    site.kill(&[0]);
+    site.run("token revoke . stolen", 0);
+    site.apply(0);
+    site.kill(&TRIO);
+    site.start(&[0]);
+    wait_for("its start", || site.get(0, "/v1/regions").is_some());
+    for (name, token) in &tokens {
+        let report = request(&site, token, Method::PUT, &format!("v1/controllers/{name}"));
+        assert_eq!(status(report.body(r#"{"revision": 1, "outputs": [], "diversions": []}"#)), 204);
+    }
+    site.start(&[1, 2]);
+    let listed = || site.get(0, "/v1/diversions?orders=false").unwrap().text().unwrap();
+    wait_for("the report to go", || !listed().contains("stolen"));
+    assert!(listed().contains("honest"));
 }
 
 #[test]

@@ -20,6 +20,7 @@ use tokio::time::sleep;
 use tracing::warn;
 
 use super::Api;
+use super::access::Permit;
 use crate::peers::{Errand, Outcome};
 use crate::rota::Rota;
 
@@ -54,6 +55,9 @@ pub struct Heard {
     /// When its diversions last came.
     #[serde(skip)]
     pub listed_at: Option<Instant>,
+    /// Its sender's, if it came while this server had no quorum, and so could have missed a revocation.
+    #[serde(skip)]
+    pub doubtful: Option<Permit>,
     pub at_ms: UnixMs,
     pub report: ControllerReport,
 }
@@ -164,6 +168,16 @@ pub async fn keep_copying(controllers: Arc<Controllers>, mut rota: Rota) {
         {
             controllers.take_copy(name, copy);
         }
+    }
+}
+
+/// A server with no quorum takes reports, since people need them most then. It drops those of a token that it later
+/// finds revoked.
+pub(super) async fn drop_revoked(api: Arc<Api>) {
+    let mut callers = api.callers.clone();
+    while callers.changed().await.is_ok() {
+        let counts = |heard: &Heard| heard.doubtful.as_ref().is_none_or(|permit| permit.caller().is_ok());
+        api.controllers.heard.lock().retain(|_, heard| counts(heard));
     }
 }
 

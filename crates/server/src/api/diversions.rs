@@ -163,7 +163,7 @@ pub async fn report(
         report.map_err(|error| Refusal::new(StatusCode::BAD_REQUEST, error))
     });
     let mut report = read.await.map_err(|_| Refusal::unavailable("the report took too long"))??;
-    let at_ms = api.call(|node, now| node.time(now).best).await?;
+    let (at_ms, is_ready) = api.call(|node, now| (node.time(now).best, node.is_ready(now))).await?;
     permit.caller()?;
 
     let conflict = |why| Refusal::new(StatusCode::CONFLICT, why);
@@ -183,7 +183,7 @@ pub async fn report(
         let down = down.ok_or_else(|| conflict("this server has as many controllers as it takes"))?.0.clone();
         heard.remove(&down);
     }
-    heard.insert(name, Heard { at, listed_at, at_ms, report });
+    heard.insert(name, Heard { at, listed_at, doubtful: (!is_ready).then_some(permit), at_ms, report });
     Ok(StatusCode::NO_CONTENT)
 }
 

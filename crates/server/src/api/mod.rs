@@ -133,6 +133,7 @@ pub fn start(
         api.controllers.clone(),
         Rota::new(api.node.clone(), api.peers.clone()),
     ));
+    runtime.spawn(controllers::drop_revoked(api.clone()));
     runtime.spawn(sizes::sample(api.clone()));
     runtime.spawn(sizes::keep_saving(api.clone(), chart_file));
     runtime.spawn(serve::serve(gate, distant::port_for_copies(config.listen.api), tls, router(api)));
