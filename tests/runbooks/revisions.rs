@@ -484,8 +484,7 @@ fn a_cell_that_is_renamed_is_heard_while_the_prefix_list_of_that_revision_is_on_
 }
 
 #[test]
-#[should_panic(expected = "status: Unknown")]
-fn known_bug_a_cell_that_is_renamed_is_unheard_until_its_collectors_have_learned_the_name() {
+fn a_cell_that_is_renamed_never_reads_unknown() {
     let network = with_a_slow_list();
     network.watch(2);
     network.write_roster(&[("c1", 101..=106)]);

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use floodwatch_model::attack::{Basis, Flood, Rate, Vector};
 use floodwatch_model::finding::Finding;
+use floodwatch_model::ids::CellId;
 use floodwatch_model::link::Alarm;
-use floodwatch_model::names::CellName;
+use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK, UnixMs};
+use floodwatch_model::topology::Topology;
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
 use floodwatch_record::{Begin, Head, RegionState};
 
@@ -20,6 +22,9 @@ const STOPPED_AFTER: Duration = Duration::from_millis(500);
 pub(crate) struct Links {
     /// For each configured cell, its unexpired clear findings merged over judges and ticks.
     calm: BTreeMap<CellName, Option<Finding>>,
+    names: BTreeMap<CellId, CellName>,
+    /// Former names. The judges of the revision before a rename still use them for a moment.
+    renamed: BTreeMap<CellName, CellId>,
     /// Each cell's newest attack finding. It counts even in a cell that is not configured here yet.
     floods: BTreeMap<CellName, Finding>,
     /// The cells that have shown a flood, and no long calm since.
@@ -31,9 +36,17 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    pub(crate) fn set_cells(&mut self, cells: impl Iterator<Item = CellName>) {
+    /// A cell that is renamed keeps its lease.
+    pub(crate) fn set_cells(&mut self, topology: &Topology, region: &RegionName) {
+        let names = topology.cells_of(region).map(|cell| (topology.cell_id(&cell.name), cell.name.clone()));
+        let former = std::mem::replace(&mut self.names, names.collect());
         let mut old = std::mem::take(&mut self.calm);
-        self.calm = cells.map(|cell| (cell.clone(), old.remove(&cell).flatten())).collect();
+        for (id, name) in &self.names {
+            let calm = former.get(id).and_then(|was| old.remove(was)?);
+            self.calm.insert(name.clone(), calm);
+            self.renamed.extend(former.get(id).map(|was| (was.clone(), *id)));
+        }
+        self.renamed.retain(|was, id| self.names.contains_key(id) && !self.calm.contains_key(was));
     }
 
     pub(crate) fn forget_calm(&mut self) {
@@ -51,7 +64,8 @@ impl Links {
 
     /// Returns the region's flood, if the finding is of one.
     pub(crate) fn on_finding(&mut self, finding: &Finding) -> Option<Flood> {
-        match (finding.ruling, self.calm.get_mut(&finding.cell)) {
+        let cell = self.renamed.get(&finding.cell).map_or(&finding.cell, |id| &self.names[id]);
+        match (finding.ruling, self.calm.get_mut(cell)) {
             (Ruling::Attack, _) => return self.add_flood(finding),
             (Ruling::Clear, Some(Some(calm))) => extend_calm(calm, finding),
             (Ruling::Clear, Some(calm)) => *calm = Some(finding.clone()),

@@ -79,7 +79,7 @@ impl Folding {
             self.region(now, name);
         }
         for (name, region) in &mut self.regions {
-            region.links.set_cells(topology.cells_of(name).map(|cell| cell.name.clone()));
+            region.links.set_cells(&topology, name);
             region.is_judged_here = topology
                 .cells_of(name)
                 .flat_map(|cell| &cell.judges)

@@ -208,7 +208,7 @@ impl Node {
         self.grounds.retain(|name, _| topology.regions().contains(name));
         for name in topology.regions() {
             let grounds = self.grounds.entry(name.clone()).or_default();
-            grounds.links.set_cells(topology.cells_of(name).map(|cell| cell.name.clone()));
+            grounds.links.set_cells(&topology, name);
             // The recorder may hold floods from the disk, or of a region that is new here.
             grounds.on_doubt(now);
         }

@@ -142,7 +142,7 @@ impl Region {
     }
 
     pub(crate) fn set_topology(&mut self, topology: Arc<Topology>) {
-        self.links.set_cells(topology.cells_of(&self.name).map(|cell| cell.name.clone()));
+        self.links.set_cells(&topology, &self.name);
         self.watch.topology = topology;
     }
 
