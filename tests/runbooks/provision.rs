@@ -124,6 +124,16 @@ fn a_bad_row_or_a_dry_run_changes_nothing() {
 }
 
 #[test]
+fn a_file_of_rows_is_read_with_the_roster_in_force() {
+    let site = with_a_prefix();
+    for (row, exit) in [("10.1.0.0/24,1,2", 2), ("10.1.0.0/24,1-2,50000", 0)] {
+        fs::write(site.path("new.csv"), format!("prefix,vantages,floor_pps\n{row}\n")).unwrap();
+        admin(&site, "prefixes add --file new.csv", exit);
+    }
+    assert!(admin(&site, "prefixes list", 0).contains("floor_pps=50000 guards=[[1,2]]"));
+}
+
+#[test]
 fn a_provisioner_may_change_rows_and_nothing_else_and_is_named() {
     let site = with_a_prefix();
     site.run("token add . billing --role provisioner", 0);

@@ -67,9 +67,8 @@ impl Edit {
 
 impl EditRequest {
     /// Adds the rows of a prefix list in CSV, and returns the columns that were not read.
-    pub fn of_prefix_file(text: &str) -> Result<(Self, Vec<String>)> {
-        // The roster is not known here, so any number after a guard may be the rest of that guard.
-        let table = prefixes::read_table(text, |_| true)?;
+    pub fn of_prefix_file(text: &str, is_router: impl Fn(VantageId) -> bool) -> Result<(Self, Vec<String>)> {
+        let table = prefixes::read_table(text, is_router)?;
         prefixes::of_rows("line", &table.rows)?;
         Ok(Self::adding(table, &prefixes::COLUMNS))
     }

@@ -126,7 +126,8 @@ fn issue(deployment: &Deployment, out: &mut impl Write) -> Result<()> {
     let (collectors, vantages) = (deployment.write_collectors()?, deployment.write_vantages()?);
     let or_none = |items: Vec<String>| if items.is_empty() { "none".into() } else { some_of(&items) };
     writeln!(out, "Wrote revision {} in {}:", deployment.topology().revision(), deployment.dir().display())?;
-    writeln!(out, "  cluster.toml       for every server")?;
+    writeln!(out, "  cluster.toml       the whole configuration, for `floodwatch apply`")?;
+    writeln!(out, "  seeds.toml         for every server, as its cluster.toml")?;
     writeln!(out, "  server-NAME.toml   for that server only")?;
     let new = or_none(collectors.new.iter().map(|collector| collector.address.to_string()).collect());
     writeln!(out, "  collectors/*.toml  for that collector only; new: {new}")?;

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use floodwatch_model::listed::Edited;
 use floodwatch_setup::{EditRequest, import};
 use reqwest::Method;
+use reqwest::header::CONTENT_TYPE;
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
@@ -78,8 +79,12 @@ pub struct Table {
 /// Gives the request that adds a CSV file's rows, and the columns that were not read.
 type ReadFile = fn(&str) -> Result<(EditRequest, Vec<String>)>;
 
-const PREFIXES: Table =
-    Table { path: "/v1/admin/prefixes", key_column: "prefix", read_file: EditRequest::of_prefix_file };
+/// Only the server has the roster, by which it tells the rest of an unquoted guard from a rate.
+const PREFIXES: Table = Table {
+    path: "/v1/admin/prefixes",
+    key_column: "prefix",
+    read_file: |text| EditRequest::of_prefix_file(text, |_| false),
+};
 pub const ROUTERS: Table =
     Table { path: "/v1/admin/routers", key_column: "vantage", read_file: EditRequest::of_roster_file };
 
@@ -97,20 +102,26 @@ pub async fn prefixes(command: PrefixCommand) -> Result<()> {
 }
 
 pub async fn edit(table: &Table, command: EditCommand) -> Result<()> {
-    let (request, Options { dry_run, cluster }) = match command {
-        EditCommand::Add { file: Some(file), options, .. } => (import(&file, table.read_file)?, options),
+    let json = |request: EditRequest| serde_json::to_string(&request).map(|json| ("application/json", json));
+    let ((kind, body), Options { dry_run, cluster }) = match command {
+        EditCommand::Add { file: Some(file), options, .. } => {
+            let check = |text: &str| Ok((text.to_owned(), (table.read_file)(text)?.1));
+            (("text/csv", import(&file, check)?), options)
+        }
         EditCommand::Add { key, columns, options, .. } => {
             let row =
                 Value::from_iter(columns.into_iter().chain(key.map(|key| (table.key_column.into(), key))));
-            (EditRequest { add: vec![row], remove: Vec::new() }, options)
+            (json(EditRequest { add: vec![row], remove: Vec::new() })?, options)
         }
-        EditCommand::Remove { keys, options } => {
-            (EditRequest { add: Vec::new(), remove: keys.into_iter().map(Value::from).collect() }, options)
-        }
+        EditCommand::Remove { keys, options } => (
+            json(EditRequest { add: Vec::new(), remove: keys.into_iter().map(Value::from).collect() })?,
+            options,
+        ),
     };
     let (client, path, mut out) =
         (cluster.client()?, format!("{}?dry_run={dry_run}", table.path), io::stdout());
-    let post = |server| client.request(server, Method::POST, &path).json(&request);
+    let post =
+        |server| client.request(server, Method::POST, &path).header(CONTENT_TYPE, kind).body(body.clone());
     let (_, Edited { version, changes }) =
         in_turn(&client, async |server| Ok(patiently(&client, server, post(server)).await?)).await?;
     for change in &changes {

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, Result};
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
+use axum::http::{HeaderMap, header};
 use axum::{Extension, Json};
 use floodwatch_model::listed::Edited;
 use floodwatch_setup::{Edit, EditRequest};
@@ -35,9 +36,15 @@ pub async fn prefixes(
     State(api): State<Arc<Api>>,
     options: Result<Query<Options>, QueryRejection>,
     Extension(permit): Extension<Permit>,
+    headers: HeaderMap,
     body: Body,
 ) -> Answer<Json<Edited>> {
-    edit(&api, options?.0, permit, body, Edit::of_prefixes).await
+    let config = api.revisions.config();
+    let read = move |text: &str| {
+        let of_csv = |text: &str| EditRequest::of_prefix_file(text, |it| config.topology.seat(it).is_some());
+        Edit::of_prefixes(&request(&headers, text, of_csv)?)
+    };
+    edit(&api, options?.0, permit, body, read).await
 }
 
 /// Add, replace and remove routers
@@ -53,9 +60,23 @@ pub async fn routers(
     State(api): State<Arc<Api>>,
     options: Result<Query<Options>, QueryRejection>,
     Extension(permit): Extension<Permit>,
+    headers: HeaderMap,
     body: Body,
 ) -> Answer<Json<Edited>> {
-    edit(&api, options?.0, permit, body, Edit::of_routers).await
+    let read = move |text: &str| Edit::of_routers(&request(&headers, text, EditRequest::of_roster_file)?);
+    edit(&api, options?.0, permit, body, read).await
+}
+
+/// The body is JSON, unless its type says that it is a CSV file of rows to add.
+fn request(
+    headers: &HeaderMap,
+    text: &str,
+    of_csv: impl Fn(&str) -> Result<(EditRequest, Vec<String>)>,
+) -> Result<EditRequest> {
+    match headers.get(header::CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"text/csv")) {
+        true => Ok(of_csv(text)?.0),
+        false => serde_json::from_str(text).context("send a JSON object with the lists `add` and `remove`"),
+    }
 }
 
 async fn edit(
@@ -63,14 +84,11 @@ async fn edit(
     options: Options,
     permit: Permit,
     body: Body,
-    read: fn(&EditRequest) -> anyhow::Result<Edit>,
+    read: impl FnOnce(&str) -> Result<Edit> + Send + 'static,
 ) -> Answer<Json<Edited>> {
     let body = large_body(body, MAX_BODY_BYTES).await?;
     permit.caller()?;
-    let read = move || {
-        let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body);
-        read(&serde_json::from_slice(json).context("send a JSON object with the lists `add` and `remove`")?)
-    };
+    let read = move || read(str::from_utf8(&body).context("send UTF-8")?.trim_start_matches('\u{feff}'));
     let wish = Wish::Edit(spawn_blocking(read).await.expect("a panic aborts").map_err(Refusal::bad_row)?);
     let Done { version, changes, .. } = submit(api, Request { permit, wish }, options).await?;
     Ok(Json(Edited { version, changes }))
