@@ -27,6 +27,7 @@ impl Lists {
         Self { current, changes: VecDeque::new(), rows: 0, encoded: HashMap::new(), whole: None }
     }
 
+    /// Call it for every version, since a sender may have got its list from another server.
     pub fn go_on_to(&mut self, next: &PrefixList) {
         if *next == self.current {
             return;
@@ -41,8 +42,9 @@ impl Lists {
         self.encoded.clear();
     }
 
-    /// What a sender that has this list should fetch next.
-    pub fn step_from(&mut self, held: Digest) -> Step<Blob> {
+    /// What a sender that has the list `held` should fetch next.
+    pub fn step_between(&mut self, held: Digest, wanted: &PrefixList) -> Step<Blob> {
+        self.go_on_to(wanted);
         if held == self.current.digest() {
             return Step::Nothing;
         }
@@ -91,7 +93,7 @@ mod tests {
     fn catch_up(lists: &mut Lists, mut own: PrefixList) -> Vec<usize> {
         let mut sizes = Vec::new();
         loop {
-            let (from, text) = match lists.step_from(own.digest()) {
+            let (from, text) = match lists.step_between(own.digest(), &lists.current.clone()) {
                 Step::Nothing => return sizes,
                 Step::Patch(text) => (own, text),
                 Step::Whole(text) => (PrefixList::default(), text),

@@ -84,7 +84,7 @@ impl Follower {
     pub(super) async fn run(mut self) -> Result<()> {
         let first = self.shared.revision.read().uplinks.clone();
         self.maintain(&first);
-        let mut silent = 0;
+        let (mut silent, mut passed_over) = (0, 0);
         for turn in usize::from(rand::random::<u16>()).. {
             let (plan, pace) =
                 (self.plan.clone(), sleep(self.shared.cells().note_period().max(LEAST_PERIOD)));
@@ -106,6 +106,13 @@ impl Follower {
                 && let Ok(offer) = fetcher.offer(plan.edition(), self.prefixes.digest()).await
             {
                 silent = 0;
+                // A server that skipped the version which this list is from can offer only the whole list. The judge
+                // that gave it has a patch, so the others are asked first.
+                let is_whole = offer.is_some_and(|offer| matches!(offer.step, Step::Whole(_)));
+                passed_over = if is_whole && !self.prefixes.is_empty() { passed_over + 1 } else { 0 };
+                if (1..self.uplinks.len()).contains(&passed_over) && !is_stranded {
+                    continue;
+                }
                 if offer.is_none() && asker.revision > plan.revision && self.is_refused(server, &plan).await {
                     self.run_file().await?;
                 }

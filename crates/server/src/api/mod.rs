@@ -60,7 +60,6 @@ use crate::disk::Archive;
 use crate::driver::NodeHandle;
 use crate::gate::Gate;
 use crate::ingest::Ingest;
-use crate::lists::Lists;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
 use crate::revisions::Revisions;
@@ -83,7 +82,6 @@ struct Api {
     callers: tokio::sync::watch::Receiver<Callers>,
     revisions: Arc<Revisions>,
     changes: configure::Queue,
-    lists: Mutex<Lists>,
     peers: Peers,
     controllers: Arc<Controllers>,
     charts: Mutex<Charts>,
@@ -118,7 +116,6 @@ pub fn start(
         callers: access::follow(revisions.watch()),
         revisions,
         changes: Default::default(),
-        lists: Lists::new(config.topology.prefixes().as_ref().clone()).into(),
         peers,
         controllers,
         charts: Mutex::new(Charts::restored(chart_file.read())),

@@ -102,7 +102,7 @@ pub async fn list(
     let config = api.config_from(api.read().await?.config_version().max(1)).await?;
     // A million rows take too long for the threads that serve the streams.
     let write = move || {
-        Json(selection.page(config.topology.version(), config.topology.prefixes(), &api.lists))
+        Json(selection.page(config.topology.version(), config.topology.prefixes(), api.ingest.lists()))
             .into_response()
     };
     Ok(spawn_blocking(write).await.expect("a panic aborts"))

@@ -39,6 +39,7 @@ use self::parts::Parts;
 use self::reader::{Reader, Shared};
 use crate::host::Clock;
 use crate::input::Input;
+use crate::lists::Lists;
 use crate::metrics::IngestMetrics;
 use crate::unconfirmed::Sightings;
 
@@ -140,6 +141,10 @@ impl Ingest {
         let next = Judges::new(config);
         self.0.judges.write().revise(self.0.clock.now().mono, next, age);
         self.0.parts.reconfigure(config);
+    }
+
+    pub fn lists(&self) -> &Mutex<Lists> {
+        &self.0.parts.lists
     }
 
     /// The log names the revision that this server runs, so senders may have it.

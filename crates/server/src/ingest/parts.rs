@@ -39,6 +39,7 @@ pub struct Parts {
     catalogue: RwLock<Arc<Catalogue>>,
     queued: Mutex<HashMap<Sender, u32>>,
     queue: SyncSender<Asked>,
+    pub lists: Arc<Mutex<Lists>>,
     pub uptake: Mutex<Uptake>,
     /// The version that a quorum has confirmed to be the last, and when that was told.
     pub confirmed: Mutex<Option<(u64, Instant)>>,
@@ -66,7 +67,7 @@ struct Catalogue {
 
 /// What the answering thread keeps from one version to the next.
 struct Answerer {
-    lists: Lists,
+    lists: Arc<Mutex<Lists>>,
     texts: Texts,
     shelf: Shelf,
 }
@@ -78,8 +79,15 @@ impl Parts {
         let mut uptake = Uptake::new(behind);
         uptake.set_senders(Instant::now(), judged_by(&config.topology, &config.name));
         let (catalogue, uptake) = (Catalogue::of(config).into(), uptake.into());
-        let parts =
-            Arc::new(Self { catalogue, queued: Mutex::default(), queue, uptake, confirmed: None.into() });
+        let lists = Arc::new(Mutex::new(Lists::new(PrefixList::clone(config.topology.prefixes()))));
+        let parts = Arc::new(Self {
+            catalogue,
+            queued: Mutex::default(),
+            queue,
+            lists,
+            uptake,
+            confirmed: None.into(),
+        });
         let (own, shelf) = (parts.clone(), Shelf::open(&config.data_dir)?);
         thread::Builder::new().name("parts".into()).spawn(move || own.serve(&questions, &port, shelf))?;
         Ok(parts)
@@ -87,6 +95,7 @@ impl Parts {
 
     pub fn reconfigure(&self, config: &ServerConfig) {
         let (catalogue, senders) = (Catalogue::of(config), judged_by(&config.topology, &config.name));
+        self.lists.lock().go_on_to(config.topology.prefixes());
         *self.catalogue.write() = catalogue;
         self.uptake.lock().set_senders(Instant::now(), senders);
     }
@@ -113,8 +122,7 @@ impl Parts {
 
     fn serve(&self, questions: &Receiver<Asked>, port: &Port, shelf: Shelf) {
         let mut counted = Instant::now();
-        let first = PrefixList::clone(self.catalogue.read().config.topology.prefixes());
-        let mut answerer = Answerer { lists: Lists::new(first), texts: Texts::default(), shelf };
+        let mut answerer = Answerer { lists: self.lists.clone(), texts: Texts::default(), shelf };
         loop {
             if let Ok(asked) = questions.recv_timeout(COUNT_EVERY) {
                 let Asked { question, key, sequence, origin, .. } = &asked;
@@ -179,8 +187,8 @@ impl Answerer {
             // A sender may run a revision that was never applied, or a version that a restore has lost.
             Question::NewerThan { held, .. } if held >= edition && confirmed != Some(edition.version) => None,
             Question::NewerThan { prefixes, .. } => {
-                self.lists.go_on_to(topology.prefixes());
-                let step = self.lists.step_from(prefixes).map(|text| self.texts.offer(None, &text));
+                let step = self.lists.lock().step_between(prefixes, topology.prefixes());
+                let step = step.map(|text| self.texts.offer(None, &text));
                 let own = self.own(catalogue, sender)?;
                 Some(Answer::Offer(Offer { edition, own, prefixes: topology.prefixes().digest(), step }))
             }
