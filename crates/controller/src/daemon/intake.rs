@@ -7,15 +7,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use floodwatch_client::cli::ClusterArgs;
-use floodwatch_client::{AttackFeed, AttackUpdate, Client, Error, clock, is_confirmed};
+use floodwatch_client::{AttackFeed, AttackUpdate, Client, Error, PrefixCopy, clock, is_confirmed};
 use floodwatch_model::attack::Attack;
-use floodwatch_model::listed::PrefixPage;
+use floodwatch_model::listed::Listed;
 use floodwatch_model::mitigation::OrderPage;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{Statuses, VerdictPage};
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedPage;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep};
 
 use crate::plan::Plan;
@@ -34,7 +34,8 @@ pub enum Input {
     Past(Option<(OrderPage, Option<UnconfirmedPage>)>),
     Sizes(Vec<Attack>),
     Proof(Clocks, Option<Statuses>),
-    Prefixes(Result<PrefixPage, Error>),
+    /// The copy comes back, with what the policies need of it if it has changed.
+    Prefixes(PrefixCopy, Option<Vec<Listed>>),
     History((RegionName, u64), Result<VerdictPage, Error>),
     /// A client with a new token, or None if the old one works after all.
     Access(Result<Option<Client>>),
@@ -61,12 +62,11 @@ pub struct Intake {
     is_sizing: bool,
     is_proving: bool,
     is_refused: bool,
-    is_listing: bool,
     is_rereading: bool,
     /// Until then the board has only what the plan had seen before.
     has_statuses: bool,
-    /// Of the prefix list that the plan has been given.
-    revision: Option<u64>,
+    /// None while a task is refreshing it.
+    prefixes: Option<PrefixCopy>,
     /// That a policy's customer is not in that list.
     pub misnamed: Option<String>,
 }
@@ -92,10 +92,9 @@ impl Intake {
             unread: BTreeMap::new(),
             is_reading_past_orders: false,
             is_proving: false,
-            is_listing: false,
             is_rereading: false,
             has_statuses: false,
-            revision: None,
+            prefixes: Some(PrefixCopy::default()),
             misnamed: None,
         }
     }
@@ -141,7 +140,8 @@ impl Intake {
                 }
                 // What is under way may be of the old ledger.
                 (self.tasks, self.reading, self.is_sizing, self.is_refused) = Default::default();
-                (self.is_listing, self.is_proving, self.is_rereading, self.revision) = Default::default();
+                (self.is_proving, self.is_rereading, self.prefixes) =
+                    (false, false, Some(PrefixCopy::default()));
                 self.is_reading_past_orders = false;
             }
             Input::Past(pages) => {
@@ -161,10 +161,9 @@ impl Intake {
                     plan.on_proof(clocks, &statuses.regions);
                 }
             }
-            Input::Prefixes(answer) => {
-                self.is_listing = false;
-                if let Ok(PrefixPage { revision, prefixes: Some(prefixes) }) = answer {
-                    self.revision = Some(revision);
+            Input::Prefixes(copy, selected) => {
+                self.prefixes = Some(copy);
+                if let Some(prefixes) = selected {
                     plan.on_prefixes(prefixes);
                     self.misnamed = plan.misnamed();
                     self.misnamed.iter().for_each(|words| tracing::warn!("{words}"));
@@ -286,17 +285,21 @@ impl Intake {
                 Input::History(asked, page)
             });
         }
-        if plan.rules().policies.name_customers() && !std::mem::replace(&mut self.is_listing, true) {
-            let (client, revision) = (self.client.clone(), self.revision);
+        if plan.rules().policies.name_customers()
+            && let Some(mut copy) = self.prefixes.take()
+        {
+            let (client, is_named) = (self.client.clone(), plan.rules().policies.customer_filter());
             self.tasks.spawn(async move {
-                let query = revision.map(|revision| format!("?after={revision}")).unwrap_or_default();
-                let answer: Result<PrefixPage, _> = client.fetch(&format!("/v1/prefixes{query}")).await;
-                match &answer {
-                    Ok(PrefixPage { prefixes: Some(_), .. }) => {}
-                    Ok(_) => sleep(PREFIXES_EVERY).await,
+                match copy.refresh(&client).await {
+                    Ok(true) => {
+                        let select = move || (copy.select(is_named), copy);
+                        let (selected, copy) = spawn_blocking(select).await.expect("a panic aborts");
+                        return Input::Prefixes(copy, Some(selected));
+                    }
+                    Ok(false) => sleep(PREFIXES_EVERY).await,
                     Err(_) => sleep(PAUSE_AFTER_FAILED_READ).await,
                 }
-                Input::Prefixes(answer)
+                Input::Prefixes(copy, None)
             });
         }
         let clocks = plan.unproven();

@@ -194,6 +194,12 @@ impl Policies {
         &self.all[..self.written]
     }
 
+    /// Tells whether a policy names a customer. Another thread can use it.
+    pub fn customer_filter(&self) -> impl Fn(&str) -> bool + use<> {
+        let names: BTreeSet<_> = self.by_customer.keys().cloned().collect();
+        move |name| names.contains(&name.to_ascii_lowercase_smolstr())
+    }
+
     pub fn name_customers(&self) -> bool {
         !self.by_customer.is_empty()
     }
