@@ -7,6 +7,8 @@ use floodwatch_config::{CollectorEntry, KeyEntry, RouterEntry};
 use floodwatch_model::keys::CollectorId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::status::Status;
+use floodwatch_model::time::LEASE;
+use nix::sys::signal::Signal;
 
 use crate::network::{Network, SETTLE, WARM_UP};
 use crate::site::{Site, server};
@@ -84,6 +86,29 @@ fn every_judge_moves_at_once_and_keys_rotate_and_both_outlast_a_restart() {
     sleep(SETTLE);
     network.site.wait_until_reading(Status::Clear);
     network.flood("203.0.113.3", 101..=106);
+}
+
+#[test]
+fn old_judges_are_reported_to_until_a_slow_new_one_has_taken_over() {
+    let mut network = Network::start("http");
+    network.site.revise(|file| {
+        file.servers.push(floodwatch_config::ServerEntry { member: false, ..server(3, "http") });
+        file.cells[0].judges = vec!["s0".parse().unwrap()];
+    });
+    network.site.start(&[3]);
+    network.change("");
+    sleep(SETTLE);
+    network.watch(1);
+    network.site.edit(|file| file.cells[0].judges = vec!["s3".parse().unwrap()]);
+    network.site.signal(&[3], Signal::SIGSTOP);
+    network.change("");
+    sleep(LEASE * 5 / 4);
+    network.site.signal(&[3], Signal::SIGCONT);
+    sleep(SETTLE);
+    network.assert_never_unknown();
+    let log = network.collector_log(0);
+    let (_, since) = log.split_once("revision 4 is in force").unwrap();
+    assert!(!since.contains("does not answer"), "it has left the old judge");
 }
 
 #[test]

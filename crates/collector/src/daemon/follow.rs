@@ -18,7 +18,7 @@ use tracing::{debug, info, warn};
 
 use super::fetch::Fetcher;
 use super::kept::{Kept, Part};
-use super::plan::{Local, Plan};
+use super::plan::{CellPlan, Local, Plan};
 use super::revision::Revision;
 use super::shared::Shared;
 use super::uplink::Uplink;
@@ -40,6 +40,8 @@ pub(super) struct Follower {
     uplinks: Vec<(Arc<Uplink>, AbortHandle)>,
     /// Earlier judges. If a revision names only judges that are out of reach, the next is learned from these.
     former: Vec<Address>,
+    /// While it also reports to judges that it has lost: until when, and its cells without them.
+    handover: Option<(Instant, Vec<CellPlan>)>,
     /// The sender's own file, or what it kept, once that file has had to take its place.
     issued: Arc<Plan>,
     /// The last list that it has fetched. That may be only a step on the way to the list in force.
@@ -74,6 +76,7 @@ impl Follower {
             issued,
             prefixes: plan.prefixes.clone(),
             plan,
+            handover: None,
             own: None,
             running: part.map(|part| (part, Instant::now())),
             taken: None,
@@ -86,6 +89,9 @@ impl Follower {
         self.maintain(&first);
         let (mut silent, mut passed_over) = (0, 0);
         for turn in usize::from(rand::random::<u16>()).. {
+            if let Some((_, cells)) = self.handover.take_if(|(until, _)| *until <= Instant::now()) {
+                self.exchange(Plan { cells, ..Plan::clone(&self.plan) }).await?;
+            }
             let (plan, pace) =
                 (self.plan.clone(), sleep(self.shared.cells().note_period().max(LEAST_PERIOD)));
             let (is_stranded, issued) = (silent > self.uplinks.len(), self.issued.clone());
@@ -215,7 +221,8 @@ impl Follower {
     }
 
     /// None if the plan in use stands for this text. The sender's own file does if it has the same work, so that
-    /// addresses which were edited there for a NAT stay.
+    /// addresses which were edited there for a NAT stay. Those may as well be from a revision that a restore has lost,
+    /// so the judges in force are added to them.
     async fn plan_if_new(&self, own: &Arc<str>) -> Result<Option<Plan>> {
         if self.running.as_ref().is_some_and(|(running, _)| running == own) {
             return Ok(None);
@@ -232,7 +239,7 @@ impl Follower {
         let (local, text) = (self.local.clone(), Arc::<str>::from(own));
         let next = spawn_blocking(move || local.role.plan(&text)).await??;
         if let Some(plan) = self.plan.with_judges_of(&next) {
-            self.exchange(plan).await?;
+            self.hand_over(plan).await?;
             // This is no revision's part, so whichever is offered next replaces it.
             (self.running, self.taken) = (Some((Arc::default(), Instant::now())), None);
         }
@@ -240,9 +247,17 @@ impl Follower {
     }
 
     async fn swap_in(&mut self, plan: Plan) -> Result<()> {
-        let (number, pause) = (plan.revision, self.exchange(plan).await?);
+        let (number, pause) = (plan.revision, self.hand_over(plan).await?);
         info!(?pause, "revision {number} is in force");
         Ok(())
+    }
+
+    /// A new judge may take a revision later than this sender does, so the old ones get reports for as long as they
+    /// work on.
+    async fn hand_over(&mut self, plan: Plan) -> Result<Duration> {
+        let both = plan.with_added_judges_of(&self.plan);
+        self.handover = both.is_some().then(|| (Instant::now() + OVERLAP, plan.cells.clone()));
+        self.exchange(both.unwrap_or(plan)).await
     }
 
     /// Returns for how long traffic waited.

@@ -141,13 +141,12 @@ impl Plan {
         }
     }
 
-    /// For a file that does the work of `in_force`. Judges that differ may have been edited for a NAT, or be those of a
-    /// revision that a restore has lost, so it reports to both. None if it has all the judges in force already.
-    pub(super) fn with_added_judges_of(&self, in_force: &Self) -> Option<Self> {
+    /// Each cell also reports to the judges that it has in `other`. None if it has all of those already.
+    pub(super) fn with_added_judges_of(&self, other: &Self) -> Option<Self> {
         let mut plan = self.clone();
-        for (cell, twin) in plan.cells.iter_mut().zip(&in_force.cells) {
-            let missing: Vec<_> =
-                twin.judges.iter().filter(|it| !cell.judges.contains(it)).cloned().collect();
+        for cell in &mut plan.cells {
+            let judges = other.cells.iter().filter(|twin| twin.id == cell.id).flat_map(|twin| &twin.judges);
+            let missing: Vec<_> = judges.filter(|it| !cell.judges.contains(it)).cloned().collect();
             cell.judges.extend(missing);
         }
         (plan.servers().count() > self.servers().count()).then_some(plan)
