@@ -214,6 +214,7 @@ impl Driver {
             Action::Alarm(region, alarm) => self.ingest.set_alarm(&region, alarm),
             Action::Revision(revision) => {
                 self.ingest.expect_revision(revision.number);
+                self.revisions.on_named(revision.digest);
             }
         }
     }

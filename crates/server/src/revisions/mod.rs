@@ -9,7 +9,7 @@ mod first;
 mod follow;
 mod undated;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
@@ -77,6 +77,8 @@ pub struct Revisions {
     /// Until when it starts no change of its own, because another server's change keeps losing to them.
     yields_until: watch::Sender<Instant>,
     logged: watch::Sender<Logged>,
+    /// The digests of the last versions in the log. `logged` shows only the newest, and may skip some.
+    named_lately: Mutex<VecDeque<Digest>>,
     applied: Arc<Applied>,
 }
 
@@ -116,6 +118,7 @@ impl Revisions {
             saved: saved.into(),
             yields_until: watch::Sender::new(Instant::now()),
             logged: Default::default(),
+            named_lately: Mutex::default(),
             applied: note,
         })
     }
@@ -160,6 +163,17 @@ impl Revisions {
             }
             is_news
         });
+    }
+
+    /// Call it for each version that the log names, before `on_logged`.
+    pub fn on_named(&self, digest: Digest) {
+        let mut named = self.named_lately.lock();
+        named.push_front(digest);
+        named.truncate(PAST_VERSIONS as usize);
+    }
+
+    pub fn was_named_lately(&self, digest: &Digest) -> bool {
+        self.named_lately.lock().contains(digest)
     }
 
     pub fn logged(&self) -> watch::Receiver<Logged> {

@@ -134,8 +134,8 @@ async fn attempt(api: &Api, requests: Arc<[Request]>) -> Answer<Option<Vec<Answe
     };
     tokio::select! {
         failed = propose => failed,
-        Ok(now) = logged.wait_for(|now| now.version >= number) => {
-            Ok(now.revision.as_ref().is_some_and(|last| last.digest == digest).then_some(outcomes))
+        Ok(_) = logged.wait_for(|now| now.version >= number) => {
+            Ok(api.revisions.was_named_lately(&digest).then_some(outcomes))
         }
     }
 }
