@@ -119,7 +119,7 @@ impl ServerConfig {
 
     /// The same server in a version of the ledger. It reads no file, and keeps `data_dir`, which a command line may have set.
     pub fn in_version(&self, configuration: &Configuration) -> Result<Self> {
-        let (cluster, topology) = (configuration.in_force().to_file(), configuration.topology()?);
+        let (cluster, topology) = (configuration.in_force().to_file(), self.topology_in(configuration)?);
         self.file.check_secrets(&cluster)?;
         let mut config = Self {
             data_dir: self.data_dir.clone(),
@@ -132,7 +132,17 @@ impl ServerConfig {
         Ok(config)
     }
 
-    /// The same for a version that does not list this server yet. It keeps the addresses and secrets of its own file.
+    /// Most versions change only prefixes, and then the roster need not be checked and placed again.
+    fn topology_in(&self, next: &Configuration) -> Result<Topology> {
+        let own =
+            self.configuration.as_ref().filter(|own| own.in_force().differ_only_in_prefixes(next.in_force()));
+        match own.and_then(|_| self.topology.with_prefixes(&next.in_force().prefixes)) {
+            Some(topology) => Ok(topology.with_version(next.version())),
+            None => next.topology(),
+        }
+    }
+
+    /// As `in_version`, for a version that does not list this server yet. It keeps the addresses and secrets of its own file.
     pub fn as_guest_of(&self, configuration: &Configuration) -> Result<Self> {
         let (cluster, topology) = (configuration.in_force().to_file(), configuration.topology()?);
         Ok(Self { cluster, topology, configuration: Some(configuration.clone()), ..self.clone() })

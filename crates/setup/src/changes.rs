@@ -14,6 +14,10 @@ const NAMED: usize = 12;
 /// One line for each kind of change, removals first.
 pub fn changes(old: &Topology, new: &Topology) -> Vec<String> {
     let mut lines = Vec::new();
+    // Most versions change only prefixes, and looking up each of 10,000 routers would take most of their time.
+    let is_same_roster = (old.cells(), old.collectors()) == (new.cells(), new.collectors());
+    let seats = |topology| seats(topology).take_while(move |_| !is_same_roster);
+    let copies = |topology| if is_same_roster { BTreeMap::new() } else { copies(topology) };
     for (verb, from, to) in [("removes", old, new), ("adds", new, old)] {
         let mut say = |what: &str, items: Vec<String>| {
             // Each of these is left with no protection, while its region reads clear.

@@ -55,13 +55,17 @@ impl Edit {
             Self::Prefixes(patch) => tables.with_prefixes(PrefixList(tables.prefixes.patched(patch))),
             Self::Routers(_) => tables.clone(),
         };
+        if let Self::Prefixes(_) = self
+            && let Some(topology) = topology.with_prefixes(&patched.prefixes)
+        {
+            return Ok((patched, topology));
+        }
         let mut file = patched.to_file();
         if let Self::Routers(edits) = self {
             roster::edit(&mut file, edits.clone())?;
         }
         let topology = roster::settle(&[topology], &mut file)?;
-        // Most changes of prefixes leave the other tables alone, which then need not be written out again.
-        Ok((if file == *patched { patched } else { Tables::new(file)? }, topology))
+        Ok((Tables::new(file)?, topology))
     }
 }
 

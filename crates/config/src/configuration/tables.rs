@@ -65,6 +65,10 @@ impl Tables {
         Ok(Self { file: file.into(), text: Text::of(chunks).into() })
     }
 
+    pub fn differ_only_in_prefixes(&self, other: &Self) -> bool {
+        self.text.tree.digest() == other.text.tree.digest()
+    }
+
     pub fn to_file(&self) -> ClusterFile {
         ClusterFile::clone(&self.file)
     }

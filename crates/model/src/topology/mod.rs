@@ -198,6 +198,12 @@ impl Topology {
         &self.prefixes
     }
 
+    /// None unless the list has the same guards. Nothing else in it needs checking, or bears on placement.
+    pub fn with_prefixes(&self, prefixes: &Arc<PrefixList>) -> Option<Self> {
+        (self.prefixes.guards() == prefixes.guards())
+            .then(|| Self { prefixes: prefixes.clone(), ..self.clone() })
+    }
+
     /// Sorted by id.
     pub fn collectors(&self) -> &[Collector] {
         &self.collectors
