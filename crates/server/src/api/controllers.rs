@@ -113,8 +113,9 @@ impl Controllers {
 
     /// As JSON, the newest last report of a controller that is down, if it is later than the one that a peer knows.
     pub fn later_than(&self, known: &ReportDates) -> Option<String> {
-        let is_later =
-            |(name, heard): &(&String, &Heard)| !heard.is_up() && known.get(*name) < Some(&heard.at_ms);
+        let is_later = |(name, heard): &(&String, &Heard)| {
+            !heard.is_up() && heard.doubtful.is_none() && known.get(*name) < Some(&heard.at_ms)
+        };
         let heard = self.heard.lock();
         let later = heard.iter().filter(is_later).max_by_key(|(_, heard)| heard.at_ms);
         let later = later.map(|(name, heard)| (name.clone(), heard.clone()))?;
@@ -171,13 +172,17 @@ pub async fn keep_copying(controllers: Arc<Controllers>, mut rota: Rota) {
     }
 }
 
-/// A server with no quorum takes reports, since people need them most then. It drops those of a token that it later
-/// finds revoked.
+/// A server with no quorum takes reports, since people need them most then. Once it knows the tokens in force, it
+/// drops those of a revoked one. Until then it passes none of them on.
 pub(super) async fn drop_revoked(api: Arc<Api>) {
-    let mut callers = api.callers.clone();
-    while callers.changed().await.is_ok() {
-        let counts = |heard: &Heard| heard.doubtful.as_ref().is_none_or(|permit| permit.caller().is_ok());
-        api.controllers.heard.lock().retain(|_, heard| counts(heard));
+    loop {
+        sleep(SAVE_EVERY).await;
+        let (feed, running) = (api.node.feeds.borrow().clone(), api.callers.borrow().version);
+        if feed.is_some_and(|feed| feed.is_confirmed() && running >= feed.config_version()) {
+            let counts =
+                |heard: &mut Heard| heard.doubtful.take().is_none_or(|permit| permit.caller().is_ok());
+            api.controllers.heard.lock().retain(|_, heard| counts(heard));
+        }
     }
 }
 
