@@ -119,7 +119,10 @@ impl Inbox {
     pub(crate) fn overtaking<'a>(&'a self, state: &'a FoldState) -> impl Iterator<Item = &'a Arrival> {
         let current =
             self.senders.iter().filter(|(sender, waiting)| state.marks(**sender).round == waiting.round);
-        current.flat_map(|(_, waiting)| waiting.overtaking())
+        // After a jump to a checkpoint the marks may have passed one, and its runs may have been closed since.
+        current
+            .flat_map(|(_, waiting)| waiting.overtaking())
+            .filter(|it| is_wanted(state.marks(it.batch.id.sender), it.batch.id))
     }
 
     /// For each sender, the batches that follow its mark without a gap.

@@ -40,7 +40,7 @@ pub struct Batch {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SenderClock {
     pub sent_at: UnixMs,
-    /// The time in the last [`Receipt`], and what has passed since it came. None before the first.
+    /// The latest time in the last few [`Receipt`]s, and what has passed since it came. None before the first.
     pub not_before: Option<UnixMs>,
 }
 

@@ -19,6 +19,8 @@ use crate::links::flood_from;
 
 /// The calm that an end needs, and the usual age of a report. If the calm comes later, the run is unheard until then.
 const END_DELAY: Duration = CALM_BEFORE_CLEAR.saturating_add(Duration::from_millis(250));
+/// A shorter calm is only a flood that hovers around the threshold.
+const LULL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
 pub(crate) struct LinkRuns {
@@ -51,9 +53,18 @@ impl LinkRuns {
 
     /// Goes on under a new boot if its clock has parted from the members'. That clock was wrong at the start, or the
     /// machine has stood still since, and may then have been restored from a snapshot.
-    pub(super) fn keep_time(&mut self, time: Time) {
+    pub(super) fn keep_time(&mut self, time: Time, has_finding: bool) {
         let date = self.clock.date(time.mono);
-        if time.is_known() && !(time.earliest - TICK..=time.latest + TICK).contains(&date) {
+        let is_wrong = match time.is_known() {
+            true => !(time.earliest - TICK..=time.latest + TICK).contains(&date),
+            // Its judges take only reports whose stamps agree with the best time.
+            false => {
+                has_finding
+                    && !self.is_clock_checked
+                    && !(time.best - TICK..=time.best + TICK).contains(&date)
+            }
+        };
+        if is_wrong {
             let me = Incarnation { boot: Boot(self.me.boot.0.rotate_left(17) ^ time.best.0), ..self.me };
             let clock = OwnerClock::new(Now { wall: time.best, mono: time.mono });
             let right = if self.is_clock_checked { date } else { time.best };
@@ -107,7 +118,7 @@ impl LinkRuns {
     }
 
     pub(crate) fn on_finding(&mut self, time: Time, cell: CellId, finding: &Finding, versions: Versions) {
-        self.keep_time(time);
+        self.keep_time(time, true);
         // A finding is dated by its senders' stamps. No judge uses a report that is older than a lease.
         let until = self.clock.date(time.mono) - time.best.since(finding.seen).min(LEASE);
         let period = Period { from: until - finding.seen.since(finding.since), until };
@@ -118,7 +129,10 @@ impl LinkRuns {
     }
 
     fn on_flood(&mut self, now: Mono, cell: CellId, flooded: Period, finding: &Finding, versions: Versions) {
-        self.calms.remove(&cell);
+        // Each pulse is a run, since a victim may explain one and not the next.
+        if let Some(calm) = self.calms.remove(&cell).filter(|calm| calm.length() >= LULL) {
+            self.close(now, cell, Period { until: calm.from, ..calm });
+        }
         let mut run = self.open.remove(&cell).filter(Run::is_active).unwrap_or_else(|| Run {
             confirmed_at: self.clock.date(now),
             end_delay_ms: END_DELAY.as_millis() as u32,
@@ -143,9 +157,13 @@ impl LinkRuns {
             run.sizes.record(run.last_seen_at, Size::default());
             self.outbox.put(now, run.clone());
         }
-        if calm.length() >= CALM_BEFORE_CLEAR
-            && let Some(run) = self.open.remove(&cell)
-        {
+        if calm.length() >= CALM_BEFORE_CLEAR {
+            self.close(now, cell, calm);
+        }
+    }
+
+    fn close(&mut self, now: Mono, cell: CellId, calm: Period) {
+        if let Some(run) = self.open.remove(&cell) {
             self.outbox.put(now, Run { state: RunState::Closed { calm }, ..run });
         }
     }

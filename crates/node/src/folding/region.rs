@@ -134,7 +134,7 @@ impl FoldedRegion {
     pub(crate) fn tick(&mut self, state: &RegionState, roster: &Roster, time: Time, is_confirmed: bool) {
         self.links.expire(time);
         self.sizes.expire(time.mono);
-        self.own.keep_time(time);
+        self.own.keep_time(time, false);
         self.own.tick(time.mono);
         self.inbox.prune(time.mono, state.folds());
         self.note_owed(time.mono, state.folds());
@@ -203,6 +203,7 @@ impl FoldedRegion {
         let ready_at = next_fold_at(&context, &self.inbox).map(|at| time.mono + at.since(time.best));
         context.room_bytes =
             self.pace.room(time, ready_at, self.inbox.highest_priority(folds))?.min(most_bytes);
+        context.are_links_flooded = self.links.flood(time).is_some();
         context.cells = self.links.evidence(time);
         fold(&context, &self.inbox).inspect(|fold| self.pace.on_proposed(fold, folds))
     }

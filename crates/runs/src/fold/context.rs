@@ -21,6 +21,8 @@ pub struct Context<'a> {
     pub cells: Evidence,
     /// Whether every cell is calm. A new region gets its first verdict then.
     pub is_calm: bool,
+    /// Whether any judge finds a cell's links flooded now.
+    pub are_links_flooded: bool,
     pub room_bytes: usize,
     pub(super) ledger: &'a State,
     pub(super) state: &'a RegionState,
@@ -45,6 +47,7 @@ impl<'a> Context<'a> {
             time,
             cells: Evidence::default(),
             is_calm: false,
+            are_links_flooded: false,
             room_bytes: VERDICT_BYTES,
             ledger,
             state: ledger.region(region),

@@ -96,7 +96,8 @@ fn true_send_time(time: FoldTime, arrival: &Arrival) -> Option<UnixMs> {
     let Some(latest) = time.latest else { return Some(sent_at) };
     let arrived_by = latest - time.mono.since(arrival.at);
     let not_before = not_before.or((sent_at + LEASE >= arrived_by).then_some(sent_at))?;
-    Some(sent_at.max(not_before).min(arrived_by))
+    // If other servers have told the sender a later time, this one may have stood still without knowing it yet.
+    (not_before <= arrived_by + LEASE / 4).then(|| sent_at.max(not_before).min(arrived_by))
 }
 
 /// The date of a fold of these batches. A slow clock can hide in the width of the members' time, so the senders have a

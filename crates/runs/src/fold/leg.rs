@@ -160,17 +160,6 @@ pub(super) fn end_error(run: &Run) -> Duration {
     (run.end_delay().min(LONGEST_CALM) / 2).max(DATING_ERROR)
 }
 
-/// Whether a live owner has yet to say if its flood went on after `until`, and no other has heard calm.
-pub(super) fn may_outlast(all: &[HeldRun], until: UnixMs, senders: &Senders) -> bool {
-    let is_unsettled = |held: &&HeldRun| {
-        let calm = first_calm(&held.run, all, sure_last_sight(held, senders) + CALM_MARGIN, |_| true);
-        held.admission != Admission::Refused && senders.follows(held) && calm.is_none()
-    };
-    let mut unsettled = all.iter().filter(is_unsettled).peekable();
-    unsettled.peek().is_some()
-        && unsettled.all(|held| sure_last_sight(held, senders) <= until + end_error(&held.run))
-}
-
 /// Whether the group's trackers must be told of this unfinished run: because nobody as warm follows its flood, or
 /// because a cold owner does, who needs its baseline.
 pub(super) fn needs_handover(held: &HeldRun, all: &[HeldRun], senders: &Senders) -> bool {
@@ -201,7 +190,7 @@ pub(super) fn merge(held: &HeldRun, new: HeldRun, senders: &Senders) -> HeldRun 
         return held.clone();
     }
     let mut merged = HeldRun { admission: held.admission, ..new };
-    if merged.run.state == RunState::Unheard {
+    if merged.run.state == RunState::Unheard && !senders.follows(held) {
         // It may come from an old disk.
         if merged.run.last_seen_at < held.run.last_seen_at {
             merged.run = Run { state: RunState::Unheard, ..held.run.clone() };

@@ -8,12 +8,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodwatch_model::run::{Period, Run};
+use floodwatch_model::time::UnixMs;
 use floodwatch_record::Key;
-use floodwatch_record::folded::{HeldRun, Victim, VictimState};
+use floodwatch_record::folded::{HeldRun, Victim};
 use ipnet::IpNet;
 
 use super::context::Context;
-use super::leg::JOIN_WITHIN;
+use super::leg::{JOIN_WITHIN, sure_last_sight};
+use super::senders::Senders;
 use super::timeline::{Cover, FOR_EVER};
 use super::verdict::Draft;
 
@@ -68,7 +70,13 @@ impl Recorded<'_> {
 
     /// The times in which victims' attacks explain this run on whole links. One that began at another time must come
     /// through a good share of the links' witnesses: a quarter for their attack not to begin, and half for it to end.
-    pub(super) fn covers_of_links(self, run: &Run, all: &[HeldRun], is_open: bool) -> Vec<Cover> {
+    pub(super) fn covers_of_links(
+        self,
+        run: &Run,
+        all: &[HeldRun],
+        is_open: bool,
+        goes_on: bool,
+    ) -> Vec<Cover> {
         let mut cells = BTreeMap::new();
         for other in all {
             let routers: &mut u32 = cells.entry(other.run.group).or_default();
@@ -80,8 +88,8 @@ impl Recorded<'_> {
 
         let index = self.context.state.open_index();
         let open = index.begun_in(onset).take(MAX_ASKED).chain(index.through(enough).take(MAX_ASKED));
-        let recent = open.chain(self.draft.begun()).filter(|&key| self.is_followed_victim(key));
-        let recent = recent.map(|key| (self.cover(key), self.draft.profile(key).routers));
+        let recent = open.chain(self.draft.begun()).filter(|&key| self.draft.attack(key).victim.is_some());
+        let recent = recent.map(|key| (self.heard_cover(key), self.draft.profile(key).routers));
         let ended = self
             .context
             .folds()
@@ -99,23 +107,34 @@ impl Recorded<'_> {
             if coincides(&cover) && !is_open {
                 cover.period.from = onset.from;
             }
+            // An attack stands for a past flood on whole links for as long as it was open.
+            if !is_open && !goes_on {
+                cover.period.until = cover.period.until + cover.calm;
+            }
             cover
         };
         explaining.map(from_onset).collect()
     }
 
-    /// An attack that only silence holds open explains nothing.
-    fn is_followed_victim(self, key: Key) -> bool {
-        let victim = self.draft.attack(key).victim;
-        let is_followed = |state: &VictimState| {
-            let unowned = &state.progress.handovers;
-            unowned.is_empty()
-                || state.runs.iter().any(|held| held.run.is_active() && !unowned.contains(&held.run.id))
+    /// An attack that only silence holds open explains nothing after its flood was last heard.
+    fn heard_cover(self, key: Key) -> Cover {
+        let (cover, folds) = (self.cover(key), self.context.folds());
+        let is_old = self.context.state.open().contains_key(&key) && cover.period.until == FOR_EVER;
+        let Some(state) = folds.victims().get(&self.draft.attack(key).victim).filter(|_| is_old) else {
+            return cover;
         };
-        let is_old = self.context.state.open().contains_key(&key) && !self.draft.ended().contains_key(&key);
-        victim.is_some()
-            && (!is_old
-                || self.context.folds().victims().get(&victim).is_some_and(|state| is_followed(state)))
+        let unowned = &state.progress.handovers;
+        let is_followed = |held: &HeldRun| held.run.is_active() && !unowned.contains(&held.run.id);
+        if unowned.is_empty() || state.runs.iter().any(is_followed) {
+            return cover;
+        }
+        let senders = Senders::new(folds);
+        let until = state
+            .runs
+            .iter()
+            .map(|held| sure_last_sight(held, &senders))
+            .fold(cover.period.from, UnixMs::max);
+        Cover { period: Period { until, ..cover.period }, calm: JOIN_WITHIN }
     }
 }
 

@@ -13,7 +13,7 @@ use floodwatch_record::folded::{Admission, HeldRun, Position, Progress, Victim};
 use floodwatch_record::{Begin, Profile};
 use serde::Serialize;
 
-use super::leg::{Extent, LONGEST_CALM, Standing, may_outlast, needs_handover};
+use super::leg::{Extent, LONGEST_CALM, Standing, needs_handover};
 use super::nesting::Recorded;
 use super::profile::Parts;
 use super::senders::Senders;
@@ -26,6 +26,8 @@ const FRESH_FOR: Duration = CALM_BEFORE_CLEAR;
 const GATHER_FOR: Duration = Duration::from_secs(1);
 /// How long late word of a flood that goes on waits for theirs, which may show that it began earlier.
 const GATHER_ONSETS_FOR: Duration = Duration::from_millis(200);
+/// An owner that can be heard follows stale word with fresh word within this.
+const SILENT_AFTER: Duration = Duration::from_millis(400);
 /// A victim that waits for a heartbeat, or for another attack's end, is looked at this often.
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// One that waits for its ten minutes, or for the removal of its group or prefix, is looked at this often.
@@ -167,7 +169,20 @@ impl<'a> Review<'a> {
         let held = &self.runs[place];
         let covers = match (self.victim, held.admission) {
             (None, _) => {
-                self.recorded.covers_of_links(&held.run, self.runs, self.outcome.progress.attack.is_some())
+                // It need not wait for a heartbeat, so no clear comes between it and a victim's attack that it outlasts.
+                let goes_on = self.recorded.context.are_links_flooded
+                    && self.senders.follows(held)
+                    && held.run.sizes.stopped_at().is_none()
+                    && extent.joins_until + DATING_ERROR >= self.now.at;
+                if goes_on {
+                    (extent.sure_until, extent.flooded.until) = (self.now.at, self.now.at);
+                }
+                self.recorded.covers_of_links(
+                    &held.run,
+                    self.runs,
+                    self.outcome.progress.attack.is_some(),
+                    goes_on,
+                )
             }
             (Some(alias), Admission::AliasOf(carpet)) => self.recorded.covers_of_carpet(carpet, alias),
             (Some(_), _) => Vec::new(),
@@ -175,7 +190,7 @@ impl<'a> Review<'a> {
         let is_under_open_attack = covers.iter().any(|cover| cover.period.until == FOR_EVER);
         if is_under_open_attack && matches!(extent.standing, Standing::Followed { .. }) {
             // It gives way at once, without waiting for a heartbeat to show that it lasted until that attack.
-            extent.flooded.until = extent.joins_until.min(self.now.at);
+            extent.flooded.until = extent.joins_until.min(self.now.at).max(extent.flooded.until);
         }
         if timeline.add(place, &held.run, extent, covers) {
             return;
@@ -215,11 +230,7 @@ impl<'a> Review<'a> {
                 // The verdict that ends it begins its successor, so that no mitigation has a gap.
                 let ends = stretch.is_over()
                     && self.is_time_known()
-                    && if has_successor {
-                        next.is_some()
-                    } else {
-                        self.has_heard_all(stretch) && self.have_links_spoken(stretch)
-                    };
+                    && if has_successor { next.is_some() } else { self.has_heard_all(stretch) };
                 self.go_on(stretch, ends);
             } else if place >= unfinished || self.outcome.events.len() >= MAX_PAST_ATTACKS {
                 unrecorded.push(place);
@@ -247,7 +258,17 @@ impl<'a> Review<'a> {
     /// is opened once a tracker has had the time to adopt it and hear calm.
     fn is_overdue(&self, stretch: &Stretch) -> bool {
         let end_delay = stretch.runs.iter().map(|&place| self.runs[place].run.end_delay()).max();
-        !stretch.is_over() && self.waited >= LIVE_FOR + end_delay.unwrap_or_default().min(LONGEST_CALM)
+        let adoption = LIVE_FOR + end_delay.unwrap_or_default().min(LONGEST_CALM);
+        !stretch.is_over()
+            && self.waited >= if self.has_fallen_silent(stretch) { SILENT_AFTER } else { adoption }
+    }
+
+    /// Whether the last word of all its owners was that the flood goes on, and none of them is heard now.
+    fn has_fallen_silent(&self, stretch: &Stretch) -> bool {
+        stretch.runs.iter().map(|&place| &self.runs[place]).all(|held| {
+            let sender = self.senders.get(held.run.id.by).filter(|_| self.senders.follows(held));
+            sender.is_some_and(|sender| sender.heard_at + SILENT_AFTER <= self.now.uptime)
+        })
     }
 
     /// Beside victims' floods, one on whole links waits for the victim that may explain it.
@@ -269,18 +290,6 @@ impl<'a> Review<'a> {
 
     fn has_heard_all(&mut self, ended: &Stretch) -> bool {
         ended.extent.joins_until + FRESH_FOR >= self.now.at || self.wait_for(GATHER_FOR)
-    }
-
-    /// The last attack waits for a flood on whole links that may outlast it, so that no clear comes between them.
-    fn have_links_spoken(&mut self, ended: &Stretch) -> bool {
-        let links = self.recorded.context.folds().victims().get(&None);
-        let is_last = self.victim.is_some() && self.recorded.draft.open_count() == 1;
-        let until = ended.extent.flooded.until;
-        let must_wait = is_last && links.is_some_and(|links| may_outlast(&links.runs, until, self.senders));
-        if must_wait {
-            self.await_evidence();
-        }
-        !must_wait
     }
 
     fn open(&mut self, stretch: &Stretch) {

@@ -9,7 +9,7 @@ use floodwatch_model::run::{Period, Run};
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::folded::EndedAttack;
 
-use super::leg::{Extent, Standing, end_error};
+use super::leg::{Extent, JOIN_WITHIN, Standing, end_error};
 use crate::DATING_ERROR;
 
 /// The longest window in which a tracker counts samples, and so the furthest that it dates a flood back.
@@ -105,7 +105,8 @@ impl Timeline {
                     return false;
                 }
                 extent.flooded.from = period.until;
-                start_error = DATING_ERROR;
+                // A run spans its flood's lulls, so it is no evidence against a short gap between two attacks.
+                start_error = JOIN_WITHIN;
             }
         }
         self.push(place, extent);

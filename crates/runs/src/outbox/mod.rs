@@ -180,12 +180,12 @@ impl Outbox {
         if receipt.to != self.me {
             return;
         }
-        let has_lost_time = receipt.time.is_some_and(|time| self.clock.on_time(now, time));
         let last = self.last_receipt.map_or(receipt, |(last, _)| last);
         if last.ledger == receipt.ledger && receipt.folds < last.folds {
             return;
         }
         self.last_receipt = Some((receipt, now));
+        let has_lost_time = receipt.time.is_some_and(|time| self.clock.on_time(now, time));
         let mark = |lane| if receipt.marks.round == self.round { receipt.marks.of(lane) } else { 0 };
         let marks = [Lane::New, Lane::Changes].map(|lane| (lane, mark(lane)));
         let is_forgotten = marks.iter().any(|&(lane, mark)| mark < self.lane(lane).acknowledged);
