@@ -4,15 +4,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_judge::{Judges, Output};
+use floodwatch_judge::{Judges, Output, Reply};
 use floodwatch_model::attack::Recorded;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{RegionName, ServerName};
+use floodwatch_model::run::{Owner, Run, RunState};
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::Topology;
+use floodwatch_model::wire::runs::{News, ReceiptPage};
+use floodwatch_model::wire::{Kind, MAX_LEN};
 use floodwatch_node::{Feed, Node};
+use ipnet::IpNet;
 
-use crate::script;
+use crate::{Pipeline, script};
+
 use crate::sites::{Report, SECRET};
 use crate::time::ms;
 
@@ -25,10 +30,15 @@ pub enum Detection {
 }
 
 pub struct Process {
+    pipeline: Pipeline,
     pub node: Node,
     /// The last that the node published.
     pub feed: Option<Arc<Feed>>,
     pub detection: Detection,
+    /// The floods that real trackers have told it of since the checkers last asked, each with its last sight.
+    pub sights: Vec<(RegionName, Option<IpNet>, UnixMs)>,
+    /// The way back to each real collector.
+    replies: BTreeMap<Owner, Reply>,
     /// For [`crate::Sabotage::Ghosts`].
     pub saved: BTreeMap<RegionName, Output>,
     /// When the monotonic clock read zero, by a majority's clocks. The judges go by it.
@@ -38,7 +48,7 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn new(node: Node, me: &ServerName, is_scripted: bool) -> Self {
+    pub fn new(node: Node, me: &ServerName, pipeline: Pipeline, is_scripted: bool) -> Self {
         let detection = if is_scripted {
             let mut judges = script::Judges::default();
             judges.configure(node.topology(), me);
@@ -46,8 +56,8 @@ impl Process {
         } else {
             Detection::Real(Judges::new(node.topology(), me, &SECRET))
         };
-        let (feed, saved, origin, views_due, poll_due) = Default::default();
-        Self { node, feed, detection, saved, origin, views_due, poll_due }
+        let (feed, sights, replies, saved, origin, views_due, poll_due) = Default::default();
+        Self { pipeline, node, feed, detection, sights, replies, saved, origin, views_due, poll_due }
     }
 
     /// None with the real judges, which cannot be copied.
@@ -55,7 +65,15 @@ impl Process {
         let Detection::Scripted(judges) = &self.detection else { return None };
         let (node, feed, detection) =
             (self.node.clone(), self.feed.clone(), Detection::Scripted(judges.clone()));
-        Some(Self { node, feed, detection, saved: BTreeMap::new(), ..*self })
+        Some(Self {
+            node,
+            feed,
+            detection,
+            sights: Vec::new(),
+            replies: BTreeMap::new(),
+            saved: BTreeMap::new(),
+            ..*self
+        })
     }
 
     /// Only scripted seeds apply revisions to a running server.
@@ -87,9 +105,12 @@ impl Process {
         Now { wall: self.origin.map_or(now.wall, |origin| origin + now.mono.0), ..now }
     }
 
-    pub fn on_report(&mut self, now: Now, report: &Report, send_note: impl FnOnce(&[u8])) {
+    pub fn on_report(&mut self, now: Now, report: &Report, send_note: impl FnMut(&[u8])) {
         let (own, now) = (now, self.judges_clock(now));
         match (&mut self.detection, report) {
+            (Detection::Real(_), Report::Real(bytes)) if self.pipeline == Pipeline::Runs => {
+                _ = self.on_page(own, bytes, send_note)
+            }
             (Detection::Real(judges), Report::Real(bytes)) => _ = judges.on_datagram(now, bytes, send_note),
             (Detection::Scripted(judges), Report::Scripted(report)) => judges.on_report(now, report),
             (Detection::Scripted(judges), Report::Owned(page)) => match &page.body {
@@ -102,12 +123,38 @@ impl Process {
         }
     }
 
+    fn on_page(&mut self, own: Now, bytes: &[u8], send_note: impl FnMut(&[u8])) -> Option<()> {
+        let now = self.judges_clock(own);
+        let Detection::Real(judges) = &mut self.detection else { return None };
+        let (page, judge) = judges.open(bytes).ok()?;
+        let region = judge.assignment().region.clone();
+        let runs =
+            judge.on_tracked_page(now, &page, |batch| self.node.holds(&region, batch), send_note).ok()??;
+        if let News::Batch(batch) = &runs.news {
+            self.sights.extend(sights(&region, &batch.runs, |seen| seen));
+        }
+        self.replies.insert(runs.sender().owner, page.reply());
+        self.node.on_runs(own, page.stamp(), runs);
+        Some(())
+    }
+
     pub fn on_recorded(&mut self, region: RegionName, recorded: Recorded) {
         match &mut self.detection {
             Detection::Real(judges) => {
                 judges.region(&region).into_iter().for_each(|it| it.on_recorded(&recorded))
             }
             Detection::Scripted(judges) => judges.on_recorded(region, recorded),
+        }
+    }
+
+    /// Passes it on, if it is for a real collector or this server's own trackers.
+    pub fn on_receipt(&mut self, now: Mono, page: &ReceiptPage, send: impl FnOnce(&[u8])) {
+        if let Some(reply) = self.replies.get(&page.receipt.to.owner) {
+            send(reply.seal(Kind::Receipt, &mut [0; MAX_LEN], |body| page.write(body)));
+        } else if let (Detection::Real(judges), Owner::Judge(_)) =
+            (&mut self.detection, page.receipt.to.owner)
+        {
+            judges.region(&page.region).into_iter().for_each(|judge| judge.adopt(now, &page.handovers));
         }
     }
 
@@ -126,6 +173,15 @@ impl Process {
 
     pub fn poll_judges(&mut self, own: Now) -> Vec<Output> {
         let (now, mut outputs) = (self.judges_clock(own), Vec::new());
+        if let (Detection::Real(judges), Pipeline::Runs) = (&mut self.detection, self.pipeline) {
+            for news in judges.regions().iter_mut().filter_map(|judge| judge.poll_trackers(now)) {
+                // Their dates are readings of the monotonic clock.
+                let date = |seen: UnixMs| now.wall - now.mono.since(Mono(ms(seen.0)));
+                self.sights.extend(sights(&news.region, &news.runs, date));
+                self.node.on_tracked(own, news);
+            }
+            judges.check_invariants();
+        }
         self.poll_due = now.mono + POLL_INTERVAL;
         match &mut self.detection {
             Detection::Real(judges) => judges.poll(now, |output| outputs.push(output)),
@@ -151,4 +207,13 @@ impl Process {
         };
         judges.into_iter().fold(self.node.next_timer(), Mono::min)
     }
+}
+
+fn sights(
+    region: &RegionName,
+    runs: &[Run],
+    date: impl Fn(UnixMs) -> UnixMs,
+) -> impl Iterator<Item = (RegionName, Option<IpNet>, UnixMs)> {
+    let floods = runs.iter().filter(|run| !matches!(run.state, RunState::Absent { .. }));
+    floods.map(move |run| (region.clone(), run.victim, date(run.last_seen_at)))
 }

@@ -123,8 +123,16 @@ fn warm_fleet(plan: &Plan, boot: UnixUs) -> Fleet {
     while fleet.next_due() < unix_ms(boot) {
         let mut notes = Vec::new();
         fleet.step((fleet.next_due() + STEP).min(unix_ms(boot)), |it| {
-            _ = judges[it.server]
-                .on_datagram(true_clocks(it.sent), it.bytes, |note| notes.push(note.to_vec()));
+            let (judges, now, answer) =
+                (&mut judges[it.server], true_clocks(it.sent), |note: &[u8]| notes.push(note.to_vec()));
+            match plan.pipeline {
+                Pipeline::Claims => _ = judges.on_datagram(now, it.bytes, answer),
+                Pipeline::Runs => {
+                    _ = judges
+                        .open(it.bytes)
+                        .map(|(page, judge)| judge.on_tracked_page(now, &page, |_| true, answer))
+                }
+            }
         });
         notes.iter().for_each(|note| fleet.on_note(note));
     }

@@ -3,7 +3,7 @@
 use floodwatch_audit::Promise;
 use floodwatch_ledger::Bug::{NoClockCheck, NoPurge, ShowBeforeSync, StartersVouch};
 use floodwatch_node::Bug;
-use floodwatch_sim::{Detector, Sabotage, is_siege, pipeline, run};
+use floodwatch_sim::{Detector, Pipeline, Sabotage, is_siege, pipeline, run};
 use rayon::prelude::*;
 
 /// Far more than any of these needs. The search stops at the first seed that catches it.
@@ -11,20 +11,29 @@ const SEEDS: u64 = 5000;
 /// Mistakes in recovery show more rarely.
 const SIEGES: usize = 20_000;
 
-fn is_caught_among(seeds: impl Iterator<Item = u64>, sabotage: Sabotage, promise: Promise) {
+const PIPELINES: [Pipeline; 2] = [Pipeline::Claims, Pipeline::Runs];
+
+fn is_caught_among(
+    seeds: impl Iterator<Item = u64>,
+    pipeline: Pipeline,
+    sabotage: Sabotage,
+    promise: Promise,
+) {
     let breaks = |seed, sabotage| {
-        run(seed, pipeline(), Detector::Scripted, sabotage)
+        run(seed, pipeline, Detector::Scripted, sabotage)
             .breaches
             .iter()
             .any(|breach| breach.promise == promise)
     };
     let seeds: Vec<_> = seeds.collect();
     let caught = seeds.into_par_iter().any(|seed| breaks(seed, Some(sabotage)) && !breaks(seed, None));
-    assert!(caught, "no seed saw {sabotage:?} break \"{promise}\"");
+    assert!(caught, "no seed of {pipeline:?} saw {sabotage:?} break \"{promise}\"");
 }
 
 fn is_caught(sabotage: Sabotage, promise: Promise) {
-    is_caught_among(0..SEEDS, sabotage, promise);
+    for pipeline in PIPELINES {
+        is_caught_among(0..SEEDS, pipeline, sabotage, promise);
+    }
 }
 
 #[test]
@@ -36,7 +45,7 @@ fn showing_before_syncing_loses_a_shown_verdict() {
 fn shortcuts_in_recovery_leave_a_shown_verdict_on_too_few_disks() {
     for bug in [NoPurge, StartersVouch] {
         let sieges = (0..).filter(|&seed| is_siege(seed)).take(SIEGES);
-        is_caught_among(sieges, Sabotage::Planted(Bug::Log(bug)), Promise::Durable);
+        is_caught_among(sieges, pipeline(), Sabotage::Planted(Bug::Log(bug)), Promise::Durable);
     }
 }
 
@@ -97,5 +106,5 @@ fn a_stream_resumed_without_its_cursor_skips_verdicts() {
 
 #[test]
 fn an_end_on_one_members_word_ends_an_attack_in_mid_flood() {
-    is_caught(Sabotage::Planted(Bug::LoneEnd), Promise::NoFalseClear);
+    is_caught_among(0..SEEDS, Pipeline::Claims, Sabotage::Planted(Bug::LoneEnd), Promise::NoFalseClear);
 }

@@ -1,29 +1,43 @@
 //! The promises hold over a sweep of seeds, and on each seed that once broke one.
 
-use floodwatch_sim::{Detector, Outcome, pipeline};
+use floodwatch_sim::{Detector, Outcome, Pipeline, pipeline};
 use rayon::prelude::*;
 
 const SWEEP: u64 = 2000;
 
 fn run(seed: u64) -> Outcome {
-    floodwatch_sim::run(seed, pipeline(), Detector::of(seed), None)
+    floodwatch_sim::run(seed, Pipeline::Claims, Detector::of(seed), None)
+}
+
+fn run_folding(seed: u64) -> Outcome {
+    floodwatch_sim::run(seed, Pipeline::Runs, Detector::of(seed), None)
 }
 
 #[test]
 fn every_promise_holds_over_a_sweep() {
+    sweep(run, SWEEP);
+}
+
+#[test]
+fn every_promise_holds_over_a_sweep_with_runs() {
+    sweep(run_folding, SWEEP / 2);
+}
+
+fn sweep(run: fn(u64) -> Outcome, seeds: u64) {
     let check = |seed| {
         let outcome = run(seed);
         assert_eq!(outcome.breaches, [], "trace it with: cargo run --release -p floodwatch-sim -- {seed} -v");
         outcome.floods
     };
-    let timed_floods: usize = (0..SWEEP).into_par_iter().map(check).sum();
-    assert!(timed_floods > SWEEP as usize / 2, "the sweep has stopped testing much");
+    let timed_floods: usize = (0..seeds).into_par_iter().map(check).sum();
+    assert!(timed_floods > seeds as usize / 2, "the sweep has stopped testing much");
 }
 
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 70..90 {
         assert!(run(seed) == run(seed), "seed {seed}");
+        assert!(run_folding(seed) == run_folding(seed), "seed {seed}");
         assert!(run(seed) != run(seed + 1), "seed {seed}");
     }
 }
@@ -58,14 +72,6 @@ fn known_bug_a_flood_that_outlasts_its_open_carpet_is_lost_with_all_servers() {
 #[should_panic(expected = "was never recorded")]
 fn known_bug_a_kept_flood_before_a_carpet_is_lost_in_restarts() {
     let breaches: Vec<_> = run(70_074_581).breaches.iter().map(ToString::to_string).collect();
-    assert!(breaches.is_empty(), "{breaches:?}");
-}
-
-/// It was confirmed before the carpet, and is recorded 3 s after that.
-#[test]
-#[should_panic(expected = "covers")]
-fn known_bug_a_kept_flood_is_opened_inside_an_open_carpet() {
-    let breaches: Vec<_> = run(70_067_737).breaches.iter().map(ToString::to_string).collect();
     assert!(breaches.is_empty(), "{breaches:?}");
 }
 

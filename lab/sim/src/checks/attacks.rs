@@ -9,7 +9,7 @@ use floodwatch_audit::{Promise, Span, Truth, UnixUs, Victim};
 use floodwatch_judge::Output;
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::names::RegionName;
-use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK, UnixMs};
 use floodwatch_model::verdict::{Ruling, Verdict};
 use floodwatch_synth::fits;
 use ipnet::IpNet;
@@ -68,6 +68,18 @@ impl Insider {
                 (&it.region, it.floods.iter().map(|flood| (flood.victim, flood.seen)).collect())
             }
         };
+        self.on_told(told, server, region, floods);
+    }
+
+    /// The server has heard of these victims' floods, each with the time of its evidence.
+    pub fn on_told(
+        &mut self,
+        told: UnixUs,
+        server: usize,
+        region: &RegionName,
+        floods: impl IntoIterator<Item = (Option<IpNet>, UnixMs)>,
+    ) {
+        let by = Observer::Server(server);
         let sighting =
             |(victim, seen)| Sighting { by, region: region.clone(), victim, told, seen: UnixUs::from(seen) };
         // Nothing is owed for a stamp from the future, or from when the time was lost.
@@ -171,9 +183,15 @@ impl Insider {
                 continue;
             }
             flaws.extend(
-                flaw(&attacks, place, &own, slack, is_plain, |span, length| {
-                    self.has_heard(region, attack.victim, span, length)
-                })
+                flaw(
+                    &attacks,
+                    place,
+                    &own,
+                    slack,
+                    is_plain,
+                    |at| script.is_some_and(|it| it.has_return_near(at, slack)),
+                    |span, length| self.has_heard(region, attack.victim, span, length),
+                )
                 .or_else(|| late_end(&attacks, attack, &own, slack, truth, script))
                 .map(|(promise, what)| (promise, format!("{} {what}", attack.id))),
             );
@@ -266,6 +284,7 @@ fn flaw(
     own: &[&Victim],
     slack: Duration,
     is_plain: bool,
+    is_return: impl Fn(UnixUs) -> bool,
     was_heard: impl Fn(Span, Duration) -> bool,
 ) -> Option<(Promise, &'static str)> {
     let (attack, earlier) = (&attacks[place], &attacks[..place]);
@@ -280,7 +299,11 @@ fn flaw(
         |other: &&Attack| other.victim == attack.victim && flood_at(other.span.start) == Some(first);
     // Of two parts that different servers kept, one may be recorded before the other is known.
     let repeats = |other: &Attack| {
-        other.closed.is_some() || widened(other.span, LEASE).overlaps(attack.span.extended(TICK))
+        // A collector that has just started cannot know the onset. What its twin tells of that later is another attack.
+        let is_onset =
+            attack.closed.is_none() && attack.span.end == other.span.start && is_return(other.span.start);
+        !is_onset
+            && (other.closed.is_some() || widened(other.span, LEASE).overlaps(attack.span.extended(TICK)))
     };
     let is_alone =
         floods.iter().filter(|flood| widened(**flood, slack).contains(attack.span.start)).count() == 1;

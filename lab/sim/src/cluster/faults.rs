@@ -48,7 +48,8 @@ impl Cluster {
         if let Some(Sabotage::Planted(bug)) = self.sabotage {
             node.plant(bug);
         }
-        machine.process = Some(Process::new(node, &machine.name, self.plan.script.is_some()));
+        machine.process =
+            Some(Process::new(node, &machine.name, self.plan.pipeline, self.plan.script.is_some()));
         machine.deluded = None;
         self.resume(server);
     }

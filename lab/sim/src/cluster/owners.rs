@@ -1,9 +1,10 @@
 //! Runs the scripted collectors, and carries their pages and the servers' receipts.
 
+use std::rc::Rc;
 use std::sync::Arc;
 
-use floodwatch_model::run::{self, Boot, Versions};
-use floodwatch_model::time::{TICK, UnixMs};
+use floodwatch_model::run::{self, Boot, Run, Versions};
+use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::runs::{News, ReceiptPage, RunsPage};
 use rand::Rng;
@@ -107,7 +108,7 @@ impl Cluster {
             if let Body::Runs(RunsPage { news: News::Batch(batch), .. }) = &body {
                 trace!("{:8.4} c{owner} sends {}", self.now.seconds_from(T0), crate::trace::batch(batch));
             }
-            let page = std::rc::Rc::new(Page { cell: cell.name.clone(), stamp, body });
+            let page = Rc::new(Page { cell: cell.name.clone(), stamp, body });
             for &judge in judges {
                 if let Some(delay) = hindrance(&self.plan, self.now, &mut self.rng) {
                     let arrives = self.now + delay + self.network.draw_delay(&mut self.rng);
@@ -117,15 +118,38 @@ impl Cluster {
         }
     }
 
+    /// What a sabotaged server makes of a batch with floods that are over.
+    pub(super) fn sabotaged(&self, now: Now, mut input: Input) -> Input {
+        if let Some(sabotage @ (Sabotage::Ghosts | Sabotage::Forgetful)) = self.sabotage
+            && let Input::Report(Report::Owned(page)) = &mut input
+            && let Body::Runs(RunsPage { news: News::Batch(batch), .. }) = &mut Rc::make_mut(page).body
+        {
+            let is_old = |run: &Run| run.last_seen_at + LEASE < now.wall;
+            match sabotage {
+                Sabotage::Ghosts => {
+                    batch.runs.iter_mut().filter(|run| is_old(run)).for_each(|run| run.redate(|_| now.wall))
+                }
+                _ => batch.runs.retain(|run| !is_old(run)),
+            }
+        }
+        input
+    }
+
     /// A server can answer only the collectors that send to it.
-    pub(super) fn send_receipts(&mut self, server: usize) {
+    pub(super) fn send_receipts(&mut self, server: usize, now: Mono) {
         for page in self.node(server).map(|node| node.take_receipts()).unwrap_or_default() {
+            let is_deaf = self.machines[server].is_deaf();
+            if let Some(process) = &mut self.machines[server].process {
+                process.on_receipt(now, &page, |bytes| {
+                    if !is_deaf {
+                        self.sites.on_note(bytes)
+                    }
+                });
+            }
             let is_meant = |owner: &Owner| {
                 run::Owner::Collector(owner.id) == page.receipt.to.owner && owner.judges.contains(&server)
             };
-            if let Some(owner) =
-                self.owners.iter().position(is_meant).filter(|_| !self.machines[server].is_deaf())
-            {
+            if let Some(owner) = self.owners.iter().position(is_meant).filter(|_| !is_deaf) {
                 let arrives = self.now + self.network.draw_delay(&mut self.rng);
                 self.agenda.add(arrives, Event::Receipt(owner, page));
             }

@@ -43,7 +43,7 @@ impl Cluster {
         while let Some(action) = self.node(server).and_then(|node| node.poll(now)) {
             self.act(server, action);
         }
-        self.send_receipts(server);
+        self.send_receipts(server, now.mono);
         self.set_timer(server, now);
     }
 
@@ -54,6 +54,7 @@ impl Cluster {
     }
 
     fn give(&mut self, server: usize, now: Now, input: Input) -> Option<()> {
+        let input = self.sabotaged(now, input);
         let sender = if let Input::Message { from, .. } = input { Some(from) } else { None };
         let sender =
             sender.map(|from| (self.machines[from].name.clone(), self.machines[from].config.clone()));
@@ -127,6 +128,9 @@ impl Cluster {
         if is_ready && let Some((_, Output::Victims(mut news))) = process.saved.pop_first() {
             news.floods.iter_mut().for_each(|flood| (flood.since, flood.seen) = (now.wall, now.wall));
             outputs.push(Output::Victims(news));
+        }
+        for (region, victim, seen) in process.sights.drain(..).filter(|_| is_owed) {
+            self.insider.on_told(self.now, server, &region, [(victim, seen)]);
         }
         for output in outputs {
             trace!("{} finds {output:?}", stamp.as_deref().unwrap_or_default());

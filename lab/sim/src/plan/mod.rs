@@ -129,7 +129,8 @@ impl Plan {
         };
         let shape = Shape::draw(weather, rng);
         let (scenario, trouble) = traffic::draw(shape, weather, rng);
-        let world = traffic::world(Scenario::parse(&scenario).expect("a valid scenario"), weather);
+        let mut world = traffic::world(Scenario::parse(&scenario).expect("a valid scenario"), weather);
+        world.pipeline = pipeline;
         let mut topology = Arc::new(world.topology(shape.members).expect("a valid topology"));
         let mut script = (detector == Detector::Scripted || needs_a_script(seed)).then(|| Script::of(&world));
         if let Some(script) = script.as_mut().filter(|_| pipeline == Pipeline::Runs) {

@@ -88,6 +88,12 @@ impl Script {
             .map(|&(_, mishap, _)| mishap)
     }
 
+    /// Whether a collector began to hear its routers again at about that time.
+    pub fn has_return_near(&self, at: UnixUs, slack: std::time::Duration) -> bool {
+        let near = Span::new(at - slack, at + slack);
+        self.mishaps.iter().any(|(_, mishap, span)| *mishap != Mishap::CutOff && near.contains(span.end))
+    }
+
     pub fn clock_error_ms(&self, at: UnixUs) -> i64 {
         self.wrong_clock.filter(|(span, _)| span.contains(at)).map_or(0, |(_, ms)| ms)
     }

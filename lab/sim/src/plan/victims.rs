@@ -148,6 +148,7 @@ impl Script {
                 peak_pps: 1000.0..=blow.pps as f64,
             });
         }
+        truth.faulty.extend(self.mishaps.iter().map(|&(.., span)| span));
         let lingering = |it: Victim| Victim {
             linger: it.linger + self.wait_for_twin(),
             owed: Owed::Nothing,
