@@ -52,10 +52,14 @@ pub struct Rise {
     router_bits: u64,
     /// Their volume since the last weighing, in seconds at the floor.
     floor_s: f32,
+    /// That volume when it began to wait. Once it has doubled, the key takes a new place in the queue.
+    queued_floor_s: f32,
     /// It is not weighed again before this.
     rests_until: Ms,
     /// Whether the last weighing found a flood that lacked only time, so that any further sample may confirm it.
     is_ripening: bool,
+    /// Whether the last weighing took much work.
+    pub is_costly: bool,
     /// Whether a late sample has come since then. Any window may have been filled at once.
     pub has_late_news: bool,
     weighed_at: [Ms; WINDOWS_MS.len()],
@@ -78,8 +82,10 @@ impl Default for Rise {
             weighed_samples: 0,
             router_bits: 0,
             floor_s: 0.0,
+            queued_floor_s: 0.0,
             rests_until: LONG_AGO,
             is_ripening: false,
+            is_costly: false,
             has_late_news: false,
             weighed_at: [LONG_AGO; _],
             was_suspect: false,
@@ -100,9 +106,17 @@ impl Rise {
         (self.router_bits.count_ones() as usize > liars.min(u64::BITS as usize / 2)).then_some(self.floor_s)
     }
 
+    pub fn wait(&mut self) {
+        (self.turn, self.queued_floor_s) = (Turn::Waiting, self.floor_s);
+    }
+
     /// Whether it should be weighed out of turn, because a narrower key is about to name a part of it.
     pub fn is_worth_asking(&self, now: Ms) -> bool {
-        self.turn != Turn::Idle && (now >= self.rests_until || self.has_news() && !self.is_ripening)
+        self.turn != Turn::Idle
+            && match self.is_ripening {
+                true => now >= self.rests_until,
+                false => self.has_news() || now >= self.rests_until && !self.is_costly,
+            }
     }
 
     /// When to look again, if it has only just risen and its flood lacks only time.
@@ -129,7 +143,7 @@ impl Rise {
         let is_sooner = match self.turn {
             Turn::Idle => true,
             Turn::Due(before) => due < before,
-            Turn::Waiting => false,
+            Turn::Waiting => self.floor_s >= 2.0 * self.queued_floor_s && due <= now,
         };
         is_sooner.then(|| {
             self.turn = Turn::Due(due);

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
 use crate::chance::Digest;
+use crate::sampling::Breadth;
 use crate::time::Ms;
 
 /// Items by their due times.
@@ -34,12 +35,25 @@ impl<T: Ord> Schedule<T> {
     }
 }
 
-/// The keys that are due to be weighed. They are taken by turns from two lanes: the largest rise, so that no
-/// campaign delays a large new flood, and the longest wait, so that no rise is starved.
+/// The keys that are due to be weighed.
+///
+/// A block can cost a thousand times as much as a host, and each host that is named takes its samples out of the
+/// blocks around it. So hosts and blocks wait apart, and get equal shares of the work.
+#[derive(Default)]
+pub struct WaitingRoom {
+    hosts: Lanes,
+    blocks: Lanes,
+    /// How much more work the blocks have had, since both have been waiting.
+    lead_of_blocks: isize,
+    is_turn_of_blocks: bool,
+}
+
+/// Keys are taken by turns from two lanes: the largest rise, so that no campaign delays a large new flood, and the
+/// longest wait, so that no rise is starved.
 ///
 /// A key can be in both lanes. Whoever takes it a second time finds that it no longer waits.
 #[derive(Default)]
-pub struct WaitingRoom {
+struct Lanes {
     by_age: VecDeque<(Ms, Digest)>,
     /// By the bits of a positive float, which sort as it does.
     by_volume: BinaryHeap<(u32, Digest)>,
@@ -48,22 +62,49 @@ pub struct WaitingRoom {
 
 impl WaitingRoom {
     /// A rise that liars alone could cause must be given no `volume`, or their decoys would fill that lane.
-    pub fn add(&mut self, due: Ms, key: Digest, volume: Option<f32>) {
-        self.by_age.push_back((due, key));
-        self.by_volume.extend(volume.map(|volume| (volume.to_bits(), key)));
+    pub fn add(&mut self, due: Ms, key: Digest, breadth: Breadth, volume: Option<f32>) {
+        let lanes = if breadth == Breadth::Host { &mut self.hosts } else { &mut self.blocks };
+        lanes.by_age.push_back((due, key));
+        lanes.by_volume.extend(volume.map(|volume| (volume.to_bits(), key)));
     }
 
     pub fn take(&mut self) -> Option<Digest> {
-        if self.by_age.is_empty() {
-            self.by_volume.clear();
+        if self.hosts.by_age.is_empty() || self.blocks.by_age.is_empty() {
+            self.lead_of_blocks = 0;
         }
-        self.is_turn_of_volume = !self.is_turn_of_volume;
-        let largest = self.is_turn_of_volume.then(|| self.by_volume.pop()).flatten();
-        largest.map(|(_, key)| key).or_else(|| self.by_age.pop_front().map(|(_, key)| key))
+        self.is_turn_of_blocks = !self.blocks.by_age.is_empty() && self.lead_of_blocks <= 0;
+        if self.is_turn_of_blocks { self.blocks.take() } else { self.hosts.take() }
+    }
+
+    /// The key that was taken last has cost this much.
+    pub fn charge(&mut self, work: usize) {
+        self.lead_of_blocks += if self.is_turn_of_blocks { work.cast_signed() } else { -work.cast_signed() };
     }
 
     /// Since when some key has waited.
     pub fn waiting_since(&self) -> Option<Ms> {
-        self.by_age.front().map(|&(due, _)| due)
+        [&self.hosts, &self.blocks].into_iter().filter_map(|lanes| Some(lanes.by_age.front()?.0)).min()
     }
+}
+
+impl Lanes {
+    fn take(&mut self) -> Option<Digest> {
+        self.is_turn_of_volume = !self.is_turn_of_volume;
+        let largest = self.is_turn_of_volume.then(|| self.by_volume.pop()).flatten();
+        let key = largest.map(|(_, key)| key).or_else(|| self.by_age.pop_front().map(|(_, key)| key));
+        if self.by_age.is_empty() {
+            self.by_volume.clear();
+        }
+        key
+    }
+}
+
+#[test]
+fn costly_blocks_get_half_of_the_work_and_the_largest_host_goes_first() {
+    let mut room = WaitingRoom::default();
+    (0..10).for_each(|block| room.add(0, block, Breadth::Block, Some(1e6)));
+    (10..1000).for_each(|host| room.add(0, host, Breadth::Host, Some(host as f32)));
+    let take = |_| room.take().inspect(|&key| room.charge(if key < 10 { 100 } else { 1 })).unwrap();
+    let taken: Vec<_> = (0..202).map(take).collect();
+    assert_eq!((taken.iter().filter(|&&key| key < 10).count(), taken[1]), (2, 999));
 }

@@ -35,8 +35,8 @@ use crate::room::{Room, Usage};
 use crate::routers::Routers;
 use crate::time::Ms;
 
-/// How many samples' worth of each kind of work one poll does. That takes a few tenths of a millisecond, so reading
-/// never waits for long.
+/// How many samples' worth of each kind of work one poll does. That takes a millisecond or two, so new samples
+/// never wait for long.
 const WORK_PER_POLL: usize = 32_768;
 
 /// What a shard is lent.
@@ -101,11 +101,12 @@ impl Shard {
 
     /// Does what is due, up to a limit. Returns how many samples' worth of work that was.
     pub fn poll(&mut self, context: Context, reporter: &mut Reporter) -> usize {
-        let limit = WORK_PER_POLL + 8 * std::mem::take(&mut self.counted);
+        let counted = std::mem::take(&mut self.counted);
+        let limit = WORK_PER_POLL + 8 * counted;
         let reviewed = work_up_to(limit, || self.review_next(context));
         self.admit_due_rises(context);
         reviewed
-            + work_up_to(limit, || self.weigh_next(context, reporter))
+            + work_up_to(WORK_PER_POLL + counted, || self.weigh_next(context, reporter))
             + work_up_to(limit, || self.advance_next(context, reporter))
             + work_up_to(limit, || self.learn_next(context))
     }

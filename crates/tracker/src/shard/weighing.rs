@@ -15,6 +15,10 @@ use crate::time::{LATEST_MS, Ms};
 const WORK_PER_REST_MS: usize = 512;
 /// Liars can swell that work, so they must not be able to delay a key for longer than this.
 const LONGEST_REST_MS: Ms = 25;
+/// A block's samples also go through the address tree.
+const BLOCK_WORK_PER_SAMPLE: usize = 4;
+/// A block that took more than this to weigh is not weighed again for each of its victims.
+const COSTLY_WORK: usize = 256;
 /// Late samples are seconds old, and cold blocks have all risen. Neither is worth weighing more often than this.
 const UNHURRIED_REST_MS: Ms = 100;
 /// How often a carpet asks whether the block around it has decided.
@@ -27,10 +31,10 @@ impl Shard {
     pub(super) fn admit_due_rises(&mut self, context: Context) {
         while let Some((due, digest)) = self.to_weigh.take_due(context.now) {
             let Some(id) = self.keys.find_digest(digest) else { continue };
-            let rise = &mut self.keys[id].rise;
+            let (breadth, rise) = (self.keys[id].policy().breadth, &mut self.keys[id].rise);
             if rise.turn == Turn::Due(due) {
-                rise.turn = Turn::Waiting;
-                self.waiting.add(due, digest, rise.honest_volume(context.routers.liars()));
+                rise.wait();
+                self.waiting.add(due, digest, breadth, rise.honest_volume(context.routers.liars()));
             }
         }
     }
@@ -40,11 +44,19 @@ impl Shard {
             .keys
             .find_digest(self.waiting.take()?)
             .filter(|&id| self.keys[id].rise.turn == Turn::Waiting);
-        Some(id.map_or(1, |id| self.weigh(context, id, reporter)))
+        let work = id.map_or(1, |id| self.weigh(context, id, reporter));
+        self.waiting.charge(work);
+        Some(work)
+    }
+
+    fn weigh(&mut self, context: Context, id: KeyId, reporter: &mut Reporter) -> usize {
+        let looked_at = self.begin_floods(context, id, reporter);
+        self.keys[id].rise.is_costly = looked_at > COSTLY_WORK;
+        looked_at * if self.keys[id].prefix.is_host() { 1 } else { BLOCK_WORK_PER_SAMPLE }
     }
 
     /// Begins every flood that the key shows, one shape after another, each from the samples that the last has left.
-    fn weigh(&mut self, context: Context, id: KeyId, reporter: &mut Reporter) -> usize {
+    fn begin_floods(&mut self, context: Context, id: KeyId, reporter: &mut Reporter) -> usize {
         let Context { now, routers, listings, .. } = context;
         let windows = self.keys[id].rise.windows_due(now, self.keys[id].log.len());
         let Some(terms) = listings.terms(self.keys[id].prefix) else {
