@@ -178,6 +178,7 @@ impl Tally {
     /// addresses takes only its turn at them.
     fn of(hits: impl Iterator<Item = Hit>, liars: usize) -> Self {
         let mut by_router = FxHashMap::<u32, Self>::default();
+        by_router.reserve(hits.size_hint().0.min(1024));
         let (mut hits, mut witnesses, mut certain) = (hits.peekable(), Vec::new(), 0.0);
         while let Some(hit) = hits.next() {
             let own = by_router.entry(hit.router).or_default();

@@ -31,7 +31,7 @@ pub fn divide<'a>(block: &Evidence<'a>, demand: &Demand) -> Division<'a> {
     // Where nothing can be confirmed, the loudest routers may name what is listed as unconfirmed.
     let loudest = match block.stands(Trust { loudest: window.liars, liars: window.liars }, demand) {
         true => window.liars,
-        false if window.of.seeks_unconfirmed => 0,
+        false if window.of.seeks_unconfirmed && block.stands(block.full_trust(), demand) => 0,
         false => return Division::default(),
     };
     let Some(timing) = Timing::of(block, loudest) else { return Division::default() };

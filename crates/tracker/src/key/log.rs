@@ -51,6 +51,11 @@ impl Log {
         self.prompt.iter().chain(&self.late)
     }
 
+    /// The last to arrive, up to so many of each list.
+    pub fn latest(&self, count: usize) -> impl Iterator<Item = &Entry> {
+        self.prompt.iter().rev().take(count).chain(self.late.iter().rev().take(count))
+    }
+
     pub fn late(&self) -> &[Entry] {
         &self.late
     }

@@ -131,6 +131,11 @@ impl Key {
         routers.is_warm() && self.baselines.is_warm()
     }
 
+    /// With no baseline, every busy block has risen.
+    pub fn is_cold_block(&self, routers: &Routers) -> bool {
+        !self.prefix.is_host() && !self.is_warm(routers)
+    }
+
     pub fn floods(&self) -> impl Iterator<Item = FloodId> {
         self.claims.iter().filter_map(Claim::flood)
     }

@@ -15,6 +15,8 @@ const OVER_MS: Ms = WINDOWS_MS[2];
 const SOONEST_MS: Ms = 2;
 /// Fewer samples than this are cheap to weigh, so that is done whenever they have grown by an eighth.
 const FEW_SAMPLES: u32 = 48;
+/// A block whose rise has this many is not weighed again for each of its victims, but only as its samples grow.
+const MANY_SAMPLES: u32 = 128;
 /// All windows are weighed once so long has passed for each sample in the log.
 const WAIT_MS_PER_SAMPLE: Ms = 2;
 /// How often a window is weighed in its own length, while the rise is younger than two of it, and afterwards.
@@ -58,8 +60,8 @@ pub struct Rise {
     rests_until: Ms,
     /// Whether the last weighing found a flood that lacked only time, so that any further sample may confirm it.
     is_ripening: bool,
-    /// Whether the last weighing took much work.
-    pub is_costly: bool,
+    /// Whether a long window lacked only a baseline. The doubt lasts only as long as each weighing renews it.
+    pub is_doubted: bool,
     /// Whether a late sample has come since then. Any window may have been filled at once.
     pub has_late_news: bool,
     weighed_at: [Ms; WINDOWS_MS.len()],
@@ -85,7 +87,7 @@ impl Default for Rise {
             queued_floor_s: 0.0,
             rests_until: LONG_AGO,
             is_ripening: false,
-            is_costly: false,
+            is_doubted: false,
             has_late_news: false,
             weighed_at: [LONG_AGO; _],
             was_suspect: false,
@@ -115,7 +117,7 @@ impl Rise {
         self.turn != Turn::Idle
             && match self.is_ripening {
                 true => now >= self.rests_until,
-                false => self.has_news() || now >= self.rests_until && !self.is_costly,
+                false => self.has_news() || now >= self.rests_until && self.samples < MANY_SAMPLES,
             }
     }
 
@@ -165,12 +167,14 @@ impl Rise {
         self.weighed_at[window] + WINDOWS_MS[window] / if is_keen { KEEN_TIMES } else { STEADY_TIMES }
     }
 
-    /// How many of the windows are to be weighed now, shortest first.
-    pub fn windows_due(&self, now: Ms, logged: usize) -> usize {
+    /// How many of the windows are to be weighed now, shortest first. `logged` is None if no thin flood could be named.
+    pub fn windows_due(&self, now: Ms, logged: Option<usize>) -> usize {
         // Any sample of a thin flood may be the one that names it, and its whole log is cheap to weigh.
-        let is_cheap = now - self.weighed_at[WINDOWS_MS.len() - 1] >= logged as Ms * WAIT_MS_PER_SAMPLE;
+        let waited_ms = now - self.weighed_at[WINDOWS_MS.len() - 1];
+        let is_cheap = logged.is_some_and(|logged| waited_ms >= logged as Ms * WAIT_MS_PER_SAMPLE);
         if is_cheap
             || self.has_late_news
+            || self.is_doubted
             || self.unconfirmed.is_some_and(|unconfirmed| now >= unconfirmed.report_at)
         {
             return WINDOWS_MS.len();

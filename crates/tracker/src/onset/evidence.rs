@@ -234,6 +234,11 @@ impl<'a> Evidence<'a> {
         (explained - pps_of(self.shared_credit, self.window.of.routers.typical_weight)).max(0.0)
     }
 
+    /// For an unconfirmed flood. With the loudest routers kept, forgiving hundreds of the lowest would leave only noise.
+    pub fn full_trust(&self) -> Trust {
+        Trust { loudest: 0, liars: self.window.liars.min(1 + self.routers.len() / 32) }
+    }
+
     /// Whether the counts alone are enough. Few shapes get further than this.
     pub fn stands(&self, trust: Trust, demand: &Demand) -> bool {
         self.sum(trust.loudest, |router| router.samples) >= demand.samples

@@ -193,9 +193,7 @@ fn weigh_victim(mut plain: Evidence, demand: &Demand, suspicion: Option<&Demand>
 }
 
 fn weigh_unconfirmed(evidence: &Evidence, demand: &Demand, outcome: &mut Outcome) {
-    // With the loudest routers kept, forgiving hundreds of the lowest would leave only the noise.
-    let trust = Trust { loudest: 0, liars: evidence.window.liars.min(1 + evidence.routers.len() / 32) };
-    let Verdict::Flood(timing) = evidence.judge(trust, demand) else { return };
+    let Verdict::Flood(timing) = evidence.judge(evidence.full_trust(), demand) else { return };
     if outcome.unconfirmed.is_none() {
         outcome.unconfirmed = evidence.describe(0, timing);
     }

@@ -95,7 +95,7 @@ impl<'a> Weighing<'a> {
                     |band: &[f32; CLASSES]| band[class as usize] + with_tails * band[Class::Tail as usize];
                 bands[..=window].iter().map(own).sum::<f32>()
             };
-            let is_cold_block = !self.is_warm() && !self.key.prefix.is_host();
+            let is_cold_block = self.key.is_cold_block(self.routers);
             let all: f32 = if is_cold_block { samples[..=window].iter().flatten().sum() } else { 0.0 };
             let could_be = |&class: &Class| {
                 // Forwarded samples are thinned, so they can be fewer than the baseline's even in a flood.

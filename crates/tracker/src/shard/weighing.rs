@@ -5,8 +5,10 @@ use floodwatch_model::attack::{Entrance, MAX_ENTRANCES};
 use super::table::KeyId;
 use super::{Context, Shard};
 use crate::classes::ClassSet;
+use crate::key::Key;
 use crate::key::rise::{Turn, Unconfirmed};
 use crate::onset::finding::Finding;
+use crate::onset::window::RECENT_MS;
 use crate::onset::{Outcome, Weighing};
 use crate::report::{Report, Reporter, UnconfirmedFlood, rate_of};
 use crate::time::{LATEST_MS, Ms};
@@ -16,9 +18,9 @@ const WORK_PER_REST_MS: usize = 512;
 /// Liars can swell that work, so they must not be able to delay a key for longer than this.
 const LONGEST_REST_MS: Ms = 25;
 /// A block's samples also go through the address tree.
-const BLOCK_WORK_PER_SAMPLE: usize = 4;
-/// A block that took more than this to weigh is not weighed again for each of its victims.
-const COSTLY_WORK: usize = 256;
+const BLOCK_WORK_PER_SAMPLE: usize = 8;
+/// So many of a block's latest samples show whether one host has most of them.
+const TELLING_SAMPLES: usize = 128;
 /// Late samples are seconds old, and cold blocks have all risen. Neither is worth weighing more often than this.
 const UNHURRIED_REST_MS: Ms = 100;
 /// How often a carpet asks whether the block around it has decided.
@@ -51,14 +53,14 @@ impl Shard {
 
     fn weigh(&mut self, context: Context, id: KeyId, reporter: &mut Reporter) -> usize {
         let looked_at = self.begin_floods(context, id, reporter);
-        self.keys[id].rise.is_costly = looked_at > COSTLY_WORK;
         looked_at * if self.keys[id].prefix.is_host() { 1 } else { BLOCK_WORK_PER_SAMPLE }
     }
 
     /// Begins every flood that the key shows, one shape after another, each from the samples that the last has left.
     fn begin_floods(&mut self, context: Context, id: KeyId, reporter: &mut Reporter) -> usize {
         let Context { now, routers, listings, .. } = context;
-        let windows = self.keys[id].rise.windows_due(now, self.keys[id].log.len());
+        let key = &self.keys[id];
+        let windows = key.rise.windows_due(now, (!key.is_cold_block(routers)).then(|| key.log.len()));
         let Some(terms) = listings.terms(self.keys[id].prefix) else {
             self.keys[id].rise.on_weighed(now, windows, 0, None);
             return 1;
@@ -83,7 +85,7 @@ impl Shard {
                 self.conclude(context, id, windows, outcome, reporter);
                 return work;
             };
-            if !std::mem::replace(&mut has_asked_blocks, true) {
+            if !std::mem::replace(&mut has_asked_blocks, true) && !self.is_lone_host(id, classes) {
                 let carpets = self.carpets.len();
                 work += self.weigh_blocks_around(context, id, classes, reporter);
                 if self.carpets.len() > carpets {
@@ -97,6 +99,18 @@ impl Shard {
                 self.begin(context, id, &terms, finding, reporter);
             }
         }
+    }
+
+    /// A host that has most of the rise in its narrowest block is no part of a carpet, so no block need be asked.
+    fn is_lone_host(&self, id: KeyId, classes: ClassSet) -> bool {
+        let Key { prefix, listed, .. } = self.keys[id];
+        let has_most_of = |block: KeyId| {
+            let latest = self.keys[block].log.latest(TELLING_SAMPLES).filter(|it| classes.has(it.class));
+            latest.map(|it| if prefix.has(it.destination) { it.weight } else { -it.weight }).sum::<f32>()
+                > 0.0
+        };
+        let narrowest = prefix.blocks(listed.length).next().and_then(|block| self.keys.find(block));
+        prefix.is_host() && narrowest.is_none_or(has_most_of)
     }
 
     /// A part of a carpet must not be named before the whole, so the blocks that have risen with it go first.
@@ -150,16 +164,16 @@ impl Shard {
         reporter: &mut Reporter,
     ) {
         let (now, key) = (context.now, &mut self.keys[id]);
+        key.rise.is_doubted = outcome.doubted_ms > Some(RECENT_MS);
         if let Some(window_ms) = outcome.doubted_ms {
             // The window is weighed again before this has passed, if the traffic goes on.
-            self.doubts.be_blind_until(now + window_ms + 2 * UNHURRIED_REST_MS);
+            self.doubts.be_blind_until(now + window_ms.min(RECENT_MS) + 2 * UNHURRIED_REST_MS);
         }
         if outcome.is_suspect {
             key.rise.was_suspect = true;
             self.doubts.suspect(now);
         }
-        let is_cold_block = !key.prefix.is_host() && !key.is_warm(context.routers);
-        let rest_ms = match is_cold_block || key.log.late().len() > WORK_PER_REST_MS {
+        let rest_ms = match key.is_cold_block(context.routers) || key.log.late().len() > WORK_PER_REST_MS {
             true if outcome.unripe_ms.is_none() => UNHURRIED_REST_MS,
             _ => ((outcome.work / WORK_PER_REST_MS) as Ms).min(LONGEST_REST_MS),
         };
