@@ -30,6 +30,8 @@ The claims weigh only the last seconds, and would miss a flood that is dated fur
 
 Each step has several changes, which were not measured apart. The last also changed the check. It used to take any 15 samples for a proof, but 15 samples in a second at 1 in 1,024 are under the floor. It now asks for twice the floor in one second too.
 
+On eight fresh seeds, 661 of 663 floods were named within 200 ms of their proof, and the other two within 1 s. All had one attack, with the right vectors and a size within a factor of two. One end was dated 1.05 s late.
+
 **A short flood waits for the caches.** In a cell with sFlow and caches, a flood of 7 s was named and ended by the sFlow routers alone. Its size read as little as a seventh, since an ended attack never changes.
 
 | option | verdict |
@@ -48,6 +50,7 @@ Each is a test in `lab/rig/tests/rig/exports/`. The figures are peaks, as multip
 |---|---|---|
 | sFlow is held for 8 s | 10.5 | The backlog's samples were divided by only the time that had been heard. |
 | the same, with that mended | 2.1 | The run after the silence was dated back into the one before, and the fold added them. |
+| a flood begins in a hole of 0.9 s | 4.1 | The first datagram after the hole stood for all of it, but was counted in 54 ms. An independent test, run by a model, found it. |
 | records of single packets turn into longer flows | 4.4 | The sender of single packets passed for a dead line card, and took most of the coverage. |
 | a cache with an inactive timeout of 1 s | 1.9 | The same. |
 | IPFIX in lumps 5 s apart | 2.8 | Its header has whole seconds. Records that have waited are now dated by their own times. |
@@ -62,6 +65,7 @@ The lag is now forgiven once it has stood level for a quarter of an hour with no
 ## Wrong guesses
 
 - We expected the watermark to cure sizes by itself. Most wrong sizes came from its edges: samples that lay in time which had been passed as unheard.
+- Our first cure for a backlog divided its router's samples by the whole time since the flood was last seen. After a cut of 100 s with 10 s of backlog, that ended an attack in mid-flood. An independent test showed it. A backlog's samples are now left out where the router was also heard.
 - We took a window that ends at each router's own last sample for the simplest cure for late records. It puts a sample of every router into the shortest window, so a thousand calm caches would make a flood (argued).
 - The time of an IPFIX export was taken from the datagram that came soonest after a second began. A cache that is swept once a second never sends such a one, so its floods were dated up to 1 s late. The middle of what is possible halves that.
 

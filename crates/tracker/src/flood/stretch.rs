@@ -5,7 +5,6 @@ use std::ops::Range;
 use floodwatch_model::claim::Size;
 use floodwatch_rule::poisson::{self, Count};
 use floodwatch_rule::trim::{excess, honest_most, trimmed};
-use rustc_hash::FxHashSet;
 
 use super::Scope;
 use super::tallies::Tally;
@@ -64,13 +63,15 @@ pub struct Stretch {
 
 impl Stretch {
     /// `tallies` must lie in `span`. Each router's rate is taken over the part of the span in which it was heard,
-    /// and a router that was not heard counts only if it has samples all the same. A backlog fills the whole span.
-    pub fn new<'a>(scope: &Scope, span: Range<Ms>, tallies: impl Iterator<Item = &'a Tally> + Clone) -> Self {
-        let unheard = tallies.clone().filter(|it| !scope.routers[it.router].coverage.was_heard_at(it.at));
-        let with_backlog: FxHashSet<_> = unheard.map(|tally| tally.router).collect();
-        Self::timed(scope, tallies, |tally| {
+    /// and a router that was not heard counts only if it has samples all the same.
+    pub fn new<'a>(scope: &Scope, span: Range<Ms>, tallies: impl Iterator<Item = &'a Tally>) -> Self {
+        let counts = |tally: &&Tally| {
+            let coverage = &scope.routers[tally.router].coverage;
+            coverage.was_heard_at(tally.at) || coverage.heard_ms(span.clone()) < LEAST_HEARD_MS
+        };
+        Self::timed(scope, tallies.filter(counts), |tally| {
             match scope.routers[tally.router].coverage.heard_ms(span.clone()) {
-                heard_ms @ LEAST_HEARD_MS.. if !with_backlog.contains(&tally.router) => heard_ms,
+                heard_ms @ LEAST_HEARD_MS.. => heard_ms,
                 _ if tally.samples > 0.0 => (span.end - span.start).max(LEAST_HEARD_MS),
                 _ => 0,
             }

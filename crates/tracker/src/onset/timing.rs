@@ -57,9 +57,11 @@ impl Timing {
 
     /// A router's rate above its baseline, since the traffic began.
     pub fn rate_of<'a>(&self, evidence: &Evidence<'a>, router: &RouterEvidence<'a>) -> Size {
-        let since =
-            evidence.shaped(router).take_while(|entry| entry.at >= evidence.window.of.now - self.lasted_ms);
-        let packets: f32 = since.map(|entry| entry.weight).sum();
+        let from = evidence.window.of.now - self.lasted_ms;
+        // The first datagram after a loss stands for all of that time, most of which may lie before `from`.
+        let share = |entry: &Entry| ((entry.at - from + BURST_MS) as f32 / f32::from(entry.span_ms)).min(1.0);
+        let since = evidence.shaped(router).take_while(|entry| entry.at >= from);
+        let packets: f32 = since.map(|entry| entry.weight * share(entry)).sum();
         if packets == 0.0 {
             return Size::default();
         }

@@ -173,3 +173,14 @@ fn many_liars_with_a_shape_each_keep_no_flood_from_the_judges() {
     let outcome = large_cell(44, Layout::Split).with_all(lies).with(real).run(Pipeline::Runs);
     assert!(outcome.assert_victims([HOST]).attacks()[0].shown.start < 23.3, "{outcome}");
 }
+
+#[test]
+fn nor_one_that_only_the_sum_lifts_over_the_ceiling() {
+    let varied = Blend::new(1e5, vec![(1.0, udp(Port::Any, Port::Is(27_015), [200, 1400]))]);
+    for (layout, pps) in [(Layout::Lone, 1.6e6), (Layout::Split, 7.6e5)] {
+        let scene = Scene::new(160.0).layout(layout).sampling(0..8, 4096).checked_every(199);
+        let scene = scene.with(flood(Vector::Udp, HOST, pps).packets(varied.clone()).during(WARM..155.0));
+        let outcome = scene.fault(35.0..135.0, Fault::Lossy(Servers(0..3), 1.0)).run(Pipeline::Runs);
+        outcome.assert_one(HOST, WARM..33.0, 157.0..159.5);
+    }
+}

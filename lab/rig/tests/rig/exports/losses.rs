@@ -49,3 +49,16 @@ fn a_flood_that_stops_just_after_a_first_loss_ends_though_losses_go_on() {
     let outcome = scene.fault(65.0..110.0, losses).run(Pipeline::Runs);
     assert_true_to(outcome.assert_one(HOST, 50.0..52.0, 72.0..100.0), 1e6, 40.0..70.0);
 }
+
+#[test]
+fn the_samples_that_make_up_for_a_hole_make_no_peak() {
+    for format in [Format::Sflow, Format::IpfixPackets] {
+        for onset_s in [33.0, 35.1, 35.4, 35.8] {
+            println!("{format:?} from {onset_s} s");
+            let scene =
+                scene(44.0).exporting(0..8, format, 0.0).with(forged(1.5e6, onset_s..40.0).through(0..3));
+            let outcome = scene.fault(35.0..35.9, Fault::Silence(0..8)).run(Pipeline::Runs);
+            assert_true_to(outcome.assert_one(HOST, onset_s..36.2, 42.0..43.5), 1.5e6, onset_s..40.0);
+        }
+    }
+}
