@@ -5,7 +5,7 @@
 //!
 //!     verdict_to_route target/release/floodwatch bird|bgp|webhook|command [OPEN] [FLOODS]
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::net::Ipv4Addr;
 use std::ops::Range;
@@ -16,6 +16,7 @@ use std::time::{Duration, Instant, SystemTime};
 use std::{env, fs};
 
 use anyhow::{Context, Result, bail};
+use axum::extract::{Query, State};
 use axum::response::sse::{Event, Sse};
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
@@ -31,7 +32,7 @@ use tokio::time::{sleep, timeout};
 
 /// At the end so many attacks begin at once, in verdicts of this size.
 const CAMPAIGN: u32 = 10_000;
-const VERDICT: u32 = 2_500;
+const VERDICT: usize = 2_500;
 const IDLE: Duration = Duration::from_secs(5);
 
 const PEER: &str = "kind = 'bgp'\nneighbor = '127.0.0.1'\nport = 1790\nlocal_address = '127.0.0.2'
@@ -40,6 +41,7 @@ const BIRD: &str = "router id 192.0.2.20; log stderr all; protocol bgp {
     local 127.0.0.1 port 1790 as 1; neighbor 127.0.0.2 as 1; passive; strict bind;
     debug { routes }; ipv4 { import all; export none; }; }";
 
+type Ledger = watch::Receiver<Vec<Value>>;
 /// What the far end was told, and when.
 type Heard = mpsc::UnboundedSender<(Instant, String)>;
 
@@ -54,7 +56,7 @@ fn main() -> Result<()> {
         [binary, kind, ..] => tokio::runtime::Runtime::new()?.block_on(measure(
             &fs::canonicalize(binary)?,
             kind,
-            count(2, 5_000)?,
+            count(2, 5_000)?.max(1),
             count(3, 200)?.max(1),
         )),
         _ => bail!("usage: verdict_to_route FLOODWATCH bird|bgp|webhook|command [OPEN] [FLOODS]"),
@@ -79,20 +81,31 @@ fn attack(number: u32, seq: u64) -> Value {
     })
 }
 
-/// Its history has one verdict at first, which began all the open attacks.
-fn server(open: u32, ledger: watch::Receiver<Vec<Value>>, events: broadcast::Sender<Event>) -> Router {
-    let attacks =
-        json!({"attacks": Vec::from_iter((0..open).map(|k| attack(k, 1))), "cursor": "0"}).to_string();
+/// The verdicts that begin these attacks, from `first_seq` on.
+fn verdicts(numbers: Range<u32>, first_seq: usize) -> Vec<Value> {
+    let numbers = Vec::from_iter(numbers);
+    let parts = numbers.chunks(VERDICT).zip(first_seq as u64..);
+    parts.map(|(part, seq)| verdict(seq, part.iter().map(|&number| attack(number, seq)).collect())).collect()
+}
+
+fn server(ledger: Ledger, events: broadcast::Sender<Event>) -> Router {
+    let open = Vec::from_iter(
+        ledger.borrow().iter().filter_map(|verdict| verdict["began"].as_array()).flatten().cloned(),
+    );
+    let attacks = json!({"attacks": open, "cursor": "0"}).to_string();
     let events = async move || {
         let next = async |mut events: broadcast::Receiver<_>| {
             Some((Ok::<_, Infallible>(events.recv().await.ok()?), events))
         };
         Sse::new(stream::unfold(events.subscribe(), next))
     };
-    let first = json!({"verdicts": *ledger.borrow()});
+    let history = async |State(ledger): State<Ledger>, Query(query): Query<HashMap<String, usize>>| {
+        let next = ledger.borrow().get(query["after"]).map(Value::to_string);
+        format!(r#"{{"verdicts": [{}]}}"#, next.unwrap_or_default())
+    };
     Router::new()
-        .route("/v1/regions", get(async move || Json(statuses(&ledger.borrow()))))
-        .route("/v1/regions/r0/verdicts", get(async move || Json(first)))
+        .route("/v1/regions", get(async |State(ledger): State<Ledger>| Json(statuses(&ledger.borrow()))))
+        .route("/v1/regions/r0/verdicts", get(history))
         .route("/v1/attacks", get(async move || attacks))
         .route("/v1/orders", get(async || Json(json!({"orders": []}))))
         .route(
@@ -100,6 +113,7 @@ fn server(open: u32, ledger: watch::Receiver<Vec<Value>>, events: broadcast::Sen
             put(async |_: String| ()).layer(axum::extract::DefaultBodyLimit::disable()),
         )
         .route("/v1/stream", get(events))
+        .with_state(ledger)
 }
 
 fn verdict(seq: u64, began: Vec<Value>) -> Value {
@@ -193,11 +207,8 @@ async fn far_end(kind: &str, dir: &Path, heard: Heard) -> Result<String> {
 
 async fn measure(binary: &Path, kind: &str, open: u32, floods: u32) -> Result<()> {
     let (dir, (heard, mut hearing)) = (tempfile::tempdir()?, mpsc::unbounded_channel());
-    let (ledger, events) = (
-        watch::Sender::new(vec![verdict(1, (0..open).map(|k| attack(k, 1)).collect())]),
-        broadcast::Sender::new(1_000),
-    );
-    let url = serve(server(open, ledger.subscribe(), events.clone())).await?;
+    let (ledger, events) = (watch::Sender::new(verdicts(0..open, 1)), broadcast::Sender::new(1_000));
+    let url = serve(server(ledger.subscribe(), events.clone())).await?;
     let (beats, head) = (events.clone(), ledger.subscribe());
     tokio::spawn(async move {
         loop {
@@ -230,9 +241,7 @@ async fn measure(binary: &Path, kind: &str, open: u32, floods: u32) -> Result<()
         }
     };
     let (started, mut times) = (Instant::now(), Vec::new());
-    if open > 0 {
-        println!("all {open} were diverted {:.2?} after the start", until(0..open).await? - started);
-    }
+    println!("all {open} were diverted {:.2?} after the start", until(0..open).await? - started);
     sleep(IDLE).await;
     let before = cpu_time(&controller)?;
     sleep(IDLE).await;
@@ -242,7 +251,7 @@ async fn measure(binary: &Path, kind: &str, open: u32, floods: u32) -> Result<()
         "the start took {:.2?} of CPU; idle, it uses {all:.1}% of a core, {plan:.1}% in the plan",
         before[1]
     );
-    for (number, seq) in (open..open + floods).zip(2..) {
+    for (number, seq) in (open..open + floods).zip(1 + u64::from(open).div_ceil(VERDICT as u64)..) {
         sleep(Duration::from_millis(53)).await;
         let verdict = verdict(seq, vec![attack(number, seq)]);
         let (event, sent) = (Event::default().event("verdict").data(verdict.to_string()), Instant::now());
@@ -256,9 +265,10 @@ async fn measure(binary: &Path, kind: &str, open: u32, floods: u32) -> Result<()
         "{kind}, {open} open, {floods} floods: median {median:.1?}, p90 {p90:.1?}, p99 {p99:.1?}, most {most:.1?}"
     );
 
-    let (first, sent) = (open + floods, Instant::now());
-    for (part, seq) in (0..CAMPAIGN / VERDICT).zip(2 + u64::from(floods)..) {
-        let verdict = verdict(seq, (0..VERDICT).map(|k| attack(first + part * VERDICT + k, seq)).collect());
+    let first = open + floods;
+    let campaign = verdicts(first..first + CAMPAIGN, ledger.borrow().len() + 1);
+    let sent = Instant::now();
+    for verdict in campaign {
         _ = events.send(Event::default().event("verdict").data(verdict.to_string()));
         ledger.send_modify(|ledger| ledger.push(verdict));
     }

@@ -22,6 +22,8 @@ use crate::plan::Plan;
 use crate::planner::{Clocks, is_watched};
 
 const SIZES_EVERY: Duration = Duration::from_secs(1);
+/// With more open attacks, their sizes are read less often. A peak that doubles comes on the stream all the same.
+const SIZES_A_SECOND: usize = 10_000;
 const PREFIXES_EVERY: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_FAILED_READ: Duration = Duration::from_millis(200);
 const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(3);
@@ -315,8 +317,10 @@ impl Intake {
         }
         if plan.needs_sizes() && !std::mem::replace(&mut self.is_sizing, true) {
             let client = self.client.clone();
+            let open = self.feed.open().map_or(0, BTreeMap::len);
+            let pause = SIZES_EVERY.max(Duration::from_secs((open / SIZES_A_SECOND) as u64));
             self.tasks.spawn(async move {
-                sleep(SIZES_EVERY).await;
+                sleep(pause).await;
                 Input::Sizes(client.open_attacks().await.unwrap_or_default().0)
             });
         }
