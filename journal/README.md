@@ -76,7 +76,8 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 
 | readers and the controller | decision | replaced in 0.4 by |
 |---|---|---|
-| [mitigating-attacks](mitigating-attacks.md) | Planning routes and rules on attacks | |
+| [desired-tables](desired-tables.md) | Each output's table as a pure function | |
+| [mitigating-attacks](mitigating-attacks.md) | Planning routes and rules on attacks | its plan, in 0.6: desired-tables |
 | [operators-orders](operators-orders.md) | Orders in the ledger | |
 | [one-cursor](one-cursor.md) | One cursor, and what a stream costs | |
 | [readers-and-attacks](readers-and-attacks.md) | One set of rules for readers, and the open attacks | |
