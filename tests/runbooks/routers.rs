@@ -108,7 +108,12 @@ fn old_judges_are_reported_to_until_a_slow_new_one_has_taken_over() {
     network.assert_never_unknown();
     let log = network.collector_log(0);
     let (_, since) = log.split_once("revision 4 is in force").unwrap();
-    assert!(!since.contains("does not answer"), "it has left the old judge");
+    let cluster: floodwatch_config::ClusterFile =
+        floodwatch_config::read_toml(&network.site.path("cluster.toml")).unwrap();
+    assert!(
+        !since.contains(&format!("{} does not answer", cluster.servers[0].reports)),
+        "it has left the old judge"
+    );
 }
 
 #[test]
