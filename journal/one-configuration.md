@@ -1,0 +1,82 @@
+# One configuration, kept by the ledger
+
+## The problem
+
+A carrier changes its customers all day. In 0.5.0 every change rewrote `cluster.toml` and shipped all of it. A review, made by a model, measured one prefix added to a million: 12.7 CPU seconds, 1.3 GB, and 20 MB for each collector.
+The same review counted about ten copies of the configuration, and traced 11 known faults to a daemon that acted on the wrong one.
+
+## The design
+
+- **The log numbers versions.** An entry holds the digest of a small manifest, who asked, and a summary. The folder's `revision` stays, since the manual's steps use it, but the API never takes a number from it.
+- **Tables are chunks, named by their hashes.** A row's own key decides where a chunk begins, so equal tables have equal chunks. A majority has the new chunks on disk before the log names them.
+- **Any server drafts.** Of two drafts for one number the log takes one, and the loser drafts again. Up to 16 waiting requests share a version. A server that has lost asks the others to pause, or a large `apply` would lose to small changes for ever.
+- **`apply` merges three ways:** the folder, its base, and what is in force.
+- **A server judges only by a version of the ledger.** It needs its own file and `seeds.toml`, which has no router, prefix or named token.
+- **Collectors and controllers fetch patches** of the prefix list, from the digest of the list that they have.
+
+How members change is untouched, and this work changed no line of `crates/ledger`. So there was nothing new to model-check. The note beside a server's file still keeps retired members out.
+
+## Measured
+
+`python3 -m lab.blackbox.provisioning` runs three servers and two collectors on loopback, with a million prefixes, 20,000 customers, 24 routers and one open attack. It makes 400 changes in 40 s, at each server in turn.
+These are builds at opt-level 2, on four cores of a shared machine unless a row says eight. "Runs" is the new tracker, and "claims" that of 0.5.0. Times are milliseconds from the request. No run disturbed the attack.
+
+| step | pipeline | durable, p50 / p99 | at both collectors, p50 / p99 / most | unknown, of about 3,500 readings |
+|---|---|---|---|---|
+| as first built | claims | 39 / 893 | 4,908 / 9,390 / 9,991 | 8 |
+| collectors compare only changed rows | claims | 39 / 285 | 7,376 / 19,159 / 19,559 | 0 |
+| | runs | 31 / 338 | 5,834 / 8,742 / 9,099 | 1 |
+| servers remember every list | claims | 43 / 159 | 812 / 1,169 / 1,260 | 0 |
+| | runs | 32 / 64 | 241 / 489 / 524 | 0 |
+| the roster is not checked again; three runs | claims | 46 / 261 | 785 / 1,091 / 1,176 | 5 |
+| | claims | 40 / 279 | 756 / 1,177 / 1,496 | 4 |
+| | claims | 44 / 360 | 800 / 1,438 / 1,773 | 1 |
+| the same, on eight cores | claims | 35 / 3,967 | 800 / 4,572 / 4,976 | 0 |
+
+With 10,000 more routers on the roster, all silent and all at those two collectors:
+
+| step | pipeline | durable | at both collectors | unknown | one server's CPU seconds |
+|---|---|---|---|---|---|
+| servers remember every list | claims | 1,147 / 6,046 | 2,316 / 6,951 / 7,551 | 3 | 21 |
+| the same, on eight cores | claims | 75 / 274 | 860 / 1,204 / 1,356 | 0 | 31 |
+| | runs | 68 / 130 | 326 / 989 / 1,322 | 3 | 31 |
+| the roster is not checked again, on eight cores | claims | 45 / 116 | 785 / 1,132 / 1,390 | 0 | 25 |
+| | runs | 42 / 143 | 294 / 1,946 / 2,346 | 2 | 25 |
+
+The stall of 4 s in one run was not traced. A probe beside the next three runs saw no sync over 49 ms, and they had no stall either. Four cores are too few for five daemons with that roster.
+
+The unknown readings all came from the attacked region, and also come without changes. With two changes in 80 s, claims gave 0 and 9, and runs gave 6. For runs, the alarm's lease rested on sizes that came once a second. For claims the cause is not known.
+
+A collector with claims still flattens the whole list for each version that it takes. Under this stream that costs one core and up to a gigabyte. With runs it costs a sixth of a core and 290 MB.
+The folder's commands still read all of `cluster.toml`: about 4 s for `token add`, 2.5 s for its `apply`, and 4 s for `export`.
+
+## Wrong guesses
+
+**That collectors were slow because they walked both lists.** They did, under the lock, in every cell. Mending that changed nothing in the lag. The new tracker, which has no such walk, was just as late, and that gave the cause away.
+A server remembered a list only once a sender had asked about it. A collector asks its judges in turn, so the next judge had never heard of the list that the last one gave, and sent the whole million again.
+Now a server notes every list that it runs. It may still skip one, so a collector asks its other judges before it accepts a whole list.
+
+**That a server could tell from the newest version whether its draft had won.** If another version followed at once, it drafted the change again. It now remembers the last digests. This was found by reading, and has no test.
+
+**That moving judges left no gap** (see [an earlier bug](bugs/second-revision-ends-the-grace.md)). Ten copies of `every_judge_moves_at_once...` ran beside eight busy loops on two cores, 40 runs in all. Five read "no judge heard" or "too few heard" 1.3 to 1.4 s after the move.
+A collector left its old judges at once, but a new judge has 2 s to take the revision. Collectors now report to both for 2 s, and none of 40 runs failed in that way.
+Under that load 13 still fail, against 15 before. Either a server's main thread gets no time for 950 ms, or a region reads "not recorded yet" once, as its attacks end.
+
+**That the node's way to run ahead of the ledger was dead code.** No server uses it, but the simulator's newcomers do. Two attempts to model them as real servers left one unready in seed 409, so it stays.
+
+## Bugs that went
+
+- A server with an empty disk, an undated saved revision or missing secrets judged by its own file.
+- A collector kept its file's judges when a restore reused a revision's number. It now reports to those in force too. Replacing them would cut off a file that was edited for a NAT.
+- A renamed cell lost its lease, and waited for the prefix list.
+- `apply` took a server's name to stand for the address that it had bound.
+- A server that missed a revocation kept that token's reports. Refusing every report without a quorum was rejected, since it would show all controllers as down in just such an outage.
+- A restore brought back revoked tokens without a word. It lists them, and a later `cluster.toml` overrides them.
+
+## What is left
+
+- A collector's file still names its routers, as its first cached copy, so that it learns baselines before a server answers.
+- A router that moves to another cell is unheard until a large change of prefixes in the same revision has come. Regrouping first would judge the new cells by the old ceilings.
+- Each voter sends a new member its own checkpoint, so a slow link still takes long. `apply` no longer sends the whole file again.
+- Old formats are not in one place. Slots are hashed and never rewritten, so their decoders stay beside the present ones. The configuration's old formats are in `config/src/configuration/old.rs` and `server/src/revisions/undated.rs`, and the ledger of 0.3.0 is in `store/src/format1` and `server/src/upgrade.rs`.
+  `python3 -m lab.blackbox.upgrading` passed from the released 0.4.0 and 0.5.0, with stale hosts' files, an open attack, a revoked token and an old backup.
