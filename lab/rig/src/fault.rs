@@ -44,6 +44,8 @@ pub enum Fault {
     Held { routers: Range<usize>, period_s: f64 },
     /// Of the datagrams that collectors send, only their pages of link reports arrive.
     OnlyLinks,
+    /// No baselines reach the servers, so a collector that loses its disk starts cold.
+    NoDeposits,
     /// An operator has taken these routers out of service.
     Maintenance(Range<usize>),
 }
@@ -133,6 +135,9 @@ impl Fault {
             Self::Isolate(machines)
                 if from.is_some_and(|from| machines.contains(from) || machines.contains(to)) =>
             {
+                Damage { loss: 1.0, delay_s: 0.0 }
+            }
+            Self::NoDeposits if matches!(message, Message::Own { from: Machine::Sender(_), .. }) => {
                 Damage { loss: 1.0, delay_s: 0.0 }
             }
             Self::OnlyLinks if is_about_victims(message) => Damage { loss: 1.0, delay_s: 0.0 },

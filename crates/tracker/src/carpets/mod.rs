@@ -3,6 +3,7 @@
 mod memory;
 pub mod open;
 
+use floodwatch_rule::sieve;
 use floodwatch_rule::tiers::{self, Demand};
 
 pub use self::memory::{Naming, Undecided};
@@ -16,17 +17,59 @@ use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 /// How long a flood's narrow names have to pass the rule, before a wider one may stand in for them.
 const YOUNG_MS: Ms = 4000;
 
-/// What a block's samples of one shape form.
+/// What some of a block's samples form.
 #[derive(Default)]
-pub struct Division<'a> {
-    /// The evidence for each carpet. One that lies in another comes before it.
-    pub carpets: Vec<Evidence<'a>>,
+struct Division<'a> {
+    carpets: Vec<Evidence<'a>>,
     /// None if a longer window can tell better.
-    pub undecided: Option<Undecided>,
+    undecided: Option<Undecided>,
+}
+
+/// The evidence for each carpet that a block's samples of one shape may be. One that lies in another comes before it.
+pub fn find<'a>(
+    block: Evidence<'a>,
+    demand: &Demand,
+    undecided: &mut Option<Undecided>,
+) -> Vec<Evidence<'a>> {
+    let (window, key) = (block.window, block.window.of.key);
+    let division = divide(&block, demand);
+    division.undecided.into_iter().for_each(|open| undecided.get_or_insert_default().extend(open));
+
+    let class = sieve::classes(block.shape())[0];
+    let quiet_areas = match window.of.routers.senders {
+        Some(_) => key.baselines.areas.quiet(class).map(|(areas, _)| areas),
+        None => key.gauges.risen_areas(window.of.now, class),
+    };
+    // While the whole block stands out, its own names are the better ones.
+    let stands = |it: &Evidence| it.stands(Trust { loudest: window.liars, liars: window.liars }, demand);
+    match quiet_areas.filter(|_| !stands(&block) && !division.carpets.iter().any(stands)) {
+        None => division.carpets,
+        Some(areas) => {
+            let parts = areas.prefixes(key.prefix).into_iter().map(|part| part_of(&block, part));
+            parts.flat_map(|part| divide(&part, demand).carpets).collect()
+        }
+    }
+}
+
+fn part_of<'a>(whole: &Evidence<'a>, part: Prefix) -> Evidence<'a> {
+    if part == whole.victim {
+        whole.clone()
+    } else {
+        Evidence::new(whole.window, whole.sieve, part).localized()
+    }
 }
 
 /// Names that fit a narrower key are left to that one, which has the closer baseline.
-pub fn divide<'a>(block: &Evidence<'a>, demand: &Demand) -> Division<'a> {
+///
+/// A shape that no service has is explained only by traffic to the same addresses, as a handshake is by its data. So a
+/// crowd in one place excuses no such flood in another.
+fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
+    // With no baseline, the handshakes of every busy block would have to be divided.
+    let unexcused = (demand.is_certain && whole.window.of.is_warm()).then(|| whole.clone().unexcused());
+    let block = unexcused.as_ref().unwrap_or(whole);
+    if !block.could_stand(demand) {
+        return Division::default();
+    }
     let (window, key) = (block.window, block.window.of.key);
     // Where nothing can be confirmed, the loudest routers may name what is listed as unconfirmed.
     let loudest = match block.stands(Trust { loudest: window.liars, liars: window.liars }, demand) {
@@ -38,7 +81,7 @@ pub fn divide<'a>(block: &Evidence<'a>, demand: &Demand) -> Division<'a> {
     let calm = block.expected(loudest);
     let open: Vec<_> = key.claims.iter().map(|claim| claim.selector.victim).collect();
     let scope = Scope {
-        block: key.prefix,
+        block: block.victim,
         liars: loudest,
         floors_per_sample: floors_per_sample(block, loudest, timing),
         age: if timing.first_ms < YOUNG_MS { Age::Young } else { Age::Settled },
@@ -48,10 +91,16 @@ pub fn divide<'a>(block: &Evidence<'a>, demand: &Demand) -> Division<'a> {
     };
     let names = names::choose(&scope, &hits(block));
     let is_own = |name: &Prefix| name.narrowest_key(key.listed.length) == Some(key.prefix);
-    let own = names.victims.into_iter().filter(is_own);
+    let mut hosts: Vec<_> = names.victims.iter().copied().filter(|it| it.is_host()).collect();
+    hosts.sort_unstable();
+    let hosts_in = |name: Prefix| hosts.iter().copied().filter(|&host| name.contains(host)).collect();
+    let own = names.victims.into_iter().filter(is_own).map(|name| match demand.is_certain {
+        true => part_of(whole, name).explained_in_place(hosts_in(name)),
+        false => part_of(whole, name),
+    });
     let has_onset = timing.first_ms < window.length_ms * 3 / 4 || window.length_ms == LONGEST_WINDOW_MS;
     Division {
-        carpets: own.map(|name| Evidence::new(window, block.sieve, name)).collect(),
+        carpets: own.collect(),
         undecided: (has_onset && loudest == window.liars)
             .then(|| Undecided::new(names.undecided, window.of.now, timing.first_ms)),
     }

@@ -3,7 +3,10 @@
 //! A review finds the addresses that [stand apart](crate::names::open) from it. Those are *released* for a while: their
 //! samples go to the keys as if there were no carpet, so the one rule decides whether they are floods of their own. Only
 //! the other samples reach the carpet's tracks. So a host's flood never adds to its carpet's size, and a carpet that has
-//! narrowed ends. The tracks lose no time, since there is a review before each of their steps.
+//! narrowed ends. There is a review before each step of the tracks.
+//!
+//! When the samples *surge*, the new ones may be for victims whose addresses have not repeated yet. So they are reviewed
+//! each time that they have grown by half, and the tracks wait until the surge has had its time.
 
 use floodwatch_model::claim::Size;
 use floodwatch_rule::trim::trimmed;
@@ -21,19 +24,30 @@ use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 const REVIEWED_SAMPLES: usize = 1024;
 /// Fewer than this are kept, and reviewed again together with later ones.
 const THIN_SAMPLES: f32 = REVIEWED_SAMPLES as f32 / 2.0;
-/// A review comes early once the carpet has twice its samples of a second, and so many more. So a heavy flood on one of
-/// its hosts is named about as soon as it would be by itself.
-const SURGE_SAMPLES: usize = 64;
+/// A surge is so many samples beyond this many times the carpet's rate. So a heavy flood on one of its hosts is named
+/// about as soon as it would be by itself.
+const SURGE_SAMPLES: f32 = 64.0;
+const SURGE_RATES: f32 = 2.0;
+/// Datagrams bunch samples for up to this long.
+const BUNCH_MS: Ms = 50;
+/// For how long the tracks wait in a surge.
+const SURGE_MS: Ms = 1000;
 
 pub struct OpenCarpet {
     held: Vec<Observation>,
     reviewed_at: Ms,
-    /// How many held samples call for an early review.
-    surge: usize,
+    pace: Pace,
     /// A thin carpet's hits, which are reviewed again when they span the longest window.
     earlier: Reviewed,
     /// Sorted, and none lies in another.
     released: Vec<Release>,
+}
+
+enum Pace {
+    /// A leaky bucket, as of the time `at`.
+    Steady { samples_per_s: f32, excess: f32, at: Ms },
+    /// It is reviewed again when it holds so many.
+    Surging { since: Ms, samples: usize },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -78,11 +92,11 @@ struct RouterTotal {
 }
 
 impl OpenCarpet {
-    pub fn new(now: Ms) -> Self {
+    pub fn new(now: Ms, samples_per_s: f32) -> Self {
         Self {
             held: Vec::new(),
             reviewed_at: now,
-            surge: SURGE_SAMPLES,
+            pace: Pace::Steady { samples_per_s, excess: 0.0, at: now },
             earlier: Reviewed::default(),
             released: Vec::new(),
         }
@@ -98,19 +112,45 @@ impl OpenCarpet {
 
     /// Returns whether this sample calls for an early review.
     #[inline]
-    pub fn hold(&mut self, observation: &Observation) -> bool {
+    pub fn hold(&mut self, now: Ms, observation: &Observation) -> bool {
         self.held.push(*observation);
-        self.held.len() == self.surge
+        match &mut self.pace {
+            Pace::Surging { samples, .. } => self.held.len() == *samples,
+            Pace::Steady { samples_per_s, excess, at } => {
+                let drained = SURGE_RATES * *samples_per_s * seconds(now - std::mem::replace(at, now));
+                *excess = (*excess - drained).max(0.0) + 1.0;
+                let is_surge = *excess > SURGE_SAMPLES + *samples_per_s * seconds(BUNCH_MS);
+                if is_surge {
+                    self.pace = Pace::Surging { since: now, samples: 0 };
+                }
+                is_surge
+            }
+        }
     }
 
-    /// Releases what stands apart, and gives up all the held samples.
+    /// Until when its tracks must wait, if they must.
+    pub fn holds_until(&self, now: Ms) -> Option<Ms> {
+        let Pace::Surging { since, .. } = self.pace else { return None };
+        Some(since + SURGE_MS).filter(|&until| now < until)
+    }
+
+    /// Releases what stands apart, and gives up the held samples. In a surge it keeps those that are not released.
     pub fn review(&mut self, review: &Review) -> Vec<Observation> {
-        let period_ms = (review.now - std::mem::replace(&mut self.reviewed_at, review.now)).max(BURST_MS);
-        self.surge = SURGE_SAMPLES + (2.0 * self.held.len() as f32 / seconds(period_ms)) as usize;
+        let period_ms = (review.now - self.reviewed_at).max(BURST_MS);
         let entries = self.held.iter().map(|observation| &observation.entry);
         let entries = entries.filter(|entry| review.group.counts(&review.routers[entry.router]));
         let mut latest = Reviewed::of(entries, period_ms, review.group.liars(review.routers));
         let mut apart = latest.apart(review);
+        if let (Some(_), Pace::Surging { since, .. }) = (self.holds_until(review.now), &self.pace) {
+            let since = *since;
+            self.release(review.now, apart);
+            let mut held = std::mem::take(&mut self.held);
+            let released =
+                held.extract_if(.., |it| self.has_released(review.now, it.entry.destination)).collect();
+            self.pace = Pace::Surging { since, samples: held.len() * 3 / 2 + SURGE_SAMPLES as usize };
+            self.held = held;
+            return released;
+        }
         if latest.samples >= THIN_SAMPLES || !apart.is_empty() {
             self.earlier = Reviewed::default();
         } else {
@@ -120,12 +160,16 @@ impl OpenCarpet {
             apart.extend(std::mem::take(&mut self.earlier).apart(review));
         }
         self.release(review.now, apart);
+        let own = self.held.iter().filter(|it| !self.has_released(review.now, it.entry.destination)).count();
+        self.pace =
+            Pace::Steady { samples_per_s: own as f32 / seconds(period_ms), excess: 0.0, at: review.now };
+        self.reviewed_at = review.now;
         let next = Vec::with_capacity(self.held.len());
         std::mem::replace(&mut self.held, next)
     }
 
     /// A release lasts as long as the rule can need to name a flood.
-    fn release(&mut self, now: Ms, prefixes: Vec<Prefix>) {
+    pub fn release(&mut self, now: Ms, prefixes: Vec<Prefix>) {
         self.released.retain(|release| now < release.until);
         self.released
             .extend(prefixes.into_iter().map(|prefix| Release { prefix, until: now + LONGEST_WINDOW_MS }));

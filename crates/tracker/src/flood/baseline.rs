@@ -53,8 +53,16 @@ impl Baseline {
     pub fn of(key: &Key, selector: &Selector, shape: Shape, routers: &Routers, weight: f32) -> Self {
         let [recent, usual] = [f32::min, |_, usual| usual]
             .map(|pick| Self::picking(pick, key, selector, shape, routers, weight));
+        let [recent_pps, usual_pps] = [&recent, &usual].map(|it| it.trimmed_pps(routers.liars()));
+        // A part of a block has no more than its own areas have.
+        let most_pps = selector.classes.iter().map(|class| key.most_pps_in(selector.victim, class, routers));
+        let share =
+            if selector.victim == key.prefix { 1.0 } else { (most_pps.sum::<f32>() / usual_pps).min(1.0) };
         Self {
-            paused_pps: usual.trimmed_pps(routers.liars()) - recent.trimmed_pps(routers.liars()),
+            rows: recent.rows.iter().map(|row| RouterBaseline { pps: share * row.pps, ..*row }).collect(),
+            prior_pps: share * recent.prior_pps,
+            pool_pps: share * recent.pool_pps,
+            paused_pps: share * (usual_pps - recent_pps),
             ..recent
         }
     }

@@ -22,7 +22,7 @@ use crate::key::level::Level;
 use crate::prefix::Prefix;
 use crate::report::Report;
 use crate::routers::{RouterIndex, Routers};
-use crate::sampling::SamplingPolicy;
+use crate::sampling::{Breadth, SamplingPolicy};
 use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, millis, mono};
 use crate::tracker::Tracker;
 
@@ -298,6 +298,15 @@ fn add_up(
         sum.exposure_ms = sum.exposure_ms.max(1000 * Ms::from(baseline.exposure_s));
         sum.cold_routers.extend((baseline.exposure_s == 0).then_some(router));
         for own in &baseline.classes {
+            if policy.breadth == Breadth::Block && policy.can_flood(own.class) {
+                let areas = baseline.areas.filter(|&(class, _)| class == own.class);
+                let each = areas.map_or([own.usual; _], |(_, each)| each);
+                sum.areas
+                    .of_mut(own.class)
+                    .iter_mut()
+                    .zip(each)
+                    .for_each(|(it, pps)| it.recent += pps.value());
+            }
             // Half of a peak counts as usual.
             let mut level = Level::standing(2.0 * own.usual.value());
             level.recent = own.recent.value();

@@ -7,6 +7,7 @@ use super::page::{
 };
 use super::thinning::{Held, thin};
 use crate::chance::Dice;
+use crate::classes::ClassSet;
 use crate::key::Key;
 use crate::prefix::Prefix;
 use crate::routers::{RouterIndex, Routers};
@@ -68,6 +69,7 @@ impl Draft {
         thin(&mut self.sent, most.saturating_sub(self.unsent.len()).max(most / 4), now, dice);
         thin(&mut self.unsent, most.saturating_sub(self.sent.len()), now, dice);
         self.sent.extend(self.unsent.drain(..).map(|held| Held { since: now, ..held }));
+        self.sent.drain(..self.sent.len().saturating_sub(Excerpt::most_samples(key)));
 
         let kept_share = ((self.sent_at - now) as f32 / RECENT_MS as f32).exp();
         self.recent_packets = self.recent_packets * kept_share + std::mem::take(&mut self.unsent_packets);
@@ -95,7 +97,13 @@ fn compact(now: Ms, key: Prefix, &Held { entry, is_late, since, .. }: &Held) -> 
 }
 
 /// A router's rows, with its part of what belongs to no router. So many routers are `sharing` that.
-pub fn baseline_of(key: &Key, router: RouterIndex, routers: &Routers, sharing: usize) -> KeyBaseline {
+pub fn baseline_of(
+    key: &Key,
+    router: RouterIndex,
+    routers: &Routers,
+    sharing: usize,
+    risen: ClassSet,
+) -> KeyBaseline {
     let (baselines, policy) = (&key.baselines, key.policy());
     let rows = &baselines.rows[baselines.rows.partition_point(|row| row.router < router)..];
     let rows = &rows[..rows.partition_point(|row| row.router == router)];
@@ -124,11 +132,23 @@ pub fn baseline_of(key: &Key, router: RouterIndex, routers: &Routers, sharing: u
     let other_lengths = lengths.get(LISTED_LENGTHS).map(|level| level.usual).unwrap_or_default();
     lengths.truncate(LISTED_LENGTHS);
 
+    let uneven = risen.iter().find(|&class| baselines.areas.quiet(class).is_some());
+    let areas = uneven.and_then(|class| {
+        Some((
+            class,
+            baselines.areas.of(class)?.map(|level| {
+                Rough::of(
+                    level.usual() / sharing as f32 + pps_of(class, baselines.shared[class as usize].prior),
+                )
+            }),
+        ))
+    });
     let exposure_s = (baselines.exposure_ms / 1000).clamp(1, u8::MAX.into()) as u8;
     KeyBaseline {
         exposure_s: if is_warm { exposure_s } else { 0 },
         classes: Class::ALL.into_iter().filter_map(of_class).collect(),
         lengths,
         other_lengths,
+        areas,
     }
 }

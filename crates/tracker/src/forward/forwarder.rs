@@ -143,8 +143,8 @@ impl Forwarder {
         for tapped in std::mem::take(&mut shard.tapped) {
             match tapped {
                 Tapped::Risen { key, classes } => self.on_risen(context, shard, key, classes),
-                Tapped::Sample { key, entry, is_late } => {
-                    self.on_sample(key, Held { entry, is_late, since: now, merged: 1.0 })
+                Tapped::Sample { key, entry, is_late, flood } => {
+                    self.on_sample(key, Held { entry, is_late, since: now, merged: 1.0, flood })
                 }
             }
         }
@@ -275,7 +275,7 @@ impl Forwarder {
             router_load: Amount::of(router.load(now)),
             is_slow: router.is_slow,
             lacks_flags: router.lacks_flags,
-            baseline: baseline_of(key, index, routers, sharing),
+            baseline: baseline_of(key, index, routers, sharing, rise.classes),
             samples: forwarded.draft.take_samples(now, key.prefix, most_samples, &mut self.dice),
         };
         Some((excerpt, unanswered_ms >= ASK_MS))

@@ -1,6 +1,6 @@
 //! The bodies of the datagrams. Each is in postcard's encoding.
 
-use floodwatch_model::claim::{CLASSES, Class};
+use floodwatch_model::claim::Class;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::wire::runs::encoded_len;
 use floodwatch_model::wire::{DropReason, MAX_BODY};
@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::classes::ClassSet;
 use crate::flood::selector::Mark;
+use crate::key::areas::AREAS;
 use crate::key::baselines::LENGTH_LEVELS;
 use crate::prefix::Prefix;
 use crate::time::{LATEST_MS, Ms};
@@ -16,7 +17,7 @@ use crate::time::{LATEST_MS, Ms};
 /// So many of a key's levels of length are listed. The rest are taken to be as high as the highest of those.
 pub const LISTED_LENGTHS: usize = 4;
 /// The most that a page takes with one excerpt that has no samples.
-const MOST_FIXED_BYTES: usize = 112;
+const MOST_FIXED_BYTES: usize = 130;
 /// The most that a sample takes, apart from its destination.
 const MOST_SAMPLE_BYTES: usize = 21;
 /// A sample's span and lead take two bytes up to here.
@@ -76,6 +77,8 @@ pub struct KeyBaseline {
     pub classes: Vec<ClassBaseline>,
     pub lengths: Vec<LengthLevel>,
     pub other_lengths: Rough,
+    /// For one risen class of a block that has quiet areas. All of any other class may lie in each area.
+    pub areas: Option<(Class, [Rough; AREAS])>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -160,8 +163,6 @@ impl Excerpt {
             && self.samples.iter().all(is_in_range)
     }
 }
-
-const _: () = assert!(2 * CLASSES <= (MAX_BODY - MOST_FIXED_BYTES) / (MOST_SAMPLE_BYTES + 14));
 
 impl Item {
     fn vantage(&self) -> VantageId {

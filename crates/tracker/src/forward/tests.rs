@@ -41,7 +41,7 @@ fn held(class: Class, at: Ms, length: u16) -> Held {
         source_port: 0,
         destination_port: 0,
     };
-    Held { entry, is_late: false, since: at, merged: 1.0 }
+    Held { entry, is_late: false, since: at, merged: 1.0, flood: None }
 }
 
 fn body(written_at: Ms, items: &[Item]) -> Vec<u8> {
@@ -69,6 +69,7 @@ fn excerpt(key: &str, class: Class, samples: usize, mut figure: impl FnMut(u128)
         classes: Class::ALL.map(|class| ClassBaseline { class, usual: rough(), recent: rough() }).into(),
         lengths: (0..LISTED_LENGTHS as u8).map(|place| LengthLevel { place, usual: rough() }).collect(),
         other_lengths: rough(),
+        areas: Some((class, std::array::from_fn(|_| rough()))),
     };
     Excerpt {
         vantage: VantageId(u32::MAX),

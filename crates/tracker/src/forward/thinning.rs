@@ -3,12 +3,17 @@
 //! Neighbours of one class are merged: one of them is kept, with a chance in proportion to its weight, and gets the
 //! weight of all. So every class keeps its exact total, and any part of a class keeps its mean. Old samples are merged
 //! in larger groups than new ones, so each of the rule's windows keeps about as many.
+//!
+//! Each flood that a judge has named is thinned apart, like a class. So a loud one leaves a quiet neighbour its samples.
 
 use floodwatch_model::claim::CLASSES;
 
 use crate::chance::Dice;
 use crate::intake::Entry;
 use crate::time::{Ms, WINDOWS_MS};
+
+/// So many floods of one key are told apart.
+const FLOODS: usize = 7;
 
 /// A sample that a sender holds for an excerpt.
 #[derive(Clone, Copy, Debug)]
@@ -19,9 +24,15 @@ pub struct Held {
     pub since: Ms,
     /// How many samples have been merged into it, with itself.
     pub merged: f32,
+    /// Tells the floods that have been named apart, if it is of one.
+    pub flood: Option<u8>,
 }
 
 impl Held {
+    fn stratum(&self) -> usize {
+        self.flood.map_or(self.entry.class as usize, |flood| CLASSES + usize::from(flood) % FLOODS)
+    }
+
     /// A late sample is as fresh as its arrival.
     fn importance(&self, now: Ms) -> f32 {
         let age_ms = now - if self.is_late { self.since } else { self.entry.at };
@@ -47,9 +58,9 @@ pub fn thin(samples: &mut Vec<Held>, most: usize, now: Ms, dice: &mut Dice) {
     if samples.len() <= most {
         return;
     }
-    let mut mergers = [Merger::default(); CLASSES];
+    let mut mergers = [Merger::default(); CLASSES + FLOODS];
     for held in samples.iter() {
-        let merger = &mut mergers[held.entry.class as usize];
+        let merger = &mut mergers[held.stratum()];
         merger.samples += 1;
         merger.importance += held.importance(now);
     }
@@ -59,7 +70,7 @@ pub fn thin(samples: &mut Vec<Held>, most: usize, now: Ms, dice: &mut Dice) {
 
     let mut kept = Vec::<Held>::with_capacity(most);
     for held in samples.drain(..).rev() {
-        let (merger, importance) = (&mut mergers[held.entry.class as usize], held.importance(now));
+        let (merger, importance) = (&mut mergers[held.stratum()], held.importance(now));
         if merger.places > 0 && (merger.room < importance / 2.0 || merger.samples <= merger.places) {
             (merger.kept, merger.room) = (kept.len(), merger.importance / merger.places as f32);
             merger.places -= 1;

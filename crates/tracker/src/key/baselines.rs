@@ -6,6 +6,7 @@
 use floodwatch_model::claim::{CLASSES, Class, Shape};
 use floodwatch_rule::tiers::is_service;
 
+use super::areas::Areas;
 use super::level::Level;
 use crate::routers::{RouterIndex, Routers};
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
@@ -61,7 +62,7 @@ impl Shared {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Baselines {
     /// Sorted by router and class.
     pub rows: Vec<Row>,
@@ -69,6 +70,8 @@ pub struct Baselines {
     /// How many samples a second can be of one length. Without this, a flood of one size would have to outgrow all
     /// sizes of its class. Collisions and liars can only add, and at worst the whole baseline counts.
     pub lengths: Option<Box<[Level; LENGTH_LEVELS]>>,
+    /// A host has none.
+    pub areas: Areas,
     /// How much time they cover. While that is none, the key is cold: it may always have been busy.
     pub exposure_ms: Ms,
     /// Samples that passed before this were not counted for the key. None if they always were.
@@ -108,7 +111,9 @@ impl Baselines {
     pub fn levels_mut(&mut self) -> impl Iterator<Item = &mut Level> {
         let rows = self.rows.iter_mut().map(|row| &mut row.level);
         let lengths = self.lengths.iter_mut().flat_map(|lengths| lengths.iter_mut());
-        rows.chain(self.shared.iter_mut().map(|shared| &mut shared.pool)).chain(lengths)
+        rows.chain(self.shared.iter_mut().map(|shared| &mut shared.pool))
+            .chain(lengths)
+            .chain(self.areas.levels_mut().map(|(_, level)| level))
     }
 
     /// Moves the peaks on to `day`. A clock that has gone back moves nothing.

@@ -6,12 +6,14 @@
 use branches::prefetch_read_data;
 use floodwatch_model::claim::{CLASSES, Class, Size};
 
+use super::areas::AreaSet;
 use super::baselines::Baselines;
 use super::learning::SELDOM_PER_S;
 use crate::intake::Entry;
+use crate::prefix::Prefix;
 use crate::routers::{RouterIndex, Routers};
 use crate::sampling::{SamplingPolicy, floor_seconds};
-use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, WINDOWS_MS, seconds};
 
 /// A bucket drains at this many times the baseline, so it fills before any window shows three times that.
 const DRAIN_BASELINES: f32 = 2.0;
@@ -52,6 +54,7 @@ struct ClassGauges {
     /// The class's baseline in samples a second, but for the loud routers'.
     baseline_per_s: f32,
     has_loud_routers: bool,
+    has_quiet_areas: bool,
     prompt: Bucket,
     late: Bucket,
     /// In seconds at the floor.
@@ -66,11 +69,22 @@ struct LoudRouter {
     bucket: Bucket,
 }
 
+/// The areas of a block in which a carpet would be lost in the baseline of the others.
+#[derive(Clone, Copy)]
+struct QuietAreas {
+    class: Class,
+    areas: AreaSet,
+    baseline_pps: f32,
+    bucket: Bucket,
+    risen_at: Ms,
+}
+
 #[derive(Default)]
 pub struct Gauges {
     classes: [ClassGauges; CLASSES],
     /// Sorted.
     loud: Vec<LoudRouter>,
+    quiet: Vec<QuietAreas>,
     /// All classes, in seconds at a ceiling that the operator has set.
     ceiling: Bucket,
 }
@@ -133,6 +147,50 @@ impl Gauges {
         bucket.add(now, 1.0, leak)
     }
 
+    /// Whether the sample's class has risen in the quiet areas of its block.
+    #[inline]
+    pub fn add_to_areas(
+        &mut self,
+        Arrival { now, entry, is_late, doubt_per_s }: Arrival,
+        block: Prefix,
+    ) -> bool {
+        let is_own = |it: &&mut QuietAreas| it.class == entry.class && it.areas.has(block, entry.destination);
+        let has_any = self.classes[entry.class as usize].has_quiet_areas;
+        let Some(quiet) = has_any.then(|| self.quiet.iter_mut().find(is_own)).flatten() else { return false };
+        let per_s = DRAIN_BASELINES * (quiet.baseline_pps / entry.weight + doubt_per_s) + BUSY_MARK / 32.0;
+        let leak = Leak { per_s, mark: BUSY_MARK, credit_s: if is_late { LUMP_S } else { 0.0 } };
+        quiet.bucket.add(now, 1.0, leak).then(|| quiet.risen_at = now).is_some()
+    }
+
+    /// A block's quiet areas, if the class has lately risen there.
+    pub fn risen_areas(&self, now: Ms, class: Class) -> Option<AreaSet> {
+        let mut risen = self.quiet.iter().filter(|quiet| now < quiet.risen_at + WINDOWS_MS[2]);
+        risen.find(|quiet| quiet.class == class).map(|quiet| quiet.areas)
+    }
+
+    fn find_quiet_areas(&mut self, baselines: &Baselines, routers: &Routers, policy: SamplingPolicy) {
+        let before = std::mem::take(&mut self.quiet);
+        for (class, gauges) in Class::ALL.into_iter().zip(&mut self.classes) {
+            // A smaller baseline hides nothing that has the floor.
+            let each_s =
+                floor_seconds(policy.thinned(class, routers.typical_weight), policy.usual_length(class));
+            let can_hide =
+                gauges.baseline_per_s * each_s >= policy.least_floor_s(class) || gauges.has_loud_routers;
+            let quiet = can_hide.then(|| baselines.areas.quiet(class)).flatten();
+            gauges.has_quiet_areas = quiet.is_some();
+            let before = before.iter().find(|it| it.class == class);
+            let (bucket, risen_at) =
+                before.map_or((Bucket::default(), LONG_AGO), |it| (it.bucket, it.risen_at));
+            self.quiet.extend(quiet.map(|(areas, baseline_pps)| QuietAreas {
+                class,
+                areas,
+                baseline_pps,
+                bucket,
+                risen_at,
+            }));
+        }
+    }
+
     /// Whether all of a host's traffic has half of the operator's `ceiling`.
     #[inline]
     pub fn add_volume(&mut self, now: Ms, entry: &Entry, ceiling: Size) -> bool {
@@ -167,5 +225,6 @@ impl Gauges {
             }));
         }
         self.loud.sort_unstable_by_key(|loud| loud.order);
+        self.find_quiet_areas(baselines, routers, policy);
     }
 }

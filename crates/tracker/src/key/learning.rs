@@ -7,6 +7,7 @@
 use floodwatch_model::claim::{CLASSES, Class, Shape};
 
 use super::Key;
+use super::areas::area_of;
 use super::baselines::{RISE, Row, has_lengths, length_place};
 use super::level::Level;
 use crate::classes::ClassSet;
@@ -85,7 +86,8 @@ impl Key {
         let lengths = self.baselines.lengths.iter_mut().flat_map(|lengths| lengths.iter_mut());
         let shared =
             Class::ALL.into_iter().zip(&mut self.baselines.shared).filter(|&(class, _)| has_peaks(class));
-        for level in shared.map(|(_, shared)| &mut shared.pool).chain(lengths) {
+        let areas = self.baselines.areas.levels_mut().map(|(_, level)| level);
+        for level in shared.map(|(_, shared)| &mut shared.pool).chain(lengths).chain(areas) {
             level.note_peak(shared_gain.is_young);
         }
         self.grow_with_other_traffic(growing, explained_pps, routers);
@@ -113,6 +115,9 @@ impl Key {
             let shared = &mut self.baselines.shared[class as usize];
             shared.prior *= 1.0 - gain.replaced;
             shared.pool.recent *= 1.0 - gain.replaced;
+        }
+        for (_, level) in self.baselines.areas.levels_mut().filter(|&(class, _)| !claimed.has(class)) {
+            level.recent *= 1.0 - gain.replaced;
         }
         // The classes share the levels of lengths, so those stand still with any of them.
         let lengths = self.baselines.lengths.iter_mut().filter(|_| !claimed.iter().any(has_lengths));
@@ -142,6 +147,10 @@ impl Key {
                 return;
             }
             let pps = entry.weight * gain_of(entry.router, entry.class).per_unit;
+            if !self.prefix.is_host() && policy.can_flood(entry.class) {
+                self.baselines.areas.of_mut(entry.class)[area_of(self.prefix, entry.destination)].recent +=
+                    pps;
+            }
             if learns_lengths && has_lengths(entry.class) {
                 let level = &mut lengths.get_or_insert_default()[length_place(entry.class, entry.length)];
                 level.recent += pps / policy.thinned(entry.class, routers[entry.router].weight);

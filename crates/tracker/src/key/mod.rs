@@ -1,5 +1,6 @@
 //! A key: a host or a block that is busy enough to be followed.
 
+pub mod areas;
 pub mod baselines;
 pub mod gauges;
 pub mod learning;
@@ -13,6 +14,7 @@ use floodwatch_model::claim::Class;
 
 use self::baselines::Baselines;
 use self::gauges::Gauges;
+use self::level::Level;
 use self::log::Log;
 use self::rise::Rise;
 use crate::classes::ClassSet;
@@ -156,6 +158,34 @@ impl Key {
         let of_class = self.gauges.baseline_per_s(class) - self.baselines.shared[class as usize].prior;
         ((self.baselines.of_length(class, length) + doubt_per_s) * routers.refinement / of_class.max(0.0))
             .min(1.0)
+    }
+
+    /// The most packets a second of a class that a part of a block usually has.
+    pub fn most_pps_in(&self, part: Prefix, class: Class, routers: &Routers) -> f32 {
+        let prior = self.baselines.shared[class as usize].prior
+            * self.policy().thinned(class, routers.typical_weight);
+        prior + self.baselines.areas.most_pps(self.prefix, part, class)
+    }
+
+    /// The baselines for a part of a block that becomes a key of its own. They are upper bounds.
+    pub fn baselines_in(&self, part: Prefix, routers: &Routers) -> Baselines {
+        let Baselines { rows, mut shared, lengths, exposure_ms, day, .. } = self.baselines.clone();
+        let mut baselines = Baselines { rows, lengths, exposure_ms, day, ..Baselines::default() };
+        for class in Class::ALL {
+            let most_pps = self.most_pps_in(part, class, routers);
+            let sure_pps =
+                self.gauges.baseline_per_s(class) * self.policy().thinned(class, routers.typical_weight);
+            let share = if most_pps > 0.0 { (most_pps / sure_pps).min(1.0) } else { 0.0 };
+            let rows = baselines.rows.iter_mut().filter(|row| row.class == class).map(|row| &mut row.level);
+            for level in rows.chain([&mut shared[class as usize].pool]) {
+                *level = level.blend(share, Level::default(), 0.0);
+            }
+            if most_pps > 0.0 {
+                baselines.areas.of_mut(class).fill(Level::standing(most_pps));
+            }
+        }
+        baselines.learn_only_the_future(routers);
+        Baselines { shared, ..baselines }
     }
 
     /// Brings all that depends on the baselines up to date.

@@ -7,7 +7,7 @@
 use floodwatch_rule::poisson::by_chance;
 use floodwatch_rule::spread::Burden;
 
-use super::counts::{Counter, without};
+use super::counts::{Counter, within, without};
 use super::{Hit, Scope, choose, floor_of, part_length};
 use crate::prefix::Prefix;
 
@@ -51,9 +51,11 @@ pub fn apart_from(scope: &Scope, hits: &[Hit]) -> Vec<Prefix> {
 fn loud_nodes(scope: &Scope, hits: &[Hit], length: u8, counter: &mut Counter) -> Vec<Prefix> {
     let nodes = f32::from(length - scope.block.length()).exp2();
     let stands_out = |samples: f32, usual: f32| samples >= FEWEST_SAMPLES + by_chance(RISE * usual);
-    let mean = counter.trimmed(hits) / nodes;
+    // A half is held against the whole, since a carpet that fills only a part of its name has unequal halves.
+    let all = counter.trimmed(hits);
+    let mean_beside = |own: f32| if nodes > 2.0 { (all - own).max(0.0) / (nodes - 1.0) } else { all / nodes };
     let by_node = hits.chunk_by(|one, next| (one.address ^ next.address).leading_zeros() >= length.into());
-    if !by_node.clone().any(|own| stands_out(own.len() as f32, mean)) {
+    if !by_node.clone().any(|own| stands_out(own.len() as f32, mean_beside(own.len() as f32))) {
         return Vec::new();
     }
     let counts: Vec<_> =
@@ -70,7 +72,7 @@ fn loud_nodes(scope: &Scope, hits: &[Hit], length: u8, counter: &mut Counter) ->
         false => 0.0,
     };
     let is_loud = |&(node, samples): &(Prefix, f32)| {
-        let usual = at_rank.max(mean) + (scope.calm)(node);
+        let usual = at_rank.max(mean_beside(samples)) + (scope.calm)(node);
         stands_out(samples, usual) && (samples - usual) * scope.floors_per_sample >= floor_of(node)
     };
     counts.into_iter().filter(is_loud).map(|(node, _)| node).collect()
@@ -90,6 +92,8 @@ fn scattered_victims(scope: &Scope, hits: &[Hit], counter: &mut Counter) -> Vec<
         return Vec::new();
     }
     let mut victims = choose(scope, hits).victims;
+    // The carpet must go on standing in for those that might get no name.
+    victims.retain(|&victim| scope.will_reach_floor(victim, counter.trimmed(within(hits, victim))));
     victims.sort_unstable();
     victims.dedup_by(|inner, outer| outer.contains(*inner));
     let is_dissolved =

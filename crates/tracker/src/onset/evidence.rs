@@ -21,6 +21,8 @@ pub struct RouterEvidence<'a> {
     pub samples: f32,
     pub packets: f32,
     pub bits: f32,
+    /// What one of its samples of the shape stands for.
+    weight: f32,
     /// How many samples it takes of such traffic in a calm window.
     pub expected: f32,
     /// How many more would come with the rise in its other traffic, if all were one harmless service.
@@ -42,8 +44,10 @@ impl RouterEvidence<'_> {
 pub struct Evidence<'a> {
     pub window: &'a Window<'a>,
     pub sieve: &'a Sieve,
-    /// Samples of the shape count only here. All that is usual or explained in the key may belong to this part of it.
+    /// Samples of the shape count only here. What is usual or explained is at first the whole key's.
     pub victim: Prefix,
+    /// The hosts in it that stand apart from its flood. Sorted.
+    pub apart: Vec<Prefix>,
     pub routers: Vec<RouterEvidence<'a>>,
     /// The samples that are expected of no router in particular.
     pub shared_expected: f32,
@@ -62,8 +66,15 @@ pub struct Trust {
 
 impl<'a> Evidence<'a> {
     pub fn new(window: &'a Window<'a>, sieve: &'a Sieve, victim: Prefix) -> Self {
-        let mut evidence =
-            Self { window, sieve, victim, routers: Vec::new(), shared_expected: 0.0, shared_credit: 0.0 };
+        let mut evidence = Self {
+            window,
+            sieve,
+            victim,
+            apart: Vec::new(),
+            routers: Vec::new(),
+            shared_expected: 0.0,
+            shared_credit: 0.0,
+        };
         let share = match sieve.shape() {
             Shape::OneSize(_, length) | Shape::Spray(length) => {
                 window.share_of_length(evidence.class(), length)
@@ -77,6 +88,51 @@ impl<'a> Evidence<'a> {
             evidence.add_shared(share);
         }
         evidence
+    }
+
+    /// For a part of a block. It expects no more than its own areas have.
+    pub fn localized(mut self) -> Self {
+        let Window { of: weighing, liars, .. } = *self.window;
+        let (key, doubt) = (weighing.key, weighing.doubt_per_s() * self.window.seconds());
+        let drawn_on = Class::ALL.into_iter().filter(|&class| self.sieve.draws_on(class));
+        let most_pps: f32 = drawn_on.map(|class| key.most_pps_in(self.victim, class, weighing.routers)).sum();
+        let usual_packets = self.sum(liars, |router| router.expected * router.weight)
+            + (self.shared_expected - doubt)
+                * key.policy().thinned(self.class(), weighing.routers.typical_weight);
+        let share = (most_pps * self.window.seconds() / usual_packets.max(0.0)).min(1.0);
+        self.shared_expected = doubt + share * (self.shared_expected - doubt);
+        self.routers.iter_mut().for_each(|router| router.expected *= share);
+        self
+    }
+
+    /// Lets only the victim's own traffic explain the shape, and that of a host which stands `apart` only its own samples.
+    pub fn explained_in_place(mut self, apart: Vec<Prefix>) -> Self {
+        self.apart = apart;
+        let stands_apart = |address| self.apart.binary_search(&Prefix::host(address)).is_ok();
+        let explains =
+            |entry: &Entry| match (self.sieve.sort(&entry.header()), stands_apart(entry.destination)) {
+                (Sorted::Explains(each), false) => entry.weight * each,
+                (Sorted::Shaped, true) => entry.weight,
+                _ => 0.0,
+            };
+        let of_router = |router: &RouterEvidence| {
+            let inside = router.own.entries.iter().filter(|entry| self.victim.has(entry.destination));
+            inside.map(explains).sum::<f32>() / router.weight
+        };
+        // No baseline is taken off these figures, so they are used only where they are the lower bound.
+        let each: Vec<_> = self.routers.iter().map(of_router).collect();
+        let by_rise = self.sum(self.window.liars, |router| router.explained) - self.shared_credit;
+        if trimmed(each.iter().copied(), self.window.liars) < by_rise {
+            self.routers.iter_mut().zip(each).for_each(|(router, explained)| router.explained = explained);
+            self.shared_credit = 0.0;
+        }
+        self
+    }
+
+    /// As if no other traffic explained the shape.
+    pub fn unexcused(mut self) -> Self {
+        self.routers.iter_mut().for_each(|router| router.explained = router.explained.min(0.0));
+        Self { shared_credit: 0.0, ..self }
     }
 
     pub fn shape(&self) -> Shape {
@@ -129,7 +185,15 @@ impl<'a> Evidence<'a> {
         let expected_pps = f32::max(baseline_pps, self.rare_share() * usually_explained_pps);
         let explained_packets = explained_packets - usually_explained_pps * self.window.seconds();
         let expected = expected_pps * self.window.seconds() / weight;
-        RouterEvidence { own, samples, packets, bits, expected, explained: explained_packets / weight }
+        RouterEvidence {
+            own,
+            samples,
+            packets,
+            bits,
+            weight,
+            expected,
+            explained: explained_packets / weight,
+        }
     }
 
     fn rare_share(&self) -> f32 {

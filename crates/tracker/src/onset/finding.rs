@@ -13,6 +13,7 @@ use crate::classes::ClassSet;
 use crate::flood::selector::{Mark, Selector};
 use crate::group::Group;
 use crate::intake::Entry;
+use crate::prefix::Prefix;
 use crate::routers::RouterIndex;
 use crate::time::Ms;
 
@@ -45,6 +46,8 @@ pub struct Kind {
 #[derive(Clone, Debug)]
 pub struct Finding {
     pub kind: Kind,
+    /// As [`Evidence::apart`].
+    pub apart: Vec<Prefix>,
     pub shape: Shape,
     pub group: Group,
     /// When it was last delivered, as of the window's anchor.
@@ -65,6 +68,7 @@ impl Evidence<'_> {
         let entrances = showing.map(|router| (router.own.index, timing.rate_of(self, router)));
         Some(Finding {
             kind: self.kind(loudest)?,
+            apart: self.apart.clone(),
             shape: self.shape(),
             group: self.window.group.clone(),
             age_ms: timing.latest_ms,

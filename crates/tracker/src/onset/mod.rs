@@ -84,13 +84,15 @@ impl Weighing<'_> {
 
     /// How many packets a second of a shape the rise in a victim's other traffic would bring, if that were a service.
     /// What explains amplifiers' answers depends on those, which have left the log, so they get no excuse.
-    pub fn explained_pps(&self, shape: Shape, victim: Prefix) -> f32 {
+    pub fn explained_pps(&self, shape: Shape, victim: Prefix, stands_apart: impl Fn(u128) -> bool) -> f32 {
         if shape.is_amplified() || !self.is_warm() {
             return 0.0;
         }
         let mut gathered = self.gather(&Anchor::at(self.now), WINDOWS_MS[1]);
         let is_of_a_flood = |entry: &Entry| self.key.claims.iter().any(|claim| claim.takes(entry));
-        gathered.retain(|entry| victim.has(entry.destination) && !is_of_a_flood(entry));
+        gathered.retain(|entry| {
+            victim.has(entry.destination) && !stands_apart(entry.destination) && !is_of_a_flood(entry)
+        });
         let window = self.window(&Group::Cell, &gathered, WINDOWS_MS[1]);
         let sieve = window.sieve(shape);
         Evidence::new(&window, &sieve, victim).explained_pps()
@@ -141,18 +143,10 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
         let (sieve, demand) = (window.sieve(shape), Demand::of(shape));
         let suspicion = demand.for_suspicion().filter(|_| window.length_ms <= SUSPECT_WINDOW_MS);
         let evidence = Evidence::new(window, &sieve, window.of.key.prefix);
-        if !evidence.could_stand(suspicion.as_ref().unwrap_or(&demand)) {
-            continue;
-        }
+        let least = suspicion.as_ref().unwrap_or(&demand);
         let victims = match evidence.victim.is_host() {
-            true => vec![evidence],
-            false => {
-                let division = carpets::divide(&evidence, suspicion.as_ref().unwrap_or(&demand));
-                if let Some(undecided) = division.undecided {
-                    outcome.undecided.get_or_insert_default().extend(undecided);
-                }
-                division.carpets
-            }
+            true => Vec::from_iter(evidence.could_stand(least).then_some(evidence)),
+            false => carpets::find(evidence, least, &mut outcome.undecided),
         };
         for evidence in victims {
             weigh_victim(evidence, &demand, suspicion.as_ref(), outcome);
@@ -198,7 +192,7 @@ fn weigh_unconfirmed(evidence: &Evidence, demand: &Demand, outcome: &mut Outcome
         outcome.unconfirmed = evidence.describe(0, timing);
     }
     for &router in evidence.routers.iter().filter(|router| router.unexplained() >= demand.samples) {
-        let alone = || Evidence { routers: vec![router], shared_credit: 0.0, ..*evidence };
+        let alone = || Evidence { routers: vec![router], shared_credit: 0.0, apart: Vec::new(), ..*evidence };
         if !outcome.flooded_routers.contains(&router.own.index)
             && alone().judge(Trust { loudest: 0, liars: 0 }, demand).is_flood()
         {

@@ -99,7 +99,9 @@ impl<'a> Weighing<'a> {
             let all: f32 = if is_cold_block { samples[..=window].iter().flatten().sum() } else { 0.0 };
             let could_be = |&class: &Class| {
                 // Forwarded samples are thinned, so they can be fewer than the baseline's even in a flood.
-                let is_comparable = self.is_warm() && self.routers.senders.is_none();
+                let is_comparable = self.is_warm()
+                    && self.routers.senders.is_none()
+                    && self.key.gauges.risen_areas(self.now, class).is_none();
                 let baseline_per_s = if is_comparable { self.key.gauges.baseline_per_s(class) } else { 0.0 };
                 let doubled = 2.0 * (baseline_per_s + self.doubt_per_s()) * seconds(WINDOWS_MS[window]);
                 total(&samples, class) >= (policy.least_rise(class) + doubled).max(COLD_BLOCK_SHARE * all)

@@ -80,10 +80,7 @@ impl Shard {
         let entry = &observation.entry;
         let is_late = observation.is_slow || entry.at < context.now - PROMPT_MS;
         if observation.listed.forwarded_share.is_some() {
-            for step in path.iter().filter(|step| step.key.is_some_and(|id| self.keys[id].is_forwarded)) {
-                let tapped = |entry| Tapped::Sample { key: step.digest, entry, is_late };
-                self.tapped.extend(step.entry(observation).map(tapped));
-            }
+            self.tap(observation, path, is_late);
         }
         let mut claims = path.iter().filter_map(|step| step.key).flat_map(|id| &self.keys[id].claims);
         if let Some(&claim) = claims.find(|claim| claim.takes(entry))
@@ -105,10 +102,21 @@ impl Shard {
         }
     }
 
+    fn tap(&mut self, observation: &Observation, path: &[Step], is_late: bool) {
+        let mut narrower_flood = None;
+        for (step, key) in path.iter().filter_map(|step| Some((step, &self.keys[step.key?]))) {
+            let claim = key.claims.iter().position(|claim| claim.selector.selects(&observation.entry));
+            let flood = narrower_flood.or(claim.map(|place| (place + 1) as u8));
+            let tapped = |entry| Tapped::Sample { key: step.digest, entry, is_late, flood };
+            self.tapped.extend(step.entry(observation).filter(|_| key.is_forwarded).map(tapped));
+            narrower_flood = flood.and(Some(0));
+        }
+    }
+
     #[inline]
     pub(super) fn give_to_flood(&mut self, context: Context, flood: FloodId, observation: &Observation) {
         match self.carpets.get_mut(&flood) {
-            Some(carpet) => self.surging.extend(carpet.hold(observation).then_some(flood)),
+            Some(carpet) => self.surging.extend(carpet.hold(context.now, observation).then_some(flood)),
             None => self.floods[flood].count(&observation.entry, context.routers),
         }
     }
@@ -124,7 +132,8 @@ impl Shard {
     ) {
         let key = &mut self.keys[id];
         let arrival = Arrival { now, entry: &entry, is_late, doubt_per_s: routers.doubt_per_s() };
-        let mut has_risen = key.gauges.add(arrival, key.policy());
+        let mut has_risen =
+            key.gauges.add(arrival, key.policy()) | key.gauges.add_to_areas(arrival, key.prefix);
         if key.listed.has_ceiling() && key.prefix.is_host() {
             has_risen |= key.gauges.add_volume(now, &entry, key.listed.volume_ceiling);
         }

@@ -7,6 +7,7 @@ use crate::classes::ClassSet;
 use crate::flood::selector::Selector;
 use crate::intake::{Entry, Observation};
 use crate::key::baselines::Baselines;
+use crate::key::log::PROMPT_MS;
 use crate::prefix::Prefix;
 use crate::routers::RouterIndex;
 
@@ -50,6 +51,7 @@ impl Shard {
             if let Some(due) = risen.has(entry.class).then(|| key.rise.add(now, &entry)).flatten() {
                 self.to_weigh.add(due, digest);
             }
+            key.rise.has_late_news |= risen.has(entry.class) && entry.at < now - PROMPT_MS;
         }
         claim.map(|claim| claim.selector)
     }

@@ -57,14 +57,21 @@ impl Shard {
         }
         key.log.take(&mut self.room, |entry| {
             let is_own = selector.selects(entry);
-            if is_own && !are_counted {
+            if is_own
+                && !are_counted
+                && finding.apart.binary_search(&Prefix::host(entry.destination)).is_err()
+            {
                 flood.count(entry, context.routers);
             }
             is_own && role == Role::Shaped
         });
         flood.set_carriers(self.carriers(context, id, terms));
+        let samples_per_s =
+            finding.entrances.iter().map(|&(router, size)| size.pps / context.routers[router].weight).sum();
+        let mut carpet = OpenCarpet::new(context.now, samples_per_s);
+        carpet.release(context.now, finding.apart.clone());
         flood.begin(context.now, finding, context.routers, reporter);
-        self.install(context, id, flood);
+        self.install(context, id, flood, carpet);
     }
 
     /// The warm floods of a key that began within the longest window, added up by victim.
@@ -108,16 +115,16 @@ impl Shard {
             let mut flood = Flood::like(&missing, victim, &self.keys[id], &terms, context.routers);
             flood.adopt(context.now, group, &missing, &terms.limits, context.routers);
             self.keys[id].stale_classes |= flood.facts.kind.selector.classes;
-            self.install(context, id, flood);
+            self.install(context, id, flood, OpenCarpet::new(context.now, 0.0));
         }
     }
 
-    fn install(&mut self, context: Context, id: KeyId, flood: Flood) {
+    fn install(&mut self, context: Context, id: KeyId, flood: Flood, carpet: OpenCarpet) {
         let Kind { selector, role, .. } = flood.facts.kind;
         let due = flood.next_due(context.now);
         let flood = self.floods.insert(flood);
         if !selector.victim.is_host() {
-            self.carpets.insert(flood, OpenCarpet::new(context.now));
+            self.carpets.insert(flood, carpet);
         }
         self.to_advance.add(due, flood);
         let key = &mut self.keys[id];
@@ -187,6 +194,10 @@ impl Shard {
         let Context { now, routers, listings, .. } = context;
         let (_, id) = self.to_advance.take_due(now)?;
         let reviewed = self.review(context, id);
+        if let Some(until) = self.carpets.get(&id).and_then(|carpet| carpet.holds_until(now)) {
+            self.to_advance.add(until, id);
+            return Some(reviewed + 1);
+        }
         let flood = &mut self.floods[id];
         // A victim that is no longer protected gets no more samples, so its flood ends by itself.
         if self.relisted.remove(&id)
@@ -195,11 +206,13 @@ impl Shard {
             flood.revise(now, &terms, routers, reporter);
         }
         let key = &self.keys[self.keys.find(flood.key).expect("a key is kept while it has a flood")];
-        let (shape, victim) = (flood.facts.shape, flood.victim());
+        let (shape, victim, carpet) = (flood.facts.shape, flood.victim(), self.carpets.get(&id));
         let terms = (key.log.len() > 0).then(|| listings.terms(victim)).flatten();
         let unlearned_pps = terms.map_or(0.0, |terms| {
             Weighing { now, routers, key, terms: &terms, attacks: &[], seeks_unconfirmed: false }
-                .explained_pps(shape, victim)
+                .explained_pps(shape, victim, |address| {
+                    carpet.is_some_and(|it| it.has_released(now, address))
+                })
         });
         flood.excuse(key, unlearned_pps, routers);
         flood.advance(now, routers, reporter);

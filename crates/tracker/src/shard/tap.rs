@@ -24,8 +24,17 @@ const PROMISING_NATS: f32 = 6.0;
 pub const RETEST_MS: Ms = 1000;
 
 pub enum Tapped {
-    Risen { key: Digest, classes: ClassSet },
-    Sample { key: Digest, entry: Entry, is_late: bool },
+    Risen {
+        key: Digest,
+        classes: ClassSet,
+    },
+    /// `flood` is zero for the floods of narrower keys, and counts the claims of its own.
+    Sample {
+        key: Digest,
+        entry: Entry,
+        is_late: bool,
+        flood: Option<u8>,
+    },
 }
 
 impl Shard {
@@ -55,7 +64,12 @@ impl Shard {
         if !std::mem::replace(&mut key.is_forwarded, true) {
             let prompt = key.log.len() - key.log.late().len();
             let log = key.log.iter().enumerate().filter(|(_, it)| it.at > routers[it.router].learnable_until);
-            let sample = |(place, &entry)| Tapped::Sample { key: digest, entry, is_late: place >= prompt };
+            let sample = |(place, &entry)| Tapped::Sample {
+                key: digest,
+                entry,
+                is_late: place >= prompt,
+                flood: None,
+            };
             self.tapped.extend(log.map(sample));
         }
         work
@@ -73,8 +87,11 @@ impl Shard {
         let Some(prefix) = selector.victim.narrowest_key(listed.length) else { return };
         let id = self.keys.find(prefix).unwrap_or_else(|| self.follow(context, prefix, listed));
         let key = &mut self.keys[id];
-        key.claims.retain(|claim| claim.selector != selector || claim.flood().is_some());
-        key.add_claim(Claim { selector, role: Role::Shaped, holder: Holder::Ended { until: context.now } });
+        let holder = Holder::Ended { until: context.now };
+        match key.claims.iter_mut().find(|claim| claim.selector == selector && claim.flood().is_none()) {
+            Some(claim) => claim.holder = holder,
+            None => key.add_claim(Claim { selector, role: Role::Shaped, holder }),
+        }
         for prefix in [prefix].into_iter().chain(prefix.blocks(listed.length)) {
             if let Some(id) = self.keys.find(prefix) {
                 self.keys[id].stale_classes |= selector.classes;
@@ -121,9 +138,10 @@ fn has_risen(window: &Window, class: Class) -> bool {
     let pooled_per_s = if window.group.is_guard() { 0.0 } else { shared.pool_baseline };
     let doubt_per_s = window.of.routers.doubt_per_s() * policy.share;
     let expected = window.expected(shared.prior + pooled_per_s + doubt_per_s);
-    policy.can_flood(class)
-        && floor_s >= policy.least_floor_s(class) * window.seconds()
-        && rise_nats(window.routers.iter().map(count), expected, 0, window.liars) >= PROMISING_NATS
+    key.gauges.risen_areas(window.of.now, class).is_some()
+        || policy.can_flood(class)
+            && floor_s >= policy.least_floor_s(class) * window.seconds()
+            && rise_nats(window.routers.iter().map(count), expected, 0, window.liars) >= PROMISING_NATS
 }
 
 /// An operator's ceiling is on all of a host's traffic, which need not have risen.

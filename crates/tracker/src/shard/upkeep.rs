@@ -90,6 +90,13 @@ impl Shard {
         }
     }
 
+    fn inherit(&mut self, context: Context, block: Prefix, wider: KeyId) {
+        let Some(terms) = context.listings.terms(block) else { return };
+        let id = self.keys.find(block).unwrap_or_else(|| self.follow(context, block, terms.listed));
+        self.keys[id].baselines = self.keys[wider].baselines_in(block, context.routers);
+        self.keys[id].settle(context.routers, &terms);
+    }
+
     /// The row of `prefix` has changed since the `former` list. Only the keys in and around it are touched.
     pub fn relist(&mut self, context: Context, prefix: Prefix, former: &Listings) {
         for id in Vec::from_iter(self.keys.within(prefix)) {
@@ -111,20 +118,24 @@ impl Shard {
             Some(before) if listed.fineness < before.fineness => {
                 self.refined.add(prefix, Extent::AllWithin, context)
             }
-            // A new key inside a carpet must find that flood again at once, which a cold one might not.
-            Some(before)
-                if self.is_flooded(prefix.first(), before.length)
-                    && self.is_flooded(prefix.last(), before.length) =>
-            {
-                return;
-            }
             Some(_) => {}
         }
         let host = Prefix::host(prefix.first());
         let had_them =
             |block: &Prefix| before.is_some_and(|before| host.blocks(before.length).any(|it| it == *block));
         for block in host.blocks(listed.length).filter(|block| block.contains(prefix) && !had_them(block)) {
-            self.make_cold(context, block, Extent::OwnKey);
+            // A cold key might miss a flood that is going on, or take a service for one.
+            let around = before
+                .filter(|it| it.length < block.length())
+                .map(|it| self.keys.around(block, it.length).next());
+            match around {
+                Some(Some(wider)) if self.keys[wider].is_warm(context.routers) => {
+                    self.inherit(context, block, wider)
+                }
+                // No block around it is busy enough to be followed.
+                Some(None) => {}
+                _ => self.make_cold(context, block, Extent::OwnKey),
+            }
         }
     }
 }

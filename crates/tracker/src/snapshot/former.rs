@@ -65,6 +65,7 @@ pub fn read(bytes: &[u8]) -> Option<Snapshot> {
             .map(|(vantage, class, pps)| SavedRow { vantage, class, level: Level::standing(pps) })
             .collect(),
         lengths: None,
+        areas: None,
     };
     Some(Snapshot {
         taken_at: UnixMs(0),

@@ -13,6 +13,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::key::Key;
+use crate::key::areas::Areas;
 use crate::key::baselines::LENGTH_LEVELS;
 use crate::key::level::Level;
 use crate::list_digest::ListDigest;
@@ -62,6 +63,8 @@ struct SavedKey {
     rows: Vec<SavedRow>,
     /// None if it is not known how its baselines divide into lengths.
     lengths: Option<Box<[Level; LENGTH_LEVELS]>>,
+    /// None if it is not known where in a block they lie.
+    areas: Option<Areas>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -144,7 +147,13 @@ impl Snapshot {
         let is_sane = |key: &SavedKey| {
             let shared = key.shared.iter().flat_map(|shared| [shared.pool, Level::standing(shared.prior)]);
             let lengths = key.lengths.iter().flat_map(|lengths| **lengths);
-            key.rows.iter().map(|row| row.level).chain(shared).chain(lengths).all(Level::is_sane)
+            key.rows
+                .iter()
+                .map(|row| row.level)
+                .chain(shared)
+                .chain(lengths)
+                .chain(key.areas.iter().flat_map(Areas::levels))
+                .all(Level::is_sane)
         };
         self.keys.iter().all(is_sane)
             && self.routers.iter().all(|router| Level::standing(router.weight).is_sane())
@@ -170,6 +179,7 @@ impl SavedKey {
                 })
                 .collect(),
             lengths: baselines.lengths.clone(),
+            areas: Some(baselines.areas.clone()),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Takes a snapshot's baselines into a tracker, which may have its own for other routers.
 
+use floodwatch_model::claim::Class;
 use rustc_hash::FxHashSet;
 
 use super::{SavedKey, Snapshot};
@@ -110,7 +111,7 @@ impl Replaced {
             shared.pool = shared.pool.blend(self.kept, Level::default(), 0.0);
         }
         if self.kept == 0.0 {
-            baselines.lengths = None;
+            (baselines.lengths, baselines.areas) = Default::default();
             baselines.exposure_ms = quiet_ms;
         }
     }
@@ -143,6 +144,21 @@ impl Replaced {
         }
         baselines.rows.sort_by_key(Row::order);
         baselines.rows.dedup_by_key(|row| row.order());
+        for class in Class::ALL.into_iter().filter(|&class| !key.prefix.is_host() && policy.can_flood(class))
+        {
+            let brought = match &saved.areas {
+                Some(areas) => areas.of(class).map(|levels| levels.map(aged)),
+                None => Some(
+                    [Level::standing(saved.pps_of(class, policy.thinned(class, routers.typical_weight))); _],
+                ),
+            };
+            let Some(brought) = brought.filter(|levels| levels.iter().any(|it| it.usual() > 0.0)) else {
+                continue;
+            };
+            for (own, brought) in baselines.areas.of_mut(class).iter_mut().zip(brought) {
+                *own = own.blend(1.0, brought, 1.0);
+            }
+        }
         if saved.lengths.is_some() || of_any_length > 0.0 {
             for (place, own) in baselines.lengths.get_or_insert_default().iter_mut().enumerate() {
                 let brought =
@@ -156,6 +172,14 @@ impl Replaced {
     fn share_of_pool(&self, pool: Level) -> f32 {
         let most_per_s = self.routers.len() as f32 * crate::key::learning::SELDOM_PER_S;
         self.brought.max((most_per_s / pool.usual()).min(1.0))
+    }
+}
+
+impl SavedKey {
+    /// `weight` is what one sample of its pool stands for.
+    fn pps_of(&self, class: Class, weight: f32) -> f32 {
+        let rows = self.rows.iter().filter(|row| row.class == class).map(|row| row.level.usual());
+        rows.chain(self.shared.iter().filter(|it| it.class == class).map(|it| weight * it.pool.usual())).sum()
     }
 }
 

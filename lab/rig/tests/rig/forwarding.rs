@@ -146,7 +146,7 @@ fn the_collectors_of_a_large_cell_name_a_flood_together_while_its_liars_hide_it(
     for (layout, victim) in [(Layout::Split, HOST), (Layout::Scattered, "10.1.2.0/24")] {
         let traffic = flood(Vector::Syn, victim, 2e7).through(100..400).during(21.0..23.0);
         let outcome = large_cell(400, layout).with(traffic).run(Pipeline::Runs);
-        outcome.assert_one(victim, 21.0..21.16, 25.0..26.2);
+        outcome.assert_one(victim, 21.0..21.16, 25.0..26.6);
         assert_peak(&outcome, 2e7, 0.25);
     }
 }

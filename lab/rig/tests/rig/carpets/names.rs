@@ -1,18 +1,6 @@
-//! The tracker's names: each is as narrow as its flood, whatever else goes on around it.
-//!
-//! `CARPET_SEEDS=100` searches for longer.
+//! Which prefixes are named.
 
-use floodwatch_rig::prelude::*;
-
-/// A scene for each seed.
-fn scenes(until_s: f64) -> impl Iterator<Item = Scene> {
-    let seeds = std::env::var("CARPET_SEEDS").map_or(1, |count| count.parse().unwrap());
-    (1..=seeds).map(move |seed| Scene::new(until_s).seed(seed).servers(1).checked_every(20))
-}
-
-fn syn(victim: &str, pps: f64) -> Traffic {
-    flood(Vector::Syn, victim, pps).during(WARM..40.0)
-}
+use super::*;
 
 #[test]
 fn a_carpet_has_one_exact_name() {
@@ -55,7 +43,7 @@ fn so_do_carpets_that_lie_apart_in_one_block() {
         &[("10.1.2.16/28", 3e5), ("10.1.2.192/28", 3e5)],
         &[("2001:db8:7:1000::/56", 3e5), ("2001:db8:7:c000::/56", 3e5)],
     ];
-    for scene in scenes(56.0) {
+    for scene in layouts(46.0) {
         for carpets in sets {
             let outcome =
                 scene.clone().with_all(carpets.iter().map(|&(to, pps)| syn(to, pps))).run(Pipeline::Runs);
@@ -66,7 +54,7 @@ fn so_do_carpets_that_lie_apart_in_one_block() {
 
 #[test]
 fn a_host_in_a_carpet_is_an_attack_of_its_own_and_adds_nothing_to_the_carpet() {
-    for scene in scenes(60.0) {
+    for scene in layouts(48.0) {
         for carpet in ["10.1.2.0/24", "10.1.0.0/16"] {
             for (vector, pps, from_s) in [
                 (Vector::Syn, 2e7, 34.0),
@@ -84,6 +72,14 @@ fn a_host_in_a_carpet_is_an_attack_of_its_own_and_adds_nothing_to_the_carpet() {
 }
 
 #[test]
+fn so_is_a_quarter_of_a_carpet_that_has_as_much_again() {
+    for scene in layouts(44.0) {
+        let traffic = [ntp("10.1.4.0/22", 1.2e6), ntp("10.1.6.0/24", 1.1e6).during(31.0..40.0)];
+        run(&scene, traffic).assert_right().assert_victims(["10.1.4.0/22", "10.1.6.0/24"]);
+    }
+}
+
+#[test]
 fn a_carpet_that_narrows_ends_and_what_is_left_has_its_names_before_that() {
     let scenes_of = [
         ("10.1.16.0/20", syn("10.1.16.0/23", 6e5), 1),
@@ -92,7 +88,7 @@ fn a_carpet_that_narrows_ends_and_what_is_left_has_its_names_before_that() {
         ("10.1.0.0/22", syn("10.1.0.9", 6e4), 1),
         ("10.1.0.0/16", syn("10.1.0.0/16", 4e6).scattered(40, 32), 40),
     ];
-    for scene in scenes(70.0) {
+    for scene in layouts(58.0) {
         for (carpet, left, names) in scenes_of.clone() {
             let scene = scene.clone().with(syn(carpet, 6e5).during(WARM..34.0)).with(left.during(34.0..52.0));
             let outcome = scene.run(Pipeline::Runs);
@@ -104,7 +100,7 @@ fn a_carpet_that_narrows_ends_and_what_is_left_has_its_names_before_that() {
 
 #[test]
 fn a_carpet_on_any_run_of_addresses_is_named_throughout() {
-    for (scene, seed) in scenes(45.0).zip(0u32..) {
+    for (scene, seed) in seeds(12).map(|seed| scene(45.0).seed(seed)).zip(0u32..) {
         let first = 0x0a01_1000 + (108 + 331 * seed) % 1024;
         let last = first + 35 + 67 * seed % 260;
         let pieces = ipnet::Ipv4Subnets::new(first.into(), last.into(), 0);
@@ -120,4 +116,90 @@ fn a_carpet_on_any_run_of_addresses_is_named_throughout() {
             );
         }
     }
+}
+
+#[test]
+fn a_carpet_among_downloads_has_its_name_at_once_in_any_layout() {
+    for scene in layouts(38.0) {
+        for carpet in
+            ["10.1.2.64/26", "10.1.2.0/24", "10.1.4.0/22", "10.1.16.0/20", "10.1.0.0/16", "2001:db8:5::/48"]
+        {
+            let traffic = [service(Role::NatPool, "10.1.0.0/16", 2e6), ntp(carpet, 2e6).during(WARM..34.0)];
+            run(&scene, traffic).assert_one(carpet, WARM..30.5, 36.0..37.0);
+        }
+    }
+}
+
+#[test]
+fn a_thin_carpet_is_not_first_named_by_one_of_its_halves() {
+    for seed in seeds(120) {
+        let (carpet, pps) = [("10.1.0.0/24", 3e5), ("10.1.0.0/26", 2e5)][seed as usize / 2 % 2];
+        let scene = scene(24.0).seed(seed).sampling(0..8, 8192).layout(LAYOUTS[seed as usize % 3]);
+        run(&scene, [[syn, ntp][seed as usize % 2](carpet, pps).during(17.0..24.0)]).assert_victims([carpet]);
+    }
+}
+
+#[test]
+fn two_thin_carpets_do_not_make_the_prefix_around_them_one() {
+    for (carpets, pps) in [(["10.1.2.0/24", "10.1.200.0/24"], 1e5), (["10.1.0.0/18", "10.1.192.0/18"], 5e5)] {
+        for scene in layouts(40.0) {
+            run(&scene, carpets.map(|carpet| ntp(carpet, pps))).assert_victims(carpets);
+        }
+    }
+}
+
+#[test]
+fn sixteen_carpets_in_one_block_have_a_name_each() {
+    let carpets: Vec<_> = (0..16).map(|at| format!("10.1.{}.0/23", 16 * at)).collect();
+    for scene in layouts(40.0) {
+        let outcome = run(&scene, carpets.iter().map(|carpet| syn(carpet, 3e5)));
+        carpets.iter().for_each(|carpet| assert_covered(&outcome, carpet, 34..40));
+        assert!(outcome.victims().iter().all(|victim| victim.prefix_len() >= 23), "{outcome}");
+    }
+}
+
+#[test]
+fn a_liar_neither_widens_a_name_nor_hides_a_carpet_behind_a_decoy() {
+    for scene in layouts(50.0) {
+        for (real, decoy) in [
+            ("10.1.5.128/26", "10.1.5.0/26"),
+            ("10.1.5.128/26", "10.1.5.192/26"),
+            ("10.1.5.0/24", "10.1.0.0/16"),
+            ("10.1.5.9", "10.1.5.0/24"),
+        ] {
+            for from_s in [29.0, 33.0] {
+                let lie = forgery(Vector::Ntp, decoy, 2e6).through([2]).during(from_s..43.0);
+                let traffic = [ntp(real, 1e6).through(2..5).during(WARM..45.0), lie];
+                run(&scene, traffic).assert_one(real, WARM..31.0, 47.0..48.0);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_drowning_routers_calm_samples_make_no_carpet() {
+    for seed in seeds(10) {
+        let scene = scene(65.0).seed(seed).routers(1).tolerating(0).sampling(0..1, 32_768);
+        let traffic = [service(Role::Web, "10.1.0.0/16", 2e6), syn("10.1.2.3", 1e8).during(60.0..70.0)];
+        run(&scene.backing_off(0..1, 60.0, 128), traffic).assert_victims(["10.1.2.3"]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the victims are not")]
+fn known_bug_a_carpet_on_a_slash_12_that_is_under_the_floor_of_each_slash_16_has_no_name() {
+    let scene = scene(50.0).listing([listing("11.0.0.0/8")]);
+    run(&scene, [syn("11.16.0.0/12", 6e5)]).assert_one("11.16.0.0/12", WARM..36.0, 42.0..46.0);
+}
+
+#[test]
+#[should_panic(expected = "the victims are not")]
+fn known_bug_a_carpet_of_bare_acks_is_thinned_away() {
+    let acks = flood(Vector::Ack, "10.1.2.0/24", 2.8e5).packets(only(tcp(
+        packet::ACK,
+        Port::Any,
+        Port::Is(443),
+        [40; 2],
+    )));
+    run(&scene(45.0), [acks.during(WARM..45.0)]).assert_victims(["10.1.2.0/24"]);
 }

@@ -1,0 +1,164 @@
+//! A flood gets no less visible from more flood, nor from ordinary traffic of another shape or to other addresses.
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+/// Each with the most bits that a carpet in it adds.
+const BLOCKS: [(&str, u8); 6] = [
+    ("10.1.2.0/24", 4),
+    ("10.1.16.0/20", 5),
+    ("10.1.0.0/16", 5),
+    ("2001:db9:7:1::/64", 0),
+    ("2001:db9:7::/48", 10),
+    ("2001:db9::/32", 12),
+];
+const VECTORS: [Vector; 9] = {
+    use Vector::*;
+    [Syn, SynAck, Rst, Ntp, Dns, Cldap, Fragment, Icmp, Gre]
+};
+const SERVICES: [Role; 7] = {
+    use Role::*;
+    [Web, Game, Vpn, NatPool, Resolver, Voice, Iperf]
+};
+
+fn draw_inside(rng: &mut SmallRng, block: IpNet, bits: u8) -> IpNet {
+    (0..bits)
+        .fold(block, |it, _| it.subnets(it.prefix_len() + 1).unwrap().nth(rng.random_range(0..2)).unwrap())
+}
+
+/// A host or a carpet.
+fn draw_target(rng: &mut SmallRng, (block, deepest): (&str, u8)) -> String {
+    let to_a_host = net(block).max_prefix_len() - net(block).prefix_len();
+    let bits = if rng.random_ratio(1, 3) { to_a_host } else { rng.random_range(0..=deepest) };
+    draw_inside(rng, net(block), bits).to_string()
+}
+
+fn draw_routers(rng: &mut SmallRng) -> Range<usize> {
+    [0..8, 0..4, 3..8, 5..8].choose(rng).unwrap().clone()
+}
+
+/// Plays a story for each seed, and fails with all that `play` finds.
+fn search(count: u64, play: impl Fn(&mut SmallRng, Scene) -> Option<String>) {
+    let story = |seed| {
+        let scene = scene(46.0).seed(seed).layout(LAYOUTS[seed as usize % 3]);
+        play(&mut SmallRng::seed_from_u64(seed), scene)
+    };
+    let finds: Vec<_> = seeds(count).filter_map(story).collect();
+    assert!(finds.is_empty(), "{} stories:\n{}", finds.len(), finds.join("\n"));
+}
+
+#[test]
+fn a_second_flood_in_its_block_neither_ends_a_flood_nor_goes_unnamed() {
+    search(40, |rng, scene| {
+        let block = *BLOCKS.choose(rng).unwrap();
+        let [first, second] = [(); 2].map(|()| draw_target(rng, block));
+        let [vector, other] = [(); 2].map(|()| *VECTORS.choose(rng).unwrap());
+        let (other, times) =
+            (*[vector, other].choose(rng).unwrap(), *[0.5, 1.0, 10.0, 40.0].choose(rng).unwrap());
+        let from_s = *[WARM, 32.0].choose(rng).unwrap();
+        let traffic = [
+            flood(vector, &first, 1e6).during(WARM..42.0),
+            flood(other, &second, 1e6 * times).during(from_s..42.0),
+        ];
+        let outcome = run(&scene.sampling(0..8, 2048), traffic);
+        let first_named_s = if from_s == WARM { 34 } else { 32 };
+        let gaps =
+            [first_gap(&outcome, net(&first), first_named_s..42), first_gap(&outcome, net(&second), 35..42)];
+        (gaps != [None; 2] || !still_open(&outcome).is_empty()).then(|| {
+            format!("{vector:?} {first}, {other:?} {second} x{times} at {from_s}: {gaps:?}\n{outcome}")
+        })
+    });
+}
+
+#[test]
+fn no_service_beside_a_flood_hides_it() {
+    search(40, |rng, scene| {
+        let (block, role) = (*BLOCKS.choose(rng).unwrap(), *SERVICES.choose(rng).unwrap());
+        let [victim, served] = [(); 2].map(|()| draw_target(rng, block));
+        if net(&victim).contains(&net(&served)) || net(&served).contains(&net(&victim)) {
+            return None;
+        }
+        let (vector, pps) = (*VECTORS.choose(rng).unwrap(), *[3e5, 1e6, 1e7].choose(rng).unwrap());
+        let from_s = *[0.0, WARM - 3.0, WARM, WARM + 4.0].choose(rng).unwrap();
+        let traffic = [
+            flood(vector, &victim, 1e6).through(draw_routers(rng)).during(WARM..40.0),
+            service(role, &served, pps).through(draw_routers(rng)).during(from_s..40.0),
+        ];
+        let outcome = run(&scene, traffic);
+        let gap = first_gap(&outcome, net(&victim), 34..40)?;
+        Some(format!("{vector:?} {victim} beside {role:?} {served} at {pps} from {from_s}: {gap}\n{outcome}"))
+    });
+}
+
+#[test]
+fn usual_traffic_of_its_class_elsewhere_in_its_block_hides_no_carpet() {
+    for (served, carpet) in [("10.1.2.0/26", "10.1.2.192/26"), ("10.1.2.0/24", "10.1.128.0/18")] {
+        for scene in layouts(40.0) {
+            let traffic = [service(Role::Web, served, 1e7), syn(carpet, 4e5)];
+            run(&scene.sampling(0..8, 4096), traffic).assert_victims([carpet]);
+        }
+    }
+}
+
+#[test]
+fn nor_does_a_crowd_that_begins_with_it() {
+    for (served, carpet) in [("10.1.2.0/26", "10.1.2.192/26"), ("10.1.2.9", "10.1.2.0/24")] {
+        let traffic =
+            [service(Role::Web, served, 3e6).during(WARM..40.0), syn(carpet, 4e5).during(32.0..40.0)];
+        run(&scene(46.0), traffic).assert_one(carpet, 32.0..33.0, 42.0..43.0);
+    }
+}
+
+#[test]
+fn a_crowd_on_a_block_whose_halves_hold_different_services_is_no_carpet() {
+    let vpn = |port, lengths| only(udp(port, Port::Is(1194), lengths));
+    let half = |to, pps| service(Role::NatPool, to, pps).during(WARM..40.0);
+    let (lower, upper) = (|pps| half("10.1.2.0/25", pps), || half("10.1.2.128/25", 4e4));
+    let media = [lower(4e5), upper().packets(vpn(Port::Is(3478), [200, 1200]))];
+    let tunnels =
+        [lower(1.6e5).packets(vpn(EPHEMERAL, [100, 1100])), upper().packets(vpn(EPHEMERAL, [1400; 2]))];
+    for scene in layouts(40.0) {
+        let scene = scene.sampling(0..8, 64).carrier(|routers| routers.median_gbps = 0.05);
+        run(&scene, media.clone()).assert_victims([]);
+        run(&scene, tunnels.clone()).assert_victims([]);
+    }
+}
+
+#[test]
+fn what_is_under_a_carpets_limits_is_named_inside_it_only_if_it_is_on_one_host() {
+    for scene in layouts(50.0) {
+        for (to, names) in [("10.1.2.9", 2), ("10.1.0.0/16", 1)] {
+            let traffic = [ntp("10.1.0.0/16", 8e5).during(WARM..45.0), syn(to, 3.8e4).during(33.0..44.0)];
+            let outcome = run(&scene, traffic);
+            assert!(
+                outcome.victims().len() == names && outcome.attacks()[0].vectors == [Vector::Ntp],
+                "{outcome}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_crowd_that_its_host_is_allowed_is_no_attack_inside_a_carpet() {
+    let game = |pps| service(Role::Game, "10.1.2.9", pps);
+    for scene in layouts(56.0) {
+        let traffic = [game(8e4), game(5.2e5).during(34.0..50.0), syn("10.1.2.0/24", 4e5).during(WARM..50.0)];
+        assert_eq!(
+            run(&scene, traffic).assert_one("10.1.2.0/24", WARM..31.0, 51.0..54.0).vectors,
+            [Vector::Syn]
+        );
+    }
+}
+
+#[test]
+fn a_flood_inside_a_carpet_that_only_the_judges_sum_confirms_is_not_learned() {
+    let scene = scene(125.0).routers(11).sampling(0..11, 256).carrier(|routers| routers.median_gbps = 0.2);
+    let traffic = [
+        ntp("10.1.2.0/24", 4e5).through(0..3).during(WARM..100.0),
+        syn("10.1.2.3", 6.4e4).through(3..11).during(33.0..125.0),
+    ];
+    assert_eq!(still_open(&run(&scene.layout(Layout::Lone), traffic)), [net("10.1.2.3")]);
+}
