@@ -196,6 +196,14 @@ impl Flood {
         self.set_limits(limits, routers);
     }
 
+    /// A judge learns a router's baseline only once that router forwards, which may be after the flood was named.
+    pub fn add_baselines_of_new_routers(&mut self, key: &Key, routers: &Routers) {
+        let Facts { kind, shape, baseline, .. } = &mut self.facts;
+        baseline.rows.extend(Baseline::of(key, &kind.selector, *shape, routers, baseline.shared_weight).rows);
+        baseline.rows.sort_by_key(|row| row.router);
+        baseline.rows.dedup_by_key(|row| row.router);
+    }
+
     /// Whether it may have kept a service from ever being learned.
     pub fn hid_usual_traffic(&self) -> bool {
         self.is_key_cold

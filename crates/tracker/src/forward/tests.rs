@@ -133,6 +133,17 @@ proptest! {
     }
 }
 
+fn judge(routers: u32, liars: u32, seed: u64) -> (Assembler, RunIds) {
+    let tolerance = Tolerance { share: 0.25, most: Some(liars) };
+    let roster = Roster { routers: (1..=routers).map(VantageId).collect(), tolerance };
+    let clock = OwnerClock::new(Now { wall: UnixMs(0), mono: mono(0) });
+    let (cell, prefixes, memory_bytes) = (Default::default(), Arc::default(), 1 << 20);
+    let mut tracker =
+        Tracker::new(Settings { cell, roster: roster.clone(), prefixes, memory_bytes, seed, clock });
+    tracker.set_duty(&roster, Duty::JudgeCell { senders: routers as usize });
+    (Assembler::new(tracker), RunIds::new(Incarnation { owner: Owner::Judge(JudgeId(0)), boot: Boot(0) }))
+}
+
 /// A page of extreme figures, with a few of its bytes changed now and then.
 fn lie(rng: &mut SmallRng, now: Ms, vantage: VantageId) -> Vec<u8> {
     let (key, class, samples) =
@@ -164,15 +175,7 @@ fn lie(rng: &mut SmallRng, now: Ms, vantage: VantageId) -> Vec<u8> {
 fn whatever_the_liars_send_begins_no_run_and_breaks_no_invariant() {
     for seed in 0..8 {
         let rng = &mut SmallRng::seed_from_u64(seed);
-        let tolerance = Tolerance { share: 0.25, most: None };
-        let roster = Roster { routers: (1..=8).map(VantageId).collect(), tolerance };
-        let clock = OwnerClock::new(Now { wall: UnixMs(0), mono: mono(0) });
-        let (cell, prefixes, memory_bytes) = (Default::default(), Arc::default(), 1 << 20);
-        let mut tracker =
-            Tracker::new(Settings { cell, roster: roster.clone(), prefixes, memory_bytes, seed, clock });
-        tracker.set_duty(&roster, Duty::JudgeCell { senders: 8 });
-        let (mut assembler, mut unconfirmed) = (Assembler::new(tracker), 0);
-        let ids = &mut RunIds::new(Incarnation { owner: Owner::Judge(JudgeId(0)), boot: Boot(0) });
+        let ((mut assembler, mut ids), mut unconfirmed) = (judge(8, 2, seed), 0);
         for now in (200_000..230_000).step_by(10) {
             let liar = VantageId(rng.random_range(1..=2));
             if let Ok(page) = SamplesPage::read(&lie(rng, now, liar), &[liar]) {
@@ -186,7 +189,7 @@ fn whatever_the_liars_send_begins_no_run_and_breaks_no_invariant() {
                 assembler.answer(&page, &mut answer);
                 answer.write(&mut [0; MAX_BODY]);
             }
-            assembler.poll(mono(now), ids, |report| {
+            assembler.poll(mono(now), &mut ids, |report| {
                 assert!(matches!(report, Report::Unconfirmed(_)), "seed {seed}: {report:?}");
                 unconfirmed += 1;
             });
@@ -198,4 +201,48 @@ fn whatever_the_liars_send_begins_no_run_and_breaks_no_invariant() {
         }
         assert!(unconfirmed > 0, "seed {seed}: no lie was weighed");
     }
+}
+
+#[test]
+fn the_luckiest_of_many_lone_vantages_do_not_add_up_to_a_rise() {
+    // Four of 400 can have such luck at once, but not four of 8, nor sixty.
+    for (routers, speakers, is_flood) in [(400, 4, false), (8, 4, true), (400, 60, true)] {
+        let (mut assembler, mut ids) = judge(routers, 1, 1);
+        let mut runs = 0;
+        for now in (0..=400_000).step_by(500) {
+            for vantage in (1..=speakers).map(VantageId) {
+                let (longest_hole_ms, inactive_timeout_ms) = (0, 0);
+                let progress = Progress {
+                    vantage,
+                    excerpts: 0,
+                    lag_ms: 0,
+                    missed_ms: 0,
+                    longest_hole_ms,
+                    inactive_timeout_ms,
+                    is_warm: true,
+                };
+                let item =
+                    if now < 400_000 { Item::Progress(progress) } else { Item::Excerpt(lucky(vantage)) };
+                let page = SamplesPage { written_at: now as u32, items: vec![item] };
+                assembler.on_page(mono(now), Sender::Vantage(vantage), mono(now), &page);
+            }
+            assembler
+                .poll(mono(now), &mut ids, |report| runs += usize::from(matches!(report, Report::Run(_))));
+        }
+        assert_eq!(runs > 0, is_flood, "{speakers} of {routers}");
+    }
+}
+
+/// Nine samples in the longest window, where 1.3 are usual.
+fn lucky(vantage: VantageId) -> Excerpt {
+    let (weight, usual) = (Amount::of(1e5), Rough::of(1.3e5 / 9.6));
+    let mut excerpt = excerpt(KEYS[0], Class::Gre, 9, |_| 0);
+    for (place, sample) in (0..).zip(&mut excerpt.samples) {
+        let source = [place as u8, vantage.0 as u8];
+        *sample =
+            Compact { weight, length: 600, waited_ms: 300 + 1100 * place, ends: [source; 3], ..*sample };
+    }
+    let classes = vec![ClassBaseline { class: Class::Gre, usual, recent: usual }];
+    let baseline = KeyBaseline { exposure_s: u8::MAX, classes, ..KeyBaseline::default() };
+    Excerpt { vantage, router_weight: weight, baseline, ..excerpt }
 }

@@ -62,6 +62,7 @@ impl Shard {
         key.is_forwarded = baselines.is_some();
         key.baselines = baselines.unwrap_or_default();
         key.gauges.set_drains(&key.baselines, context.routers, key.listed.policy(key.prefix));
+        key.floods().for_each(|flood| self.floods[flood].add_baselines_of_new_routers(key, context.routers));
     }
 
     /// In place of learning.

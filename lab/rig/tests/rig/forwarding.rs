@@ -81,6 +81,25 @@ fn a_standing_service_is_no_attack_and_holds_none_open() {
 }
 
 #[test]
+fn nor_does_its_part_at_the_routers_that_a_flood_reaches_later() {
+    let floods = [(0..2, 30.0), (2..8, 32.0)]
+        .map(|(routers, from_s)| flood(Vector::Gre, HOST, 2e6).through(routers).during(from_s..35.0));
+    let scene = Scene::new(42.0).servers(1).layout(Layout::Lone).with(gre_hub(2e5)).with_all(floods);
+    scene.checked_every(20).run(Pipeline::Runs).assert_one(HOST, WARM..30.3, 37.0..38.0);
+}
+
+#[test]
+fn cached_flows_give_one_attack_of_the_right_size() {
+    for (vector, timeout_s) in [(Vector::Ntp, 15.0), (Vector::Ack, 5.0)] {
+        let scene = Scene::new(140.0).servers(1).exporting(0..8, Format::Ipfix, timeout_s);
+        for outcome in outcomes(scene.with(flood(vector, HOST, 1e6).during(70.0..100.0))) {
+            outcome.assert_right().assert_one(HOST, 70.0..72.0 + timeout_s, 102.0..138.0);
+            assert_peak(&outcome, 1e6, 0.3);
+        }
+    }
+}
+
+#[test]
 fn judges_that_restart_end_an_attack_whose_flood_is_over() {
     let scene = Scene::new(65.0).with(narrow_flood()).fault(38.0..52.0, Fault::Kill(Servers(0..3)));
     for outcome in outcomes(scene) {
