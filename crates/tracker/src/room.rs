@@ -1,23 +1,32 @@
 //! Keeps each router within its quota of memory, so that a liar can fill only its own.
 
+use std::collections::BTreeMap;
+
 use crate::chance::{Dice, Digest, mix};
 use crate::intake::Entry;
+use crate::prefix::Prefix;
 use crate::routers::{MEMORY_MS, RouterIndex};
 use crate::time::{LONG_AGO, Ms};
 
 /// What a key takes with a few rows, apart from its log.
 const KEY_BYTES: usize = 2048;
+/// A key that turns out to be idle is given up after about this long.
+const SHORTEST_KEY_MS: Ms = 13_000;
+const MOST_REFUSED_BLOCKS: usize = 1 << 16;
 /// A router's samples of one key and class are counted afresh in each stretch of this length.
 const EPOCH_MS: Ms = 128;
 /// So many of them are kept in full. The most exacting shape then has its 512 samples in half a second.
 const KEPT_IN_FULL: f32 = 128.0;
 /// A log that is shorter than this is thinned only for routers that are over their quota.
 const SHORT_LOG: usize = 1024;
+/// At twice its room, a router's allowance is halved so often. Most of that comes early, since the first seven
+/// halvings take nothing from a sparse key.
+const HALVINGS_AT_TWICE: f32 = 10.0;
 const EPOCH_COUNTERS: usize = 1 << 14;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
-    /// The keys that its samples have picked.
+    /// The keys that its samples have picked while the common room was full.
     pub keys: u32,
     /// Its samples in all logs.
     pub entries: u32,
@@ -29,12 +38,50 @@ struct EpochCount {
     samples: u16,
 }
 
+/// Whose room a key takes.
+#[derive(Clone, Copy, Debug)]
+pub enum Payer {
+    Common,
+    Router(RouterIndex),
+    /// The room that the router keeps for victims, which is only lent.
+    Reserve(RouterIndex),
+}
+
+/// A victim has only just become busy.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    Standing,
+    SuddenBlock,
+    SuddenHost,
+}
+
+/// When a key was last refused in each /16 or /32. If those are too many, the whole address space stands for them.
+#[derive(Default)]
+struct RefusedBlocks(BTreeMap<Prefix, Ms>);
+
+impl RefusedBlocks {
+    fn note(&mut self, now: Ms, block: Prefix) {
+        self.0.insert(block, now);
+        if self.0.len() > MOST_REFUSED_BLOCKS {
+            self.0 = [(Prefix::default(), now)].into();
+        }
+    }
+
+    fn has(&self, now: Ms, block: &Prefix) -> bool {
+        self.0.get(block).is_some_and(|at| now < at + MEMORY_MS)
+    }
+}
+
 pub struct Room {
     usage: Vec<Usage>,
     refused_at: Vec<Ms>,
+    refused_blocks: RefusedBlocks,
+    /// When each router may next have a key beyond two thirds of its quota.
+    turns_at: Vec<f64>,
     /// Each router's even share of half of the memory. The other half is for whoever asks first.
     quota: Usage,
     common: Usage,
+    /// The keys in the common room, and all samples.
     total: Usage,
     counts: Vec<EpochCount>,
     dice: Dice,
@@ -53,6 +100,8 @@ impl Room {
         Self {
             usage: Vec::new(),
             refused_at: Vec::new(),
+            refused_blocks: RefusedBlocks::default(),
+            turns_at: Vec::new(),
             quota: common,
             common,
             total: Usage::default(),
@@ -65,6 +114,7 @@ impl Room {
     pub fn set_routers(&mut self, indices: usize, present: usize) {
         self.usage.resize(indices, Usage::default());
         self.refused_at.resize(indices, LONG_AGO);
+        self.turns_at.resize(indices, f64::MIN);
         let share = |all: u32| (all / present.max(1) as u32).max(1);
         self.quota = Usage { keys: share(self.common.keys), entries: share(self.common.entries) };
     }
@@ -73,15 +123,54 @@ impl Room {
         &self.usage
     }
 
-    /// The second half of a router's quota is for keys that have only just become busy, as victims have.
-    pub fn ask_for_key(&mut self, now: Ms, router: RouterIndex, is_sudden: bool) -> bool {
-        let quota = if is_sudden { self.quota.keys } else { self.quota.keys / 2 };
-        let has_room = self.total.keys < self.common.keys || self.usage[usize::from(router)].keys < quota;
-        match has_room {
-            true => self.hold_key(router),
-            false => self.refused_at[usize::from(router)] = now,
+    /// A router's quota has a third for each [`Urgency`]. The last is given out so slowly that it lasts until keys are
+    /// free again. Each goes to whichever sample comes next, so the largest floods get theirs first.
+    pub fn ask_for_key(
+        &mut self,
+        now: Ms,
+        router: RouterIndex,
+        key: Prefix,
+        urgency: Urgency,
+    ) -> Option<Payer> {
+        if self.total.keys < self.common.keys {
+            return Some(self.hold_key(Payer::Common));
         }
-        has_room
+        let (place, third) = (usize::from(router), self.quota.keys.div_ceil(3));
+        let has_room = match self.usage[place].keys / third {
+            0 => true,
+            1 => urgency >= Urgency::SuddenBlock,
+            2 => urgency == Urgency::SuddenHost && self.is_turn_of(now, place, third),
+            _ => false,
+        };
+        if !has_room {
+            self.refused_at[place] = now;
+            self.refused_blocks.note(now, key.widest_block());
+        }
+        let payer = if self.usage[place].keys < third { Payer::Router } else { Payer::Reserve };
+        has_room.then(|| self.hold_key(payer(router)))
+    }
+
+    /// The key has had the time to show a flood. Returns whether it may stay without one.
+    pub fn recall_loan(&mut self, now: Ms, key: Prefix, payer: &mut Option<Payer>) -> bool {
+        let Some(Payer::Reserve(router)) = *payer else { return true };
+        self.release_key(*payer);
+        *payer = self.ask_for_key(now, router, key, Urgency::Standing);
+        payer.is_some()
+    }
+
+    /// A key that was saved always gets room, and takes none that is kept for victims.
+    pub fn take_back_key(&mut self, router: RouterIndex) -> Payer {
+        let has_room = self.usage[usize::from(router)].keys < self.quota.keys.div_ceil(3);
+        self.hold_key(if has_room { Payer::Router(router) } else { Payer::Common })
+    }
+
+    fn is_turn_of(&mut self, now: Ms, place: usize, keys: u32) -> bool {
+        let turn_at = self.turns_at[place].max((now - SHORTEST_KEY_MS / 8) as f64);
+        let is_turn = turn_at <= now as f64;
+        if is_turn {
+            self.turns_at[place] = turn_at + SHORTEST_KEY_MS as f64 / f64::from(keys);
+        }
+        is_turn
     }
 
     /// How many routers have been refused a key within a baseline's memory.
@@ -89,19 +178,36 @@ impl Room {
         self.refused_at.iter().filter(|&&at| now < at + MEMORY_MS).count()
     }
 
-    /// Whether an honest router is among those, so that a key which is not followed may be busy all the same.
-    pub fn is_overrun(&self, now: Ms, liars: usize) -> bool {
-        self.refused_routers(now) > liars
+    /// Whether the key may have been busy for long, and refused by honest routers.
+    pub fn may_have_refused(&self, now: Ms, key: Prefix, liars: usize) -> bool {
+        [key.widest_block(), Prefix::default()].iter().any(|block| self.refused_blocks.has(now, block))
+            && self.refused_routers(now) > liars
     }
 
-    pub fn hold_key(&mut self, router: RouterIndex) {
-        self.usage[usize::from(router)].keys += 1;
-        self.total.keys += 1;
+    /// Prefixes that contain all such keys.
+    pub fn overrun_blocks(&self, now: Ms, liars: usize) -> impl Iterator<Item = Prefix> {
+        let is_overrun = self.refused_routers(now) > liars;
+        self.refused_blocks
+            .0
+            .keys()
+            .copied()
+            .filter(move |block| is_overrun && self.refused_blocks.has(now, block))
     }
 
-    pub fn release_key(&mut self, router: RouterIndex) {
-        self.usage[usize::from(router)].keys -= 1;
-        self.total.keys -= 1;
+    fn hold_key(&mut self, payer: Payer) -> Payer {
+        *self.keys_of(payer) += 1;
+        payer
+    }
+
+    pub fn release_key(&mut self, payer: Option<Payer>) {
+        payer.into_iter().for_each(|payer| *self.keys_of(payer) -= 1);
+    }
+
+    fn keys_of(&mut self, payer: Payer) -> &mut u32 {
+        match payer {
+            Payer::Common => &mut self.total.keys,
+            Payer::Router(router) | Payer::Reserve(router) => &mut self.usage[usize::from(router)].keys,
+        }
     }
 
     #[inline]
@@ -116,20 +222,26 @@ impl Room {
         self.total.entries -= 1;
     }
 
+    /// By what share both the common room and the router's own quota overflow. Thinning follows it smoothly, so it
+    /// settles where as many samples come as leave, and no log goes blind for a while.
+    #[inline]
+    fn overflow(&self, router: RouterIndex) -> f32 {
+        if self.total.entries <= self.common.entries {
+            return 0.0;
+        }
+        let own = self.usage[usize::from(router)].entries as f32 / self.quota.entries as f32;
+        (own.min(self.total.entries as f32 / self.common.entries as f32) - 1.0).max(0.0)
+    }
+
     /// The weight with which a sample goes into a log of that length, or None if it is thinned out.
     ///
     /// A router's n-th sample of one key and class in an epoch is kept with a chance of some allowance over n. That
     /// takes most from the largest floods, and leaves no class of any key blind. The chance is known, so no rate is
-    /// biased. Each eighth by which a router is over its quota halves its allowance.
+    /// biased.
     #[inline]
     pub fn admit(&mut self, now: Ms, key: Digest, entry: &Entry, log_len: usize) -> Option<f32> {
-        let is_full = self.total.entries >= self.common.entries;
-        let over = if is_full {
-            self.usage[usize::from(entry.router)].entries.saturating_sub(self.quota.entries / 2)
-        } else {
-            0
-        };
-        if over == 0 && log_len < SHORT_LOG {
+        let overflow = self.overflow(entry.router);
+        if overflow == 0.0 && log_len < SHORT_LOG {
             return Some(entry.weight);
         }
         let place = mix(key ^ u64::from(entry.router) << 8 ^ entry.class as u64, 0x9e37_79b9_7f4a_7c15);
@@ -138,8 +250,9 @@ impl Room {
             epoch,
             samples: if count.epoch == epoch { count.samples.saturating_add(1) } else { 1 },
         };
-        let halvings = (16 * u64::from(over) / u64::from(self.quota.entries)).min(24);
-        let factor = f32::from(count.samples) * (1 << halvings) as f32 / KEPT_IN_FULL;
+
+        let halvings = HALVINGS_AT_TWICE * overflow.sqrt().sqrt().max(overflow);
+        let factor = f32::from(count.samples) * halvings.exp2() / KEPT_IN_FULL;
         (factor <= 1.0 || self.dice.roll() * factor < 1.0).then(|| entry.weight * factor.max(1.0))
     }
 }

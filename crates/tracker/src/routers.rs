@@ -16,6 +16,8 @@ pub type RouterIndex = u16;
 pub const MEMORY_MS: Ms = 300_000;
 /// A router's baselines say something once this much of its time has been learned.
 const WARM_MS: Ms = 6400;
+/// A key with enough traffic to pass for a flood is picked within this long.
+const PICKING_MS: Ms = 5000;
 /// For how many seconds back a key can ask how much of a router's time had been learned.
 const LEARNING_HISTORY: usize = 64;
 /// A packet counts in a router's load for about this long, which is enough to quiet the noise of sampling.
@@ -90,6 +92,11 @@ impl Router {
         self.learned_density = self.density();
     }
 
+    /// The weight that its samples have had for minutes.
+    pub fn learned_weight(&self) -> f32 {
+        self.learned_density.recip()
+    }
+
     /// Makes it cold. Nothing that it has shown up to `now` is learned.
     pub fn forget_until(&mut self, now: Ms) {
         self.exposure_ms = 0;
@@ -154,7 +161,6 @@ pub struct Routers {
     /// How many times more samples the same traffic gives now than while it was learned. It is at least 1.
     pub refinement: f32,
     doubt_per_s: f32,
-
     /// The oldest watermark of any router in service.
     pub all_complete_until: Ms,
     pub caches: Caches,
@@ -167,7 +173,6 @@ impl Routers {
             indices: FxHashMap::default(),
             tolerance,
             doubt_per_s: 1.0,
-
             roster: 0,
             senders: None,
             second: 0,
@@ -235,6 +240,13 @@ impl Routers {
         self.exposure_ms() >= WARM_MS
     }
 
+    /// How much more time has been heard, but for the last seconds, in which a busy key may not have been picked yet.
+    pub fn unlearned_quiet_ms(&self) -> Ms {
+        self.all.get(self.eldest).map_or(0, |Router { coverage, learnable_until, .. }| {
+            coverage.heard_ms(*learnable_until..coverage.complete_until() - PICKING_MS)
+        })
+    }
+
     /// How far a baseline may be short, in samples a second: as if it had missed two in all the time that it covers.
     pub fn doubt_per_s(&self) -> f32 {
         self.doubt_per_s
@@ -276,7 +288,9 @@ impl Routers {
 
     /// Works out the figures of the cell as a whole.
     pub fn summarize(&mut self) {
-        self.eldest = (0..self.all.len()).max_by_key(|&index| self.all[index].exposure_ms).unwrap_or(0);
+        let age =
+            |router: &Router| (router.exposure_ms, router.coverage.heard_ms(router.learnable_until..Ms::MAX));
+        self.eldest = (0..self.all.len()).max_by_key(|&index| age(&self.all[index])).unwrap_or(0);
         let serving = || self.all.iter().filter(|router| router.is_in_service() && router.weight > 0.0);
         let mut weights: Vec<_> = serving().map(|router| router.weight).collect();
         weights.sort_unstable_by(f32::total_cmp);

@@ -89,8 +89,7 @@ impl EndTest {
 
     /// How much heard time ends the flood if it has no samples at all.
     pub fn calm_needed_ms(&self, thresholds: Thresholds) -> Ms {
-        ((1e3 * END_NATS * self.weight / self.ruled_out_pps(thresholds)) as Ms)
-            .clamp(LEAST_CALM_MS, MOST_CALM_MS)
+        calm_needed_ms(self.ruled_out_pps(thresholds), self.weight)
     }
 
     pub fn decide(&self, lull: Lull, thresholds: Thresholds) -> Decision {
@@ -128,6 +127,11 @@ impl EndTest {
         }
         self.sibling_stopped_at.take_if(|at| seen.end > *at + TOGETHER_MS);
     }
+}
+
+/// How much heard time with no samples rules out so many packets a second.
+pub fn calm_needed_ms(pps: f32, weight: f32) -> Ms {
+    ((1e3 * END_NATS * weight / pps) as Ms).clamp(LEAST_CALM_MS, MOST_CALM_MS)
 }
 
 /// The log-likelihood ratio of a Poisson count's own mean against the one that was `expected`. The chance of a count

@@ -37,7 +37,7 @@ use crate::prefix::Prefix;
 use crate::report::Reporter;
 use crate::routers::{RouterIndex, Routers};
 use crate::sampling::{Breadth, SamplingPolicy};
-use crate::time::{LONG_AGO, Ms};
+use crate::time::{LONG_AGO, Ms, WINDOWS_MS};
 
 /// A flood's place in its shard.
 pub type FloodId = usize;
@@ -249,8 +249,11 @@ impl Flood {
     }
 
     /// None unless it has a shape, a baseline, and a run.
-    pub fn as_attack(&self) -> Option<Attack> {
-        let account = self.tracks.iter().find_map(Track::account)?;
+    pub fn as_attack(&self, now: Ms, routers: &Routers) -> Option<Attack> {
+        let (place, account) =
+            self.tracks.iter().enumerate().find_map(|(place, it)| Some((place, it.account()?)))?;
+        let (scope, latest) = (Scope::new(now, routers, &self.facts, place), now - WINDOWS_MS[0]..now);
+        let latest = Stretch::timed(&scope, self.tracks[place].tallies.within(latest), |_| WINDOWS_MS[0]);
         let Rate { pps, bps } = account.peak().sure;
         let rate = Size { pps: pps as f32, bps: bps as f32 };
         (self.facts.kind.role == Role::Shaped && !self.is_cold()).then_some(Attack {
@@ -259,6 +262,7 @@ impl Flood {
             first_seen: account.first_seen,
             measured_until: account.measured_until,
             rate,
+            latest_pps: latest.trimmed(scope.liars, 0.0).excess_pps,
         })
     }
 
@@ -352,7 +356,14 @@ impl Flood {
     }
 
     /// Begins the track of the group that found it. The samples that it was found in must have been counted.
-    pub fn begin(&mut self, now: Ms, finding: Finding, routers: &Routers, reporter: &mut Reporter) {
+    pub fn begin(
+        &mut self,
+        now: Ms,
+        finding: Finding,
+        has_backlog: bool,
+        routers: &Routers,
+        reporter: &mut Reporter,
+    ) {
         let Finding { group, age_ms, mut rate, samples, weight, mut entrances, .. } = finding;
         // The rule holds all of a host's traffic against its ceiling, but the flood is only the rise.
         if self.facts.shape == Shape::Volume {
@@ -367,7 +378,8 @@ impl Flood {
         }
         let Some(place) = self.facts.groups.iter().position(|own| *own == group) else { return };
         let onset = Onset { seen_at: now - age_ms, pps: rate.pps, samples, weight, entrances };
-        self.tracks[place].begin(&Scope::new(now, routers, &self.facts, place), onset, reporter);
+        let begin = if has_backlog { Track::begin_in_backlog } else { Track::begin };
+        begin(&mut self.tracks[place], &Scope::new(now, routers, &self.facts, place), onset, reporter);
     }
 
     /// A group with no track of its own listens to the handover's witnesses, and a cold flood takes its baseline.

@@ -7,6 +7,7 @@ use floodwatch_rule::poisson::{self, Count};
 use floodwatch_rule::trim::{excess, honest_most, trimmed};
 
 use super::Scope;
+use super::ending::calm_needed_ms;
 use super::tallies::Tally;
 use crate::routers::RouterIndex;
 use crate::time::{LONG_AGO, Ms, seconds};
@@ -165,7 +166,7 @@ pub enum Edge {
 ///
 /// This is the change point of a CUSUM: the time up to which the samples most exceed the baseline and a part of the
 /// flood. The `loudest` routers are left out of that, and as many whose baselines would outweigh the flood. More than
-/// so many routers must have samples that far out.
+/// so many routers must have samples that far out. A beginning is not sought beyond a pause that would end the flood.
 pub fn find_edge<'a>(
     edge: Edge,
     scope: &Scope,
@@ -187,9 +188,15 @@ pub fn find_edge<'a>(
     let drain_pps =
         kept.iter().map(|sum| sum.baseline_pps).sum::<f32>() + stretch.shared_pps + EDGE_SHARE * flood_pps;
 
+    let weight = stretch.trimmed(loudest, 0.0).weight;
+    let pause_packets = EDGE_SHARE * flood_pps * seconds(calm_needed_ms(flood_pps / 2.0, weight));
+
     outward.sort_unstable_by_key(|tally| tally.at);
     let (mut packets, mut best_surplus, mut reach_ms) = (0.0, f32::MIN, 0);
     for tally in outward.iter().filter(|tally| loud.binary_search(&tally.router).is_err()) {
+        if edge == Edge::First && packets - drain_pps * seconds(tally.at) < best_surplus - pause_packets {
+            break;
+        }
         packets += tally.packets;
         if packets - drain_pps * seconds(tally.at) >= best_surplus {
             (best_surplus, reach_ms) = (packets - drain_pps * seconds(tally.at), tally.at);

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use floodwatch_model::run::Handover;
 use floodwatch_rule::tiers::Demand;
+use floodwatch_rule::trim::honest_most;
 
 use super::account::Account;
 use super::ending::{Decision, EndTest, LEAST_CALM_MS, Lull};
@@ -82,19 +83,27 @@ impl Track {
         self.state = State::Adopted(Box::new(handover.clone()));
     }
 
-    /// Begins a run. Its start is dated by the tallies, and lies after all that the track has said before.
+    /// The rule finds only one pulse of a backlog. If complete time holds an earlier one, the track starts with that.
+    pub fn begin_in_backlog(&mut self, scope: &Scope, onset: Onset, reporter: &mut Reporter) {
+        let marks =
+            onset.entrances.iter().map(|&(router, _)| scope.routers[router].coverage.complete_until());
+        let until = self.first_sight(scope, &onset).min(honest_most(marks, scope.liars).unwrap_or(LONG_AGO));
+        match self.try_to_begin(scope, until - LEAST_CALM_MS, reporter) {
+            true => self.advance(scope, true, reporter),
+            false => self.begin(scope, onset, reporter),
+        }
+    }
+
+    /// It lies after all that the track has said before.
+    fn first_sight(&self, scope: &Scope, onset: &Onset) -> Ms {
+        let from = self.last_seen.max(self.kept_from).max(onset.seen_at - LATEST_MS);
+        let before = self.heard_part(from.min(onset.seen_at)..onset.seen_at);
+        find_edge(Edge::First, scope, before.clone(), self.tallies.within(before), onset.pps, scope.liars)
+    }
+
+    /// Begins a run.
     pub fn begin(&mut self, scope: &Scope, onset: Onset, reporter: &mut Reporter) {
-        let before = self.last_seen.max(self.kept_from).max(onset.seen_at - LATEST_MS).min(onset.seen_at)
-            ..onset.seen_at;
-        let before = self.heard_part(before);
-        let first_seen = find_edge(
-            Edge::First,
-            scope,
-            before.clone(),
-            self.tallies.within(before),
-            onset.pps,
-            scope.liars,
-        );
+        let first_seen = self.first_sight(scope, &onset);
         (self.last_seen, self.tested_until) = (onset.seen_at, onset.seen_at);
         self.forget_until(first_seen - 1);
         self.test = EndTest::new(onset.pps, onset.weight);
@@ -119,7 +128,7 @@ impl Track {
 
     /// Takes in the time that has become complete. A quiet track can begin only if it `may_begin`.
     pub fn advance(&mut self, scope: &Scope, may_begin: bool, reporter: &mut Reporter) {
-        while !self.is_quiet() || may_begin && self.try_to_begin(scope, reporter) {
+        while !self.is_quiet() || may_begin && self.try_to_begin(scope, scope.now, reporter) {
             let until = last_bin_end(self.witnesses.complete_until(scope).min(self.tested_until + STEP_MS));
             if until <= self.tested_until {
                 break;
@@ -280,8 +289,8 @@ impl Track {
 
     /// Begins the track if its tallies pass the rule's counts and limit. Their shape has passed already, in another
     /// group or before a pause.
-    fn try_to_begin(&mut self, scope: &Scope, reporter: &mut Reporter) -> bool {
-        let all = self.kept_from.max(scope.now - LATEST_MS)..scope.now;
+    fn try_to_begin(&mut self, scope: &Scope, until: Ms, reporter: &mut Reporter) -> bool {
+        let all = self.kept_from.max(scope.now - LATEST_MS)..until;
         if Stretch::new(scope, all.clone(), self.tallies.within(all.clone())).latest(scope.liars).is_none() {
             return false;
         }

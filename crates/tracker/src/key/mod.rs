@@ -24,6 +24,7 @@ use crate::intake::Entry;
 use crate::listings::{Listed, Terms};
 use crate::onset::finding::Role;
 use crate::prefix::Prefix;
+use crate::room::Payer;
 use crate::routers::{RouterIndex, Routers};
 use crate::sampling::SamplingPolicy;
 use crate::time::Ms;
@@ -88,8 +89,8 @@ pub struct Key {
     pub prefix: Prefix,
     /// The classes of which a flood that began elsewhere may claim samples that are still in the log.
     pub stale_classes: ClassSet,
-    /// The router whose quota it counts against. A key with a flood is free.
-    pub charged_to: Option<RouterIndex>,
+    /// A key with a flood in it is free.
+    pub charged_to: Option<Payer>,
     /// Whether its samples pass from a sender to a judge. Both ends keep such a key.
     pub is_forwarded: bool,
     pub gauges: Gauges,

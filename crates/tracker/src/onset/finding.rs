@@ -22,6 +22,10 @@ const NAMED_SHARE: f32 = 1.0 / 16.0;
 const NTP_PORT: u16 = 123;
 /// With so many long NTP packets for each short one, the rule for `ntp` drops nearly all of a flood.
 const LONG_FOR_EACH_SHORT: f32 = 8.0;
+/// The short ones passed the rule in their luckiest window, which can be so many deviations too high.
+const NOISE_DEVIATIONS: f32 = 3.0;
+/// Within this share of that ratio, either name will do.
+const LEAST_ERROR: f32 = 0.15;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Role {
@@ -98,7 +102,7 @@ impl Evidence<'_> {
         let samples = self.sum(loudest, |router| router.samples);
         if shape.is_amplified() {
             let answers = self.count(loudest, |entry| entry.class == Class::Amplified);
-            let named = self.name_reflectors(&mut kind, loudest, answers * NAMED_SHARE)?;
+            let named = self.name_reflectors(&mut kind, loudest, answers * NAMED_SHARE, false)?;
             kind.selector.mark = Mark::Reflectors(named);
             kind.selector.classes |= Class::Tail.into();
         } else if kind.vectors.contains(Vector::Volume) {
@@ -117,16 +121,21 @@ impl Evidence<'_> {
             kind.selector.mark = Mark::SourcePort(port);
             (kind.vectors, kind.source_ports) = (Vector::Reflection.into(), vec![port]);
         } else if self.sieve.draws_on(Class::Service) {
-            self.name_reflectors(&mut kind, loudest, samples / 2.0);
+            let is_ntp = self.count(loudest, |entry| entry.source_port == NTP_PORT) > samples / 4.0;
+            let others = self.count(loudest, |entry| Class::reflector(entry.source_port).is_none());
+            self.name_reflectors(
+                &mut kind,
+                loudest,
+                others.max(samples / 4.0),
+                is_ntp && self.are_ends_of_ntp(loudest)?,
+            );
         }
         Some(kind)
     }
 
     /// Calls the flood after the reflectors that have more than `least` samples each, and returns a bit for each.
-    fn name_reflectors(&self, kind: &mut Kind, loudest: usize, least: f32) -> Option<u32> {
-        // The rule for `ntp` spares short packets, so a flood of those must not get that name. The few that end
-        // the long answers of a heavy flood are no flood of their own.
-        let are_ends = self.is_small_beside_ntp(loudest);
+    fn name_reflectors(&self, kind: &mut Kind, loudest: usize, least: f32, are_ends: bool) -> Option<u32> {
+        // The rule for `ntp` spares short packets, so a flood of those must not get that name.
         let reflector_of = |entry: &Entry| match entry.class {
             Class::Amplified => Class::reflector(entry.source_port),
             Class::Service if entry.source_port != NTP_PORT || are_ends => {
@@ -148,13 +157,15 @@ impl Evidence<'_> {
         Some(named.into_iter().fold(0, |bits, place| bits | 1 << place))
     }
 
-    fn is_small_beside_ntp(&self, loudest: usize) -> bool {
-        let is_far_larger = |attack: &Attack| {
-            let pps = Timing::of(self, loudest).map_or(0.0, |timing| timing.rate(self, loudest).pps);
-            attack.rate.pps > LONG_FOR_EACH_SHORT * pps
-        };
-        let attacks = self.window.of.attacks.iter();
-        attacks.filter(|it| it.victim == self.victim && it.vectors.contains(Vector::Ntp)).any(is_far_larger)
+    /// Whether these are only the few short packets that end the long answers of an NTP flood. None while sampling
+    /// leaves that in doubt.
+    fn are_ends_of_ntp(&self, loudest: usize) -> Option<bool> {
+        let is_ntp = |attack: &&Attack| attack.victim == self.victim && attack.vectors.contains(Vector::Ntp);
+        let Some(long) = self.window.of.attacks.iter().find(is_ntp) else { return Some(false) };
+        let short_pps = Timing::of(self, loudest)?.rate(self, loudest).pps;
+        let ratio = long.latest_pps.max(long.rate.pps) / (LONG_FOR_EACH_SHORT * short_pps);
+        let error = NOISE_DEVIATIONS / self.sum(loudest, |router| router.samples).sqrt();
+        (error < (ratio - 1.0).abs().max(LEAST_ERROR)).then_some(ratio > 1.0)
     }
 
     /// The source port of most of the shape's plain UDP, if one is.

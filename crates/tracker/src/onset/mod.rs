@@ -43,7 +43,7 @@ pub struct Weighing<'a> {
     pub routers: &'a Routers,
     pub key: &'a Key,
     pub terms: &'a Terms,
-    /// The attacks in the key that are young enough for their other parts to be sought.
+    /// The attacks in the key, whose other parts are sought.
     pub attacks: &'a [Attack],
     /// Whether a flood that passes only with the loudest routers is of interest too.
     pub seeks_unconfirmed: bool,

@@ -36,6 +36,8 @@ pub struct Attack {
     /// The sum of their sure peaks.
     pub rate: Size,
     pub measured_until: Ms,
+    /// What they have in the shortest window, without the loudest routers. A growing flood's peak lags behind that.
+    pub latest_pps: f32,
 }
 
 impl Attack {
@@ -47,6 +49,7 @@ impl Attack {
 
     pub fn absorb(&mut self, other: &Self) {
         self.vectors |= other.vectors;
+        self.latest_pps += other.latest_pps;
         self.first_seen = self.first_seen.max(other.first_seen);
         self.measured_until = self.measured_until.min(other.measured_until);
         self.rate = Size { pps: self.rate.pps + other.rate.pps, bps: self.rate.bps + other.rate.bps };

@@ -57,11 +57,16 @@ impl Timing {
 
     /// A router's rate above its baseline, since the traffic began.
     pub fn rate_of<'a>(&self, evidence: &Evidence<'a>, router: &RouterEvidence<'a>) -> Size {
-        let from = evidence.window.of.now - self.lasted_ms;
-        // The first datagram after a loss stands for all of that time, most of which may lie before `from`.
-        let share = |entry: &Entry| ((entry.at - from + BURST_MS) as f32 / f32::from(entry.span_ms)).min(1.0);
-        let since = evidence.shaped(router).take_while(|entry| entry.at >= from);
-        let packets: f32 = since.map(|entry| entry.weight * share(entry)).sum();
+        let since =
+            evidence.shaped(router).take_while(|entry| entry.at >= evidence.window.of.now - self.lasted_ms);
+        // A sample that makes up for lost ones has its extra weight from all of its span, which may be far longer.
+        let packets_of = |entry: &Entry| {
+            let own =
+                evidence.window.of.key.policy().thinned(entry.class, router.own.router.learned_weight());
+            let within_ms = entry.at - (evidence.window.of.now - self.lasted_ms) + BURST_MS;
+            entry.weight.min(own.max(entry.weight * within_ms as f32 / f32::from(entry.span_ms.max(1))))
+        };
+        let packets: f32 = since.map(packets_of).sum();
         if packets == 0.0 {
             return Size::default();
         }

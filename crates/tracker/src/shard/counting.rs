@@ -14,9 +14,11 @@ use crate::intake::{Entry, Observation};
 use crate::key::Key;
 use crate::key::baselines::Baselines;
 use crate::key::gauges::Arrival;
+use crate::key::learning::YOUNG_MS;
 use crate::key::log::PROMPT_MS;
 use crate::listings::Listed;
 use crate::prefix::Prefix;
+use crate::room::Urgency;
 use crate::sampling::SamplingPolicy;
 
 /// A key whose recent count is this many times its usual one has only just become busy.
@@ -173,9 +175,12 @@ impl Shard {
         count: f32,
     ) -> Option<KeyId> {
         let usual_per_s = self.picker.usual_counts_per_s(self.keys.digester.of(prefix), entry.class);
-        if !self.room.ask_for_key(context.now, entry.router, count / RECENT_S > SUDDEN * usual_per_s) {
-            return None;
-        }
+        let urgency = match count / RECENT_S > SUDDEN * usual_per_s {
+            true if prefix.is_host() => Urgency::SuddenHost,
+            true => Urgency::SuddenBlock,
+            false => Urgency::Standing,
+        };
+        let payer = self.room.ask_for_key(context.now, entry.router, prefix, urgency)?;
         let id = self.follow(context, prefix, listed);
         // This sample tells the length of its class here. Its weight is not taken, since a liar's has no bound.
         let policy = listed.policy(prefix);
@@ -188,7 +193,7 @@ impl Shard {
         let key = &mut self.keys[id];
         key.baselines.shared[entry.class as usize].prior = prior;
         key.gauges.set_drains(&key.baselines, context.routers, policy);
-        key.charged_to = Some(entry.router);
+        key.charged_to = Some(payer);
         Some(id)
     }
 
@@ -197,6 +202,10 @@ impl Shard {
         // Under lowered limits its prior is only a bound, which the first samples that it learns must replace.
         let exposure_ms = (self.unwatched.exposure_ms(prefix, context.routers))
             .min(self.refined.exposure_ms(prefix, context.routers).max(1));
+        // Only the counters know a key that may have been refused, and young ones read too low.
+        let is_unknown = exposure_ms < YOUNG_MS
+            && self.room.may_have_refused(context.now, prefix, context.routers.liars());
+        let exposure_ms = if is_unknown { 0 } else { exposure_ms };
         let watched_from = self.unwatched.watched_from(prefix, context.routers);
         let mut baselines = Baselines { exposure_ms, watched_from, day: context.day, ..Baselines::default() };
         baselines.learn_only_the_future(context.routers);
@@ -224,7 +233,7 @@ impl Shard {
         }
         let counted = self.picker.usual_counts_per_s(self.keys.digester.of(key.prefix), class) / share;
         let picking = (RECENT_S * share).recip();
-        if counted <= picking || !self.room.is_overrun(now, routers.liars()) {
+        if counted <= picking || !self.room.may_have_refused(now, key.prefix, routers.liars()) {
             return counted.min(picking);
         }
         let of_block = |block: KeyId| {

@@ -9,6 +9,7 @@ use crate::intake::{Entry, Observation};
 use crate::key::baselines::Baselines;
 use crate::key::log::PROMPT_MS;
 use crate::prefix::Prefix;
+use crate::room::Urgency;
 use crate::routers::RouterIndex;
 
 impl Shard {
@@ -17,9 +18,11 @@ impl Shard {
         self.keys.find(prefix).or_else(|| {
             let listed = context.listings.listed(prefix)?;
             let is_key = prefix.narrowest_key(listed.length) == Some(prefix);
-            (is_key && self.room.ask_for_key(context.now, router, true)).then(|| {
+            let payer =
+                is_key.then(|| self.room.ask_for_key(context.now, router, prefix, Urgency::SuddenHost));
+            payer.flatten().map(|payer| {
                 let id = self.follow(context, prefix, listed);
-                self.keys[id].charged_to = Some(router);
+                self.keys[id].charged_to = Some(payer);
                 id
             })
         })

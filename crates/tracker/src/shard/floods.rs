@@ -1,5 +1,6 @@
 //! The life of a flood in its shard: it claims samples from its beginning or adoption until its last track ends.
 
+use floodwatch_model::attack::Vector;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::run::Handover;
 
@@ -21,7 +22,7 @@ use crate::onset::parts::Attack;
 use crate::prefix::Prefix;
 use crate::report::Reporter;
 use crate::routers::RouterIndex;
-use crate::time::{LONGEST_WINDOW_MS, Ms};
+use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms};
 
 /// Once a victim has this many floods, the next takes its whole class. So a flood that hops through lengths or ports
 /// cannot make each sample pass more claims than this.
@@ -55,6 +56,7 @@ impl Shard {
         if are_counted {
             finding.age_ms = 0;
         }
+        let has_backlog = key.log.late().iter().any(|entry| selector.selects(entry));
         key.log.take(&mut self.room, |entry| {
             let is_own = selector.selects(entry);
             if is_own
@@ -70,17 +72,21 @@ impl Shard {
             finding.entrances.iter().map(|&(router, size)| size.pps / context.routers[router].weight).sum();
         let mut carpet = OpenCarpet::new(context.now, samples_per_s);
         carpet.release(context.now, finding.apart.clone());
-        flood.begin(context.now, finding, context.routers, reporter);
+        flood.begin(context.now, finding, has_backlog, context.routers, reporter);
         self.install(context, id, flood, carpet);
     }
 
-    /// The warm floods of a key that began within the longest window, added up by victim.
-    pub(super) fn young_attacks(&self, complete_until: Ms, id: KeyId) -> Vec<Attack> {
+    /// The warm floods of a key, added up by victim. They are left out once no part can be added to them.
+    pub(super) fn attacks_in(&self, Context { now, routers, .. }: Context, id: KeyId) -> Vec<Attack> {
         let mut attacks: Vec<_> =
-            self.keys[id].floods().filter_map(|flood| self.floods[flood].as_attack()).collect();
+            self.keys[id].floods().filter_map(|flood| self.floods[flood].as_attack(now, routers)).collect();
         attacks.sort_unstable_by_key(|attack| attack.victim);
         attacks.dedup_by(|next, kept| (kept.victim == next.victim).then(|| kept.absorb(next)).is_some());
-        attacks.retain(|attack| complete_until < attack.first_seen + LONGEST_WINDOW_MS);
+        let complete_until = routers.all_complete_until.max(now - LATEST_MS);
+        // The short packets of an NTP flood can pass the rule at any time, as it grows.
+        attacks.retain(|it| {
+            complete_until < it.first_seen + LONGEST_WINDOW_MS || it.vectors.contains(Vector::Ntp)
+        });
         attacks
     }
 
@@ -129,9 +135,10 @@ impl Shard {
         self.to_advance.add(due, flood);
         let key = &mut self.keys[id];
         key.add_claim(Claim { selector, role, holder: Holder::Flood(flood) });
-        key.charged_to.take().into_iter().for_each(|router| self.room.release_key(router));
+        self.room.release_key(key.charged_to.take());
         for block in key.prefix.blocks(key.listed.length) {
             if let Some(block) = self.keys.find(block) {
+                self.room.release_key(self.keys[block].charged_to.take());
                 self.keys[block].stale_classes |= selector.classes;
                 self.keys[block].rise.naming.on_narrower_victim(context.now);
             }

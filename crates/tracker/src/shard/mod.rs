@@ -31,7 +31,7 @@ use crate::chance::Digest;
 use crate::flood::{Flood, FloodId};
 use crate::listings::Listings;
 use crate::report::Reporter;
-use crate::room::{Room, Usage};
+use crate::room::{Payer, Room, Usage};
 use crate::routers::Routers;
 use crate::time::Ms;
 
@@ -81,12 +81,12 @@ impl Shard {
         Self {
             keys: KeyTable::new(seed),
             floods: Slab::new(),
-            room: Room::new(memory_bytes / 8 * 7, seed),
+            room: Room::new(memory_bytes / 16 * 13, seed),
             unwatched: Unwatched::default(),
             refined: Unwatched::default(),
             doubts: Doubts::default(),
             tapped: Vec::new(),
-            picker: Picker::new(memory_bytes / 8),
+            picker: Picker::new(memory_bytes / 16 * 3),
             carpets: Carpets::default(),
             surging: Vec::new(),
             relisted: FxHashSet::default(),
@@ -130,7 +130,9 @@ impl Shard {
 
         let mut usage = vec![Usage::default(); self.room.usage().len()];
         for key in self.keys.iter() {
-            key.charged_to.into_iter().for_each(|router| usage[usize::from(router)].keys += 1);
+            if let Some(Payer::Router(router) | Payer::Reserve(router)) = key.charged_to {
+                usage[usize::from(router)].keys += 1;
+            }
             key.log.iter().for_each(|entry| usage[usize::from(entry.router)].entries += 1);
             let rows = &key.baselines.rows;
             assert!(

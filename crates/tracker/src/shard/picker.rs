@@ -13,33 +13,29 @@ use crate::routers::MEMORY_MS;
 /// The recent count fades in this many seconds. A key is picked when that count reaches one.
 pub const RECENT_S: f32 = 8.0;
 const LASTING_S: f32 = MEMORY_MS as f32 / 1e3;
-/// The recent count is stored in these parts of one.
-const PARTS: f32 = 16_384.0;
+
 /// With this many counters for each count a second, collisions add 3% of the rate that picks a key.
 const COUNTERS_PER_COUNT: f32 = 256.0;
 const FEWEST_COUNTERS: usize = 16;
+/// Shares that should add up to one may fall short by this.
+const ROUNDING: f32 = 1e-3;
 
 /// It fades only when it is touched, so nothing ever walks a table.
 #[derive(Clone, Copy, Default)]
 struct Counter {
-    recent_parts: u16,
-    /// The low bits of the second in which it was last touched.
-    second: u16,
+    recent: f32,
     lasting: f32,
+    /// The second in which it was last touched.
+    second: u32,
 }
 
 impl Counter {
     /// The recent and the lasting count now. Squares of `1 / (1 + x / 2)` stand in for the exponential.
     #[inline]
     fn counts(self, second: u32) -> (f32, f32) {
-        let idle_s = f32::from((second as u16).wrapping_sub(self.second));
+        let idle_s = (second - self.second) as f32;
         let [recent, lasting] = [RECENT_S, LASTING_S].map(|fade_s| (1.0 + idle_s * (0.5 / fade_s)).powi(-2));
-        (f32::from(self.recent_parts) * (recent / PARTS), self.lasting * lasting)
-    }
-
-    #[inline]
-    fn new(second: u32, recent: f32, lasting: f32) -> Self {
-        Self { recent_parts: (recent * PARTS) as u16, second: second as u16, lasting }
+        (self.recent * recent, self.lasting * lasting)
     }
 }
 
@@ -58,15 +54,18 @@ impl Table {
 
 pub struct Picker {
     tables: [Table; CLASSES],
-    most_counters: usize,
+    /// Each class's even share of half of the counters.
+    quota: usize,
+    /// What is left of the other half.
+    spare: usize,
     second: u32,
 }
 
 impl Picker {
     pub fn new(memory_bytes: usize) -> Self {
         let table = |_| Table { counters: vec![Counter::default(); FEWEST_COUNTERS], added_this_second: 0.0 };
-        let most_counters = memory_bytes / CLASSES / size_of::<Counter>();
-        Self { tables: std::array::from_fn(table), most_counters, second: 0 }
+        let spare = memory_bytes / 2 / size_of::<Counter>();
+        Self { tables: std::array::from_fn(table), quota: spare / CLASSES, spare, second: 0 }
     }
 
     pub fn set_second(&mut self, second: u32) {
@@ -86,15 +85,17 @@ impl Picker {
     pub fn add(&mut self, key: Digest, class: Class, share: f32) -> Option<f32> {
         let table = &mut self.tables[class as usize];
         table.added_this_second += share;
-        while table.added_this_second * COUNTERS_PER_COUNT > table.counters.len() as f32
-            && 2 * table.counters.len() <= self.most_counters
-        {
+        while table.added_this_second * COUNTERS_PER_COUNT > table.counters.len() as f32 {
+            let beyond_quota = if 2 * table.counters.len() > self.quota { table.counters.len() } else { 0 };
+            let Some(spare) = self.spare.checked_sub(beyond_quota) else { break };
+            self.spare = spare;
             table.counters.extend_from_within(..);
         }
         let place = table.place(key);
         let (recent, lasting) = table.counters[place].counts(self.second);
-        table.counters[place] = Counter::new(self.second, recent + share, lasting + share);
-        Some(recent + share).filter(|&count| count >= 1.0 - 16.0 / PARTS)
+        table.counters[place] =
+            Counter { recent: recent + share, lasting: lasting + share, second: self.second };
+        Some(recent + share).filter(|&count| count >= 1.0 - ROUNDING)
     }
 
     /// What a key has had before its last few seconds, in counts a second.
@@ -110,7 +111,7 @@ impl Picker {
         let table = &mut self.tables[class as usize];
         let place = table.place(key);
         let (recent, lasting) = table.counters[place].counts(self.second);
-        table.counters[place] = Counter::new(self.second, recent, lasting.max(remembered));
+        table.counters[place] = Counter { recent, lasting: lasting.max(remembered), second: self.second };
     }
 
     /// How much time the lasting counts stand for.

@@ -50,8 +50,8 @@ impl Unwatched {
     /// For how long a key that is picked now is known to have been quiet.
     pub fn exposure_ms(&self, key: Prefix, routers: &Routers) -> Ms {
         let since_start =
-            self.start(key, routers).map(|start| (routers.learned_ms() - start.learned_ms).max(0));
-        since_start.unwrap_or(Ms::MAX).min(routers.exposure_ms())
+            self.start(key, routers).map_or(Ms::MAX, |start| routers.learned_ms() - start.learned_ms);
+        (since_start.min(routers.exposure_ms()) + routers.unlearned_quiet_ms()).max(0)
     }
 
     /// None if the key has been watched for as long as a baseline remembers.

@@ -54,8 +54,11 @@ impl Shard {
             key.learn(now, routers, terms, claimed, &mut self.room);
             work += held - key.log.len() + key.baselines.rows.len();
         }
-        let key = &self.keys[id];
-        match key.claims.is_empty() && (terms.is_none() || !key.is_forwarded && is_idle(key, context)) {
+        let key = &mut self.keys[id];
+        let is_in_use = !key.claims.is_empty() || key.is_forwarded || !key.rise.is_over(now);
+        let stays = is_in_use
+            || !is_idle(key, context) && self.room.recall_loan(now, key.prefix, &mut key.charged_to);
+        match key.claims.is_empty() && (terms.is_none() || !stays) {
             true => self.give_up(context, id),
             false => self.schedule_learning(context, id),
         }
@@ -72,7 +75,7 @@ impl Shard {
             );
         }
         key.log.take(&mut self.room, |_| true);
-        key.charged_to.into_iter().for_each(|router| self.room.release_key(router));
+        self.room.release_key(key.charged_to);
     }
 
     /// These keys may have traffic that they have never seen, so they learn anew.
@@ -150,8 +153,7 @@ fn is_idle(key: &Key, context: Context) -> bool {
         counts[entry.class as usize] += key.policy().pick_share(entry.class, entry.weight, entry.length);
         counts[entry.class as usize] < IDLE_RECENT
     };
-    key.rise.is_over(context.now)
-        && !key.gauges.has_loud_routers()
+    !key.gauges.has_loud_routers()
         && Class::ALL.into_iter().all(|class| RECENT_S * usual_counts_per_s(key, class, context) < IDLE_USUAL)
         && key.log.iter().all(stays_low)
 }

@@ -11,7 +11,7 @@ use crate::onset::finding::Finding;
 use crate::onset::window::RECENT_MS;
 use crate::onset::{Outcome, Weighing};
 use crate::report::{Report, Reporter, UnconfirmedFlood, rate_of};
-use crate::time::{LATEST_MS, Ms};
+use crate::time::Ms;
 
 /// A key rests for a millisecond for every so many samples that it took to weigh, which bounds its share of a core.
 const WORK_PER_REST_MS: usize = 512;
@@ -77,7 +77,7 @@ impl Shard {
             work += self.drop_claimed_samples(now, id);
             let key = &self.keys[id];
             let seeks_unconfirmed = key.rise.unconfirmed.is_none_or(|it| now >= it.report_at);
-            let attacks = &self.young_attacks(routers.all_complete_until.max(now - LATEST_MS), id);
+            let attacks = &self.attacks_in(context, id);
             let outcome =
                 Weighing { now, routers, key, terms: &terms, attacks, seeks_unconfirmed }.weigh(windows);
             work += outcome.work;

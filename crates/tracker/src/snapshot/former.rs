@@ -55,6 +55,7 @@ pub fn read(bytes: &[u8]) -> Option<Snapshot> {
     let key = |FormerKey { net, exposure_ms, shared, rows }| SavedKey {
         net,
         exposure_ms,
+        is_newly_watched: false,
         day: None,
         shared: shared
             .into_iter()

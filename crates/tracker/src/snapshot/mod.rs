@@ -17,7 +17,6 @@ use crate::key::areas::Areas;
 use crate::key::baselines::LENGTH_LEVELS;
 use crate::key::level::Level;
 use crate::list_digest::ListDigest;
-use crate::prefix::Prefix;
 use crate::routers::Routers;
 use crate::shard::unwatched::Extent;
 use crate::shard::{Context, Shard};
@@ -57,6 +56,8 @@ struct SavedRouter {
 struct SavedKey {
     net: IpNet,
     exposure_ms: u64,
+    /// Whether it has been watched for only a few minutes, so that some routers may not have been learned.
+    is_newly_watched: bool,
     /// The day of the levels' first peaks. None if they have none but their standing level.
     day: Option<u32>,
     shared: Vec<SavedShared>,
@@ -94,9 +95,8 @@ impl Snapshot {
             exposure_ms: router.exposure_ms.cast_unsigned(),
         });
         // The counters are not saved, and they are all that is known of the keys that had no room.
-        let everything =
-            shard.room.is_overrun(now, routers.liars()).then_some((Prefix::default(), Extent::AllWithin));
-        let unwatched = shard.unwatched.cold(routers).chain(everything);
+        let overrun = shard.room.overrun_blocks(now, routers.liars()).map(|block| (block, Extent::AllWithin));
+        let unwatched = shard.unwatched.cold(routers).chain(overrun);
         Self {
             taken_at,
             routers: saved.collect(),
@@ -169,6 +169,7 @@ impl SavedKey {
         Self {
             net: key.prefix.into(),
             exposure_ms: baselines.exposure_ms.cast_unsigned(),
+            is_newly_watched: baselines.watched_from.is_some(),
             day: Some(baselines.day),
             shared: shared.map(|(class, it)| SavedShared { class, prior: it.prior, pool: it.pool }).collect(),
             rows: rows

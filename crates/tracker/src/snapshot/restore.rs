@@ -12,7 +12,7 @@ use crate::prefix::Prefix;
 use crate::routers::{MEMORY_MS, RouterIndex, Routers};
 use crate::shard::unwatched::Extent;
 use crate::shard::{Context, Shard};
-use crate::time::{LATEST_MS, Ms};
+use crate::time::Ms;
 
 /// Whose baselines are replaced.
 pub struct Replaced {
@@ -69,8 +69,7 @@ impl Snapshot {
             // The loudest router pays, so a liar's decoys stay on its own account.
             let loudest = key.baselines.rows.iter().max_by_key(|row| row.level.usual().to_bits());
             if let Some(row) = loudest.filter(|_| key.charged_to.is_none() && key.claims.is_empty()) {
-                key.charged_to = Some(row.router);
-                shard.room.hold_key(row.router);
+                key.charged_to = Some(shard.room.take_back_key(row.router));
             }
         }
         relisted.into_iter().for_each(|prefix| make_blocks_cold(context, prefix, shard));
@@ -125,7 +124,7 @@ impl Replaced {
         baselines.set_day(day);
         let others_ms = if self.kept > 0.0 { baselines.exposure_ms } else { Ms::MAX };
         baselines.exposure_ms = others_ms.min(at_most_the_memory(saved.exposure_ms));
-        baselines.watched_from.take_if(|_| baselines.exposure_ms >= LATEST_MS);
+        baselines.watched_from.take_if(|_| !saved.is_newly_watched);
         // If the lengths are not known, all of the baseline may be of any one.
         let mut of_any_length = 0.0;
         for shared in &saved.shared {

@@ -38,6 +38,16 @@ fn a_flood_that_is_there_from_a_cold_start_is_found() {
 }
 
 #[test]
+fn a_flood_that_begins_in_a_cold_start_on_a_host_that_was_quiet_is_not_learned() {
+    for start_s in [7.0, 10.0, 13.0] {
+        let acks = flood(Vector::Ack, OTHER, 2e6).bytes(40..=40).during(start_s..40.0);
+        let outcome = run(scene(40.0).with(acks).with(spray(HOST, 1e5, start_s..40.0)));
+        let attacks = outcome.assert_victims([HOST, OTHER]).attacks();
+        assert!(attacks.iter().all(|it| it.shown.start < 18.0 && it.shown.end.is_infinite()), "{outcome}");
+    }
+}
+
+#[test]
 fn saved_baselines_tell_a_new_flood_from_a_standing_service_at_once() {
     let scene = scene(85.0).with(gre_hub(OTHER, 2e5)).with(flood(Vector::Gre, HOST, 2e5).during(71.0..80.0));
     run(scene.fault(70.0..72.0, Fault::Kill(Collectors(0..1)))).assert_one(HOST, 72.0..73.0, 82.0..83.0);

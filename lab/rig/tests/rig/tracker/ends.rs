@@ -35,6 +35,18 @@ fn pulses_are_one_attack_unless_they_are_over_two_seconds_apart() {
 }
 
 #[test]
+fn the_pulses_in_a_backlog_are_each_recorded_with_their_dates() {
+    let scene = scene(60.0).with(syn(6e5, 33.0..43.0).pulsed(2.3, 5.4));
+    let outcome = run(scene.fault(31.0..45.0, Fault::Pause(Collectors(0..1))));
+    let mut attacks = outcome.assert_victims([HOST, HOST]).attacks();
+    attacks.sort_by(|one, other| one.dated.start.total_cmp(&other.dated.start));
+    for (attack, seconds) in attacks.into_iter().zip([33.0..35.3, 40.7..43.0]) {
+        assert_dated(attack, seconds, 0.2);
+        assert_peak(attack, 6e5, 0.2);
+    }
+}
+
+#[test]
 fn a_crowd_that_comes_in_a_flood_does_not_hold_it_open() {
     let crowd = service(Role::Web, HOST, 1e6).during(33.0..60.0);
     run(scene(60.0).with(syn(1e6, WARM..38.0)).with(crowd)).assert_one(HOST, WARM..30.2, 40.0..42.0);

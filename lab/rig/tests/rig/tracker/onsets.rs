@@ -64,8 +64,16 @@ fn a_part_with_the_shape_of_a_service_has_a_vector_if_it_has_a_tenth_of_its_atta
 fn the_short_packets_that_end_long_answers_are_no_flood_of_their_own() {
     let answers = [(11.0, [468; 2]), (1.0, [100, 280])]
         .map(|(share, bytes)| (share, udp(Port::Is(123), Port::Is(80), bytes)));
-    let outcome = run(scene(36.0).with(ntp(1.2e7, WARM..32.0).packets(Blend::new(1e4, answers.into()))));
-    assert_eq!(outcome.assert_one(HOST, WARM..30.2, 34.0..35.0).vectors, [Vector::Ntp]);
+    for (ramp_s, until_s) in [(0.0, 32.0), (1.0, 33.0), (25.0, 57.0)] {
+        let flood =
+            ntp(1.2e7, WARM..until_s).ramp(ramp_s).packets(Blend::new(1e4, answers.into())).coarser(4);
+        let outcome = run(scene(until_s + 4.0).with(flood));
+        assert_eq!(
+            outcome.assert_one(HOST, WARM..31.0, until_s + 2.0..until_s + 3.0).vectors,
+            [Vector::Ntp],
+            "{outcome}"
+        );
+    }
 }
 
 #[test]

@@ -98,3 +98,12 @@ fn a_pause_at_a_floods_onset_leaves_its_peak_as_it_was() {
         assert_peak(run(scene).assert_one(HOST, WARM..33.1, 42.0..43.0), 8e5, 0.15);
     }
 }
+
+#[test]
+fn a_flood_that_begins_while_its_exports_are_lost_has_its_true_peak() {
+    for start_s in [30.1, 30.5, 30.8] {
+        let scene = scene(40.0).with(syn(1.5e6, start_s..36.0));
+        let outcome = run(scene.fault(WARM..30.86, Fault::Lossy(Collectors(0..1), 1.0)));
+        assert_peak(outcome.assert_one(HOST, 30.86..31.2, 38.0..39.0), 1.5e6, 0.15);
+    }
+}

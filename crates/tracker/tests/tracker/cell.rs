@@ -1,0 +1,160 @@
+//! One tracker and its routers, in virtual time.
+
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+use std::ops::Range;
+use std::time::Duration;
+
+use floodwatch_model::groups::Tolerance;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::run::{Boot, Incarnation, JudgeId, Owner, OwnerClock, RunIds};
+use floodwatch_model::sample::{Coverage, Delivery, Sample};
+use floodwatch_model::time::{Mono, Now};
+use floodwatch_tracker::{Prefix, Report, Roster, Settings, Snapshot, Tracker};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::Poisson;
+
+const STEP: Duration = Duration::from_millis(20);
+const ROUTERS: usize = 8;
+/// Room for 416 keys, of which half are for whoever asks first.
+const MEMORY_BYTES: usize = 4 << 20;
+pub const ALWAYS: Range<f64> = 0.0..f64::MAX;
+
+/// Packets of one hostile shape, which some routers share evenly.
+#[derive(Clone, Debug)]
+pub struct Stream {
+    pub first: Ipv4Addr,
+    /// Each lies in a /24 of its own.
+    pub hosts: u32,
+    /// To each host.
+    pub pps: f64,
+    pub protocol: u8,
+    pub weight: u32,
+    pub routers: Range<usize>,
+    pub seconds: Range<f64>,
+}
+
+/// Through four routers that do not lie.
+pub fn gre(first: Ipv4Addr, pps: f64, seconds: Range<f64>) -> Stream {
+    Stream { first, hosts: 1, pps, protocol: Sample::GRE, weight: 4096, routers: 1..5, seconds }
+}
+
+impl Stream {
+    fn draw(&self, rng: &mut SmallRng, out: &mut Vec<Sample>) {
+        let packets = self.pps * f64::from(self.hosts) * STEP.as_secs_f64() / self.routers.len() as f64;
+        let count = rng.sample(Poisson::new(packets / f64::from(self.weight)).unwrap());
+        out.extend((0..count as usize).map(|_| Sample {
+            destination: Sample::ipv4(self.first.to_bits() + 256 * rng.random_range(0..self.hosts)),
+            source: Sample::ipv4(rng.random()),
+            weight: self.weight,
+            length: 600,
+            protocol: self.protocol,
+            ..Sample::default()
+        }));
+    }
+}
+
+/// Eight routers, of which the first may lie.
+pub struct Cell {
+    pub tracker: Tracker,
+    /// Each run's victim, and from when until when the run was active.
+    runs: BTreeMap<u64, (Prefix, Range<f64>)>,
+    streams: Vec<Stream>,
+    ids: RunIds,
+    now: Mono,
+    rng: SmallRng,
+}
+
+impl Cell {
+    pub fn new(streams: impl IntoIterator<Item = Stream>) -> Self {
+        Self {
+            tracker: new_tracker(),
+            runs: BTreeMap::new(),
+            streams: streams.into_iter().collect(),
+            ids: RunIds::new(Incarnation { owner: Owner::Judge(JudgeId(0)), boot: Boot(0) }),
+            now: Mono::default(),
+            rng: SmallRng::seed_from_u64(1),
+        }
+    }
+
+    pub fn run(&mut self, until_s: f64) -> &mut Self {
+        while self.now.0.as_secs_f64() < until_s {
+            self.step();
+        }
+        self.tracker.check_invariants();
+        self
+    }
+
+    fn step(&mut self) {
+        let (from, to, at_s) = (self.now, self.now + STEP, self.now.0.as_secs_f64());
+        for router in 0..ROUTERS {
+            let mut samples = Vec::new();
+            let streams =
+                self.streams.iter().filter(|it| it.routers.contains(&router) && it.seconds.contains(&at_s));
+            streams.for_each(|stream| stream.draw(&mut self.rng, &mut samples));
+            self.tracker.on_delivery(to, router, &Delivery { from, to, samples: &samples, is_slow: false });
+            self.tracker.on_coverage(
+                router,
+                Coverage { from, complete_until: to, share: 1.0, ..Coverage::default() },
+            );
+        }
+        loop {
+            self.tracker.poll(to, &mut self.ids, |report| {
+                let Report::Run(run) = report else { return };
+                let begun = (run.victim.unwrap().into(), at_s..f64::INFINITY);
+                let (_, active) = self.runs.entry(run.id.number).or_insert(begun);
+                if !run.is_active() {
+                    active.end = at_s;
+                }
+            });
+            if !self.tracker.has_backlog() {
+                break;
+            }
+        }
+        self.now = to;
+    }
+
+    pub fn restart(&mut self) -> &mut Self {
+        self.start_from(&Snapshot::from_bytes(&self.tracker.snapshot().to_bytes()).unwrap())
+    }
+
+    pub fn start_from(&mut self, snapshot: &Snapshot) -> &mut Self {
+        self.tracker = new_tracker();
+        self.tracker.restore(self.now, snapshot);
+        self
+    }
+
+    pub fn runs(&self) -> Vec<(Prefix, Range<f64>)> {
+        self.runs.values().cloned().collect()
+    }
+
+    #[track_caller]
+    pub fn assert_calm(&self) {
+        assert!(self.runs.is_empty(), "{} runs, such as {:?}", self.runs.len(), self.runs()[0]);
+    }
+
+    #[track_caller]
+    pub fn assert_one(&self, victim: Ipv4Addr, began: Range<f64>, ended: Range<f64>) {
+        let runs = self.runs();
+        let is_right = matches!(&runs[..], [(named, active)]
+            if *named == host(victim) && began.contains(&active.start) && ended.contains(&active.end));
+        assert!(is_right, "{} runs: {:?}", runs.len(), &runs[..runs.len().min(5)]);
+    }
+}
+
+pub fn host(address: Ipv4Addr) -> Prefix {
+    Prefix::host(Sample::ipv4(address.to_bits()))
+}
+
+fn new_tracker() -> Tracker {
+    let tolerance = Tolerance { share: 0.25, most: Some(1) };
+    Tracker::new(Settings {
+        cell: Default::default(),
+        roster: Roster { routers: (0..ROUTERS as u32).map(VantageId).collect(), tolerance },
+        prefixes: Default::default(),
+        memory_bytes: MEMORY_BYTES,
+        seed: 1,
+        clock: OwnerClock::new(Now::default()),
+    })
+}

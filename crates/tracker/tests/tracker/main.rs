@@ -1,0 +1,5 @@
+//! What only a tracker by itself can show: its bounds, and its saved baselines. `lab/rig` tests all the rest.
+
+mod bounds;
+mod cell;
+mod snapshots;
