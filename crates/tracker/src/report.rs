@@ -54,8 +54,9 @@ pub struct Reporter<'a> {
 }
 
 impl Reporter<'_> {
+    /// A late sample can be from before the monotonic clock began.
     pub fn date(&self, time: Ms) -> UnixMs {
-        self.clock.date(mono(time))
+        UnixMs(self.clock.date(mono(time)).0.saturating_add_signed(time.min(0)))
     }
 
     pub fn period(&self, span: std::ops::Range<Ms>) -> Period {
