@@ -42,6 +42,10 @@ On eight fresh seeds, 661 of 663 floods were named within 200 ms of their proof,
 
 **The other parts of a mixed flood** were sought only in the ten seconds after its start, so never behind a slow cache. And they were held against a size that lacked the caches' share. They are now sought as of a time up to which the flood has been measured.
 
+**Thin floods.** On `lab/scenarios/routers/cached.toml`, seed 11, the tracker caught 70 of 84 floods, and the claims 74. The claims play late records as if they were new, so they add up all routers. In the tracker, a quick router's samples had been learned before a slow one told of the same time. So one more test ends each cache's windows at the time that it has just exported. That alone took ten floods of 5.5 samples a second from none named to nine. It is skipped for a rise that could be one burst, which the unlike delays would stretch.
+
+**A cache that is behind is not silent.** A silent witness takes a place among the f loudest, since it may still carry the flood. A slow cache counted as one, so one liar could prolong an attack by 40 s. Such a cache now delays an end, but dates none.
+
 ## What else was wrong
 
 Each is a test in `lab/rig/tests/rig/exports/`. The figures are peaks, as multiples of the truth. All are now between 0.8 and 1.25.
@@ -51,6 +55,7 @@ Each is a test in `lab/rig/tests/rig/exports/`. The figures are peaks, as multip
 | sFlow is held for 8 s | 10.5 | The backlog's samples were divided by only the time that had been heard. |
 | the same, with that mended | 2.1 | The run after the silence was dated back into the one before, and the fold added them. |
 | a flood begins in a hole of 0.9 s | 4.1 | The first datagram after the hole stood for all of it, but was counted in 54 ms. An independent test, run by a model, found it. |
+| a cache's datagrams overtake each other, and 30% are lost | 5.4 | Each jump forward in their numbers counted as a loss. The jumps back now cancel those. |
 | records of single packets turn into longer flows | 4.4 | The sender of single packets passed for a dead line card, and took most of the coverage. |
 | a cache with an inactive timeout of 1 s | 1.9 | The same. |
 | IPFIX in lumps 5 s apart | 2.8 | Its header has whole seconds. Records that have waited are now dated by their own times. |

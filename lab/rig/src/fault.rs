@@ -42,6 +42,8 @@ pub enum Fault {
     /// These routers' datagrams are held, and then leave in order at fifty times their speed. They have caught up
     /// at each multiple of so many seconds.
     Held { routers: Range<usize>, period_s: f64 },
+    /// Each of these routers' datagrams is late by up to so many seconds, so that they overtake each other.
+    Shuffled { routers: Range<usize>, within_s: f64 },
     /// Of the datagrams that collectors send, only their pages of link reports arrive.
     OnlyLinks,
     /// No baselines reach the servers, so a collector that loses its disk starts cold.
@@ -109,9 +111,12 @@ pub(crate) struct Damage {
 }
 
 impl Fault {
-    /// On the way out of a router.
-    pub(crate) fn on_export(&self, router: usize, at_s: f64) -> Damage {
+    /// On the way out of a router. `luck` is the datagram's own, from 0 to 1.
+    pub(crate) fn on_export(&self, router: usize, at_s: f64, luck: f64) -> Damage {
         match self {
+            &Self::Shuffled { ref routers, within_s } if routers.contains(&router) => {
+                Damage { loss: 0.0, delay_s: luck * within_s }
+            }
             &Self::Held { ref routers, period_s } if routers.contains(&router) => {
                 Damage { loss: 0.0, delay_s: (period_s - at_s % period_s) * 0.98 }
             }

@@ -25,8 +25,8 @@ pub struct Cache {
     last_heard: Micros,
     /// How long its latest datagram was on its way. All its other times are those of the export.
     transit: Micros,
-    /// The datagrams that have been lost since then.
-    lost: u32,
+    /// The datagrams that have gone missing since then, less those that have turned up.
+    lost: f32,
     /// Whether datagrams were lost just before its latest.
     pub follows_loss: bool,
     /// The records of the present window of `MAX_TIMEOUT`, and those of the one before.
@@ -62,15 +62,15 @@ impl Cache {
             heard_since: now,
             last_heard: now,
             transit: 0,
-            lost: 0,
+            lost: 0.0,
             follows_loss: false,
             windows,
             arrivals: VecDeque::new(),
         }
     }
 
-    pub fn on_lost(&mut self, datagrams: u32) {
-        self.lost = self.lost.saturating_add(datagrams);
+    pub fn on_lost(&mut self, datagrams: f32) {
+        self.lost += datagrams;
     }
 
     /// `journey` runs from the datagram's export to its arrival.
@@ -95,18 +95,21 @@ impl Cache {
     }
 
     /// By Laplace's rule of succession.
-    fn chance_of_losing(&self, datagrams: u32) -> f32 {
+    fn chance_of_losing(&self, datagrams: f32) -> f32 {
         let Arrivals { came, lost, .. } = self.all_arrivals();
-        ((lost + 1.0) / (came + lost + 2.0)).powf(datagrams as f32)
+        ((lost + 1.0) / (came + lost + 2.0)).powf(datagrams)
     }
 
     fn all_arrivals(&self) -> Arrivals {
-        let sum = |count: fn(&Arrivals) -> f32| self.arrivals.iter().map(count).sum();
-        Arrivals { until: self.last_heard, came: sum(|second| second.came), lost: sum(|second| second.lost) }
+        let sum = |count: fn(&Arrivals) -> f32| self.arrivals.iter().map(count).sum::<f32>();
+        Arrivals {
+            until: self.last_heard,
+            came: sum(|second| second.came),
+            lost: sum(|second| second.lost).max(0.0),
+        }
     }
 
-    fn count_arrival(&mut self, now: Micros, lost_datagrams: u32) {
-        let lost = lost_datagrams as f32;
+    fn count_arrival(&mut self, now: Micros, lost: f32) {
         match self.arrivals.back_mut() {
             Some(second) if now < second.until => {
                 second.came += 1.0;

@@ -176,12 +176,12 @@ impl Feed {
             let format = message.domain.format;
             self.cache.take_if(|cache| cache.is_forgotten(now));
             let cache = self.cache.get_or_insert_with(|| Cache::new(sent, format));
-            cache.on_lost(batch.lost_datagrams);
+            cache.on_lost(decoded.step.skipped_datagrams);
             cache.on_datagram(sent..now, format, cached);
             cache.follows_loss = follows_loss;
         } else if let Some(cache) = self.cache.as_mut().filter(|_| at_once == 0) {
             // The loss may show only in a datagram of templates, and records without theirs are as good as lost.
-            cache.on_lost(batch.lost_datagrams.saturating_add((batch.unread > 0).into()));
+            cache.on_lost(decoded.step.skipped_datagrams + f32::from(batch.unread > 0));
         }
         decoded.records.map(drop)
     }

@@ -7,6 +7,8 @@ use crate::health::Format;
 
 /// Numbers show loss once so many datagrams in a row have followed each other.
 const PROOF: u8 = 8;
+/// A number that falls back by more datagrams than this has been reset.
+const MOST_OVERTAKEN: f32 = 4096.0;
 
 #[derive(Default)]
 pub struct Numbering {
@@ -16,6 +18,8 @@ pub struct Numbering {
     orderly: u8,
     fingerprints: [u32; 8],
     datagrams: u8,
+    /// The most records that a datagram has had.
+    fill: u32,
 }
 
 /// How a datagram's number follows the one before.
@@ -26,6 +30,9 @@ pub struct Step {
     /// About how many, if so.
     pub lost_datagrams: u32,
     pub is_overtaken: bool,
+    /// By how many full datagrams its number is ahead of what was due. It is negative for one that was overtaken, so
+    /// that only losses are left in a sum.
+    pub skipped_datagrams: f32,
     /// How far it is beyond the records before it, if those could be read.
     pub skipped_records: Option<u32>,
 }
@@ -76,7 +83,11 @@ impl Numbering {
         if !is_proven {
             self.orderly = if follows { self.orderly + 1 } else { 0 };
         }
+        self.fill = self.fill.max(before);
+        let (due, each) = if counts_records { (before, self.fill.max(1)) } else { (1, 1) };
+        let skipped = step.wrapping_sub(due).cast_signed() as f32 / each as f32;
         Step {
+            skipped_datagrams: if is_proven && !follows && skipped > -MOST_OVERTAKEN { skipped } else { 0.0 },
             follows_loss: is_proven && !follows && step.cast_signed() > 0,
             lost_datagrams: (step / if counts_records { before.max(records.unwrap_or(0)).max(1) } else { 1 })
                 .saturating_sub(1),

@@ -170,6 +170,10 @@ impl Track {
             heard_ms: hearing.heard_ms,
             witnesses_weight: self.witnesses.typical_weight(scope),
         };
+        let is_calm_without = |loudest| {
+            let samples = stretch.trimmed(loudest, seconds(hearing.heard_ms));
+            self.test.decide(Lull { samples, ..lull }, scope.facts.thresholds()) == Decision::Calm
+        };
         match self.test.decide(lull, scope.facts.thresholds()) {
             // A backlog has filled the silence. The next run begins only where the routers are heard again.
             Decision::Seen if hearing.heard_ms == 0 && matches!(self.state, State::Unheard { .. }) => {
@@ -194,6 +198,9 @@ impl Track {
                 self.last_seen = seen_at;
                 account.measure(scope, &self.tallies, seen_at);
             }
+            // A witness that is behind will tell whether the loudest routers lie, so it delays an end but dates none.
+            Decision::Calm
+                if hearing.behind > 0 && !is_calm_without(loudest.saturating_sub(hearing.behind)) => {}
             // Caches that are no witnesses yet may hold most of a short flood.
             Decision::Calm if scope.now < self.exported_at(scope) => {}
             Decision::Calm => self.close(scope, self.last_seen..span.end, reporter),

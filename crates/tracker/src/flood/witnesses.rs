@@ -10,7 +10,7 @@ use super::Scope;
 use super::stretch::{RouterSum, Stretch};
 use super::tallies::{Tallies, Tally};
 
-use crate::routers::RouterIndex;
+use crate::routers::{Router, RouterIndex};
 use crate::time::{LONG_AGO, Ms};
 
 /// For how long silent witnesses hold a flood open.
@@ -35,6 +35,8 @@ pub struct Hearing {
     pub heard_ms: Ms,
     /// Those of the other f that have hardly been heard, sorted. They may carry the flood as before.
     pub silent: Vec<RouterIndex>,
+    /// How many others have yet to tell of the stretch, as a cache with a long timeout has.
+    pub behind: usize,
 }
 
 /// Only the loudest are kept: enough that those beyond the liars fill a run's list.
@@ -126,10 +128,16 @@ impl Witnesses {
         let heard_ms_of = |&router: &RouterIndex| scope.routers[router].coverage.vouched_ms(span.clone());
         let mut each: Vec<_> = routers.iter().map(heard_ms_of).collect();
         let heard_ms = without_lowest(&mut each, scope.liars).unwrap_or(span.end - span.start);
-        routers.retain(|router| 2 * heard_ms_of(router) <= heard_ms);
+        let is_silent = |&router: &RouterIndex| {
+            let Router { is_slow, coverage, .. } = &scope.routers[router];
+            2 * if *is_slow { coverage.most_heard_ms(span.clone()) } else { heard_ms_of(&router) } <= heard_ms
+        };
+        let is_behind = |it: &&RouterIndex| !is_silent(it) && heard_ms_of(it) <= LISTED_MS.min(heard_ms / 2);
+        let behind = routers.iter().filter(is_behind).count();
+        routers.retain(is_silent);
         routers.truncate(scope.liars);
         routers.sort_unstable();
-        Hearing { heard_ms, silent: routers }
+        Hearing { heard_ms, silent: routers, behind }
     }
 
     /// What a sample of the median witness stands for now.

@@ -22,21 +22,27 @@ const NEWS: u16 = 64;
 const SLOT_MS: Ms = 1000;
 
 pub struct Anchor {
+    /// What is found is dated by this.
     pub at: Ms,
-    /// By router. It is empty if the anchor is now.
-    holds_for: Vec<bool>,
+    /// No router's windows end before this.
+    pub earliest: Ms,
+    /// By router. It is empty if all end at the anchor.
+    ends: Vec<Ms>,
 }
 
 impl Anchor {
     /// The same for all routers.
-    pub fn at(now: Ms) -> Self {
-        Self { at: now, holds_for: Vec::new() }
+    pub fn at(at: Ms) -> Self {
+        Self { at, earliest: at, ends: Vec::new() }
     }
 
-    /// None if the router's windows end now.
+    fn new(at: Ms, ends: Vec<Ms>) -> Self {
+        Self { at, earliest: ends.iter().copied().min().unwrap_or(at), ends }
+    }
+
     #[inline]
-    pub fn end_for(&self, router: RouterIndex) -> Option<Ms> {
-        (self.holds_for.get(usize::from(router)) == Some(&true)).then_some(self.at)
+    pub fn end_for(&self, router: RouterIndex) -> Ms {
+        self.ends.get(usize::from(router)).copied().unwrap_or(self.at)
     }
 }
 
@@ -56,8 +62,8 @@ impl Tally {
 }
 
 impl Weighing<'_> {
-    /// Now; the busiest time that there is news of, which suits a heavy flood; and the latest time that more than f
-    /// of the loudest routers have news of, which suits a thin one, and which liars cannot draw away.
+    /// Now; the busiest time that there is news of, which suits a heavy flood; and each router's own latest time,
+    /// which suits a thin one, and which liars cannot draw away.
     /// A young attack has an anchor too, for its other parts.
     pub fn anchors(&self) -> Vec<Anchor> {
         let mut anchors = vec![Anchor::at(self.now)];
@@ -66,18 +72,47 @@ impl Weighing<'_> {
         }
         let liars = self.terms.groups.iter().map(|group| group.liars(self.routers));
         let (news, slots) = self.news();
-        let mut times: Vec<_> = liars
-            .flat_map(|liars| {
-                let loudest = news.iter().take(2 * liars + 2).map(|tally| tally.latest_at);
-                [self.busiest(&slots, liars), honest_most(loudest, liars)]
-            })
-            .flatten()
-            .collect();
+        let mut times: Vec<_> = liars.clone().filter_map(|liars| self.busiest(&slots, liars)).collect();
         times.sort_unstable_by_key(|&at| Reverse(at));
         times.dedup_by(|next, kept| *kept - *next <= WINDOWS_MS[0]);
         times.extend(self.attacks.iter().filter_map(Attack::anchor_at));
         anchors.extend(times.into_iter().map(|at| self.anchor(at)));
+        let liars = liars.min().unwrap_or(0);
+        let agreed_at = honest_most(news.iter().take(2 * liars + 2).map(|tally| tally.latest_at), liars);
+        anchors.extend(
+            agreed_at.map(|at| if self.has_lasted(liars) { self.staggered(at) } else { self.anchor(at) }),
+        );
         anchors
+    }
+
+    /// Whether most of the rise lies outside its routers' busiest slots. One burst must not be staggered, or it would
+    /// seem to last for as long as the routers' delays differ.
+    fn has_lasted(&self, liars: usize) -> bool {
+        let (mut slots, mut routers) = (FxHashMap::default(), FxHashMap::default());
+        for entry in self.key.log.iter().filter(|entry| self.has_risen(entry)) {
+            let in_slot = slots.entry((entry.router, entry.at.div_euclid(SLOT_MS))).or_insert(0.0);
+            let [all, busiest] = routers.entry(entry.router).or_insert([0.0f32; 2]);
+            *in_slot += 1.0;
+            (*all, *busiest) = (*all + 1.0, busiest.max(*in_slot));
+        }
+        // A burst can straddle two slots. A router's first sample in a slot is no sign of one.
+        let [all, bunched] = [|[all, _]: [f32; 2]| all, |[_, busiest]: [f32; 2]| busiest - 1.0]
+            .map(|figure| trimmed(routers.values().copied().map(figure), liars));
+        3.0 * bunched < all
+    }
+
+    /// Each cache's windows end at the time whose short flows it has just exported. So the samples of a lasting flood
+    /// add up, although the quickest caches' have been learned before the slowest tell of the same time.
+    fn staggered(&self, at: Ms) -> Anchor {
+        let mut ends = vec![self.now; self.routers.len()];
+        for entry in self.key.log.late() {
+            let coverage = &self.routers[entry.router].coverage;
+            ends[usize::from(entry.router)] = match coverage.inactive_timeout_ms {
+                0 => at,
+                timeout_ms => self.now - timeout_ms + SLOT_MS,
+            };
+        }
+        Anchor::new(at, ends)
     }
 
     fn has_risen(&self, entry: &Entry) -> bool {
@@ -122,11 +157,11 @@ impl Weighing<'_> {
     }
 
     fn anchor(&self, at: Ms) -> Anchor {
-        let mut holds_for = vec![false; self.routers.len()];
-        let is_near = |entry: &&Entry| self.has_risen(entry) && (at - RECENT_MS..=at).contains(&entry.at);
+        let mut ends = vec![self.now; self.routers.len()];
+        let is_near = |entry: &&Entry| self.has_risen(entry) && (entry.at - at).abs() <= RECENT_MS;
         for entry in self.key.log.since(at - RECENT_MS).filter(is_near).chain(self.key.log.late()) {
-            holds_for[usize::from(entry.router)] = true;
+            ends[usize::from(entry.router)] = at;
         }
-        Anchor { at, holds_for }
+        Anchor::new(at, ends)
     }
 }

@@ -70,8 +70,8 @@ impl Survey for Window<'_> {
 impl<'a> Weighing<'a> {
     /// The samples of the last `length_ms`, each with its age behind the end of its router's windows.
     fn aged(&self, anchor: &Anchor, length_ms: Ms) -> impl Iterator<Item = (&'a Entry, Ms)> {
-        let age = move |entry: &Entry| anchor.end_for(entry.router).unwrap_or(self.now) - entry.at;
-        let entries = self.key.log.since(anchor.at - length_ms);
+        let age = move |entry: &Entry| anchor.end_for(entry.router) - entry.at;
+        let entries = self.key.log.since(anchor.earliest - length_ms);
         entries.map(move |entry| (entry, age(entry))).filter(move |(_, age)| (0..=length_ms).contains(age))
     }
 

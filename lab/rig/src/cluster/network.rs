@@ -35,7 +35,8 @@ impl Network {
     }
 
     pub fn export(&mut self, at: Duration, deployment: &Deployment, router: usize, bytes: &[u8]) {
-        let Some(delay) = self.fate(|fault| fault.on_export(router, at.as_secs_f64())) else { return };
+        let luck = SmallRng::seed_from_u64(self.sent).random();
+        let Some(delay) = self.fate(|fault| fault.on_export(router, at.as_secs_f64(), luck)) else { return };
         let (vantage, bytes) = (deployment.routers[router].vantage, Rc::<[u8]>::from(bytes));
         for sender in deployment.senders_of(router) {
             self.send(

@@ -96,3 +96,37 @@ fn a_liar_that_poses_as_a_cache_delays_no_end() {
         scene(112.0).exporting(0..1, Format::Ipfix, 60.0).with(forged(1e6, LATER..106.0).through(1..8));
     scene.run(Pipeline::Runs).assert_one(HOST, LATER..100.2, 108.0..109.1);
 }
+
+#[test]
+fn a_liar_beside_a_slow_cache_does_not_prolong_a_flood() {
+    let scene = scene(200.0).exporting(1..2, Format::Netflow9, 60.0).with(forged(1e6, LATER..125.0));
+    let outcome =
+        scene.with(forgery(Vector::Syn, HOST, 1.2e5).through(0..1).during(125.0..200.0)).run(Pipeline::Runs);
+    assert_true_to(outcome.assert_one(HOST, LATER..100.2, 127.0..193.0), 1e6, LATER..125.0);
+}
+
+/// Four routers each have sFlow, and timeouts of 2, 5 and 30 s.
+fn unlike_caches(until_s: f64) -> Scene {
+    let caches = [(4..8, 2.0), (8..12, 5.0), (12..16, 30.0)].into_iter();
+    let scene = scene(until_s).routers(16).sampling(0..16, 8192);
+    caches.fold(scene, |scene, (routers, timeout_s)| scene.exporting(routers, Format::Netflow9, timeout_s))
+}
+
+#[test]
+fn the_samples_of_a_thin_flood_add_up_over_unlike_timeouts() {
+    let flood = |case| {
+        flood(Vector::Udp, &format!("10.{case}.2.3"), 4.5e4).bytes(540..=540).port(80).sources(u32::MAX)
+    };
+    let scene = unlike_caches(150.0).with_all((1..=10).map(|case| flood(case).during(LATER..130.0)));
+    let outcome = scene.run(Pipeline::Runs);
+    assert!(outcome.attacks().len() >= 8, "{outcome}");
+}
+
+#[test]
+fn unlike_timeouts_do_not_stretch_a_burst_into_a_flood() {
+    let burst = |case: u32| {
+        let at_s = LATER + 0.37 * f64::from(case);
+        flood(Vector::Ntp, &format!("10.{case}.2.3"), 4e6 * f64::from(case)).during(at_s..at_s + 0.01)
+    };
+    unlike_caches(135.0).with_all((1..=10).map(burst)).run(Pipeline::Runs).assert_victims([]);
+}

@@ -62,3 +62,14 @@ fn the_samples_that_make_up_for_a_hole_make_no_peak() {
         }
     }
 }
+
+#[test]
+fn datagrams_that_overtake_each_other_are_no_loss() {
+    for format in [Format::Ipfix, Format::Netflow9, Format::Netflow5] {
+        println!("{format:?}");
+        let scene = scene(70.0).exporting(0..8, format, 5.0).with(forged(2e6, 35.0..50.0));
+        let outcome =
+            scene.fault(34.0..70.0, Fault::Shuffled { routers: 0..8, within_s: 0.1 }).run(Pipeline::Runs);
+        assert_true_to(outcome.assert_one(HOST, 35.0..41.5, 52.0..66.0), 2e6, 35.0..50.0);
+    }
+}
