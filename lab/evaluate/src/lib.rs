@@ -4,6 +4,7 @@
 
 mod case;
 pub mod cli;
+mod ledger;
 mod plot;
 mod review;
 mod rig;

@@ -4,20 +4,23 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use floodwatch_daemon::{Pipeline, pipeline};
 use floodwatch_judge::{Judges, Output};
 use floodwatch_model::attack::{Recorded, VictimNews};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::link::{Alarm, LinkReport};
 use floodwatch_model::names::{RegionName, ServerName};
+use floodwatch_model::run::{Run, RunId};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, UnixMs};
 use floodwatch_model::topology::{JUDGES_PER_CELL, Topology};
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::CellView;
 use floodwatch_model::wire::{self, Envelope, Kind};
-use floodwatch_synth::{Fleet, Scenario, WARM_UP, World, true_clocks};
+use floodwatch_synth::{Fleet, Scenario, WARM_UP, World, parts_of_link_page, true_clocks};
 use ipnet::IpNet;
 
+use crate::ledger::Ledger;
 use crate::trace::Trace;
 
 const FIRST_START: UnixMs = UnixMs(1_800_000_000_000);
@@ -41,6 +44,7 @@ pub struct Rig {
     topology: Topology,
     fleet: Fleet,
     servers: Vec<Judges>,
+    ledger: Ledger,
     one_way: Duration,
     in_flight: BTreeMap<UnixMs, Vec<(usize, Vec<u8>)>>,
     open: BTreeMap<(RegionName, IpNet), Attack>,
@@ -64,6 +68,8 @@ struct Attack {
     cells: BTreeSet<usize>,
     /// The servers whose last word on it was calm.
     calm: BTreeSet<usize>,
+    /// Its active runs. A judge's is known by its server too.
+    runs: BTreeSet<(Option<usize>, RunId)>,
 }
 
 impl Rig {
@@ -76,7 +82,8 @@ impl Rig {
     }
 
     pub fn new(scenario: &Scenario, tests: Tests) -> Self {
-        let world = World::new(scenario);
+        let mut world = World::new(scenario);
+        world.pipeline = pipeline();
         let topology = world.topology(1).expect("a checked scenario has a valid topology");
         let start = Self::start(scenario.seed);
         let t0 = start + Self::LEAD;
@@ -100,6 +107,7 @@ impl Rig {
         Self {
             courts: courts.collect(),
             one_way: Duration::from_secs_f64(scenario.network.rtt_ms / 2000.0),
+            ledger: Ledger::default(),
             in_flight: BTreeMap::new(),
             open: BTreeMap::new(),
             heard: vec![(UnixMs(0), None); scenario.fleet.vantages],
@@ -144,15 +152,18 @@ impl Rig {
 
     /// True if a page was urgent.
     fn deliver(&mut self) -> bool {
-        let Self { fleet, servers, in_flight, heard, time, one_way, .. } = self;
+        let Self { world, fleet, servers, ledger, in_flight, heard, time, one_way, .. } = self;
         let (mut notes, mut is_urgent) = (Vec::new(), false);
         let mut hear = |server: usize, page: &[u8]| {
             let header = Envelope::parse(page).expect("even liars send whole pages").header;
-            let taken =
-                servers[server].on_datagram(true_clocks(*time), page, |note| notes.push(note.to_vec()));
+            let (judges, answer) = (&mut servers[server], |note: &[u8]| notes.push(note.to_vec()));
+            let taken = match world.pipeline {
+                Pipeline::Claims => judges.on_datagram(true_clocks(*time), page, answer),
+                Pipeline::Runs => ledger.on_datagram(judges, true_clocks(*time), page, answer),
+            };
             is_urgent |= header.is_urgent;
             if server == 0 && header.kind == Kind::Links && taken.is_ok() {
-                overhear(heard, header.stamp, &page[wire::HEADER_LEN..][..page.len() - wire::MIN_LEN]);
+                overhear(heard, header.stamp, parts_of_link_page(world.pipeline, page).1);
             }
         };
         fleet.step(*time, |datagram| match *time + (*one_way + datagram.delay) {
@@ -166,9 +177,15 @@ impl Rig {
 
     fn judge(&mut self) {
         let mut outputs = Vec::new();
+        let mut runs: Vec<_> = self.ledger.runs.drain(..).map(|(region, run)| (None, region, run)).collect();
         for (server, judges) in self.servers.iter_mut().enumerate() {
+            for news in judges.regions().iter_mut().filter_map(|it| it.poll_trackers(true_clocks(self.time)))
+            {
+                runs.extend(news.runs.into_iter().map(|run| (Some(server), news.region.clone(), run)));
+            }
             judges.poll(true_clocks(self.time), |output| outputs.push((server, output)));
         }
+        runs.into_iter().for_each(|(server, region, run)| self.on_run(server, region, &run));
         for (server, output) in outputs {
             match output {
                 Output::Finding(finding) => self.on_finding(server, finding),
@@ -196,6 +213,27 @@ impl Rig {
         court.trace.on_finding(self.time, rank, finding);
     }
 
+    /// An attack is open while any of its runs is active.
+    fn on_run(&mut self, server: Option<usize>, region: RegionName, run: &Run) {
+        let Some(victim) = run.victim else { return };
+        let key = (region, victim);
+        let Some(mut attack) = self.open.remove(&key).or_else(|| run.is_active().then(Attack::default))
+        else {
+            return;
+        };
+        for (cell, _) in run.witnesses.iter().filter_map(|it| self.topology.place_of(it.vantage)) {
+            self.courts[cell].trace.on_flood(self.time, victim, run.last_seen_at, attack.cells.insert(cell));
+        }
+        match run.is_active() {
+            true => attack.runs.insert((server, run.id)),
+            false => attack.runs.remove(&(server, run.id)),
+        };
+        match attack.runs.is_empty() {
+            true => attack.cells.into_iter().for_each(|cell| self.courts[cell].trace.on_end(self.time)),
+            false => _ = self.open.insert(key, attack),
+        }
+    }
+
     /// Any judge begins an attack, and two end it.
     fn on_victims(&mut self, server: usize, VictimNews { region, floods, calms, .. }: VictimNews) {
         let mut records = Vec::new();
@@ -204,7 +242,7 @@ impl Rig {
             let attack = self.open.entry((region.clone(), victim)).or_default();
             attack.calm.remove(&server);
             for (cell, _) in flood.entrances.iter().filter_map(|it| self.topology.place_of(it.vantage)) {
-                self.courts[cell].trace.on_flood(self.time, &flood, attack.cells.insert(cell));
+                self.courts[cell].trace.on_flood(self.time, victim, flood.seen, attack.cells.insert(cell));
             }
             records.push(Recorded::Open(flood));
         }

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use floodwatch_model::attack::Flood;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::status::Status;
 use floodwatch_model::time::UnixMs;
@@ -72,9 +71,9 @@ impl Trace {
         self.alarm_at(time).kinds.extend(evidence.kind);
     }
 
-    pub fn on_flood(&mut self, time: UnixMs, flood: &Flood, is_new: bool) {
+    pub fn on_flood(&mut self, time: UnixMs, victim: IpNet, seen: UnixMs, is_new: bool) {
         // A flood is repeated until its end is recorded, which is some seconds after it was last seen.
-        self.alarm_at(if is_new { time } else { flood.seen }).targets.extend(flood.victim);
+        self.alarm_at(if is_new { time } else { seen }).targets.insert(victim);
         self.victims += usize::from(is_new);
         self.update(time);
     }

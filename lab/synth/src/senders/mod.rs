@@ -43,7 +43,7 @@ pub(crate) fn start(
 }
 
 /// The head of a sealed link page, and its reports.
-pub(crate) fn parts_of_link_page(pipeline: Pipeline, page: &[u8]) -> (&[u8], &[u8]) {
+pub fn parts_of_link_page(pipeline: Pipeline, page: &[u8]) -> (&[u8], &[u8]) {
     let body = &page[wire::HEADER_LEN..][..page.len() - wire::MIN_LEN];
     let reports = Calm::read(body).ok().filter(|_| pipeline == Pipeline::Runs).map_or(body, |(_, rest)| rest);
     body.split_at(body.len() - reports.len())
