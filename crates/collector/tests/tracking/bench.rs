@@ -247,6 +247,8 @@ impl Bench {
                 }
             }
         }
+        let tracked = self.judges.regions()[0].poll_trackers(now);
+        self.ledger.runs.extend(tracked.into_iter().flat_map(|news| news.runs));
         self.judges.poll(now, |output| {
             if let Output::Finding(finding) = output {
                 self.findings

@@ -131,3 +131,45 @@ fn a_judge_without_a_quorum_is_believed_only_while_no_other_answers() {
         assert_eq!(bench.flood().is_some(), is_named);
     }
 }
+
+#[test]
+fn a_judge_that_misses_the_runs_of_a_split_cell_finds_no_clear_either() {
+    for loses_runs in [false, true] {
+        // The four routers of another collector could make it a flood.
+        let mut bench = Bench { entrances: 10, ..Bench::new(36, 40, Budget::MOST) };
+        bench.plan.cells[0].roster = 40;
+        bench.restart_collector(false);
+        bench.flood_weight = 200;
+        bench.play(20, 0);
+        bench.loses_runs = loses_runs;
+        let onset = bench.now.wall;
+        bench.play(4, 1);
+        assert_eq!(bench.clear_until().unwrap() <= onset + 2 * LEASE, loses_runs);
+        bench.loses_runs = false;
+        bench.play(15, 0);
+        assert!(bench.clear_until() > Some(bench.now.wall));
+    }
+}
+
+#[test]
+fn a_flood_that_a_cold_collector_cannot_name_is_not_clear() {
+    let mut bench = Bench { flags: Sample::ACK, ..Bench::narrow() };
+    bench.play(20, 0);
+    let onset = bench.now.wall;
+    bench.play(2, 1);
+    let when_warm = bench.clear_until().unwrap().since(onset);
+    bench.restart_collector(false);
+    bench.play(10, 0);
+    assert!(
+        bench.clear_until() > Some(bench.now.wall),
+        "calm traffic is clear as soon as the links have learned"
+    );
+    let onset = bench.now.wall;
+    bench.play(5, 1);
+    assert!(bench.flood().is_none() && !bench.rulings().contains(&Ruling::Attack));
+    let lasted = bench.clear_until().unwrap().since(onset);
+    assert!(lasted <= when_warm + FINDING, "{lasted:?}, and {when_warm:?} when warm");
+    bench.play(4, 1);
+    assert!(bench.flood().is_some());
+    assert_eq!(bench.clear_until(), None);
+}

@@ -68,6 +68,7 @@ pub struct Rise {
     /// Whether it has held calm back, which it may do once.
     pub was_suspect: bool,
     pub unconfirmed: Option<Unconfirmed>,
+    pub next_search_at: Ms,
     pub naming: Naming,
     /// When it was last found worth forwarding, and in which classes.
     pub forwarded: (Ms, ClassSet),
@@ -92,6 +93,7 @@ impl Default for Rise {
             weighed_at: [LONG_AGO; _],
             was_suspect: false,
             unconfirmed: None,
+            next_search_at: LONG_AGO,
             naming: Naming::default(),
             forwarded: (LONG_AGO, ClassSet::default()),
         }
@@ -184,6 +186,12 @@ impl Rise {
             |window: usize| self.samples < FEW_SAMPLES || now - self.since > WINDOWS_MS[window - 1] / 2;
         let is_due = |&window: &usize| now >= self.due_at(window, now) || self.has_news() && can_add(window);
         1 + (1..WINDOWS_MS.len()).rfind(is_due).unwrap_or(0)
+    }
+
+    /// Whether a weighing of so many windows also looks for a flood that passes only with the loudest routers.
+    pub fn seeks_unconfirmed(&self, now: Ms, windows: usize) -> bool {
+        let is_due = now >= self.next_search_at || windows == WINDOWS_MS.len();
+        self.unconfirmed.map_or(is_due, |known| now >= known.report_at)
     }
 
     /// `unripe_ms` is how much longer a flood must last, if that is all that it lacks.

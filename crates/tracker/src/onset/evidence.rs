@@ -298,6 +298,12 @@ impl<'a> Evidence<'a> {
         (explained - pps_of(self.shared_credit, self.window.of.routers.typical_weight)).max(0.0)
     }
 
+    /// That host's own key weighs it.
+    pub fn is_of_one_host_in_a_block(&self) -> bool {
+        let mut hosts = self.routers.iter().flat_map(|router| self.shaped(router)).map(|it| it.destination);
+        !self.victim.is_host() && hosts.next().is_some_and(|first| hosts.all(|host| host == first))
+    }
+
     /// For an unconfirmed flood. With the loudest routers kept, forgiving hundreds of the lowest would leave only noise.
     pub fn full_trust(&self) -> Trust {
         Trust { loudest: 0, liars: self.window.liars.min(1 + self.routers.len() / 32) }

@@ -34,6 +34,8 @@ use crate::time::{Ms, WINDOWS_MS, seconds};
 
 /// A flood that needs a longer window than this is too thin for any deadline, so it is never waited for.
 const SUSPECT_WINDOW_MS: Ms = WINDOWS_MS[1];
+/// Twice as many as the most exacting shape needs.
+const PLENTY_SAMPLES: usize = 1024;
 /// What a weighing costs before it has looked at any sample, in samples.
 const LEAST_WORK: usize = 32;
 
@@ -115,9 +117,24 @@ impl Weighing<'_> {
             && self.key.claims.iter().all(|claim| claim.is_exclusive() || claim.role != Role::Volume)
     }
 
+    /// Routers that are too few to confirm anything can fill the long windows, but short ones then say all there is.
+    fn telling_windows(&self, windows: usize) -> usize {
+        let log = &self.key.log;
+        if log.len() < 4 * PLENTY_SAMPLES || !log.late().is_empty() {
+            return windows;
+        }
+        let liars = self.terms.groups.iter().map(|group| group.liars(self.routers)).min().unwrap_or(0);
+        let mut is_showing = vec![false; self.routers.len()];
+        let mut showing =
+            log.iter().filter(|it| !std::mem::replace(&mut is_showing[usize::from(it.router)], true));
+        let has_plenty =
+            |&count: &usize| log.since(self.now - WINDOWS_MS[count - 1]).count() >= PLENTY_SAMPLES;
+        if showing.nth(liars).is_some() { windows } else { (2..windows).find(has_plenty).unwrap_or(windows) }
+    }
+
     fn weigh_at(&self, anchor: &Anchor, windows: usize, outcome: &mut Outcome) {
         let has_ceiling = self.seeks_volume() && self.terms.listed.has_ceiling();
-        let candidates = WINDOWS_MS.into_iter().zip(self.candidates(anchor, windows));
+        let candidates = WINDOWS_MS.into_iter().zip(self.candidates(anchor, self.telling_windows(windows)));
         let candidates: Vec<_> = candidates.filter(|(_, risen)| has_ceiling || !risen.is_empty()).collect();
         let Some(&(longest_ms, _)) = candidates.last() else { return };
         let gathered = self.gather(anchor, longest_ms);
@@ -143,6 +160,9 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
         let (sieve, demand) = (window.sieve(shape), Demand::of(shape));
         let suspicion = demand.for_suspicion().filter(|_| window.length_ms <= SUSPECT_WINDOW_MS);
         let evidence = Evidence::new(window, &sieve, window.of.key.prefix);
+        if evidence.is_of_one_host_in_a_block() {
+            continue;
+        }
         let least = suspicion.as_ref().unwrap_or(&demand);
         let victims = match evidence.victim.is_host() {
             true => Vec::from_iter(evidence.could_stand(least).then_some(evidence)),

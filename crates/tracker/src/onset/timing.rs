@@ -92,17 +92,19 @@ impl Timing {
 
 /// The lowest value up to which there are more samples than `strays`, without the routers that have most of those.
 fn lowest(evidence: &Evidence, loudest: usize, strays: usize, value_of: impl Fn(&Entry) -> Ms) -> Option<Ms> {
+    // Each is its value and then its router's place, since plain numbers sort several times faster than pairs.
     let mut samples = Vec::new();
     for (place, router) in evidence.routers.iter().enumerate() {
-        samples.extend(evidence.shaped(router).map(|entry| (value_of(entry), place)));
+        samples.extend(evidence.shaped(router).map(|entry| value_of(entry) << u16::BITS | place as Ms));
     }
     samples.sort_unstable();
     // A router's n-th sample outlasts the trimming if more than `loudest` routers have an n-th.
     let (mut counts, mut routers_with) = (vec![0; evidence.routers.len()], vec![0; samples.len() + 1]);
-    let mut kept = samples.into_iter().filter(|&(_, place)| {
+    let mut kept = samples.into_iter().filter(|&sample| {
+        let place = usize::from(sample as u16);
         counts[place] += 1;
         routers_with[counts[place]] += 1;
         routers_with[counts[place]] > loudest
     });
-    kept.nth(strays).map(|(value, _)| value)
+    kept.nth(strays).map(|sample| sample >> u16::BITS)
 }

@@ -28,6 +28,8 @@ const UNDECIDED_REST_MS: Ms = 10;
 /// An unconfirmed flood is first reported when it has stayed so for this long, and then every second.
 const UNCONFIRMED_AFTER_MS: Ms = 250;
 const UNCONFIRMED_EVERY_MS: Ms = 1000;
+/// Liars alone can make the search for one costly, so it rests for a millisecond for every so many samples.
+const WORK_PER_SEARCH_MS: usize = 8;
 
 impl Shard {
     pub(super) fn admit_due_rises(&mut self, context: Context) {
@@ -76,7 +78,7 @@ impl Shard {
         loop {
             work += self.drop_claimed_samples(now, id);
             let key = &self.keys[id];
-            let seeks_unconfirmed = key.rise.unconfirmed.is_none_or(|it| now >= it.report_at);
+            let seeks_unconfirmed = key.rise.seeks_unconfirmed(now, windows);
             let attacks = &self.attacks_in(context, id);
             let outcome =
                 Weighing { now, routers, key, terms: &terms, attacks, seeks_unconfirmed }.weigh(windows);
@@ -177,6 +179,10 @@ impl Shard {
             true if outcome.unripe_ms.is_none() => UNHURRIED_REST_MS,
             _ => ((outcome.work / WORK_PER_REST_MS) as Ms).min(LONGEST_REST_MS),
         };
+        if key.rise.seeks_unconfirmed(now, windows) {
+            key.rise.next_search_at =
+                now + ((outcome.work / WORK_PER_SEARCH_MS) as Ms).min(UNCONFIRMED_EVERY_MS);
+        }
         key.rise.on_weighed(now, windows, rest_ms, outcome.unripe_ms);
         if let Some(undecided) = outcome.undecided {
             key.rise.naming.undecided = undecided;
