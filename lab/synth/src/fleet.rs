@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use floodwatch_daemon::Pipeline;
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
@@ -14,7 +15,9 @@ use crate::crew::Crew;
 use crate::world::World;
 
 /// The calm that a sender must have seen before it can tell every kind of flood from a service.
-const PAST: Duration = Duration::from_secs(14);
+fn past(pipeline: Pipeline) -> Duration {
+    Duration::from_secs(if pipeline == Pipeline::Runs { 20 } else { 14 })
+}
 
 /// What each sender sends follows from the seed, `start`, t0 and the notes that it gets, however the
 /// world is split into fleets.
@@ -53,7 +56,7 @@ impl Fleet {
         vantages: Range<usize>,
         now: UnixMs,
     ) -> Self {
-        let mut fleet = Self::new(world, topology, secret, vantages, now - PAST);
+        let mut fleet = Self::new(world, topology, secret, vantages, now - past(world.pipeline));
         fleet.step(now, |_| {});
         fleet
     }
