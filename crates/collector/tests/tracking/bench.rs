@@ -86,6 +86,11 @@ pub fn plan(routers: u32, budget: Budget) -> Plan {
 }
 
 pub fn judges(routers: u32) -> Judges {
+    judges_of_a_part(routers, routers)
+}
+
+/// Only the first `heard` routers send to the collector.
+pub fn judges_of_a_part(heard: u32, routers: u32) -> Judges {
     let seat =
         |n| Seat { exporter: Some([10, 0, (n >> 8) as u8, n as u8].into()), ..Seat::new(VantageId(n)) };
     let cell = Cell {
@@ -98,7 +103,7 @@ pub fn judges(routers: u32) -> Judges {
         id: CollectorId(1),
         keys: vec![0],
         address: "127.0.0.1:6343".parse().unwrap(),
-        vantages: (0..routers).map(VantageId).collect(),
+        vantages: (0..heard).map(VantageId).collect(),
     };
     let parts = Parts {
         cluster: "test".parse().unwrap(),
