@@ -137,11 +137,14 @@ impl Weighing<'_> {
 
     /// The end of the samples in that slot which, with the one before it, has most without the loudest routers.
     fn busiest(&self, slots: &[Ms], liars: usize) -> Option<Ms> {
-        let mut tallies = FxHashMap::default();
-        for entry in self.key.log.since((slots.first()? - 1) * SLOT_MS).filter(|entry| self.has_risen(entry))
-        {
+        let (mut tallies, first) = (FxHashMap::default(), *slots.first()?);
+        let mut is_news = vec![false; (slots.last()? - first + 1) as usize];
+        slots.iter().for_each(|slot| is_news[(slot - first) as usize] = true);
+        for entry in self.key.log.since((first - 1) * SLOT_MS).filter(|entry| self.has_risen(entry)) {
             let own = entry.at.div_euclid(SLOT_MS);
-            for slot in [own, own + 1].into_iter().filter(|slot| slots.binary_search(slot).is_ok()) {
+            for slot in
+                [own, own + 1].into_iter().filter(|slot| is_news.get((slot - first) as usize) == Some(&true))
+            {
                 tallies.entry((slot, entry.router)).or_insert(Tally::EMPTY).add(entry.at);
             }
         }

@@ -73,7 +73,7 @@ pub struct Outcome {
 impl Weighing<'_> {
     /// Weighs so many of the windows, shortest first, and stops at the first shape that is confirmed.
     pub fn weigh(&self, windows: usize) -> Outcome {
-        let mut outcome = Outcome { work: LEAST_WORK, ..Outcome::default() };
+        let mut outcome = Outcome { work: LEAST_WORK + self.key.log.late().len(), ..Outcome::default() };
         for anchor in self.anchors() {
             self.weigh_at(&anchor, windows, &mut outcome);
             if !outcome.confirmed.is_empty() {
