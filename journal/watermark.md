@@ -30,7 +30,7 @@ The claims weigh only the last seconds, and would miss a flood that is dated fur
 
 Each step has several changes, which were not measured apart. The last also changed the check. It used to take any 15 samples for a proof, but 15 samples in a second at 1 in 1,024 are under the floor. It now asks for twice the floor in one second too.
 
-On eight fresh seeds, 661 of 663 floods were named within 200 ms of their proof, and the other two within 1 s. All had one attack, with the right vectors and a size within a factor of two. One end was dated 1.05 s late.
+On eight fresh seeds, 661 of 663 floods were named within 200 ms of their proof, and the other two within 1 s. All had one attack, with the right vectors and a size within a factor of two. One end was dated 1.05 s late. After all the changes below, six more seeds gave 494 of 497 in time, and nothing wrong. The late ones took up to 1.04 s, and have not been traced.
 
 **A short flood waits for the caches.** In a cell with sFlow and caches, a flood of 7 s was named and ended by the sFlow routers alone. Its size read as little as a seventh, since an ended attack never changes.
 
@@ -42,7 +42,7 @@ On eight fresh seeds, 661 of 663 floods were named within 200 ms of their proof,
 
 **The other parts of a mixed flood** were sought only in the ten seconds after its start, so never behind a slow cache. And they were held against a size that lacked the caches' share. They are now sought as of a time up to which the flood has been measured.
 
-**Thin floods.** On `lab/scenarios/routers/cached.toml`, seed 11, the tracker caught 70 of 84 floods, and the claims 74. The claims play late records as if they were new, so they add up all routers. In the tracker, a quick router's samples had been learned before a slow one told of the same time. So one more test ends each cache's windows at the time that it has just exported. That alone took ten floods of 5.5 samples a second from none named to nine. It is skipped for a rise that could be one burst, which the unlike delays would stretch.
+**Thin floods.** On `lab/scenarios/routers/cached.toml`, seed 11, the tracker caught 70 of 84 floods, and the claims 74. The claims play late records as if they were new, so they add up all routers. In the tracker, a quick router's samples had been learned before a slow one told of the same time. So one more test ends each cache's windows at the time that it has just exported. That alone took ten floods of 5.5 samples a second from none named to nine. On that seed the tracker now catches 74 too, with one misdated attack against 46. Its collectors take 1.7 times the CPU time there. The test is skipped for a rise that could be one burst, which the unlike delays would stretch.
 
 **A cache that is behind is not silent.** A silent witness takes a place among the f loudest, since it may still carry the flood. A slow cache counted as one, so one liar could prolong an attack by 40 s. Such a cache now delays an end, but dates none.
 

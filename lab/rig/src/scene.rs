@@ -56,6 +56,7 @@ enum Setting {
     InactiveTimeout(f64),
     Sampling(u32),
     BackOff(BackOff),
+    NoFlags,
     Lying,
 }
 
@@ -135,6 +136,11 @@ impl Scene {
     /// From that time on, these routers sample so many times more coarsely.
     pub fn backing_off(self, routers: Range<usize>, from_s: f64, times: u32) -> Self {
         self.set(routers, Setting::BackOff(BackOff { from_s, times }))
+    }
+
+    /// These routers export no TCP flags.
+    pub fn without_flags(self, routers: Range<usize>) -> Self {
+        self.set(routers, Setting::NoFlags)
     }
 
     /// These routers leave out every real flood that [`Self::with`] adds.
@@ -232,6 +238,7 @@ impl Scene {
                     Setting::Sampling(sampling) => router.sampling = sampling,
                     Setting::InactiveTimeout(timeout_s) => router.inactive_timeout_s = timeout_s,
                     Setting::BackOff(back_off) => router.back_off = Some(back_off),
+                    Setting::NoFlags => router.lacks_flags = true,
                     Setting::Lying => router.lies = true,
                 }
             }

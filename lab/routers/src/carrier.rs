@@ -39,6 +39,8 @@ pub struct Router {
     /// The active timeout of its flow cache, if its format has one.
     pub timeout_s: f64,
     pub inactive_timeout_s: f64,
+    /// Whether its records always have zero for the TCP flags.
+    pub lacks_flags: bool,
     pub back_off: Option<BackOff>,
     pub lies: bool,
     /// Places in the list of collectors.
@@ -143,6 +145,7 @@ impl Carrier {
             format,
             timeout_s,
             inactive_timeout_s: USUAL_INACTIVE_TIMEOUT_S,
+            lacks_flags: false,
             back_off: None,
             lies: false,
             collectors,

@@ -215,7 +215,11 @@ impl Player {
                     Effect::Inflating(times) => times.max(most),
                     Effect::Drowning { .. } => most,
                 });
-                exporter.on_sample(at_s, &leg.stream.draw(rng), inflation * *backed_off, rng, &mut send);
+                let mut packet = leg.stream.draw(rng);
+                if self.script.carrier.routers[router].lacks_flags {
+                    packet.tcp_flags = 0;
+                }
+                exporter.on_sample(at_s, &packet, inflation * *backed_off, rng, &mut send);
             }
             exporter.poll(frame.end_s, &mut send);
         }

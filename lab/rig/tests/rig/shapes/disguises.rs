@@ -2,19 +2,28 @@
 
 use super::*;
 
-fn play(mix: &[Traffic]) -> Outcome {
-    scene(50.0).with_all(mix.iter().map(|part| part.clone().during(WARM..38.0))).run(Pipeline::Runs)
+fn play(layout: Layout, mix: &[Traffic]) -> Outcome {
+    scene(50.0)
+        .layout(layout)
+        .with_all(mix.iter().map(|part| part.clone().during(WARM..38.0)))
+        .run(Pipeline::Runs)
 }
 
 #[track_caller]
 fn assert_named(victim: &str, mix: &[Traffic]) -> Attack {
-    play(mix).assert_one(victim, WARM..34.0, 39.5..50.0).clone()
+    let [whole, ..] =
+        LAYOUTS.map(|layout| play(layout, mix).assert_one(victim, WARM..34.0, 39.5..50.0).clone());
+    whole
 }
 
 #[track_caller]
 fn assert_left_alone(mix: &[Traffic]) {
-    let outcome = play(mix);
-    assert!(outcome.assert_victims([]).history.unconfirmed.is_empty(), "{mix:?} is unconfirmed");
+    for outcome in LAYOUTS.map(|layout| play(layout, mix)) {
+        assert!(
+            outcome.assert_victims([]).history.unconfirmed.is_empty(),
+            "{mix:?} is unconfirmed: {outcome}"
+        );
+    }
 }
 
 fn from(sources: f64, pps: f64, shape: Shape) -> Traffic {

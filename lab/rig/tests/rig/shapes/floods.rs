@@ -25,8 +25,8 @@ fn hostile(pps: f64) -> [(Vec<(f64, Shape)>, Vector); 14] {
 
 #[test]
 fn each_shape_is_named_within_100_ms_of_its_first_datagrams_sized_and_ended() {
-    for (shapes, vector) in hostile(5e6) {
-        let scene = scene(36.0).carrier(|routers| routers.flush_ms = 5.0);
+    for (layout, (shapes, vector)) in LAYOUTS.into_iter().flat_map(|it| hostile(5e6).map(|case| (it, case))) {
+        let scene = scene(36.0).layout(layout).carrier(|routers| routers.flush_ms = 5.0);
         let outcome = scene.with(traffic(HOST, FORGED, &shapes).during(WARM..32.0)).run(Pipeline::Runs);
         let attack = outcome.assert_one(HOST, WARM..30.1, 34.0..35.0);
         assert_eq!(attack.vectors, [vector]);
@@ -77,6 +77,19 @@ fn an_ack_does_not_excuse_flags_that_no_connection_sends() {
         let attack = only_attack_on(&outcome, &host(case));
         assert_eq!(attack.vectors, [vector]);
         assert!(attack.shown.start < 31.0 && (36.5..38.0).contains(&attack.shown.end), "{attack}");
+    }
+}
+
+#[test]
+fn tcp_with_unknown_flags_is_not_called_an_ack_flood_but_one_router_cannot_rename_it() {
+    for layout in LAYOUTS {
+        for (flagless, vector) in [(0..8, Vector::Tcp), (0..1, Vector::Ack)] {
+            let scene =
+                scene(37.0).layout(layout).exporting(0..8, Format::IpfixPackets, 0.0).without_flags(flagless);
+            let flood = traffic(HOST, FORGED, &[(4.8e6, to_web(ACK, [46; 2]))]).during(WARM..33.0);
+            let outcome = scene.with(flood).run(Pipeline::Runs);
+            assert_eq!(outcome.assert_one(HOST, WARM..30.15, 35.0..36.0).vectors, [vector]);
+        }
     }
 }
 

@@ -10,6 +10,7 @@ use floodwatch_rig::prelude::*;
 
 const HOST: &str = "10.1.2.3";
 const FORGED: f64 = 4e9;
+const LAYOUTS: [Layout; 3] = [Layout::Single, Layout::Split, Layout::Lone];
 
 /// One collector and one server, since neither a twin nor the ledger is what is tested.
 fn scene(until_s: f64) -> Scene {
