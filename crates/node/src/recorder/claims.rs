@@ -327,3 +327,18 @@ fn to_peaks(name: &RegionName, peaks: &[Peak]) -> impl Iterator<Item = Item> {
 fn listings(topology: &Topology, victim: IpNet) -> impl Iterator<Item = (IpNet, Limits, &[Guard])> {
     topology.prefixes().around(victim).map(|prefix| (prefix.net, prefix.limits, &prefix.guards[..]))
 }
+
+/// What the judges must be told after a jump to a checkpoint.
+pub(super) fn told_after_restore(old: &State, new: &State) -> Vec<Action> {
+    let mut told = Vec::new();
+    for (name, new) in new.regions() {
+        let gone = old.region(name).open().iter().filter(|(key, _)| !new.open().contains_key(key));
+        for (victim, began) in gone.filter_map(|(_, begin)| Some((begin.victim?, begin.began))) {
+            let at = new.spans_around(victim).map(|span| span.to).max().unwrap_or(began);
+            told.push(Action::Recorded(name.clone(), Recorded::Ended { victim, at }));
+        }
+        let open = new.open().values().filter(|begin| begin.victim.is_some());
+        told.extend(open.map(|begin| Action::Recorded(name.clone(), Recorded::Open(begin.to_flood()))));
+    }
+    told
+}

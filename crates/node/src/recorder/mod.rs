@@ -16,7 +16,6 @@ mod runs;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use floodwatch_model::attack::Recorded;
 use floodwatch_model::names::ServerName;
 use floodwatch_model::run::Boot;
 use floodwatch_model::time::Now;
@@ -27,7 +26,6 @@ use self::claims::Claims;
 pub(crate) use self::round::{Context, Input, Offer, OfferedEntry, Proposing, TickNews};
 pub use self::round::{Outcome, Round};
 use self::runs::Runs;
-use crate::action::Action;
 use crate::attacks::OpenAttacks;
 use crate::clock::Time;
 use crate::cursor::{Cursor, Place};
@@ -94,7 +92,9 @@ impl Recorder {
             Input::Applied(_, entry) => self.state.apply(entry),
             Input::Restored(_, state) => {
                 let old = std::mem::replace(&mut self.state, State::clone(state));
-                outcome.actions.extend(told_after_restore(&old, &self.state));
+                if let Method::Claims(_) = self.method {
+                    outcome.actions.extend(claims::told_after_restore(&old, &self.state));
+                }
             }
             _ => {}
         }
@@ -103,19 +103,4 @@ impl Recorder {
             Method::Runs(runs) => runs.take(&self.state, input, context, outcome),
         }
     }
-}
-
-/// What the judges must be told after a jump to a checkpoint.
-fn told_after_restore(old: &State, new: &State) -> Vec<Action> {
-    let mut told = Vec::new();
-    for (name, new) in new.regions() {
-        let gone = old.region(name).open().iter().filter(|(key, _)| !new.open().contains_key(key));
-        for (victim, began) in gone.filter_map(|(_, begin)| Some((begin.victim?, begin.began))) {
-            let at = new.spans_around(victim).map(|span| span.to).max().unwrap_or(began);
-            told.push(Action::Recorded(name.clone(), Recorded::Ended { victim, at }));
-        }
-        let open = new.open().values().filter(|begin| begin.victim.is_some());
-        told.extend(open.map(|begin| Action::Recorded(name.clone(), Recorded::Open(begin.to_flood()))));
-    }
-    told
 }
