@@ -3,7 +3,7 @@
 use std::net::UdpSocket;
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use floodwatch_model::claim::{Claim, RosterTag, Writer};
 use floodwatch_model::keys::SenderKey;
@@ -12,6 +12,8 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::time::TICK;
 use floodwatch_model::wire::{self, Header, Kind};
 use floodwatch_setup::Deployment;
+
+use crate::support::link_page;
 
 #[derive(Clone, Copy, Default)]
 pub struct Orders {
@@ -60,12 +62,10 @@ impl Vantages {
                 };
                 for vantage in (1..=20).map(VantageId) {
                     let key: SenderKey = secret.key(vantage, orders.generation).into();
-                    let report = |_| (Duration::ZERO, LinkReport::Voting { anomalous, scores });
-                    let mut buffer = [0; wire::MAX_LEN];
-                    let page =
-                        header.seal(&key, &mut buffer, |body| wire::links::write(body, &[vantage], report));
-                    judges.iter().for_each(|judge| _ = socket.send_to(page, judge));
+                    let page = link_page(header, &key, vantage, LinkReport::Voting { anomalous, scores });
+                    judges.iter().for_each(|judge| _ = socket.send_to(&page, judge));
                     if orders.old_victim_is_calm {
+                        let mut buffer = [0; wire::MAX_LEN];
                         let page = Header { kind: Kind::Claims, sequence: sequence + 1, ..header }.seal(
                             &key,
                             &mut buffer,
