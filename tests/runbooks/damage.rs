@@ -26,10 +26,12 @@ fn settled() -> (Site, Vec<floodwatch_model::verdict::Verdict>) {
     (site, past)
 }
 
-/// In the first verdict that begins or ends an attack, or the second.
+/// In the verdict at this place in the history.
 fn flip(site: &Site, k: usize, verdict: usize) {
     edit(site, k, "log/slots", |bytes| {
-        let at = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(b"\x02r0")).nth(verdict).unwrap();
+        // A record begins with its region, its `seq`, and an epoch of several bytes.
+        let is_record = |start: &[u8]| start[..4] == [2, b'r', b'0', verdict as u8 + 1] && start[4] >= 0x80;
+        let at = bytes.windows(5).position(is_record).unwrap();
         bytes[at + 5] ^= 1;
     });
 }

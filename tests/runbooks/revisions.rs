@@ -364,6 +364,7 @@ fn a_collector_whose_file_differs_from_the_revision_of_its_number_only_in_judges
     for path in fs::read_dir(network.site.path("far")).unwrap().map(|it| it.unwrap().path()) {
         match path.extension().and_then(|it| it.to_str()) {
             Some("toml") => fs::write(&path, fs::read_to_string(&path).unwrap().replace(&judge, &gone)),
+            _ if path.is_dir() => fs::remove_dir_all(path),
             _ => fs::remove_file(path),
         }
         .unwrap();

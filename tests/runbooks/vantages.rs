@@ -1,19 +1,23 @@
 //! Stands in for vantages 1 to 20. Like real ones, they go on sending to the judges that they started with.
 
+use std::collections::BTreeMap;
+use std::io::Write;
 use std::net::UdpSocket;
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
+use floodwatch_daemon::{Pipeline, pipeline};
 use floodwatch_model::claim::{Claim, RosterTag, Writer};
 use floodwatch_model::keys::SenderKey;
 use floodwatch_model::link::{Axis, LinkReport};
 use floodwatch_model::names::VantageId;
-use floodwatch_model::time::TICK;
-use floodwatch_model::wire::{self, Header, Kind};
+use floodwatch_model::sample::Delivery;
+use floodwatch_model::time::{Mono, Now, TICK};
+use floodwatch_model::wire::{self, Envelope, Header, Kind};
 use floodwatch_setup::Deployment;
 
-use crate::support::link_page;
+use crate::support::vantage::{Vantage, link_page, traffic};
 
 #[derive(Clone, Copy, Default)]
 pub struct Orders {
@@ -40,17 +44,43 @@ fn claim_calm(vantage: VantageId, body: &mut [u8]) -> usize {
     page.written()
 }
 
+/// The kinds and bodies of the pages by which a vantage shows that no victim has been flooded since `from`.
+fn calm_victims(
+    core: &mut Vantage,
+    key: &SenderKey,
+    vantage: VantageId,
+    from: Mono,
+    now: Now,
+) -> Vec<(Kind, Vec<u8>)> {
+    if pipeline() == Pipeline::Claims {
+        let body = &mut [0; wire::MAX_BODY];
+        let len = claim_calm(vantage, body);
+        return vec![(Kind::Claims, body[..len].to_vec())];
+    }
+    let samples = &traffic(now.mono.since(from), false, &mut rand::random());
+    core.on_delivery(&Delivery { from, to: now.mono, samples, is_slow: false });
+    let mut bodies = Vec::new();
+    core.poll(now, |page| {
+        let page = Some(Envelope::parse(page).unwrap()).filter(|page| page.header.kind == Kind::Samples);
+        bodies.extend(page.map(|page| (Kind::Samples, page.open(key).unwrap().to_vec())));
+    });
+    bodies
+}
+
 impl Vantages {
     pub fn start(deployment: &Deployment) -> Self {
         let address = |judge| deployment.cluster().server(judge).unwrap().reports.listen();
         let judges: Vec<_> = deployment.topology().cells()[0].judges.iter().map(address).collect();
         let (own, secret) = (Arc::<Mutex<Orders>>::default(), deployment.fleet_secret().clone());
         let (orders, socket) = (Arc::downgrade(&own), UdpSocket::bind("127.0.0.1:0").unwrap());
+        let (topology, started) = (deployment.topology().clone(), Instant::now());
         thread::spawn(move || {
-            for sequence in (0..).step_by(2) {
+            let (mut cores, mut before) = (BTreeMap::new(), Mono::default());
+            for sequence in (0..).step_by(4) {
                 let Some(orders) = orders.upgrade().map(|orders| *orders.lock().unwrap()) else { return };
                 let (anomalous, scores) = if orders.flooded { (Axis::Syn.bit(), 0xf0) } else { (0, 0) };
                 let (kind, cell, stamp) = (Kind::Links, Default::default(), SystemTime::now().into());
+                let now = Now { wall: stamp, mono: Mono(started.elapsed()) };
                 let header = Header {
                     kind,
                     cell,
@@ -65,15 +95,20 @@ impl Vantages {
                     let page = link_page(header, &key, vantage, LinkReport::Voting { anomalous, scores });
                     judges.iter().for_each(|judge| _ = socket.send_to(&page, judge));
                     if orders.old_victim_is_calm {
-                        let mut buffer = [0; wire::MAX_LEN];
-                        let page = Header { kind: Kind::Claims, sequence: sequence + 1, ..header }.seal(
-                            &key,
-                            &mut buffer,
-                            |body| claim_calm(vantage, body),
-                        );
-                        judges.iter().for_each(|judge| _ = socket.send_to(page, judge));
+                        let core = cores
+                            .entry(vantage)
+                            .or_insert_with(|| Vantage::new(&topology, key.clone(), vantage.0));
+                        let bodies = calm_victims(core, &key, vantage, before, now);
+                        for ((kind, bytes), sequence) in bodies.into_iter().zip(sequence + 1..) {
+                            let mut buffer = [0; wire::MAX_LEN];
+                            let page =
+                                Header { kind, sequence, ..header }
+                                    .seal(&key, &mut buffer, |mut body| body.write(&bytes).unwrap());
+                            judges.iter().for_each(|judge| _ = socket.send_to(page, judge));
+                        }
                     }
                 }
+                before = now.mono;
                 thread::sleep(TICK);
             }
         });

@@ -2,6 +2,8 @@
 
 #![allow(dead_code, reason = "each test program uses its own part")]
 
+pub mod vantage;
+
 use std::cell::Cell;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
@@ -9,12 +11,6 @@ use std::process::{Child, Command};
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
-use floodwatch_daemon::{Pipeline, pipeline};
-use floodwatch_model::keys::SenderKey;
-use floodwatch_model::link::LinkReport;
-use floodwatch_model::names::VantageId;
-use floodwatch_model::wire::calm::Calm;
-use floodwatch_model::wire::{self, Header};
 use nix::sched::{CloneFlags, unshare};
 
 pub const FLOODWATCH: &str = env!("CARGO_BIN_EXE_floodwatch");
@@ -27,20 +23,6 @@ thread_local!(static USES_RUNS: Cell<bool> = const { Cell::new(false) });
 /// The daemons that this test starts use the pipeline of runs.
 pub fn use_runs() {
     USES_RUNS.set(true);
-}
-
-/// A lone vantage's page with one report, and with no key that has risen.
-pub fn link_page(header: Header, key: &SenderKey, vantage: VantageId, report: LinkReport) -> Vec<u8> {
-    let head = match pipeline() {
-        Pipeline::Claims => Vec::new(),
-        Pipeline::Runs => Calm::Forwarded { age_ms: 0, risen_ms: None }.write(&mut [0; _]).to_vec(),
-    };
-    let write = |body: &mut [u8]| {
-        let (start, rest) = body.split_at_mut(head.len());
-        start.copy_from_slice(&head);
-        head.len() + wire::links::write(rest, &[vantage], |_| (Duration::ZERO, report))
-    };
-    header.seal(key, &mut [0; wire::MAX_LEN], write).to_vec()
 }
 
 /// With these space-separated arguments, in `dir`. `TESTED_BINARY` names another build, such as the packaged one.

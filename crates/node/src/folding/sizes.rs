@@ -13,7 +13,7 @@ use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_record::folded::VictimState;
 use floodwatch_runs::add_up;
 
-/// Owners repeat a size twice a second, so one that is older than this is not the size now.
+/// Owners repeat a size every second at least, so one that is older than this is not the size now.
 const SIZE_LIFE: Duration = Duration::from_millis(1250);
 /// About half a million sizes.
 const MAX_PAGES: usize = 8192;
