@@ -140,7 +140,11 @@ impl Account {
             self.run.is_slow = witnesses.are_all_slow(scope);
             self.report(progress, reporter);
         }
-        (reporter.emit)(Report::Size(SizeNow { number: self.run.id.number, size: self.size_now }));
+        (reporter.emit)(Report::Size(self.last_size()));
+    }
+
+    pub fn last_size(&self) -> SizeNow {
+        SizeNow { number: self.run.id.number, size: self.size_now }
     }
 
     /// A flood through more routers than a run lists shows other ones every second, and any of them would do.

@@ -17,7 +17,7 @@ mod witnesses;
 use floodwatch_model::attack::{Rate, Vector};
 use floodwatch_model::claim::{Class, Shape, Size};
 use floodwatch_model::groups::Limits;
-use floodwatch_model::run::{self, Handover};
+use floodwatch_model::run::{self, Handover, SizeNow};
 use floodwatch_rule::{sieve, tiers};
 
 use self::baseline::Baseline;
@@ -435,6 +435,10 @@ impl Flood {
         let is_followed = |router: RouterIndex| guards().any(|(_, guard)| guard.counts(&routers[router]));
         !self.facts.groups[place].is_guard()
             && self.tracks[place].tallies.all().iter().all(|it| is_followed(it.router))
+    }
+
+    pub fn last_size(&self) -> Option<SizeNow> {
+        self.tracks.iter().find_map(Track::last_size)
     }
 
     pub fn next_due(&self, now: Ms) -> Ms {

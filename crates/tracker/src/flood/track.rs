@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use floodwatch_model::run::Handover;
+use floodwatch_model::run::{Handover, SizeNow};
 use floodwatch_rule::tiers::Demand;
 use floodwatch_rule::trim::honest_most;
 
@@ -68,6 +68,11 @@ impl Track {
             State::Active(account) | State::Unheard { account, .. } => Some(account),
             State::Quiet | State::Adopted(_) => None,
         }
+    }
+
+    /// None unless its run is active.
+    pub fn last_size(&self) -> Option<SizeNow> {
+        if let State::Active(account) = &self.state { Some(account.last_size()) } else { None }
     }
 
     /// Whether the flood has lately been missing, so that the track may end at any time.

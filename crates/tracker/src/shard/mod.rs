@@ -30,7 +30,7 @@ use crate::calm::Doubts;
 use crate::chance::Digest;
 use crate::flood::{Flood, FloodId};
 use crate::listings::Listings;
-use crate::report::Reporter;
+use crate::report::{Report, Reporter};
 use crate::room::{Payer, Room, Usage};
 use crate::routers::Routers;
 use crate::time::Ms;
@@ -38,6 +38,8 @@ use crate::time::Ms;
 /// How many samples' worth of each kind of work one poll does. That takes a millisecond or two, so new samples
 /// never wait for long.
 const WORK_PER_POLL: usize = 32_768;
+/// Sizes renew the lease of an open alarm, and a steady flood is measured only once in a lease. So one size is repeated.
+const REPEAT_SIZE_EVERY_MS: Ms = 250;
 
 /// What a shard is lent.
 #[derive(Clone, Copy)]
@@ -74,6 +76,7 @@ pub struct Shard {
     /// How many samples have come since the last poll. Learning and floods get that much more work, to keep pace.
     counted: usize,
     steps: Vec<Step>,
+    repeat_size_at: Ms,
 }
 
 impl Shard {
@@ -96,6 +99,7 @@ impl Shard {
             waiting: WaitingRoom::default(),
             counted: 0,
             steps: Vec::new(),
+            repeat_size_at: 0,
         }
     }
 
@@ -104,6 +108,12 @@ impl Shard {
         let counted = std::mem::take(&mut self.counted);
         let limit = WORK_PER_POLL + 8 * counted;
         let reviewed = work_up_to(limit, || self.review_next(context));
+        if context.now >= self.repeat_size_at && !self.floods.is_empty() {
+            self.repeat_size_at = context.now + REPEAT_SIZE_EVERY_MS;
+            if let Some(size) = self.floods.iter().find_map(|(_, flood)| flood.last_size()) {
+                (reporter.emit)(Report::Size(size));
+            }
+        }
         self.admit_due_rises(context);
         reviewed
             + work_up_to(WORK_PER_POLL + counted, || self.weigh_next(context, reporter))

@@ -86,3 +86,9 @@ fn a_busy_hosts_attack_outlasts_the_silence_of_its_entrances() {
     let scene = scene(99.0).checked_every(200).with_all(traffic).fault(60.0..80.0, Fault::Silence(1..4));
     run(scene).assert_one(HOST, WARM..31.0, 91.5..95.0);
 }
+
+#[test]
+fn an_alarm_that_the_links_neither_confirm_nor_deny_never_reads_unknown_while_its_routers_are_heard() {
+    let outcome = run(scene(50.0).servers(3).with(syn(2e7, WARM..50.0).through(0..3)));
+    assert_eq!((outcome.attacks().len(), outcome.unknown_s(WARM..50.0)), (1, 0.0));
+}
