@@ -256,13 +256,11 @@ impl RegionJudge {
             each(Output::Victims(VictimNews { region, floods, calms, holds, unconfirmed }));
         }
         self.twins.poll(now, &self.assignment.sources, &self.links);
-        let lacks_rises = self.lacks_rises(now);
         let cells = self.links.iter_mut().zip(&mut self.unheard).zip(&self.assignment.cells);
         for ((judge, unheard), cell) in cells {
             let liars = self.assignment.tolerance.liars(cell.roster.len());
             let is_due = |finding: &Finding| match finding.ruling {
                 Ruling::Attack => self.acquainted <= Some(now.mono),
-                Ruling::Clear if lacks_rises => false,
                 // With an attack open, calm renews no clear.
                 Ruling::Clear => !self.open.is_empty() || unheard.count(now.mono) <= liars,
             };

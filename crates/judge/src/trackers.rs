@@ -2,18 +2,21 @@
 //!
 //! Their senders forward the keys that rise. The runs go to this server's outbox.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwatch_model::groups::{Guard, PrefixList};
 use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{
-    Boot, Handover, Incarnation, JudgeId, Owner, OwnerClock, RunIds, TrackerNews, Versions,
+    Boot, Handover, Incarnation, JudgeId, Owner, OwnerClock, RunIds, SizeNow, TrackerNews, Versions,
 };
 use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_rule::trim::honest_most;
 use floodwatch_tracker::{Assembler, Duty, Report, Roster, SamplesPage, Settings, Tracker, WeighedPage};
 use rustc_hash::FxBuildHasher;
 
@@ -21,6 +24,9 @@ use crate::Assignment;
 
 /// It holds only the keys that have risen, and their thinned samples.
 const MEMORY_BYTES: usize = Tracker::DEFAULT_MEMORY_BYTES / 2;
+
+/// Each size renews the lease of the region's alarm, and a tracker gives only one in a lease.
+const SIZE_EVERY: Duration = Duration::from_millis(200);
 
 pub(crate) struct Trackers {
     /// None stands for the guards that span cells.
@@ -30,10 +36,12 @@ pub(crate) struct Trackers {
     ids: RunIds,
     /// Those that the next poll gives out.
     reports: Vec<Report>,
+    /// The last size of a run that is still active, and when it was last given out.
+    last_size: Option<(SizeNow, Mono)>,
     /// Every guard that the list has had, as of this version of it. They are only listed once they are needed.
     guards: Option<(Arc<PrefixList>, BTreeSet<Guard>)>,
-    /// Until when the judge's last finding stands of whether it lacks too many rises, and what that was.
-    pub lack: (Mono, bool),
+    /// When the judge last looked at which rises it lacks, and since when those were too many.
+    pub lack: (Mono, Option<UnixMs>),
 }
 
 /// The trackers' dates are readings of the monotonic clock, as [`TrackerNews`] has them.
@@ -52,6 +60,7 @@ impl Trackers {
             boot,
             ids,
             reports: Vec::new(),
+            last_size: None,
             guards: None,
             lack: Default::default(),
         };
@@ -121,11 +130,13 @@ impl Trackers {
         assembler.map(|it| it.forwarded_until(vantage)).unwrap_or_default()
     }
 
-    /// Whether these are more routers of some cell or guard than may lie.
-    pub fn could_confirm(&mut self, assignment: &Assignment, routers: &BTreeSet<VantageId>) -> bool {
-        if routers.is_empty() {
-            return false;
-        }
+    /// Each of the routers has a time. Gives the first by which they are more of some cell or guard than may lie.
+    pub fn could_confirm_since(
+        &mut self,
+        assignment: &Assignment,
+        routers: &BTreeMap<VantageId, UnixMs>,
+    ) -> Option<UnixMs> {
+        routers.first_key_value()?;
         let (listed, guards) = self.guards.get_or_insert_default();
         let former = std::mem::replace(listed, assignment.prefixes.clone());
         let differences = former.diff(listed);
@@ -134,12 +145,13 @@ impl Trackers {
                 guards.insert(guard.clone());
             }
         }
-        let are_enough = |members: &mut dyn ExactSizeIterator<Item = VantageId>| {
+        let since = |members: &mut dyn ExactSizeIterator<Item = VantageId>| {
             let liars = assignment.tolerance.liars(members.len());
-            members.filter(|member| routers.contains(member)).count() > liars
+            honest_most(members.filter_map(|member| routers.get(&member)).map(Reverse), liars).map(|it| *it.0)
         };
-        assignment.cells.iter().any(|cell| are_enough(&mut cell.roster.iter().map(|seat| seat.vantage)))
-            || guards.iter().any(|guard| are_enough(&mut guard.vantages.iter().copied()))
+        let cells =
+            assignment.cells.iter().map(|cell| since(&mut cell.roster.iter().map(|seat| seat.vantage)));
+        cells.chain(guards.iter().map(|guard| since(&mut guard.vantages.iter().copied()))).flatten().min()
     }
 
     pub fn adopt(&mut self, now: Mono, handover: &Handover) {
@@ -169,10 +181,18 @@ impl Trackers {
         );
         for report in self.reports.drain(..) {
             match report {
-                Report::Run(run) => news.runs.push(run),
-                Report::Size(size) => news.sizes.push(size),
+                Report::Run(run) => {
+                    self.last_size.take_if(|(size, _)| size.number == run.id.number && !run.is_active());
+                    news.runs.push(run);
+                }
+                Report::Size(size) => news.sizes.push(self.last_size.insert((size, now)).0),
                 Report::Unconfirmed(flood) => unconfirmed.push(flood),
             }
+        }
+        if let Some((size, given_at)) = self.last_size.as_mut().filter(|(_, at)| now.since(*at) >= SIZE_EVERY)
+        {
+            *given_at = now;
+            news.sizes.push(*size);
         }
         (news, unconfirmed)
     }

@@ -1,7 +1,6 @@
 //! Pages of samples, from the senders that hear only a part of some group.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
@@ -15,9 +14,6 @@ use super::{RegionJudge, SourceState};
 use crate::Verified;
 use crate::assignment::Source;
 use crate::trackers::{self, Trackers};
-
-/// A sender tells of its routers' progress within this time of a rise.
-const RISE_AWAITED: Duration = TICK;
 
 pub(super) enum Tracking {
     /// No sender has reported runs or samples yet.
@@ -85,36 +81,38 @@ impl RegionJudge {
     pub(super) fn weighed_until(&mut self, now: Now, source: usize) -> UnixMs {
         let cell = self.assignment.cell_ids[self.assignment.sources[source].cell];
         let until = self.tracking.get_mut().map_or(now.mono, |it| it.weighed_until(now.mono, cell));
-        now.wall - now.mono.since(until)
+        self.lacks_rises_since(now).unwrap_or(now.wall).min(now.wall - now.mono.since(until))
     }
 
-    /// Whether the rises that have not arrived are of enough routers to confirm a flood. The calm of the others, which
-    /// may be a quorum, then renews nothing.
-    pub(super) fn lacks_rises(&mut self, now: Now) -> bool {
-        let Some(trackers) = self.tracking.get() else { return false };
-        if now.mono < trackers.lack.0 {
-            return trackers.lack.1;
+    /// Since when the rises that have not arrived are of enough routers to confirm a flood. The calm of the others,
+    /// which may be a quorum, counts no further.
+    fn lacks_rises_since(&mut self, now: Now) -> Option<UnixMs> {
+        let (checked_at, since) = self.tracking.get()?.lack;
+        if now.mono < checked_at + TICK {
+            return since;
         }
         let sources = self.assignment.sources.iter().zip(&self.sources);
         let heard = sources.filter(|(_, state)| now.wall.since(state.vouched.last_rise.0) < LEASE);
-        let lacks = |(source, state): (&Source, &SourceState), vantage| {
+        let arrived_until = |(source, state): (&Source, &SourceState), vantage| {
             let cell = self.assignment.cell_ids[source.cell];
             let until =
                 |at| self.tracking.forwarded_until(now, cell, vantage, at).max(state.vouched.quiet_until);
-            state.vouched.last_rise.1.is_some_and(|at| now.wall.since(until(at)) > RISE_AWAITED)
+            state.vouched.last_rise.1.map_or(now.wall, until)
         };
-        let mut lacking = BTreeSet::new();
+        let mut lacking = BTreeMap::new();
         for sender in heard.clone().filter(|(_, state)| state.vouched.last_rise.1.is_some()) {
-            lacking.extend(sender.0.vantages.iter().filter(|&&vantage| lacks(sender, vantage)));
+            let each = sender.0.vantages.iter().map(|&vantage| (vantage, arrived_until(sender, vantage)));
+            lacking.extend(each.filter(|&(_, until)| until < now.wall));
         }
         // One twin is enough.
         for sender in heard.filter(|(source, _)| matches!(source.sender, Sender::Collector(_))) {
-            lacking.retain(|vantage| {
-                sender.0.vantages.binary_search(vantage).is_err() || lacks(sender, *vantage)
-            });
+            let own =
+                lacking.iter_mut().filter(|(vantage, _)| sender.0.vantages.binary_search(vantage).is_ok());
+            own.for_each(|(&vantage, until)| *until = arrived_until(sender, vantage).max(*until));
         }
-        let trackers = self.tracking.get_mut().expect("it was there a moment ago");
-        trackers.lack = (now.mono + TICK, trackers.could_confirm(&self.assignment, &lacking));
+        lacking.retain(|_, until| *until < now.wall);
+        let trackers = self.tracking.get_mut()?;
+        trackers.lack = (now.mono, trackers.could_confirm_since(&self.assignment, &lacking));
         trackers.lack.1
     }
 

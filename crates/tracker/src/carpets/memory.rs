@@ -1,5 +1,6 @@
 //! What a block remembers of its names from one weighing to the next.
 
+use crate::flood::selector::Selector;
 use crate::prefix::Prefix;
 use crate::time::{LONGEST_WINDOW_MS, Ms, WINDOWS_MS};
 
@@ -13,7 +14,7 @@ pub struct Undecided {
 impl Undecided {
     /// A block is weighed again by the time that its flood is half as old again, unless that has stopped.
     pub fn new(prefixes: Vec<Prefix>, now: Ms, age_ms: Ms) -> Self {
-        Self { prefixes, until: now + (age_ms / 2).max(WINDOWS_MS[0]) }
+        Self { prefixes, until: now + age_ms.max(WINDOWS_MS[1]) / 2 }
     }
 
     /// Adds what another shape or group of the same weighing has found.
@@ -26,6 +27,8 @@ impl Undecided {
 #[derive(Clone, Debug, Default)]
 pub struct Naming {
     pub undecided: Undecided,
+    /// The open carpets in the block, as of this weighing.
+    pub carpets: Vec<Selector>,
     /// The floods that have begun on narrower keys. Each fades as the samples that it took would have aged.
     taken_victims: f32,
     taken_at: Ms,

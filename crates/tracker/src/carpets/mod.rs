@@ -80,6 +80,11 @@ fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
     let Some(timing) = Timing::of(block, loudest) else { return Division::default() };
     let calm = block.expected(loudest);
     let open: Vec<_> = key.claims.iter().map(|claim| claim.selector.victim).collect();
+    let class = sieve::classes(block.shape())[0];
+    let alike = key.rise.naming.carpets.iter().filter(|carpet| carpet.classes.has(class));
+    let mut holes: Vec<_> = alike.map(|carpet| carpet.victim).collect();
+    holes.sort_unstable();
+    holes.dedup_by(|inner, outer| outer.contains(*inner));
     let scope = Scope {
         block: block.victim,
         liars: loudest,
@@ -87,6 +92,7 @@ fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
         age: if timing.first_ms < YOUNG_MS { Age::Young } else { Age::Settled },
         calm: &|_| calm,
         open: &open,
+        holes: &holes,
         taken_victims: key.rise.naming.taken_victims(window.of.now),
     };
     let names = names::choose(&scope, &hits(block));

@@ -235,6 +235,7 @@ impl Reviewed {
             age: Age::Settled,
             calm: &|prefix| (review.calm_pps)(prefix) * self.seconds * self.samples / self.packets,
             open: &[review.carpet],
+            holes: &[],
             taken_victims: 0.0,
         };
         names::open::apart_from(&scope, &self.hits)

@@ -1,6 +1,6 @@
 //! The judge's side: it turns excerpts, which repeat and may be lost, back into samples, baselines and watermarks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use floodwatch_model::claim::Class;
 use floodwatch_model::keys::Sender;
@@ -35,6 +35,8 @@ const RESTART_MS: Ms = 1000;
 const UPKEEP_MS: Ms = 100;
 /// A router's excerpts beyond this are refused, and its watermark then stands still.
 const MOST_EXCERPTS: usize = 1 << 16;
+/// So many of them are looked at in a millisecond, at most.
+const EXCERPTS_PER_MS: usize = 256;
 /// So many floods are remembered for an excerpt's next answer.
 const MOST_FLOODS: usize = 8;
 
@@ -66,8 +68,8 @@ struct Origin {
 
 #[derive(Default)]
 struct RouterState {
-    /// Its excerpts, by the times of their pages.
-    excerpts: BTreeSet<(Ms, Digest)>,
+    /// Its excerpts, by the times of their pages, and until when each is surely sent.
+    excerpts: BTreeMap<(Ms, Digest), Ms>,
     senders: BTreeMap<Sender, Follower>,
 }
 
@@ -138,7 +140,7 @@ impl Assembler {
         let routers = self.tracker.routers_mut(now);
         let index = routers.index_of(excerpt.vantage).filter(|&index| routers[index].is_in_service())?;
         let state = &mut self.routers[usize::from(index)];
-        if excerpt.baseline.exposure_s == 0 && state.has_warm_twin_of(origin) {
+        if excerpt.baseline.exposure_s == 0 && state.has_warmer_twin(origin) {
             return None;
         }
         let router = &mut routers[index];
@@ -152,7 +154,7 @@ impl Assembler {
         let unseen =
             origin.unseen_since(last).filter(|_| last.is_some() || state.excerpts.len() < MOST_EXCERPTS)?;
         last.into_iter().for_each(|last| _ = state.excerpts.remove(&(last.at, digest)));
-        state.excerpts.insert((origin.at, digest));
+        state.excerpts.insert((origin.at, digest), origin.at + Ms::from(excerpt.lasts_ms));
         let first = || Received { origin, baseline: KeyBaseline::default(), floods: Vec::new() };
         let received = self.keys.entry(digest).or_default().entry(index).or_insert_with(first);
         received.origin = origin;
@@ -178,9 +180,15 @@ impl Assembler {
             return;
         };
         let state = &mut self.routers[usize::from(index)];
-        // The excerpts that are no longer sent are the oldest, so the newest are those that the sender counts.
+        // A liar can repeat its progress many times in a page, and each costs a walk through its excerpts.
+        let rest_ms = (state.excerpts.len() / EXCERPTS_PER_MS) as Ms;
+        if state.senders.get(&origin.sender).is_some_and(|it| origin.at <= it.heard_at + rest_ms) {
+            return;
+        }
+        // One that is no longer sent must not stand in for one that has been lost.
+        let mut sent = state.excerpts.iter().filter(|&(_, &sent_until)| sent_until >= origin.at);
         let arrived_until = match progress.excerpts.checked_sub(1) {
-            Some(newer) => state.excerpts.iter().nth_back(newer as usize).map_or(LONG_AGO, |&(at, _)| at),
+            Some(newer) => sent.nth_back(newer as usize).map_or(LONG_AGO, |(&(at, _), _)| at),
             None => origin.at,
         };
         let follower = state.senders.entry(origin.sender).or_default();
@@ -258,7 +266,7 @@ impl Assembler {
         for (index, state) in (0..=RouterIndex::MAX).zip(&mut self.routers) {
             let until =
                 context.routers[index].learnable_until.max(context.now - LATEST_MS - LONGEST_WINDOW_MS);
-            for (_, digest) in state.excerpts.extract_if(..(until, 0), |_| true) {
+            for ((_, digest), _) in state.excerpts.extract_if(..(until, 0), |_, _| true) {
                 let key = self.keys.get_mut(&digest).expect("each excerpt is held by its key");
                 key.remove(&index);
                 if key.is_empty() {
@@ -282,9 +290,10 @@ impl Assembler {
 }
 
 impl RouterState {
-    fn has_warm_twin_of(&self, origin: Origin) -> bool {
-        let mut others = self.senders.iter().filter(|(sender, _)| **sender != origin.sender);
-        others.any(|(_, twin)| twin.is_warm && origin.at < twin.heard_at + TAIL_MS)
+    /// Whether the sender has yet to learn the router, and its twin has.
+    fn has_warmer_twin(&self, origin: Origin) -> bool {
+        let is_warm = |follower: &Follower| follower.is_warm && origin.at < follower.heard_at + TAIL_MS;
+        !self.senders.get(&origin.sender).is_some_and(is_warm) && self.senders.values().any(is_warm)
     }
 }
 

@@ -22,16 +22,22 @@ use crate::tracker::Tracker;
 
 /// A key is forwarded for this long after its rise is over, so that its last samples are repeated too.
 pub const TAIL_MS: Ms = WINDOWS_MS[2];
+/// Rises end at multiples of this, when all are looked at.
+const SWEEP_MS: Ms = 480;
+/// A question that has had no answer for as long shows that pages are lost. Repeats then stay frequent for this long.
+const LOSSY_MS: Ms = 60_000;
 /// Pages are written no more often than this, so that news shares them.
 const ROUND_MS: Ms = 4;
-/// How often an excerpt with no news is repeated: while no judge has answered its first pages, while none has answered
-/// lately, and otherwise. With 95% lost, one of the first 50 repeats reaches one of three judges 9,995 times in 10,000.
+/// How often an excerpt with no news is repeated: while no judge has answered its first pages, while pages are being
+/// lost, and otherwise. With 95% lost, one of the first 50 repeats reaches one of three judges 9,995 times in 10,000.
 const FIRST_REPEAT_MS: Ms = 8;
 const FIRST_REPEATS: Ms = 50;
 const UNANSWERED_REPEAT_MS: Ms = 24;
 const REPEAT_MS: Ms = 120;
 /// How often the routers' progress is sent while no key has risen.
 const QUIET_REPEAT_MS: Ms = 960;
+/// The progress of so few routers goes with every round.
+const FEW_ROUTERS: usize = 16;
 /// How often an excerpt asks for an answer, and for how long that counts.
 const ASK_MS: Ms = 500;
 const ANSWER_LASTS_MS: Ms = 2000;
@@ -61,7 +67,9 @@ pub struct Forwarder {
     is_needed_until: Ms,
     live_until: Ms,
     news_at: Ms,
-    answered_at: Ms,
+    /// When it first asked, since the last answer.
+    asked_at: Option<Ms>,
+    lossy_until: Ms,
     dice: Dice,
 }
 
@@ -71,7 +79,7 @@ struct Rise {
     since: Ms,
     live_until: Ms,
     flooded_until: Ms,
-    /// The packets of its risen classes in this second, and the most that any second has had when it last made news.
+    /// The packets of its risen classes since the last sweep, and how many those were when it last made news.
     packets: f32,
     most_packets: f32,
     routers: BTreeMap<RouterIndex, Forwarded>,
@@ -115,7 +123,8 @@ impl Forwarder {
             is_needed_until: LONG_AGO,
             live_until: LONG_AGO,
             news_at: LONG_AGO,
-            answered_at: LONG_AGO,
+            asked_at: None,
+            lossy_until: LONG_AGO,
             dice: Dice { state: seed },
         }
     }
@@ -149,7 +158,7 @@ impl Forwarder {
             }
         }
         if now >= self.next_sweep_at {
-            self.next_sweep_at = now + RETEST_MS;
+            self.next_sweep_at = next_multiple(now, SWEEP_MS);
             self.sweep(context, shard);
         }
         if now >= self.next_round_at && pages > 0 {
@@ -168,7 +177,7 @@ impl Forwarder {
         if now >= rise.live_until {
             *rise = Rise { since: now, routers: std::mem::take(&mut rise.routers), ..Rise::over() };
         }
-        rise.live_until = rise.live_until.max(now + RETEST_MS + TAIL_MS);
+        rise.live_until = rise.live_until.max(next_multiple(now + RETEST_MS + TAIL_MS, SWEEP_MS));
         self.live_until = self.live_until.max(rise.live_until);
         if rise.classes | classes == rise.classes {
             return;
@@ -202,8 +211,14 @@ impl Forwarder {
     }
 
     fn sweep(&mut self, Context { now, routers, .. }: Context, shard: &mut Shard) {
+        if self.asked_at.take_if(|at| now - *at >= SWEEP_MS).is_some() {
+            self.lossy_until = now + LOSSY_MS;
+        }
         self.rises.retain(|&key, rise| {
             rise.packets = 0.0;
+            for &router in rise.routers.keys().filter(|_| now >= rise.live_until) {
+                self.lines[usize::from(router)].leave(key);
+            }
             let is_in_log = |(&router, it): (&RouterIndex, &Forwarded)| {
                 it.draft.sent_at > routers[router].learnable_until.max(now - LATEST_MS - LONGEST_WINDOW_MS)
             };
@@ -239,6 +254,7 @@ impl Forwarder {
             let router = self.next_line as RouterIndex;
             if let Some((excerpt, asks)) = self.excerpt(context, shard, key, router, samples_each) {
                 pager.push(&Item::Excerpt(excerpt), is_news, asks);
+                self.asked_at = self.asked_at.or(asks.then_some(context.now));
             }
         }
     }
@@ -258,7 +274,7 @@ impl Forwarder {
         let (key, forwarded) = (&mut shard.keys[id], rise.routers.get_mut(&index)?);
         let unanswered_ms = now - forwarded.answered_at;
         let repeat_ms = match now - rise.since {
-            _ if unanswered_ms < ANSWER_LASTS_MS => REPEAT_MS,
+            _ if unanswered_ms < ANSWER_LASTS_MS && now >= self.lossy_until => REPEAT_MS,
             age_ms if age_ms < FIRST_REPEATS * FIRST_REPEAT_MS => FIRST_REPEAT_MS,
             _ => UNANSWERED_REPEAT_MS,
         };
@@ -271,6 +287,7 @@ impl Forwarder {
             vantage: router.vantage,
             key: key.prefix.into(),
             risen: rise.classes,
+            lasts_ms: (rise.live_until - now) as u16,
             router_weight: Amount::of(router.weight),
             router_load: Amount::of(router.load(now)),
             is_slow: router.is_slow,
@@ -287,12 +304,13 @@ impl Forwarder {
         let is_recent = now < self.live_until + LONGEST_WINDOW_MS;
         let repeat_ms = match is_recent {
             true if self.news_at > self.progress_at => UNANSWERED_REPEAT_MS,
-            true if now.min(self.live_until) < self.answered_at + ANSWER_LASTS_MS => REPEAT_MS,
+            true if now >= self.lossy_until => REPEAT_MS,
             true => UNANSWERED_REPEAT_MS,
             false => QUIET_REPEAT_MS,
         };
         let is_needed = !listings.duty.names_floods() || is_recent || now < self.is_needed_until;
-        if !is_needed || now < next_multiple(self.progress_at, repeat_ms) {
+        let rides_along = routers.len() <= FEW_ROUTERS && !pager.body.is_empty();
+        if !is_needed || !rides_along && now < next_multiple(self.progress_at, repeat_ms) {
             return;
         }
         self.progress_at = now;
@@ -314,7 +332,7 @@ impl Forwarder {
     pub fn on_answer(&mut self, tracker: &mut Tracker, answer: &WeighedPage) {
         let (context, shard) = tracker.parts();
         let now = context.now;
-        self.answered_at = now;
+        self.asked_at = None;
         for flood in &answer.floods {
             let selector = Selector { victim: flood.victim.into(), classes: flood.classes, mark: flood.mark };
             shard.keep_from_learning(context, selector);
@@ -330,7 +348,7 @@ impl Forwarder {
             match (weighed.judgment, shard.keys.find_digest(key)) {
                 (Judgment::Flooded, _) if now < rise.live_until => {
                     rise.flooded_until = now + ANSWER_LASTS_MS;
-                    rise.live_until = rise.live_until.max(rise.flooded_until);
+                    rise.live_until = rise.live_until.max(next_multiple(rise.flooded_until, SWEEP_MS));
                     self.live_until = self.live_until.max(rise.live_until);
                 }
                 (Judgment::Unconfirmed, Some(id)) => shard.keys[id].distrust(router, now),

@@ -58,8 +58,13 @@ impl Line {
         let due = self.by_due_time.first().filter(|(due, _)| *due <= now).map(|&(_, key)| key);
         let key = if self.is_turn_of_news { news.or(due) } else { due.or(news) }?;
         self.is_turn_of_news = news != Some(key);
-        let place = self.places.remove(&key).expect("each in a lane has a place");
+        Some((key, self.leave(key)))
+    }
+
+    /// Says whether it had news.
+    pub fn leave(&mut self, key: Digest) -> bool {
+        let Some(place) = self.places.remove(&key) else { return false };
         self.by_due_time.remove(&(place.due, key));
-        Some((key, place.news.is_some_and(|rank| self.by_news.remove(&(rank, key)))))
+        place.news.is_some_and(|rank| self.by_news.remove(&(rank, key)))
     }
 }

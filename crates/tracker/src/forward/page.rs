@@ -17,7 +17,7 @@ use crate::time::{LATEST_MS, Ms};
 /// So many of a key's levels of length are listed. The rest are taken to be as high as the highest of those.
 pub const LISTED_LENGTHS: usize = 4;
 /// The most that a page takes with one excerpt that has no samples.
-const MOST_FIXED_BYTES: usize = 130;
+const MOST_FIXED_BYTES: usize = 133;
 /// The most that a sample takes, apart from its destination.
 const MOST_SAMPLE_BYTES: usize = 21;
 /// A sample's span and lead take two bytes up to here.
@@ -59,6 +59,8 @@ pub struct Excerpt {
     pub vantage: VantageId,
     pub key: IpNet,
     pub risen: ClassSet,
+    /// It is surely sent, and counted among its router's excerpts, for this much longer.
+    pub lasts_ms: u16,
     /// One in how many the router samples, and its recent packets to all destinations.
     pub router_weight: Amount,
     pub router_load: Amount,

@@ -32,11 +32,9 @@ fn watermark((at, progress): (Ms, Progress)) -> Ms {
 
 impl Follower {
     pub fn add(&mut self, at: Ms, progress: Progress) {
-        if at > self.heard_at {
-            (self.heard_at, self.is_warm) = (at, progress.is_warm);
-            self.waiting.truncate(MOST_WAITING - 1);
-            self.waiting.push_back((at, progress));
-        }
+        (self.heard_at, self.is_warm) = (at, progress.is_warm);
+        self.waiting.truncate(MOST_WAITING - 1);
+        self.waiting.push_back((at, progress));
     }
 
     /// Every rise that the sender had found by then has arrived.

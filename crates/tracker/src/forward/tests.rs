@@ -75,6 +75,7 @@ fn excerpt(key: &str, class: Class, samples: usize, mut figure: impl FnMut(u128)
         vantage: VantageId(u32::MAX),
         key: prefix.into(),
         risen: ClassSet::ALL,
+        lasts_ms: figure(65_535) as u16,
         router_weight: Amount(figure(65_535) as u16),
         router_load: Amount(figure(65_535) as u16),
         is_slow: figure(1) == 1,

@@ -49,6 +49,8 @@ pub struct Scope<'a> {
     pub calm: &'a dyn Fn(Prefix) -> f32,
     /// The names that are or lately were in use. They win a close choice.
     pub open: &'a [Prefix],
+    /// The narrower carpets that take their own samples of the shape. Sorted. A name need not spare those.
+    pub holes: &'a [Prefix],
     /// How many victims have lately been named, and have taken their samples away. Those that are left are the
     /// unlucky ones, and look thinner than they are.
     pub taken_victims: f32,

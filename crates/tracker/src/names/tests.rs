@@ -81,7 +81,16 @@ impl Scene {
                 overlapping.map(|stream| stream.floors / floors_per_sample).sum()
             };
             let Self { block, liars, age, .. } = *self;
-            let scope = Scope { block, liars, floors_per_sample, age, calm, open: &[], taken_victims: 0.0 };
+            let scope = Scope {
+                block,
+                liars,
+                floors_per_sample,
+                age,
+                calm,
+                open: &[],
+                holes: &[],
+                taken_victims: 0.0,
+            };
             if let Some(found) = look(&scope, &hits) {
                 return Some(found);
             }

@@ -93,7 +93,8 @@ impl<'h> Pass<'_, 'h> {
         let split = Split {
             inside: pieces.clone().map(|piece| piece.samples).sum(),
             outside: flood_samples(self.scope, node, others),
-            share_of_addresses: pieces.map(|piece| piece.prefix.addresses()).sum::<f64>() / node.addresses(),
+            share_of_addresses: pieces.map(|piece| unclaimed(self.scope, piece.prefix, hits)).sum::<f64>()
+                / unclaimed(self.scope, node, hits),
         };
         Some(split.gain() <= NAME_NATS * further_names as f64)
     }
@@ -117,6 +118,14 @@ pub fn possible_wider_name(
     let gain = Split { inside: samples, outside, share_of_addresses: 0.5 }.gain();
     // If the wider name fits far better, it has been tried and has failed the tests of spread.
     (gain.abs() < NAME_NATS).then_some(wider)
+}
+
+/// How many of a prefix's addresses can have samples here.
+fn unclaimed(scope: &Scope, prefix: Prefix, hits: &[Hit]) -> f64 {
+    let holes = scope.holes[scope.holes.partition_point(|&hole| hole <= prefix)..].iter();
+    let holes =
+        holes.take_while(|&&hole| prefix.contains(hole)).filter(|&&hole| within(hits, hole).is_empty());
+    prefix.addresses() - holes.map(|hole| hole.addresses()).sum::<f64>()
 }
 
 fn flood_samples(scope: &Scope, prefix: Prefix, samples: f32) -> f32 {

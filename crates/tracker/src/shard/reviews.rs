@@ -3,6 +3,7 @@
 use floodwatch_rule::tiers;
 use rustc_hash::FxHashMap;
 
+use super::table::KeyId;
 use super::{Context, Shard};
 use crate::carpets::open::{OpenCarpet, Review};
 use crate::classes::ClassSet;
@@ -22,6 +23,14 @@ pub fn is_released(carpets: &Carpets, now: Ms, claim: &Claim, entry: &Entry) -> 
 }
 
 impl Shard {
+    pub(super) fn note_carpets_within(&mut self, id: KeyId) {
+        let block = self.keys[id].prefix;
+        let keys = (!block.is_host() && !self.carpets.is_empty()).then(|| self.keys.blocks_within(block));
+        let claims = keys.into_iter().flatten().flat_map(|key| &self.keys[key].claims);
+        self.keys[id].rise.naming.carpets =
+            claims.filter(|it| it.flood().is_some()).map(|it| it.selector).collect();
+    }
+
     pub(super) fn review_next(&mut self, context: Context) -> Option<usize> {
         self.surging.pop().map(|id| self.review(context, id))
     }

@@ -61,6 +61,12 @@ impl KeyTable {
         self.by_address.range(prefix..=Prefix::host(prefix.last())).map(|(_, &id)| id)
     }
 
+    /// The same, without the hosts.
+    pub fn blocks_within(&self, prefix: Prefix) -> impl Iterator<Item = KeyId> {
+        let keys = self.by_address.range(prefix..=Prefix::host(prefix.last()));
+        keys.filter(|(key, _)| !key.is_host()).map(|(_, &id)| id)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Key> {
         self.keys.iter().map(|(_, key)| key)
     }

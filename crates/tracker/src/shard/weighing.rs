@@ -75,6 +75,7 @@ impl Shard {
             self.conclude(context, id, windows, Outcome { work, ..Outcome::default() }, reporter);
             return work;
         }
+        self.note_carpets_within(id);
         loop {
             work += self.drop_claimed_samples(now, id);
             let key = &self.keys[id];

@@ -56,6 +56,14 @@ fn calm_links_do_not_read_clear_while_the_judges_lack_a_rise() {
 }
 
 #[test]
+fn nor_while_they_lack_the_rise_of_a_guard() {
+    let guarded = Listing { guards: vec![guard(0..4)], ..listing("10.1.0.0/16") };
+    let scene = large_cell(24, Layout::Lone).listing([guarded]).fault(21.0..27.0, Fault::OnlyLinks);
+    let outcome = scene.with(narrow_flood().during(22.0..27.0)).run(Pipeline::Runs);
+    assert_eq!([outcome.clear_s(21.0..22.0), outcome.clear_s(23.3..27.0)], [1.0, 0.0]);
+}
+
+#[test]
 fn lost_samples_end_no_attack() {
     let scene = Scene::new(55.0).servers(1).with(narrow_flood().during(WARM..50.0));
     for outcome in outcomes(scene.fault(33.0..46.0, Fault::OnlyLinks)) {
@@ -115,6 +123,21 @@ fn twins_count_once_and_either_is_enough() {
         let outcome = dead.into_iter().fold(scene.clone(), wipe).checked_every(20).run(Pipeline::Runs);
         outcome.assert_right().assert_one(HOST, WARM..30.5, 42.0..43.0);
         assert_peak(&outcome, 2e5, 0.2);
+    }
+}
+
+#[test]
+fn twins_that_are_both_cold_for_a_new_prefix_still_name_a_flood_on_it() {
+    let scene = Scene::new(45.0).servers(1).layout(Layout::Scattered).listing([listing("10.0.0.0/16")]);
+    let scene = scene.change(28.0, Change::Relist(vec![listing("10.0.0.0/15")])).with(narrow_flood());
+    scene.checked_every(20).run(Pipeline::Runs).assert_one(HOST, WARM..30.5, 42.0..43.0);
+}
+
+#[test]
+fn an_attack_that_the_links_cannot_confirm_never_reads_unknown() {
+    let traffic = flood(Vector::Syn, HOST, 2e6).through(0..3).during(WARM..40.0);
+    for outcome in outcomes(Scene::new(40.0).servers(1).with(traffic)) {
+        assert_eq!(outcome.unknown_s(WARM..40.0), 0.0, "{outcome}");
     }
 }
 

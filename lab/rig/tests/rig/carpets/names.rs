@@ -80,6 +80,16 @@ fn so_is_a_quarter_of_a_carpet_that_has_as_much_again() {
 }
 
 #[test]
+fn a_carpet_that_begins_around_another_has_one_name() {
+    for (inner, outer) in [("10.1.5.0/24", "10.1.4.0/22"), ("10.1.2.64/26", "10.1.2.0/24")] {
+        for scene in seeds(3).map(|seed| scene(40.0).seed(seed)) {
+            run(&scene, [ntp(inner, 1e6), ntp(outer, 1.5e6).during(32.0..40.0)])
+                .assert_victims([inner, outer]);
+        }
+    }
+}
+
+#[test]
 fn a_carpet_that_narrows_ends_and_what_is_left_has_its_names_before_that() {
     let scenes_of = [
         ("10.1.16.0/20", syn("10.1.16.0/23", 6e5), 1),
