@@ -35,6 +35,9 @@ fn an_alert_fires_while_the_alarm_is_open_even_across_restarts() {
                 labels.filter(|labels| labels["alertname"] == *name && labels["region"] == "r0").count() == 1
             }))
         });
+        let alerts: Vec<Value> = firing().unwrap();
+        let of_regions = alerts.iter().filter(|alert| alert["labels"]["alertname"] == "FloodAttack");
+        assert_eq!(of_regions.count(), 1, "{alerts:?}");
     };
     let until_none_fires =
         || bench.until("none fires", || firing().is_some_and(|alerts: Vec<_>| alerts.is_empty()));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use floodwatch_model::attack::{AttackId, Rate};
-use floodwatch_model::verdict::{MAX_TARGETS, Ruling, Verdict};
+use floodwatch_model::verdict::{Began, MAX_TARGETS, Ruling, Verdict};
 use ipnet::IpNet;
 
 use crate::attacks::Attack;
@@ -15,7 +15,14 @@ use crate::report::Report;
 pub(crate) fn read(case: &Case, report: &mut Report) -> Vec<(u64, Attack)> {
     let mut attacks = Vec::new();
     for shown in &case.shown {
-        let mut story = Story { attacks: &mut attacks, open: BTreeMap::new(), is_whole: true, seq: 0 };
+        let mut story = Story {
+            attacks: &mut attacks,
+            shown,
+            victims: BTreeMap::new(),
+            open: BTreeMap::new(),
+            is_whole: true,
+            seq: 0,
+        };
         shown.values().for_each(|shown| story.follow(shown, report));
     }
     attacks
@@ -23,6 +30,9 @@ pub(crate) fn read(case: &Case, report: &mut Report) -> Vec<(u64, Attack)> {
 
 struct Story<'a> {
     attacks: &'a mut Vec<(u64, Attack)>,
+    shown: &'a BTreeMap<u64, Shown<'a>>,
+    /// Of every attack so far, open or ended.
+    victims: BTreeMap<AttackId, Option<IpNet>>,
     /// Places in `attacks`.
     open: BTreeMap<AttackId, usize>,
     /// False after verdicts that nobody was shown, which may have begun or ended anything, until a clear.
@@ -54,6 +64,7 @@ impl Story<'_> {
             if let Some((id, _)) = open.find(|(id, _)| !is_ended(id)).filter(|_| !is_ended(&begin.id)) {
                 breach(format!("begins {}, whose victim the open {id} covers", begin.id));
             }
+            self.victims.insert(begin.id.clone(), begin.victim);
             self.open.insert(begin.id.clone(), self.attacks.len());
             let attack = Attack {
                 region: region.clone(),
@@ -65,6 +76,9 @@ impl Story<'_> {
                 peak: Rate { pps: begin.pps, bps: begin.bps },
             };
             self.attacks.push((*seq, attack));
+        }
+        for begin in began.iter().filter(|begin| !self.is_rightly_nested(begin)) {
+            breach(format!("puts {} within an attack that is not around it", begin.id));
         }
         let changes = changed.iter().map(|it| (&it.id, it.peak_pps, it.peak_bps, &it.vectors[..], None));
         let ends = ended.iter().map(|it| (&it.id, it.peak_pps, it.peak_bps, &[][..], Some(it.ended_ms)));
@@ -92,6 +106,17 @@ impl Story<'_> {
             self.check_summary(verdict, breach);
         }
         self.is_whole |= verdict.status == Ruling::Clear;
+    }
+
+    /// `within` must name an attack on a wider prefix, or one of a verdict that nobody was shown.
+    fn is_rightly_nested(&self, begin: &Began) -> bool {
+        let Some(wider) = &begin.within else { return true };
+        match self.victims.get(wider) {
+            Some(around) => {
+                around.zip(begin.victim).is_some_and(|(around, own)| around != own && around.contains(&own))
+            }
+            None => wider.seq < self.seq && !self.shown.contains_key(&wider.seq),
+        }
     }
 
     fn check_summary(&self, verdict: &Verdict, mut breach: impl FnMut(String)) {

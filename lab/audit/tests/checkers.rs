@@ -332,6 +332,18 @@ fn verdicts_must_tell_one_story_of_each_attack() {
 }
 
 #[test]
+fn an_attack_inside_an_open_one_must_name_that_one() {
+    for (seq, place, promises) in [(2, 1, &[][..]), (2, 2, &[Records]), (9, 1, &[Records])] {
+        breaks(promises, |run| {
+            let within = Some(AttackId { region: region(), seq, place });
+            let inner = Began { within, ..begin(2, 2, ONSET, "203.0.113.9/32") };
+            run.rewrite(2, |alarm| alarm.began.push(inner.clone()));
+            run.rewrite(3, |clear| clear.ended.push(end(2, 2, 7_000)));
+        });
+    }
+}
+
+#[test]
 fn a_plain_flood_has_its_date_vector_and_size() {
     breaks(&[], |run| _ = run.by_routers());
     breaks(&[Described], |run| run.rewrite(2, |alarm| alarm.began[0].began_ms = UnixMs(T0 + 900)));

@@ -9,6 +9,8 @@ pub struct FakeSpeaker {
     pub tables: Tables,
     pub is_paused: bool,
     pub is_stopped: bool,
+    /// Whether it takes updates, but its peers read none.
+    pub is_backlogged: bool,
     /// The families that its peers have not offered.
     pub lacks: Vec<Family>,
     /// The most routes that any peer has had at one time, and how many have been withdrawn.
@@ -16,6 +18,7 @@ pub struct FakeSpeaker {
     pub withdrawals: usize,
     is_connected: bool,
     last_number: Option<u64>,
+    sent_number: Option<u64>,
     unread: Vec<Update>,
     notices: Vec<Result<Notice, String>>,
 }
@@ -38,6 +41,7 @@ impl FakeSpeaker {
 
     pub fn crash(&mut self) {
         self.tables.clear();
+        self.sent_number = None;
         self.hang_up();
     }
 
@@ -73,8 +77,11 @@ impl FakeSpeaker {
             self.most_routes =
                 self.tables.values().map(|table| table.len()).fold(self.most_routes, usize::max);
         }
+        if !self.is_backlogged {
+            self.sent_number = Some(number);
+        }
         let families = Family::ALL.into_iter().filter(|family| !self.lacks.contains(family)).collect();
-        let state = SessionState::Established { families, sent_number: Some(number) };
+        let state = SessionState::Established { families, sent_number: self.sent_number };
         let sessions = self.tables.keys().map(|&peer| Session { peer, state: state.clone() }).collect();
         self.notices.extend([Notice::Acknowledged { number }, Notice::Sessions(sessions)].map(Ok));
     }

@@ -50,6 +50,20 @@ fn a_speaker_that_has_lost_its_routes_has_none_listed_and_gets_them_at_once() {
 }
 
 #[test]
+fn a_route_that_a_speaker_took_but_never_sent_is_not_listed_and_outlasts_its_crash() {
+    let mut rig = Rig::new(SPEAKER);
+    rig.begin("10.0.1.7");
+    speaker(&mut rig).is_backlogged = true;
+    rig.begin("10.0.2.7");
+    assert_eq!([Announced, Sending].map(|state| rig.reasons(state).len()), [1, 1]);
+    speaker(&mut rig).crash();
+    speaker(&mut rig).is_backlogged = false;
+    rig.settle();
+    rig.has(&[A, B]);
+    assert_eq!(rig.reasons(Announced).len(), 2);
+}
+
+#[test]
 fn routes_that_no_session_carries_hold_up_no_other() {
     let mut rig = Rig::new(&format!("[[policy]]\n[[policy]]\naction = 'flowspec'\n{SPEAKER}"));
     speaker(&mut rig).lacks = vec![Family::Ipv4Flowspec];
