@@ -22,8 +22,10 @@ pub const LEAST_CALM_MS: Ms = CALM_BEFORE_CLEAR.as_millis() as Ms;
 const MOST_CALM_MS: Ms = 15_000;
 /// A flood that goes on at half its rate passes for calm once in e^END_NATS stretches: nine million.
 const END_NATS: f32 = 16.0;
-/// Calm passes for the flood once in e^SIGHT_NATS stretches: 400. That only delays an end.
-const SIGHT_NATS: f32 = 6.0;
+/// Just after another flood on its victim has stopped, once in 400 will do.
+const JOINT_END_NATS: f32 = 6.0;
+/// Calm passes for the flood once in e^SIGHT_NATS stretches: 8,000. That only delays an end.
+const SIGHT_NATS: f32 = 9.0;
 /// No flood with fewer samples a second is ever named. So the few that lie beyond a flood's edge hold nothing for long.
 const THINNEST_PER_S: f32 = 4e3 / LONGEST_WINDOW_MS as f32;
 /// The estimate of a flood's rate follows a change in about this long.
@@ -102,7 +104,7 @@ impl EndTest {
         }
         // A router backs off under load, and samples more finely again afterwards.
         let weight = self.weight * self.witnesses_weight.map_or(1.0, |then| lull.witnesses_weight / then);
-        let haste = if self.sibling_stopped_at.is_some() { END_NATS / SIGHT_NATS } else { 1.0 };
+        let haste = if self.sibling_stopped_at.is_some() { END_NATS / JOINT_END_NATS } else { 1.0 };
         let if_flooded = expected + self.ruled_out_pps(thresholds) / weight * heard_s;
         let may_be_thin = is_strong && excess_samples > THINNEST_PER_S * heard_s;
         let is_ruled_out =

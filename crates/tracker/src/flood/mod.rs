@@ -59,6 +59,8 @@ pub struct Facts {
     /// How much of it the rise in its victim's other traffic would explain.
     excused_pps: f32,
     thresholds: Thresholds,
+    /// A part of an attack is followed only as far as the floods that it came with have been seen.
+    pub followed_until: Ms,
     /// The mean length of its packets, in bits.
     packet_bits: f32,
     policy: SamplingPolicy,
@@ -158,6 +160,7 @@ impl Flood {
             shape,
             baseline,
             excused_pps: 0.0,
+            followed_until: Ms::MAX,
             thresholds,
             packet_bits,
             policy,

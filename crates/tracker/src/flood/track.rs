@@ -134,7 +134,8 @@ impl Track {
     /// Takes in the time that has become complete. A quiet track can begin only if it `may_begin`.
     pub fn advance(&mut self, scope: &Scope, may_begin: bool, reporter: &mut Reporter) {
         while !self.is_quiet() || may_begin && self.try_to_begin(scope, scope.now, reporter) {
-            let until = last_bin_end(self.witnesses.complete_until(scope).min(self.tested_until + STEP_MS));
+            let complete_until = self.witnesses.complete_until(scope).min(scope.facts.followed_until);
+            let until = last_bin_end(complete_until.min(self.tested_until + STEP_MS));
             if until <= self.tested_until {
                 break;
             }

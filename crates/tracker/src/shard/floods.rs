@@ -205,6 +205,13 @@ impl Shard {
             self.to_advance.add(until, id);
             return Some(reviewed + 1);
         }
+        if self.floods[id].facts.kind.role == Role::Part {
+            let leading = self
+                .siblings(&self.floods[id])
+                .map(|it| &self.floods[it])
+                .filter(|it| it.facts.kind.role != Role::Part);
+            self.floods[id].facts.followed_until = leading.map(Flood::last_seen).max().unwrap_or(Ms::MAX);
+        }
         let flood = &mut self.floods[id];
         // A victim that is no longer protected gets no more samples, so its flood ends by itself.
         if self.relisted.remove(&id)
@@ -230,6 +237,12 @@ impl Shard {
         Some(reviewed + ADVANCE_WORK)
     }
 
+    /// The open floods on a flood's victim.
+    fn siblings(&self, flood: &Flood) -> impl Iterator<Item = FloodId> {
+        let floods = self.keys.find(flood.key).into_iter().flat_map(|key| self.keys[key].floods());
+        floods.filter(|&other| self.floods[other].victim() == flood.victim())
+    }
+
     fn end(&mut self, context: Context, id: FloodId, reporter: &mut Reporter) {
         let flood = self.floods.remove(id);
         self.carpets.remove(&id);
@@ -239,8 +252,7 @@ impl Shard {
             key.claims.iter_mut().find(|claim| claim.flood() == Some(id)).expect("each flood has a claim");
         claim.holder = Holder::Ended { until: context.now.min(flood.last_seen() + LEAST_CALM_MS) };
         key.stale_classes |= claim.selector.classes;
-        let siblings: Vec<_> =
-            key.floods().filter(|&other| self.floods[other].victim() == flood.victim()).collect();
+        let siblings: Vec<_> = self.siblings(&flood).collect();
         siblings.iter().for_each(|&other| self.floods[other].on_sibling_stopped(flood.last_seen()));
         if siblings.iter().all(|&other| self.floods[other].facts.kind.role == Role::Part) {
             for part in siblings {

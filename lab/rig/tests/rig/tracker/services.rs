@@ -62,3 +62,18 @@ fn finer_samples_of_the_same_traffic_are_no_rise() {
     let traffic = [hub.clone().coarser(16).during(0.0..60.0), hub.during(60.0..75.0)];
     run(scene(75.0).with_all(traffic)).assert_calm();
 }
+
+/// As in the demo on a busy machine. Over half a second's samples at once would be above the ceiling.
+#[test]
+fn a_vpn_that_comes_and_goes_is_no_attack_though_its_samples_come_in_bunches() {
+    for seed in 1..4 {
+        let vpn = service(Role::Vpn, HOST, 1.7e5).during(WARM..200.0).pulsed(7.0, 33.0);
+        let scene = scene(200.0).seed(seed).checked_every(200).with(vpn);
+        let stalls = (0..5).map(|round| (WARM + 40.0 * f64::from(round), 0.15 * 2f64.powi(round)));
+        let stall = |scene: Scene, (at_s, period_s): (f64, f64)| {
+            let scene = scene.fault(at_s..at_s + 3.0, Fault::Held { routers: 0..8, period_s });
+            scene.fault(at_s + 4.0..at_s + 4.0 + period_s, Fault::Pause(Collectors(0..1)))
+        };
+        run(stalls.fold(scene, stall)).assert_victims([]);
+    }
+}
