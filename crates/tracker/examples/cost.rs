@@ -8,9 +8,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use floodwatch_model::groups::Tolerance;
+use floodwatch_model::groups::{Listing, PrefixList, Tolerance};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Boot, Incarnation, JudgeId, Owner, OwnerClock, RunIds};
 use floodwatch_model::sample::{Coverage, Delivery, Sample};
@@ -117,6 +118,33 @@ fn resident_mb() -> u64 {
     pages.unwrap_or(0) / 256
 }
 
+fn new_tracker(routers: usize, memory_bytes: usize, prefixes: Arc<PrefixList>) -> Tracker {
+    let tolerance = Tolerance { share: 0.25, most: Some(1) };
+    Tracker::new(Settings {
+        cell: Default::default(),
+        roster: Roster { routers: (0..routers as u32).map(VantageId).collect(), tolerance },
+        prefixes,
+        memory_bytes,
+        seed: 1,
+        clock: OwnerClock::new(Now::default()),
+    })
+}
+
+/// The mean time to add or remove one /24 among a million.
+fn time_one_new_prefix(routers: usize) -> Duration {
+    let row = |place: u32| Listing {
+        net: Prefix::new(Sample::ipv4((10 << 24) + (place << 8)), 120).into(),
+        ..Listing::default()
+    };
+    let lists = [0, 1]
+        .map(|first| Arc::new(PrefixList::new((first..1_000_000).map(row).collect()).expect("valid rows")));
+    let mut tracker = new_tracker(routers, Tracker::DEFAULT_MEMORY_BYTES, lists[0].clone());
+    tracker.set_prefixes(at(0), lists[1].clone());
+    let started = Instant::now();
+    (0..100).for_each(|turn| tracker.set_prefixes(at(0), lists[turn % 2].clone()));
+    started.elapsed() / 100
+}
+
 fn main() {
     let arguments: Result<Vec<usize>, _> =
         std::env::args().skip(1).map(|argument| argument.parse()).collect();
@@ -125,23 +153,17 @@ fn main() {
     };
     let mut traffic =
         Traffic { routers, samples_per_s, victims: victims as u32, rng: SmallRng::seed_from_u64(1) };
-    let tolerance = Tolerance { share: 0.25, most: Some(1) };
-    let mut tracker = Tracker::new(Settings {
-        cell: Default::default(),
-        roster: Roster { routers: (0..routers as u32).map(VantageId).collect(), tolerance },
-        prefixes: Default::default(),
-        memory_bytes: Tracker::DEFAULT_MEMORY_BYTES * (1 + samples_per_s / 1_000_000),
-        seed: 1,
-        clock: OwnerClock::new(Now::default()),
-    });
+    let memory_bytes = Tracker::DEFAULT_MEMORY_BYTES * (1 + samples_per_s / 1_000_000);
+    let mut tracker = new_tracker(routers, memory_bytes, Arc::default());
     let mut ids = RunIds::new(Incarnation { owner: Owner::Judge(JudgeId(0)), boot: Boot(0) });
     let (mut samples, mut runs, mut now_ms) = (vec![Vec::new(); routers], BTreeMap::new(), 0);
 
     println!(
-        "| phase | ns a sample, counting | and polling | cores | longest poll, ms | keys | floods | MB | runs reported |"
+        "| phase | ns a sample, counting | and polling | cores | longest poll, ms | keys | floods | MB | runs reported | idle poll, ns |"
     );
     for (phase, until_ms) in PHASES {
         let [mut counting, mut polling, mut longest] = [Duration::ZERO; 3];
+        let mut shortest = Duration::MAX;
         let (length_ms, mut count, mut reported) = (until_ms - now_ms, 0, 0);
         while now_ms < until_ms {
             traffic.step(now_ms, &mut samples);
@@ -182,6 +204,12 @@ fn main() {
                 }
             }
         }
+        // No time passes between these, so in the end one has nothing to do.
+        for _ in 0..1000 {
+            let polled = Instant::now();
+            tracker.poll(at(now_ms), &mut ids, drop);
+            shortest = shortest.min(polled.elapsed());
+        }
         let [counting_ns, polling_ns] =
             [counting, polling].map(|time| time.as_nanos() / count.max(1) as u128);
         let (cores, state) =
@@ -189,9 +217,11 @@ fn main() {
         let (longest_ms, keys, floods, mb) =
             (longest.as_secs_f64() * 1e3, state.keys, state.floods, resident_mb());
         println!(
-            "| {phase} | {counting_ns} | {polling_ns} | {cores:.2} | {longest_ms:.1} | {keys} | {floods} | {mb} | {reported} |"
+            "| {phase} | {counting_ns} | {polling_ns} | {cores:.2} | {longest_ms:.1} | {keys} | {floods} | {mb} | {reported} | {} |",
+            shortest.as_nanos()
         );
     }
+    println!("one prefix among a million: {:?}", time_one_new_prefix(routers));
     let large = runs.values().find(|(victim, _)| *victim == Some(Prefix::host(LARGE_VICTIM)));
     let last_ms = runs.values().map(|&(_, at_ms)| at_ms as i64 - CAMPAIGN_MS.start as i64).max();
     println!(

@@ -1,0 +1,41 @@
+# A flood ends by a test of its own
+
+## The problem
+
+In 0.5.0 an attack ended when the rule that began it had failed for 2 to 15 s. That rule asks for far more than "is it still there", so a flood that weakened ended and began again. And it had to be run on every open flood for as long as that lasted.
+
+## The design
+
+The test looks at all complete time since the flood was last seen, without the f loudest routers. It has two error rates:
+
+| answer | when | wrong once in |
+|---|---|---|
+| seen | The samples are beyond the baseline's chance, and have at least half of the floor. | 8,000 looks, which only delays an end |
+| calm | They rule out half of the flood's rate, or the rate that would begin it again. | 9 million |
+
+An end takes at least 2 s, and at most 15 s of time in which the flood's witnesses were heard. So silence is no evidence, and a loss slows an end in proportion.
+
+## What failed
+
+The first version left 10 of 130 attacks open too long in `coarse`, and 3 of 126 in `unguarded`. The old code left 15 and 10. After the first three changes below, 1 and 0 were left. We made those three together, so we cannot say what each gained.
+
+| what held an attack open | the change |
+|---|---|
+| One or two samples lay just beyond the flood's dated edge. At 1 in 32,768, one large packet stands for half of the floor for 26 s. | Samples delay an end only if they come as often as those of the thinnest flood that can be named. |
+| A large mixed flood had one thin vector, which took its own 15 s. | Once another flood on the victim has stopped, an error of 1 in 400 will do. |
+| The test kept the sampling weight of a router that had backed off. | It follows the weight of the median witness. |
+| A crowd came during a SYN flood, and its handshakes held the attack for ever. | The rise in the victim's other traffic excuses them, also after that rise has been learned. |
+| Calm passed for a sight once in 400 looks. That delayed one of 30 thin floods in a test. | Once in 8,000. |
+
+Two traps for liars got through the first version:
+
+- **A silent witness takes one of the f places of the loudest,** since it may still carry the flood. But its samples went on counting. So a liar could lose most of its own datagrams, forge the rest, and not be trimmed. We found this by reading.
+- **A poisoned baseline stopped the search for the flood's last sight,** which subtracted every kept router's baseline. The flood was then seen for ever. A search with random lies found this on one of 24 seeds.
+
+## Backlogs
+
+A collector that was paused gets several pulses at once. The search for a flood's beginning bridged the pauses, so two pulses 5.4 s apart became one attack. It now stops at any pause that would have ended the flood, and the track starts with the earliest pulse that lies in complete time.
+
+## What is left
+
+One GRE flood on a busy tunnel, whose routers lost 60% of their datagrams, stayed open for 13 s in `coarse`. The old code kept it open for 28 s. It has not been traced.
