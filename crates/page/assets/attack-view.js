@@ -119,6 +119,14 @@ export class AttackView {
     );
   }
 
+  /** @param {Attack} attack once it has ended, only its chart may have what was reported */
+  #peak(attack) {
+    const { bps, pps, sureBps } = totalPeak([attack]);
+    /** @param {(number | null)[]} sizes */
+    const highest = (sizes = []) => Math.max(0, ...sizes.map((size) => size ?? 0));
+    return { sureBps, bps: Math.max(bps, highest(this.#sizes?.reported_bps)), pps: Math.max(pps, highest(this.#sizes?.reported_pps)) };
+  }
+
   /** @param {Attack} attack */
   #facts(attack) {
     const { id, region, victim, customer, began_ms, ended_ms, source_ports } = attack;
@@ -133,7 +141,7 @@ export class AttackView {
       ["Ended", ended_ms !== null && `${words.date(ended_ms)} UTC`],
       [ended_ms === null ? "Open for" : "Lasted", words.age((ended_ms ?? this.#floor.time()) - began_ms, true)],
       ["Now", ended_ms === null && victim && (this.#isLive ? unbroken(sizeNow(this.#floor, [attack])) : "?")],
-      ["Peak", victim && unbroken(words.bothSizes(totalPeak([attack])))],
+      ["Peak", victim && unbroken(words.bothSizes(this.#peak(attack)))],
       ["Vectors", words.vectors(attack)],
       ["Source ports", source_ports.join(", ") || "No reflector's"],
       ["Confirmed by", `${BASES[attack.basis]}${attack.slow ? ", from cached flows: the times are coarse" : ""}`],

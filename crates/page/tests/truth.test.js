@@ -309,3 +309,11 @@ test("a search names the times in which nobody was watching", limit, async (t) =
   await shows("#unwatched", "Cell <b>ams of eu, from 2027-01-15 07:59:00 until now");
   assert.doesNotMatch(await page.innerText("#view"), /No attack matches/);
 });
+
+test("an ended attack's page takes its reported peak from the chart", limit, async (t) => {
+  const { world, shows, go } = await start(t, { attacks: [] });
+  const sizes = { from_ms: SERVER_TIME, step_ms: 1000, pps: [1e6], bps: [1e9], reported_pps: [5e6], reported_bps: [5e9], entrances: [] };
+  world.answer = ({ pathname }) => ({ "/v1/attacks/eu-1-1": { ...ATTACK, ended_ms: SERVER_TIME + 900 }, "/v1/attacks/eu-1-1/sizes": sizes })[pathname];
+  await go("#/attack/eu-1-1");
+  await shows("[data-key=Peak]", "5 Gbit/s (1 Gbit/s sure), 5 Mpps");
+});

@@ -173,8 +173,12 @@ impl Charts {
     }
 
     /// Verdicts that are made from judges' claims hold only the sure size. So the reported one is added up from the
-    /// entrances' figures, and its peak is kept with the chart.
+    /// entrances' figures, and its peak is kept with the chart. An attack that has ended gets nothing added, since
+    /// every server must give the same history, and each has its own charts.
     pub fn add_reported(&mut self, attack: &mut Attack, prefixes: &PrefixList) {
+        if attack.ended_ms.is_some() {
+            return;
+        }
         if attack.reported_pps == 0 {
             let listed = attack.victim.and_then(|victim| prefixes.longest(victim));
             let is_guard = |vantage| listed.is_some_and(|prefix| prefix.is_guard(vantage));
@@ -386,7 +390,8 @@ mod tests {
     }
 
     #[test]
-    fn the_reported_size_adds_entrances_but_no_guard_and_its_peak_outlasts_the_attack_and_a_restart() {
+    fn the_reported_size_adds_entrances_but_no_guard_and_its_peak_outlasts_a_restart_but_changes_no_ended_attack()
+     {
         let guard = vec![VantageId(8), VantageId(9)];
         let listing = Listing {
             net: "192.0.2.0/24".parse().unwrap(),
@@ -401,11 +406,15 @@ mod tests {
         charts.add_reported(&mut open, &prefixes);
         assert_eq!([open.pps, open.reported_pps, open.peak_reported_pps], [190, 1000, 1000]);
         charts.note(UnixMs(0), None, &[open], |_| true);
-        let (mut charts, mut ended) =
+        let (mut charts, mut unseen) =
             (Charts::restored(charts.take_for_saving(true).into_iter()), attack(1, 0));
-        charts.add_reported(&mut ended, &prefixes);
-        assert_eq!([ended.reported_bps, ended.peak_reported_bps], [0, 8000]);
-        assert_eq!(charts.sizes(&ended.id).reported_pps, [Some(1000)]);
+        charts.add_reported(&mut unseen, &prefixes);
+        assert_eq!([unseen.reported_bps, unseen.peak_reported_bps], [0, 8000]);
+        assert_eq!(charts.sizes(&unseen.id).reported_pps, [Some(1000)]);
+        let recorded = Attack { ended_ms: Some(UnixMs(9)), ..attack(1, 0) };
+        let mut shown = recorded.clone();
+        charts.add_reported(&mut shown, &prefixes);
+        assert_eq!(shown, recorded);
     }
 
     #[test]
