@@ -44,11 +44,10 @@ The cost was sought on the same generator's other workloads. Both rules got the 
 
 | | 0.5.0's rule | claims, with the new rule |
 |---|---|---|
-| share caught of 80 floods, three seeds | 94.8%, 85.6%, 93.8% | 94.8%, 85.6%, 93.8% |
-| their median time | 600, 1,157, 866 ms | 647, 1,157, 916 ms |
+| caught of 480 floods, on six seeds | 461 | the same 461 |
 | false attacks there, and in two runs of harmless events | 0 | 0 |
 
-Two medians are about 50 ms later. The run has all of this release's changes, so that is not traced to one. The likeliest is the longer wait before a carpet gets a name ([naming-carpets.md](naming-carpets.md)).
+No host was named later, and a few up to 1.8 s sooner. Carpets were named from 1.1 s sooner to 0.75 s later, with no change in the median. The likeliest cause of the delays is the longer wait before a carpet gets a name ([naming-carpets.md](naming-carpets.md)).
 
 We first tried this comparison on real processes. Both runs were void, since the senders fell 1.5 s behind on a busy machine.
 
