@@ -16,7 +16,7 @@ BGP has the cure built in. A new session carries the whole table and then End-of
 | NetGauze 0.13, routecore 0.7 | A review by a model found no way to build Flowspec NLRI in either. Not tried |
 
 **The library's OPEN cannot be used as it is.** It clears the Forwarding State bit of graceful restart. With that bit clear, BIRD kept the routes through a crash and then dropped them the moment the speaker
-came back, before the controller had spoken. `routes_outlast_a_crash_and_an_empty_folder_until_the_controller_speaks` fails that way. The library also offers enhanced route refresh,
+came back, before the controller had spoken. The library also offers enhanced route refresh,
 extended messages, extended next hops and RFC 8538, none of which this speaker implements, so those are taken out.
 
 ## Decisions
@@ -25,10 +25,13 @@ extended messages, extended next hops and RFC 8538, none of which this speaker i
 prefix limit: of "withdraw C, announce D, withdraw B, announce C", merging cancels the first step, so D arrives while the table is full. Sending all withdrawals first cures that, but uncovers a victim
 whose route is being replaced by a wider one. A plain queue has neither fault, and needs no copy. It is bounded by ending a session that is 100,000 changes behind. The merging design was not built.
 
-**A starting speaker connects at once, and sends nothing.** Connecting only once there is a table would let the peer's restart timer run out meanwhile. The cost: RFC 4724 has a peer drop stale routes at a second
-loss of the session, so two crashes before the controller speaks lose them.
+**A starting speaker connects only once it has a table.** I first had it connect at once and send nothing, so that the peer's restart timer would not run out. An independent review, run by a model, measured what that cost on BIRD and FRR.
+RFC 4724 has a peer drop stale routes at a second loss of the session, so two restarts 5 s apart dropped every route. And the stopped timer was a fault too: with no table and no controller, a stale blackhole was still there
+after 20 s, with a restart time of 6 s. Now the peer's restart timer ends such routes.
 
-**With no saved table and no controller it never sends End-of-RIB.** That would withdraw live diversions on no evidence. The peer's own timer for stale routes ends them.
+**The socket is bound again if its file goes.** An independent test, run by a model, emptied the state folder under a running speaker, and the controller never reached it again.
+
+**Graceful restart does not cover an expired hold timer.** RFC 8538 would, but the removal of a peer would then need a Hard Reset. That is not built.
 
 **A stop sends no NOTIFICATION, and the removal of a peer does.** So an upgrade withdraws nothing, and a removed peer is emptied at once. New settings reconnect silently, unless the local address has changed:
 the peer then sees another neighbor, whose End-of-RIB would not replace the old routes.

@@ -1,7 +1,8 @@
 //! BIRD as the router.
 
 use std::collections::BTreeSet;
-use std::time::Instant;
+use std::os::unix::net::UnixStream;
+use std::time::{Duration, Instant};
 
 use floodwatch_routes::*;
 use rand::rngs::SmallRng;
@@ -94,7 +95,7 @@ fn bird_reads_every_route_and_rule_over_ibgp_and_ebgp_and_loses_them_again() {
 
 #[test]
 #[ignore = "needs root and BIRD"]
-fn routes_outlast_a_crash_and_an_empty_folder_until_the_controller_speaks() {
+fn routes_outlast_two_crashes_and_an_empty_folder_until_the_controller_speaks() {
     let lab = Lab::new(ROUTER_AS);
     let (_bird, mut speaker) = (lab.start_bird(""), lab.start_speaker());
     speaker.send_table(&assortment());
@@ -102,10 +103,11 @@ fn routes_outlast_a_crash_and_an_empty_folder_until_the_controller_speaks() {
     drop(speaker);
     std::fs::remove_dir_all(lab.path("state")).unwrap();
 
+    // A second crash, after time enough to have opened a session.
+    let speaker = lab.start_speaker();
+    std::thread::sleep(Duration::from_secs(3));
+    drop(speaker);
     let mut speaker = lab.start_speaker();
-    speaker.until_all_is_sent();
-    let session = ["birdc", "-s", "bird.sock", "show protocols floodwatch"];
-    lab.ask_until(&session, |state| state.contains("Established"));
     assert!(holds(&lab.ask(&ROUTES), &assortment()));
     let get = |path| reqwest::blocking::get(format!("http://{METRICS}/{path}")).unwrap().text().unwrap();
     assert_eq!(get("readyz"), "the controller has not sent its tables yet\n");
@@ -113,11 +115,23 @@ fn routes_outlast_a_crash_and_an_empty_folder_until_the_controller_speaks() {
     let table = Table::from_iter([route("198.51.100.0/24", false)]);
     speaker.send_table(&table);
     lab.until_bird_holds(&table);
+    let session = lab.ask(&["birdc", "-s", "bird.sock", "show protocols all floodwatch"]);
+    assert!(session.contains("AF preserved: ipv4"), "{session}");
     wait_for("the speaker to be ready", || get("readyz") == "ok\n");
     assert!(get("metrics").contains("floodwatch_bgp_session_up{peer=\"192.0.2.1:179\"} 1\n"));
 
     speaker.send(Update::Snapshot { number: 9, peers: Vec::new(), tables: Tables::new() });
     lab.until_bird_holds(&Table::default());
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_running_speaker_is_found_again_after_the_state_folder_is_emptied() {
+    let lab = Lab::new(ROUTER_AS);
+    let _running = lab.start_speaker();
+    std::fs::remove_dir_all(lab.path("state")).unwrap();
+    std::fs::create_dir(lab.path("state")).unwrap();
+    wait_for("a new socket", || UnixStream::connect(lab.path("state").join(SPEAKER_SOCKET)).is_ok());
 }
 
 #[test]
@@ -143,6 +157,7 @@ fn a_session_needs_the_right_password_and_as_and_says_what_is_wrong() {
         lab.peer.md5_password_file = Some(lab.write("password", "wrong\n"));
         (lab.peer.ttl_security_hops, lab.peer.peer_as) = (Some(1), ROUTER_AS + 1);
         let (_bird, mut speaker) = (lab.start_bird("password \"right\"; ttl security;"), lab.start_speaker());
+        speaker.send_table(&Table::default());
         speaker.until_down_because("MD5 password");
         lab.write("password", "right\n");
         speaker.until_down_because("Bad Peer AS");
@@ -160,6 +175,7 @@ fn ttl_security_refuses_a_peer_whose_packets_may_have_come_from_afar() {
     let router = std::net::TcpListener::bind(lab.peer.address).unwrap();
     router.set_ttl(253).unwrap();
     let mut speaker = lab.start_speaker();
+    speaker.send_table(&Table::default());
     speaker.until_down_because("TTL security");
     router.set_ttl(254).unwrap();
     speaker.until_down_because("connected");
@@ -171,6 +187,7 @@ fn ttl_security_refuses_a_peer_whose_packets_may_have_come_from_afar() {
 fn ten_thousand_of_each_family_arrive_also_with_many_communities() {
     let lab = Lab::new(ROUTER_AS);
     let (_bird, mut speaker) = (lab.start_bird(""), lab.start_speaker());
+    speaker.send_table(&Table::default());
     speaker.until_all_is_sent();
     let hosts = (0..10_000)
         .flat_map(|n| [format!("198.18.{}.{}/32", n / 256, n % 256), format!("2001:db8::{n:x}/128")]);

@@ -127,9 +127,8 @@ impl Speaker {
         assert!(notices.any(is_awaited), "the speaker hung up");
     }
 
-    /// Before the first update, that is until the session is established.
     pub fn until_all_is_sent(&mut self) {
-        let latest = Some(self.number).filter(|&number| number > 0);
+        let latest = Some(self.number);
         self.until_session(
             |state| matches!(state, SessionState::Established { sent_number, .. } if *sent_number == latest),
         );

@@ -1,18 +1,51 @@
 //! The speaker's end of the controller's socket.
 
 use std::convert::Infallible;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use floodwatch_routes::{Notice, Session, Tables, Update, split};
+use floodwatch_routes::{Notice, Session, Tables, Update, listen, split};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::timeout;
 use tracing::warn;
 
 use crate::speaker::Gap;
 
 /// How long to wait when the process is out of files or memory.
 const RETRY: Duration = Duration::from_millis(100);
+const CHECK_PATH_EVERY: Duration = Duration::from_millis(500);
+
+/// The socket lies in the controller's state folder, which may be emptied or restored while the speaker runs.
+pub struct Listener {
+    socket: UnixListener,
+    path: PathBuf,
+    identity: Option<(u64, u64)>,
+}
+
+impl Listener {
+    pub async fn bind(path: PathBuf) -> Result<Self> {
+        Ok(Self { socket: listen(&path).await?, identity: identity(&path), path })
+    }
+
+    async fn accept(&mut self) -> UnixStream {
+        loop {
+            match timeout(CHECK_PATH_EVERY, self.socket.accept()).await {
+                Ok(Ok((stream, _))) => return stream,
+                Ok(Err(_)) => tokio::time::sleep(RETRY).await,
+                Err(_) if identity(&self.path) == self.identity => {}
+                // It fails until the folder is back.
+                Err(_) => _ = Self::bind(self.path.clone()).await.map(|again| *self = again),
+            }
+        }
+    }
+}
+
+fn identity(file: &Path) -> Option<(u64, u64)> {
+    file.metadata().ok().map(|found| (found.dev(), found.ino()))
+}
 
 pub enum Request {
     Tables(oneshot::Sender<Tables>),
@@ -20,15 +53,12 @@ pub enum Request {
 }
 
 pub async fn serve(
-    listener: UnixListener,
+    mut listener: Listener,
     requests: mpsc::Sender<Request>,
     sessions: watch::Receiver<Vec<Session>>,
 ) -> Infallible {
     loop {
-        match listener.accept().await {
-            Ok((stream, _)) => drop(tokio::spawn(converse(stream, requests.clone(), sessions.clone()))),
-            Err(_) => tokio::time::sleep(RETRY).await,
-        }
+        tokio::spawn(converse(listener.accept().await, requests.clone(), sessions.clone()));
     }
 }
 

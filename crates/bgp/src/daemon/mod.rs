@@ -53,7 +53,7 @@ pub async fn run(settings: Settings) -> Result<()> {
 
 pub async fn run_until(settings: Settings, stop: impl Future<Output = ()>) -> Result<()> {
     let mut daemon = Daemon::new(&settings).map_err(bad_configuration)?;
-    let listener = floodwatch_routes::listen(&settings.state_dir.join(SPEAKER_SOCKET)).await?;
+    let listener = control::Listener::bind(settings.state_dir.join(SPEAKER_SOCKET)).await?;
     let (request_sender, mut requests) = mpsc::channel(1);
     let sessions = watch::Sender::new(daemon.speaker.sessions());
     let status = watch::Sender::new(daemon.status());
@@ -112,7 +112,8 @@ impl Daemon {
     fn serve_peers(&mut self) {
         let now = Mono(self.started_at.elapsed());
         self.speaker.on_time(now);
-        for peer in self.speaker.peers_mut() {
+        // A session with no table yet would stop the router's restart timer, and its loss would drop every stale route.
+        for peer in self.speaker.peers_mut().filter(|peer| peer.table().is_some()) {
             let (address, was_established) = (peer.settings().address, peer.is_established());
             let link = self.links.remove(&address).unwrap_or_else(|| Link::new(peer.settings()));
             self.links.insert(address, link.serve(now, peer));
