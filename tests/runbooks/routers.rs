@@ -91,12 +91,18 @@ fn every_judge_moves_at_once_and_keys_rotate_and_both_outlast_a_restart() {
 #[test]
 fn old_judges_are_reported_to_until_a_slow_new_one_has_taken_over() {
     let mut network = Network::start("http");
+    let metrics = crate::support::private_address();
+    network.site.edit(|file| file.collectors[0].metrics = Some(metrics));
     network.site.revise(|file| {
         file.servers.push(floodwatch_config::ServerEntry { member: false, ..server(3, "http") });
         file.cells[0].judges = vec!["s0".parse().unwrap()];
     });
     network.site.start(&[3]);
     network.change("");
+    Site::copy(network.site.path("collectors"), network.site.path("far"));
+    network.restart_collectors();
+    sleep(SETTLE);
+    network.site.wait_until_reading(Status::Clear);
     sleep(SETTLE);
     network.watch(1);
     network.site.edit(|file| file.cells[0].judges = vec!["s3".parse().unwrap()]);
@@ -106,14 +112,14 @@ fn old_judges_are_reported_to_until_a_slow_new_one_has_taken_over() {
     network.site.signal(&[3], Signal::SIGCONT);
     sleep(SETTLE);
     network.assert_never_unknown();
-    let log = network.collector_log(0);
-    let (_, since) = log.split_once("revision 4 is in force").unwrap();
     let cluster: floodwatch_config::ClusterFile =
         floodwatch_config::read_toml(&network.site.path("cluster.toml")).unwrap();
-    assert!(
-        !since.contains(&format!("{} does not answer", cluster.servers[0].reports)),
-        "it has left the old judge"
-    );
+    let [old, new] = [0, 3].map(|k| format!("judge=\"{}\"", cluster.servers[k].reports));
+    wait_for("the collector to leave the old judge", || {
+        let text =
+            network.site.http().get(format!("http://{metrics}/metrics")).send().unwrap().text().unwrap();
+        text.contains(&new) && !text.contains(&old)
+    });
 }
 
 #[test]
