@@ -80,3 +80,13 @@ Under that load 13 still fail, against 15 before. Either a server's main thread 
 - Each voter sends a new member its own checkpoint, so a slow link still takes long. `apply` no longer sends the whole file again.
 - Old formats are not in one place. Slots are hashed and never rewritten, so their decoders stay beside the present ones. The configuration's old formats are in `config/src/configuration/old.rs` and `server/src/revisions/undated.rs`, and the ledger of 0.3.0 is in `store/src/format1` and `server/src/upgrade.rs`.
   `python3 -m lab.blackbox.upgrading` passed from the released 0.4.0 and 0.5.0, with stale hosts' files, an open attack, a revoked token and an old backup.
+
+## A late try undid a later change
+
+An independent test, run by a model, sent "remove P" to a paused server, gave up, sent it to another, and then added P again. The first server resumed and removed P, in 9 of 10 tries.
+
+| option | finding |
+|---|---|
+| A key that counts once, as orders have | Helps only clients that send one, and needs the recent keys in every checkpoint. Not built |
+| Drop a request whose connection is closed | Chosen, as it needs nothing of the client. The kernel is asked after the base version is read, and a draft can follow no other version. It fails only if the request arrives and its close does not |
+| `if_version` | Added for clients that want certainty. As the commands' default it would starve a large change behind small ones |

@@ -97,6 +97,26 @@ fn the_admin_token_rotates_with_an_overlap_and_cannot_lock_its_holder_out() {
 }
 
 #[test]
+fn a_server_with_an_empty_disk_shows_a_revoked_admin_token_no_changes() {
+    let mut site = start();
+    let (old, before) = (token(&site, "admin.toml"), std::fs::read(site.path("cluster.toml")).unwrap());
+    let own_file = std::fs::read(site.path("server-s0.toml")).unwrap();
+    for step in ["token add . admin", "token revoke . admin --old"] {
+        site.run(step, 0);
+        site.apply(0);
+    }
+    site.wipe(&[0]);
+    std::fs::write(site.path("cluster.toml"), before).unwrap();
+    std::fs::write(site.path("server-s0.toml"), own_file).unwrap();
+    site.start(&[0]);
+    let answer = crate::support::eventually("a final answer", || {
+        let answer = request(&site, &old, Method::GET, "v1/admin/changes").send().ok()?;
+        Some(answer.status().as_u16()).filter(|&status| status != 503)
+    });
+    assert_eq!(answer, 401);
+}
+
+#[test]
 fn only_a_proxy_is_believed_about_who_asks() {
     let site = start();
     site.run("token add . sso --role operator --identity-header X-Forwarded-User", 0);

@@ -1,11 +1,14 @@
 //! Prefixes and routers that are changed by the API, beside a deployment's folder.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use floodwatch_config::{ClientFile, ServerEntry};
 use floodwatch_model::status::Status;
+use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use crate::network::{Network, SETTLE};
@@ -77,7 +80,7 @@ fn changes_at_every_server_at_once_lose_nothing_and_are_read_at_once_anywhere() 
     }
     assert_eq!(paged.len(), 61);
     assert_eq!(paged, listed(&site, 1));
-    assert_eq!(admin(&site, "prefixes list --customer first", 0), "10.0.0.0/24 customer=\"first\"\n");
+    assert_eq!(admin(&site, "prefixes list --customer First", 0), "10.0.0.0/24 customer=\"first\"\n");
     let changes = admin(&site, "changes --limit 1000", 0);
     assert_eq!(changes.matches("adds prefixes: ").count(), 60, "{changes}");
     assert!(changes.contains("adds a token of: alice (read)"));
@@ -100,8 +103,32 @@ fn a_reader_that_has_the_list_is_sent_only_what_has_changed() {
 }
 
 #[test]
+fn a_try_that_was_given_up_at_a_paused_server_undoes_no_later_change() {
+    let site = with_a_prefix();
+    add(&site, 1, "10.1.0.0/24", "old");
+    site.signal(&[0], Signal::SIGSTOP);
+    let (removal, address) = (json!({"remove": ["10.1.0.0/24"]}), site.api(0).split('/').nth(2).unwrap());
+    let (mut first_try, length) = (TcpStream::connect(address).unwrap(), removal.to_string().len());
+    let head = format!("Host: {address}\r\nAuthorization: Bearer {}\r\nContent-Length: {length}", site.token);
+    write!(first_try, "POST /v1/admin/prefixes HTTP/1.1\r\n{head}\r\n\r\n{removal}").unwrap();
+    first_try.shutdown(Shutdown::Write).unwrap();
+
+    let (_, removed) = post(&site, 1, "prefixes", removal.clone());
+    let conditional = format!("prefixes?if_version={}", removed["version"]);
+    assert_eq!(post(&site, 1, &conditional, json!({"add": [{"prefix": "10.1.0.0/24"}]})).0, 200);
+    assert_eq!(post(&site, 2, &conditional, removal).0, 409);
+    site.signal(&[0], Signal::SIGCONT);
+    let mut answer = String::new();
+    first_try.read_to_string(&mut answer).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 503"), "{answer}");
+    assert_eq!(listed(&site, 1), ["10.0.0.0/24", "10.1.0.0/24"]);
+}
+
+#[test]
 fn a_bad_row_or_a_dry_run_changes_nothing() {
     let site = with_a_prefix();
+    assert!(admin(&site, "prefixes remove 10.0.0.9/24", 2).contains("has bits set"));
+    assert!(admin(&site, "prefixes add 10.1.0.0/24 vantages=1 vantages=2", 2).contains("given twice"));
     let good = json!({"prefix": "10.1.0.0/24", "vantages": [1, 2], "floor_pps": "400k", "exempt": false});
     for (bad, cause) in [
         (json!({"prefix": "10.2.0.1/24"}), "added row 2: 10.2.0.1/24 has bits set"),

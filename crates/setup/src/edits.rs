@@ -5,10 +5,11 @@ use std::fmt::Display;
 
 use anyhow::{Context, Result, bail, ensure};
 use floodwatch_config::Tables;
-use floodwatch_model::groups::{PrefixList, Terms};
+use floodwatch_model::groups::{ListingError, PrefixList, Terms};
 use floodwatch_model::names::{VantageId, list};
 use floodwatch_model::topology::Topology;
 use floodwatch_tables::Patch;
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -36,7 +37,7 @@ pub enum Edit {
 impl Edit {
     pub fn of_prefixes(request: &EditRequest) -> Result<Self> {
         let added = prefixes::of_rows("added row", &rows(&request.add, &prefixes::COLUMNS)?)?;
-        let removed = keys(&request.remove, prefixes::net, |&net| added.get(net).is_some())?;
+        let removed = keys(&request.remove, removed_prefix, |&net| added.get(net).is_some())?;
         let added = added.iter().map(|row| (row.net, Some(row.value.clone())));
         Ok(Self::Prefixes(added.chain(removed.into_iter().map(|net| (net, None))).collect()))
     }
@@ -124,6 +125,12 @@ fn field(value: &Value) -> Result<String> {
         }
         _ => bail!("write a string, a number or a plain list"),
     })
+}
+
+fn removed_prefix(field: &str) -> Result<IpNet> {
+    let net = prefixes::net(field)?;
+    ensure!(net == net.trunc(), ListingError::HostBits(net));
+    Ok(net)
 }
 
 fn keys<K: Display>(

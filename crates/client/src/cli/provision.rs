@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use floodwatch_model::listed::Edited;
 use floodwatch_setup::{EditRequest, import};
 use reqwest::Method;
@@ -109,9 +109,12 @@ pub async fn edit(table: &Table, command: EditCommand) -> Result<()> {
             (("text/csv", import(&file, check)?), options)
         }
         EditCommand::Add { key, columns, options, .. } => {
-            let row =
-                Value::from_iter(columns.into_iter().chain(key.map(|key| (table.key_column.into(), key))));
-            (json(EditRequest { add: vec![row], remove: Vec::new() })?, options)
+            let mut row = Map::new();
+            for (name, value) in columns.into_iter().chain(key.map(|key| (table.key_column.into(), key))) {
+                ensure!(!row.contains_key(&name), "{name} is given twice: for several rows, use --file");
+                row.insert(name, value.into());
+            }
+            (json(EditRequest { add: vec![row.into()], remove: Vec::new() })?, options)
         }
         EditCommand::Remove { keys, options } => (
             json(EditRequest { add: Vec::new(), remove: keys.into_iter().map(Value::from).collect() })?,

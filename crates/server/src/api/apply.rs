@@ -111,7 +111,7 @@ async fn put_in_force(
         return Err(Refusal::unavailable("this server is not a ledger member: ask another"));
     }
     let is_dry_run = options.dry_run;
-    let request = Request { permit, wish: Wish::File(file) };
+    let request = Request { permit, wish: Wish::File(file), if_version: options.if_version };
     let Done { revision, version, members, changes } = submit(api, request, options).await?;
     if is_dry_run {
         return Ok(Json(Applied { revision, version, members, changes }));

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
+use axum::{Extension, Json};
 use floodwatch_model::listed::{ChangePage, ListedChange};
 use floodwatch_record::{ConfigChange, ConfigVersion, Entry};
 use floodwatch_store::{Store, StoreError};
@@ -13,6 +13,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Api;
+use super::access::Permit;
 use super::error::{Answer, Refusal};
 
 const PAGE_CHANGES: usize = 200;
@@ -35,9 +36,12 @@ pub struct Selection {
     ))]
 pub async fn list(
     State(api): State<Arc<Api>>,
+    Extension(permit): Extension<Permit>,
     query: Result<Query<Selection>, QueryRejection>,
 ) -> Answer<Json<ChangePage>> {
-    let (Query(Selection { from }), head) = (query?, api.confirmed_read().await?.last_slot());
+    let (Query(Selection { from }), feed) = (query?, api.confirmed_read().await?);
+    permit.caller_in(&feed).await?;
+    let head = feed.last_slot();
     api.stored_up_to(head).await?;
     let last = from.map_or(head, |from| from.min(head));
     api.archive.read(move |store| page(store, last)).await.map(Json).map_err(Refusal::unavailable)

@@ -9,8 +9,8 @@ use axum::body::Body;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 
+use super::connection::SharedSocket;
 use super::room::{Charge, Place};
 use super::serve::MAX_HEAD_BYTES;
 
@@ -18,7 +18,7 @@ use super::serve::MAX_HEAD_BYTES;
 const BUFFER_OVERHEAD: usize = 2;
 
 pub struct Metered {
-    tcp: TcpStream,
+    tcp: SharedSocket,
     place: Arc<Place>,
     /// Since the server last wrote.
     received: usize,
@@ -27,7 +27,7 @@ pub struct Metered {
 }
 
 impl Metered {
-    pub fn new(tcp: TcpStream, place: Arc<Place>) -> Self {
+    pub fn new(tcp: SharedSocket, place: Arc<Place>) -> Self {
         Self { tcp, received: 0, buffer: place.charge(0), place }
     }
 
@@ -57,7 +57,7 @@ pub fn charged(body: Body, place: Arc<Place>) -> Body {
 impl AsyncRead for Metered {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.tcp).poll_read(cx, buffer))?;
+        ready!(Pin::new(&mut *self.tcp.lock()).poll_read(cx, buffer))?;
         // A body passes through the buffer of a head. Its handler has a limit of its own.
         self.received = MAX_HEAD_BYTES.min(self.received + buffer.filled().len() - before);
         if BUFFER_OVERHEAD * self.received > self.buffer.bytes() {
@@ -69,7 +69,7 @@ impl AsyncRead for Metered {
 
 impl AsyncWrite for Metered {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let written = ready!(Pin::new(&mut self.tcp).poll_write(cx, bytes));
+        let written = ready!(Pin::new(&mut *self.tcp.lock()).poll_write(cx, bytes));
         self.on_written(written)
     }
 
@@ -78,7 +78,7 @@ impl AsyncWrite for Metered {
         cx: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let written = ready!(Pin::new(&mut self.tcp).poll_write_vectored(cx, parts));
+        let written = ready!(Pin::new(&mut *self.tcp.lock()).poll_write_vectored(cx, parts));
         self.on_written(written)
     }
 
@@ -87,11 +87,11 @@ impl AsyncWrite for Metered {
         true
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.tcp).poll_flush(cx)
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.tcp.lock()).poll_flush(cx)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.tcp).poll_shutdown(cx)
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.tcp.lock()).poll_shutdown(cx)
     }
 }

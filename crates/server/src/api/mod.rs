@@ -7,6 +7,7 @@ mod attacks;
 mod callers;
 mod changes;
 mod configure;
+mod connection;
 mod controllers;
 mod distant;
 mod diversions;

@@ -37,7 +37,7 @@ pub struct Selection {
     /// The `next` of the page before.
     #[param(value_type = Option<String>)]
     from: Option<IpNet>,
-    /// Only this customer's rows.
+    /// Only this customer's rows: the whole name, in either case.
     customer: Option<String>,
 }
 
@@ -127,8 +127,10 @@ impl Selection {
             return Page { prefixes: Some(rows), removed: Some(removed), ..blank };
         }
         let from = self.from.unwrap_or_default();
-        let is_wanted =
-            |row: &&Prefix| self.customer.is_none() || row.customer.as_deref() == self.customer.as_deref();
+        let is_wanted = |row: &&Prefix| {
+            let is_named = |name| row.customer.as_deref().is_some_and(|own| own.eq_ignore_ascii_case(name));
+            self.customer.as_deref().is_none_or(is_named)
+        };
         let mut rows = list.get(from).into_iter().chain(list.after(from)).filter(is_wanted);
         let page =
             rows.by_ref().take(self.limit.map_or(usize::MAX, NonZeroUsize::get)).map(Row::from).collect();

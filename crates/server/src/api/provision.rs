@@ -15,6 +15,7 @@ use tokio::task::spawn_blocking;
 use super::Api;
 use super::access::{Permit, large_body};
 use super::configure::{Done, Options, Request, Wish, submit};
+use super::connection::Connection;
 use super::error::{Answer, Refusal};
 
 pub const PREFIXES: &str = "/v1/admin/prefixes";
@@ -29,13 +30,14 @@ const MAX_BODY_BYTES: usize = 8 << 20;
     security(("provisioner" = [])), request_body = EditRequest, responses(
         (status = 200, description = "The ledger holds it", body = Edited),
         (status = 400, description = "A row is not valid", body = Refusal),
-        (status = 409, description = "The list would be too long", body = Refusal),
+        (status = 409, description = "The list would be too long, or `if_version` is not in force", body = Refusal),
         (status = 503, description = "This server has no quorum. The change may still be made", body = Refusal),
     ))]
 pub async fn prefixes(
     State(api): State<Arc<Api>>,
     options: Result<Query<Options>, QueryRejection>,
     Extension(permit): Extension<Permit>,
+    Extension(connection): Extension<Connection>,
     headers: HeaderMap,
     body: Body,
 ) -> Answer<Json<Edited>> {
@@ -44,7 +46,7 @@ pub async fn prefixes(
         let of_csv = |text: &str| EditRequest::of_prefix_file(text, |it| config.topology.seat(it).is_some());
         Edit::of_prefixes(&request(&headers, text, of_csv)?)
     };
-    edit(&api, options?.0, permit, body, read).await
+    edit(&api, options?.0, permit, connection, body, read).await
 }
 
 /// Add, replace and remove routers
@@ -54,17 +56,19 @@ pub async fn prefixes(
     security(("provisioner" = [])), request_body = EditRequest, responses(
         (status = 200, description = "The ledger holds it", body = Edited),
         (status = 400, description = "A row is not valid", body = Refusal),
+        (status = 409, description = "`if_version` is not in force", body = Refusal),
         (status = 503, description = "This server has no quorum. The change may still be made", body = Refusal),
     ))]
 pub async fn routers(
     State(api): State<Arc<Api>>,
     options: Result<Query<Options>, QueryRejection>,
     Extension(permit): Extension<Permit>,
+    Extension(connection): Extension<Connection>,
     headers: HeaderMap,
     body: Body,
 ) -> Answer<Json<Edited>> {
     let read = move |text: &str| Edit::of_routers(&request(&headers, text, EditRequest::of_roster_file)?);
-    edit(&api, options?.0, permit, body, read).await
+    edit(&api, options?.0, permit, connection, body, read).await
 }
 
 /// The body is JSON, unless its type says that it is a CSV file of rows to add.
@@ -83,13 +87,15 @@ async fn edit(
     api: &Arc<Api>,
     options: Options,
     permit: Permit,
+    connection: Connection,
     body: Body,
     read: impl FnOnce(&str) -> Result<Edit> + Send + 'static,
 ) -> Answer<Json<Edited>> {
     let body = large_body(body, MAX_BODY_BYTES).await?;
     permit.caller()?;
     let read = move || read(str::from_utf8(&body).context("send UTF-8")?.trim_start_matches('\u{feff}'));
-    let wish = Wish::Edit(spawn_blocking(read).await.expect("a panic aborts").map_err(Refusal::bad_row)?);
-    let Done { version, changes, .. } = submit(api, Request { permit, wish }, options).await?;
+    let edit = spawn_blocking(read).await.expect("a panic aborts").map_err(Refusal::bad_row)?;
+    let request = Request { permit, wish: Wish::Edit(edit, connection), if_version: options.if_version };
+    let Done { version, changes, .. } = submit(api, request, options).await?;
     Ok(Json(Edited { version, changes }))
 }

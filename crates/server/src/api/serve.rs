@@ -17,6 +17,7 @@ use hyper_util::service::TowerToHyperService;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::socket::setsockopt;
 use nix::{libc, setsockopt_impl, sockopt_impl};
+use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -24,6 +25,7 @@ use tokio_rustls::TlsAcceptor;
 use tracing::warn;
 
 use super::access::Source;
+use super::connection::Connection;
 use super::distant::Path;
 use super::error::Refusal;
 use super::metered::{Metered, charged};
@@ -124,7 +126,8 @@ async fn converse(
     SockRef::from(&tcp).set_tcp_thin_linear_timeouts(true)?;
     // Kernels before 6.15 refuse this, and keep their 200 ms.
     _ = setsockopt(&tcp, LeastTimeoutUs, &LEAST_TIMEOUT_US);
-    let tcp = Metered::new(tcp, place.clone());
+    let tcp = Arc::new(Mutex::new(tcp));
+    let (connection, tcp) = (Connection::of(&tcp), Metered::new(tcp, place.clone()));
     let stream: Stream = match tls {
         Some(tls) => {
             let accept = tls.accept_with(tcp, |session| session.set_buffer_limit(Some(MAX_ENCRYPTED_BYTES)));
@@ -140,7 +143,10 @@ async fn converse(
         .max_buf_size(MAX_HEAD_BYTES)
         .serve_connection(
             TokioIo::new(stream),
-            service_fn(|request| answer(router.clone(), place.clone(), from, path.clone(), request)),
+            service_fn(|mut request: Request<Incoming>| {
+                request.extensions_mut().insert(connection.clone());
+                answer(router.clone(), place.clone(), from, path.clone(), request)
+            }),
         )
         .await
         .map_err(io::Error::other)

@@ -13,6 +13,7 @@ use super::hand_out::Handout;
 use super::succession::{WholeFile, conflict, describe};
 use crate::api::access::Permit;
 use crate::api::callers::Callers;
+use crate::api::connection::Connection;
 use crate::api::error::{Answer, Refusal};
 
 /// The API adds none beyond this, so that an export is still a file that `apply` takes.
@@ -25,11 +26,29 @@ const SUMMARY_CHARS: usize = 2000;
 pub struct Request {
     pub permit: Permit,
     pub wish: Wish,
+    pub if_version: Option<u64>,
+}
+
+impl Request {
+    /// A client that has given up may have sent this edit to another server, and then a later one, which this try would
+    /// undo. Call it after `in_force` was read: a draft can follow no other version, so a try that passes here can
+    /// follow nothing that its client does after hanging up.
+    fn ensure_wanted(&self, in_force: u64) -> Answer<()> {
+        match (&self.wish, self.if_version) {
+            (_, Some(wanted)) if wanted != in_force => {
+                Err(conflict(format!("version {in_force} is in force, and not version {wanted}")))
+            }
+            (Wish::Edit(_, connection), _) if connection.is_closed() => {
+                Err(Refusal::unavailable("keep the connection open until the answer comes"))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 pub enum Wish {
     File(WholeFile),
-    Edit(Edit),
+    Edit(Edit, Connection),
 }
 
 /// What a request has done, or would do.
@@ -74,7 +93,11 @@ impl Draft {
         let last = own.configuration.clone().map_or_else(of_own_file, Ok)?;
         let (in_force, applied) = (last.in_force().clone(), last.applied().clone());
         let mut state = State { in_force, applied, topology: own.topology.clone() };
-        let changes: Vec<_> = requests.iter().map(|request| state.take(own, request)).collect();
+        let take = |request: &Request| {
+            request.ensure_wanted(last.version())?;
+            state.take(own, request)
+        };
+        let changes: Vec<_> = requests.iter().map(take).collect();
 
         let is_same = (&state.in_force, &state.applied) == (last.in_force(), last.applied());
         let (revision, wanted) =
@@ -103,11 +126,11 @@ impl Draft {
 
 impl State {
     /// The token is checked against the very version that the change follows, so none outlives its revocation.
-    fn take(&mut self, own: &ServerConfig, Request { permit, wish }: &Request) -> Answer<ConfigChange> {
+    fn take(&mut self, own: &ServerConfig, Request { permit, wish, .. }: &Request) -> Answer<ConfigChange> {
         let caller = permit.caller_among(&Callers::new(&own.file, &self.in_force))?;
         let (next, mut summary) = match wish {
             Wish::File(file) => file.follow(self)?,
-            Wish::Edit(edit) => (self.edited(edit)?, Vec::new()),
+            Wish::Edit(edit, _) => (self.edited(edit)?, Vec::new()),
         };
         if permit.caller_among(&Callers::new(&own.file, &next.in_force)).is_err() {
             return Err(conflict(

@@ -45,6 +45,8 @@ pub struct Options {
     /// Only check the request, and say what would change.
     #[serde(default)]
     pub dry_run: bool,
+    /// Make the change only if this version of the configuration is in force.
+    pub if_version: Option<u64>,
 }
 
 /// The requests that wait at this server. Those that came while it made one version go into the next together, so
@@ -61,18 +63,19 @@ struct Waiting {
 }
 
 impl Queue {
-    /// A whole file goes alone, since some of its steps may not be skipped.
+    /// A whole file goes alone, since some of its steps may not be skipped. So does a request with a condition.
     fn next_batch(&self) -> Vec<Waiting> {
         let mut waiting = self.waiting.lock();
         waiting.retain(|it| !it.reply.is_closed());
-        let edits = waiting.iter().take_while(|it| matches!(it.request.wish, Wish::Edit(_))).count();
+        let may_share = |it: &Request| matches!(it.wish, Wish::Edit(..)) && it.if_version.is_none();
+        let edits = waiting.iter().take_while(|it| may_share(&it.request)).count();
         let count = edits.clamp(1, MOST_IN_A_VERSION).min(waiting.len());
         waiting.drain(..count).collect()
     }
 }
 
 /// Unless it is a dry run, it succeeds once the change is durable.
-pub async fn submit(api: &Arc<Api>, request: Request, Options { dry_run }: Options) -> Answer<Done> {
+pub async fn submit(api: &Arc<Api>, request: Request, Options { dry_run, .. }: Options) -> Answer<Done> {
     if dry_run {
         return draft(api, [request].into()).await?.outcomes.remove(0);
     }
@@ -141,7 +144,7 @@ async fn attempt(api: &Api, requests: Arc<[Request]>) -> Answer<Option<Vec<Answe
 }
 
 async fn draft(api: &Api, requests: Arc<[Request]>) -> Answer<Draft> {
-    let has_edits = requests.iter().any(|request| matches!(request.wish, Wish::Edit(_)));
+    let has_edits = requests.iter().any(|request| matches!(request.wish, Wish::Edit(..)));
     if has_edits {
         api.config_from(1).await?;
     }
