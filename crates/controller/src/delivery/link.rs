@@ -142,7 +142,9 @@ impl Link {
     fn follow_sessions(&mut self, outlets: &mut [&mut Outlet], effects: &mut Effects) {
         for outlet in outlets {
             let (carried, delivered) = match self.sessions.get(&peering(outlet).endpoint.peer) {
-                Some(SessionState::Established { families, sent_number }) => (families.clone(), *sent_number),
+                Some(SessionState::Established { families, sent_number }) => {
+                    (sent_number.map(|_| families.clone()).unwrap_or_default(), *sent_number)
+                }
                 _ => (BTreeSet::new(), (self.connection == Connection::Idle).then_some(self.number)),
             };
             outlet.register.set_carried(carried, effects);

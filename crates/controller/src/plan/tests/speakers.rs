@@ -64,6 +64,16 @@ fn a_route_that_a_speaker_took_but_never_sent_is_not_listed_and_outlasts_its_cra
 }
 
 #[test]
+fn no_route_reads_announced_until_a_new_speaker_has_sent_it_again() {
+    let mut rig = Rig::new(SPEAKER);
+    rig.begin("10.0.1.7");
+    speaker(&mut rig).crash();
+    speaker(&mut rig).is_backlogged = true;
+    rig.settle();
+    assert_eq!([Announced, Sending].map(|state| rig.reasons(state).len()), [0, 1]);
+}
+
+#[test]
 fn routes_that_no_session_carries_hold_up_no_other() {
     let mut rig = Rig::new(&format!("[[policy]]\n[[policy]]\naction = 'flowspec'\n{SPEAKER}"));
     speaker(&mut rig).lacks = vec![Family::Ipv4Flowspec];
