@@ -61,6 +61,7 @@ pub struct RegionJudge {
     sources: Vec<SourceState>,
     /// When it, or the judge before it, has heard its senders for that long.
     acquainted: Option<Mono>,
+    last_stamp: UnixMs,
     /// What the ledger holds.
     alarm: Option<Alarm>,
     open: BTreeMap<IpNet, Kinds>,
@@ -111,6 +112,7 @@ impl RegionJudge {
             tracking: Tracking::Unused,
             sources: sources.iter().map(state).collect(),
             acquainted: None,
+            last_stamp: UnixMs(0),
             alarm: None,
             open: BTreeMap::new(),
             is_cut_off: false,
@@ -161,6 +163,7 @@ impl RegionJudge {
         }
         let state = &mut self.sources[place];
         state.window.admit(now.mono, header, state.most_per_second)?;
+        self.last_stamp = header.stamp;
         self.acquainted.get_or_insert(now.mono + CLAIMS_AWAITED);
         // A page from a clock that is a little ahead counts from its arrival.
         Ok(header.stamp.min(now.wall))

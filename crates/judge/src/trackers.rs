@@ -176,7 +176,13 @@ impl Trackers {
             assembler.poll(now, &mut self.ids, |report| self.reports.push(report));
         }
         let (mut news, mut unconfirmed) = (
-            TrackerNews { region: region.clone(), boot: self.boot, runs: Vec::new(), sizes: Vec::new() },
+            TrackerNews {
+                region: region.clone(),
+                boot: self.boot,
+                stamp: Default::default(),
+                runs: Vec::new(),
+                sizes: Vec::new(),
+            },
             Vec::new(),
         );
         for report in self.reports.drain(..) {

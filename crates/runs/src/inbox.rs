@@ -5,13 +5,13 @@
 use std::collections::BTreeMap;
 
 use floodwatch_model::attack::SILENCE_HOLDS;
-use floodwatch_model::run::{Batch, BatchId, Incarnation, Lane, Marks, Owner, Run};
+use floodwatch_model::run::{Batch, BatchId, Incarnation, Lane, Marks, Run};
 use floodwatch_model::time::{LEASE, Mono};
 use floodwatch_model::wire::runs::encoded_len;
 use floodwatch_record::folded::FoldState;
 
-use crate::Priority;
 use crate::outbox::MAX_IN_FLIGHT;
+use crate::{LIVE_FOR, Priority};
 
 /// How many boots of one owner may have batches waiting. A later boot sends the runs of the earlier ones again.
 const MAX_BOOTS: usize = 4;
@@ -85,18 +85,26 @@ impl Inbox {
                     .entry(number)
                     .and_modify(|arrival| arrival.priority = priority_of(&arrival.batch, state));
             }
-            now.since(waiting.heard_at) < SILENCE_HOLDS
+            let mut boots =
+                state.senders().iter().filter(|(other, _)| other.owner == sender.owner && **other != sender);
+            let is_replaced = boots.any(|(_, other)| other.is_live);
+            now.since(waiting.heard_at) < if is_replaced { LIVE_FOR } else { SILENCE_HOLDS }
                 && waiting.lanes.iter().any(|batches| !batches.is_empty())
         });
     }
 
-    /// Drops the batches of the owners whose keys may have been revoked.
-    pub fn forget(&mut self, is_doubted: impl Fn(Owner) -> bool) {
-        self.senders.retain(|sender, _| !is_doubted(sender.owner));
+    /// Drops the batches of the senders whose keys or clocks are in doubt.
+    pub fn forget(&mut self, is_doubted: impl Fn(Incarnation) -> bool) {
+        self.senders.retain(|sender, _| !is_doubted(*sender));
     }
 
     pub fn has_batches_of(&self, sender: Incarnation) -> bool {
         self.senders.contains_key(&sender)
+    }
+
+    /// The batches of new runs that could be folded now.
+    pub fn new_batches<'a>(&'a self, state: &'a FoldState) -> impl Iterator<Item = &'a Batch> {
+        self.ready(state, Lane::New).flatten().map(|arrival| &arrival.batch)
     }
 
     /// Whether an owner is still sending a new run that the ledger lacks. What a dead one has left may never be folded.

@@ -124,7 +124,8 @@ impl RegionJudge {
             trackers::clock().date(now.mono),
             unconfirmed.into_iter().map(Into::into).collect(),
         );
-        Some(news).filter(|news| !(news.runs.is_empty() && news.sizes.is_empty()))
+        Some(TrackerNews { stamp: self.last_stamp, ..news })
+            .filter(|news| !(news.runs.is_empty() && news.sizes.is_empty()))
     }
 
     /// Takes up the floods that have no live owner, as far as their groups are decided here.

@@ -107,6 +107,12 @@ impl Period {
         Self { from: self.from.min(other.from), until: self.until.max(other.until) }
     }
 
+    /// The clocks were set back `by` so much, to `now`. What began later follows them. What began earlier may have been
+    /// dated before they went wrong, and is only cut off at `now`.
+    pub fn set_back(self, now: UnixMs, by: Duration) -> Self {
+        self.map(|date| now.min(if self.from > now { date - by } else { date }))
+    }
+
     pub fn map(self, redate: impl Fn(UnixMs) -> UnixMs) -> Self {
         Self { from: redate(self.from), until: redate(self.until) }
     }
@@ -127,6 +133,8 @@ pub struct Versions {
 pub struct TrackerNews {
     pub region: crate::names::RegionName,
     pub boot: Boot,
+    /// That of the last page which the judge took. An alarm's lease counts from it.
+    pub stamp: UnixMs,
     pub runs: Vec<Run>,
     pub sizes: Vec<SizeNow>,
 }
@@ -205,6 +213,12 @@ impl Run {
             *calm = calm.map(&redate);
         }
         self.sizes.redate(redate);
+    }
+
+    /// The clocks were set back `by` so much, to `now`. See [`Period::set_back`].
+    pub fn set_back(&mut self, now: UnixMs, by: Duration) {
+        let by = if self.first_seen_at > now { by } else { Duration::ZERO };
+        self.redate(|date| now.min(date - by));
     }
 
     /// Servers take no batch with a run that is not.

@@ -67,13 +67,16 @@ impl LinkRuns {
         if is_wrong {
             let me = Incarnation { boot: Boot(self.me.boot.0.rotate_left(17) ^ time.best.0), ..self.me };
             let clock = OwnerClock::new(Now { wall: time.best, mono: time.mono });
-            let right = if self.is_clock_checked { date } else { time.best };
-            let mut outbox =
-                self.outbox.rebooted(me, clock, time.mono, |at| at + right.since(date) - date.since(right));
+            let shift = |run: &mut Run| run.redate(|at| at + time.best.since(date) - date.since(time.best));
+            // A clock that was right, and then stood still, has dated the earlier runs rightly.
+            let mut outbox = self.outbox.rebooted(me, clock, time.mono, |run| match self.is_clock_checked {
+                true => run.set_back(time.best, date.since(time.best)),
+                false => shift(run),
+            });
             // The judges' trackers go on, and say nothing of a steady flood.
             for run in self.outbox.runs().filter(|run| run.is_active() && run.victim.is_some()) {
                 let mut run = Run { id: RunId { by: me, ..run.id }, ..run.clone() };
-                run.redate(|at| at + time.best.since(date) - date.since(time.best));
+                shift(&mut run);
                 outbox.put(time.mono, run);
             }
             *self = Self { outbox, ..Self::new(me, clock, time.mono, &[]) };

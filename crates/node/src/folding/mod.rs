@@ -12,12 +12,13 @@ mod sizes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::run::{Boot, Incarnation, JudgeId, Owner, OwnerClock};
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::topology::Topology;
-use floodwatch_model::wire::runs::encoded_len;
+use floodwatch_model::wire::runs::{News, RunsPage, encoded_len};
 use floodwatch_record::{Entry, State};
 use floodwatch_runs::Roster;
 
@@ -28,8 +29,14 @@ pub(crate) use self::sizes::{RunSizes, SizeOfAttack};
 use crate::clock::Time;
 use crate::kept::{Kept, KeptFile};
 
+/// So many fit the tick for which a greeting may hold the log's messages up.
+const GREETING_BATCHES: usize = 128;
+/// The file of the judges' outboxes is written whole, on the ledger's disk. So a large one is written less often.
+const FILE_BYTES_PER_MS: usize = 1000;
+
 #[derive(Clone, Debug)]
 pub(crate) struct Folding {
+    next_file_at: Mono,
     me: Incarnation,
     clock: OwnerClock,
     pub roster: Roster,
@@ -47,7 +54,13 @@ impl Folding {
     ) -> Self {
         let me = Incarnation { owner: Owner::Judge(JudgeId::of(server)), boot };
         let roster = Roster::new(topology.clone(), topology.version());
-        let mut folding = Self { me, clock: OwnerClock::new(now), roster, regions: BTreeMap::new() };
+        let mut folding = Self {
+            next_file_at: now.mono,
+            me,
+            clock: OwnerClock::new(now),
+            roster,
+            regions: BTreeMap::new(),
+        };
         for (name, file) in kept.outboxes {
             let own = LinkRuns::new(me, folding.clock, now.mono, &file);
             folding.regions.insert(name.clone(), FoldedRegion::new(name, own));
@@ -87,7 +100,7 @@ impl Folding {
             if !region.is_judged_here {
                 region.own.abandon_victims(now);
             }
-            region.inbox.forget(|owner| doubted.contains(&owner));
+            region.inbox.forget(|sender| doubted.contains(&sender.owner));
         }
     }
 
@@ -107,6 +120,16 @@ impl Folding {
         entries
     }
 
+    /// What a peer that is back must hear before it has a quorum. Otherwise it would date a flood that goes on by the
+    /// runs of the cells that it hears itself.
+    pub(crate) fn greeting(&self, state: &State) -> Vec<RunsPage> {
+        let pages = self.regions.iter().flat_map(|(name, region)| {
+            let batches = region.inbox.new_batches(state.region(name).folds());
+            batches.map(|batch| RunsPage { region: name.clone(), news: News::Batch(batch.clone()) })
+        });
+        pages.take(GREETING_BATCHES).collect()
+    }
+
     /// When a fold is next due, as of the last call of [`Self::propose`].
     pub(crate) fn next_turn(&self, now: Mono) -> Option<Mono> {
         self.regions.values().filter_map(|region| region.pace.next_turn()).filter(|&turn| turn > now).min()
@@ -117,12 +140,15 @@ impl Folding {
         // The old file has the only copy of its peaks, until the open attacks have become runs.
         let is_due = self.regions.values().any(|region| region.own.outbox.is_write_due(now))
             && !self.regions.values().any(|region| region.takeover.has_peaks());
-        is_due.then(|| {
+        (is_due && now >= self.next_file_at).then(|| {
+            let has_runs = self.regions.values().any(|region| region.own.outbox.runs().len() > 0);
             let files = self
                 .regions
                 .iter_mut()
                 .map(|(name, region)| (name.clone(), region.own.outbox.whole_file(now)));
-            postcard::to_stdvec(&KeptFile::V5(files.collect())).expect("files are plain data")
+            let bytes = postcard::to_stdvec(&KeptFile::V5(files.collect())).expect("files are plain data");
+            self.next_file_at = now + Duration::from_millis((bytes.len() / FILE_BYTES_PER_MS) as u64);
+            if has_runs { bytes } else { Vec::new() }
         })
     }
 }

@@ -98,7 +98,10 @@ impl Pace {
         let is_passed_over = self.proposed.drain(..).any(|(sender, before)| after.marks(sender) == before);
         self.passed_over = if is_passed_over { self.passed_over + 1 } else { 0 };
         self.bulk_at = None;
-        if let Some(record) = &fold.verdict {
+        // An alarm with no victim is of little use to a controller, so its first victim need not wait for the next tick.
+        let is_nameless = after.attacks() == 1
+            && fold.verdict.iter().flat_map(|it| &it.began).any(|it| it.victim.is_none());
+        if let Some(record) = fold.verdict.as_ref().filter(|_| !is_nameless) {
             let largest = record
                 .began
                 .iter()

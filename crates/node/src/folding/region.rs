@@ -135,6 +135,7 @@ impl FoldedRegion {
         self.links.expire(time);
         self.sizes.expire(time.mono);
         self.own.keep_time(time, false);
+        self.inbox.forget(|sender| sender.owner == self.own.me.owner && sender != self.own.me);
         self.own.tick(time.mono);
         self.inbox.prune(time.mono, state.folds());
         self.note_owed(time.mono, state.folds());

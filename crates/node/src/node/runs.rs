@@ -35,7 +35,7 @@ impl Node {
                 grounds.on_doubt(time.mono);
             }
             if !news.sizes.is_empty() && time.is_known() {
-                grounds.on_flooded(time.earliest);
+                grounds.on_flooded(news.stamp.min(time.earliest));
             }
         }
         // A tracker reports each change only once.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use floodwatch_ledger::MAX_BATCH;
 use floodwatch_model::names::{RegionName, ServerName};
-use floodwatch_model::run::{Boot, Versions};
+use floodwatch_model::run::{Boot, Lane, Versions};
 use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::runs::{News, RunsPage};
@@ -49,7 +49,10 @@ impl Runs {
             Input::CalmIsVoid => {
                 self.folding.regions.values_mut().for_each(|region| region.links.forget_calm())
             }
-            Input::PeerIsBack(_, peer) => outcome.greetings.push((peer, Vec::new())),
+            Input::PeerIsBack(_, peer) => {
+                let pages = self.folding.greeting(state).into_iter();
+                outcome.greetings.push((peer, pages.map(|page| Item::Runs(UnixMs(0), page)).collect()));
+            }
             Input::Finding(time, source, finding) => {
                 let topology = self.folding.roster.topology();
                 let versions =
@@ -123,10 +126,14 @@ impl Runs {
     }
 
     fn take_item(&mut self, state: &State, time: Time, item: &Item) {
+        let version = self.folding.roster.topology().version();
         match item {
             Item::Finding(finding) if let Some(region) = self.folding.regions.get_mut(&finding.region) => {
                 region.links.on_finding(finding);
             }
+            // It would refuse a flood in a cell that it does not have yet. The sender repeats the batch.
+            Item::Runs(_, RunsPage { news: News::Batch(batch), .. })
+                if batch.runs.iter().any(|run| run.is_active() && run.judged_under.config > version) => {}
             Item::Runs(_, page) => self.take_runs(state, time, page.clone()),
             _ => {}
         }
@@ -165,8 +172,16 @@ impl Runs {
         let region = self.folding.region(time.mono, name);
         for batch in region.take_own_batches(state.region(name).folds(), ledger_tag(context), time) {
             // The findings give the lease, so these pages need no stamp.
+            let has_new_victim =
+                batch.id.lane == Lane::New && batch.runs.iter().any(|run| run.victim.is_some());
             let page = RunsPage { region: name.clone(), news: News::Batch(batch) };
-            self.take_or_forward(state, time, (UnixMs(0), page), context, outcome);
+            if has_new_victim {
+                // Every server hears this one's calm findings, so each must hear of a flood that the links do not show.
+                outcome.urgent_for_all.push(Item::Runs(UnixMs(0), page.clone()));
+                self.take_runs(state, time, page);
+            } else {
+                self.take_or_forward(state, time, (UnixMs(0), page), context, outcome);
+            }
         }
     }
 }

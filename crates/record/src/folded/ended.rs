@@ -76,10 +76,10 @@ impl EndedAttacks {
         }
     }
 
-    pub(super) fn set_back(&mut self, by: Duration) {
+    pub(super) fn set_back(&mut self, now: UnixMs, by: Duration) {
         let mut queue = std::mem::take(&mut self.queue);
         for attack in &mut queue {
-            attack.flooded = attack.flooded.map(|date| date - by);
+            attack.flooded = attack.flooded.set_back(now, by);
         }
         *self = queue.into();
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{GroupId, Incarnation, Marks, Run, RunId};
+use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 
 use super::{EndedAttacks, Fold, Position, SenderState, Uptime, Victim, VictimEdit, VictimState, WatchLog};
@@ -19,7 +20,7 @@ pub struct FoldState {
     victims: BTreeMap<Victim, Arc<VictimState>>,
     ended: EndedAttacks,
     watched: WatchLog,
-    revoked: BTreeMap<VantageId, u64>,
+    revoked: BTreeMap<VantageId, (u64, UnixMs)>,
     #[serde(skip)]
     index: Index,
 }
@@ -61,8 +62,8 @@ impl FoldState {
         &self.watched
     }
 
-    /// The last version of the configuration that withdrew a key which could speak for this router.
-    pub fn revoked_in(&self, vantage: VantageId) -> Option<u64> {
+    /// The last version of the configuration that withdrew a key which could speak for this router, and when.
+    pub fn revocation(&self, vantage: VantageId) -> Option<(u64, UnixMs)> {
         self.revoked.get(&vantage).copied()
     }
 
@@ -125,7 +126,8 @@ impl FoldState {
         for &watched in &fold.watched {
             self.watched.add(watched);
         }
-        self.revoked.extend(fold.revoked.iter().copied());
+        self.revoked
+            .extend(fold.revoked.iter().map(|&(vantage, version)| (vantage, (version, fold.position.at))));
     }
 
     fn put_sender(&mut self, sender: Incarnation, state: Option<SenderState>) {
@@ -187,17 +189,19 @@ impl FoldState {
     }
 
     fn set_back(&mut self, by: Duration) {
+        let now = self.position.at;
+        let redate = |date: UnixMs| if date > now { now.min(date - by) } else { date };
         for sender in self.senders.values_mut() {
-            sender.current_at = sender.current_at - by;
+            sender.current_at = redate(sender.current_at);
         }
         for state in self.victims.values_mut().map(Arc::make_mut) {
-            state.progress.attack = state.progress.attack.map(|period| period.map(|date| date - by));
+            state.progress.attack = state.progress.attack.map(|period| period.set_back(now, by));
             for held in &mut state.runs {
-                held.told_at = held.told_at - by;
-                held.run.redate(|date| date - by);
+                held.told_at = redate(held.told_at);
+                held.run.set_back(now, by);
             }
         }
-        self.ended.set_back(by);
+        self.ended.set_back(now, by);
         self.watched.forget_after(self.position.at);
     }
 

@@ -8,6 +8,7 @@ use floodwatch_model::run::{Owner, Run, Witness};
 use floodwatch_model::time::UnixMs;
 
 use super::context::Context;
+use crate::DATING_ERROR;
 
 /// What one fold has found out about each group, so that a run costs no walk over its roster.
 #[derive(Default)]
@@ -25,7 +26,7 @@ impl Group {
         let members = context.roster.members(run);
         let is_doubtful = |&vantage: &VantageId| {
             context.ledger.absences().has(vantage)
-                || revoked_in(context, vantage).is_some()
+                || revocation(context, vantage).is_some()
                 || has_no_key(context, vantage)
         };
         Self { doubtful: members.iter().copied().filter(is_doubtful).collect(), members }
@@ -38,7 +39,9 @@ pub(super) fn admits(context: &Context, groups: &mut Groups, run: &Run, last_see
     let Group { members, doubtful } = groups.0.entry(run.group).or_insert_with(|| Group::of(context, run));
     // A collector reads its routers itself, so only a judge's evidence can rest on a key that has been replaced.
     let is_rekeyed = |vantage| {
-        matches!(run.id.by.owner, Owner::Judge(_)) && revoked_in(context, vantage) > Some(known.config)
+        matches!(run.id.by.owner, Owner::Judge(_))
+            && revocation(context, vantage)
+                .is_some_and(|(version, at)| known.config < version && at <= run.confirmed_at + DATING_ERROR)
     };
     let is_revoked = |vantage| {
         members.binary_search(&vantage).is_err()
@@ -64,9 +67,10 @@ pub(super) fn admits(context: &Context, groups: &mut Groups, run: &Run, last_see
         && trimmed_pps(trusted, liars) >= trimmed_pps(run.witnesses.iter(), liars) / 2
 }
 
-fn revoked_in(context: &Context, vantage: VantageId) -> Option<u64> {
+fn revocation(context: &Context, vantage: VantageId) -> Option<(u64, UnixMs)> {
     let seen_here = context.roster.revoked(context.region).and_then(|revoked| revoked.get(&vantage).copied());
-    seen_here.max(context.folds().revoked_in(vantage))
+    // Until a fold has logged it, it has no date.
+    seen_here.map(|version| (version, UnixMs(0))).max(context.folds().revocation(vantage))
 }
 
 fn has_no_key(context: &Context, vantage: VantageId) -> bool {

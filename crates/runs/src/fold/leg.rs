@@ -183,7 +183,10 @@ pub(super) fn merge(held: &HeldRun, new: HeldRun, senders: &Senders) -> HeldRun 
         RunState::Closed { .. } | RunState::Absent { .. } => (2, 0, UnixMs(0)),
     };
     // A machine that was restored from a snapshot gives out its ids again.
-    if new.run.first_seen_at > sure_last_sight(held, senders) + DATING_ERROR && new.round > held.round {
+    if held.run.calm().is_some_and(|calm| calm.from < new.run.first_seen_at)
+        && new.run.is_active()
+        && new.round > held.round
+    {
         return new;
     }
     if progress(&new) < progress(held) {

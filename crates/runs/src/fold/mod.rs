@@ -141,7 +141,9 @@ fn needs_first_verdict(context: &Context) -> bool {
 fn unlogged_revocations(context: &Context) -> impl Iterator<Item = (VantageId, u64)> {
     let seen_here = context.roster.revoked(context.region).into_iter().flatten();
     let seen_here = seen_here.map(|(&vantage, &version)| (vantage, version));
-    seen_here.filter(|&(vantage, version)| context.folds().revoked_in(vantage) < Some(version))
+    seen_here.filter(|&(vantage, version)| {
+        context.folds().revocation(vantage).is_none_or(|(logged, _)| logged < version)
+    })
 }
 
 /// At most about as many as one verdict can end, so that no fold is long.

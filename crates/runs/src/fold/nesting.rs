@@ -14,7 +14,7 @@ use floodwatch_record::folded::{HeldRun, Victim};
 use ipnet::IpNet;
 
 use super::context::Context;
-use super::leg::{JOIN_WITHIN, sure_last_sight};
+use super::leg::{JOIN_WITHIN, end_error, sure_last_sight};
 use super::senders::Senders;
 use super::timeline::{Cover, FOR_EVER};
 use super::verdict::Draft;
@@ -75,7 +75,7 @@ impl Recorded<'_> {
         run: &Run,
         all: &[HeldRun],
         is_open: bool,
-        goes_on: bool,
+        stopped_by: Option<UnixMs>,
     ) -> Vec<Cover> {
         let mut cells = BTreeMap::new();
         for other in all {
@@ -108,12 +108,21 @@ impl Recorded<'_> {
                 cover.period.from = onset.from;
             }
             // An attack stands for a past flood on whole links for as long as it was open.
-            if !is_open && !goes_on {
-                cover.period.until = cover.period.until + cover.calm;
+            let open_until = cover.period.until + cover.calm;
+            if !is_open && stopped_by.is_some_and(|at| at <= open_until + end_error(run)) {
+                cover.period.until = open_until;
             }
             cover
         };
-        explaining.map(from_onset).collect()
+        let mut covers = Vec::new();
+        for cover in explaining.map(from_onset) {
+            // In a campaign the first one mostly covers the whole run.
+            if cover.period.from <= run.first_seen_at && cover.period.until == FOR_EVER {
+                return vec![cover];
+            }
+            covers.push(cover);
+        }
+        covers
     }
 
     /// An attack that only silence holds open explains nothing after its flood was last heard.

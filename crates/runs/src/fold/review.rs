@@ -181,7 +181,7 @@ impl<'a> Review<'a> {
                     &held.run,
                     self.runs,
                     self.outcome.progress.attack.is_some(),
-                    goes_on,
+                    (!goes_on).then_some(extent.sure_until),
                 )
             }
             (Some(alias), Admission::AliasOf(carpet)) => self.recorded.covers_of_carpet(carpet, alias),
@@ -263,11 +263,15 @@ impl<'a> Review<'a> {
             && self.waited >= if self.has_fallen_silent(stretch) { SILENT_AFTER } else { adoption }
     }
 
-    /// Whether the last word of all its owners was that the flood goes on, and none of them is heard now.
+    /// Whether each of its owners last saw it go on, and is now either not heard or says that it hears nothing.
     fn has_fallen_silent(&self, stretch: &Stretch) -> bool {
-        stretch.runs.iter().map(|&place| &self.runs[place]).all(|held| {
-            let sender = self.senders.get(held.run.id.by).filter(|_| self.senders.follows(held));
-            sender.is_some_and(|sender| sender.heard_at + SILENT_AFTER <= self.now.uptime)
+        stretch.runs.iter().map(|&place| &self.runs[place].run).all(|run| {
+            self.senders.get(run.id.by).filter(|sender| sender.is_live).is_some_and(|sender| {
+                match run.state {
+                    RunState::Active => sender.heard_at + SILENT_AFTER <= self.now.uptime,
+                    state => state == RunState::Unheard,
+                }
+            })
         })
     }
 
@@ -289,7 +293,7 @@ impl<'a> Review<'a> {
     }
 
     fn has_heard_all(&mut self, ended: &Stretch) -> bool {
-        ended.extent.joins_until + FRESH_FOR >= self.now.at || self.wait_for(GATHER_FOR)
+        ended.extent.joins_until + GATHER_FOR >= self.now.at || self.wait_for(GATHER_FOR)
     }
 
     fn open(&mut self, stretch: &Stretch) {
@@ -319,7 +323,23 @@ impl<'a> Review<'a> {
         if parts.outgrows(&profile, recorded) && (!self.may_come_apart(stretch) || self.wait_for(GATHER_FOR))
         {
             self.outcome.events.push(Event::Changes(profile));
+            self.keep_joined(stretch);
         }
+    }
+
+    /// A verdict now says that these runs are one attack. One that began while another was still active stays a part of
+    /// it, even if their floods turn out to lie just over 2 s apart.
+    fn keep_joined(&mut self, stretch: &Stretch) {
+        let Some(mut attack) = self.outcome.progress.attack else { return };
+        let mut active_until = attack.until;
+        for &place in &stretch.runs {
+            let Extent { flooded, sure_until, .. } = self.extent(place);
+            if flooded.from <= active_until {
+                attack.until = attack.until.max(flooded.from);
+                active_until = active_until.max(sure_until + self.runs[place].run.end_delay());
+            }
+        }
+        self.outcome.progress.attack = Some(attack);
     }
 
     /// Whether silence joins its runs, while an owner that may have heard calm between them has yet to speak.

@@ -143,6 +143,10 @@ impl Entry {
         self.overstated_since.is_some() && !self.run.is_active() && !is_told
     }
 
+    pub(super) fn is_lacked(&self) -> bool {
+        self.sent.is_none() || self.is_in(Lane::New)
+    }
+
     /// Whether the ledger has its last version, and will get no other.
     pub(super) fn is_done(&self) -> bool {
         !self.run.is_active() && self.queued == Queued::No && self.in_flight == [0; 2]

@@ -29,7 +29,10 @@ pub use self::disk::{BadOutbox, Write};
 use self::entry::{Entry, Queued};
 use self::lane::InFlight;
 pub(crate) use self::lane::MAX_IN_FLIGHT;
-use crate::{HEARTBEAT, IDLE_HEARTBEAT, Priority};
+use crate::{DATING_ERROR, HEARTBEAT, IDLE_HEARTBEAT, Priority};
+
+/// How many unacknowledged runs on its victim a new run takes along.
+const MAX_COMPANIONS: usize = 3;
 
 /// One owner's runs in one region.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -56,7 +59,8 @@ struct Queues {
     new: BTreeSet<(Priority, RunId)>,
     changes: BTreeSet<(Mono, RunId)>,
     overstated_by_time: BTreeSet<(Mono, RunId)>,
-    overstated_by_victim: BTreeMap<Victim, BTreeSet<RunId>>,
+    /// The runs that the ledger lacks, or believes too much of.
+    untold_by_victim: BTreeMap<Victim, BTreeSet<RunId>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -85,18 +89,12 @@ impl Outbox {
 
     /// The outbox of an owner that goes on under a new boot and clock, as if it had restarted. `redate` puts the dates of
     /// its own runs right.
-    pub fn rebooted(
-        &self,
-        me: Incarnation,
-        clock: OwnerClock,
-        now: Mono,
-        redate: impl Fn(UnixMs) -> UnixMs,
-    ) -> Self {
+    pub fn rebooted(&self, me: Incarnation, clock: OwnerClock, now: Mono, redate: impl Fn(&mut Run)) -> Self {
         let mut outbox = Self::new(me, clock);
         for mut run in self.runs().cloned() {
             run.state = run.state.max(RunState::Unheard);
             if run.id.by == self.me {
-                run.redate(&redate);
+                redate(&mut run);
             }
             outbox.put(now, run);
         }
@@ -170,7 +168,7 @@ impl Outbox {
             Lane::New => self.queues.new.last().is_some_and(|&(first, _)| in_flight.has_room_for(first)),
             // In an outage changes stay here, where each version replaces the last.
             Lane::Changes => {
-                let has_news = self.next_run(now, lane).is_some() || self.is_heartbeat_due(now);
+                let has_news = self.next_change(now).is_some() || self.is_heartbeat_due(now);
                 has_news && in_flight.has_room() && !in_flight.is_stalled(now)
             }
         }
@@ -284,30 +282,47 @@ impl Outbox {
         })
     }
 
-    /// A new run follows the ends of the earlier runs on its victim, or the fold would join them to it.
-    fn next_run(&self, now: Mono, lane: Lane) -> Option<RunId> {
-        match lane {
-            Lane::Changes => self.queues.changes.first().filter(|(due, _)| *due <= now).map(|&(_, id)| id),
-            Lane::New => {
-                let &(_, new) = self.queues.new.last()?;
-                let stopped = self.queues.overstated_by_victim.get(&self.entries[&new].run.victim);
-                let untold = stopped.into_iter().flatten().find(|id| self.entries[id].has_untold_end());
-                Some(untold.copied().unwrap_or(new))
-            }
-        }
+    fn next_change(&self, now: Mono) -> Option<RunId> {
+        self.queues.changes.first().filter(|(due, _)| *due <= now).map(|&(_, id)| id)
+    }
+
+    /// The next new run comes last. Before it come the ends of the earlier runs on its victim, or the fold would join
+    /// them to it. So do the last few that the ledger lacks, since it may overtake their batches, and they date its attack.
+    fn next_new_runs(&self) -> Vec<RunId> {
+        let Some(new) = self.queues.new.last().map(|(_, id)| &self.entries[id].run) else {
+            return Vec::new();
+        };
+        let others = || self.queues.untold_by_victim[&new.victim].iter().map(|id| &self.entries[id]);
+        let is_earlier = |entry: &&Entry| entry.run.first_seen_at + DATING_ERROR / 2 < new.first_seen_at;
+        let lacked =
+            others().rev().filter(|entry| entry.is_lacked() && !entry.has_untold_end()).filter(is_earlier);
+        let ends = others().filter(|entry| entry.has_untold_end());
+        ends.chain(lacked.take(MAX_COMPANIONS)).map(|entry| entry.run.id).chain([new.id]).collect()
     }
 
     fn next_batch(&mut self, now: Mono, lane: Lane) -> Batch {
         let watched = if lane == Lane::Changes { self.take_watched() } else { Vec::new() };
         let (mut runs, mut bytes) = (Vec::new(), watched.iter().map(encoded_len).sum::<usize>());
-        while let Some(id) = self.next_run(now, lane) {
-            let run = &self.entries[&id].run;
-            bytes += encoded_len(run);
-            if bytes > ITEM_BYTES {
+        loop {
+            let mut ids =
+                if lane == Lane::New { self.next_new_runs() } else { Vec::from_iter(self.next_change(now)) };
+            ids.retain(|id| runs.iter().all(|run: &Run| run.id != *id));
+            let bytes_of =
+                |ids: &[RunId]| ids.iter().map(|id| encoded_len(&self.entries[id].run)).sum::<usize>();
+            if runs.is_empty() && bytes + bytes_of(&ids) > ITEM_BYTES {
+                // No batch holds them all, so they only keep their order.
+                ids = Vec::from_iter(
+                    ids.iter().find(|id| self.entries[id].has_untold_end()).or(ids.last()).copied(),
+                );
+            }
+            bytes += bytes_of(&ids);
+            if ids.is_empty() || bytes > ITEM_BYTES {
                 break;
             }
-            runs.push(run.clone());
-            self.change(now, id, |entry| entry.on_sent(now, lane));
+            for id in ids {
+                runs.push(self.entries[&id].run.clone());
+                self.change(now, id, |entry| entry.on_sent(now, lane));
+            }
         }
         let current_at = self.current_at(now);
         // A batch of new runs may wait long for its turn, so it does not stand in for the next heartbeat.
@@ -356,7 +371,9 @@ impl Queues {
         }
         if let Some(overstated_since) = entry.overstated_since {
             self.overstated_by_time.insert((overstated_since, id));
-            self.overstated_by_victim.entry(entry.run.victim).or_default().insert(id);
+        }
+        if entry.overstated_since.is_some() || entry.is_lacked() {
+            self.untold_by_victim.entry(entry.run.victim).or_default().insert(id);
         }
     }
 
@@ -369,10 +386,11 @@ impl Queues {
         }
         if let Some(overstated_since) = entry.overstated_since {
             self.overstated_by_time.remove(&(overstated_since, id));
-            let others = self.overstated_by_victim.entry(entry.run.victim).or_default();
+        }
+        if let Some(others) = self.untold_by_victim.get_mut(&entry.run.victim) {
             others.remove(&id);
             if others.is_empty() {
-                self.overstated_by_victim.remove(&entry.run.victim);
+                self.untold_by_victim.remove(&entry.run.victim);
             }
         }
     }

@@ -27,7 +27,7 @@ pub struct Bench {
     pub do_clocks_agree: bool,
     /// The length of each entry.
     pub stored: Vec<usize>,
-    inbox: Inbox,
+    pub inbox: Inbox,
 }
 
 impl Bench {

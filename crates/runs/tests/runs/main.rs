@@ -2,5 +2,6 @@ mod bench;
 mod faults;
 mod histories;
 mod interleavings;
+mod outages;
 mod parts;
 mod rules;

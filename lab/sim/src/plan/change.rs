@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_audit::{Span, Truth};
+use floodwatch_audit::{Expect, Span, Truth};
 use floodwatch_model::topology::{Parts, Topology};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{Plan, parts_of};
+use crate::Pipeline;
 use crate::fault::{Harm, REJOIN};
 use crate::time::{T0, draw_ms, ms};
 
@@ -89,6 +90,12 @@ impl Change {
     /// Nothing is owed for a part that is missing, and a new region has no verdict until a majority
     /// of the members know it.
     pub(super) fn add_to_truth(self, plan: &Plan, truth: &mut Truth) {
+        // Only a member folds runs, and only those of cells that it has. The second server to restart is surely one.
+        if self == AddCell && plan.pipeline == Pipeline::Runs && plan.topology.servers().len() > 3 {
+            let early =
+                truth.floods.iter_mut().filter(|flood| flood.span.start < T0 + STEP + ms(LONGEST_RESTART_MS));
+            early.for_each(|flood| flood.expect = Expect::NotClear);
+        }
         match self {
             AddCell | RemoveCell => truth.hindered.extend(truth.regions.last().cloned().zip(Some(plan.run))),
             AddServer | RemoveServer => truth.absent.push((3, plan.run)),

@@ -1,0 +1,101 @@
+//! What restarts, backlogs and wrong clocks once did to the record.
+
+use floodwatch_model::attack::Vector;
+use floodwatch_model::run::{Batch, Lane, OwnerClock, Period, Run, RunState};
+use floodwatch_model::time::Now;
+use floodwatch_runs::Outbox;
+
+use crate::bench::Bench;
+use crate::parts::{collector, date, mono};
+
+const HOST: &str = "10.0.0.7/32";
+
+/// Takes the first sender's newest batch of new runs. The others are lost.
+fn newest_batch(bench: &mut Bench) -> Batch {
+    let batches = bench.senders[0].outbox.poll(mono(bench.now_ms));
+    batches.into_iter().rfind(|batch| batch.id.lane == Lane::New).unwrap()
+}
+
+#[test]
+fn an_owner_that_has_restarted_holds_no_attack_under_its_old_boot() {
+    let mut bench = Bench::new();
+    let twins = [0, 1].map(|twin| bench.begin(twin, 0, HOST, 1000));
+    bench.until(11_000);
+    let (me, clock) = (collector(1, 2), OwnerClock::new(Now { wall: date(0), mono: mono(0) }));
+    (bench.senders[1].me, bench.senders[1].outbox) = (me, Outbox::new(me, clock));
+    bench.until(12_000);
+    bench.close(&twins[0]);
+    bench.tick();
+    assert_eq!(bench.dates(HOST), [(0, Some(10_000))]);
+}
+
+#[test]
+fn an_owner_that_goes_back_to_a_snapshot_loses_no_new_flood() {
+    let mut bench = Bench::new();
+    bench.until(1000);
+    let snapshot = (bench.senders[0].outbox.clone(), bench.senders[0].ids.clone());
+    for victim in ["10.0.0.1/32", "10.0.0.2/32"] {
+        bench.begin(0, 0, victim, 1000);
+        bench.tick();
+    }
+    (bench.senders[0].outbox, bench.senders[0].ids) = snapshot;
+    bench.begin(0, 0, HOST, 1000);
+    bench.until(1300);
+    assert_eq!(bench.dates(HOST), [(1100, None)]);
+}
+
+#[test]
+fn a_new_run_takes_along_the_unacknowledged_one_that_dates_its_attack() {
+    let mut bench = Bench::new();
+    bench.cut_all(true);
+    let first = bench.begin(0, 0, HOST, 1000);
+    bench.until(1500);
+    let second = bench.begin(0, 0, HOST, 90_000);
+    assert_eq!(newest_batch(&mut bench).runs, [first, second]);
+}
+
+#[test]
+fn a_server_that_has_missed_the_folds_opens_no_ended_attack_from_its_inbox() {
+    let (mut bench, mut stale) = (Bench::new(), floodwatch_runs::Inbox::default());
+    bench.tick();
+    let runs = [("10.0.0.1/32", 1000), (HOST, 90_000)].map(|(victim, pps)| {
+        let run = bench.begin(0, 0, victim, pps);
+        let batch = newest_batch(&mut bench);
+        stale.add(mono(bench.now_ms), bench.ledger.folds(), batch);
+        run
+    });
+    bench.until(5000);
+    bench.close(&runs[1]);
+    bench.until(9000);
+    bench.inbox = stale;
+    bench.until(15_000);
+    assert_eq!(bench.dates(HOST), [(50, Some(3000))]);
+}
+
+#[test]
+fn a_flood_whose_vector_an_attack_has_gained_stays_a_part_of_it() {
+    let mut bench = Bench::new();
+    let first = Run { end_delay_ms: 2500, ..bench.draft(0, 0, HOST, 1000) };
+    bench.put(first.clone());
+    bench.until(5100);
+    let second = Run { vectors: Vector::Dns.into(), ..bench.draft(0, 0, HOST, 1000) };
+    bench.put(second);
+    bench.until(5300);
+    let calm = Period { from: date(3000), until: date(5000) };
+    bench.put(Run { last_seen_at: calm.from, state: RunState::Closed { calm }, ..first });
+    bench.until(8000);
+    assert_eq!(bench.dates(HOST), [(0, None)]);
+}
+
+#[test]
+fn clocks_that_were_ahead_for_a_moment_move_no_earlier_date() {
+    let mut bench = Bench::new();
+    let run = bench.begin(0, 0, HOST, 1000);
+    for (until_ms, error_ms) in [(5000, 3_600_000), (5500, 0), (12_000, 0)] {
+        bench.until(until_ms);
+        bench.server_error_ms = error_ms;
+    }
+    bench.close(&run);
+    bench.until(15_000);
+    assert_eq!(bench.dates(HOST), [(0, Some(10_000))]);
+}
