@@ -7,17 +7,23 @@ use std::time::Duration;
 use bytes::Bytes;
 use floodwatch_ledger::{LedgerId, MemoryStore, Write};
 use floodwatch_model::names::{ServerName, VantageId};
+use floodwatch_model::run::Owner;
 use floodwatch_model::status::RegionStatus;
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::{Cell, Parts, Seat, Server, Topology};
 use floodwatch_model::verdict::{Ruling, Verdict};
+use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_node::{Action, Feed, Message, Node, Start, Ticket};
 use floodwatch_record::{Entry, Record};
 
+use crate::IS_FOLDING;
 use crate::judge::{CELLS, Judge, east, flood, net, region_of};
+use crate::tracker::Tracker;
 
 pub const START: UnixMs = UnixMs(1_800_000_000_000);
 pub const LEDGER: LedgerId = LedgerId([7; 16]);
+/// A server that folds takes runs only from the trackers of cells that it judges.
+pub const JUDGES: &[&str] = if IS_FOLDING { &["s0", "s3", "s2"] } else { &["s0", "s3"] };
 
 pub fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -29,6 +35,9 @@ pub struct Host {
     pub store: MemoryStore,
     pub kept: Bytes,
     pub judge: Judge,
+    tracker: Tracker,
+    /// Those for collectors.
+    pub receipts: Vec<ReceiptPage>,
     pub published: Vec<(UnixMs, Arc<Feed>)>,
     pub answer: Option<(Ticket, Arc<Feed>)>,
     /// The dates of the orders.
@@ -78,7 +87,7 @@ pub fn revised(number: u64, members: u8, cells: &[&str]) -> Arc<Topology> {
         name: name.parse().unwrap(),
         region: region_of(name),
         roster: vec![Seat::new(VantageId(id))],
-        judges: ["s0", "s3"].map(|judge| judge.parse().unwrap()).into(),
+        judges: JUDGES.iter().map(|judge| judge.parse().unwrap()).collect(),
     };
     let (servers, cells) = ((0..4).map(server).collect(), cells.iter().zip(0..).map(cell).collect());
     Arc::new(Topology::new("test".parse().unwrap(), number, 0.25, servers, cells).unwrap())
@@ -108,11 +117,12 @@ impl Cluster {
 
     /// Every server starts with a copy of `store`.
     pub fn on(topology: Arc<Topology>, store: &MemoryStore) -> Self {
+        let new = if IS_FOLDING { Node::folding } else { Node::new };
         let host = |(server, nonce): (&Server, u64)| {
             let start = Start { stored: store.stored(), token: Some(LEDGER), nonce, ..Start::default() };
             Host {
                 name: server.name.clone(),
-                node: Node::new(
+                node: new(
                     topology.clone(),
                     server.name.clone(),
                     start,
@@ -121,6 +131,8 @@ impl Cluster {
                 store: store.clone(),
                 kept: Bytes::new(),
                 judge: Judge::default(),
+                tracker: Tracker::default(),
+                receipts: Vec::new(),
                 published: Vec::new(),
                 answer: None,
                 relearned: Vec::new(),
@@ -136,8 +148,8 @@ impl Cluster {
         let (delay, cut_link, deaf_to_all, unheard, are_disks_stuck, tap, wire, elapsed) = Default::default();
         Self {
             are_keeps_stuck: false,
-            is_folding: false,
-            step: ms(10),
+            is_folding: IS_FOLDING,
+            step: ms(if IS_FOLDING { 5 } else { 10 }),
             hosts,
             topology,
             delay,
@@ -160,11 +172,11 @@ impl Cluster {
     /// Its judges go on seeing what they saw, but forget what is open.
     pub fn restart(&mut self, host: usize) {
         let (now, nonce) = (self.now(host), self.elapsed.as_millis() as u64 * 4 + host as u64);
-        let Host { name, node, store, kept, judge, answer, .. } = &mut self.hosts[host];
+        let Host { name, node, store, kept, judge, tracker, answer, .. } = &mut self.hosts[host];
         let start = Start { stored: store.stored(), kept: kept.clone(), token: None, nonce };
         let new = if self.is_folding { Node::folding } else { Node::new };
         *node = new(self.topology.clone(), name.clone(), start, now);
-        (judge.open, judge.seen, *answer) = Default::default();
+        (judge.open, judge.seen, *tracker, *answer) = Default::default();
     }
 
     /// These servers take that revision.
@@ -218,6 +230,11 @@ impl Cluster {
         self.run(2700);
     }
 
+    /// The fold waits a second for other owners' word of a flood that is over.
+    pub fn gather(&mut self) {
+        self.run(if IS_FOLDING { 1000 } else { 0 });
+    }
+
     pub fn cut_off(&mut self, hosts: &[usize]) {
         self.hosts.iter_mut().enumerate().for_each(|(k, host)| host.is_cut_off = hosts.contains(&k));
     }
@@ -234,9 +251,12 @@ impl Cluster {
 
     fn judge(&mut self, host: usize, tick: u64) {
         let (now, stamp) = (self.now(host), self.stamp(host));
-        let Host { node, judge, .. } = &mut self.hosts[host];
+        let Host { node, judge, tracker, .. } = &mut self.hosts[host];
         judge.findings(stamp).into_iter().for_each(|finding| node.on_finding(now, finding));
-        if !judge.links.is_empty() || !judge.floods.is_empty() || !judge.seen.is_empty() {
+        if IS_FOLDING {
+            let news = tracker.poll(now.mono, stamp, judge, node);
+            node.on_tracked(now, news);
+        } else if !judge.links.is_empty() || !judge.floods.is_empty() || !judge.seen.is_empty() {
             node.on_victims(now, judge.news(stamp, tick));
         }
     }
@@ -307,6 +327,14 @@ impl Cluster {
                 Action::Recorded(_, recorded) => host.judge.on_recorded(stamp, recorded),
                 Action::Alarm(region, alarm) if region == east() => host.judge.alarm = Some(alarm),
                 Action::Alarm(..) | Action::Revision(_) => {}
+            }
+        }
+        for page in host.node.take_receipts() {
+            match page.receipt.to.owner {
+                Owner::Judge(_) => {
+                    page.handovers.into_iter().for_each(|handover| host.tracker.adopt(now.mono, handover))
+                }
+                Owner::Collector(_) => host.receipts.push(page),
             }
         }
     }

@@ -1,9 +1,9 @@
-//! Nodes that fold, with the real log between them. Two collectors speak for the cell `e1`.
+//! Nodes that fold, with the real log between them. Two collectors speak for the region `east`.
 
 use std::net::{IpAddr, Ipv4Addr};
 use std::ops::{Deref, DerefMut};
 
-use floodwatch_ledger::MemoryStore;
+use floodwatch_ledger::{MemoryStore, Write};
 use floodwatch_model::attack::{Attack, Rate, Vector};
 use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::keys::CollectorId;
@@ -14,13 +14,15 @@ use floodwatch_model::run::{
 };
 use floodwatch_model::status::Status;
 use floodwatch_model::time::{Mono, Now};
-use floodwatch_model::topology::Collector;
+use floodwatch_model::topology::{Collector, Parts, Seat};
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::wire::runs::{News, RunsPage, page_of};
+use floodwatch_record::{Entry, State};
 use floodwatch_runs::Outbox;
+use floodwatch_store::{Folder, Store};
 use ipnet::IpNet;
 
-use crate::cluster::{A, B, Cluster, START, ms, revised_with, story};
+use crate::cluster::{A, B, C, Cluster, LEDGER, START, ms, revised_with, story};
 use crate::judge::{east, net};
 
 struct Tracker {
@@ -62,14 +64,23 @@ fn host(number: u32) -> IpNet {
 impl Fleet {
     /// Its servers do not fold yet.
     fn before_upgrade() -> Self {
+        let fleet = Self::on(&MemoryStore::default(), |_| {});
+        Self { cluster: fleet.cluster.calmed(), ..fleet }
+    }
+
+    fn on(store: &MemoryStore, change: impl FnOnce(&mut Parts)) -> Self {
         let topology = revised_with(1, |parts| {
-            parts.cells[0].roster[0].exporter = Some(Ipv4Addr::LOCALHOST.into());
+            change(parts);
+            let firsts = [0, 1].map(|cell| {
+                parts.cells[cell].roster[0].exporter = Some(Ipv4Addr::new(127, 0, 0, 1 + cell as u8).into());
+                parts.cells[cell].roster[0].vantage
+            });
             let address = |id| (Ipv4Addr::LOCALHOST, 6343 + id as u16).into();
             let collector = |id| Collector {
                 id: CollectorId(id),
                 keys: vec![0],
                 address: address(id),
-                vantages: vec![VantageId(0)],
+                vantages: firsts.into(),
             };
             parts.collectors = vec![collector(0), collector(1)];
         });
@@ -78,7 +89,7 @@ impl Fleet {
             let outbox = Outbox::new(me, OwnerClock::new(Now { wall: START, mono: Mono::default() }));
             Tracker { me, ids: RunIds::new(me), outbox, servers: vec![0, 1, 2], handovers: Vec::new() }
         });
-        Self { cluster: Cluster::on(topology, &MemoryStore::default()).calmed(), trackers }
+        Self { cluster: Cluster::on(topology, store), trackers }
     }
 
     fn new() -> Self {
@@ -158,7 +169,7 @@ impl Fleet {
         }
         self.settle();
         for server in 0..4 {
-            for page in self.cluster.hosts[server].node.take_receipts() {
+            for page in std::mem::take(&mut self.cluster.hosts[server].receipts) {
                 for tracker in &mut self.trackers {
                     if tracker.me == page.receipt.to && tracker.servers.contains(&server) {
                         tracker.outbox.on_receipt(mono, page.receipt);
@@ -217,7 +228,8 @@ fn an_idle_owner_gets_a_receipt_at_no_cost_to_the_log() {
     let (me, now, slot) = (fleet.trackers[0].me, fleet.now(1), fleet.feed(1).last_slot());
     fleet.hosts[1].node.on_runs(now, now.wall, RunsPage { region: east(), news: News::Idle(me) });
     fleet.run(200);
-    let told: Vec<_> = fleet.hosts[1].node.take_receipts().iter().map(|page| page.receipt.to).collect();
+    let told: Vec<_> =
+        std::mem::take(&mut fleet.hosts[1].receipts).iter().map(|page| page.receipt.to).collect();
     assert_eq!((told, fleet.feed(1).last_slot()), (vec![me], slot));
 }
 
@@ -433,4 +445,55 @@ fn an_upgrade_keeps_the_open_attacks_their_shown_peaks_and_the_kept_floods() {
     let history = fleet.history();
     assert_eq!((history[2].began[0].began_ms, history[2].ended[0].peak_pps), (kept_began, 70_000));
     assert_eq!((history[3].ended[0].peak_pps, fleet.status(0)), (150_000, Status::Clear));
+}
+
+/// The disk is that of a real server of 0.5.0, which was killed without a quorum. It has attacks open on `A` and on a
+/// carpet through both cells, and keeps a flood on `B` that is over and one on `C` that went on.
+#[test]
+fn a_real_ledger_of_0_5_carries_on_with_nothing_lost() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../store/tests/fixtures/data-0.5.0");
+    let (disk, _) =
+        Store::open(Folder::read_only(path.as_ref()).unwrap(), &"floodwatch".parse().unwrap()).unwrap();
+    let (mut store, mut state, slots) = (MemoryStore::default(), State::default(), disk.slots(0).unwrap());
+    slots
+        .iter()
+        .flat_map(|slot| slot.entries())
+        .for_each(|entry| state.apply(&Entry::decode(entry).unwrap()));
+    let members = ["s0", "s1", "s2"].map(|name| name.parse().unwrap());
+    store.write(&Write::found(
+        LEDGER,
+        members,
+        (slots.last().unwrap().link(), state.checkpoint().into()),
+        &[],
+    ));
+    store.slots.extend(slots.into_iter().map(|slot| (slot.number(), slot)));
+
+    let mut fleet = Fleet::on(&store, |parts| {
+        for (cell, routers) in parts.cells.iter_mut().zip([1..6, 11..16, 21..22]) {
+            cell.roster = routers.map(VantageId).map(Seat::new).collect();
+        }
+    });
+    // It starts a few seconds after that server's death.
+    let error_ms = 1_799_399_110_000 - START.0 as i64;
+    fleet.hosts.iter_mut().for_each(|host| host.clock_error_ms = error_ms);
+    fleet.hosts[0].kept = disk.kept().into();
+    fleet.restart_all();
+    fleet.play(3000);
+    let open = Vec::from_iter(fleet.open(0).into_iter().map(|attack| attack.id.to_string()));
+    assert_eq!(open, ["east-5-1", "east-4-1"]);
+
+    // The flood on `A` is still there, and the carpet is not.
+    let run = fleet.begin(0, net(A), 100_000);
+    fleet.trackers[0].handovers.retain(|handover| handover.victim != Some(net(A)));
+    fleet.answer_handovers(0);
+    fleet.play(5000);
+    assert_eq!(fleet.open(0)[0].id.to_string(), "east-4-1");
+    fleet.close(0, run);
+    fleet.play(200);
+    let ends = Vec::from_iter(fleet.history().into_iter().flat_map(|verdict| verdict.ended));
+    let victims = ["192.0.2.9/32", B, "198.51.100.0/24", C, A].map(|victim| Some(net(victim)));
+    assert_eq!(Vec::from_iter(ends.iter().map(|end| end.victim)), victims);
+    assert!(fleet.open(0).is_empty() && ends.iter().all(|end| end.peak_pps > 1_000_000));
+    assert_eq!(ends[1].ended_ms.0 / 1000, 1_799_399_091);
+    assert!(ends[4].ended_ms.0.abs_diff(fleet.now(0).wall.0 - 2200) < 50);
 }

@@ -23,11 +23,13 @@ fn chatter() -> Vec<Message> {
     cluster.tap.unwrap()
 }
 
-#[test]
-fn each_fits_a_datagram_and_news_splits_into_far_smaller_ones() {
-    for message in chatter() {
-        assert!(encode(&message).len() <= 1200);
-        assert!(!message.may_wait() || message.split(160).iter().all(|part| encode(part).len() <= 160));
+crate::unless_folding! {
+    #[test]
+    fn each_fits_a_datagram_and_news_splits_into_far_smaller_ones() {
+        for message in chatter() {
+            assert!(encode(&message).len() <= 1200);
+            assert!(!message.may_wait() || message.split(160).iter().all(|part| encode(part).len() <= 160));
+        }
     }
 }
 
@@ -49,7 +51,10 @@ fn an_order_is_never_repeated() {
     let now = cluster.now(1);
     cluster.hosts[1].node.relearn(now, &"w1".parse().unwrap(), false).unwrap();
     cluster.run(200);
-    assert_eq!(cluster.tap.unwrap().iter().filter(|message| !message.may_repeat()).count(), 2);
+    assert_eq!(
+        cluster.tap.unwrap().iter().filter(|message| !message.may_repeat()).count(),
+        crate::cluster::JUDGES.len()
+    );
 }
 
 proptest! {

@@ -165,24 +165,26 @@ fn second(key: u16, listed: Option<&str>) -> Arc<Topology> {
     })
 }
 
-#[test]
-fn what_a_server_finds_by_an_unapplied_file_counts_only_if_the_revision_in_force_would_have_found_it() {
-    let files = [(0, None, true), (1, None, false), (0, Some(NET), false), (0, Some("10.0.0.0/8"), true)];
-    for (key, listed, expected) in files {
-        let mut cluster = at_revision_1();
-        cluster.cut_off(&[0]);
-        let now = cluster.now(0);
-        cluster.hosts[0].node.set_topology(now, second(key, listed));
-        cluster.run(1500);
-        cluster.flood(0, A, 100_000);
-        cluster.run(1000);
-        cluster.cut_off(&[]);
-        cluster.run(1500);
-        assert_eq!(cluster.story(), story(&[]), "it has yet to fetch the revision");
-        cluster.stop(0, A);
-        cluster.revise(&[0], 1, &CELLS);
-        cluster.run(20_000);
-        assert_eq!(!cluster.story().is_empty(), expected, "{key} {listed:?}");
+crate::unless_folding! {
+    #[test]
+    fn what_a_server_finds_by_an_unapplied_file_counts_only_if_the_revision_in_force_would_have_found_it() {
+        let files = [(0, None, true), (1, None, false), (0, Some(NET), false), (0, Some("10.0.0.0/8"), true)];
+        for (key, listed, expected) in files {
+            let mut cluster = at_revision_1();
+            cluster.cut_off(&[0]);
+            let now = cluster.now(0);
+            cluster.hosts[0].node.set_topology(now, second(key, listed));
+            cluster.run(1500);
+            cluster.flood(0, A, 100_000);
+            cluster.run(1000);
+            cluster.cut_off(&[]);
+            cluster.run(1500);
+            assert_eq!(cluster.story(), story(&[]), "it has yet to fetch the revision");
+            cluster.stop(0, A);
+            cluster.revise(&[0], 1, &CELLS);
+            cluster.run(20_000);
+            assert_eq!(!cluster.story().is_empty(), expected, "{key} {listed:?}");
+        }
     }
 }
 
@@ -274,8 +276,10 @@ fn a_flood_on_whole_links_that_was_found_by_an_old_revision_counts_if_it_has_wit
     assert_eq!([[100, 20], [250, 20]].map(is_recorded_after_f_was_raised), [true, false]);
 }
 
-#[test]
-#[should_panic(expected = "the real flood is recorded")]
-fn known_bug_it_is_lost_if_the_liars_of_all_cells_together_could_be_as_many() {
-    assert!(is_recorded_after_f_was_raised([100, 100]), "the real flood is recorded");
+crate::fixed_by_the_fold! {
+    #[test]
+    #[should_panic(expected = "the real flood is recorded")]
+    fn known_bug_it_is_lost_if_the_liars_of_all_cells_together_could_be_as_many() {
+        assert!(is_recorded_after_f_was_raised([100, 100]), "the real flood is recorded");
+    }
 }
