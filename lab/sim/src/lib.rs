@@ -25,7 +25,7 @@ pub use floodwatch_daemon::{Pipeline, pipeline};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-pub use crate::plan::is_siege;
+pub use crate::plan::{is_outage, is_siege};
 
 /// What finds the floods.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

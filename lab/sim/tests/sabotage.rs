@@ -3,7 +3,7 @@
 use floodwatch_audit::Promise;
 use floodwatch_ledger::Bug::{NoClockCheck, NoPurge, ShowBeforeSync, StartersVouch};
 use floodwatch_node::Bug;
-use floodwatch_sim::{Detector, Pipeline, Sabotage, is_siege, pipeline, run};
+use floodwatch_sim::{Detector, Pipeline, Sabotage, is_outage, is_siege, pipeline, run};
 use rayon::prelude::*;
 
 /// Far more than any of these needs. The search stops at the first seed that catches it.
@@ -91,7 +91,10 @@ fn a_judge_that_takes_silence_for_calm_ends_an_attack_in_mid_flood() {
 
 #[test]
 fn floods_that_no_disk_keeps_are_lost_in_a_restart() {
-    is_caught(Sabotage::NothingKept, Promise::Deadline);
+    is_caught_among(0..SEEDS, Pipeline::Claims, Sabotage::NothingKept, Promise::Deadline);
+    // A run is lost only if its collectors restart while no server hears them.
+    let outages = (0..).filter(|&seed| is_outage(seed)).take(SEEDS as usize);
+    is_caught_among(outages, Pipeline::Runs, Sabotage::NothingKept, Promise::Deadline);
 }
 
 #[test]

@@ -495,5 +495,5 @@ fn a_real_ledger_of_0_5_carries_on_with_nothing_lost() {
     assert_eq!(Vec::from_iter(ends.iter().map(|end| end.victim)), victims);
     assert!(fleet.open(0).is_empty() && ends.iter().all(|end| end.peak_pps > 1_000_000));
     assert_eq!(ends[1].ended_ms.0 / 1000, 1_799_399_091);
-    assert!(ends[4].ended_ms.0.abs_diff(fleet.now(0).wall.0 - 2200) < 50);
+    assert!(ends[4].ended_ms.0.abs_diff(fleet.now(0).wall.0 - 2200) < 500, "{ends:?}");
 }

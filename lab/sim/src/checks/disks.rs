@@ -18,8 +18,10 @@ impl Insider {
                 );
             }
         }
-        while let Some(slot) = self.chosen.get(&(self.applied + 1)) {
-            self.applied += 1;
+        while let Some(slot) =
+            self.chosen.get(&(self.applied.number + 1)).filter(|slot| slot.prev() == self.applied)
+        {
+            self.applied = slot.link();
             for bytes in slot.entries() {
                 let entry = Entry::decode(bytes).expect("this release wrote it");
                 self.state.apply(&entry);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_audit::{Promise, UnixUs};
-use floodwatch_ledger::Slot;
+use floodwatch_ledger::{Link, Slot};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, Status};
 use floodwatch_model::time::{LEASE, UnixMs};
@@ -42,9 +42,9 @@ pub struct Insider {
     pub last_shown: u64,
     /// Every slot that any server took for chosen.
     chosen: BTreeMap<u64, Slot>,
-    /// What the first `applied` of them add up to.
+    /// What those up to `applied` add up to.
     state: State,
-    applied: u64,
+    applied: Link,
     /// The times of the evidence that each observer had about each region.
     hearings: BTreeMap<(RegionName, Observer), Vec<UnixUs>>,
     /// The floods that observers have seen, and have no excuse to forget.

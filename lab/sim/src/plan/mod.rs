@@ -97,7 +97,7 @@ pub fn needs_a_script(seed: u64) -> bool {
     matches!(seed % 16, 4 | 9) || seed % 64 == 12 || is_outage(seed)
 }
 
-fn is_outage(seed: u64) -> bool {
+pub fn is_outage(seed: u64) -> bool {
     seed % 32 == 10
 }
 
