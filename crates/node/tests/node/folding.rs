@@ -483,7 +483,10 @@ fn a_real_ledger_of_0_5_carries_on_with_nothing_lost() {
     assert_eq!(open, ["east-5-1", "east-4-1"]);
 
     // The flood on `A` is still there, and the carpet is not.
-    let run = fleet.begin(0, net(A), 100_000);
+    let witnesses =
+        (1..6).map(|id| Witness { vantage: VantageId(id), pps: 20_000, baseline_pps: 0 }).collect();
+    let run = Run { routers: 5, witnesses, ..fleet.begin(0, net(A), 100_000) };
+    fleet.put(0, run.clone());
     fleet.trackers[0].handovers.retain(|handover| handover.victim != Some(net(A)));
     fleet.answer_handovers(0);
     fleet.play(5000);
@@ -495,5 +498,5 @@ fn a_real_ledger_of_0_5_carries_on_with_nothing_lost() {
     assert_eq!(Vec::from_iter(ends.iter().map(|end| end.victim)), victims);
     assert!(fleet.open(0).is_empty() && ends.iter().all(|end| end.peak_pps > 1_000_000));
     assert_eq!(ends[1].ended_ms.0 / 1000, 1_799_399_091);
-    assert!(ends[4].ended_ms.0.abs_diff(fleet.now(0).wall.0 - 2200) < 500, "{ends:?}");
+    assert!(ends[4].ended_ms.0.abs_diff(fleet.now(0).wall.0 - 2200) < 150, "{ends:?}");
 }
