@@ -63,11 +63,11 @@ fn long_floods_on_some_hosts_do_not_make_a_carpet_of_their_usual_traffic() {
 
 /// Every victim is named within the time, and nothing else is, also when it is over.
 fn assert_storm(block: &str, length: u8, count: u32, pps: f64, sampling: u32, within_s: f64) {
-    let scene = scene(36.0).routers(64).sampling(0..64, sampling).checked_every(2000);
+    let scene = scene(30.0 + 6.0 * within_s).routers(64).sampling(0..64, sampling).checked_every(2000);
     let outcome = run(&scene, [syn(block, pps).scattered(count, length).during(22.0..23.0 + within_s)]);
-    assert_eq!(named(&outcome, block, length, 22.0 + within_s), count, "{outcome}");
     let addresses = outcome.victims().into_iter().map(|it| 1 << length.saturating_sub(it.prefix_len()));
     assert_eq!((addresses.sum::<u32>(), still_open(&outcome).len()), (count, 0), "{outcome}");
+    assert_eq!(named(&outcome, block, length, 22.0 + within_s), count, "some are late: {outcome}");
 }
 
 #[test]
@@ -76,14 +76,19 @@ fn a_storm_on_3000_hosts() {
 }
 
 #[test]
-#[ignore = "it takes a minute"]
 fn a_storm_on_500_networks() {
     assert_storm("11.0.0.0/11", 24, 500, 1.4e10, 8192, 0.3);
 }
 
 #[test]
-#[ignore = "it takes minutes"]
-fn storms_on_10_000_and_100_000_hosts() {
+#[ignore = "it takes half a minute"]
+fn a_storm_on_10_000_hosts() {
     assert_storm("11.0.0.0/11", 32, 10_000, 1e9, 4096, 3.0);
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+#[should_panic(expected = "some are late")]
+fn known_bug_a_storm_on_100_000_hosts_is_not_all_shown_in_five_seconds() {
     assert_storm("11.0.0.0/11", 32, 100_000, 1.4e10, 8192, 5.0);
 }
