@@ -52,7 +52,7 @@ impl Draft {
         self.unsent.push(held);
         if self.unsent.len() >= MOST_UNSENT {
             forget_old(&mut self.unsent, held.since);
-            thin(&mut self.unsent, MOST_UNSENT / 2, held.since, dice);
+            thin(&mut self.unsent, MOST_UNSENT / 2, false, held.since, dice);
         }
     }
 
@@ -62,12 +62,19 @@ impl Draft {
     }
 
     /// The window in about `most` samples. The new ones get three quarters of that, or more if the rest need less.
-    pub fn take_samples(&mut self, now: Ms, key: Prefix, most: usize, dice: &mut Dice) -> Vec<Compact> {
+    pub fn take_samples(
+        &mut self,
+        now: Ms,
+        key: Prefix,
+        most: usize,
+        is_lossy: bool,
+        dice: &mut Dice,
+    ) -> Vec<Compact> {
         forget_old(&mut self.sent, now);
         forget_old(&mut self.unsent, now);
         let most = most.min(Excerpt::most_samples(key));
-        thin(&mut self.sent, most.saturating_sub(self.unsent.len()).max(most / 4), now, dice);
-        thin(&mut self.unsent, most.saturating_sub(self.sent.len()), now, dice);
+        thin(&mut self.sent, most.saturating_sub(self.unsent.len()).max(most / 4), is_lossy, now, dice);
+        thin(&mut self.unsent, most.saturating_sub(self.sent.len()), is_lossy, now, dice);
         self.sent.extend(self.unsent.drain(..).map(|held| Held { since: now, ..held }));
         self.sent.drain(..self.sent.len().saturating_sub(Excerpt::most_samples(key)));
 

@@ -293,7 +293,13 @@ impl Forwarder {
             is_slow: router.is_slow,
             lacks_flags: router.lacks_flags,
             baseline: baseline_of(key, index, routers, sharing, rise.classes),
-            samples: forwarded.draft.take_samples(now, key.prefix, most_samples, &mut self.dice),
+            samples: forwarded.draft.take_samples(
+                now,
+                key.prefix,
+                most_samples,
+                now < self.lossy_until,
+                &mut self.dice,
+            ),
         };
         Some((excerpt, unanswered_ms >= ASK_MS))
     }

@@ -105,7 +105,7 @@ fn thinning_again_and_again_keeps_every_window_and_the_share_of_a_length() {
         for now in 0..9600 {
             samples.push(held(Class::Udp, now, now as u16 % 4));
             if now % 120 == 119 {
-                thin(&mut samples, 24, now, &mut dice);
+                thin(&mut samples, 24, false, now, &mut dice);
             }
         }
         let ages = [0..150, 150..600, 600..2400, 2400..9600];
@@ -123,7 +123,7 @@ proptest! {
             samples.iter().filter(|it| it.entry.class == class).map(|it| it.entry.weight).sum::<f32>()
         });
         let before = packets(&samples);
-        thin(&mut samples, most, 9000, &mut Dice { state: 1 });
+        thin(&mut samples, most, false, 9000, &mut Dice { state: 1 });
         prop_assert!(samples.len() <= most);
         prop_assert_eq!(packets(&samples), before);
     }

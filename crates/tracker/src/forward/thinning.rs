@@ -53,8 +53,11 @@ struct Merger {
     room: f32,
 }
 
-/// Leaves `most` samples, or more if each class is to keep one and each flood its dates. A rare class is thinned last.
-pub fn thin(samples: &mut Vec<Held>, most: usize, now: Ms, dice: &mut Dice) {
+/// Leaves `most` samples, or one of each class if that is more. A rare class is thinned last.
+///
+/// A judge that has lost a few pages takes only the newest samples, and one that stood for much more time than its age would
+/// make a false peak. So for a lossy line each flood keeps two samples for each doubling of age, even beyond `most`.
+pub fn thin(samples: &mut Vec<Held>, most: usize, is_lossy: bool, now: Ms, dice: &mut Dice) {
     if samples.len() <= most {
         return;
     }
@@ -67,11 +70,11 @@ pub fn thin(samples: &mut Vec<Held>, most: usize, now: Ms, dice: &mut Dice) {
     let fits = |&each: &usize| mergers.iter().map(|it| it.samples.min(each)).sum::<usize>() <= most;
     let each = (1..=most).rfind(fits).unwrap_or(1);
     mergers.iter_mut().for_each(|merger| merger.places = each);
-    // A judge that has lost a few pages takes only the newest samples. So no flood's sample may stand for much more time
-    // than its age, or it would make a false peak.
-    let oldest_ms = samples.iter().map(|held| now - held.since).max().unwrap_or(0);
-    let doublings = (1 + oldest_ms.max(0) / WINDOWS_MS[0]).ilog2() as usize;
-    mergers[CLASSES..].iter_mut().for_each(|merger| merger.places = each.max(2 * doublings));
+    if is_lossy {
+        let oldest_ms = samples.iter().map(|held| now - held.since).max().unwrap_or(0);
+        let doublings = (1 + oldest_ms.max(0) / WINDOWS_MS[0]).ilog2() as usize;
+        mergers[CLASSES..].iter_mut().for_each(|merger| merger.places = each.max(2 * doublings));
+    }
 
     let mut kept = Vec::<Held>::with_capacity(most);
     for held in samples.drain(..).rev() {
