@@ -44,13 +44,14 @@ An outside generator's population of floods: 80 in each run, on one fresh seed f
 | four pairs of collectors, none | 79.2%, **80.2%** | 1,697, **1,339** ms | 0, 0 |
 | four pairs, 95% | 79.2%, **80.2%** | 1,587, **1,394** ms | 3, 3 |
 
-That table is from before faults 4 to 7 below were mended. Two more seeds of its last row, afterwards, caught 84.4% and 87.5% of 32 floods, with medians of 303 and 373 ms, and with one fault and none.
+That table is from before faults 4 to 7 below were mended. Two more seeds of its last row, afterwards, caught 84.4% and 87.5% of 32 floods, with medians of 303 and 364 ms, and with one fault and none.
+`benign.txt` with `collectors=0`, on one seed, raised no attack through forwarding.
 [Names from the address tree](names-from-the-tree.md) has the campaigns, where the gain is largest.
 
 **What it costs:**
 
-- **CPU.** With no loss the judges took 1.7 to 2.4 times as much, and the senders 1.2 to 1.6 times. With 95% lost, collectors of a split cell took 3.7 times as much.
-- **Availability under heavy loss.** With 95% lost, a calm cell of 24 lone vantages read unknown for 24% of the time, against 15%. The split cell did for 6%, against 1.4%. A calm router has some key rise about every 6 s, and its calm then needs two kinds of page.
+- **CPU.** With no loss the judges took 1.7 to 2.4 times as much, and the senders 1.2 to 1.6 times. With 95% lost, collectors of a split cell took about 4 times as much.
+- **Availability under heavy loss.** With 95% lost, a calm cell of 24 lone vantages read unknown for 24% of the time, against 15%. The split cell did for 7%, against 1.4%. A calm router has some key rise about every 6 s, and its calm then needs two kinds of page.
 - **Sizes while a guard's router hides the flood.** A judge cannot tell that router from a standby, since neither forwards. So a guard of four reads three quarters of the truth.
 
 ## What failed
@@ -61,7 +62,7 @@ That table is from before faults 4 to 7 below were mended. Two more seeds of its
 4. **Counting the freshest keys against the sender's count.** A rise that was over stood in for one that was lost, and a carpet ended in mid-flood. Each excerpt now says for how long it will be sent.
 5. **Refusing a cold sender that has a warm twin, by the router's warmth.** When both were cold for one key, each was refused for the other.
 6. **Dropping the judge's finding of calm while it lacked the rises of f + 1 routers.** With 95% lost, the split cell read unknown for 29% of the time. Their calm is now only cut short at that time, and senders repeat more often while their questions go unanswered. We did not measure those two apart.
-7. **Letting one sample stand for a flood's whole window** when the budget was spent. A peak read 2.8 times the truth. With two samples for each doubling of age, 94% of the floods were sized rightly under loss, up from 62%.
+7. **Letting one sample stand for a flood's whole window** when the budget was spent. A peak read 2.8 times the truth. With two samples for each doubling of age, 88% of the floods were sized rightly under loss, up from 62%, on the two seeds that showed the fault. Only a lossy line keeps them. Kept always, they sized 94% rightly, but two tests of split cells ended their attacks late.
 
 We had also guessed that withholding each router's own calm would be enough. But six calm routers of eight are a quorum, and the other two confirm a flood.
 
