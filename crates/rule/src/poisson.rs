@@ -32,6 +32,21 @@ pub fn rise_nats(
     RISES.into_iter().map(nats).fold(f32::MIN, f32::max)
 }
 
+/// The log-likelihood ratio that a window's `samples` have another rate than the `expected` ones, which are the mean
+/// of so many `windows`.
+pub fn difference_nats(samples: f32, expected: f32, windows: f32) -> f32 {
+    let common = (samples + expected * windows) / (1.0 + windows);
+    let nats = |count: f32| if count > 0.0 { count * (count / common).ln() } else { 0.0 };
+    nats(samples) + windows * nats(expected)
+}
+
+#[test]
+fn a_difference_says_less_the_shorter_the_baseline() {
+    // With a known rate it is 30 ln 5 - 24.
+    let nats = [0.5, 4.0, 1000.0].map(|windows| difference_nats(30.0, 6.0, windows).round());
+    assert_eq!(nats, [5.0, 17.0, 24.0]);
+}
+
 /// The most samples that are likely where so many are `expected`. Under a quarter of a sample that is less than one.
 pub fn by_chance(expected: f32) -> f32 {
     (expected + 3.0 * expected.sqrt() - 0.75).max(0.0)

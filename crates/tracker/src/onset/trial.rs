@@ -4,12 +4,14 @@
 
 use floodwatch_model::attack::Vector;
 use floodwatch_model::claim::Size;
+use floodwatch_rule::poisson::difference_nats;
 use floodwatch_rule::sources::Traffic;
 use floodwatch_rule::tiers::{self, Demand};
 
 use super::evidence::{Evidence, Trust};
 use super::timing::{BURST_MS, Timing};
 use crate::time::Ms;
+use crate::time::seconds;
 
 /// A rate overrules an excuse only if it passes its limit by this many deviations of sampling.
 pub const SURE_DEVIATIONS: f32 = 4.0;
@@ -30,12 +32,29 @@ impl Verdict {
 
 impl Evidence<'_> {
     pub fn judge(&self, trust: Trust, demand: &Demand) -> Verdict {
-        let timing = self.stands(trust, demand).then(|| Timing::of(self, trust.loudest)).flatten();
+        let stands = self.stands(trust, demand) && self.outweighs_a_lull(trust.loudest, demand);
+        let timing = stands.then(|| Timing::of(self, trust.loudest)).flatten();
         match timing {
             Some(timing) if timing.is_one_burst() => Verdict::Unripe((BURST_MS + 1 - timing.first_ms).max(0)),
             Some(timing) if self.is_large_and_wide_enough(trust, demand, timing) => Verdict::Flood(timing),
             _ => Verdict::NoFlood,
         }
+    }
+
+    /// Thousands of blocks have standing traffic of a service's shape, and a young baseline may be a lull in any of
+    /// them. So there the baseline counts as the few samples that it is made of, and not as a known rate.
+    fn outweighs_a_lull(&self, loudest: usize, demand: &Demand) -> bool {
+        let of = self.window.of;
+        // A judge does not know from how much time its senders have learned.
+        if of.routers.senders.is_some()
+            || !of.is_warm()
+            || tiers::presumed(self.shape(), self.victim.into(), &of.terms.limits).pps.is_finite()
+        {
+            return true;
+        }
+        let windows = seconds(of.key.baselines.exposure_ms) / self.window.seconds();
+        let samples = self.sum(loudest, |router| router.samples);
+        difference_nats(samples, self.expected(loudest), windows) >= demand.nats
     }
 
     /// Whether it passes its limit beyond the noise of sampling, and comes from enough sources.
