@@ -41,12 +41,7 @@ impl Region {
 
     pub fn take(&mut self, now: Mono, report: Report) {
         match report {
-            Report::Run(run) => {
-                if !run.is_active() {
-                    self.telemetry.on_stopped(run.id);
-                }
-                self.outbox.put(now, run);
-            }
+            Report::Run(run) => self.outbox.put(now, run),
             Report::Size(size) => self.telemetry.add_size(size),
             Report::Unconfirmed(flood) => self.telemetry.add_sighting(flood.into()),
         }
@@ -64,7 +59,6 @@ impl Region {
         }
         if now.mono >= self.telemetry_due {
             self.telemetry_due = now.mono + TICK;
-            self.telemetry.on_tick();
             // Half of each burst is kept for new runs and new witnesses.
             for _ in 0..self.room(now.mono, cells, |burst| burst / 2) {
                 let Some(news) = self.telemetry.next_page(self.me, self.clock.date(now.mono)) else { break };

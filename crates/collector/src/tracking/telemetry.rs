@@ -3,15 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::{Incarnation, RunId, SizeNow};
-use floodwatch_model::time::{LEASE, TICK, UnixMs};
+use floodwatch_model::run::{Incarnation, SizeNow};
+use floodwatch_model::time::UnixMs;
 use floodwatch_model::unconfirmed::UnconfirmedSighting;
 use floodwatch_model::wire::runs::{ITEM_BYTES, News, encoded_len, page_of};
 
 /// A second's sizes of 100,000 runs.
 const MAX_SIZES: usize = 1 << 17;
 const MAX_SIGHTINGS_EACH: usize = 256;
-const TICKS_PER_REPEAT: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Telemetry {
@@ -21,29 +20,12 @@ pub(super) struct Telemetry {
     sightings: BTreeMap<VantageId, VecDeque<UnconfirmedSighting>>,
     turns: VecDeque<VantageId>,
     were_sizes_last: bool,
-    /// The newest size, and how many ticks ago it came.
-    latest: Option<(SizeNow, u32)>,
 }
 
 impl Telemetry {
     pub fn add_size(&mut self, size: SizeNow) {
         self.sizes.drain(..self.sizes.len().saturating_sub(MAX_SIZES));
         self.sizes.push_back(size);
-        self.latest = Some((size, 0));
-    }
-
-    pub fn on_stopped(&mut self, run: RunId) {
-        self.latest.take_if(|(size, _)| size.number == run.number);
-    }
-
-    /// Each page of sizes renews the alarm's lease, which lasts only until a lone flood's next size is due. So the
-    /// newest is repeated meanwhile.
-    pub fn on_tick(&mut self) {
-        let Some((size, ticks)) = &mut self.latest else { return };
-        *ticks = ticks.saturating_add(1);
-        if self.sizes.is_empty() && ticks.is_multiple_of(TICKS_PER_REPEAT) && TICK * *ticks <= LEASE {
-            self.sizes.push_back(*size);
-        }
     }
 
     pub fn add_sighting(&mut self, sighting: UnconfirmedSighting) {
