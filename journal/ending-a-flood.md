@@ -39,3 +39,5 @@ A collector that was paused gets several pulses at once. The search for a flood'
 ## What is left
 
 One GRE flood on a busy tunnel, whose routers lost 60% of their datagrams, stayed open for 13 s in `coarse`. The old code kept it open for 28 s. It has not been traced.
+
+Of 800 floods from an outside generator, one mix of four vectors stayed open for 12 s, though its end had the right date. We guessed that a thin vector had been named only after the others had ended, and so took its own time. Letting such a track end with the rest changed nothing, so that was undone.

@@ -29,6 +29,19 @@ Both pipelines got the same datagrams in the rig. Each scenario was cut to one r
 | `coarse` | 130 | 93.8%, 93.8% | 60%, 96% | 555, 549 | 16, 1 |
 | `unguarded` | 126 | 83.3%, 83.3% | 72%, 86% | 1,030, 985 | 12, 0 |
 
+An outside generator's population of attacks gave 800 floods on ten fresh seeds. The old pipeline had twin collectors there, and the new one had a single one.
+
+| | old | new |
+|---|---|---|
+| named | 773 | 774 |
+| weighted share caught | 94.6% | 95.0% |
+| of the 785 that give their guard about 15 samples beyond its loudest router | 765 | 766 |
+| attacks that stayed open too long | 1 | 1 |
+
+Hosts were named as soon as before, and carpets 48 ms later in the median, since a prefix now needs proof that its flood is spread. Of the 19 misses, 8 were small UDP and 5 bare ACKs, both of which look like services.
+
+There was no false attack in one run of that generator's harmless events, in 28 region-hours of `calm-trusting`, or in 4 of `calm`. That is 1.3 region-days, and 0.5.0 was held to 32.
+
 So the tracker catches what the old code caught, which is no surprise, since the rule is the same. It gains in sizes and ends.
 
 The aim was 99% of the floods that give 15 samples beyond the f loudest routers. Both pipelines reach 97.5% in `coarse` and 91.9% in `unguarded`. The tracker's twelve misses all have shapes that need more samples, because a service could send them:
@@ -40,6 +53,21 @@ The aim was 99% of the floods that give 15 samples beyond the f loudest routers.
 | 2 | small UDP, mixed with a thinner amplifier | 3 and 11 | 40, or the ceiling |
 | 1 | another protocol, of one size | 2 | 40, to rule out a VPN |
 | 1 | UDP of varied sizes to one port | 14 | the ceiling, since a game looks the same |
+
+## What it costs
+
+`crates/tracker/examples/cost.rs` plays 1,250 routers with 40,000 calm samples a second, and then a campaign. These figures are from a release build on idle cores of a busy machine.
+
+| victims | samples a second | ns a sample | cores | all named in | an idle poll |
+|---|---|---|---|---|---|
+| none | 40,000 | 400 to 600 | 0.02 | | 30 ns |
+| 1,000 | 95,000 | 960 | 0.09 | 0.8 s | 40 ns |
+| 10,000 | 545,000 | 1,600 | 0.88 | 0.8 s | 30 ns |
+| 100,000 | 1,045,000 | 3,400 | 3.6 | two thirds of them in 30 s | never idle |
+
+The last row overloads its one core, and names nothing too widely. In every campaign a large new flood was named in 65 ms. A change of one prefix among a million takes 0.5 ms.
+
+A sample takes the same steps however many floods are open, but more of them miss the cache. Fetching a flood's tallies ahead cut the counting from 1,150 to 960 ns with 10,000 victims.
 
 ## Wrong guesses
 

@@ -3,8 +3,8 @@
 //! `cargo run --release -p floodwatch-tracker --example cost -- ROUTERS SAMPLES_A_SECOND VICTIMS`
 //!
 //! Calm traffic has a web's mix. Half of it goes evenly to 16 million addresses, and half to a million hosts whose
-//! shares fall with their rank. Each victim gets 50 samples of SYNs a second, through 16 routers. Half a second into
-//! the campaign, a flood of 5,000 samples a second begins on one more host.
+//! shares fall with their rank. Each victim gets 50 samples of SYNs a second, through 16 routers, up to a million
+//! in all. Half a second into the campaign, a flood of 5,000 samples a second begins on one more host.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -91,7 +91,9 @@ impl Traffic {
         for _ in 0..each_step(self.samples_per_s) {
             out[self.rng.random_range(0..self.routers)].push(self.calm());
         }
-        for _ in (0..each_step(50 * self.victims as usize)).filter(|_| CAMPAIGN_MS.contains(&at_ms)) {
+        for _ in (0..each_step((50 * self.victims as usize).min(1_000_000)))
+            .filter(|_| CAMPAIGN_MS.contains(&at_ms))
+        {
             let victim = self.rng.random_range(0..self.victims);
             let router = (victim as usize + 7 * self.rng.random_range(0..16)) % self.routers;
             out[router].push(self.sample(host(victim + (1 << 21)), Sample::TCP, Sample::SYN, 40_000, 64));

@@ -14,6 +14,7 @@ mod tallies;
 mod track;
 mod witnesses;
 
+use branches::prefetch_read_data;
 use floodwatch_model::attack::{Rate, Vector};
 use floodwatch_model::claim::{Class, Shape, Size};
 use floodwatch_model::groups::Limits;
@@ -347,6 +348,19 @@ impl Flood {
             }
         }
         self.set_limits(&terms.limits, routers);
+    }
+
+    #[inline]
+    pub fn prefetch_tracks(&self) {
+        prefetch_read_data::<_, 0>(self.facts.groups.as_ptr());
+        self.tracks.iter().for_each(|track| prefetch_read_data::<_, 0>(&track.tallies));
+    }
+
+    #[inline]
+    pub fn prefetch_tallies(&self) {
+        self.tracks
+            .iter()
+            .for_each(|track| prefetch_read_data::<_, 0>(track.tallies.all().as_ptr_range().end));
     }
 
     #[inline]

@@ -129,6 +129,13 @@ impl Key {
         self.gauges.prefetch(class);
     }
 
+    /// Asks for what those fields point to.
+    #[inline]
+    pub fn prefetch_lists(&self) {
+        self.log.prefetch();
+        prefetch_read_data::<_, 0>(self.claims.as_ptr());
+    }
+
     /// Whether its baselines say anything.
     pub fn is_warm(&self, routers: &Routers) -> bool {
         routers.is_warm() && self.baselines.is_warm()

@@ -69,12 +69,24 @@ impl Shard {
                 None => self.picker.prefetch(step.digest, class),
             }
         }
-        steps.iter().filter_map(|step| step.key).for_each(|id| self.keys[id].log.prefetch());
+        steps.iter().filter_map(|step| step.key).for_each(|id| self.keys[id].prefetch_lists());
+        self.prefetch_floods(&steps);
         for path in steps.chunk_by(|one, next| one.observation == next.observation) {
             self.count_one(context, &batch[path[0].observation as usize], path);
         }
         steps.clear();
         self.steps = steps;
+    }
+
+    /// A sample reaches its flood's tallies through its tracks, so each gets a pass.
+    fn prefetch_floods(&self, steps: &[Step]) {
+        if self.floods.is_empty() {
+            return;
+        }
+        let keys = || steps.iter().filter_map(|step| step.key);
+        let floods = || keys().filter_map(|id| self.keys[id].claims.first()?.flood());
+        floods().for_each(|id| self.floods[id].prefetch_tracks());
+        floods().for_each(|id| self.floods[id].prefetch_tallies());
     }
 
     #[inline]
