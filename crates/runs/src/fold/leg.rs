@@ -99,6 +99,9 @@ impl Extent {
         let may_end =
             |other: &Run| run.is_cold() || !other.is_cold() || matches!(other.state, RunState::Absent { .. });
         let calm = first_calm(run, all, likely_until + CALM_MARGIN, may_end);
+        // An owner that heard calm after it, for whichever vector, was listening. So no silence joins it to later floods.
+        let heard = calms(run, all, likely_until + CALM_MARGIN, may_end).map(|(calm, _)| calm.until).min();
+        let silence_until = heard.unwrap_or(likely_until + SILENCE_HOLDS).max(likely_until + JOIN_WITHIN);
         match (run.calm(), calm) {
             (Some(own), _) => over(likely_until, calm.map_or(own.until, |calm| calm.until.min(own.until))),
             _ if !is_listed => over(likely_until, UnixMs(0)),
@@ -111,13 +114,14 @@ impl Extent {
                 let presumed = calm.map_or(presumed, |calm| calm.until.min(presumed));
                 unfinished(sure_until, presumed.max(sure_until + JOIN_WITHIN), standing)
             }
-            (None, Some(calm)) => {
-                over(calm.from.clamp(likely_until - DATING_ERROR, likely_until), calm.until)
-            }
+            (None, Some(calm)) => over(
+                calm.from.clamp(likely_until - DATING_ERROR, likely_until),
+                calm.until.min(silence_until),
+            ),
             (None, None) if likely_until + SILENCE_HOLDS <= now => {
-                Self { joins_until: likely_until + SILENCE_HOLDS, ..over(likely_until, UnixMs(0)) }
+                Self { joins_until: silence_until, ..over(likely_until, UnixMs(0)) }
             }
-            (None, None) => unfinished(likely_until, likely_until + SILENCE_HOLDS, Standing::Unowned),
+            (None, None) => unfinished(likely_until, silence_until, Standing::Unowned),
         }
     }
 
@@ -141,11 +145,21 @@ fn overruling_calm(run: &Run, all: &[HeldRun]) -> Option<Period> {
     (run.calm().is_none() || calm.from < run.last_seen_at).then_some(calm)
 }
 
+/// The calms in the run's group that last until `until`, each with its vectors.
+fn calms(
+    run: &Run,
+    all: &[HeldRun],
+    until: UnixMs,
+    counts: impl Fn(&Run) -> bool,
+) -> impl Iterator<Item = (Period, VectorSet)> {
+    let leg = all.iter().map(|held| &held.run).filter(move |other| other.group == run.group && counts(other));
+    let calms = leg.filter_map(|other| Some((other.calm()?, other.vectors)));
+    calms.filter(move |(calm, _)| calm.from < calm.until && until <= calm.until)
+}
+
 /// The first calm in the run's group that lasts until `until`, and by which each of its vectors was heard calm.
 fn first_calm(run: &Run, all: &[HeldRun], until: UnixMs, counts: impl Fn(&Run) -> bool) -> Option<Period> {
-    let leg = all.iter().map(|held| &held.run).filter(|other| other.group == run.group && counts(other));
-    let calms = leg.filter_map(|other| Some((other.calm()?, other.vectors)));
-    let mut calms: Vec<_> = calms.filter(|(calm, _)| calm.from < calm.until && until <= calm.until).collect();
+    let mut calms = Vec::from_iter(calms(run, all, until, counts));
     calms.sort_by_key(|(calm, _)| calm.until);
     // Whole links are calm only if they are so in every respect.
     let mut unheard = if run.victim.is_some() { run.vectors } else { VectorSet::default() };

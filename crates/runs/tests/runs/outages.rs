@@ -99,3 +99,21 @@ fn clocks_that_were_ahead_for_a_moment_move_no_earlier_date() {
     bench.until(15_000);
     assert_eq!(bench.dates(HOST), [(0, Some(10_000))]);
 }
+
+#[test]
+fn a_dead_twins_silence_joins_no_floods_that_the_other_heard_apart() {
+    let mut bench = Bench::new();
+    let thin = Run { vectors: Vector::Dns.into(), ..bench.draft(1, 0, HOST, 1000) };
+    let (thin, first) = (bench.put(thin), bench.begin(0, 0, HOST, 1000));
+    bench.until(2500);
+    bench.senders[1].is_cut_off = true;
+    bench.until(5000);
+    bench.close(&first);
+    bench.until(9000);
+    bench.begin(0, 0, HOST, 1000);
+    bench.until(10_000);
+    let answer = thin.to_handover().absent(bench.senders[0].ids.next_id(), bench.calm());
+    bench.put(answer);
+    bench.until(12_000);
+    assert_eq!(bench.dates(HOST), [(0, Some(3000)), (9000, None)]);
+}
