@@ -7,6 +7,30 @@ were at the time. [The manual](../README.md) has the present ones.
 
 Where 0.4 replaced an entry's mechanism, the last column names its successor. The old entry stays for its measurements and mistakes.
 
+| the designs of 0.6 | decision |
+|---|---|
+| [a-full-tracker](a-full-tracker.md) | When a tracker's room is full |
+| [baselines-that-remember](baselines-that-remember.md) | Baselines that remember |
+| [before-the-switch](before-the-switch.md) | Why the daemons still send claims |
+| [bgp-speaker](bgp-speaker.md) | A BGP speaker of our own |
+| [collector-threads](collector-threads.md) | A collector's threads, and a tracker that keeps up |
+| [ending-a-flood](ending-a-flood.md) | A flood ends by a test of its own |
+| [forwarding](forwarding.md) | Victims behind lone vantages and split cells |
+| [limits-challenged](limits-challenged.md) | Which proposed limits are bugs |
+| [names-from-the-tree](names-from-the-tree.md) | Names from the address tree |
+| [naming-carpets](naming-carpets.md) | A name is as narrow as its flood |
+| [one-configuration](one-configuration.md) | One configuration, kept by the ledger |
+| [one-rig](one-rig.md) | One rig, and the gate between claims and runs |
+| [one-tracker](one-tracker.md) | One tracker decides a group |
+| [recorder-thread](recorder-thread.md) | A thread for recording, and one for consensus |
+| [runs-and-one-fold](runs-and-one-fold.md) | Runs, an outbox and one fold |
+| [shapes](shapes.md) | What may excuse a flood's shape |
+| [sizes-for-people](sizes-for-people.md) | Sizes, totals and gaps as people see them |
+| [sizing-a-flood](sizing-a-flood.md) | Sizes come from closed stretches of time |
+| [unconfirmed-floods](unconfirmed-floods.md) | Unconfirmed floods leave a trace |
+| [updates-and-orders](updates-and-orders.md) | Verdicts, statuses and orders as one event |
+| [watermark](watermark.md) | Time has a watermark |
+
 | routers and collectors | decision | replaced in 0.4 by |
 |---|---|---|
 | [collectors](collectors.md) | Collectors, and a fixed budget for reports | |
