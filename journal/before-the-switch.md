@@ -20,6 +20,8 @@ The originals still run on the default. Nobody has yet reviewed these, and each 
 
 The gate's own check of cached flows was eased once: an export proves a flood only if it also shows twice the floor in one second.
 
+The simulator's committed sweep passes over one breach in seeds with real trackers: a judge that has just started dates an end late. A known-bug test holds that case, and the exception must go with the bug.
+
 Not ported: 39 tests of the node, which [runs-and-one-fold](runs-and-one-fold.md) lists; nine of `crates/collector/tests/reporting.rs`; most of the replay's `cuts.rs`, and parts of its `rates.rs`, `floods.rs` and `faults.rs`; the simulator's planted bug `LoneEnd`.
 
 ## What goes at the switch

@@ -453,3 +453,17 @@ Cores in calm rose in 14 of 15 pairs, mostly in the collectors. One seed's media
 A second comparison, on `61ce2e2`, replaced that table. It added two mixes, and the carrier. Cores in calm rose in 10 of 12 pairs.
 Sizes were worse in all three seeds with guards of four. That run began before [the fix of a wrapped age](bugs/largest-floods-sized-too-high.md), which is the one cause that we found.
 The mix with single routers as guards had not been played since 0.4.0, and gave four wrong verdicts. We should have played every mix after each batch of fixes.
+
+## The configuration, the planner and the speaker of 0.6
+
+An independent test, run by a model, played three campaigns of 8 minutes on a release build with the default pipeline: three and five members, 134 faults, 2,977 floods and 55,672 requests.
+
+| promise | result |
+|---|---|
+| No shown verdict is lost, changed or reordered; no reader goes backwards; never clear in a flood | Held, over 4,245 verdicts |
+| Acknowledged orders and changes last; a revoked token stays refused | Held, over 420 orders, 4,604 changes and 5,658 uses |
+| BIRD ends with just the wanted routes | Held |
+| A route lasts its hold | Broken 50 times, when the controller and the speaker both lost their folder. 0.5.0 does the same with ExaBGP |
+| Floods are rightly described | 108 wrong details, such as floods joined across an outage. On equal seeds, an earlier build had 68 and 0.5.0 had 74 |
+
+An upgrade from 0.5.0 with 67 routes in force changed none of them. It tried no wrong clocks, liars, damaged files, slow links, cached flows or large fleets.
