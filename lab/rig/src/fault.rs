@@ -44,6 +44,8 @@ pub enum Fault {
     Held { routers: Range<usize>, period_s: f64 },
     /// Each of these routers' datagrams is late by up to so many seconds, so that they overtake each other.
     Shuffled { routers: Range<usize>, within_s: f64 },
+    /// Each IPFIX message of these routers also has three records whose template never comes.
+    Unreadable(Range<usize>),
     /// Of the datagrams that collectors send, only their pages of link reports arrive.
     OnlyLinks,
     /// No baselines reach the servers, so a collector that loses its disk starts cold.

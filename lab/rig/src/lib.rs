@@ -10,7 +10,7 @@
 //! let outcome = Scene::new(45.0)
 //!     .with(flood(Vector::Syn, "10.1.2.3", 2e6).through(1..4).during(WARM..35.0))
 //!     .fault(WARM..33.0, Fault::Kill(Collectors(0..1)))
-//!     .run(Pipeline::Claims);
+//!     .run(Pipeline::Runs);
 //! outcome.assert_right().assert_one("10.1.2.3", WARM..30.2, 37.0..38.0);
 //! ```
 //!

@@ -57,3 +57,49 @@ impl Vantage {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use floodwatch_model::link::Alarm;
+    use floodwatch_model::sample::Sample;
+    use floodwatch_model::time::TICK;
+    use floodwatch_score::Counts;
+
+    use super::*;
+
+    /// Adds so many seconds in which the link has so many times its usual packets.
+    fn play(vantage: &mut Vantage, seconds: u32, times: usize) {
+        let sample = Sample { weight: 1000, length: 64, protocol: Sample::TCP, ..Sample::default() };
+        let counts = Counts::of(&vec![sample; 10 * times]);
+        for _ in 0..20 * seconds {
+            vantage.link.set_alarm(vantage.latest, Alarm::Closed);
+            vantage.link.on_counts(vantage.latest, vantage.latest + TICK, &counts);
+            vantage.latest = vantage.latest + TICK;
+        }
+    }
+
+    fn witness() -> Vantage {
+        let mut vantage = Vantage::new(8);
+        play(&mut vantage, 10, 1);
+        play(&mut vantage, 2, 9);
+        vantage
+    }
+
+    fn says_later(vantage: &Vantage, why: Abstention) -> LinkReport {
+        vantage.report(vantage.latest + 3 * LEASE, Err(why), vantage.latest).1
+    }
+
+    #[test]
+    fn a_witness_whose_samples_are_held_up_does_not_leave_the_quorum() {
+        let mut vantage = witness();
+        assert_eq!(says_later(&vantage, Abstention::Sparse), LinkReport::Abstaining(Abstention::NoSamples));
+        play(&mut vantage, 2, 1);
+        assert_eq!(says_later(&vantage, Abstention::Sparse), LinkReport::Abstaining(Abstention::Sparse));
+    }
+
+    #[test]
+    fn a_witness_that_turns_out_to_have_a_cache_leaves_it() {
+        let vantage = Vantage { is_cached: true, ..witness() };
+        assert_eq!(says_later(&vantage, Abstention::Slow), LinkReport::Abstaining(Abstention::Slow));
+    }
+}

@@ -91,6 +91,10 @@ pub fn judges(routers: u32) -> Judges {
 
 /// Only the first `heard` routers send to the collector.
 pub fn judges_of_a_part(heard: u32, routers: u32) -> Judges {
+    judges_tolerating(TOLERANCE, heard, routers)
+}
+
+pub fn judges_tolerating(tolerance: Tolerance, heard: u32, routers: u32) -> Judges {
     let seat =
         |n| Seat { exporter: Some([10, 0, (n >> 8) as u8, n as u8].into()), ..Seat::new(VantageId(n)) };
     let cell = Cell {
@@ -108,7 +112,7 @@ pub fn judges_of_a_part(heard: u32, routers: u32) -> Judges {
     let parts = Parts {
         cluster: "test".parse().unwrap(),
         revision: 1,
-        tolerance: TOLERANCE,
+        tolerance,
         servers: vec![Server { name: "s0".parse().unwrap(), domain: "d".into(), member: true }],
         cells: vec![cell],
         collectors: vec![collector],
@@ -189,8 +193,12 @@ impl Bench {
 
     /// Each router takes 200 samples a second of calm traffic, and each entrance 400 of a flood on `victims` addresses.
     pub fn play(&mut self, seconds: u32, victims: u32) {
+        self.play_steps(100 * seconds, victims);
+    }
+
+    pub fn play_steps(&mut self, steps: u32, victims: u32) {
         (self.sent, self.answers, self.findings, self.ledger.runs) = Default::default();
-        for _ in 0..100 * seconds {
+        for _ in 0..steps {
             let (from, to) = (self.now.mono, self.now.mono + STEP);
             for router in 0..self.plan.cells[0].routers.len() {
                 let count = if victims == 0 || router >= self.entrances { 2 } else { 6 };

@@ -5,3 +5,4 @@ mod calm;
 mod exports;
 mod links;
 mod pages;
+mod quorum;

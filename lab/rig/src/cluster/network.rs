@@ -25,19 +25,29 @@ pub(super) struct Network {
     /// By when each is due, and then in the order of their sending.
     travelling: BTreeMap<(Duration, u64), Letter>,
     sent: u64,
+    /// How many records [`Fault::Unreadable`] has added to each router's exports.
+    added_records: BTreeMap<usize, u32>,
     rng: SmallRng,
 }
 
 impl Network {
     pub fn new(rtt_ms: f64, seed: u64) -> Self {
         let (one_way, rng) = (Duration::from_secs_f64(rtt_ms / 2e3), SmallRng::seed_from_u64(seed));
-        Self { faults: Vec::new(), one_way, travelling: BTreeMap::new(), sent: 0, rng }
+        Self {
+            faults: Vec::new(),
+            one_way,
+            travelling: BTreeMap::new(),
+            sent: 0,
+            added_records: BTreeMap::new(),
+            rng,
+        }
     }
 
     pub fn export(&mut self, at: Duration, deployment: &Deployment, router: usize, bytes: &[u8]) {
         let luck = SmallRng::seed_from_u64(self.sent).random();
         let Some(delay) = self.fate(|fault| fault.on_export(router, at.as_secs_f64(), luck)) else { return };
-        let (vantage, bytes) = (deployment.routers[router].vantage, Rc::<[u8]>::from(bytes));
+        let (vantage, bytes) =
+            (deployment.routers[router].vantage, self.with_unreadable_records(router, bytes));
         for sender in deployment.senders_of(router) {
             self.send(
                 at + delay,
@@ -46,6 +56,23 @@ impl Network {
                 Message::Export { vantage, bytes: bytes.clone() },
             );
         }
+    }
+
+    /// The sequence numbers count the added records, as the router's own would.
+    fn with_unreadable_records(&mut self, router: usize, ipfix: &[u8]) -> Rc<[u8]> {
+        const SET: [u8; 16] = [0xff, 0, 0, 16, 1, 1, 1, 1, 2, 2, 2, 2, 3, 3, 3, 3];
+        let is_due = |fault: &Fault| matches!(fault, Fault::Unreadable(routers) if routers.contains(&router));
+        let is_due = self.faults.iter().any(is_due);
+        if !is_due && !self.added_records.contains_key(&router) {
+            return ipfix.into();
+        }
+        let added = self.added_records.entry(router).or_default();
+        let mut message = [ipfix, if is_due { &SET } else { &[] }].concat();
+        let (length, sequence) = (message.len() as u16, message[8..12].try_into().expect("four bytes"));
+        message[2..4].copy_from_slice(&length.to_be_bytes());
+        message[8..12].copy_from_slice(&u32::from_be_bytes(sequence).wrapping_add(*added).to_be_bytes());
+        *added += 3 * u32::from(is_due);
+        message.into()
     }
 
     pub fn send(&mut self, at: Duration, from: Option<Machine>, to: Machine, message: Message) {

@@ -2,17 +2,27 @@
 
 mod baselines;
 mod caches;
+mod cells;
+mod cuts;
 mod ends;
 mod liars;
+mod limits;
+mod maintenance;
 mod onsets;
+mod rates;
 mod restarts;
 mod revisions;
 mod services;
 mod silence;
 mod sizes;
+mod sweeps;
+mod thin;
+mod unreadable;
+mod usual_mix;
 
 use std::ops::Range;
 
+use floodwatch_rig::Machines;
 use floodwatch_rig::prelude::*;
 
 const HOST: &str = "10.1.2.3";
@@ -22,6 +32,15 @@ const OTHER: &str = "10.1.9.9";
 fn scene(until_s: f64) -> Scene {
     Scene::new(until_s).layout(Layout::Single).servers(1)
 }
+
+/// The same cell behind one collector, spread over two, and as lone vantages.
+fn layouts(until_s: f64) -> [Scene; 3] {
+    [Layout::Single, Layout::Split, Layout::Lone]
+        .map(|layout| scene(until_s).layout(layout).checked_every(199))
+}
+
+/// Whatever the layout.
+const ALL_SENDERS: Machines = Collectors(0..usize::MAX);
 
 /// Few samples, so that many minutes are cheap.
 fn long_scene(until_s: f64) -> Scene {

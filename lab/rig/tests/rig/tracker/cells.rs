@@ -1,0 +1,66 @@
+//! Floods that reach several cells of a region, or move between them.
+
+use super::*;
+
+/// The first four routers are one cell, and the others a second. Each cell has a collector of its own.
+fn two_cells(until_s: f64) -> Scene {
+    let scene =
+        scene(until_s).checked_every(199).change(0.0, Change::Recell { routers: 4..8, cell: "second" });
+    scene.change(0.0, Change::Move { routers: 4..8, collectors: vec![1] })
+}
+
+#[test]
+fn a_calm_cell_ends_no_attack_of_a_silent_one_even_if_it_saw_an_earlier_flood() {
+    let floods = [syn(1e6, WARM..32.0).through(0..4), syn(1e6, 40.0..45.0).through(4..8)];
+    let outcome = run(two_cells(70.0).with_all(floods).fault(44.0..70.0, Fault::Kill(Collectors(1..2))));
+    assert!(outcome.assert_victims([HOST, HOST]).attacks()[1].shown.end.is_infinite(), "{outcome}");
+}
+
+#[test]
+fn a_heavy_flood_in_one_cell_does_not_shorten_the_calm_that_ends_a_thin_one_in_another() {
+    let floods = [ntp(3e4, WARM..70.0).through(0..4).coarser(4), ntp(2e6, 40.0..45.0).through(4..8)];
+    run(two_cells(90.0).with_all(floods)).assert_one(HOST, WARM..36.0, 72.0..86.0);
+}
+
+#[test]
+fn cells_are_added_also_if_one_is_heard_later() {
+    let scene = two_cells(42.0).with(syn(2e6, WARM..36.0));
+    for late_s in [0.0, 0.4] {
+        let outcome = run(scene.clone().fault(20.0..42.0, Fault::Lagging(Collectors(1..2), late_s)));
+        assert_peak(outcome.assert_one(HOST, WARM..30.15, 38.0..40.0), 2e6, 0.2);
+    }
+}
+
+#[test]
+fn a_restarted_server_waits_for_the_witnesses_of_every_cell() {
+    let scene = two_cells(70.0).with(syn(2e6, WARM..40.0)).fault(34.0..35.0, Fault::Kill(Servers(0..1)));
+    run(scene.fault(34.0..60.0, Fault::Isolate(Collectors(1..2)))).assert_one(HOST, WARM..30.15, 60.0..62.0);
+}
+
+#[test]
+fn a_restarted_server_dates_an_end_by_the_cell_that_the_flood_left_last() {
+    for [first_s, second_s] in [[33.0, 50.0], [50.0, 33.0]] {
+        let floods = [syn(1e6, WARM..first_s).through(0..4), syn(1e6, WARM..second_s).through(4..8)];
+        let outcome = run(two_cells(60.0).with_all(floods).fault(32.0..54.0, Fault::Kill(Servers(0..1))));
+        assert_dated(outcome.assert_one(HOST, WARM..30.15, 54.0..56.0), WARM..50.0, 0.2);
+    }
+}
+
+#[test]
+fn no_end_waits_for_routers_that_have_just_been_added() {
+    let scene = scene(45.0).routers(10).change(0.0, Change::Recell { routers: 4..10, cell: "elsewhere" });
+    let scene = scene.fault(0.0..45.0, Fault::Silence(4..10)).with(syn(1e6, WARM..36.0).through(0..4));
+    run(scene.change(33.0, Change::Recell { routers: 4..10, cell: "r0-c0" })).assert_one(
+        HOST,
+        WARM..30.15,
+        38.0..39.0,
+    );
+}
+
+#[test]
+fn a_second_flood_soon_after_an_end_has_its_own_date() {
+    for scene in layouts(46.0) {
+        let outcome = run(scene.with_all([syn(1e6, WARM..34.0), syn(1e6, 37.5..40.0)]));
+        assert_dated(outcome.assert_victims([HOST, HOST]).attacks()[1], 37.5..40.0, 0.1);
+    }
+}

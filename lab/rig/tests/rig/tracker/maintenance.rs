@@ -1,0 +1,58 @@
+//! Routers that an operator has taken out of service, and addresses that leave the prefix list.
+
+use super::*;
+
+#[test]
+fn routers_in_maintenance_raise_nothing_beside_a_hosts_own_traffic() {
+    for scene in layouts(42.0) {
+        let traffic = [web(HOST, 2e5), syn(1e6, 32.0..40.0).through(0..2)];
+        run(scene.with_all(traffic).fault(WARM..42.0, Fault::Maintenance(0..2))).assert_victims([]);
+    }
+}
+
+#[test]
+fn nor_do_more_of_them_than_a_run_lists() {
+    let scene = scene(34.0).routers(96).sampling(0..96, 4096).checked_every(199);
+    run(scene.with(syn(4e6, WARM..33.0).through(0..40)).fault(20.0..34.0, Fault::Maintenance(0..40)))
+        .assert_victims([]);
+}
+
+#[test]
+fn nor_before_their_collector_has_been_told() {
+    let traffic = [web(HOST, 1e5), syn(1e6, 32.0..40.0).through(0..2)];
+    let scene = scene(48.0).with_all(traffic).fault(WARM..48.0, Fault::Maintenance(0..2));
+    run(scene.fault(29.0..35.0, Fault::Lossy(Servers(0..1), 1.0))).assert_victims([]);
+}
+
+#[test]
+fn routers_that_were_in_maintenance_make_neither_twin_wait_for_the_other() {
+    let scene = scene(110.0).layout(Layout::Twins).checked_every(199).with(spray(HOST, 8e4, 83.0..100.0));
+    run(scene.fault(40.0..80.0, Fault::Maintenance(0..8))).assert_one(HOST, 83.0..84.0, 101.0..107.0);
+}
+
+#[test]
+fn an_address_that_leaves_the_list_loses_its_attack_and_gets_no_other() {
+    for scene in layouts(60.0) {
+        let scene = scene.listing(["10.1.0.0/16", "10.2.0.0/16"].map(listing));
+        let scene = scene.with_all([syn(2e6, WARM..45.0), syn(2e6, 50.0..55.0)]);
+        run(scene.change(33.0, Change::Relist(vec![listing("10.2.0.0/16")]))).assert_one(
+            HOST,
+            WARM..30.15,
+            33.0..37.0,
+        );
+    }
+}
+
+#[test]
+fn a_new_row_beside_a_busy_neighbour_keeps_its_attack_if_its_flood_halves() {
+    let (block, row) = ("10.1.4.0/24", "10.1.4.0/26");
+    let traffic = [
+        spray("10.1.4.200", 8e4, 0.0..80.0),
+        spray(block, 3.6e5, WARM..45.0),
+        spray(block, 2.8e5, WARM..80.0),
+    ];
+    let scene = scene(80.0).checked_every(199).listing([listing("10.1.0.0/16")]).with_all(traffic);
+    let outcome = run(scene.change(35.0, Change::Relist(["10.1.0.0/16", row].map(listing).into())));
+    let is_open = |it: &&Attack| it.victim == Some(net(row)) && it.shown.end.is_infinite();
+    assert!(outcome.attacks().iter().any(is_open), "it ended: {outcome}");
+}
