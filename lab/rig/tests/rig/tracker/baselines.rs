@@ -101,9 +101,11 @@ fn a_hosts_flood_does_not_become_the_baseline_of_its_prefix() {
 
 #[test]
 fn an_outage_just_after_the_first_start_raises_no_attack() {
-    for from_s in [1.0, 6.0, 9.0, 14.0] {
-        run(scene(70.0).with(gre_hub(HOST, 3e5)).fault(from_s..from_s + 20.0, Fault::Silence(0..8)))
-            .assert_victims([]);
+    for scene in in_each_layout() {
+        for from_s in [1.0, 6.0, 9.0, 14.0] {
+            run(scene(70.0).with(gre_hub(HOST, 3e5)).fault(from_s..from_s + 20.0, Fault::Silence(0..8)))
+                .assert_victims([]);
+        }
     }
 }
 

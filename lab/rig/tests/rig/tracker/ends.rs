@@ -19,11 +19,13 @@ fn a_flood_that_weakens_to_a_thin_one_goes_on() {
 
 #[test]
 fn a_trickle_neither_holds_a_flood_open_nor_begins_it_again() {
-    run(scene(50.0).with(syn(1e6, WARM..33.0)).with(syn(3e3, 33.0..50.0))).assert_one(
-        HOST,
-        WARM..30.2,
-        35.0..37.0,
-    );
+    for scene in in_each_layout() {
+        run(scene(50.0).with(syn(1e6, WARM..33.0)).with(syn(3e3, 33.0..50.0))).assert_one(
+            HOST,
+            WARM..30.2,
+            35.0..37.0,
+        );
+    }
 }
 
 #[test]
@@ -54,8 +56,11 @@ fn a_crowd_that_comes_in_a_flood_does_not_hold_it_open() {
 
 #[test]
 fn witnesses_that_fall_silent_keep_an_attack_open_until_they_are_heard_calm() {
-    let scene = scene(70.0).with(syn(1e6, WARM..40.0).through(0..3)).fault(34.0..60.0, Fault::Silence(0..2));
-    run(scene).assert_one(HOST, WARM..30.2, 60.0..64.0);
+    for scene in in_each_layout() {
+        let scene =
+            scene(70.0).with(syn(1e6, WARM..40.0).through(0..3)).fault(34.0..60.0, Fault::Silence(0..2));
+        run(scene).assert_one(HOST, WARM..30.2, 60.0..64.0);
+    }
 }
 
 #[test]
@@ -100,13 +105,15 @@ fn a_restart_in_mid_attack_neither_ends_it_nor_holds_it() {
 
 #[test]
 fn routers_in_maintenance_raise_nothing_and_hold_nothing() {
-    let flood = syn(1e6, WARM..50.0).through(0..3);
-    run(scene(36.0).with(flood.clone()).fault(25.0..36.0, Fault::Maintenance(0..3))).assert_victims([]);
-    run(scene(45.0).with(flood).fault(35.0..45.0, Fault::Maintenance(0..3))).assert_one(
-        HOST,
-        WARM..30.2,
-        35.0..40.0,
-    );
+    for scene in in_each_layout() {
+        let flood = syn(1e6, WARM..50.0).through(0..3);
+        run(scene(36.0).with(flood.clone()).fault(25.0..36.0, Fault::Maintenance(0..3))).assert_victims([]);
+        run(scene(45.0).with(flood).fault(35.0..45.0, Fault::Maintenance(0..3))).assert_one(
+            HOST,
+            WARM..30.2,
+            35.0..40.0,
+        );
+    }
 }
 
 #[test]
@@ -133,15 +140,19 @@ fn acknowledgements_that_fall_under_the_ceiling_stay_one_attack() {
 
 #[test]
 fn a_few_samples_after_an_end_do_not_begin_the_flood_again() {
-    let floods = [syn(2e5, WARM..33.0), syn(2e4, 37.0..38.2)];
-    run(scene(46.0).sampling(0..8, 4096).with_all(floods)).assert_one(HOST, WARM..31.0, 34.5..37.0);
+    for scene in in_each_layout() {
+        let floods = [syn(2e5, WARM..33.0), syn(2e4, 37.0..38.2)];
+        run(scene(46.0).sampling(0..8, 4096).with_all(floods)).assert_one(HOST, WARM..31.0, 34.5..37.0);
+    }
 }
 
 #[test]
 fn the_last_router_of_a_flood_is_not_listed_as_unconfirmed() {
-    let outcome = run(scene(40.0).with(syn(2e6, WARM..34.0)).with(syn(3e5, 34.0..35.0).through(3..4)));
-    outcome.assert_one(HOST, WARM..30.15, 36.0..37.0);
-    assert_eq!(outcome.unconfirmed(HOST), []);
+    for scene in in_each_layout() {
+        let outcome = run(scene(40.0).with(syn(2e6, WARM..34.0)).with(syn(3e5, 34.0..35.0).through(3..4)));
+        outcome.assert_one(HOST, WARM..30.15, 36.0..37.0);
+        assert_eq!(outcome.unconfirmed(HOST), []);
+    }
 }
 
 #[test]

@@ -12,56 +12,71 @@ fn forged(vector: Vector, victim: &str, pps: f64, seconds: Range<f64>) -> Traffi
 
 #[test]
 fn a_forged_flood_is_only_unconfirmed_and_stays_listed_while_it_lasts() {
-    let outcome = run(scene(120.0).with(forged(Vector::Gre, HOST, 2e5, WARM..120.0)));
-    let listed = outcome.assert_calm().unconfirmed(HOST);
-    let is_listed_near =
-        |at_s: f64| listed.iter().any(|span| span.start - 1.0 < at_s && at_s < span.end + 1.0);
-    assert!((30..120).map(f64::from).all(is_listed_near), "{listed:?}");
+    for scene in in_each_layout() {
+        let outcome = run(scene(120.0).with(forged(Vector::Gre, HOST, 2e5, WARM..120.0)));
+        let listed = outcome.assert_calm().unconfirmed(HOST);
+        let is_listed_near =
+            |at_s: f64| listed.iter().any(|span| span.start - 1.0 < at_s && at_s < span.end + 1.0);
+        assert!((30..120).map(f64::from).all(is_listed_near), "{listed:?}");
+    }
 }
 
 #[test]
 fn echoing_a_busy_router_raises_nothing() {
-    run(scene(45.0).with(gre_hub(HOST, 3e5).through(1..2)).with(forged(Vector::Gre, HOST, 1e6, WARM..45.0)))
+    for scene in in_each_layout() {
+        run(scene(45.0).with(gre_hub(HOST, 3e5).through(1..2)).with(forged(
+            Vector::Gre,
+            HOST,
+            1e6,
+            WARM..45.0,
+        )))
         .assert_victims([]);
+    }
 }
 
 #[test]
 fn framing_a_service_as_it_fails_over_raises_nothing() {
-    let web = service(Role::Web, HOST, 4e5);
-    let moved = [web.clone().through(1..2).during(0.0..WARM), web.through(2..3).during(WARM..40.0)];
-    run(scene(40.0).with_all(moved).with(forged(Vector::Syn, HOST, 1e6, WARM..40.0))).assert_victims([]);
+    for scene in in_each_layout() {
+        let web = service(Role::Web, HOST, 4e5);
+        let moved = [web.clone().through(1..2).during(0.0..WARM), web.through(2..3).during(WARM..40.0)];
+        run(scene(40.0).with_all(moved).with(forged(Vector::Syn, HOST, 1e6, WARM..40.0))).assert_victims([]);
+    }
 }
 
 #[test]
 fn no_known_trap_hides_renames_inflates_or_holds_a_flood() {
-    let traps = [
-        // A poisoned baseline, and harmless traffic that would explain the flood.
-        forged(Vector::Syn, HOST, 1.5e4, 0.0..WARM).coarser(4),
-        service(Role::Web, HOST, 4e6).through(0..1).during(0.0..WARM).coarser(8),
-        service(Role::Web, HOST, 4e6).through(0..1).during(WARM..40.0),
-        // A flood that begins before the real one and outlasts it, in many samples or in few.
-        forged(Vector::Syn, HOST, 5e6, 28.0..40.0),
-        forged(Vector::Syn, HOST, 5e8, 28.0..40.0).coarser(16_384),
-        forged(Vector::Ntp, HOST, 1e6, WARM..40.0),
-        forged(Vector::Syn, "10.1.0.0/16", 5e6, 28.0..40.0),
-    ];
-    for trap in traps {
-        let outcome = run(scene(40.0).with(syn(4e5, WARM..34.0).through(1..8)).with(trap.clone()));
-        let attack = outcome.assert_one(HOST, WARM..30.2, 36.0..37.0);
-        assert_eq!(attack.vectors, [Vector::Syn], "{trap:?}");
-        assert_dated(attack, WARM..34.0, 0.15);
-        assert_peak(attack, 4e5, 0.35);
+    for scene in in_each_layout() {
+        let traps = [
+            // A poisoned baseline, and harmless traffic that would explain the flood.
+            forged(Vector::Syn, HOST, 1.5e4, 0.0..WARM).coarser(4),
+            service(Role::Web, HOST, 4e6).through(0..1).during(0.0..WARM).coarser(8),
+            service(Role::Web, HOST, 4e6).through(0..1).during(WARM..40.0),
+            // A flood that begins before the real one and outlasts it, in many samples or in few.
+            forged(Vector::Syn, HOST, 5e6, 28.0..40.0),
+            forged(Vector::Syn, HOST, 5e8, 28.0..40.0).coarser(16_384),
+            forged(Vector::Ntp, HOST, 1e6, WARM..40.0),
+            forged(Vector::Syn, "10.1.0.0/16", 5e6, 28.0..40.0),
+        ];
+        for trap in traps {
+            let outcome = run(scene(40.0).with(syn(4e5, WARM..34.0).through(1..8)).with(trap.clone()));
+            let attack = outcome.assert_one(HOST, WARM..30.2, 36.0..37.0);
+            assert_eq!(attack.vectors, [Vector::Syn], "{trap:?}");
+            assert_dated(attack, WARM..34.0, 0.15);
+            assert_peak(attack, 4e5, 0.35);
+        }
     }
 }
 
 #[test]
 fn a_liar_that_falls_silent_or_behind_holds_nothing_open() {
-    for fault in [Fault::Silence(0..1), Fault::Exports { routers: 0..1, loss: 0.0, delay_s: 2.5 }] {
-        run(scene(42.0).with(syn(1e6, WARM..36.0)).fault(32.0..42.0, fault)).assert_one(
-            HOST,
-            WARM..30.2,
-            38.0..39.7,
-        );
+    for scene in in_each_layout() {
+        for fault in [Fault::Silence(0..1), Fault::Exports { routers: 0..1, loss: 0.0, delay_s: 2.5 }] {
+            run(scene(42.0).with(syn(1e6, WARM..36.0)).fault(32.0..42.0, fault)).assert_one(
+                HOST,
+                WARM..30.2,
+                38.0..39.7,
+            );
+        }
     }
 }
 
@@ -92,11 +107,13 @@ fn an_old_routers_traffic_is_not_added_to_the_new_ones_rate() {
 
 #[test]
 fn a_liar_sets_no_peak_on_a_busy_host_nor_as_its_flood_stops() {
-    for lie in [web(HOST, 1e8), ntp(1e8, 0.0..0.0)] {
-        let truth = [web(HOST, 1.2e6), ntp(1.75e5, WARM..45.0).through(1..8)];
-        let outcome =
-            run(scene(52.0).with_all(truth).with(lie.through(0..1).coarser(100).during(35.0..50.0)));
-        assert_peak(outcome.assert_one(HOST, WARM..31.0, 46.5..50.0), 2e5, 0.3);
+    for scene in in_each_layout() {
+        for lie in [web(HOST, 1e8), ntp(1e8, 0.0..0.0)] {
+            let truth = [web(HOST, 1.2e6), ntp(1.75e5, WARM..45.0).through(1..8)];
+            let outcome =
+                run(scene(52.0).with_all(truth).with(lie.through(0..1).coarser(100).during(35.0..50.0)));
+            assert_peak(outcome.assert_one(HOST, WARM..31.0, 46.5..50.0), 2e5, 0.3);
+        }
     }
 }
 
@@ -156,7 +173,11 @@ fn liars_that_forge_samples_or_fall_silent_at_random_change_nothing() {
         let truth = truth.through(liars..rng.random_range(2 * liars + 2..=12));
         let lies: Vec<_> = (0..rng.random_range(1..6)).map(|_| random_lie(rng, vector, liars)).collect();
         let silent_s = rng.random_range(28.0..60.0);
-        let scene = scene(42.0).seed(seed).routers(12).tolerating(liars as u32).checked_every(200);
+        let scene = in_each_layout()[seed as usize % 3](42.0)
+            .seed(seed)
+            .routers(12)
+            .tolerating(liars as u32)
+            .checked_every(200);
         let outcome =
             run(scene.with(truth).with_all(lies).fault(silent_s..silent_s + 3.0, Fault::Silence(0..liars)));
         let is_right = match outcome.attacks()[..] {

@@ -34,9 +34,13 @@ fn scene(until_s: f64) -> Scene {
 }
 
 /// The same cell behind one collector, spread over two, and as lone vantages.
-fn layouts(until_s: f64) -> [Scene; 3] {
+fn in_each_layout() -> [impl Fn(f64) -> Scene; 3] {
     [Layout::Single, Layout::Split, Layout::Lone]
-        .map(|layout| scene(until_s).layout(layout).checked_every(199))
+        .map(|layout| move |until_s| scene(until_s).layout(layout).checked_every(199))
+}
+
+fn layouts(until_s: f64) -> [Scene; 3] {
+    in_each_layout().map(|scene| scene(until_s))
 }
 
 /// Whatever the layout.

@@ -78,10 +78,13 @@ fn the_short_packets_that_end_long_answers_are_no_flood_of_their_own() {
 
 #[test]
 fn a_guard_confirms_what_its_cell_cannot_and_only_for_its_own_addresses() {
-    let listings = [Listing { guards: vec![guard(0..4)], ..listing("10.1.2.0/24") }, listing("10.1.9.0/24")];
-    let floods = [HOST, OTHER].map(|host| flood(Vector::Syn, host, 5e5).through(0..2).during(WARM..33.0));
-    let outcome = run(scene(37.0).routers(12).tolerating(3).listing(listings).with_all(floods));
-    assert_eq!(outcome.assert_one(HOST, WARM..30.3, 35.0..36.0).basis, Basis::Guard);
+    for scene in in_each_layout() {
+        let listings =
+            [Listing { guards: vec![guard(0..4)], ..listing("10.1.2.0/24") }, listing("10.1.9.0/24")];
+        let floods = [HOST, OTHER].map(|host| flood(Vector::Syn, host, 5e5).through(0..2).during(WARM..33.0));
+        let outcome = run(scene(37.0).routers(12).tolerating(3).listing(listings).with_all(floods));
+        assert_eq!(outcome.assert_one(HOST, WARM..30.3, 35.0..36.0).basis, Basis::Guard);
+    }
 }
 
 #[test]

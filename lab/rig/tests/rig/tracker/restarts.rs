@@ -43,13 +43,15 @@ fn a_restart_of_the_servers_neither_delays_nor_misdates_an_end() {
 
 #[test]
 fn each_flood_that_is_there_from_a_cold_start_is_found() {
-    let floods = [
-        ntp(1e5, 0.0..60.0),
-        icmp(8e6, 0.0..60.0).coarser(16),
-        game(HOST, 1e8).during(0.0..60.0).coarser(256),
-    ];
-    for flood in floods {
-        run(scene(70.0).with(flood)).assert_one(HOST, 0.0..3.0, 62.0..63.0);
+    for scene in in_each_layout() {
+        let floods = [
+            ntp(1e5, 0.0..60.0),
+            icmp(8e6, 0.0..60.0).coarser(16),
+            game(HOST, 1e8).during(0.0..60.0).coarser(256),
+        ];
+        for flood in floods {
+            run(scene(70.0).with(flood)).assert_one(HOST, 0.0..3.0, 62.0..63.0);
+        }
     }
 }
 

@@ -13,9 +13,11 @@ fn services(pps: f64) -> impl Iterator<Item = Traffic> {
 
 #[test]
 fn a_service_that_starts_is_no_attack() {
-    for seed in 1..4 {
-        run(scene(42.0).seed(seed).with_all(services(1e5).map(|it| it.during(WARM..42.0))))
-            .assert_victims([]);
+    for scene in in_each_layout() {
+        for seed in 1..4 {
+            run(scene(42.0).seed(seed).with_all(services(1e5).map(|it| it.during(WARM..42.0))))
+                .assert_victims([]);
+        }
     }
 }
 
@@ -28,10 +30,12 @@ fn a_service_that_fails_over_is_no_attack() {
 
 #[test]
 fn a_standing_service_of_any_shape_is_normal_from_a_cold_start() {
-    let outcome = run(scene(50.0).with(gre_hub(HOST, 1e6)).with(service(Role::Web, "10.1.9.0/24", 1e6)));
-    assert_eq!(outcome.assert_calm().clear_s(WARM..50.0), 20.0, "{outcome}");
-    // Until it has a baseline, it cannot be told from a flood.
-    assert_eq!(outcome.clear_s(0.0..12.0), 0.0, "{outcome}");
+    for scene in in_each_layout() {
+        let outcome = run(scene(50.0).with(gre_hub(HOST, 1e6)).with(service(Role::Web, "10.1.9.0/24", 1e6)));
+        assert_eq!(outcome.assert_calm().clear_s(WARM..50.0), 20.0, "{outcome}");
+        // Until it has a baseline, it cannot be told from a flood.
+        assert_eq!(outcome.clear_s(0.0..12.0), 0.0, "{outcome}");
+    }
 }
 
 #[test]

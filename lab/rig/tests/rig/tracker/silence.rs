@@ -19,9 +19,11 @@ fn tolerated_routers_that_are_silent_hold_nothing() {
 
 #[test]
 fn a_restart_does_not_take_the_first_entrances_for_those_that_carry_the_flood_now() {
-    for machines in [Servers(0..1), Collectors(0..1)] {
-        let scene = moving_flood(scene(95.0), 90.0).fault(50.0..80.0, Fault::Silence(3..6));
-        run(scene.fault(55.0..56.0, Fault::Kill(machines))).assert_one(HOST, WARM..31.0, 92.0..93.5);
+    for scene in in_each_layout() {
+        for machines in [Servers(0..1), ALL_SENDERS] {
+            let scene = moving_flood(scene(95.0), 90.0).fault(50.0..80.0, Fault::Silence(3..6));
+            run(scene.fault(55.0..56.0, Fault::Kill(machines))).assert_one(HOST, WARM..31.0, 92.0..93.5);
+        }
     }
 }
 
@@ -41,9 +43,11 @@ fn routers_that_never_saw_the_flood_or_no_longer_do_hold_nothing() {
 
 #[test]
 fn witnesses_that_fall_silent_are_not_forgotten_while_others_go_on() {
-    let floods = [syn(1e6, WARM..80.0).through(0..3), syn(1e6, WARM..50.0).through(3..6)];
-    let outcome = run(scene(90.0).with_all(floods).fault(35.0..70.0, Fault::Silence(0..3)));
-    outcome.assert_one(HOST, WARM..30.2, 82.0..83.0);
+    for scene in in_each_layout() {
+        let floods = [syn(1e6, WARM..80.0).through(0..3), syn(1e6, WARM..50.0).through(3..6)];
+        let outcome = run(scene(90.0).with_all(floods).fault(35.0..70.0, Fault::Silence(0..3)));
+        outcome.assert_one(HOST, WARM..30.2, 82.0..83.0);
+    }
 }
 
 #[test]
@@ -54,9 +58,15 @@ fn after_an_outage_a_thin_flood_has_the_time_to_show_again() {
 
 #[test]
 fn stalls_that_lose_nothing_neither_end_a_thin_flood_nor_hold_it() {
-    let stall = |scene: Scene, at_s| scene.fault(at_s..at_s + 2.0, Fault::Pause(Collectors(0..1)));
-    let scene = scene(130.0).sampling(0..8, 4096).with(ntp(4e4, WARM..90.0));
-    run((10..130).step_by(10).map(f64::from).fold(scene, stall)).assert_one(HOST, WARM..40.0, 90.0..112.0);
+    for scene in in_each_layout() {
+        let stall = |scene: Scene, at_s| scene.fault(at_s..at_s + 2.0, Fault::Pause(ALL_SENDERS));
+        let scene = scene(130.0).sampling(0..8, 4096).with(ntp(4e4, WARM..90.0));
+        run((10..130).step_by(10).map(f64::from).fold(scene, stall)).assert_one(
+            HOST,
+            WARM..40.0,
+            90.0..112.0,
+        );
+    }
 }
 
 #[test]

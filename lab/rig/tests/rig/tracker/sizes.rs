@@ -32,10 +32,12 @@ fn a_flood_that_takes_a_busy_host_over_its_ceiling_counts_once() {
 
 #[test]
 fn a_backlog_neither_raises_a_peak_nor_makes_a_flood_of_standing_traffic() {
-    for pause in [33.0..33.8, 33.0..37.0] {
-        let scene = scene(46.0).with(gre_hub(OTHER, 3e5)).with(syn(1e6, WARM..42.0));
-        let outcome = run(scene.fault(pause, Fault::Pause(Collectors(0..1))));
-        assert_peak(outcome.assert_one(HOST, WARM..30.2, 44.0..45.0), 1e6, 0.12);
+    for scene in in_each_layout() {
+        for pause in [33.0..33.8, 33.0..37.0] {
+            let scene = scene(46.0).with(gre_hub(OTHER, 3e5)).with(syn(1e6, WARM..42.0));
+            let outcome = run(scene.fault(pause, Fault::Pause(ALL_SENDERS)));
+            assert_peak(outcome.assert_one(HOST, WARM..30.2, 44.0..45.0), 1e6, 0.12);
+        }
     }
 }
 
@@ -47,12 +49,14 @@ fn vectors_that_follow_each_other_do_not_add_up() {
 
 #[test]
 fn a_flood_on_a_busy_host_keeps_its_size_and_its_entrances() {
-    let swell = web(HOST, 2e7).through(7..8).during(32.0..32.1);
-    let traffic = [web(HOST, 3e6), swell, ntp(3e5, WARM..70.0).through(1..5)];
-    let outcome = run(scene(75.0).checked_every(200).with_all(traffic));
-    let attack = outcome.assert_one(HOST, WARM..30.5, 72.0..73.0);
-    assert_peak(attack, 3e5, 0.25);
-    assert_eq!(BTreeSet::from_iter(&attack.entrances), guard(1..5).iter().collect());
+    for scene in in_each_layout() {
+        let swell = web(HOST, 2e7).through(7..8).during(32.0..32.1);
+        let traffic = [web(HOST, 3e6), swell, ntp(3e5, WARM..70.0).through(1..5)];
+        let outcome = run(scene(75.0).checked_every(200).with_all(traffic));
+        let attack = outcome.assert_one(HOST, WARM..30.5, 72.0..73.0);
+        assert_peak(attack, 3e5, 0.25);
+        assert_eq!(BTreeSet::from_iter(&attack.entrances), guard(1..5).iter().collect());
+    }
 }
 
 #[test]
@@ -72,11 +76,13 @@ fn a_flood_on_a_host_near_its_ceiling_is_sized_by_its_rise_and_has_only_its_own_
 
 #[test]
 fn a_guard_in_the_cell_of_the_entrances_does_not_double_the_size() {
-    for entrances in [0..2, 0..6] {
-        let listing = Listing { guards: vec![guard(6..8)], ..listing("10.1.0.0/16") };
-        let floods = [entrances, 6..8].map(|routers| syn(2e6, WARM..34.0).through(routers));
-        let outcome = run(scene(40.0).listing([listing]).with_all(floods));
-        assert_peak(outcome.assert_one(HOST, WARM..30.15, 36.0..37.0), 2e6, 0.15);
+    for scene in in_each_layout() {
+        for entrances in [0..2, 0..6] {
+            let listing = Listing { guards: vec![guard(6..8)], ..listing("10.1.0.0/16") };
+            let floods = [entrances, 6..8].map(|routers| syn(2e6, WARM..34.0).through(routers));
+            let outcome = run(scene(40.0).listing([listing]).with_all(floods));
+            assert_peak(outcome.assert_one(HOST, WARM..30.15, 36.0..37.0), 2e6, 0.15);
+        }
     }
 }
 
@@ -91,11 +97,12 @@ fn a_collector_that_drops_datagrams_still_reads_the_whole_size() {
 
 #[test]
 fn a_pause_at_a_floods_onset_leaves_its_peak_as_it_was() {
-    for pause_s in [0.3, 1.0, 3.0] {
-        let scene = scene(44.0)
-            .with(ntp(8e5, WARM..40.0))
-            .fault(29.9..29.9 + pause_s, Fault::Pause(Collectors(0..1)));
-        assert_peak(run(scene).assert_one(HOST, WARM..33.1, 42.0..43.0), 8e5, 0.15);
+    for scene in in_each_layout() {
+        for pause_s in [0.3, 1.0, 3.0] {
+            let scene =
+                scene(44.0).with(ntp(8e5, WARM..40.0)).fault(29.9..29.9 + pause_s, Fault::Pause(ALL_SENDERS));
+            assert_peak(run(scene).assert_one(HOST, WARM..33.1, 42.0..43.0), 8e5, 0.15);
+        }
     }
 }
 
