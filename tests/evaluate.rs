@@ -40,9 +40,9 @@ fn a_miss_exits_1_and_a_bad_file_2() {
 }
 
 #[test]
-fn late_pages_begin_no_attack_for_a_flood_that_is_long_over() {
-    // The flood ends at 2 s. The first page that gets through takes 0.9 s.
-    for (lost_for_s, is_named) in [(1.5, true), (3.0, false)] {
+fn late_pages_open_no_attack_for_a_flood_that_their_sender_has_heard_end() {
+    // The flood ends at 2 s, which its sender knows 2 s later. The first page that gets through takes 0.9 s.
+    for (lost_for_s, is_named) in [(1.5, true), (3.5, false)] {
         let text = format!(
             "duration_s = 7
             fleet = {{regions = 1, vantages = 200}}

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use floodwatch_config::{ClusterFile, CollectorEntry, RouterEntry};
-use floodwatch_daemon::Pipeline;
 use floodwatch_model::keys::CollectorId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::topology::Collector;
@@ -20,8 +19,6 @@ const PACK: usize = 4500;
 const HALVED_ABOVE: usize = 2000;
 /// A huge fleet's samples are so thin that whole links show a flood first, which leaves less time to spare.
 const HALVED_ABOVE_IF_HUGE: usize = 1250;
-/// Each of a pair of collectors has its own tracker, and an onset costs those more than it does a reporter of claims.
-const TRACKED_COST: usize = 4;
 /// A lone vantage costs as much as this many behind a collector.
 const LONE_COST: usize = 12;
 /// And one that sends 1,200 datagrams a second.
@@ -83,8 +80,7 @@ impl World {
             let script = self.script(site);
             for sender in senders(site, &script) {
                 *all.entry(site.vantages.start + sender.first(&script)).or_default() += match &sender {
-                    Seats::Pack { seats, .. } if self.pipeline == Pipeline::Claims => seats.len(),
-                    Seats::Pack { seats, .. } => TRACKED_COST * seats.len(),
+                    Seats::Pack { seats, .. } => seats.len(),
                     Seats::Lone(seat) if script.ever_spams(*seat) => SPAMMER_COST,
                     Seats::Lone(_) => LONE_COST,
                 };

@@ -2,6 +2,7 @@
 
 mod claims;
 mod runs;
+mod twin;
 
 use floodwatch_collector::tracking::Plan;
 use floodwatch_daemon::Pipeline;
