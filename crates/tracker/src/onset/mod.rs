@@ -120,7 +120,7 @@ impl Weighing<'_> {
     /// Routers that are too few to confirm anything can fill the long windows, but short ones then say all there is.
     fn telling_windows(&self, windows: usize) -> usize {
         let log = &self.key.log;
-        if log.len() < 4 * PLENTY_SAMPLES || !log.late().is_empty() {
+        if windows <= 2 || log.len() < 4 * PLENTY_SAMPLES || !log.late().is_empty() {
             return windows;
         }
         let liars = self.terms.groups.iter().map(|group| group.liars(self.routers)).min().unwrap_or(0);
