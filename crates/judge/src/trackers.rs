@@ -113,10 +113,14 @@ impl Trackers {
         self.of(cell).for_each(|assembler| assembler.on_page(now, sender, written, page));
     }
 
-    pub fn answer(&mut self, cell: CellId, page: &SamplesPage) -> WeighedPage {
+    /// None if the page has not `asked` for one, and the trackers have no question for its sender.
+    pub fn answer(&mut self, cell: CellId, page: &SamplesPage, asked: bool) -> Option<WeighedPage> {
         let mut answer = WeighedPage::default();
-        self.of(cell).for_each(|assembler| assembler.answer(page, &mut answer));
-        answer
+        self.of(cell).for_each(|assembler| assembler.ask(page, &mut answer));
+        (asked || answer.has_questions()).then(|| {
+            self.of(cell).for_each(|assembler| assembler.answer(page, &mut answer));
+            answer
+        })
     }
 
     /// Up to when all that has come from the cell has been weighed, and nothing is in doubt.

@@ -297,6 +297,14 @@ impl Flood {
         self.facts.carriers = carriers;
     }
 
+    pub fn has_carrier(&self, router: RouterIndex) -> bool {
+        self.facts.carriers.contains(&router)
+    }
+
+    pub fn add_carrier(&mut self, router: RouterIndex) {
+        self.facts.carriers.extend((!self.has_carrier(router)).then_some(router));
+    }
+
     fn set_limits(&mut self, limits: &Limits, routers: &Routers) {
         let (victim, is_cold, facts) = (self.victim().into(), self.is_cold(), &mut self.facts);
         let in_pps = |limit: Size| limit.pps.min(limit.bps / facts.packet_bits);

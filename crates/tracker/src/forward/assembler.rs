@@ -9,6 +9,7 @@ use floodwatch_model::run::RunIds;
 use floodwatch_model::time::Mono;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::carriers::Questions;
 use super::forwarder::TAIL_MS;
 use super::page::{
     Compact, Excerpt, FloodSelector, Item, Judgment, KeyBaseline, Progress, SamplesPage, Weighed, WeighedPage,
@@ -47,6 +48,7 @@ pub struct Assembler {
     routers: Vec<RouterState>,
     /// The keys whose baselines have changed since the last poll.
     revised: FxHashSet<Digest>,
+    questions: Questions,
     next_upkeep_at: Ms,
 }
 
@@ -119,8 +121,8 @@ impl Origin {
 impl Assembler {
     /// The tracker must have a judge's [duty](crate::Duty).
     pub fn new(tracker: Tracker) -> Self {
-        let (keys, revised) = (FxHashMap::default(), FxHashSet::default());
-        Self { tracker, keys, routers: Vec::new(), revised, next_upkeep_at: LONG_AGO }
+        let (keys, revised, questions) = Default::default();
+        Self { tracker, keys, routers: Vec::new(), revised, questions, next_upkeep_at: LONG_AGO }
     }
 
     /// The page was `written` at that time, by the judge's clock. Copies and overtaken pages change nothing.
@@ -131,6 +133,10 @@ impl Assembler {
             match item {
                 Item::Excerpt(excerpt) => _ = self.on_excerpt(now, origin, excerpt),
                 Item::Progress(progress) => self.on_progress(now, origin, *progress),
+                &Item::Reply { question, carries } => {
+                    let (context, shard) = self.tracker.parts();
+                    self.questions.on_reply(context, shard, question, carries);
+                }
             }
         }
     }
@@ -196,6 +202,15 @@ impl Assembler {
         follower.follow(arrived_until + TWINS_DIFFER_MS, &mut routers[index].coverage);
     }
 
+    /// Adds the questions for the routers whose progress the page gives.
+    pub fn ask(&self, page: &SamplesPage, answer: &mut WeighedPage) {
+        for item in &page.items {
+            if let Item::Progress(progress) = item {
+                answer.questions.extend(self.questions.for_router(progress.vantage));
+            }
+        }
+    }
+
     /// Adds what the tracker has made of the page's excerpts so far.
     pub fn answer(&mut self, page: &SamplesPage, answer: &mut WeighedPage) {
         let (context, shard) = self.tracker.parts();
@@ -232,7 +247,7 @@ impl Assembler {
     }
 
     /// In place of [`Tracker::poll`].
-    pub fn poll(&mut self, now: Mono, ids: &mut RunIds, emit: impl FnMut(Report)) {
+    pub fn poll(&mut self, now: Mono, ids: &mut RunIds, mut emit: impl FnMut(Report)) {
         if millis(now) >= self.next_upkeep_at {
             self.next_upkeep_at = millis(now) + UPKEEP_MS;
             self.pass_silence(now);
@@ -245,7 +260,15 @@ impl Assembler {
             let baselines = self.keys.get(&digest).map(|received| add_up(received, context.routers, policy));
             shard.set_baselines(context, id, baselines);
         }
-        self.tracker.poll(now, ids, emit);
+        let mut reports = Vec::new();
+        self.tracker.poll(now, ids, |report| reports.push(report));
+        let (context, shard) = self.tracker.parts();
+        for report in reports {
+            if let Report::Run(run) = &report {
+                self.questions.on_run(context, shard, run);
+            }
+            emit(report);
+        }
     }
 
     fn pass_silence(&mut self, now: Mono) {

@@ -1,15 +1,16 @@
 //! The sender's side: which excerpts there are, and when each is sent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_model::run::Handover;
 use floodwatch_model::time::Mono;
 use floodwatch_model::wire::MAX_BODY;
 use rustc_hash::FxHashMap;
 
+use super::carriers;
 use super::excerpt::{Draft, baseline_of};
 use super::line::Line;
-use super::page::{Amount, Excerpt, Item, Judgment, Progress, SamplesPage, WeighedPage};
+use super::page::{Amount, Excerpt, Item, Judgment, Progress, Question, SamplesPage, WeighedPage};
 use super::thinning::Held;
 use crate::chance::{Dice, Digest};
 use crate::classes::ClassSet;
@@ -59,6 +60,7 @@ pub struct Forwarder {
     /// By router. Routers take turns, so a liar's decoys crowd out only its own excerpts.
     lines: Vec<Line>,
     next_line: usize,
+    questions: BTreeSet<Question>,
     polled_at: Ms,
     next_round_at: Ms,
     next_sweep_at: Ms,
@@ -116,6 +118,7 @@ impl Forwarder {
             rises: FxHashMap::default(),
             lines: Vec::new(),
             next_line: 0,
+            questions: BTreeSet::new(),
             polled_at: LONG_AGO,
             next_round_at: LONG_AGO,
             next_sweep_at: LONG_AGO,
@@ -164,6 +167,11 @@ impl Forwarder {
         if now >= self.next_round_at && pages > 0 {
             let mut pager = Pager::new(now, send);
             self.write_excerpts(context, shard, pages, &mut pager);
+            while pager.sent < pages
+                && let Some(question) = self.questions.pop_first()
+            {
+                pager.push(&carriers::reply(context, shard, question), false, false);
+            }
             self.write_progress(context, &mut pager);
             if pager.finish() > 0 {
                 self.next_round_at = now + ROUND_MS;
@@ -339,6 +347,7 @@ impl Forwarder {
         let (context, shard) = tracker.parts();
         let now = context.now;
         self.asked_at = None;
+        self.questions.extend(&answer.questions);
         for flood in &answer.floods {
             let selector = Selector { victim: flood.victim.into(), classes: flood.classes, mark: flood.mark };
             shard.keep_from_learning(context, selector);

@@ -13,6 +13,7 @@
 //! watermark, all of them its own. Each is bounded, and the tracker trims them as it does any router's.
 
 mod assembler;
+mod carriers;
 mod excerpt;
 mod forwarder;
 mod line;

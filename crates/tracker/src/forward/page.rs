@@ -35,6 +35,14 @@ pub struct SamplesPage {
 pub enum Item {
     Progress(Progress),
     Excerpt(Excerpt),
+    Reply { question: Question, carries: bool },
+}
+
+/// Whether a guard's router carries a victim's usual traffic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Question {
+    pub vantage: VantageId,
+    pub victim: IpNet,
 }
 
 /// How far one router has been heard.
@@ -171,6 +179,7 @@ impl Item {
         match self {
             Self::Progress(progress) => progress.vantage,
             Self::Excerpt(excerpt) => excerpt.vantage,
+            Self::Reply { question, .. } => question.vantage,
         }
     }
 }
@@ -204,6 +213,7 @@ pub struct WeighedPage {
     /// The floods that have lately taken samples of the page's excerpts.
     pub(super) floods: Vec<FloodSelector>,
     pub(super) excerpts: Vec<Weighed>,
+    pub(super) questions: Vec<Question>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -231,10 +241,15 @@ pub enum Judgment {
 }
 
 impl WeighedPage {
+    /// It is then worth sending although the page did not ask for it.
+    pub fn has_questions(&self) -> bool {
+        !self.questions.is_empty()
+    }
+
     /// An excerpt is answered only if all the floods fit, or its sender would learn one of them.
     pub fn write(mut self, body: &mut [u8]) -> usize {
         while encoded_len(&self) > body.len() {
-            if self.excerpts.pop().is_none() {
+            if self.questions.pop().is_none() && self.excerpts.pop().is_none() {
                 self.floods.pop();
             }
         }

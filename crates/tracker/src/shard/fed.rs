@@ -4,6 +4,7 @@ use super::reviews::is_released;
 use super::table::KeyId;
 use super::{Context, Shard};
 use crate::classes::ClassSet;
+use crate::flood::FloodId;
 use crate::flood::selector::Selector;
 use crate::intake::{Entry, Observation};
 use crate::key::baselines::Baselines;
@@ -76,9 +77,13 @@ impl Shard {
     }
 
     pub fn has_flood(&self, context: Context, selector: &Selector) -> bool {
-        let listed = context.listings.listed(selector.victim);
-        let key = listed.and_then(|listed| self.keys.find(selector.victim.narrowest_key(listed.length)?));
-        let mut claims = key.into_iter().flat_map(|id| &self.keys[id].claims);
-        claims.any(|claim| claim.selector == *selector && claim.flood().is_some())
+        self.floods_on(context, selector.victim).any(|id| self.floods[id].facts.kind.selector == *selector)
+    }
+
+    pub fn floods_on(&self, context: Context, victim: Prefix) -> impl Iterator<Item = FloodId> {
+        let listed = context.listings.listed(victim);
+        let key = listed.and_then(|listed| self.keys.find(victim.narrowest_key(listed.length)?));
+        let floods = key.into_iter().flat_map(|id| self.keys[id].floods());
+        floods.filter(move |&id| self.floods[id].victim() == victim)
     }
 }

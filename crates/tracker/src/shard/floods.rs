@@ -145,17 +145,18 @@ impl Shard {
         }
     }
 
-    /// The routers of the victim's guards that have a baseline for it, or for a block around it.
+    /// The routers of the victim's guards that carry it.
     fn carriers(&self, context: Context, id: KeyId, terms: &Terms) -> Vec<RouterIndex> {
-        let carries = |&router: &RouterIndex| {
-            let mut keys =
-                [id].into_iter().chain(self.keys.around(self.keys[id].prefix, terms.listed.length));
-            keys.any(|id| {
-                self.keys[id].baselines.rows.binary_search_by_key(&router, |row| row.router).is_ok()
-            })
-        };
         let guarding = terms.groups.iter().flat_map(|group| group.guarding());
-        guarding.filter_map(|&vantage| context.routers.index_of(vantage)).filter(carries).collect()
+        let routers = guarding.filter_map(|&vantage| context.routers.index_of(vantage));
+        routers.filter(|&router| self.carries(context, router, self.keys[id].prefix)).collect()
+    }
+
+    /// Whether the router has a baseline for the victim, or for a block around it.
+    pub fn carries(&self, context: Context, router: RouterIndex, victim: Prefix) -> bool {
+        let Some(listed) = context.listings.listed(victim) else { return false };
+        let mut keys = self.keys.find(victim).into_iter().chain(self.keys.around(victim, listed.length));
+        keys.any(|id| self.keys[id].baselines.rows.binary_search_by_key(&router, |row| row.router).is_ok())
     }
 
     /// The classes of which floods in or around the key have claimed samples from after that time.
