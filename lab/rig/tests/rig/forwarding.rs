@@ -64,6 +64,20 @@ fn nor_while_they_lack_the_rise_of_a_guard() {
 }
 
 #[test]
+fn a_guards_router_that_hides_a_flood_counts_in_its_size_and_a_standby_does_not() {
+    let guarded = Listing { guards: vec![guard(0..4)], ..listing("10.1.0.0/16") };
+    for (carriers, pps) in [(0..4, 4e6), (1..4, 3e6)] {
+        let usual = service(Role::Web, "10.1.9.9", 2e5).through(carriers);
+        let shown = flood(Vector::Syn, HOST, 3e6).through(1..4).during(WARM..35.0);
+        for outcome in
+            outcomes(Scene::new(39.0).servers(1).listing([guarded.clone()]).with(usual).with(shown))
+        {
+            assert_peak(&outcome, pps, 0.1);
+        }
+    }
+}
+
+#[test]
 fn lost_samples_end_no_attack() {
     let scene = Scene::new(55.0).servers(1).with(narrow_flood().during(WARM..50.0));
     for outcome in outcomes(scene.fault(33.0..46.0, Fault::OnlyLinks)) {

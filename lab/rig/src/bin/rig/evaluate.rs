@@ -28,6 +28,12 @@ pub struct Options {
     /// List this many wrong answers of each run, and as many missed floods that gave 15 samples
     #[arg(long, value_name = "N", default_value_t = 0)]
     list: usize,
+    /// Also give the figures by the floods' size and samples, and count the harmless events
+    #[arg(long)]
+    details: bool,
+    /// Count a flood as caught only if it is named this soon after its onset
+    #[arg(long, value_name = "MS")]
+    within_ms: Option<u32>,
 }
 
 pub fn run(options: &Options) -> Result<()> {
@@ -45,15 +51,18 @@ pub fn run(options: &Options) -> Result<()> {
         let scene = options.report_loss.into_iter().fold(scene, lossy);
         let run = |&seed: &u64| {
             let outcomes = scene.clone().seed(seed).run_each(pipelines);
-            outcomes.iter().map(|outcome| listed(&name, outcome, options.list)).collect()
+            outcomes.iter().map(|outcome| listed(&name, outcome, options)).collect()
         };
-        table::print(&name, pipelines, seeds.par_iter().map(run).collect());
+        table::print(&name, pipelines, seeds.par_iter().map(run).collect(), options.details);
     }
     Ok(())
 }
 
-pub fn listed(name: &str, outcome: &Outcome, most: usize) -> Row {
-    let (row, title) = (Row::of(outcome), &outcome.title);
+fn listed(name: &str, outcome: &Outcome, options: &Options) -> Row {
+    let (mut row, title, most) = (Row::of(outcome), &outcome.title, options.list);
+    for flood in &mut row.score.floods {
+        flood.took_s.take_if(|took_s| options.within_ms.is_some_and(|ms| *took_s * 1e3 > ms.into()));
+    }
     row.score.wrong.iter().take(most).for_each(|wrong| println!("{name}, {title}: {wrong}"));
     let misses = row.score.floods.iter().filter(|it| it.took_s.is_none() && it.samples >= ENOUGH_SAMPLES);
     misses.take(most).for_each(|flood| println!("{name}, {title}: not caught: {}", flood.what));
