@@ -381,17 +381,15 @@ fn a_collector_whose_file_differs_from_the_revision_of_its_number_only_in_judges
 }
 
 #[test]
-#[should_panic(expected = "they find the new servers")]
-fn known_bug_collectors_that_know_no_server_of_a_recovery_need_their_new_files() {
+fn collectors_that_know_no_server_of_a_recovery_are_invited_by_the_new_ones() {
     let mut network = Network::start("http");
     network.site.wipe(&[1, 2]);
     network.site.kill(&[0]);
     network.site.revise(|file| file.servers = TRIO.map(|k| server(k, "http")).into());
     network.site.ledger(0, "recover --accept-risk", 0);
     network.site.start(&TRIO);
-    wait_for("the new ledger", || network.site.get(0, "/readyz").is_some());
-    std::thread::sleep(SETTLE);
-    assert!(network.collector_log(0).contains("revision 3 is in force"), "they find the new servers");
+    network.wait_for_collectors("revision 3 is in force");
+    network.flood("203.0.113.9", 101..=106);
 }
 
 #[test]
@@ -491,4 +489,20 @@ fn a_cell_that_is_renamed_never_reads_unknown() {
     network.write_roster(&[("c1", 101..=106)]);
     network.change("--roster roster.csv --prefixes prefixes.csv");
     network.assert_never_unknown();
+}
+
+#[test]
+fn routers_that_change_their_cell_are_heard_while_the_prefix_list_of_that_revision_is_on_its_way() {
+    let network = with_a_slow_list();
+    // It takes minutes.
+    let row = |n: u32| format!("{}/32,{n:0>100},\n", std::net::Ipv4Addr::from(n + (11 << 24)));
+    let rows = String::from_iter((0..100_000).map(row));
+    let list = format!("prefix,customer,ceiling_pps\n203.0.113.0/24,own,20000000\n{rows}");
+    fs::write(network.site.path("prefixes.csv"), list).unwrap();
+    network.write_roster(&[("c0", 101..=103), ("c1", 104..=106)]);
+    network.site.run("init . --update --roster roster.csv --prefixes prefixes.csv", 0);
+    network.site.apply(0);
+    wait_for("the new cell", || network.site.metric(0, &CALM.replace("c0", "c1")) == Some(3.0));
+    network.flood("203.0.113.77", 104..=106);
+    assert!(!network.collector_log(0).contains("revision 4 is in force"));
 }

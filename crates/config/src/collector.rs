@@ -1,4 +1,6 @@
-//! What a collector is issued: its key, its routers, and where their judges are.
+//! What a collector runs with: its key, its routers, and where their judges are.
+//!
+//! The servers hand out all of it. The file on the collector's host has only its [seeds](CollectorFile::seeds).
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -41,7 +43,7 @@ pub struct CollectorFile {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tunnel_ends: Vec<IpNet>,
     pub key: CollectorKey,
-    pub tolerance: Tolerance,
+    pub tolerance: Option<Tolerance>,
     #[serde(rename = "cell")]
     pub cells: Vec<CollectorCell>,
     /// Only the files of releases up to 0.5.0 have the list itself.
@@ -55,14 +57,13 @@ pub struct CollectorCell {
     pub name: CellName,
     /// Only for a cell that was renamed.
     pub id: Option<CellIdEntry>,
-    /// The files of releases up to 0.5.0 lack it.
     pub region: Option<RegionName>,
     /// The size of the whole cell.
-    pub roster: usize,
+    pub roster: Option<usize>,
     /// In the order of the cell's `judges`.
     pub judges: Vec<Address>,
     /// Those that send to this collector, sorted by vantage. Each has an exporter.
-    #[serde(rename = "router")]
+    #[serde(rename = "router", default, skip_serializing_if = "Vec::is_empty")]
     pub routers: Vec<RouterEntry>,
 }
 
@@ -73,12 +74,25 @@ impl CollectorFile {
         Ok(file)
     }
 
+    /// Who the collector is, and how it reaches the servers. No change of routers or prefixes makes that stale.
+    pub fn seeds(self) -> Self {
+        let seeds = |cell| CollectorCell { id: None, region: None, roster: None, routers: Vec::new(), ..cell };
+        Self {
+            needs_prefixes: false,
+            tunnel_ends: Vec::new(),
+            tolerance: None,
+            cells: self.cells.into_iter().map(seeds).collect(),
+            ..self
+        }
+    }
+
     pub fn parse(text: &str) -> Result<Self> {
         let file: Self = parse_toml(text)?;
         for CollectorCell { name, roster, judges, routers, .. } in &file.cells {
             ensure!(
                 (1..=JUDGES_PER_CELL).contains(&judges.len())
-                    && (1..=*roster).contains(&routers.len())
+                    && roster.map_or(routers.is_empty(), |roster| (1..=roster).contains(&routers.len()))
+                    && roster.is_some() == file.tolerance.is_some()
                     && routers.is_sorted_by(|a, b| a.vantage < b.vantage)
                     && routers.iter().all(|router| router.exporter.is_some()),
                 "cell {name} is not as it was issued: run `floodwatch init --update`, and copy the file again"

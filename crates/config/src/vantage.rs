@@ -1,4 +1,6 @@
-//! What a vantage is issued: its key, and where its judges are.
+//! What a lone vantage runs with: its key, its router, and where its judges are.
+//!
+//! The servers hand out all of it. The file on the vantage's host has only its [seeds](VantageFile::seeds).
 
 use std::net::IpAddr;
 use std::num::{NonZeroU16, NonZeroU32};
@@ -33,7 +35,7 @@ pub struct VantageFile {
     /// If no judge answers, it asks these for a later revision.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub other_servers: Vec<Address>,
-    /// The size of its cell. Files issued before 0.4 lack this and `tolerance`.
+    /// The size of its cell.
     pub roster: Option<usize>,
     #[serde(default)]
     pub budget: Budget,
@@ -55,6 +57,12 @@ pub struct VantageFile {
 impl VantageFile {
     pub fn load(path: &Path) -> Result<Self> {
         Self::parse(&read_text(path)?).with_context(|| format!("in {}", path.display()))
+    }
+
+    /// Who the vantage and its router are, and how it reaches the servers.
+    pub fn seeds(self) -> Self {
+        let (sampling_rate, active_timeout_s, direction) = (None, None, None);
+        Self { roster: None, tolerance: None, tunnel_ends: Vec::new(), sampling_rate, active_timeout_s, direction, ..self }
     }
 
     pub fn parse(text: &str) -> Result<Self> {

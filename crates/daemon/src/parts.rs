@@ -46,6 +46,9 @@ pub enum Answer {
     Piece(Vec<u8>),
     Labels(Vec<Label>),
     Taken,
+    /// It follows no question. A server that a collector has not asked lately sends it to the collector's port for
+    /// routers, with its own address for reports: the collector may know only servers that are gone.
+    Invitation(String),
 }
 
 /// A part is the sender's own text and the prefix list, which is the same for all.
@@ -56,6 +59,8 @@ pub struct Offer {
     /// The digest of the prefix list.
     pub prefixes: Digest,
     pub step: Step<Summary>,
+    /// The list that the sender has gives every address that it protects the limits of the one that is offered.
+    pub keeps_limits: bool,
 }
 
 /// The text that takes a sender from its own prefix list towards the one that is offered.
@@ -63,8 +68,9 @@ pub struct Offer {
 pub enum Step<Text> {
     /// The lists are equal.
     Nothing,
+    /// It may give an earlier list than the one offered, from which the next offer leads on.
     Patch(Text),
-    /// A patch to an empty list. It may give an earlier list than the one offered, from which the next offer leads on.
+    /// Likewise, but from an empty list.
     Whole(Text),
 }
 
@@ -162,7 +168,7 @@ mod tests {
         let largest = Summary { len: u32::MAX, digest: [1; 32] };
         let edition = Edition { revision: u64::MAX, version: u64::MAX };
         let offer =
-            Answer::Offer(Offer { edition, own: largest, prefixes: [1; 32], step: Step::Whole(largest) });
+            Answer::Offer(Offer { edition, own: largest, prefixes: [1; 32], step: Step::Whole(largest), keeps_limits: true });
         let poll = Question::NewerThan { held: edition, prefixes: [2; 32] };
         let piece = Question::Piece { digest: [2; 32], number: 0 };
         let labels = vec![Label { learned_until: UnixMs(u64::MAX), text: largest }; LABELS_PER_PAGE];

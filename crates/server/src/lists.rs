@@ -1,25 +1,39 @@
 //! The recent changes of the prefix list, so that a sender or a reader fetches only the rows that differ from its copy.
 
+use std::cell::OnceCell;
 use std::collections::{HashMap, VecDeque};
 
 use floodwatch_daemon::parts::Step;
-use floodwatch_model::groups::{PrefixList, Terms};
+use floodwatch_model::groups::{Limits, PrefixList, Terms};
 use floodwatch_tables::{Blob, Digest, Patch};
+use ipnet::IpNet;
 
-/// Some 8 MB, or seven hours of ten rows a second. A sender that is further behind fetches the whole list.
-const MOST_ROWS: usize = 250_000;
+/// Some 8 MB, or seven hours of ten rows a second, beyond the length of the list itself. A sender that is further behind
+/// fetches the whole list.
+const SPARE_ROWS: usize = 250_000;
+/// Fewer rows than this reach any sender within a second or so.
+const LONG_PATCH_ROWS: usize = 1000;
 /// Senders that keep up have one of the last few lists.
 const MOST_ENCODED: usize = 16;
 
 pub struct Lists {
     current: PrefixList,
-    /// The digest of each earlier list, and the patch that made the next one of it. The oldest comes first.
-    changes: VecDeque<(Digest, Patch<Terms>)>,
+    /// The oldest comes first.
+    changes: VecDeque<Change>,
     rows: usize,
-    /// The patches from some of those lists to the current one, as they are sent.
+    /// The next step from some of those lists, as it is sent.
     encoded: HashMap<Digest, Blob>,
     /// The digest of a whole list, and that list as it is sent. It serves for as long as patches lead on from it.
     whole: Option<(Digest, Blob)>,
+}
+
+struct Change {
+    from: Digest,
+    patch: Patch<Terms>,
+    /// For an address that both lists protect.
+    alters_limits: bool,
+    /// A long patch is a step of its own, and is encoded once.
+    long: Option<OnceCell<Blob>>,
 }
 
 impl Lists {
@@ -27,16 +41,31 @@ impl Lists {
         Self { current, changes: VecDeque::new(), rows: 0, encoded: HashMap::new(), whole: None }
     }
 
-    /// Call it for every version, since a sender may have got its list from another server.
+    /// Call it for every version, since a sender may have got its list from another server. A long change is noted in two
+    /// parts, since a sender can regroup its routers as soon as it has the first.
     pub fn go_on_to(&mut self, next: &PrefixList) {
+        if self.current.diff(next).nth(LONG_PATCH_ROWS).is_some() && !self.current.is_empty() {
+            let halfway = with_limits_of(&self.current, next);
+            // An empty list would protect every address.
+            if !halfway.is_empty() {
+                self.note(&halfway);
+            }
+        }
+        self.note(next);
+    }
+
+    fn note(&mut self, next: &PrefixList) {
         if *next == self.current {
             return;
         }
         let patch = Patch::from_iter(self.current.diff(next));
+        let is_altered = |net| limits(&self.current, net).zip(limits(next, net)).is_some_and(|(old, new)| old != new);
+        let alters_limits = patch.edits().iter().any(|&(net, _)| is_altered(net));
+        let long = (patch.edits().len() > LONG_PATCH_ROWS).then(OnceCell::new);
         self.rows += patch.edits().len();
-        self.changes.push_back((self.current.digest(), patch));
-        while let Some((_, oldest)) = self.changes.pop_front_if(|_| self.rows > MOST_ROWS) {
-            self.rows -= oldest.edits().len();
+        self.changes.push_back(Change { from: self.current.digest(), patch, alters_limits, long });
+        while let Some(oldest) = self.changes.pop_front_if(|_| self.rows > next.len() + SPARE_ROWS) {
+            self.rows -= oldest.patch.edits().len();
         }
         self.current = next.clone();
         self.encoded.clear();
@@ -51,22 +80,32 @@ impl Lists {
         if let Some(encoded) = self.encoded.get(&held) {
             return Step::Patch(encoded.clone());
         }
-        let Some(patch) = self.patch_from(held) else { return Step::Whole(self.whole()) };
-        let encoded = Blob::encode(&patch);
+        let Some(first) = self.place_of(held) else { return Step::Whole(self.whole()) };
+        if let Change { patch, long: Some(encoded), .. } = &self.changes[first] {
+            return Step::Patch(encoded.get_or_init(|| Blob::encode(patch)).clone());
+        }
+        let encoded = Blob::encode(&joined(self.changes.range(first..).take_while(|it| it.long.is_none())));
         if self.encoded.len() < MOST_ENCODED {
             self.encoded.insert(held, encoded.clone());
         }
         Step::Patch(encoded)
     }
 
+    /// Whether all that is left to fetch is long, and changes the limits of no address that stays protected.
+    pub fn keeps_limits_of(&self, held: Digest) -> bool {
+        self.place_of(held).is_some_and(|first| {
+            self.changes[first].long.is_some() && !self.changes.range(first..).any(|it| it.alters_limits)
+        })
+    }
+
     /// What makes the current list of that one. None if that one is unknown, or too old.
     pub fn patch_from(&self, held: Digest) -> Option<Patch<Terms>> {
         let first = if held == self.current.digest() { self.changes.len() } else { self.place_of(held)? };
-        Some(self.changes.range(first..).flat_map(|(_, patch)| patch.edits()).cloned().collect())
+        Some(joined(self.changes.range(first..)))
     }
 
     fn place_of(&self, list: Digest) -> Option<usize> {
-        self.changes.iter().rposition(|&(from, _)| from == list)
+        self.changes.iter().rposition(|change| change.from == list)
     }
 
     fn whole(&mut self) -> Blob {
@@ -75,6 +114,32 @@ impl Lists {
         let whole = self.whole.clone().filter(leads_on);
         let whole = whole.unwrap_or_else(|| (self.current.digest(), Blob::encode(&self.current.to_patch())));
         self.whole.insert(whole).1.clone()
+    }
+}
+
+fn joined<'a>(changes: impl Iterator<Item = &'a Change>) -> Patch<Terms> {
+    changes.flat_map(|change| change.patch.edits()).cloned().collect()
+}
+
+/// None where the list protects nothing.
+fn limits(list: &PrefixList, net: IpNet) -> Option<Limits> {
+    list.longest(net).map(|row| row.limits).or(list.is_empty().then(Limits::default))
+}
+
+/// `old`, with just enough rows of `new` that each address which it protects has the limits of `new`.
+fn with_limits_of(old: &PrefixList, new: &PrefixList) -> PrefixList {
+    let mut list = old.clone();
+    // A row that is taken changes what those inside it inherit.
+    loop {
+        let is_needed = |net| {
+            let own = limits(&list, net);
+            own.or_else(|| limits(old, net)).is_some() && own != limits(new, net)
+        };
+        let needed = Patch::from_iter(list.diff(new).filter(|it| is_needed(it.net)));
+        if needed.edits().is_empty() {
+            return list;
+        }
+        list = PrefixList(list.patched(&needed));
     }
 }
 
@@ -114,5 +179,22 @@ mod tests {
         let [one, twenty] = [19, 0].map(|first| catch_up(&mut lists, list(first..5000 + first)));
         assert!(one[0] < 40 && twenty[0] < 400, "{one:?} {twenty:?}");
         assert_eq!(catch_up(&mut lists, list(9000..9001)), [whole, twenty[0]]);
+    }
+
+    #[test]
+    fn the_rows_that_change_limits_come_before_a_long_rest() {
+        let row = |net: &str, ceiling_pps| {
+            Listing { net: net.parse().unwrap(), limits: Limits { ceiling_pps, ..Limits::default() }, ..Listing::default() }
+        };
+        let old = PrefixList::new(vec![row("10.0.0.0/8", None), row("11.0.0.0/8", None)]).unwrap();
+        let first = vec![row("10.0.0.0/8", Some(9)), row("10.1.0.0/16", None), row("11.1.0.0/16", None)];
+        let rest = list(0..5000);
+        let new = PrefixList::new(rest.iter().map(Listing::from).chain(first.clone()).collect()).unwrap();
+        let mut lists = Lists::new(old.clone());
+        let Step::Patch(patch) = lists.step_between(old.digest(), &new) else { panic!("it knows that list") };
+        let halfway = PrefixList(old.patched(&patch.decode().unwrap()));
+        assert_eq!(halfway, PrefixList::new(first).unwrap());
+        assert!(!lists.keeps_limits_of(old.digest()) && lists.keeps_limits_of(halfway.digest()));
+        assert_eq!(catch_up(&mut lists, halfway).len(), 1);
     }
 }

@@ -69,7 +69,7 @@ impl Deployment {
                 "there is no ca here, and no [authority] in {SECRETS}: give one with --ca"
             );
         }
-        let deployment = Self {
+        Ok(Self {
             dir: dir.into(),
             budget: topology.budget(),
             cluster,
@@ -78,9 +78,7 @@ impl Deployment {
             in_force: Authorities::default(),
             founding_token: None,
             secrets,
-        };
-        deployment.check_room_for_vantages()?;
-        Ok(deployment)
+        })
     }
 
     /// Makes the folder, with `cluster.toml` and new secrets. It never overwrites a deployment.

@@ -1,5 +1,6 @@
-//! Each sender's part of a revision. `init` writes it as a file, and servers hand it to those that run.
+//! Each sender's part of a revision. Servers hand it to those that run, and `init` writes its seeds as a file.
 
+use std::convert::identity;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -21,16 +22,30 @@ pub struct Issuer<'a> {
 }
 
 impl Issuer<'_> {
-    /// The text of a sender's file. None if it is gone or revoked.
+    /// The text of a sender's part. None if it is gone or revoked.
     pub fn own_text(&self, sender: Sender) -> Result<Option<String>> {
+        self.text(sender, identity, identity)
+    }
+
+    /// Likewise, of the file for its host.
+    pub(crate) fn seeds_text(&self, sender: Sender) -> Result<Option<String>> {
+        self.text(sender, VantageFile::seeds, CollectorFile::seeds)
+    }
+
+    fn text(
+        &self,
+        sender: Sender,
+        of_vantage: fn(VantageFile) -> VantageFile,
+        of_collector: fn(CollectorFile) -> CollectorFile,
+    ) -> Result<Option<String>> {
         let topology = self.topology;
         let text = match sender {
             Sender::Vantage(vantage) => (topology.seat(vantage))
                 .and_then(|(cell, seat)| self.vantage_file(cell, seat))
-                .map(|file| toml::to_string(&file)),
+                .map(|file| toml::to_string(&of_vantage(file))),
             Sender::Collector(id) => (topology.collectors().iter().find(|collector| collector.id == id))
                 .and_then(|collector| self.collector_file(collector))
-                .map(|file| toml::to_string(&file)),
+                .map(|file| toml::to_string(&of_collector(file))),
         };
         Ok(text.transpose()?)
     }
@@ -69,7 +84,7 @@ impl Issuer<'_> {
                 name: cell.name.clone(),
                 id: self.cluster.cell_ids.get(&cell.name).copied(),
                 region: Some(cell.region.clone()),
-                roster: cell.roster.len(),
+                roster: Some(cell.roster.len()),
                 judges: self.judges_of(cell),
                 routers,
             }
@@ -86,7 +101,7 @@ impl Issuer<'_> {
             tunnel_ends: self.tunnel_ends.into(),
             budget: self.budget,
             key: self.secret.collector_key(collector.id, *collector.keys.iter().max()?),
-            tolerance: topology.tolerance(),
+            tolerance: Some(topology.tolerance()),
             other_servers: self.servers_besides(&judges),
             cells,
             needs_prefixes: !topology.prefixes().is_empty(),

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use floodwatch_config::{make_private_folder, read_text, replace};
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
@@ -14,8 +14,6 @@ use crate::issuer::file_stem;
 use crate::{Deployment, Issuer};
 
 const HEADING: &str = "# Issued by `floodwatch init`, which overwrites it. Make changes in cluster.toml.\n";
-/// Each lone vantage's file repeats the tunnel ends.
-const MAX_REPEATED_BYTES: usize = 1 << 30;
 
 /// What writing one folder of files did.
 #[derive(Debug)]
@@ -67,7 +65,7 @@ impl Deployment {
         let folder = self.dir().join(folder);
         let (mut new, mut current) = (Vec::new(), HashSet::new());
         for (name, sender, path) in senders {
-            let Some(own) = self.issuer().own_text(sender)? else { continue };
+            let Some(own) = self.issuer().seeds_text(sender)? else { continue };
             if current.is_empty() {
                 make_private_folder(&folder)?;
             }
@@ -79,17 +77,6 @@ impl Deployment {
             current.insert(path);
         }
         Ok(Issued { new, removed: remove_the_rest(&folder, &current)? })
-    }
-
-    pub(crate) fn check_room_for_vantages(&self) -> Result<()> {
-        const BYTES_A_PREFIX: usize = 24;
-        let (lone, each) = (self.topology().lone_vantages().count(), self.tunnel_ends.len());
-        ensure!(
-            lone * each * BYTES_A_PREFIX <= MAX_REPEATED_BYTES,
-            "{lone} vantages have no collector, and each one's file would list {each} tunnel ends: \
-             give them collectors in the roster"
-        );
-        Ok(())
     }
 }
 

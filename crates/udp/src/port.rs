@@ -67,6 +67,11 @@ impl Port {
         let lane = &self.lanes[usize::from(to.sender.port()) % self.lanes.len()];
         send_from(lane, to.local, to.sender, bytes).is_ok()
     }
+
+    /// Likewise, for a datagram that answers none.
+    pub fn send_to(&self, to: SocketAddr, bytes: &[u8]) -> bool {
+        self.lanes[0].send_to(bytes, to).is_ok()
+    }
 }
 
 /// On `[::]` it takes IPv4 as well, whatever `net.ipv6.bindv6only` says.

@@ -42,8 +42,11 @@ pub(super) struct Follower {
     former: Vec<Address>,
     /// While it also reports to judges that it has lost: until when, and its cells without them.
     handover: Option<(Instant, Vec<CellPlan>)>,
-    /// The sender's own file, or what it kept, once that file has had to take its place.
+    file: Arc<Plan>,
+    /// The sender's own file, or what it kept, once that file's key has had to take its place.
     issued: Arc<Plan>,
+    /// The text whose cells it runs ahead of their prefix list.
+    regrouped_for: Option<Arc<str>>,
     /// The last list that it has fetched. That may be only a step on the way to the list in force.
     prefixes: Arc<PrefixList>,
     /// The last text of its own that it has fetched.
@@ -73,7 +76,9 @@ impl Follower {
             fetched,
             uplinks: Vec::new(),
             former: issued.cells.iter().flat_map(|cell| &cell.judges).cloned().collect(),
+            file: issued.clone(),
             issued,
+            regrouped_for: None,
             prefixes: plan.prefixes.clone(),
             plan,
             handover: None,
@@ -98,7 +103,10 @@ impl Follower {
             // Servers may take only the file's key: once it is applied, or after a restore.
             let may_differ =
                 (is_stranded || issued.revision > plan.revision) && !issued.has_the_key_of(&plan);
-            let (server, asker) = if may_differ && rand::random() {
+            let inviter = self.shared.inviter.lock().take();
+            let (server, asker) = if let Some(inviter) = inviter.filter(|_| is_stranded) {
+                (any_of([&inviter].into_iter()).await, &plan)
+            } else if may_differ && rand::random() {
                 (any_of(issued.servers()).await, &issued)
             } else if is_stranded && turn % 2 == 0 {
                 (any_of(self.former.iter().chain(&plan.other_servers)).await, &plan)
@@ -153,12 +161,7 @@ impl Follower {
     /// A server without a quorum may have no revision to offer, and takes only the file's key.
     async fn run_file(&mut self) -> Result<()> {
         let old = self.plan.clone();
-        let file = Plan {
-            prefixes: old.prefixes.clone(),
-            lacks_prefixes: old.lacks_prefixes,
-            ..Plan::clone(&self.issued)
-        };
-        self.swap_in(file).await?;
+        self.swap_in(old.with_key_of(&self.issued)).await?;
         (self.issued, self.running, self.taken) = (old, None, None);
         Ok(())
     }
@@ -179,8 +182,9 @@ impl Follower {
         self.own = Some((offer.own, own.clone()));
         if let Step::Patch(summary) | Step::Whole(summary) = offer.step {
             let is_running = self.running.as_ref().is_some_and(|(running, _)| *running == own);
-            if !is_running && !fetcher.is_one_round(summary) && !self.plan.lacks_prefixes {
-                self.take_judges(&own).await?;
+            let is_reporting = self.plan.has_routers() && !self.plan.lacks_prefixes;
+            if is_reporting && !is_running && !fetcher.is_one_round(summary) {
+                self.take_early(&own, offer.keeps_limits).await?;
             }
             let text = fetcher.text(summary).await?;
             let from =
@@ -212,7 +216,7 @@ impl Follower {
             let pause = self.exchange(plan).await?;
             debug!(?pause, "version {} is in use", edition.version);
         }
-        self.running = Some((own, Instant::now()));
+        (self.running, self.regrouped_for) = (Some((own, Instant::now())), None);
         if edition < old.edition() {
             self.given_up = self.given_up.max(old.edition());
         }
@@ -220,26 +224,30 @@ impl Follower {
         Ok(())
     }
 
-    /// None if the plan in use stands for this text. The sender's own file does if it has the same work, so that
-    /// addresses which were edited there for a NAT stay. Those may as well be from a revision that a restore has lost,
-    /// so the judges in force are added to them.
     async fn plan_if_new(&self, own: &Arc<str>) -> Result<Option<Plan>> {
-        if self.running.as_ref().is_some_and(|(running, _)| running == own) {
-            return Ok(None);
-        }
-        let (local, text) = (self.local.clone(), own.clone());
-        let plan = spawn_blocking(move || local.role.plan(&text)).await??;
-        let keeps_file = self.running.is_none() && plan.does_the_work_of(&self.plan);
-        Ok(if keeps_file { self.plan.with_added_judges_of(&plan) } else { Some(plan) })
+        let is_running = self.running.as_ref().is_some_and(|(running, _)| running == own);
+        Ok(if is_running { None } else { Some(self.plan_of(own).await?) })
     }
 
-    /// A long list takes longer to fetch and read than replaced judges work on, so reports go to the new ones at once.
-    /// All else waits: the new routers under the old list would be a configuration that nobody has applied.
-    async fn take_judges(&mut self, own: &str) -> Result<()> {
-        let (local, text) = (self.local.clone(), Arc::<str>::from(own));
-        let next = spawn_blocking(move || local.role.plan(&text)).await??;
-        if let Some(plan) = self.plan.with_judges_of(&next) {
+    async fn plan_of(&self, own: &Arc<str>) -> Result<Plan> {
+        let (local, text) = (self.local.clone(), own.clone());
+        Ok(spawn_blocking(move || local.role.plan(&text)).await??.with_edits_in(&self.file))
+    }
+
+    /// A long list takes longer to fetch than replaced judges work on, so reports go to the new ones at once. Routers
+    /// move as soon as the list in hand has the new limits: more routers under an old ceiling could pass for a flood.
+    async fn take_early(&mut self, own: &Arc<str>, has_limits: bool) -> Result<()> {
+        if self.regrouped_for.as_ref() == Some(own) {
+            return Ok(());
+        }
+        let next = self.plan_of(own).await?;
+        let early = match has_limits {
+            true => Some(next.ahead_of(&self.plan, self.prefixes.clone())),
+            false => self.plan.with_judges_of(&next),
+        };
+        if let Some(plan) = early {
             self.hand_over(plan).await?;
+            self.regrouped_for = has_limits.then(|| own.clone());
             // This is no revision's part, so whichever is offered next replaces it.
             (self.running, self.taken) = (Some((Arc::default(), Instant::now())), None);
         }

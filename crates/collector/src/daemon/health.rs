@@ -25,6 +25,11 @@ pub(super) async fn watch(shared: &Shared) {
     let (began, mut pulse, mut pages) = (Instant::now(), Pulse::default(), 0);
     loop {
         sleep(CHECK_EVERY).await;
+        if let Some(awaited) = shared.revision.read().plan.awaited() {
+            let trouble = format!("waiting for a server to send {awaited}");
+            pulse.beat(Some(trouble.as_str()).filter(|_| began.elapsed() < START_WITHIN));
+            continue;
+        }
         let survey = Survey::of(shared);
         let uplinks = shared.revision.read().uplinks.clone();
         let is_learning = survey.routers.iter().any(|it| it.state == State::Abstaining(Abstention::Learning));

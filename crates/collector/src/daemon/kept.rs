@@ -61,17 +61,9 @@ impl Kept {
     /// The plan to start with, and its text unless it is the issued file. What was kept was in force, which that file
     /// may never have been.
     pub(super) fn load(&self, local: &Local, issued: &Plan) -> (Plan, Option<Arc<str>>) {
-        let (plan, text) = match self.load_part(local, issued) {
-            None => return (issued.clone(), None),
-            Some((plan, _)) if plan.does_the_work_of(issued) => {
-                let file = issued.with_added_judges_of(&plan).unwrap_or_else(|| issued.clone());
-                (Plan { prefixes: plan.prefixes, lacks_prefixes: plan.lacks_prefixes, ..file }, None)
-            }
-            Some((plan, text)) => {
-                info!("revision {} is in {}", plan.revision, self.path.display());
-                (plan, Some(text))
-            }
-        };
+        let Some((plan, text)) = self.load_part(local, issued) else { return (issued.clone(), None) };
+        info!("revision {} is in {}", plan.revision, self.path.display());
+        let (plan, text) = (plan.with_edits_in(issued), Some(text));
         match self.load_list() {
             Some((version, list)) => (plan.with_prefixes(version, list.into()), text),
             None => (plan, text),

@@ -61,9 +61,7 @@ pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     let kept = Kept::new(&local.state, &issued);
     let (own_source, own_metrics) = (issued.source.clone(), issued.metrics);
     let (plan, part) = kept.load(&local, &issued);
-    if plan.lacks_prefixes {
-        info!("reports begin once a server has sent the prefix list");
-    }
+    plan.awaited().inspect(|awaited| info!("reports begin once a server has sent {awaited}"));
     // A collector may be given more routers later. A thread that is not needed sleeps. There is a lane for each
     // that there could be, since a collector on one core needs the most room for a backlog.
     let most = if matches!(local.role, Role::Collector { .. }) { MOST_THREADS } else { 1 };
@@ -74,12 +72,13 @@ pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     let mut collector = Collector::new(&revision.tracking, clock::now(), rand::random());
     let outboxes = Outboxes::restore(&local.state, &mut collector)?;
     let shared = Arc::new(Shared::new(revision, collector, local.forwarding.start()?));
-    state.into_iter().for_each(|state| state.restore(&shared.cells()));
+    *shared.unrestored.lock() = state;
+    shared.restore_into(&shared.revision.read());
     let (saving, path) = (shared.clone(), local.state.clone());
     let save = move || {
-        let state = State::of(&saving.cells_for_long());
         let sender = saving.revision.read().plan.key.sender;
-        state.save(&path, sender)
+        let unrestored = saving.unrestored.lock().clone();
+        unrestored.unwrap_or_else(|| State::of(&saving.cells_for_long())).save(&path, sender)
     };
     save().context("the baseline needs a writable place: set one with --state")?;
     let stop = outboxes.start(shared.clone())?;

@@ -18,6 +18,8 @@ use ipnet::IpNet;
 
 use super::Forwarding;
 
+const UNTIL_TOLD: Tolerance = Tolerance { share: DEFAULT_TOLERATED_LIARS, most: None };
+
 #[derive(Clone)]
 pub(crate) struct Plan {
     pub(super) revision: u64,
@@ -95,16 +97,38 @@ impl Role {
 }
 
 impl Plan {
-    /// Whether both have the same routers under one key. Their prefixes, and how they reach the servers, may differ.
-    pub(super) fn does_the_work_of(&self, other: &Self) -> bool {
-        let is_same = |(a, b): (&CellPlan, &CellPlan)| {
-            (a.id, a.tag, &a.region, a.roster, &a.routers) == (b.id, b.tag, &b.region, b.roster, &b.routers)
-        };
-        (self.revision, self.tolerance, self.cells.len())
-            == (other.revision, other.tolerance, other.cells.len())
-            && self.has_the_key_of(other)
-            && self.tunnel_ends == other.tunnel_ends
-            && self.cells.iter().zip(&other.cells).all(is_same)
+    /// False for the seeds in a collector's own file.
+    pub(super) fn has_routers(&self) -> bool {
+        !self.cells.iter().all(|cell| cell.routers.is_empty())
+    }
+
+    /// What it must get from a server before it can report.
+    pub(super) fn awaited(&self) -> Option<&'static str> {
+        match self.has_routers() {
+            false => Some("the routers"),
+            true => self.lacks_prefixes.then_some("the prefix list"),
+        }
+    }
+
+    /// For as long as a file's revision is in force, addresses that were edited there for a NAT stay. Those may as well
+    /// be from a revision that a restore has lost, so the judges in force stay too.
+    pub(super) fn with_edits_in(self, file: &Self) -> Self {
+        if self.revision != file.revision || !self.has_the_key_of(file) {
+            return self;
+        }
+        let plan = self.with_added_judges_of(file).unwrap_or(self);
+        Self { source: file.source.clone(), metrics: file.metrics, dscp: file.dscp, budget: file.budget, ..plan }
+    }
+
+    /// The same work, under the key of a later file.
+    pub(super) fn with_key_of(&self, file: &Self) -> Self {
+        Self { revision: file.revision, version: 0, key: file.key.clone(), ..self.clone() }.with_edits_in(file)
+    }
+
+    /// This plan's cells, under a list that has its limits, until the rest of its own has come. It still counts as the
+    /// `running` revision.
+    pub(super) fn ahead_of(self, running: &Self, prefixes: Arc<PrefixList>) -> Self {
+        Self { revision: running.revision, budget: running.budget, ..self.with_prefixes(running.version, prefixes) }
     }
 
     pub(super) fn edition(&self) -> Edition {
@@ -145,7 +169,8 @@ impl Plan {
     pub(super) fn with_added_judges_of(&self, other: &Self) -> Option<Self> {
         let mut plan = self.clone();
         for cell in &mut plan.cells {
-            let judges = other.cells.iter().filter(|twin| twin.id == cell.id).flat_map(|twin| &twin.judges);
+            let twins = other.cells.iter().filter(|twin| twin.id == cell.id || twin.tag == cell.tag);
+            let judges = twins.flat_map(|twin| &twin.judges);
             let missing: Vec<_> = judges.filter(|it| !cell.judges.contains(it)).cloned().collect();
             cell.judges.extend(missing);
         }
@@ -172,7 +197,7 @@ impl Plan {
             id: cell.id.map_or_else(|| CellId::first_named(&cell.name), CellId::from),
             tag: CellTag::of(&cell.name),
             region: cell.region,
-            roster: cell.roster,
+            roster: cell.roster.unwrap_or(0),
             judges: cell.judges,
             routers: cell.routers,
         });
@@ -185,7 +210,7 @@ impl Plan {
             dscp: file.dscp,
             key: file.key.into(),
             budget: file.budget,
-            tolerance: file.tolerance,
+            tolerance: file.tolerance.unwrap_or(UNTIL_TOLD),
             prefixes: file.prefixes,
             tunnel_ends: file.tunnel_ends,
             cells: cells.collect(),
@@ -203,7 +228,7 @@ impl Plan {
             active_timeout_s: file.active_timeout_s,
             direction: file.direction,
         };
-        // A file of 0.3.0 does not say, and a cell of this size is put forward as readily as any.
+        // The vantage's own file does not say, and a cell of this size is put forward as readily as any.
         let roster = file.roster.unwrap_or(usize::from(u16::MAX));
         Self {
             revision: file.revision,
@@ -214,7 +239,7 @@ impl Plan {
             dscp: None,
             key: file.key.into(),
             budget: file.budget,
-            tolerance: file.tolerance.unwrap_or(Tolerance { share: DEFAULT_TOLERATED_LIARS, most: None }),
+            tolerance: file.tolerance.unwrap_or(UNTIL_TOLD),
             prefixes: file.prefixes,
             tunnel_ends: file.tunnel_ends,
             other_servers: file.other_servers,

@@ -94,7 +94,7 @@ impl floodwatch_udp::Reader for Reader {
         for (index, Datagram { bytes, origin, .. }) in datagrams.iter().enumerate() {
             match revision.directory.find(origin.ip(), bytes) {
                 Some(place) => sorted.push((place, index)),
-                None => shared.count_stranger(origin.ip(), bytes),
+                None => shared.on_stranger(&revision.plan, origin.ip(), bytes),
             }
         }
         sorted.sort_unstable_by_key(|&(place, index)| (place.cell, index));

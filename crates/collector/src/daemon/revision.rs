@@ -63,6 +63,8 @@ impl Revision {
             reading_threads: legacy.reading_threads,
             cells: plan.cells.iter().map(cell).collect(),
         };
+        // Seeds give only the uplinks.
+        tracking.cells.retain(|cell| !cell.routers.is_empty());
         let claims = Claims::take_from(&mut tracking, legacy.claims);
         Self { directory: directory_of(&plan), plan: plan.into(), uplinks, tracking, claims }
     }

@@ -7,12 +7,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
+use floodwatch_config::Address;
+use floodwatch_daemon::parts::Answer;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 use super::clock;
 use super::forward::Batch;
 use super::plan::Plan;
 use super::revision::Revision;
+use super::state::State;
 use super::weighers::Weighers;
 use crate::tracking::Collector;
 
@@ -27,6 +30,10 @@ pub(super) struct Shared {
     /// That of the prefix list in use, which may be later than the revision's.
     pub(super) version: AtomicU64,
     pub(super) weighers: Weighers,
+    /// What was on disk at the start, for as long as the collector has no routers to give it to.
+    pub(super) unrestored: Mutex<Option<State>>,
+    /// The last server that has asked this collector to get in touch.
+    pub(super) inviter: Mutex<Option<Address>>,
     /// Datagrams from each of the first senders that no roster names, with its sFlow agent.
     pub(super) strangers: Mutex<BTreeMap<(IpAddr, Option<IpAddr>), u64>>,
     pub(super) strange_datagrams: AtomicU64,
@@ -72,6 +79,8 @@ impl Shared {
             revision: revision.into(),
             collector: collector.into(),
             weighers: Weighers::default(),
+            unrestored: Mutex::default(),
+            inviter: Mutex::default(),
             strangers: Mutex::default(),
             strange_datagrams: 0.into(),
             overflowed: 0.into(),
@@ -109,12 +118,26 @@ impl Shared {
         let mut current = self.revision.write();
         self.collector.write().revise(clock::now().mono, &next.tracking);
         next.claims.take_over(&mut current.claims, &next.tracking.tunnel_ends);
+        self.restore_into(&next);
         self.version.store(next.plan.version, Relaxed);
         std::mem::swap(&mut next, &mut current);
         began.elapsed()
     }
 
-    pub(super) fn count_stranger(&self, exporter: IpAddr, datagram: &[u8]) {
+    /// Call it before that revision has had any traffic.
+    pub(super) fn restore_into(&self, revision: &Revision) {
+        let state = self.unrestored.lock().take_if(|_| revision.plan.has_routers());
+        state.into_iter().for_each(|state| state.restore(revision, &self.collector.read()));
+    }
+
+    /// A datagram from no router of the roster.
+    pub(super) fn on_stranger(&self, plan: &Plan, exporter: IpAddr, datagram: &[u8]) {
+        if let Some((_, Answer::Invitation(server))) = Answer::open(datagram, &plan.key) {
+            return *self.inviter.lock() = server.parse().ok();
+        }
+        if !plan.has_routers() {
+            return;
+        }
         self.strange_datagrams.fetch_add(1, Relaxed);
         let (mut strangers, sender) =
             (self.strangers.lock(), (exporter, floodwatch_flow::agent_of(datagram)));

@@ -17,20 +17,21 @@ use serde::{Deserialize, Serialize};
 use tracing::error;
 
 use super::clock;
+use super::revision::Revision;
 use super::shared::Cells;
-use crate::tracking::{Baselines, Normals, Saved};
+use crate::tracking::{Baselines, Collector, Normals, Saved};
 
 const MAGIC: [u8; 3] = *b"FWB";
 const MAX_FILE_BYTES: u64 = 1 << 30;
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) enum State {
     Format2(Format2),
     Format3(Saved),
 }
 
 /// What the releases 0.4.0 and 0.5.0 saved.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Format2 {
     pub(super) at: UnixMs,
     pub(super) normals: Vec<(CellTag, Normals)>,
@@ -51,7 +52,7 @@ impl State {
     }
 
     /// Before any traffic.
-    pub(super) fn restore(self, Cells { revision, collector, .. }: &Cells) {
+    pub(super) fn restore(self, revision: &Revision, collector: &Collector) {
         match self {
             Self::Format2(saved) if revision.claims.is_in_use() => {
                 revision.claims.restore(&saved, clock::now())

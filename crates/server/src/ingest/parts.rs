@@ -109,8 +109,7 @@ impl Parts {
             (envelope, self.catalogue.read().clone());
         let known = catalogue.generations.get(&sender).filter(|known| known.contains(&generation));
         known.ok_or(DropReason::UnknownKey)?;
-        let secrets = [&catalogue.config.fleet_secret].into_iter().chain(&catalogue.config.former_secret);
-        let mut keys = secrets.map(|secret| secret.sender_key(sender, generation));
+        let mut keys = catalogue.keys_of(sender, generation);
         let (question, key) =
             keys.find_map(|key| Some((Question::open(envelope, &key)?, key))).ok_or(DropReason::Forged)?;
         let mut queued = self.queued.lock();
@@ -118,6 +117,19 @@ impl Parts {
         let asked = Asked { question, key, sequence: header.sequence, origin, catalogue: catalogue.clone() };
         let is_queued = *queued < MOST_QUEUED_EACH && self.queue.try_send(asked).is_ok();
         is_queued.then(|| *queued += 1).ok_or(DropReason::Excess)
+    }
+
+    /// After a recovery on other hosts, a collector may know none of the servers.
+    fn invite_the_silent(&self, port: &Port) {
+        let (catalogue, silent) = (self.catalogue.read().clone(), self.uptake.lock().silent(Instant::now()));
+        let ServerConfig { cluster, topology, name, .. } = &catalogue.config;
+        let Some(own) = cluster.server(name).ok().filter(|_| catalogue.is_offered.load(Relaxed)) else { return };
+        let invitation = Answer::Invitation(own.reports.to_string());
+        for collector in topology.collectors().iter().filter(|it| silent.contains(&Sender::Collector(it.id))) {
+            for key in collector.keys.iter().flat_map(|&it| catalogue.keys_of(Sender::Collector(collector.id), it)) {
+                port.send_to(collector.address, &invitation.seal(&key, 0));
+            }
+        }
     }
 
     fn serve(&self, questions: &Receiver<Asked>, port: &Port, shelf: Shelf) {
@@ -137,6 +149,7 @@ impl Parts {
             }
             if counted.elapsed() >= COUNT_EVERY {
                 self.uptake.lock().count(Instant::now());
+                self.invite_the_silent(port);
                 counted = Instant::now();
             }
         }
@@ -144,6 +157,11 @@ impl Parts {
 }
 
 impl Catalogue {
+    fn keys_of(&self, sender: Sender, generation: u16) -> impl Iterator<Item = SenderKey> {
+        let secrets = [&self.config.fleet_secret].into_iter().chain(&self.config.former_secret);
+        secrets.map(move |secret| secret.sender_key(sender, generation))
+    }
+
     fn of(config: &ServerConfig) -> Arc<Self> {
         let topology = &config.topology;
         let lone =
@@ -187,10 +205,13 @@ impl Answerer {
             // A sender may run a revision that was never applied, or a version that a restore has lost.
             Question::NewerThan { held, .. } if held >= edition && confirmed != Some(edition.version) => None,
             Question::NewerThan { prefixes, .. } => {
-                let step = self.lists.lock().step_between(prefixes, topology.prefixes());
+                let mut lists = self.lists.lock();
+                let step = lists.step_between(prefixes, topology.prefixes());
+                let keeps_limits = lists.keeps_limits_of(prefixes);
+                drop(lists);
                 let step = step.map(|text| self.texts.offer(None, &text));
                 let own = self.own(catalogue, sender)?;
-                Some(Answer::Offer(Offer { edition, own, prefixes: topology.prefixes().digest(), step }))
+                Some(Answer::Offer(Offer { edition, own, prefixes: topology.prefixes().digest(), step, keeps_limits }))
             }
         }
     }

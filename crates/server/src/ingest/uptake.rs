@@ -10,6 +10,8 @@ use prometheus_client::metrics::gauge::Gauge;
 
 /// Several times the longest that a sender goes between two questions to one server.
 const HEARD_FOR: Duration = Duration::from_secs(60);
+/// A sender that is well asks each of its judges more often than this.
+const SILENT_AFTER: Duration = Duration::from_secs(5);
 
 pub struct Uptake {
     /// Those that this server judges: when each last asked, or became due to, and the revision that it had.
@@ -38,6 +40,10 @@ impl Uptake {
     /// Not every question says which revision the sender holds.
     pub fn on_asked(&mut self, now: Instant, sender: Sender, held: Option<u64>) {
         self.senders.entry(sender).and_modify(|known| *known = (now, held.unwrap_or(known.1)));
+    }
+
+    pub fn silent(&self, now: Instant) -> HashSet<Sender> {
+        self.senders.iter().filter(|(_, (asked, _))| now - *asked > SILENT_AFTER).map(|(sender, _)| *sender).collect()
     }
 
     pub fn count(&self, now: Instant) {
