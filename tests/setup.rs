@@ -203,7 +203,10 @@ fn a_roster_with_collectors_gives_each_its_file_and_needs_a_choice_of_liars() {
     assert!(first.key != second.key && first.state != second.state);
     for file in ["collectors/192.0.2.9-6343.toml", "vantages/4.toml"] {
         let text = fs::read_to_string(site.join(file)).unwrap();
-        assert!(!["edge", "roster", "tolerance", "10.0.0.", "203.0.113"].iter().any(|it| text.contains(it)), "{text}");
+        assert!(
+            !["edge", "roster", "tolerance", "10.0.0.", "203.0.113"].iter().any(|it| text.contains(it)),
+            "{text}"
+        );
     }
     let deployment = floodwatch_setup::Deployment::open(&site).unwrap();
     let second = deployment.issuer().collector_file(&deployment.topology().collectors()[1]).unwrap();
@@ -211,7 +214,10 @@ fn a_roster_with_collectors_gives_each_its_file_and_needs_a_choice_of_liars() {
     assert_eq!((ams.roster, ams.routers.len(), fra.routers[0].name.as_deref()), (Some(2), 2, Some("edge3")));
     assert_eq!(ams.judges, fra.judges, "a guard joins them");
     let topology = ServerConfig::load(&site.join("server-s0.toml")).unwrap().topology;
-    assert_eq!((second.needs_prefixes, second.prefixes.len(), second.tolerance.unwrap().most), (true, 0, Some(1)));
+    assert_eq!(
+        (second.needs_prefixes, second.prefixes.len(), second.tolerance.unwrap().most),
+        (true, 0, Some(1))
+    );
     assert_eq!(topology.prefixes().iter().next().unwrap().limits.ceiling_bps, Some(4_000_000_000));
     assert!(second.tunnel_ends.contains(&"10.0.0.2/31".parse().unwrap()));
 }

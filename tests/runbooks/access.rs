@@ -259,7 +259,10 @@ fn a_server_that_learns_of_a_revocation_drops_what_the_token_has_reported_meanwh
         let report = request(&site, token, Method::PUT, &format!("v1/controllers/{name}"));
         assert_eq!(status(report.body(r#"{"revision": 1, "outputs": [], "diversions": []}"#)), 204);
     }
-    site.start(&[1, 2]);
+    let saved = || std::fs::read_to_string(site.data(0).join("controllers.json")).unwrap_or_default();
+    wait_for("both on its disk", || saved().contains("stolen") && saved().contains("honest"));
+    site.start(&TRIO);
+    wait_for("its restart", || site.get(0, "/v1/regions").is_some());
     let listed = || site.get(0, "/v1/diversions?orders=false").unwrap().text().unwrap();
     wait_for("the report to go", || !listed().contains("stolen"));
     assert!(listed().contains("honest"));

@@ -299,3 +299,39 @@ fn a_stream_of_changes_leaves_an_open_attack_alone_and_each_reaches_the_collecto
     wait_for("its start", || network.collector_log(0).contains("listening on"));
     assert!(!network.collector_log(0).contains("reports begin once"), "it has kept the list");
 }
+
+#[test]
+fn commands_that_pass_over_a_long_list_leave_it_whole_and_see_an_edit_of_it() {
+    let mut site = Site::write("http");
+    let row =
+        |n: u32| format!("{}/24,c{},{}\n", std::net::Ipv4Addr::from((n << 8) + (11 << 24)), n % 7, 1 + n % 2);
+    let rows = String::from_iter((0..10_000).map(row));
+    fs::write(site.path("prefixes.csv"), format!("prefix,customer,vantages\n{rows}")).unwrap();
+    assert!(site.run("init . --update --prefixes prefixes.csv", 0).contains("Prefixes: 10000"));
+    site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+    site.apply(0);
+    add(&site, 0, "10.0.0.0/24", "acme");
+    let is_whole = |site: &Site| admin(site, "prefixes list", 0).matches("/24").count() == 10_001;
+
+    site.run("token add . alice --role read", 0);
+    assert_eq!(site.apply(0).lines().count(), 2, "only the token is new");
+    let roster = |first| String::from_iter((first..=20).map(|vantage| format!("{vantage},r0,ams\n")));
+    let write_roster =
+        |first| fs::write(site.path("roster.csv"), format!("vantage,region,cell\n{}", roster(first)));
+    write_roster(2).unwrap();
+    assert!(site.run("init . --update --roster roster.csv", 2).contains("vantage 1"), "it is a guard");
+    write_roster(1).unwrap();
+    assert!(!site.run("init . --update --roster roster.csv", 0).contains("Prefixes: "), "it was not read");
+    assert!(site.apply(0).contains("adds cells: ams") && is_whole(&site));
+
+    // The servers never had this base as a file, and lose its list with their next version.
+    admin(&site, "export .", 0);
+    admin(&site, "prefixes remove 11.0.1.0/24", 0);
+    add(&site, 0, "10.0.1.0/24", "acme");
+    site.run("token revoke . alice", 0);
+    assert!(site.apply(0).contains("revokes a token") && is_whole(&site));
+
+    edit_text(&site, |text| text.replace("11.0.7.0/24", "12.0.7.0/24"));
+    assert!(site.apply(0).contains("removes prefixes: 11.0.7.0/24") && is_whole(&site));
+}

@@ -12,7 +12,7 @@ use nix::sched::{CloneFlags, unshare};
 
 use crate::network::{Network, SETTLE};
 use crate::site::{Site, TRIO, server};
-use crate::support::{run, wait_for};
+use crate::support::{run, use_runs, wait_for};
 
 const CALM: &str = r#"cell_vantages{region="r0",cell="c0",state="calm"}"#;
 
@@ -418,6 +418,43 @@ fn a_server_with_an_empty_disk_judges_nothing_until_it_has_a_version_of_the_ledg
     wait_for("reports to come", || site.metric(0, refused) > Some(100.0));
     assert_eq!(site.metric(0, CALM), None, "not even the one vantage that its file has a key for");
     assert!(site.get(0, "/v1/prefixes").is_none());
+}
+
+/// Plays a flood that is over before any server has a quorum.
+fn flood_briefly(network: &Network) {
+    network.traffic.lock().unwrap().floods.push(([203, 0, 113, 1].into(), 101..=106));
+    wait_for("the flood in an outbox", || network.outboxes()[0].windows(4).any(|it| it == [203, 0, 113, 1]));
+    network.traffic.lock().unwrap().floods.clear();
+    std::thread::sleep(SETTLE);
+}
+
+#[test]
+fn a_flood_is_recorded_though_only_a_server_with_an_empty_disk_was_up() {
+    use_runs();
+    let mut network = Network::start("http");
+    network.site.kill(&TRIO);
+    network.site.wipe(&[0]);
+    network.site.start(&[0]);
+    flood_briefly(&network);
+    network.site.start(&[1, 2]);
+    wait_for("its record", || network.attacks("") == ["203.0.113.1/32"]);
+}
+
+#[test]
+fn a_flood_that_was_reported_with_a_withdrawn_key_is_recorded_once_its_collector_has_the_new_one() {
+    use_runs();
+    let mut network = Network::start("http");
+    wait_until_parts_are_kept(&network);
+    wait_for("s0 to save its revision", || SavedVersions::peek(&network.site.data(0)).is_some());
+    network.site.kill(&[0]);
+    network.site.revise(|file| file.collectors.iter_mut().for_each(|it| it.generations = Some(vec![1])));
+    network.site.apply(0);
+    network.site.kill(&TRIO);
+    network.site.start(&[0]);
+    flood_briefly(&network);
+    restart_collectors_alone_on_new_files(&mut network);
+    network.site.start(&TRIO);
+    wait_for("its record", || network.attacks("") == ["203.0.113.1/32"]);
 }
 
 /// s0 alone judges, and the next revision's `prefixes.csv` is slow to fetch. A host takes 100,000 packets a second

@@ -249,21 +249,11 @@ fn with_one_left_behind() -> (Site, Vec<u8>) {
 }
 
 #[test]
-fn under_a_companys_authority_a_member_whose_peers_were_all_replaced_rejoins_by_the_current_file() {
-    let (mut site, _) = with_one_left_behind();
-    site.start(&[2]);
-    wait_for("s2 to be ready", || site.get(2, "/readyz").is_some());
-}
-
-#[test]
-#[should_panic(expected = "it needs no file")]
-fn known_bug_under_a_companys_authority_a_member_whose_peers_were_all_replaced_needs_the_current_file() {
+fn under_a_companys_authority_a_member_whose_peers_were_all_replaced_rejoins_by_its_old_file() {
     let (mut site, first) = with_one_left_behind();
     fs::write(site.path("cluster.toml"), first).unwrap();
     site.start(&[2]);
-    let is_ready = || site.get(2, "/readyz").is_some();
-    wait_for("its answer to them", || is_ready() || site.log(2).contains("certificate is not that of"));
-    assert!(is_ready(), "it needs no file");
+    wait_for("s2 to be ready", || site.get(2, "/readyz").is_some());
 }
 
 /// Empties its disk, and gives it the files for another host.
@@ -279,17 +269,25 @@ fn move_s2(site: &mut Site, company: &Company, host: &str) {
 }
 
 #[test]
-#[should_panic(expected = "they need no file")]
-fn known_bug_under_a_companys_authority_members_with_no_quorum_need_the_file_that_moves_a_member() {
+fn under_a_companys_authority_members_with_no_quorum_take_a_member_on_another_host() {
     let (mut site, company, host) = under_a_company();
     site.kill(&[2]);
     site.start(&[1]);
     site.wait_for_reason(1, "waiting for ledger members s2");
     move_s2(&mut site, &company, &host);
     site.start(&[2]);
-    let is_ready = || site.get(1, "/readyz").is_some();
-    wait_for("their answer to it", || is_ready() || site.log(1).contains("certificate is not that of"));
-    assert!(is_ready(), "they need no file");
+    wait_for("s1 to be ready", || site.get(1, "/readyz").is_some());
+}
+
+#[test]
+fn under_a_companys_authority_a_certificate_without_the_fleet_secret_is_taken_on_no_new_host() {
+    let (mut site, company, host) = under_a_company();
+    move_s2(&mut site, &company, &host);
+    let mut file: ServerFile = read_toml(&site.path("server-s2.toml")).unwrap();
+    file.fleet_secret.0[0] ^= 1;
+    write_toml(&site.path("server-s2.toml"), &file).unwrap();
+    site.start(&[2]);
+    site.wait_until_logged(1, "its certificate is not that of s2");
 }
 
 #[test]

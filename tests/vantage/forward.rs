@@ -26,6 +26,10 @@ fn forwarded_from(router: Ipv4Addr, options: &str) -> Ipv4Addr {
         floodwatch(dir.path(), "init site --roster r.csv --max-liars 0").output().unwrap().status.success()
     );
     let file = format!("site/collectors/{}-{}.toml", collector.ip(), collector.port());
+    // No server runs, so its file is the whole part that one would send.
+    let deployment = floodwatch_setup::Deployment::open(&dir.path().join("site")).unwrap();
+    let part = deployment.issuer().collector_file(&deployment.topology().collectors()[0]).unwrap();
+    floodwatch_config::write_toml(&dir.path().join(&file), &part).unwrap();
     // The second address makes a loop.
     let forward = format!("--forward {} --forward {collector}{options}", other.local_addr().unwrap());
     let _collector =

@@ -76,7 +76,8 @@ impl CollectorFile {
 
     /// Who the collector is, and how it reaches the servers. No change of routers or prefixes makes that stale.
     pub fn seeds(self) -> Self {
-        let seeds = |cell| CollectorCell { id: None, region: None, roster: None, routers: Vec::new(), ..cell };
+        let seeds =
+            |cell| CollectorCell { id: None, region: None, roster: None, routers: Vec::new(), ..cell };
         Self {
             needs_prefixes: false,
             tunnel_ends: Vec::new(),

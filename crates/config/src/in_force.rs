@@ -2,13 +2,13 @@
 //! `apply` sends what differs from it.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use floodwatch_tables::Blob;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterFile, TableDigests, parse_toml, read_text, read_toml, replace_durably};
+use crate::{ClusterFile, Outline, TableDigests, read_text, read_toml, replace_durably};
 
 /// Names the ledger from which an export comes.
 pub const LEDGER_HEADER: &str = "floodwatch-ledger";
@@ -20,7 +20,8 @@ const EXPORTED: &str = "# Exported from ledger ";
 
 /// The `cluster.toml` that was last applied from a folder, or exported to it.
 pub struct Base {
-    pub file: ClusterFile,
+    pub text: String,
+    path: PathBuf,
     /// The ledger's identity, if it was exported.
     pub exported_from: Option<String>,
 }
@@ -54,8 +55,11 @@ impl Base {
         let text = read_text(&path)?;
         let exported_from =
             text.lines().next().and_then(|line| line.strip_prefix(EXPORTED)).map(String::from);
-        let file = parse_toml(&text).with_context(|| format!("in {}", path.display()))?;
-        Ok(Some(Self { file, exported_from }))
+        Ok(Some(Self { text, path, exported_from }))
+    }
+
+    pub fn file(&self, outline: &Outline) -> Result<ClusterFile> {
+        outline.parse(&self.text).with_context(|| format!("in {}", self.path.display()))
     }
 
     /// `text` is that of a `cluster.toml`.

@@ -15,6 +15,7 @@ mod durable;
 mod files;
 mod ids;
 mod in_force;
+mod outline;
 mod prefixes;
 mod secret;
 mod seeds;
@@ -34,6 +35,7 @@ pub use durable::{Draft, folder_of, make_private_folder, replace, replace_durabl
 pub use files::{ClusterVersion, Version, parse_toml, read_text, read_toml, write_toml};
 pub use ids::VantageIds;
 pub use in_force::{Base, LEDGER_HEADER, Submission, WholeList};
+pub use outline::Outline;
 pub use secret::Secret;
 pub use server::{FoundingToken, Listen, ServerConfig, ServerFile};
 pub use tokens::{INITIAL_ADMIN, INITIAL_READER, Role, TokenDigest, TokenEntry, TokenName};

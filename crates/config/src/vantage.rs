@@ -62,7 +62,15 @@ impl VantageFile {
     /// Who the vantage and its router are, and how it reaches the servers.
     pub fn seeds(self) -> Self {
         let (sampling_rate, active_timeout_s, direction) = (None, None, None);
-        Self { roster: None, tolerance: None, tunnel_ends: Vec::new(), sampling_rate, active_timeout_s, direction, ..self }
+        Self {
+            roster: None,
+            tolerance: None,
+            tunnel_ends: Vec::new(),
+            sampling_rate,
+            active_timeout_s,
+            direction,
+            ..self
+        }
     }
 
     pub fn parse(text: &str) -> Result<Self> {

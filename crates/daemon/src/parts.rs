@@ -167,8 +167,13 @@ mod tests {
         let [key, other]: [SenderKey; 2] = [0, 1].map(|it| FleetSecret([7; 32]).key(VantageId(1), it).into());
         let largest = Summary { len: u32::MAX, digest: [1; 32] };
         let edition = Edition { revision: u64::MAX, version: u64::MAX };
-        let offer =
-            Answer::Offer(Offer { edition, own: largest, prefixes: [1; 32], step: Step::Whole(largest), keeps_limits: true });
+        let offer = Answer::Offer(Offer {
+            edition,
+            own: largest,
+            prefixes: [1; 32],
+            step: Step::Whole(largest),
+            keeps_limits: true,
+        });
         let poll = Question::NewerThan { held: edition, prefixes: [2; 32] };
         let piece = Question::Piece { digest: [2; 32], number: 0 };
         let labels = vec![Label { learned_until: UnixMs(u64::MAX), text: largest }; LABELS_PER_PAGE];

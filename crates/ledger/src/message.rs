@@ -25,6 +25,13 @@ pub struct Message {
     pub(crate) body: Body,
 }
 
+impl Message {
+    /// The answer may be a whole checkpoint.
+    pub fn asks_for_slots(&self) -> bool {
+        matches!(self.body, Body::Fetch { .. })
+    }
+}
+
 /// What a model checker needs, to bound its search.
 #[cfg(feature = "planted")]
 impl Message {

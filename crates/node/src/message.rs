@@ -29,6 +29,13 @@ pub struct Message {
     pub(crate) body: Body,
 }
 
+impl Message {
+    /// The answer may be a whole checkpoint.
+    pub fn asks_for_slots(&self) -> bool {
+        matches!(&self.body, Body::Log(message) if message.asks_for_slots())
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "half of all messages are the log's")]
 pub(crate) enum Body {

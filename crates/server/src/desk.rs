@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use floodwatch_node::Feed;
 use floodwatch_store::Store;
 use floodwatch_tables::LoadError;
@@ -43,6 +43,7 @@ pub fn desk(
                 ensure!(is_ready, "it answers, but does not vote yet: its /v1/regions gives the reason");
                 Outcome::Ready
             }
+            Errand::CheckDownloads => bail!("only the links know that"),
             Errand::NameRevision => Outcome::Running(revisions.config().cluster.revision),
             Errand::FetchUnconfirmed(mark) => Outcome::Unconfirmed(unconfirmed.lock().changes_for_peer(mark)),
             Errand::FetchLastReport(known) => Outcome::LastReport(controllers.later_than(&known)),

@@ -214,7 +214,7 @@ impl Driver {
             Action::Alarm(region, alarm) => self.ingest.set_alarm(&region, alarm),
             Action::Revision(revision) => {
                 self.ingest.expect_revision(revision.number);
-                self.revisions.on_named(revision.digest);
+                self.revisions.named.lock().on_digest(revision.digest);
             }
         }
     }

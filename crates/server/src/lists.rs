@@ -44,7 +44,7 @@ impl Lists {
     /// Call it for every version, since a sender may have got its list from another server. A long change is noted in two
     /// parts, since a sender can regroup its routers as soon as it has the first.
     pub fn go_on_to(&mut self, next: &PrefixList) {
-        if self.current.diff(next).nth(LONG_PATCH_ROWS).is_some() && !self.current.is_empty() {
+        if !self.current.is_empty() && self.current.diff(next).len() > LONG_PATCH_ROWS {
             let halfway = with_limits_of(&self.current, next);
             // An empty list would protect every address.
             if !halfway.is_empty() {
@@ -59,7 +59,8 @@ impl Lists {
             return;
         }
         let patch = Patch::from_iter(self.current.diff(next));
-        let is_altered = |net| limits(&self.current, net).zip(limits(next, net)).is_some_and(|(old, new)| old != new);
+        let is_altered =
+            |net| limits(&self.current, net).zip(limits(next, net)).is_some_and(|(old, new)| old != new);
         let alters_limits = patch.edits().iter().any(|&(net, _)| is_altered(net));
         let long = (patch.edits().len() > LONG_PATCH_ROWS).then(OnceCell::new);
         self.rows += patch.edits().len();
@@ -135,7 +136,7 @@ fn with_limits_of(old: &PrefixList, new: &PrefixList) -> PrefixList {
             let own = limits(&list, net);
             own.or_else(|| limits(old, net)).is_some() && own != limits(new, net)
         };
-        let needed = Patch::from_iter(list.diff(new).filter(|it| is_needed(it.net)));
+        let needed = Patch::from_iter(list.diff(new).into_iter().filter(|it| is_needed(it.net)));
         if needed.edits().is_empty() {
             return list;
         }
@@ -183,8 +184,10 @@ mod tests {
 
     #[test]
     fn the_rows_that_change_limits_come_before_a_long_rest() {
-        let row = |net: &str, ceiling_pps| {
-            Listing { net: net.parse().unwrap(), limits: Limits { ceiling_pps, ..Limits::default() }, ..Listing::default() }
+        let row = |net: &str, ceiling_pps| Listing {
+            net: net.parse().unwrap(),
+            limits: Limits { ceiling_pps, ..Limits::default() },
+            ..Listing::default()
         };
         let old = PrefixList::new(vec![row("10.0.0.0/8", None), row("11.0.0.0/8", None)]).unwrap();
         let first = vec![row("10.0.0.0/8", Some(9)), row("10.1.0.0/16", None), row("11.1.0.0/16", None)];

@@ -93,17 +93,19 @@ impl<'a> Groups<'a> {
         }
     }
 
+    pub fn print_prefixes(&self, out: &mut impl Write) -> io::Result<()> {
+        let Self { prefixes, exempt_prefixes: exempt, unguarded_prefixes: unguarded, .. } = self;
+        match prefixes {
+            0 => {
+                writeln!(out, "There is no prefix list, so every address is protected, and none has a guard.")
+            }
+            _ => writeln!(out, "Prefixes: {prefixes}. With no guard: {unguarded}. Exempt: {exempt}."),
+        }
+    }
+
     /// The price of the tolerance, in a few sentences.
     pub fn print_cost(&self, out: &mut impl Write) -> io::Result<()> {
-        let Self { prefixes, exempt_prefixes: exempt, unguarded_prefixes: unguarded, .. } = self;
         let Some(worst) = self.cells.iter().max_by_key(|cell| cell.liars_tolerated) else { return Ok(()) };
-        match prefixes {
-            0 => writeln!(
-                out,
-                "There is no prefix list, so every address is protected, and none has a guard."
-            )?,
-            _ => writeln!(out, "Prefixes: {prefixes}. With no guard: {unguarded}. Exempt: {exempt}.")?,
-        }
         let CellBounds { cell, roster, liars_tolerated: liars, entrances_needed: needed, .. } = worst;
         if *liars > 0 {
             writeln!(
@@ -143,6 +145,7 @@ impl<'a> Groups<'a> {
             writeln!(out, "{guards:6}  {routers:15}  {liars_tolerated:15}  {active_needed:18}")?;
         }
         writeln!(out)?;
+        self.print_prefixes(out)?;
         self.print_cost(out)?;
         for Trusted { vantages, prefixes } in self.trusted_alone.iter().take(TRUSTED_SHOWN) {
             let reach = prefixes.as_deref().map_or("any protected address".into(), some_of);

@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{
-    Base, CertificateFiles, ClientFile, ClusterFile, FoundingToken, NextSecrets, Secret, ServerEntry,
-    ServerFile, Version, make_private_folder, read_text, read_toml, replace, replace_durably, write_toml,
+    Base, CertificateFiles, ClientFile, ClusterFile, FoundingToken, NextSecrets, Outline, Secret,
+    ServerEntry, ServerFile, Version, make_private_folder, read_text, read_toml, replace, replace_durably,
+    write_toml,
 };
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::ServerName;
@@ -52,6 +53,15 @@ pub struct Revised {
     pub deployment: Deployment,
     /// The revision that was last issued.
     pub before: Topology,
+    /// If not, both have only the [`Outline`] of a long list that has not changed.
+    pub has_all_prefixes: bool,
+}
+
+/// What a command may change, beyond the servers, the roster and the tokens.
+#[derive(Clone, Copy, Default)]
+pub struct Scope {
+    pub rebalances: bool,
+    pub changes_prefixes: bool,
 }
 
 impl Deployment {
@@ -91,8 +101,9 @@ impl Deployment {
         let secrets = Secrets::new(&cluster)?;
         let founding_token = Some(FoundingToken(rand::random()));
         let deployment = Self { founding_token, ..Self::new(dir, cluster, secrets)? };
-        let text = deployment.text_to_apply()?;
+        let text = checked_for_size(deployment.cluster.to_toml()?)?;
         make_private_folder(dir)?;
+        Outline::note(dir, &text, &deployment.cluster.prefixes)?;
         replace_durably(&dir.join(SECRETS), toml::to_string(&deployment.secrets)?.as_bytes())?;
         replace_durably(&dir.join(CLUSTER), text.as_bytes())?;
         replace_durably(&dir.join(ISSUED), text.as_bytes())?;
@@ -108,15 +119,23 @@ impl Deployment {
     /// gets the revision in force. If the result is not valid, nothing is written.
     pub fn revise(
         dir: &Path,
-        rebalance: bool,
+        Scope { rebalances, changes_prefixes }: Scope,
         change: impl FnOnce(&mut ClusterFile, &ClusterFile) -> Result<()>,
     ) -> Result<Revised> {
         let (path, record) = (dir.join(CLUSTER), dir.join(ISSUED));
         let in_file = || format!("in {}", path.display());
-        let edited: ClusterFile = read_toml(&path)?;
+        let (old_text, base) = (read_text(&path)?, Base::read(dir)?);
         // A folder of 0.3.0 has no record.
-        let issued = if record.exists() { read_toml(&record)? } else { edited.clone() };
-        let noted = Base::read(dir)?.map(|base| base.file);
+        let issued = if record.exists() { read_text(&record)? } else { old_text.clone() };
+        let texts: Vec<&str> = [&old_text, &issued]
+            .into_iter()
+            .chain(base.iter().map(|it| &it.text))
+            .map(String::as_str)
+            .collect();
+        let outline = if changes_prefixes { Outline::default() } else { Outline::of(dir, &texts) };
+        let edited = outline.parse(&old_text).with_context(in_file)?;
+        let issued = outline.parse(&issued).with_context(|| format!("in {}", record.display()))?;
+        let noted = base.map(|base| base.file(&outline)).transpose()?;
         let in_force = noted.as_ref().unwrap_or(&issued);
         let mut cluster = edited.clone();
         change(&mut cluster, in_force)?;
@@ -127,7 +146,7 @@ impl Deployment {
         let earlier = (in_force != last).then(|| in_force.topology()).transpose().with_context(in_file)?;
         let cells = earlier.iter().chain([&before]).flat_map(|topology| topology.cells());
         cluster.cell_ids.clear();
-        judges::keep(cells, &mut cluster, rebalance).with_context(in_file)?;
+        judges::keep(cells, &mut cluster, rebalances).with_context(in_file)?;
         cluster.topology().with_context(in_file)?;
         cell_ids::keep(&Vec::from_iter(earlier.iter().chain([&before])), &mut cluster);
         if cluster != *last {
@@ -142,29 +161,23 @@ impl Deployment {
             founding_token: token_of_renamed(dir, last, &cluster),
             ..Self::new(dir, cluster, read_toml(&dir.join(SECRETS))?).with_context(in_file)?
         };
-        let (cluster, text) = (&deployment.cluster, deployment.text_to_apply()?);
+        let (cluster, head) = (&deployment.cluster, outline.head_of(&deployment.cluster)?);
+        let text = checked_for_size(outline.with_list(head.clone()))?;
         if noted.is_none() {
-            Base::note(dir, &in_force.to_toml()?, None)?;
+            Base::note(dir, &outline.with_list(outline.head_of(in_force)?), None)?;
         }
-        if *cluster != (ClusterFile { revision: cluster.revision, ..edited }) {
-            replace_durably(&path, with_comments_of(&read_text(&path)?, &text)?.as_bytes())?;
-        } else {
-            replace_durably(&path, with_revision(read_text(&path)?, cluster.revision)?.as_bytes())?;
-        }
+        let commented = match *cluster == (ClusterFile { revision: cluster.revision, ..edited }) {
+            true => with_revision(outline.head(&old_text)?.into(), cluster.revision)?,
+            false => with_comments_of(outline.head(&old_text)?, &head)?,
+        };
+        replace_durably(&path, outline.with_list(commented).as_bytes())?;
         replace_durably(&record, text.as_bytes())?;
+        let has_all_prefixes = outline.list_digest().is_none();
+        if has_all_prefixes {
+            Outline::note(dir, &text, &cluster.prefixes)?;
+        }
         deployment.write_seeds()?;
-        Ok(Revised { deployment, before })
-    }
-
-    /// A revision that `apply` refuses would hold up every later one, a token's revocation too.
-    fn text_to_apply(&self) -> Result<String> {
-        let text = self.cluster.to_toml()?;
-        ensure!(
-            text.len() <= ClusterFile::MAX_BYTES,
-            "{CLUSTER} would be over the limit of {} MiB: shorten the prefix list, or split the deployment",
-            ClusterFile::MAX_BYTES >> 20
-        );
-        Ok(text)
+        Ok(Revised { deployment, before, has_all_prefixes })
     }
 
     /// Issues every file.
@@ -317,6 +330,16 @@ impl Deployment {
         }
         self.write_clients()
     }
+}
+
+/// A revision that `apply` refuses would hold up every later one, a token's revocation too.
+fn checked_for_size(text: String) -> Result<String> {
+    ensure!(
+        text.len() <= ClusterFile::MAX_BYTES,
+        "{CLUSTER} would be over the limit of {} MiB: shorten the prefix list, or split the deployment",
+        ClusterFile::MAX_BYTES >> 20
+    );
+    Ok(text)
 }
 
 /// The first `apply` from this folder spends it.

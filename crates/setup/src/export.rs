@@ -4,7 +4,8 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use floodwatch_config::{
-    Base, ClusterFile, WholeList, make_private_folder, parse_toml, read_text, read_toml, replace_durably,
+    Base, ClusterFile, Outline, WholeList, make_private_folder, parse_toml, read_text, read_toml,
+    replace_durably,
 };
 
 use crate::Deployment;
@@ -28,6 +29,7 @@ pub fn export(dir: &Path, text: &str, ledger: &str, force: bool) -> Result<Expor
     if path.exists() && !force {
         check_nothing_is_lost(dir, &read_toml(&path)?, &in_force)?;
     }
+    Outline::note(dir, text, &in_force.prefixes)?;
     let secrets = dir.join(SECRETS).exists().then(|| read_toml(&dir.join(SECRETS))).transpose()?;
     let deployment = secrets.map(|secrets| Deployment::new(dir, in_force, secrets)).transpose()?;
     let commented = read_text(&path).and_then(|old| with_comments_of(&old, text));
@@ -57,7 +59,7 @@ fn check_nothing_is_lost(dir: &Path, own: &ClusterFile, in_force: &ClusterFile) 
         in_force.revision
     );
     let base = match Base::read(dir)? {
-        Some(base) => Some(base.file),
+        Some(base) => Some(base.file(&Outline::default())?),
         None => read_toml(&dir.join(ISSUED)).ok(),
     };
     ensure!(

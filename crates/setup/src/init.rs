@@ -13,7 +13,7 @@ use crate::bounds::Groups;
 use crate::changes::{changes, ranges, some_of};
 use crate::layout::{self, Host, parse_host};
 use crate::turn::take_turn;
-use crate::{Deployment, Revised, Router, prefixes, roster};
+use crate::{Deployment, Revised, Router, Scope, prefixes, roster};
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -88,8 +88,9 @@ pub fn run(args: &Args) -> Result<()> {
     let _turn = args.update.then(|| take_turn(&args.dir)).transpose()?;
     // Printed last, so that a closed pipe cannot leave the folder half written.
     let mut said = Vec::new();
-    let deployment = if args.update {
-        let Revised { deployment, before } = Deployment::revise(&args.dir, args.rebalance, change)?;
+    let (deployment, has_all_prefixes) = if args.update {
+        let scope = Scope { rebalances: args.rebalance, changes_prefixes: args.prefixes.is_some() };
+        let Revised { deployment, before, has_all_prefixes } = Deployment::revise(&args.dir, scope, change)?;
         if args.prefixes.is_some() {
             WholeList { after_revision: before.revision() }.note(&args.dir)?;
         }
@@ -99,16 +100,20 @@ pub fn run(args: &Args) -> Result<()> {
         if !deployment.cluster().kept_judges.is_empty() {
             writeln!(said, "Cells keep judges that placement would move: --rebalance moves them.")?;
         }
-        deployment
+        (deployment, has_all_prefixes)
     } else {
         args.check_liars_are_chosen(routers.as_deref().unwrap_or_default())?;
         let bare = args.cluster()?;
         let mut cluster = bare.clone();
         change(&mut cluster, &bare)?;
-        Deployment::create(&args.dir, cluster)?
+        (Deployment::create(&args.dir, cluster)?, true)
     };
     issue(&deployment, &mut said)?;
-    Groups::of(deployment.topology()).print_cost(&mut said)?;
+    let groups = Groups::of(deployment.topology());
+    if has_all_prefixes {
+        groups.print_prefixes(&mut said)?;
+    }
+    groups.print_cost(&mut said)?;
     writeln!(said, "`floodwatch check {}` has the details.", args.dir.display())?;
     if args.update {
         writeln!(said, "Running servers, collectors and vantages need no file. Put it in force with:")?;

@@ -29,7 +29,7 @@ mod tokens;
 mod turn;
 
 pub use changes::{changes, changes_of_credentials};
-pub use deployment::{Deployment, Revised};
+pub use deployment::{Deployment, Revised, Scope};
 pub use edits::{Edit, EditRequest};
 pub use export::{Exported, export};
 pub use init::import;

@@ -6,10 +6,10 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use floodwatch_config::{ClusterVersion, read_toml, replace_durably};
 
-use crate::Deployment;
 use crate::deployment::SECRETS;
 use crate::secrets::Secrets;
 use crate::turn::take_turn;
+use crate::{Deployment, Scope};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "Example:
@@ -32,7 +32,7 @@ pub fn run(command: Command) -> Result<()> {
     let (Command::Start { dir } | Command::Finish { dir }) = &command;
     let _turn = take_turn(dir)?;
     let is_start = matches!(command, Command::Start { .. });
-    let revised = Deployment::revise(dir, false, |cluster, in_force| {
+    let revised = Deployment::revise(dir, Scope::default(), |cluster, in_force| {
         let (newest, is_under_way) = (cluster.newest_generation(), cluster.secret_generations.len() > 1);
         if !is_start {
             ensure!(is_under_way, "no rotation is under way: begin with `floodwatch rotate start`");

@@ -10,9 +10,9 @@ use floodwatch_config::{
     make_private_folder, replace_durably, write_toml,
 };
 
-use crate::Deployment;
 use crate::secrets::random_token;
 use crate::turn::take_turn;
+use crate::{Deployment, Scope};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "Examples:
@@ -92,7 +92,7 @@ fn change(
     role: Option<Role>,
     edit: impl FnOnce(&mut TokenEntry) -> Result<()>,
 ) -> Result<Deployment> {
-    let revised = Deployment::revise(dir, false, |cluster, in_force| {
+    let revised = Deployment::revise(dir, Scope::default(), |cluster, in_force| {
         let known = cluster.all_tokens().into_iter().find(|entry| entry.name == *name);
         let entry = known.or(role.map(|role| TokenEntry::new(name.clone(), role)));
         let mut entry =

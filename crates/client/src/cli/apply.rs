@@ -5,12 +5,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use floodwatch_config::{
-    Base, ClusterFile, Inventory, ServerFile, Submission, Tables, WholeList, parse_toml, read_text,
-};
+use floodwatch_config::{Base, Inventory, Outline, ServerFile, Submission, Tables, WholeList, read_text};
 use floodwatch_model::names::{ServerName, list};
 use floodwatch_setup::take_turn;
-use floodwatch_tables::Blob;
+use floodwatch_tables::{Blob, Digest};
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -48,19 +46,27 @@ struct Applied {
 
 /// A deployment's folder, as it was when it was read.
 struct Folder {
+    path: PathBuf,
     text: String,
-    file: Tables,
-    base: Option<Tables>,
-    exported_from: Option<String>,
+    base: Option<Base>,
     whole_list: Option<WholeList>,
     replaces_all: bool,
+}
+
+/// The tables of a folder's `cluster.toml`, and of its base.
+struct Contents {
+    file: Tables,
+    base: Option<Tables>,
+    /// That of the list in both, if they have only its outline.
+    list_digest: Option<Digest>,
 }
 
 pub async fn run(Args { dir, dry_run, replace, cluster }: Args) -> Result<()> {
     let (client, mut out) = (cluster.client()?, io::stdout());
     let folder = Folder::read(&dir, replace)?;
+    let contents = folder.contents(&folder.outline(&dir))?;
     let (checker, plan) =
-        in_turn(&client, async |server| Ok(folder.send(&client, server, true).await?)).await?;
+        in_turn(&client, async |server| folder.send(&contents, &client, server, true).await).await?;
     for change in &plan.changes {
         writeln!(out, "revision {} {}", plan.revision, printable(change))?;
     }
@@ -71,15 +77,16 @@ pub async fn run(Args { dir, dry_run, replace, cluster }: Args) -> Result<()> {
     let mut order: Vec<_> = (0..client.servers().len()).collect();
     order.rotate_left(client.servers().iter().position(|url| url == checker).unwrap_or(0));
     let client = client.only(&order);
-    let (_, done) = in_turn(&client, async |server| Ok(folder.send(&client, server, false).await?)).await?;
+    let (_, done) =
+        in_turn(&client, async |server| folder.send(&contents, &client, server, false).await).await?;
     writeln!(
         out,
         "revision {} is in force, and the ledger's members are {}",
         done.revision,
         list(&done.members)
     )?;
-    let spent = folder.file.servers.iter().try_for_each(|server| spend_token(&dir, &server.name));
-    for error in [spent, folder.note_applied(&dir)].into_iter().filter_map(Result::err) {
+    let spent = contents.file.servers.iter().try_for_each(|server| spend_token(&dir, &server.name));
+    for error in [spent, folder.note_applied(&dir, &contents)].into_iter().filter_map(Result::err) {
         writeln!(io::stderr(), "warning: {error:#}")?;
     }
     Ok(())
@@ -88,52 +95,66 @@ pub async fn run(Args { dir, dry_run, replace, cluster }: Args) -> Result<()> {
 impl Folder {
     fn read(dir: &Path, replaces_all: bool) -> Result<Self> {
         let (path, _turn) = (dir.join("cluster.toml"), take_turn(dir)?);
-        let text = read_text(&path)?;
-        let check =
-            || parse_toml::<ClusterFile>(&text).and_then(|file| file.topology().and(Tables::new(file)));
-        let file = check().with_context(|| format!("in {}", path.display()))?;
-        let (base, exported_from) = match Base::read(dir)? {
-            Some(Base { file, exported_from }) => (Some(Tables::new(file)?), exported_from),
-            None => (None, None),
-        };
-        Ok(Self { text, file, base, exported_from, whole_list: WholeList::read(dir)?, replaces_all })
+        let (text, base) = (read_text(&path)?, Base::read(dir)?);
+        Ok(Self { path, text, base, whole_list: WholeList::read(dir)?, replaces_all })
+    }
+
+    /// The servers have the list of the base, so one that has not changed since need not be read.
+    fn outline(&self, dir: &Path) -> Outline {
+        self.base.as_ref().map(|base| Outline::of(dir, &[&self.text, &base.text])).unwrap_or_default()
+    }
+
+    fn contents(&self, outline: &Outline) -> Result<Contents> {
+        let file = outline.parse(&self.text).and_then(|file| file.topology().and(Tables::new(file)));
+        Ok(Contents {
+            file: file.with_context(|| format!("in {}", self.path.display()))?,
+            base: self.base.as_ref().map(|base| Tables::new(base.file(outline)?)).transpose()?,
+            list_digest: outline.list_digest(),
+        })
     }
 
     /// It sends only what differs from the base, unless the server turns out to lack some of that.
-    async fn send(&self, client: &Client, server: usize, dry_run: bool) -> Result<Applied, Error> {
-        let send = async |known: Inventory| {
+    async fn send(
+        &self,
+        contents: &Contents,
+        client: &Client,
+        server: usize,
+        dry_run: bool,
+    ) -> Result<Applied> {
+        let send = async |contents: &Contents, known: Inventory| {
             let request =
                 client.request(server, Method::POST, &format!("/v1/admin/cluster?dry_run={dry_run}"));
-            patiently(client, server, request.body(self.submission(&known).bytes().clone())).await
+            patiently(client, server, request.body(self.submission(contents, &known).bytes().clone())).await
         };
-        match send(Inventory::of(self.base.iter().flat_map(Tables::blobs))).await {
+        match send(contents, Inventory::of(contents.base.iter().flat_map(Tables::blobs))).await {
             Err(Error::Refused { status: StatusCode::PRECONDITION_FAILED, .. }) => {
-                send(Inventory::default()).await
+                Ok(send(&self.contents(&Outline::default())?, Inventory::default()).await?)
             }
-            answer => answer,
+            answer => Ok(answer?),
         }
     }
 
-    fn submission(&self, known: &Inventory) -> Blob {
-        let export = self.exported_from.clone().zip(self.base.as_ref());
-        let own = Inventory::of(self.file.blobs());
+    fn submission(&self, Contents { file, base, list_digest }: &Contents, known: &Inventory) -> Blob {
+        let export = self.base.as_ref().and_then(|it| it.exported_from.clone()).zip(base.as_ref());
+        let own = Inventory::of(file.blobs());
         let of_export = export.iter().flat_map(|(_, base)| base.blobs()).filter(|blob| !own.has(blob));
+        let digests = |it: &Tables| list_digest.map_or(it.digests(), |list| it.digests().with_prefixes(list));
         Blob::encode(&Submission {
-            file: self.file.digests(),
-            blobs: self.file.blobs().chain(of_export).filter(|blob| !known.has(blob)).cloned().collect(),
-            export: export.map(|(ledger, base)| (ledger, base.digests())),
+            file: digests(file),
+            blobs: file.blobs().chain(of_export).filter(|blob| !known.has(blob)).cloned().collect(),
+            export: export.map(|(ledger, base)| (ledger, digests(base))),
             whole_list: self.whole_list,
             replaces_all: self.replaces_all,
         })
     }
 
     /// An export that was applied unchanged stays the base, since the servers do not take it for theirs.
-    fn note_applied(&self, dir: &Path) -> Result<()> {
+    fn note_applied(&self, dir: &Path, Contents { file, base, .. }: &Contents) -> Result<()> {
         let _turn = take_turn(dir)?;
         if WholeList::read(dir)? == self.whole_list {
             WholeList::forget(dir)?;
         }
-        if self.base.as_ref() == Some(&self.file) { Ok(()) } else { Base::note(dir, &self.text, None) }
+        if base.as_ref() == Some(file) { Ok(()) } else { Base::note(dir, &self.text, None) }
     }
 }
 

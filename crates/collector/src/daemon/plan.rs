@@ -117,18 +117,29 @@ impl Plan {
             return self;
         }
         let plan = self.with_added_judges_of(file).unwrap_or(self);
-        Self { source: file.source.clone(), metrics: file.metrics, dscp: file.dscp, budget: file.budget, ..plan }
+        Self {
+            source: file.source.clone(),
+            metrics: file.metrics,
+            dscp: file.dscp,
+            budget: file.budget,
+            ..plan
+        }
     }
 
     /// The same work, under the key of a later file.
     pub(super) fn with_key_of(&self, file: &Self) -> Self {
-        Self { revision: file.revision, version: 0, key: file.key.clone(), ..self.clone() }.with_edits_in(file)
+        Self { revision: file.revision, version: 0, key: file.key.clone(), ..self.clone() }
+            .with_edits_in(file)
     }
 
     /// This plan's cells, under a list that has its limits, until the rest of its own has come. It still counts as the
     /// `running` revision.
     pub(super) fn ahead_of(self, running: &Self, prefixes: Arc<PrefixList>) -> Self {
-        Self { revision: running.revision, budget: running.budget, ..self.with_prefixes(running.version, prefixes) }
+        Self {
+            revision: running.revision,
+            budget: running.budget,
+            ..self.with_prefixes(running.version, prefixes)
+        }
     }
 
     pub(super) fn edition(&self) -> Edition {

@@ -33,6 +33,12 @@ pub struct TableDigests {
     prefixes: Digest,
 }
 
+impl TableDigests {
+    pub fn with_prefixes(self, prefixes: Digest) -> Self {
+        Self { prefixes, ..self }
+    }
+}
+
 impl Tables {
     pub fn new(file: ClusterFile) -> Result<Self> {
         let text = ClusterFile { prefixes: Arc::default(), ..file.clone() }.to_toml()?;

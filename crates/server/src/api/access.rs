@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 use tracing::{info, warn};
 
-use super::callers::{Caller, Callers, is_loopback};
+use super::callers::{Bearer, Caller, Callers, is_loopback};
 use super::error::{Answer, Refusal};
 use super::room::Place;
 use super::{Api, apply, prefixes, provision};
@@ -44,6 +44,10 @@ impl Permit {
     /// By the revision in force now.
     pub fn caller(&self) -> Answer<Caller> {
         self.caller_among(&self.callers.borrow())
+    }
+
+    pub fn bearer(&self) -> Bearer {
+        Bearer::of(&self.headers)
     }
 
     pub fn caller_among(&self, callers: &Callers) -> Answer<Caller> {

@@ -13,15 +13,17 @@ use axum::{Extension, Json};
 use floodwatch_config::{ClusterFile, Configuration, LEDGER_HEADER, Submission, Tables, parse_toml};
 use floodwatch_model::names::{ServerName, list};
 use floodwatch_tables::{Blob, Blobs, LoadError};
+use futures_util::future::join_all;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use utoipa::ToSchema;
 
 use super::Api;
 use super::access::{Permit, large_body};
 use super::configure::{Done, Options, PATIENCE, Request, WholeFile, Wish, submit};
 use super::error::{Answer, Refusal};
+use crate::peers::{Errand, Outcome};
 
 pub const PATH: &str = "/v1/admin/cluster";
 /// Room for the tables of a folder, and for those of its base.
@@ -120,7 +122,11 @@ async fn put_in_force(
         _ = logged.wait_for(|now| now.members == members).await;
         _ = configs.wait_for(|own| own.topology.version() >= version || !members.contains(&own.name)).await;
     };
-    if timeout(PATIENCE, in_force).await.is_err() {
+    let is_in_force = tokio::select! {
+        () = in_force => true,
+        () = until_none_downloads(api) => false,
+    };
+    if !is_in_force {
         return Err(Refusal::unavailable(format!(
             "revision {revision} is recorded, but the members are still {}: they change by themselves once the \
              new ones have caught up",
@@ -128,6 +134,21 @@ async fn put_in_force(
         )));
     }
     Ok(Json(Applied { revision, version, members, changes }))
+}
+
+/// A new member on a slow link gets all the time that it uses. One that is stuck, as on a full disk, does not.
+async fn until_none_downloads(api: &Api) {
+    let is_downloading = async |(peer, address)| {
+        let answer = timeout(PATIENCE, api.peers.ask(&peer, &address, &Errand::CheckDownloads)).await;
+        matches!(answer, Ok(Ok(Outcome::Downloading(true))))
+    };
+    let any_downloads = async || loop {
+        sleep(PATIENCE / 15).await;
+        if join_all(api.peers.addresses().into_iter().map(is_downloading)).await.contains(&true) {
+            break;
+        }
+    };
+    while timeout(PATIENCE, any_downloads()).await.is_ok() {}
 }
 
 /// The configuration in force, as a cluster.toml

@@ -6,6 +6,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use floodwatch_config::{
     Address, ClusterFile, INITIAL_ADMIN, INITIAL_READER, Role, ServerConfig, ServerFile, TokenDigest,
 };
+use serde::{Deserialize, Serialize};
 
 use super::error::{Answer, Refusal};
 
@@ -18,6 +19,18 @@ pub struct Caller {
     pub role: Role,
     /// It is one of the tokens that `init` wrote, which says nothing of who holds it.
     pub is_shared: bool,
+}
+
+/// What a request has shown, in a form that may be kept on disk.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Bearer {
+    token: Option<TokenDigest>,
+}
+
+impl Bearer {
+    pub fn of(headers: &HeaderMap) -> Self {
+        Self { token: shown(headers) }
+    }
 }
 
 pub struct Callers {
@@ -72,6 +85,12 @@ impl Callers {
             return Err(forbidden(format!("{name} has the role {role}: this needs {}", wanted(needed))));
         }
         Ok(caller)
+    }
+
+    /// Whether one that was admitted earlier still has that role.
+    pub fn gives(&self, bearer: Bearer, role: Role) -> bool {
+        let known = bearer.token.and_then(|token| self.by_digest.get(&token)).map(|(caller, _)| caller);
+        known.or(self.anybody.as_ref()).is_some_and(|caller| caller.role.includes(role))
     }
 
     fn stranger(&self, headers: &HeaderMap, needed: Role) -> Answer<Caller> {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use floodwatch_config::Role;
 use floodwatch_model::mitigation::{ControllerReport, DOWN_AFTER};
 use floodwatch_model::time::UnixMs;
 use parking_lot::Mutex;
@@ -20,7 +21,7 @@ use tokio::time::sleep;
 use tracing::warn;
 
 use super::Api;
-use super::access::Permit;
+use super::callers::Bearer;
 use crate::peers::{Errand, Outcome};
 use crate::rota::Rota;
 
@@ -56,8 +57,8 @@ pub struct Heard {
     #[serde(skip)]
     pub listed_at: Option<Instant>,
     /// Its sender's, if it came while this server had no quorum, and so could have missed a revocation.
-    #[serde(skip)]
-    pub doubtful: Option<Permit>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubtful: Option<Bearer>,
     pub at_ms: UnixMs,
     pub report: ControllerReport,
 }
@@ -137,7 +138,7 @@ impl Controllers {
     /// Changes when a save is due.
     fn gist(&self) -> Vec<impl PartialEq + use<>> {
         let gist = |(name, heard): (&String, &Heard)| {
-            (name.clone(), heard.listed_at, heard.is_up(), heard.at_ms.0 / HEARD_WITHIN_MS)
+            (name.clone(), heard.listed_at, heard.is_up(), heard.doubtful, heard.at_ms.0 / HEARD_WITHIN_MS)
         };
         self.heard.lock().iter().map(gist).collect()
     }
@@ -179,8 +180,9 @@ pub(super) async fn drop_revoked(api: Arc<Api>) {
         sleep(SAVE_EVERY).await;
         let (feed, running) = (api.node.feeds.borrow().clone(), api.callers.borrow().version);
         if feed.is_some_and(|feed| feed.is_confirmed() && running >= feed.config_version()) {
-            let counts =
-                |heard: &mut Heard| heard.doubtful.take().is_none_or(|permit| permit.caller().is_ok());
+            let counts = |heard: &mut Heard| {
+                heard.doubtful.take().is_none_or(|it| api.callers.borrow().gives(it, Role::Controller))
+            };
             api.controllers.heard.lock().retain(|_, heard| counts(heard));
         }
     }

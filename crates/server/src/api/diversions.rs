@@ -183,7 +183,8 @@ pub async fn report(
         let down = down.ok_or_else(|| conflict("this server has as many controllers as it takes"))?.0.clone();
         heard.remove(&down);
     }
-    heard.insert(name, Heard { at, listed_at, doubtful: (!is_ready).then_some(permit), at_ms, report });
+    heard
+        .insert(name, Heard { at, listed_at, doubtful: (!is_ready).then(|| permit.bearer()), at_ms, report });
     Ok(StatusCode::NO_CONTENT)
 }
 

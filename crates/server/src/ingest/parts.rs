@@ -123,10 +123,15 @@ impl Parts {
     fn invite_the_silent(&self, port: &Port) {
         let (catalogue, silent) = (self.catalogue.read().clone(), self.uptake.lock().silent(Instant::now()));
         let ServerConfig { cluster, topology, name, .. } = &catalogue.config;
-        let Some(own) = cluster.server(name).ok().filter(|_| catalogue.is_offered.load(Relaxed)) else { return };
+        let Some(own) = cluster.server(name).ok().filter(|_| catalogue.is_offered.load(Relaxed)) else {
+            return;
+        };
         let invitation = Answer::Invitation(own.reports.to_string());
-        for collector in topology.collectors().iter().filter(|it| silent.contains(&Sender::Collector(it.id))) {
-            for key in collector.keys.iter().flat_map(|&it| catalogue.keys_of(Sender::Collector(collector.id), it)) {
+        for collector in topology.collectors().iter().filter(|it| silent.contains(&Sender::Collector(it.id)))
+        {
+            for key in
+                collector.keys.iter().flat_map(|&it| catalogue.keys_of(Sender::Collector(collector.id), it))
+            {
                 port.send_to(collector.address, &invitation.seal(&key, 0));
             }
         }
@@ -211,7 +216,13 @@ impl Answerer {
                 drop(lists);
                 let step = step.map(|text| self.texts.offer(None, &text));
                 let own = self.own(catalogue, sender)?;
-                Some(Answer::Offer(Offer { edition, own, prefixes: topology.prefixes().digest(), step, keeps_limits }))
+                Some(Answer::Offer(Offer {
+                    edition,
+                    own,
+                    prefixes: topology.prefixes().digest(),
+                    step,
+                    keeps_limits,
+                }))
             }
         }
     }

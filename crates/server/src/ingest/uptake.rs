@@ -43,7 +43,11 @@ impl Uptake {
     }
 
     pub fn silent(&self, now: Instant) -> HashSet<Sender> {
-        self.senders.iter().filter(|(_, (asked, _))| now - *asked > SILENT_AFTER).map(|(sender, _)| *sender).collect()
+        self.senders
+            .iter()
+            .filter(|(_, (asked, _))| now - *asked > SILENT_AFTER)
+            .map(|(sender, _)| *sender)
+            .collect()
     }
 
     pub fn count(&self, now: Instant) {

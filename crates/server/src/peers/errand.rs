@@ -45,6 +45,8 @@ pub enum Errand {
     Yield(Duration),
     /// The last report of a controller that is down, if you have a later one than these dates say.
     FetchLastReport(BTreeMap<String, UnixMs>),
+    /// Say whether a large part of the ledger or the configuration is on its way to you.
+    CheckDownloads,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,6 +69,7 @@ pub enum Outcome {
     Lacking(Inventory),
     /// As JSON, like a verdict.
     LastReport(Option<String>),
+    Downloading(bool),
 }
 
 /// A refusal is in words for the operator.

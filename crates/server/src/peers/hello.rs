@@ -50,6 +50,9 @@ pub struct Hello {
     /// The same of every generation in its file. Servers of one deployment share one, also during a rotation.
     #[serde(default)]
     secrets: BTreeSet<String>,
+    /// Under a company's authority, these tie its certificate to the fleet secret.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub vouchers: Vec<String>,
     /// Drawn at each start. It tells two machines with one name apart.
     #[serde(default)]
     pub process: u64,
@@ -106,6 +109,7 @@ impl Hello {
             topology: topology.digest_of_servers(),
             secret: fingerprint(fleet_secret),
             secrets: secrets.map(|secret| hex::encode(fingerprint(secret))).collect(),
+            vouchers: Vec::new(),
             process,
             datagrams: None,
             errand: false,

@@ -20,6 +20,7 @@ use tracing::warn;
 
 use super::applied::Applied;
 use super::doorman::Doorman;
+use super::frames::Downloads;
 use super::hello::{Conflict, Hello, Logged};
 use super::knock::knock;
 use super::wire::{SILENCE, STUCK, Silence, Wire, promptly};
@@ -38,6 +39,7 @@ pub struct Local {
     tls: Mutex<Option<Arc<MutualTls>>>,
     expiry: Gauge,
     doorman: Doorman,
+    pub downloads: Downloads,
     complaints: Mutex<HashMap<String, Instant>>,
 }
 
@@ -58,6 +60,7 @@ impl Local {
             tls: tls.map(Arc::new).into(),
             expiry,
             doorman: Doorman::default(),
+            downloads: Downloads::default(),
             complaints: Mutex::default(),
         })
     }
@@ -78,7 +81,9 @@ impl Local {
     }
 
     pub fn hello(&self) -> Hello {
-        self.hello.borrow().clone().with_log(&self.logged.borrow())
+        let mut hello = self.hello.borrow().clone().with_log(&self.logged.borrow());
+        hello.vouchers.extend(self.tls.lock().iter().flat_map(|tls| tls.vouchers.clone()));
+        hello
     }
 
     fn check(&self, ours: &Hello, theirs: &Hello) -> Result<(), Conflict> {
@@ -136,7 +141,7 @@ impl Local {
             Some(tls) => promptly(tls.connect(peer, address, tcp)).await?,
             None => Box::new(tcp),
         };
-        Wire::greet(stream, ours).await.map(|(wire, theirs)| (wire, answered, theirs))
+        Wire::greet(stream, ours, &self.downloads).await.map(|(wire, theirs)| (wire, answered, theirs))
     }
 
     pub async fn answer(&self, tcp: TcpStream, from: IpAddr) -> Result<(Wire, Hello)> {
@@ -149,9 +154,12 @@ impl Local {
                 None => (Box::new(tcp), None),
             };
             let ours = self.hello();
-            let (wire, theirs) = Wire::greet(stream, &ours).await?;
+            let (wire, theirs) = Wire::greet(stream, &ours, &self.downloads).await?;
             if let Some((tls, credential)) = tls.zip(credential) {
-                tls.check_holder(&credential, &theirs.server)?;
+                let new_address = theirs.address.as_ref().filter(|_| theirs.revision > ours.revision);
+                if !new_address.is_some_and(|at| tls.is_vouched_for(&credential, at, &theirs.vouchers)) {
+                    tls.check_holder(&credential, &theirs.server)?;
+                }
             }
             self.check(&ours, &theirs).with_context(|| format!("server {}", theirs.server))?;
             Ok((wire, theirs))

@@ -7,6 +7,7 @@ mod applied;
 mod datagrams;
 mod doorman;
 mod errand;
+mod frames;
 mod hello;
 mod knock;
 mod links;
@@ -15,7 +16,7 @@ mod wire;
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Error, Result};
 use floodwatch_config::{Address, ServerConfig};
 use floodwatch_model::names::ServerName;
 use floodwatch_node::Message;
@@ -95,9 +96,11 @@ impl Peers {
         self.0.local.until_removed().await
     }
 
-    /// Never waits.
+    /// Never waits. A request for slots is lost if the answer to the last one may be on its way.
     pub fn send(&self, to: &ServerName, message: Message) {
-        self.0.links.send(to, message);
+        if !(message.asks_for_slots() && self.0.local.downloads.is_any_under_way()) {
+            self.0.links.send(to, message);
+        }
     }
 
     /// Where each peer is dialled now.
@@ -108,10 +111,19 @@ impl Peers {
     /// Runs one errand, on a connection of its own, so that no vote waits behind it.
     pub async fn ask(&self, peer: &ServerName, address: &Address, errand: &Errand) -> Result<Outcome> {
         let (wire, ..) = self.0.local.dial(peer, address, self.0.local.hello().for_errand()).await?;
-        match wire.ask::<Answer>(errand).await? {
-            Ok(outcome) => Ok(outcome),
-            Err(refusal) => bail!("{refusal}"),
-        }
+        wire.ask::<Answer>(errand).await?.map_err(Error::msg)
+    }
+
+    /// Likewise, when many peers are asked for one large answer, which only one at a time should send.
+    pub async fn ask_in_turn(
+        &self,
+        peer: &ServerName,
+        address: &Address,
+        errand: &Errand,
+        turns: &Semaphore,
+    ) -> Result<Outcome> {
+        let (wire, ..) = self.0.local.dial(peer, address, self.0.local.hello().for_errand()).await?;
+        wire.ask_in_turn::<Answer>(errand, turns).await?.map_err(Error::msg)
     }
 
     async fn keep_accepting(self, gate: Gate) {
@@ -127,7 +139,13 @@ impl Peers {
             let (wire, theirs) = local.answer(tcp, pass.from.ip()).await?;
             if theirs.errand {
                 let own = self.clone();
-                return wire.answer(move |errand| errand::run(&*own.0.desk, errand)).await;
+                let answer = move |errand| match errand {
+                    Errand::CheckDownloads => {
+                        Ok(Outcome::Downloading(own.0.local.downloads.is_any_under_way()))
+                    }
+                    errand => errand::run(&*own.0.desk, errand),
+                };
+                return wire.answer(answer).await;
             }
             links.on_greeted(&theirs)?;
             tokio::select! {

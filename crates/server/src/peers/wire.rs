@@ -18,9 +18,10 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
-use tokio_util::codec::{Framed, LengthDelimitedCodec};
+use tokio_util::codec::Framed;
 use tokio_util::io::InspectReader;
 
+use super::frames::{Downloads, Frames, LARGE_BYTES};
 use super::hello::Hello;
 use crate::backlog::Waiting;
 use crate::input::Input;
@@ -36,12 +37,10 @@ const MAX_HELLO_BYTES: usize = 32 << 10;
 const FULL_PACKET: usize = 1500;
 /// A checkpoint, or a revision with its prefixes.
 pub const MAX_FRAME_BYTES: usize = 128 << 20;
-/// Only the ledger's answers are larger, and it asks again for any that is lost.
-const LARGE_BYTES: usize = 128 << 10;
 /// For the work of an errand. Its question and answer take as long as the link needs.
 const ERRAND_TIME: Duration = Duration::from_secs(30);
 
-pub struct Wire(Framed<Stream, LengthDelimitedCodec>, Progress);
+pub struct Wire(Framed<Stream, Frames>, Progress);
 
 /// Counts the bytes that have come.
 #[derive(Clone, Default)]
@@ -78,25 +77,40 @@ pub async fn promptly<T, E: Into<anyhow::Error>>(step: impl Future<Output = Resu
 
 impl Wire {
     /// Exchanges greetings. Each end sends its own before it judges, so both can log a conflict.
-    pub async fn greet(stream: Stream, ours: &Hello) -> Result<(Self, Hello)> {
+    pub async fn greet(stream: Stream, ours: &Hello, downloads: &Downloads) -> Result<(Self, Hello)> {
         let progress = Progress::default();
         let count = progress.0.clone();
         let stream: Stream =
             Box::new(InspectReader::new(stream, move |bytes| _ = count.fetch_add(bytes.len(), Relaxed)));
-        let mut framed = LengthDelimitedCodec::builder().max_frame_length(MAX_HELLO_BYTES).new_framed(stream);
+        let mut framed = Framed::new(stream, Frames::new(MAX_HELLO_BYTES, downloads.clone()));
         let mut greeting = serde_json::to_vec(ours)?;
         greeting.resize(greeting.len().max(FULL_PACKET), b' ');
         promptly(framed.send(Bytes::from(greeting))).await?;
         let frame = promptly(async { framed.next().await.context("it closed the connection") }).await?;
         const STRANGER: &str = "it sent no greeting: is it a server's peer port, with the same use of TLS?";
         let theirs = serde_json::from_slice(&frame.context(STRANGER)?).context(STRANGER)?;
-        framed.codec_mut().set_max_frame_length(MAX_FRAME_BYTES);
+        framed.codec_mut().codec.set_max_frame_length(MAX_FRAME_BYTES);
         Ok((Self(framed, progress), theirs))
     }
 
     pub async fn ask<A: DeserializeOwned>(mut self, question: &impl Serialize) -> Result<A> {
         self.put(question).await?;
         self.take().await
+    }
+
+    /// As `ask`, for a large answer that other peers could give too. It gives up its turn if the peer stalls.
+    pub async fn ask_in_turn<A: DeserializeOwned>(
+        self,
+        question: &impl Serialize,
+        turns: &Semaphore,
+    ) -> Result<A> {
+        let (turn, progress) = (turns.acquire().await?, self.1.clone());
+        let mut answer = std::pin::pin!(self.ask(question));
+        if let Some(answer) = progress.wait(SILENCE, &mut answer).await {
+            return answer;
+        }
+        drop(turn);
+        answer.await
     }
 
     /// `answer` may block.
@@ -233,7 +247,8 @@ mod tests {
             }
         });
         let hello = serde_json::from_slice(include_bytes!("../../tests/fixtures/hello-v3.json")).unwrap();
-        let ends = tokio::join!(Wire::greet(Box::new(first), &hello), Wire::greet(Box::new(second), &hello));
+        let greet = async |end| Wire::greet(Box::new(end), &hello, &Downloads::default()).await;
+        let ends = tokio::join!(greet(first), greet(second));
         (ends.0.unwrap().0, ends.1.unwrap().0)
     }
 

@@ -5,6 +5,7 @@ use floodwatch_model::names::ServerName;
 use floodwatch_tables::Digest;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -19,8 +20,9 @@ impl Follower {
         if let Some(held) = named().and_then(|digest| self.revisions.held(&digest)) {
             return held;
         }
-        let peers = self.peers.addresses().into_iter();
-        let mut holders: FuturesUnordered<_> = peers.map(|peer| self.fetch_from(peer, named)).collect();
+        let (peers, turns) = (self.peers.addresses().into_iter(), Semaphore::new(1));
+        let mut holders: FuturesUnordered<_> =
+            peers.map(|peer| self.fetch_from(peer, named, &turns)).collect();
         tokio::select! {
             Some(fetched) = holders.next() => fetched,
             Some(own) = self.own_file(named()) => own,
@@ -42,11 +44,12 @@ impl Follower {
         &self,
         (peer, address): (ServerName, Address),
         wanted: impl Fn() -> Option<Digest>,
+        turns: &Semaphore,
     ) -> Configuration {
         let mut pause = RETRY / 16;
         loop {
             if let Some(digest) = wanted()
-                && let Some(fetched) = self.ask_for(&peer, &address, digest).await
+                && let Some(fetched) = self.ask_for(&peer, &address, digest, turns).await
             {
                 return fetched;
             }
@@ -55,10 +58,17 @@ impl Follower {
         }
     }
 
-    async fn ask_for(&self, peer: &ServerName, address: &Address, digest: Digest) -> Option<Configuration> {
+    async fn ask_for(
+        &self,
+        peer: &ServerName,
+        address: &Address,
+        digest: Digest,
+        turns: &Semaphore,
+    ) -> Option<Configuration> {
         let present = self.revisions.present_versions();
         let known = Inventory::of(present.iter().flat_map(Configuration::blobs));
-        let answer = self.peers.ask(peer, address, &Errand::FetchVersion { digest, known }).await;
+        let answer =
+            self.peers.ask_in_turn(peer, address, &Errand::FetchVersion { digest, known }, turns).await;
         let Ok(Outcome::Version(parcel)) = answer else { return None };
         let opened = spawn_blocking(move || parcel.open(&present)).await.expect("a panic aborts");
         opened.ok().filter(|opened| opened.digest() == digest)

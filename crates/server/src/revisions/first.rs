@@ -8,6 +8,7 @@ use floodwatch_model::names::ServerName;
 use floodwatch_record::Revision;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
@@ -36,7 +37,9 @@ impl Follower {
             sleep(20 * RETRY).await;
         };
         let peers = self.peers.addresses().into_iter().filter(|(peer, _)| members.contains(peer));
-        let holders: FuturesUnordered<_> = peers.map(|peer| self.fetch_from(peer, || Some(digest))).collect();
+        let turns = Semaphore::new(members.len());
+        let holders: FuturesUnordered<_> =
+            peers.map(|peer| self.fetch_from(peer, || Some(digest), &turns)).collect();
         let mut holders = std::pin::pin!(holders.take(members.len() / 2).count());
         let count = loop {
             match timeout(PATIENCE, &mut holders).await {

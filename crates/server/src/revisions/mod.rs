@@ -7,9 +7,10 @@
 mod fetch;
 mod first;
 mod follow;
+mod named;
 mod undated;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +28,7 @@ use tokio::time::{Instant, timeout_at};
 use tracing::{info, warn};
 
 pub use self::follow::Follower;
+pub use self::named::{Fate, Named};
 use crate::peers::{Applied, Logged};
 use crate::tls;
 
@@ -77,8 +79,8 @@ pub struct Revisions {
     /// Until when it starts no change of its own, because another server's change keeps losing to them.
     yields_until: watch::Sender<Instant>,
     logged: watch::Sender<Logged>,
-    /// The digests of the last versions in the log. `logged` shows only the newest, and may skip some.
-    named_lately: Mutex<VecDeque<Digest>>,
+    /// `logged` shows only the newest version, and may skip some.
+    pub named: Mutex<Named>,
     applied: Arc<Applied>,
 }
 
@@ -118,7 +120,7 @@ impl Revisions {
             saved: saved.into(),
             yields_until: watch::Sender::new(Instant::now()),
             logged: Default::default(),
-            named_lately: Mutex::default(),
+            named: Mutex::default(),
             applied: note,
         })
     }
@@ -155,6 +157,7 @@ impl Revisions {
         self.logged.send_if_modified(|logged| {
             let is_news = logged.revision.as_ref() != node.revision() || !logged.members.iter().eq(members());
             if is_news {
+                self.named.lock().on_newest(version);
                 *logged = Logged {
                     version,
                     revision: node.revision().cloned(),
@@ -163,17 +166,6 @@ impl Revisions {
             }
             is_news
         });
-    }
-
-    /// Call it for each version that the log names, before `on_logged`.
-    pub fn on_named(&self, digest: Digest) {
-        let mut named = self.named_lately.lock();
-        named.push_front(digest);
-        named.truncate(PAST_VERSIONS as usize);
-    }
-
-    pub fn was_named_lately(&self, digest: &Digest) -> bool {
-        self.named_lately.lock().contains(digest)
     }
 
     pub fn logged(&self) -> watch::Receiver<Logged> {

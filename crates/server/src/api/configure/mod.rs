@@ -29,6 +29,7 @@ pub use self::succession::WholeFile;
 use super::Api;
 use super::error::{Answer, Refusal};
 use crate::peers::Errand;
+use crate::revisions::Fate;
 
 /// For each step: reaching the servers, logging the version, and changing the members. Tables that are on their way
 /// take as long as their link needs.
@@ -137,8 +138,12 @@ async fn attempt(api: &Api, requests: Arc<[Request]>) -> Answer<Option<Vec<Answe
     };
     tokio::select! {
         failed = propose => failed,
-        Ok(_) = logged.wait_for(|now| now.version >= number) => {
-            Ok(api.revisions.was_named_lately(&digest).then_some(outcomes))
+        true = async { logged.wait_for(|now| now.version >= number).await.is_ok() } => {
+            match api.revisions.named.lock().fate_of(number, &digest) {
+                Fate::Won => Ok(Some(outcomes)),
+                Fate::Lost => Ok(None),
+                Fate::Unknown => Err(Refusal::unavailable("this server fell behind, and the change may have been made")),
+            }
         }
     }
 }
