@@ -95,3 +95,19 @@ fn a_liar_with_twice_its_room_for_samples_thins_no_flood() {
     let lies = Stream { hosts: 64, routers: 0..1, ..gre(HOST, 1e6, 25.0..50.0) };
     Cell::new([lies, gre(HOST, 2.4e5, 40.0..50.0)]).run(56.0).assert_one(HOST, 40.0..41.0, 51.0..53.0);
 }
+
+#[test]
+#[should_panic(expected = "it has no name")]
+fn known_bug_a_flood_that_begins_as_its_routers_run_out_of_room_has_no_name() {
+    let mut cell = Cell::new([services(1.6e4, ALWAYS), gre(HOST, 6e4, 13.0..f64::MAX)]);
+    let victims: Vec<_> = cell.run(14.0).restart().run(30.0).runs().iter().map(|run| run.0).collect();
+    assert!(victims == [host(HOST)], "it has no name");
+}
+
+#[test]
+#[should_panic(expected = "some have no name")]
+fn known_bug_overrun_routers_miss_floods_of_under_twice_their_services() {
+    let floods = Stream { hosts: 64, ..gre(HOST, 2.4e4, 22.0..f64::MAX) };
+    let named = Cell::new([services(1.6e4, ALWAYS), floods]).run(40.0).runs().len();
+    assert_eq!(named, 64, "some have no name");
+}

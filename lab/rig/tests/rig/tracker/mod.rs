@@ -8,6 +8,7 @@ mod ends;
 mod liars;
 mod limits;
 mod maintenance;
+mod moves;
 mod onsets;
 mod rates;
 mod restarts;
