@@ -201,11 +201,12 @@ impl Flood {
     }
 
     /// A judge learns a router's baseline only once that router forwards, which may be after the flood was named.
-    pub fn add_baselines_of_new_routers(&mut self, key: &Key, routers: &Routers) {
+    pub fn add_baselines_of_new_routers(&mut self, key: &Key, limits: &Limits, routers: &Routers) {
         let Facts { kind, shape, baseline, .. } = &mut self.facts;
         baseline.rows.extend(Baseline::of(key, &kind.selector, *shape, routers, baseline.shared_weight).rows);
         baseline.rows.sort_by_key(|row| row.router);
         baseline.rows.dedup_by_key(|row| row.router);
+        self.set_limits(limits, routers);
     }
 
     /// Whether it may have kept a service from ever being learned.

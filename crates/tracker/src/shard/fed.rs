@@ -66,7 +66,11 @@ impl Shard {
         key.is_forwarded = baselines.is_some();
         key.baselines = baselines.unwrap_or_default();
         key.gauges.set_drains(&key.baselines, context.routers, key.listed.policy(key.prefix));
-        key.floods().for_each(|flood| self.floods[flood].add_baselines_of_new_routers(key, context.routers));
+        for flood in key.floods() {
+            let flood = &mut self.floods[flood];
+            let Some(terms) = context.listings.terms(flood.victim()) else { continue };
+            flood.add_baselines_of_new_routers(key, &terms.limits, context.routers);
+        }
     }
 
     /// In place of learning.

@@ -49,13 +49,12 @@ fn a_higher_floor_or_an_exemption_ends_an_attack_and_another_change_does_not() {
 #[test]
 fn usual_traffic_above_a_new_ceiling_has_a_size() {
     let ceiling = limited("10.0.0.0/8", Limits { ceiling_pps: Some(100_000), ..Limits::default() });
-    let scene =
-        scene(55.0).listing([listing("10.0.0.0/8")]).with(service(Role::Web, HOST, 4e5).during(0.0..50.0));
-    assert_peak(
-        run(scene.change(40.0, Change::Relist(vec![ceiling]))).assert_one(HOST, 40.0..41.0, 52.0..53.0),
-        4e5,
-        0.25,
-    );
+    for scene in layouts(55.0) {
+        let scene =
+            scene.listing([listing("10.0.0.0/8")]).with(service(Role::Web, HOST, 4e5).during(0.0..50.0));
+        let outcome = run(scene.change(40.0, Change::Relist(vec![ceiling.clone()])));
+        assert_peak(outcome.assert_one(HOST, 40.0..41.0, 52.0..53.0), 4e5, 0.25);
+    }
 }
 
 #[test]
@@ -125,9 +124,11 @@ fn a_much_lower_floor_hides_no_flood() {
 #[test]
 fn usual_traffic_above_a_new_ceiling_has_witnesses_whose_silence_holds_it() {
     let ceiling = limited("10.1.0.0/16", Limits { ceiling_pps: Some(50_000), ..Limits::default() });
-    let scene =
-        scene(99.0).listing([listing("10.1.0.0/16")]).with(game(HOST, 1.8e5).through(1..4).during(0.0..80.0));
-    let outcome =
-        run(scene.change(40.0, Change::Relist(vec![ceiling])).fault(50.0..62.0, Fault::Silence(1..4)));
-    assert_eq!(outcome.assert_one(HOST, 40.0..43.0, 81.0..96.0).entrances.len(), 3);
+    for scene in layouts(99.0) {
+        let scene =
+            scene.listing([listing("10.1.0.0/16")]).with(game(HOST, 1.8e5).through(1..4).during(0.0..80.0));
+        let scene = scene.change(40.0, Change::Relist(vec![ceiling.clone()]));
+        let outcome = run(scene.fault(50.0..62.0, Fault::Silence(1..4)));
+        assert_eq!(outcome.assert_one(HOST, 40.0..43.0, 81.0..96.0).entrances.len(), 3);
+    }
 }
