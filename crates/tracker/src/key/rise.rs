@@ -68,7 +68,7 @@ pub struct Rise {
     /// Whether it has held calm back, which it may do once.
     pub was_suspect: bool,
     pub unconfirmed: Option<Unconfirmed>,
-    pub next_search_at: Ms,
+    next_search_at: Ms,
     pub naming: Naming,
     /// When it was last found worth forwarding, and in which classes.
     pub forwarded: (Ms, ClassSet),
@@ -192,6 +192,11 @@ impl Rise {
     pub fn seeks_unconfirmed(&self, now: Ms, windows: usize) -> bool {
         let is_due = now >= self.next_search_at || windows == WINDOWS_MS.len();
         self.unconfirmed.map_or(is_due, |known| now >= known.report_at)
+    }
+
+    /// A young rise may lack only time, so the search rests for no longer than the rise has lasted.
+    pub fn rest_search(&mut self, now: Ms, rest_ms: Ms) {
+        self.next_search_at = now + rest_ms.min(now - self.since);
     }
 
     /// `unripe_ms` is how much longer a flood must last, if that is all that it lacks.

@@ -181,8 +181,7 @@ impl Shard {
             _ => ((outcome.work / WORK_PER_REST_MS) as Ms).min(LONGEST_REST_MS),
         };
         if key.rise.seeks_unconfirmed(now, windows) {
-            key.rise.next_search_at =
-                now + ((outcome.work / WORK_PER_SEARCH_MS) as Ms).min(UNCONFIRMED_EVERY_MS);
+            key.rise.rest_search(now, ((outcome.work / WORK_PER_SEARCH_MS) as Ms).min(UNCONFIRMED_EVERY_MS));
         }
         key.rise.on_weighed(now, windows, rest_ms, outcome.unripe_ms);
         if let Some(undecided) = outcome.undecided {

@@ -202,20 +202,20 @@ fn the_collectors_of_a_large_cell_name_a_flood_together_while_its_liars_hide_it(
     for (layout, victim) in [(Layout::Split, HOST), (Layout::Scattered, "10.1.2.0/24")] {
         let traffic = flood(Vector::Syn, victim, 2e7).through(100..400).during(21.0..23.0);
         let outcome = large_cell(400, layout).with(traffic).run(Pipeline::Runs);
-        outcome.assert_one(victim, 21.0..21.16, 25.0..26.6);
+        outcome.assert_one(victim, 21.0..21.151, 25.0..26.0);
         assert_peak(&outcome, 2e7, 0.25);
     }
 }
 
 #[test]
 fn liars_forge_nothing_however_they_are_placed() {
-    let placings = [Vec::from_iter(0..20), (0..40).step_by(2).collect(), (0..80).step_by(4).collect()];
+    let placings = [Vec::from_iter(0..100), (0..200).step_by(2).collect(), (0..400).step_by(4).collect()];
     for layout in LAYOUTS {
         let lies = placings.iter().zip(["10.1.2.3", "10.2.2.3", "10.3.2.0/24"]);
         let lies = lies.zip([20.0, 22.0, 24.0]).map(|((liars, victim), from_s)| {
-            forgery(Vector::Ntp, victim, 2e6).through(liars.clone()).during(from_s..from_s + 1.0)
+            forgery(Vector::Ntp, victim, 1e7).through(liars.clone()).during(from_s..from_s + 1.0)
         });
-        let outcome = large_cell(80, layout).with_all(lies).run(Pipeline::Runs);
+        let outcome = large_cell(400, layout).with_all(lies).run(Pipeline::Runs);
         assert!(!outcome.assert_calm().unconfirmed(HOST).is_empty(), "{outcome}");
     }
 }
