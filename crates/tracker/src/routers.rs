@@ -150,6 +150,8 @@ pub struct Routers {
     pub roster: usize,
     /// As [`crate::Duty::senders`].
     pub senders: Option<usize>,
+    /// Whether they are only a part of the cell, which a judge decides.
+    pub are_forwarded: bool,
     /// How many times [`Self::on_second`] has run. Learning goes by this clock, which skips most of a long stall.
     pub second: u32,
     /// The router with the most exposure, among those that are heard.
@@ -175,6 +177,7 @@ impl Routers {
             doubt_per_s: 1.0,
             roster: 0,
             senders: None,
+            are_forwarded: false,
             second: 0,
             eldest: 0,
             learnable_ms: [0; LEARNING_HISTORY],

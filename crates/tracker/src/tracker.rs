@@ -141,7 +141,7 @@ impl Tracker {
         self.indices = routers.enrol(&roster.routers);
         routers.roster =
             if let Duty::Forward { cell_routers } = duty { cell_routers } else { roster.routers.len() };
-        routers.senders = duty.senders();
+        (routers.senders, routers.are_forwarded) = (duty.senders(), !duty.names_floods());
         if routers.senders.is_some() {
             routers.iter_mut().for_each(|router| router.exposure_ms = MEMORY_MS);
             self.polled_at.get_or_insert(Ms::MIN);

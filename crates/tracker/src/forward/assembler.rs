@@ -339,10 +339,8 @@ fn add_up(
                     .zip(each)
                     .for_each(|(it, pps)| it.recent += pps.value());
             }
-            // Half of a peak counts as usual.
-            let mut level = Level::standing(2.0 * own.usual.value());
-            level.recent = own.recent.value();
-            sum.rows.push(Row { baseline_pps: own.usual.value(), ..Row::new(router, own.class, level) });
+            let level = Level::with(own.recent.value(), own.usual.value(), own.settled.value());
+            sum.rows.push(Row::new(router, own.class, level));
         }
         if baseline.lengths.is_empty() {
             continue;

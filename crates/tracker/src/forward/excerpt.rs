@@ -8,7 +8,8 @@ use super::page::{
 use super::thinning::{Held, thin};
 use crate::chance::Dice;
 use crate::classes::ClassSet;
-use crate::key::Key;
+use crate::key::level::Level;
+use crate::key::{Key, ramps};
 use crate::prefix::Prefix;
 use crate::routers::{RouterIndex, Routers};
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, WINDOWS_MS};
@@ -121,12 +122,14 @@ pub fn baseline_of(
     let of_class = |class: Class| {
         let (own, shared) = (rows.iter().find(|row| row.class == class), baselines.shared[class as usize]);
         let prior = if is_warm { shared.prior } else { 0.0 };
-        let usual = own.map_or(0.0, |row| row.baseline_pps) + pps_of(class, prior + shared.pool_baseline);
-        let recent = own.map_or(0.0, |row| row.level.recent) + pps_of(class, prior + shared.pool.recent);
+        let figures = |level: Level| [ramps::usual(class, level), level.recent, level.settled()];
+        let (own, pool) = (figures(own.map(|row| row.level).unwrap_or_default()), figures(shared.pool));
+        let [usual, recent, settled] = std::array::from_fn(|it| own[it] + pps_of(class, prior + pool[it]));
         (usual.max(recent) >= 1.0).then(|| ClassBaseline {
             class,
             usual: Rough::of(usual),
             recent: Rough::of(recent),
+            settled: Rough::of(settled),
         })
     };
 

@@ -17,7 +17,7 @@ use crate::time::{LATEST_MS, Ms};
 /// So many of a key's levels of length are listed. The rest are taken to be as high as the highest of those.
 pub const LISTED_LENGTHS: usize = 4;
 /// The most that a page takes with one excerpt that has no samples.
-const MOST_FIXED_BYTES: usize = 133;
+const MOST_FIXED_BYTES: usize = 133 + Class::ALL.len();
 /// The most that a sample takes, apart from its destination.
 const MOST_SAMPLE_BYTES: usize = 21;
 /// A sample's span and lead take two bytes up to here.
@@ -94,9 +94,10 @@ pub struct KeyBaseline {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClassBaseline {
     pub class: Class,
-    /// What a rise is measured against, and the recent mean.
+    /// As its level gives them, with no ramp taken off.
     pub usual: Rough,
     pub recent: Rough,
+    pub settled: Rough,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -66,7 +66,9 @@ fn excerpt(key: &str, class: Class, samples: usize, mut figure: impl FnMut(u128)
     let mut rough = || Rough(figure(255) as u8);
     let baseline = KeyBaseline {
         exposure_s: rough().0,
-        classes: Class::ALL.map(|class| ClassBaseline { class, usual: rough(), recent: rough() }).into(),
+        classes: Class::ALL
+            .map(|class| ClassBaseline { class, usual: rough(), recent: rough(), settled: rough() })
+            .into(),
         lengths: (0..LISTED_LENGTHS as u8).map(|place| LengthLevel { place, usual: rough() }).collect(),
         other_lengths: rough(),
         areas: Some((class, std::array::from_fn(|_| rough()))),
@@ -243,7 +245,7 @@ fn lucky(vantage: VantageId) -> Excerpt {
         *sample =
             Compact { weight, length: 600, waited_ms: 300 + 1100 * place, ends: [source; 3], ..*sample };
     }
-    let classes = vec![ClassBaseline { class: Class::Gre, usual, recent: usual }];
+    let classes = vec![ClassBaseline { class: Class::Gre, usual, recent: usual, settled: usual }];
     let baseline = KeyBaseline { exposure_s: u8::MAX, classes, ..KeyBaseline::default() };
     Excerpt { vantage, router_weight: weight, baseline, ..excerpt }
 }

@@ -23,6 +23,13 @@ impl Level {
         level
     }
 
+    /// A level that has these three figures.
+    pub fn with(recent: f32, usual: f32, settled: f32) -> Self {
+        let mut level = Self { recent, ..Self::standing(settled) };
+        level.peaks[0] = shorten(2.0 * usual);
+        level
+    }
+
     /// What a rise is measured against. A flood must be three times this, so a service that pauses can return
     /// with half as much again as it ever had.
     pub fn usual(self) -> f32 {

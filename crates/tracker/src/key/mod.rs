@@ -6,7 +6,7 @@ pub mod gauges;
 pub mod learning;
 pub mod level;
 pub mod log;
-mod ramps;
+pub mod ramps;
 pub mod rise;
 
 use branches::prefetch_read_data;

@@ -3,6 +3,9 @@
 //! A mean of five minutes follows a flood that doubles every three, to any size. So a baseline may lie above its
 //! settled level only by an allowance, or by what the key's other traffic explains if that is more. The allowance is the
 //! floor for the shapes that no service has, and the ceiling for the other hostile ones.
+//!
+//! A sender that hears a part of a cell cannot add up its growth. It holds each router to a part of the allowance, which
+//! only makes it forward the key. The judge is given the plain levels, and caps those as a whole.
 
 use floodwatch_model::claim::{Class, Shape};
 use floodwatch_model::groups::Limits;
@@ -10,12 +13,20 @@ use floodwatch_rule::tiers::{self, Demand};
 use floodwatch_rule::trim::trimmed;
 
 use super::Key;
+use super::baselines::Row;
 use super::level::Level;
 use crate::routers::Routers;
+
+/// A router whose keys are forwarded has an even part of the allowance, as if its cell had at most so many. With less,
+/// it would forward every small new service for two days.
+const MOST_PARTS: usize = 16;
 
 impl Key {
     /// Works out the figures that the rule uses from the levels.
     pub(super) fn cap_ramps(&mut self, routers: &Routers, limits: &Limits) {
+        if routers.are_forwarded {
+            return self.cap_each_router(routers, limits);
+        }
         let policy = self.policy();
         let mut growth_pps = Class::ALL.map(|class| {
             growth(class, self.baselines.shared[class as usize].pool)
@@ -44,6 +55,26 @@ impl Key {
         }
     }
 
+    fn cap_each_router(&mut self, routers: &Routers, limits: &Limits) {
+        let parts = routers.roster.clamp(1, MOST_PARTS) as f32;
+        let allowed_pps = Class::ALL.map(|class| self.allowed_growth_pps(class, limits) / parts);
+        for own in self.baselines.rows.chunk_by_mut(|one, next| one.router == next.router) {
+            for place in 0..own.len() {
+                let Row { class, level, .. } = own[place];
+                let mut uncounted_pps = (growth(class, level) - allowed_pps[class as usize]).max(0.0);
+                if uncounted_pps > 0.0 {
+                    let explained_by = explained_by(Shape::Only(class));
+                    let explained = own.iter().map(|row| row.level.recent * explained_by[row.class as usize]);
+                    uncounted_pps = uncounted_pps.min(growth(class, level) - explained.sum::<f32>()).max(0.0);
+                }
+                own[place].baseline_pps = usual(class, level) - uncounted_pps;
+            }
+        }
+        for (class, shared) in Class::ALL.into_iter().zip(&mut self.baselines.shared) {
+            shared.pool_baseline = usual(class, shared.pool);
+        }
+    }
+
     fn allowed_growth_pps(&self, class: Class, limits: &Limits) -> f32 {
         if tiers::is_service(Shape::Only(class)) {
             return f32::INFINITY;
@@ -68,13 +99,11 @@ impl Key {
     }
 
     fn most_explained_pps(&self, shape: Shape, routers: &Routers) -> f32 {
-        let (demand, own) = (Demand::of(shape), floodwatch_rule::sieve::classes(shape));
-        let explained_by =
-            Class::ALL.map(|class| if own.contains(&class) { 0.0 } else { demand.explained_by(class) });
+        let explained_by = explained_by(shape);
         self.sum_levels(routers, |class, level| level.recent * explained_by[class as usize])
     }
 
-    /// In packets a second, without the loudest routers.
+    /// In packets a second, without the loudest routers. A lone vantage's router can mislead no other.
     fn sum_levels(&self, routers: &Routers, figure: impl Fn(Class, Level) -> f32) -> f32 {
         let by_router = self.baselines.rows.chunk_by(|one, next| one.router == next.router);
         let own = by_router.map(|rows| rows.iter().map(|row| figure(row.class, row.level)).sum());
@@ -82,8 +111,15 @@ impl Key {
             figure(class, self.baselines.shared[class as usize].pool)
                 * self.policy().thinned(class, routers.typical_weight)
         };
-        trimmed(own, routers.liars()) + Class::ALL.into_iter().map(pooled).sum::<f32>()
+        let loudest = if routers.len() == 1 { 0 } else { routers.liars() };
+        trimmed(own, loudest) + Class::ALL.into_iter().map(pooled).sum::<f32>()
     }
+}
+
+/// How many packets of a shape each packet of another class excuses.
+fn explained_by(shape: Shape) -> [f32; Class::ALL.len()] {
+    let (demand, own) = (Demand::of(shape), floodwatch_rule::sieve::classes(shape));
+    Class::ALL.map(|class| if own.contains(&class) { 0.0 } else { demand.explained_by(class) })
 }
 
 fn is_certain(class: Class) -> bool {
@@ -91,7 +127,7 @@ fn is_certain(class: Class) -> bool {
 }
 
 /// A service that returns explains its own handshakes, so their peak would only hide a flood while it is away.
-fn usual(class: Class, level: Level) -> f32 {
+pub fn usual(class: Class, level: Level) -> f32 {
     if is_certain(class) { level.recent } else { level.usual() }
 }
 

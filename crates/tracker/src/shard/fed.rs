@@ -65,7 +65,7 @@ impl Shard {
         let key = &mut self.keys[id];
         key.is_forwarded = baselines.is_some();
         key.baselines = baselines.unwrap_or_default();
-        key.gauges.set_drains(&key.baselines, context.routers, key.listed.policy(key.prefix));
+        context.listings.terms(key.prefix).into_iter().for_each(|terms| key.settle(context.routers, &terms));
         for flood in key.floods() {
             let flood = &mut self.floods[flood];
             let Some(terms) = context.listings.terms(flood.victim()) else { continue };

@@ -12,14 +12,18 @@ fn a_service_that_pauses_for_ten_minutes_returns_as_itself() {
 
 #[test]
 fn a_flood_that_doubles_every_three_minutes_is_named() {
-    let outcome = run(long_scene(1000.0).with(syn(1e7, WARM..1000.0).doubling(5e3, 180.0)));
-    assert!(outcome.assert_victims([HOST]).attacks()[0].shown.end.is_infinite(), "{outcome}");
+    for scene in long_layouts(1000.0) {
+        let outcome = run(scene.with(syn(1e7, WARM..1000.0).doubling(5e3, 180.0)));
+        assert!(outcome.assert_victims([HOST]).attacks()[0].shown.end.is_infinite(), "{outcome}");
+    }
 }
 
 #[test]
 fn a_service_may_grow_as_fast_with_its_handshakes() {
     let web = service(Role::Web, HOST, 3e6).during(0.0..700.0).doubling(1e5, 140.0).coarser(4);
-    run(long_scene(700.0).with(web)).assert_victims([]);
+    for scene in long_layouts(700.0) {
+        run(scene.with(web.clone())).assert_victims([]);
+    }
 }
 
 #[test]
@@ -71,7 +75,9 @@ fn a_slow_ramp_of_any_shape_that_no_service_has_is_named() {
     let fragments = flood(Vector::Fragment, OTHER, 3e6);
     let ramps = [icmp(3e6, 0.0..0.0), spray("10.2.2.3", 3e6, 0.0..0.0), fragments];
     let ramps = ramps.map(|it| it.during(0.0..1100.0).doubling(1e5, 200.0).coarser(4));
-    run(long_scene(1100.0).with_all(ramps)).assert_victims([HOST, OTHER, "10.2.2.3"]);
+    for scene in long_layouts(1100.0) {
+        run(scene.with_all(ramps.clone())).assert_victims([HOST, OTHER, "10.2.2.3"]);
+    }
 }
 
 #[test]

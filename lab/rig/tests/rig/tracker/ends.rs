@@ -168,8 +168,13 @@ fn calm_samples_after_a_router_has_drowned_do_not_prolong_its_flood() {
 fn a_service_that_grows_in_a_long_flood_does_not_hold_it_open() {
     for ramp_s in [0.0, 600.0] {
         let crowd = web(HOST, 1e6).during(40.0..920.0).ramp(ramp_s);
-        let outcome = run(long_scene(920.0).with(syn(1e6, WARM..900.0)).with(crowd));
-        outcome.assert_one(HOST, WARM..30.5, 902.0..905.0);
+        for scene in long_layouts(920.0) {
+            run(scene.with(syn(1e6, WARM..900.0)).with(crowd.clone())).assert_one(
+                HOST,
+                WARM..30.5,
+                902.0..905.0,
+            );
+        }
     }
 }
 

@@ -52,6 +52,11 @@ fn long_scene(until_s: f64) -> Scene {
     scene(until_s).routers(4).sampling(0..4, 4096).checked_every(200)
 }
 
+/// The same behind one collector, and as lone vantages.
+fn long_layouts(until_s: f64) -> [Scene; 2] {
+    [Layout::Single, Layout::Lone].map(|layout| long_scene(until_s).layout(layout))
+}
+
 fn run(scene: Scene) -> Outcome {
     scene.run(Pipeline::Runs)
 }
