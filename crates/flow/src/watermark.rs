@@ -29,6 +29,12 @@ pub trait Sender {
     /// A time at which its coverage resumed after an outage. No stretch straddles that, since a stretch has one share.
     fn resumed_at(&self) -> Micros;
 
+    /// When it fell silent, if it has been given up. No stretch straddles that either: a backlog that comes after all
+    /// would be divided by the little share of the whole.
+    fn given_up_since(&self, _now: Micros) -> Micros {
+        0
+    }
+
     /// As [`Coverage::longest_hole`], for the stretch that was taken last.
     fn longest_hole(&self) -> Micros {
         0
@@ -68,9 +74,9 @@ impl Watermark {
         let volumes = || senders.iter().map(|sender| sender.volume(now));
         let (total, major) = (volumes().sum::<f32>(), MAJOR_SHARE * volumes().fold(0.0, f32::max));
         let majors = senders.iter().filter(|sender| sender.is_starting() || sender.volume(now) >= major);
-        let resumptions = majors.clone().map(|sender| sender.resumed_at()).filter(|&at| at > from);
-        let stretch =
-            from..majors.map(|sender| sender.complete_until(now)).chain(resumptions).min().unwrap_or(now);
+        let edges = majors.clone().flat_map(|sender| [sender.given_up_since(now), sender.resumed_at()]);
+        let edges = edges.filter(|&at| at > from);
+        let stretch = from..majors.map(|sender| sender.complete_until(now)).chain(edges).min().unwrap_or(now);
         if stretch.is_empty() {
             return None;
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_flow::TunnelEnds;
-use floodwatch_model::time::{Mono, Now, TICK, TICK_MS, UnixMs};
+use floodwatch_model::time::{LEASE, Mono, Now, TICK, TICK_MS, UnixMs};
 use nix::time::ClockId;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
@@ -21,6 +21,8 @@ use crate::{Change, Deployment, Fault, History, Pipeline, Plot};
 const START: UnixMs = UnixMs(1_800_000_000_000);
 /// The daemons do their timed work this often. They also poll after each batch, so they are a little faster.
 const STEP: Duration = Duration::from_millis(5);
+/// A program does its timed work after so many datagrams of a backlog, and does not wait for the rest.
+const SWEEP: usize = 64;
 /// About as many datagrams as a collector's sockets hold while it is paused.
 const SOCKET_ROOM: usize = 28_000;
 
@@ -220,8 +222,11 @@ impl Cluster {
         let seed = (std::mem::replace(&mut host.revision, revision) != revision).then(|| self.rng.next_u64());
         self.in_shell(place, |shell| {
             seed.into_iter().for_each(|seed| program.revise(shell, seed));
-            for Letter { due, message, .. } in inbox.drain(..) {
+            for (place, Letter { due, message, .. }) in inbox.drain(..).enumerate() {
                 program.on_message(shell, Mono(uptime + due), message);
+                if place % SWEEP == SWEEP - 1 && Mono(uptime + due) + LEASE < shell.now.mono {
+                    program.poll(shell);
+                }
             }
             program.poll(shell);
         });

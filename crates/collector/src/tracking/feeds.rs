@@ -37,6 +37,8 @@ pub(super) struct Feeds {
     risen_at: Option<Mono>,
     pub thinned: u64,
     next_tick: Mono,
+    /// The last tick, or the oldest arrival that has been read since.
+    read_from: Option<Mono>,
 }
 
 impl Feeds {
@@ -58,6 +60,7 @@ impl Feeds {
             risen_at: None,
             thinned: 0,
             next_tick: Mono::default(),
+            read_from: None,
         }
     }
 
@@ -88,6 +91,7 @@ impl Feeds {
         scratch: &mut Scratch,
         mut on_new: impl FnMut(usize),
     ) {
+        self.read_from = arrivals.iter().map(|arrival| arrival.at).chain(self.read_from).min();
         arrivals.iter().take(AHEAD).for_each(|next| self.prefetch(next));
         for (place, arrival) in arrivals.iter().enumerate() {
             arrivals.get(place + AHEAD).into_iter().for_each(|next| self.prefetch(next));
@@ -160,14 +164,19 @@ impl Feeds {
         }
     }
 
-    /// Moves the routers' watermarks on, once in each tick.
+    /// Moves the routers' watermarks on, once in each tick. After a stall they follow the reading of the backlog, since
+    /// a router whose datagrams wait in a socket is not silent.
     pub fn tick(&mut self, now: Mono) {
         if now < self.next_tick {
             return;
         }
         self.next_tick = now + TICK;
+        let read_until = self.read_from.replace(now).map_or(now, |from| now.min(from + 2 * TICK));
         for (router, exporter) in self.exporters.iter_mut().enumerate() {
-            exporter.poll_coverage(now).into_iter().for_each(|it| self.queue.push_coverage(router, it));
+            exporter
+                .poll_coverage(read_until)
+                .into_iter()
+                .for_each(|it| self.queue.push_coverage(router, it));
         }
         self.notices.push(Notice::Tick(now));
     }

@@ -9,6 +9,7 @@ use floodwatch_model::run::{Handover, OwnerClock, Period, Receipt, Run, RunId, R
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_model::wire::note::Maintenance;
 use floodwatch_model::wire::{self, Header, Kind};
+use floodwatch_rule::trim::honest_most;
 use floodwatch_tracker::{Duty, Forwarder, Outgoing, Report, Roster, Settings, Tracker, WeighedPage};
 use parking_lot::Mutex;
 
@@ -40,6 +41,8 @@ pub(super) struct Weigher {
     pub clock: OwnerClock,
     /// The last time at which the tracker would have seen a flood.
     pub watched_until: UnixMs,
+    /// The end of the last period that it has reported as watched.
+    heard_until: UnixMs,
     /// These three pass between the halves, and are empty between turns.
     pub queue: Queue,
     pub notices: Vec<Notice>,
@@ -57,8 +60,8 @@ pub(super) struct WatchedRouter {
     pub knowledge: Knowledge,
     /// How far its baselines reached before the last interruption.
     pub known_as_of: UnixMs,
-    /// Whether any of its latest complete time has arrived.
-    is_heard: bool,
+    /// When its watermark last moved, if any of that time had arrived.
+    heard_at: Option<Mono>,
 }
 
 /// What a turn has for the outboxes.
@@ -79,6 +82,7 @@ impl Weigher {
             routers: Vec::new(),
             clock,
             watched_until: UnixMs(0),
+            heard_until: UnixMs(0),
             queue: Queue::new(seed),
             notices: Vec::new(),
             flooded: Vec::new(),
@@ -115,7 +119,7 @@ impl Weigher {
                 vantage,
                 knowledge: Knowledge::Interrupted,
                 known_as_of: UnixMs(0),
-                is_heard: false,
+                heard_at: None,
             },
         };
         self.routers = cell.routers.iter().map(router).collect();
@@ -137,8 +141,8 @@ impl Weigher {
         let mut outcome = Outcome::default();
         for notice in std::mem::take(&mut self.notices) {
             match notice {
-                Notice::Tick(at) if self.hears_most() => {
-                    outcome.watched.extend(Some(self.watch(self.clock.date(at))).filter(|_| self.decides))
+                Notice::Tick(at) if let Some(heard_at) = self.most_heard_at() => {
+                    outcome.watched.extend(Some(self.watch(at, heard_at)).filter(|_| self.decides))
                 }
                 Notice::Tick(_) => {}
                 Notice::Maintenance(told) => {
@@ -174,7 +178,7 @@ impl Weigher {
                 }
             }
             (Some(tracker), Event::Coverage(coverage)) => {
-                routers[router].is_heard = coverage.share > 0.0;
+                routers[router].heard_at = (coverage.share > 0.0).then_some(now);
                 tracker.on_coverage(router, coverage);
             }
             (Some(tracker), Event::Grown) => tracker.make_cold(router),
@@ -221,17 +225,20 @@ impl Weigher {
         self.tracker.as_ref().is_some_and(Tracker::has_backlog)
     }
 
-    fn hears_most(&self) -> bool {
+    /// When most routers were last heard. None once they have been given up, which takes seconds.
+    fn most_heard_at(&self) -> Option<Mono> {
         let serving = self.routers.iter().filter(|router| !self.maintenance.contains(&router.vantage));
-        2 * serving.clone().filter(|router| router.is_heard).count() > serving.count()
-            && self.tracker.is_some()
+        let minority = serving.clone().count() / 2;
+        honest_most(serving.filter_map(|router| router.heard_at), minority).filter(|_| self.tracker.is_some())
     }
 
     /// Gives the time that has newly been watched.
-    fn watch(&mut self, until: UnixMs) -> Period {
-        let before = std::mem::replace(&mut self.watched_until, until);
-        if until.since(before) <= LEASE {
-            return Period { from: before, until };
+    fn watch(&mut self, now: Mono, heard_at: Mono) -> Period {
+        let (before, until) =
+            (std::mem::replace(&mut self.watched_until, self.clock.date(now)), self.clock.date(heard_at));
+        let from = std::mem::replace(&mut self.heard_until, until);
+        if self.watched_until.since(before) <= LEASE {
+            return Period { from: from.min(until), until };
         }
         // It has been stalled or deaf, and its twin may have learned more meanwhile.
         for router in self.routers.iter_mut().filter(|it| it.knowledge == Knowledge::Current) {

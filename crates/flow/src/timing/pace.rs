@@ -329,6 +329,10 @@ impl Sender for Pace {
         self.resumed_at
     }
 
+    fn given_up_since(&self, now: Micros) -> Micros {
+        if now.saturating_sub(self.arrived) > self.patience(now) { self.last } else { 0 }
+    }
+
     /// The covered time is taken to lie as late as it can, so a loss counts no later than it happened.
     fn take_share(&mut self, stretch: &Range<Micros>) -> f32 {
         let taken = self.covered.saturating_sub(self.last.saturating_sub(stretch.end));
