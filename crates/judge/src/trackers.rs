@@ -13,7 +13,7 @@ use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{
-    Boot, Handover, Incarnation, JudgeId, Owner, OwnerClock, RunIds, SizeNow, TrackerNews, Versions,
+    Boot, Handover, Incarnation, JudgeId, Owner, RunIds, SizeNow, TrackerNews, Versions,
 };
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_rule::trim::honest_most;
@@ -42,11 +42,6 @@ pub(crate) struct Trackers {
     guards: Option<(Arc<PrefixList>, BTreeSet<Guard>)>,
     /// When the judge last looked at which rises it lacks, and since when those were too many.
     pub lack: (Mono, Option<UnixMs>),
-}
-
-/// The trackers' dates are readings of the monotonic clock, as [`TrackerNews`] has them.
-pub(crate) fn clock() -> OwnerClock {
-    OwnerClock::new(Now { wall: UnixMs(0), mono: Mono::default() })
 }
 
 impl Trackers {
@@ -80,7 +75,7 @@ impl Trackers {
                     prefixes: assignment.prefixes.clone(),
                     memory_bytes: MEMORY_BYTES,
                     seed: self.seed,
-                    clock: clock(),
+                    clock: TrackerNews::clock(),
                 }))
             });
             assembler.tracker.set_duty(&roster, duty);

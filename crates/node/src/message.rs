@@ -20,7 +20,7 @@ use crate::views::States;
 /// What the items of one message may weigh. With the rest it then fits a datagram of 1,200 bytes.
 pub(crate) const PAGE_BYTES: usize = 1100;
 /// About what a message weighs without its items.
-const HEAD_BYTES: usize = 48;
+const HEAD_BYTES: usize = 52;
 
 /// Encoded with postcard. Any change needs a new version of the links.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +58,8 @@ pub(crate) struct Page {
     pub schedule: u64,
     /// The number of the configuration's version that they run.
     pub revision: u64,
+    /// The first bytes of the id of the sender's ledger, if it holds one.
+    pub ledger: Option<[u8; 3]>,
     pub items: Arc<[Item]>,
 }
 

@@ -136,6 +136,13 @@ impl RegionState {
         self.spans.around(victim)
     }
 
+    /// The attacks on exactly this victim that ended before the region's first fold.
+    pub fn spans_on(&self, victim: Option<IpNet>) -> impl Iterator<Item = Span> {
+        let of_links =
+            self.spans().take_while(move |_| victim.is_none()).filter(|span| span.victim.is_none());
+        victim.into_iter().flat_map(|victim| self.spans.at(victim)).chain(of_links)
+    }
+
     /// All the remembered attacks, the last to end first.
     pub fn spans(&self) -> impl Iterator<Item = Span> {
         self.core.spans.iter().rev().copied()
@@ -183,7 +190,10 @@ impl RegionState {
 
     pub(crate) fn apply_fold(&mut self, fold: &Fold) {
         if let Some(record) = &fold.verdict {
-            self.apply(record, true);
+            self.apply_begins(record);
+            for end in &record.ended {
+                self.close(end.last.key);
+            }
         }
         self.folds.apply(fold);
     }
@@ -213,7 +223,14 @@ impl RegionState {
         assert_eq!(self.is_alarm_open(), !self.open().is_empty());
     }
 
+    /// For a verdict from before the folds, which remember their own ended attacks.
     pub(crate) fn apply(&mut self, record: &Record, is_format_3: bool) {
+        self.apply_begins(record);
+        record.ended.iter().for_each(|end| self.end(end, is_format_3));
+    }
+
+    /// With the head and the changes.
+    fn apply_begins(&mut self, record: &Record) {
         let Record { seq, epoch, status, .. } = *record;
         self.core.head = Some(Head { seq, epoch, status, summary: record.summary.clone() });
         for (key, begin) in record.keyed_begins() {
@@ -227,7 +244,6 @@ impl RegionState {
                 self.open_index.insert(change.key, begin);
             }
         }
-        record.ended.iter().for_each(|end| self.end(end, is_format_3));
     }
 
     fn index(&mut self, key: Key, begin: &Begin) {
@@ -251,9 +267,8 @@ impl RegionState {
         }
     }
 
-    fn end(&mut self, end: &End, is_format_3: bool) {
-        let key = end.last.key;
-        let Some(begin) = self.core.open.remove(&key) else { return };
+    fn close(&mut self, key: Key) -> Option<Arc<Begin>> {
+        let begin = self.core.open.remove(&key)?;
         self.open_index.remove(key, &begin);
         match begin.victim {
             Some(victim) => self.forget_victim(key, victim),
@@ -264,6 +279,11 @@ impl RegionState {
             }
             None => {}
         }
+        Some(begin)
+    }
+
+    fn end(&mut self, end: &End, is_format_3: bool) {
+        let Some(begin) = self.close(end.last.key) else { return };
         let calm = if is_format_3 { end.calm_until.since(end.ended) } else { Duration::ZERO };
         let span = Span { victim: begin.victim, from: begin.began, to: end.calm_until, calm };
         self.core.ends += u64::from(is_format_3);

@@ -46,6 +46,7 @@ impl Inbox {
             return;
         }
         self.make_room_for(sender);
+        self.drop_earlier_copies(&batch);
         let waiting = self.senders.entry(sender).or_default();
         if round > waiting.round {
             *waiting = Waiting { round, ..Waiting::default() };
@@ -57,6 +58,16 @@ impl Inbox {
             batches.insert(number, Arrival { batch, at: now, priority, bytes });
             if batches.len() > MAX_IN_FLIGHT {
                 batches.pop_last();
+            }
+        }
+    }
+
+    /// A later boot may have put a closed run on another clock. By its old dates it would be recorded a second time.
+    fn drop_earlier_copies(&mut self, batch: &Batch) {
+        for run in batch.runs.iter().filter(|run| run.id.by != batch.id.sender && run.calm().is_some()) {
+            let lanes = self.senders.get_mut(&run.id.by).into_iter().flat_map(|waiting| &mut waiting.lanes);
+            for arrival in lanes.flat_map(BTreeMap::values_mut) {
+                arrival.batch.runs.retain(|earlier| earlier.id != run.id);
             }
         }
     }

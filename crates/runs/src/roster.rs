@@ -113,16 +113,38 @@ impl Roster {
 
     /// Whether the run's group is in the region, and speaks for a victim that is protected.
     pub(crate) fn lists(&self, region: &RegionName, run: &Run) -> bool {
-        let cell = match run.group {
-            GroupId::Cell(id) => self.cell(id),
-            GroupId::Guard(_) => {
-                self.members(run).first().and_then(|&first| Some(self.topology.seat(first)?.0))
-            }
-        };
-        let is_protected = run.victim.is_none()
+        let cell = self.cell_of(run).and_then(|id| self.cell(id));
+        self.protects(run.victim) && cell.is_some_and(|cell| cell.region == *region)
+    }
+
+    pub(crate) fn protects(&self, victim: Victim) -> bool {
+        victim.is_none()
             || self.topology.prefixes().is_empty()
-            || self.prefix(run.victim).is_some_and(|prefix| !prefix.limits.is_exempt);
-        is_protected && cell.is_some_and(|cell| cell.region == *region)
+            || self.prefix(victim).is_some_and(|prefix| !prefix.limits.is_exempt)
+    }
+
+    /// A guard stands for the cell of its first router.
+    pub(crate) fn cell_of(&self, run: &Run) -> Option<CellId> {
+        match run.group {
+            GroupId::Cell(id) => Some(id),
+            GroupId::Guard(_) => {
+                let (cell, _) = self.topology.seat(*self.members(run).first()?)?;
+                Some(self.topology.cell_id(&cell.name))
+            }
+        }
+    }
+
+    /// The cell that the run's witnesses are in now, if most have left its own.
+    pub(crate) fn new_cell_of(&self, run: &Run) -> Option<CellId> {
+        let GroupId::Cell(own) = run.group else { return None };
+        let own = *self.cells.get(&own)?;
+        let places =
+            run.witnesses.iter().filter_map(|witness| Some(self.topology.place_of(witness.vantage)?.0));
+        let elsewhere = places.filter(|&place| place != own);
+        let cell = &self.topology.cells()[elsewhere.clone().next()?];
+        let is_in_region = self.topology.cells()[own].region == cell.region;
+        (is_in_region && 2 * elsewhere.count() > run.witnesses.len())
+            .then(|| self.topology.cell_id(&cell.name))
     }
 
     /// The routers of the run's group, sorted.

@@ -42,8 +42,14 @@ impl Ledger {
                 *mark += 1;
             }
         }
-        let receipt =
-            Receipt { to, ledger: 1, folds: marks.new + marks.changes, marks: *marks, time: Some(now.wall) };
+        let receipt = Receipt {
+            to,
+            ledger: 1,
+            folds: marks.new + marks.changes,
+            marks: *marks,
+            time: Some(now.wall),
+            wants_heartbeats: false,
+        };
         let receipt = ReceiptPage { region, receipt, handovers: Vec::new() };
         answer(page.reply().seal(Kind::Receipt, &mut [0; wire::MAX_LEN], |body| receipt.write(body)));
         Ok(())

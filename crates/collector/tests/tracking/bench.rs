@@ -11,7 +11,7 @@ use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::{CollectorId, FleetSecret};
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::{BatchId, Incarnation, Marks, Receipt, Run, RunId};
+use floodwatch_model::run::{BatchId, Incarnation, Marks, Period, Receipt, Run, RunId};
 use floodwatch_model::sample::{Delivery, Sample};
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_model::topology::{self, Cell, Parts, Seat, Server};
@@ -60,6 +60,7 @@ pub struct Ledger {
     active: HashSet<RunId>,
     /// Those of the last play.
     pub runs: Vec<Run>,
+    pub watched: Vec<Period>,
 }
 
 pub fn plan(routers: u32, budget: Budget) -> Plan {
@@ -150,8 +151,10 @@ impl Ledger {
                     };
                 }
                 self.runs.extend(batch.runs);
+                self.watched.extend(batch.heartbeat.watched.iter().map(|it| it.period));
             }
-            let receipt = Receipt { to, ledger: 1, folds: 1, marks: *marks, time: None };
+            let receipt =
+                Receipt { to, ledger: 1, folds: 1, marks: *marks, time: None, wants_heartbeats: false };
             let answer = ReceiptPage { region, receipt, handovers: Vec::new() };
             answers.push(
                 page.reply().seal(Kind::Receipt, &mut [0; wire::MAX_LEN], |it| answer.write(it)).into(),

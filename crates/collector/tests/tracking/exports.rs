@@ -5,6 +5,7 @@ use std::sync::Arc;
 use floodwatch_collector::tracking::Arrival;
 use floodwatch_flow::TunnelEnds;
 use floodwatch_model::link::{Abstention, LinkReport};
+use floodwatch_model::run::Period;
 use floodwatch_model::time::Mono;
 use floodwatch_model::wire::budget::Budget;
 
@@ -140,4 +141,20 @@ fn new_tunnel_ends_make_no_flood_of_what_the_tunnels_always_held() {
         (0..25).for_each(|_| bench.step());
         assert_eq!(bench.flood(), None, "in turn {turn}");
     }
+}
+
+#[test]
+fn no_part_of_a_silence_counts_as_watched() {
+    let (mut bench, mut sequence) = (Bench::new(1, 1, Budget::MOST), 0);
+    let start = bench.now.wall;
+    for step in 0..2000 {
+        if !(500..1700).contains(&step) {
+            read_late(&bench, 0, &sections(sequence, 5));
+        }
+        sequence += 5;
+        bench.step();
+    }
+    let at_ms = |period: &Period| [period.from, period.until].map(|date| date.since(start).as_millis());
+    let watched = Vec::from_iter(bench.ledger.watched.iter().map(at_ms));
+    assert!(matches!(watched[..], [.., [_, 4900..5100], [17_000..17_200, _]]), "{watched:?}");
 }

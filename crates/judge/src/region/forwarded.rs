@@ -13,7 +13,7 @@ use floodwatch_tracker::SamplesPage;
 use super::{RegionJudge, SourceState};
 use crate::Verified;
 use crate::assignment::Source;
-use crate::trackers::{self, Trackers};
+use crate::trackers::Trackers;
 
 pub(super) enum Tracking {
     /// No sender has reported runs or samples yet.
@@ -120,7 +120,7 @@ impl RegionJudge {
         let (news, unconfirmed) = self.tracking.get_mut()?.poll(now.mono, &self.assignment.region);
         self.unconfirmed.add(
             now,
-            trackers::clock().date(now.mono),
+            TrackerNews::clock().date(now.mono),
             unconfirmed.into_iter().map(Into::into).collect(),
         );
         Some(TrackerNews { stamp: self.last_stamp, ..news })

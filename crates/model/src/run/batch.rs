@@ -52,6 +52,8 @@ pub struct Heartbeat {
     /// The ledger has acknowledged every change of state from before this. So each run of this sender that the ledger
     /// holds as active was still active then.
     pub current_at: UnixMs,
+    /// For how long the sender had run by `at`. All that its earlier boots saw lies before that.
+    pub uptime_ms: u32,
     /// When the sender could have seen a flood in each cell, since it last said so.
     pub watched: Vec<Watched>,
 }
@@ -103,6 +105,8 @@ pub struct Receipt {
     pub marks: Marks,
     /// The earliest that the time can be, by the members' clocks. None if they disagree.
     pub time: Option<UnixMs>,
+    /// Whether a flood waits to be recorded. The ledger must then hear who is watching, also from an idle owner.
+    pub wants_heartbeats: bool,
 }
 
 /// An active run's size now. It is telemetry: it may be lost, and it is never recorded.

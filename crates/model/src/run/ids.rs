@@ -77,6 +77,20 @@ impl OwnerClock {
         Self { start }
     }
 
+    /// The same moment as `date` is by the other clock. Both must be of one machine.
+    pub fn convert(self, date: UnixMs, other: Self) -> UnixMs {
+        let theirs = other.date(self.start.mono);
+        self.start.wall + date.since(theirs) - theirs.since(date)
+    }
+
+    pub fn started_at(self) -> UnixMs {
+        self.start.wall
+    }
+
+    pub fn uptime(self, now: Mono) -> std::time::Duration {
+        now.since(self.start.mono)
+    }
+
     pub fn date(self, at: Mono) -> UnixMs {
         self.start.wall + at.since(self.start.mono) - self.start.mono.since(at)
     }

@@ -24,7 +24,7 @@ pub use self::vectors::VectorSet;
 pub use self::witness::Witness;
 use crate::attack::Rate;
 pub use crate::ids::GroupId;
-use crate::time::UnixMs;
+use crate::time::{Now, UnixMs};
 
 /// The most witnesses that a run lists.
 pub const MAX_WITNESSES: usize = crate::attack::MAX_ENTRANCES;
@@ -127,8 +127,8 @@ pub struct Versions {
 
 /// What the trackers of one judge have found, for their server's outbox.
 ///
-/// They know neither that outbox's owner nor its clock. So ids count from their own `boot`, and dates are readings of
-/// the monotonic clock.
+/// They know neither that outbox's owner nor its clock. So ids count from their own `boot`, and dates are by
+/// [`TrackerNews::clock`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TrackerNews {
     pub region: crate::names::RegionName,
@@ -137,6 +137,13 @@ pub struct TrackerNews {
     pub stamp: UnixMs,
     pub runs: Vec<Run>,
     pub sizes: Vec<SizeNow>,
+}
+
+impl TrackerNews {
+    /// The monotonic clock, with a day to spare: the first samples that a judge is sent may be from before its start.
+    pub fn clock() -> OwnerClock {
+        OwnerClock::new(Now { wall: UnixMs(86_400_000), ..Now::default() })
+    }
 }
 
 /// What a group's trackers are told about a flood of an open attack, when no live owner follows it or a cold one does.

@@ -1,6 +1,6 @@
 //! A server's judges as an owner: of one run for each cell whose links they find flooded, and of their trackers' runs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwatch_model::attack::{Rate, SILENCE_HOLDS};
@@ -34,6 +34,8 @@ pub(crate) struct LinkRuns {
     open: BTreeMap<CellId, Run>,
     /// Each cell's last unbroken calm.
     calms: BTreeMap<CellId, Period>,
+    /// The cells that no collector hears whole. The judges' own trackers watch them, for as long as they have findings.
+    pub(super) tracked: BTreeSet<CellId>,
 }
 
 impl LinkRuns {
@@ -48,29 +50,31 @@ impl LinkRuns {
             ids: RunIds::new(me),
             open: BTreeMap::new(),
             calms: BTreeMap::new(),
+            tracked: BTreeSet::new(),
         }
     }
 
     /// Goes on under a new boot if its clock has parted from the members'. That clock was wrong at the start, or the
     /// machine has stood still since, and may then have been restored from a snapshot.
-    pub(super) fn keep_time(&mut self, time: Time, has_finding: bool) {
+    pub(super) fn keep_time(&mut self, time: Time, finding: Option<&Finding>) {
         let date = self.clock.date(time.mono);
-        let is_wrong = match time.is_known() {
-            true => !(time.earliest - TICK..=time.latest + TICK).contains(&date),
-            // Its judges take only reports whose stamps agree with the best time.
-            false => {
-                has_finding
-                    && !self.is_clock_checked
-                    && !(time.best - TICK..=time.best + TICK).contains(&date)
+        let truth = match finding {
+            _ if time.is_known() => {
+                Some(time.best).filter(|_| !(time.earliest - TICK..=time.latest + TICK).contains(&date))
             }
+            // Its judges take only reports whose stamps agree with the machine's clock, so two clocks speak for those.
+            Some(Finding { seen, .. }) if !self.is_clock_checked => {
+                Some(*seen).filter(|&seen| !(seen - LEASE..=seen + LEASE).contains(&date))
+            }
+            _ => None,
         };
-        if is_wrong {
-            let me = Incarnation { boot: Boot(self.me.boot.0.rotate_left(17) ^ time.best.0), ..self.me };
-            let clock = OwnerClock::new(Now { wall: time.best, mono: time.mono });
-            let shift = |run: &mut Run| run.redate(|at| at + time.best.since(date) - date.since(time.best));
+        if let Some(truth) = truth {
+            let me = Incarnation { boot: Boot(self.me.boot.0.rotate_left(17) ^ truth.0), ..self.me };
+            let clock = OwnerClock::new(Now { wall: truth, mono: time.mono });
+            let shift = |run: &mut Run| run.redate(|at| at + truth.since(date) - date.since(truth));
             // A clock that was right, and then stood still, has dated the earlier runs rightly.
             let mut outbox = self.outbox.rebooted(me, clock, time.mono, |run| match self.is_clock_checked {
-                true => run.set_back(time.best, date.since(time.best)),
+                true => run.set_back(truth, date.since(truth)),
                 false => shift(run),
             });
             // The judges' trackers go on, and say nothing of a steady flood.
@@ -79,17 +83,30 @@ impl LinkRuns {
                 shift(&mut run);
                 outbox.put(time.mono, run);
             }
-            *self = Self { outbox, ..Self::new(me, clock, time.mono, &[]) };
+            *self = Self {
+                outbox,
+                tracked: std::mem::take(&mut self.tracked),
+                ..Self::new(me, clock, time.mono, &[])
+            };
         }
         self.is_clock_checked |= time.is_known();
     }
 
-    /// It watches no victims, so it speaks only of runs: its own, or those that an earlier boot has left active.
+    pub(super) fn started_at(&self) -> UnixMs {
+        self.clock.started_at()
+    }
+
+    /// Unless it watches a cell's victims, it speaks only of runs: its own, or those that an earlier boot has left active.
     pub(super) fn has_news(&self, state: &FoldState) -> bool {
         let mut boots =
             state.senders().iter().filter(|(sender, state)| sender.owner == self.me.owner && state.is_live);
         self.outbox.runs().len() > 0
+            || self.outbox.has_watched()
             || boots.any(|(&sender, _)| sender != self.me && state.active_runs_of(sender).next().is_some())
+    }
+
+    pub(crate) fn has_unsent_run(&self) -> bool {
+        self.outbox.calm_needs().is_none()
     }
 
     pub(super) fn put_all(&mut self, now: Mono, runs: Vec<Run>) {
@@ -108,7 +125,7 @@ impl LinkRuns {
         let first = boot.0 >> 16 | 1 << 48;
         for mut run in runs {
             run.id = RunId { by: self.me, number: first + run.id.number };
-            run.redate(|reading| self.clock.date(Mono(Duration::from_millis(reading.0))));
+            run.redate(|date| self.clock.convert(date, TrackerNews::clock()));
             self.outbox.put(now, run);
         }
         sizes.into_iter().map(|size| SizeNow { number: first + size.number, ..size }).collect()
@@ -121,10 +138,14 @@ impl LinkRuns {
     }
 
     pub(crate) fn on_finding(&mut self, time: Time, cell: CellId, finding: &Finding, versions: Versions) {
-        self.keep_time(time, true);
+        self.keep_time(time, Some(finding));
         // A finding is dated by its senders' stamps. No judge uses a report that is older than a lease.
-        let until = self.clock.date(time.mono) - time.best.since(finding.seen).min(LEASE);
+        let date = self.clock.date(time.mono);
+        let until = date - if time.is_known() { time.best } else { date }.since(finding.seen).min(LEASE);
         let period = Period { from: until - finding.seen.since(finding.since), until };
+        if self.tracked.contains(&cell) {
+            self.outbox.watch(cell, period);
+        }
         match finding.ruling {
             Ruling::Attack => self.on_flood(time.mono, cell, period, finding, versions),
             Ruling::Clear => self.on_calm(time.mono, cell, period),
@@ -190,6 +211,7 @@ impl LinkRuns {
         for (&cell, &calm) in self.calms.iter().filter(|(_, calm)| calm.length() >= CALM_BEFORE_CLEAR) {
             if let Some(unowned) =
                 state.handovers(GroupId::Cell(cell), None).next().filter(|run| run.victim.is_none())
+                && calm.until >= unowned.last_seen_at + CALM_BEFORE_CLEAR
                 && self.outbox.runs().all(|run| run.group != unowned.group || run.victim.is_some())
             {
                 self.outbox.put(now, unowned.to_handover().absent(self.ids.next_id(), calm));

@@ -35,18 +35,19 @@ impl Takeover {
         !self.peaks.is_empty()
     }
 
-    /// `state` must be the newest. Nobody remembers when these floods were last seen, so that is taken to be now.
+    /// `state` must be the newest. Nobody remembers when these floods were last seen, so that is taken to be
+    /// this server's start.
     pub(super) fn take_runs(
         &mut self,
         roster: &Roster,
         region: &RegionName,
         state: &RegionState,
-        now: UnixMs,
+        started_at: UnixMs,
     ) -> Vec<Run> {
         let (peaks, held) = (std::mem::take(&mut self.peaks), state.folds().victims());
         let mut begins = Vec::new();
         if let Some(head) = state.migrated_alarm().filter(|_| held.is_empty()) {
-            begins = attacks_of_format_1(head, now);
+            begins = attacks_of_format_1(head, started_at);
         }
         let is_all_taken = peaks.is_empty() && state.open().len() <= state.folds().attacks();
         for (key, begin) in state.open().iter().take_while(|_| !is_all_taken) {
@@ -59,7 +60,7 @@ impl Takeover {
         }
         // The ledger has admitted them already.
         let versions = Versions { config: u64::MAX, maintenance: u64::MAX };
-        begins.iter().flat_map(|begin| runs_of(roster, region, begin, now, versions)).collect()
+        begins.iter().flat_map(|begin| runs_of(roster, region, begin, started_at, versions)).collect()
     }
 }
 

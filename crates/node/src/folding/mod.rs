@@ -17,7 +17,7 @@ use std::time::Duration;
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::run::{Boot, Incarnation, JudgeId, Owner, OwnerClock};
 use floodwatch_model::time::{Mono, Now};
-use floodwatch_model::topology::Topology;
+use floodwatch_model::topology::{Cell, Collector, Topology};
 use floodwatch_model::wire::runs::{News, RunsPage, encoded_len};
 use floodwatch_record::{Entry, State};
 use floodwatch_runs::Roster;
@@ -37,6 +37,8 @@ const FILE_BYTES_PER_MS: usize = 1000;
 #[derive(Clone, Debug)]
 pub(crate) struct Folding {
     next_file_at: Mono,
+    /// Watched times alone are not worth a write beside the ledger's. If they are lost, a gap only reads longer.
+    has_file: bool,
     me: Incarnation,
     clock: OwnerClock,
     pub roster: Roster,
@@ -56,6 +58,7 @@ impl Folding {
         let roster = Roster::new(topology.clone(), topology.version());
         let mut folding = Self {
             next_file_at: now.mono,
+            has_file: true,
             me,
             clock: OwnerClock::new(now),
             roster,
@@ -97,6 +100,8 @@ impl Folding {
                 .cells_of(name)
                 .flat_map(|cell| &cell.judges)
                 .any(|it| Owner::Judge(JudgeId::of(it)) == self.me.owner);
+            let tracked = topology.cells_of(name).filter(|cell| !has_whole_collector(&topology, cell));
+            region.own.tracked = tracked.map(|cell| topology.cell_id(&cell.name)).collect();
             if !region.is_judged_here {
                 region.own.abandon_victims(now);
             }
@@ -140,8 +145,9 @@ impl Folding {
         // The old file has the only copy of its peaks, until the open attacks have become runs.
         let is_due = self.regions.values().any(|region| region.own.outbox.is_write_due(now))
             && !self.regions.values().any(|region| region.takeover.has_peaks());
-        (is_due && now >= self.next_file_at).then(|| {
-            let has_runs = self.regions.values().any(|region| region.own.outbox.runs().len() > 0);
+        let has_runs = self.regions.values().any(|region| region.own.outbox.runs().len() > 0);
+        (is_due && now >= self.next_file_at && (has_runs || self.has_file)).then(|| {
+            self.has_file = has_runs;
             let files = self
                 .regions
                 .iter_mut()
@@ -151,4 +157,10 @@ impl Folding {
             if has_runs { bytes } else { Vec::new() }
         })
     }
+}
+
+fn has_whole_collector(topology: &Topology, cell: &Cell) -> bool {
+    let hears_all =
+        |it: &Collector| cell.roster.iter().all(|seat| it.vantages.binary_search(&seat.vantage).is_ok());
+    topology.collectors().iter().any(hears_all)
 }

@@ -103,15 +103,14 @@ impl FoldedRegion {
         if !self.is_judged_here {
             return;
         }
-        let (sender, mut rest) = (self.own.me, &self.own.on_tracked(time.mono, news)[..]);
+        let (sender, stamp) = (self.own.me, news.stamp);
+        let mut rest = &self.own.on_tracked(time.mono, news)[..];
         self.sizes.add(time.mono, sender, rest.to_vec());
         while !rest.is_empty() && self.relayed.len() < RELAYED_PAGES {
             let sizes = page_of(rest.iter().copied());
             rest = &rest[sizes.len()..];
-            self.relayed.push((
-                time.best,
-                RunsPage { region: self.name.clone(), news: News::Sizes { sender, sizes } },
-            ));
+            self.relayed
+                .push((stamp, RunsPage { region: self.name.clone(), news: News::Sizes { sender, sizes } }));
         }
     }
 
@@ -134,7 +133,7 @@ impl FoldedRegion {
     pub(crate) fn tick(&mut self, state: &RegionState, roster: &Roster, time: Time, is_confirmed: bool) {
         self.links.expire(time);
         self.sizes.expire(time.mono);
-        self.own.keep_time(time, false);
+        self.own.keep_time(time, None);
         self.inbox.forget(|sender| sender.owner == self.own.me.owner && sender != self.own.me);
         self.own.tick(time.mono);
         self.inbox.prune(time.mono, state.folds());
@@ -148,7 +147,7 @@ impl FoldedRegion {
         if time.is_known()
             && (self.takeover.has_peaks() || self.own.outbox.runs().all(|run| run.id.by == self.own.me))
         {
-            let runs = self.takeover.take_runs(roster, &self.name, state, time.best);
+            let runs = self.takeover.take_runs(roster, &self.name, state, self.own.started_at());
             self.own.put_all(time.mono, runs);
         }
         self.own.adopt(time.mono, state.folds());
@@ -212,5 +211,12 @@ impl FoldedRegion {
 
 fn receipt(state: &FoldState, ledger: u64, time: Time, to: Incarnation) -> Receipt {
     let time = time.is_known().then_some(time.earliest);
-    Receipt { to, ledger, folds: state.position().number, marks: state.marks(to), time }
+    Receipt {
+        to,
+        ledger,
+        folds: state.position().number,
+        marks: state.marks(to),
+        time,
+        wants_heartbeats: state.waiting() > 0,
+    }
 }

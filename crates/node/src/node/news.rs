@@ -108,11 +108,22 @@ impl Node {
         // A judge with another roster may be calm for want of the routers that it does not know, or believe routers
         // and keys that the revision in force does not.
         let is_current = self.is_current(now.mono, page.revision, page.is_ready);
-        let items = page.items.iter().filter(|item| is_current || !item.rests_on_a_roster());
-        items.for_each(|item| self.take(time, from, source, item));
-        let (from, items) = (from.clone(), page.items.clone());
+        // A server that was started on another deployment's folder has that one's floods in its outbox.
+        let items = match page.ledger.zip(self.ledger_tag()) {
+            Some((theirs, own)) if theirs != own => {
+                page.items.iter().filter(|item| !matches!(item, Item::Runs(..))).cloned().collect()
+            }
+            _ => page.items.clone(),
+        };
+        let counted = items.iter().filter(|item| is_current || !item.rests_on_a_roster());
+        counted.for_each(|item| self.take(time, from, source, item));
+        let from = from.clone();
         let need = if is_urgent { Need::Urgent(items.len()) } else { Need::Routine(items.len()) };
         self.recording.add(Input::Page { time, from, source, items, is_current }, need);
+    }
+
+    fn ledger_tag(&self) -> Option<[u8; 3]> {
+        self.log.members()?.ledger.0.first_chunk().copied()
     }
 
     pub(super) fn source(&self, time: Time) -> Source {
@@ -258,7 +269,14 @@ impl Node {
                 self.send(
                     now,
                     to.clone(),
-                    body(Page { is_ready, said, schedule, revision, items: items.clone() }),
+                    body(Page {
+                        is_ready,
+                        said,
+                        schedule,
+                        revision,
+                        ledger: self.ledger_tag(),
+                        items: items.clone(),
+                    }),
                 );
             }
         }

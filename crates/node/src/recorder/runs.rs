@@ -60,6 +60,10 @@ impl Runs {
                 let Some(region) = self.folding.regions.get_mut(&finding.region) else { return };
                 region.links.on_finding(&finding);
                 region.own.on_finding(time, topology.cell_id(&finding.cell), &finding, versions);
+                // A verdict's evidence is its proposer's newest finding, so that must not come after the batch.
+                if !context.is_voting && region.own.has_unsent_run() {
+                    outcome.urgent_for_voters.push(Item::Finding(finding.clone()));
+                }
                 self.send_own_batches(state, time, &finding.region, context, outcome);
             }
             Input::Tracked(time, news) => {

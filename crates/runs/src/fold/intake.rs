@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
+use std::time::Duration;
 
 use floodwatch_model::run::{Incarnation, Lane, Marks, RunState, SenderClock, Watched};
 use floodwatch_model::time::{LEASE, UnixMs};
@@ -10,7 +11,7 @@ use floodwatch_record::folded::{Admission, HeldRun, Position, SenderState, Victi
 use super::context::{Context, FoldTime};
 use super::senders::Senders;
 use crate::inbox::Arrival;
-use crate::{IDLE_HEARTBEAT, Inbox, Priority};
+use crate::{DATING_ERROR, IDLE_HEARTBEAT, Inbox, Priority};
 
 /// What holding a victim takes beside its runs.
 pub(super) const VICTIM_BYTES: usize = 48;
@@ -144,16 +145,20 @@ impl News {
         let watched = batch.heartbeat.watched.iter();
         self.watched
             .extend(watched.map(|watched| Watched { period: watched.period.map(correct), ..*watched }));
+        let told_at = correct(batch.heartbeat.at);
+        let started_at = told_at - Duration::from_millis(batch.heartbeat.uptime_ms.into());
         for run in &batch.runs {
             let mut run = run.clone();
             if run.id.by == sender {
                 run.redate(correct);
             } else {
-                // It is from an earlier boot, whose clock had another error. The outbox has corrected that.
-                run.redate(|date| date.min(now.at));
+                // It is from an earlier boot, whose clock had another error. The outbox has corrected that, if it was
+                // ever told the time. If not, a run from the future is put as late as it can have been.
+                let newest = run.calm().map_or(run.last_seen_at, |calm| calm.until);
+                let ahead = Some(newest.since(started_at)).filter(|&ahead| ahead > DATING_ERROR);
+                run.redate(|date| (date - ahead.unwrap_or_default()).min(now.at));
                 run.state = run.state.max(RunState::Unheard);
             }
-            let told_at = correct(batch.heartbeat.at);
             let held = HeldRun { run, told_at, round: batch.id.round, admission: Admission::Refused };
             self.runs.entry(held.run.victim).or_default().push(held);
         }

@@ -14,7 +14,7 @@ use floodwatch_record::folded::{HeldRun, Victim};
 use ipnet::IpNet;
 
 use super::context::Context;
-use super::leg::{JOIN_WITHIN, end_error, sure_last_sight};
+use super::leg::{JOIN_WITHIN, sure_last_sight};
 use super::senders::Senders;
 use super::timeline::{Cover, FOR_EVER};
 use super::verdict::Draft;
@@ -57,7 +57,15 @@ impl Recorded<'_> {
     /// The narrowest wider attack that went on during this flood.
     pub(super) fn within(self, victim: Victim, flooded: Period) -> Option<Key> {
         let victim = victim?;
-        let during = self.around(victim).filter(|(.., cover)| cover.period.overlaps(flooded));
+        // An open attack's end may only be waiting for its verdict.
+        let was_over = |wider: &Victim| {
+            let is_before = |held: &HeldRun| held.run.calm().is_some_and(|calm| calm.until < flooded.from);
+            let state = self.context.folds().victims().get(wider);
+            flooded.from != FOR_EVER && state.is_some_and(|state| state.runs.iter().all(is_before))
+        };
+        let during = self
+            .around(victim)
+            .filter(|(wider, _, cover)| cover.period.overlaps(flooded) && !was_over(wider));
         let (wider, key, _) =
             during.max_by_key(|&(wider, key, _)| (wider.map(|net| net.prefix_len()), key))?;
         self.context.roster.share_a_prefix(wider?, victim).then_some(key)
@@ -98,7 +106,9 @@ impl Recorded<'_> {
             .rev()
             .take(MAX_ASKED)
             .filter(|attack| attack.victim.is_some());
+        let before_folds = self.context.state.spans().filter(|span| span.victim.is_some());
         let asked = recent.chain(ended.map(|attack| (attack.into(), attack.routers)));
+        let asked = asked.chain(before_folds.map(|span| (span.into(), 0)));
         let explaining = asked.filter(|(cover, routers)| {
             cover.period.until >= onset.from && (coincides(cover) || *routers >= enough)
         });
@@ -109,7 +119,7 @@ impl Recorded<'_> {
             }
             // An attack stands for a past flood on whole links for as long as it was open.
             let open_until = cover.period.until + cover.calm;
-            if !is_open && stopped_by.is_some_and(|at| at <= open_until + end_error(run)) {
+            if !is_open && stopped_by.is_some_and(|at| at <= open_until) {
                 cover.period.until = open_until;
             }
             cover

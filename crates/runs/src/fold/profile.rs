@@ -114,7 +114,7 @@ impl<'a> Parts<'a> {
         lasting.map(|(run, _)| run.sizes.at(at)).fold(sum, Size::max)
     }
 
-    /// The loudest first. Each group keeps its own loudest, so that every place which the flood reaches is listed.
+    /// The loudest first. The runs take turns for the places, so that every cell which the flood reaches is listed.
     fn entrances(&self, recorded: &[VantageId]) -> Vec<VantageId> {
         let mut loudness: BTreeMap<_, _> = recorded.iter().map(|&vantage| (vantage, 0)).collect();
         for witness in self.runs().flat_map(|run| &run.witnesses) {
@@ -123,17 +123,15 @@ impl<'a> Parts<'a> {
         }
         let mut entrances = Vec::from_iter(loudness);
         if entrances.len() > MAX_ENTRANCES {
-            let loudest = |group: &[(&Run, Extent)]| {
-                Some(
-                    group
-                        .iter()
-                        .flat_map(|(run, _)| &run.witnesses)
-                        .max_by_key(|witness| witness.pps)?
-                        .vantage,
-                )
-            };
-            let kept: Vec<_> = self.groups().filter_map(loudest).collect();
-            entrances.sort_by_key(|&(vantage, pps)| Reverse((kept.contains(&vantage), pps)));
+            let mut ranks = BTreeMap::new();
+            for (rank, witness) in self.runs().flat_map(|run| run.witnesses.iter().enumerate()) {
+                ranks
+                    .entry(witness.vantage)
+                    .and_modify(|best: &mut usize| *best = rank.min(*best))
+                    .or_insert(rank);
+            }
+            let rank = |vantage| ranks.get(&vantage).copied().unwrap_or(usize::MAX);
+            entrances.sort_by_key(|&(vantage, pps)| (rank(vantage), Reverse(pps)));
             entrances.truncate(MAX_ENTRANCES);
         }
         entrances.sort_by_key(|&(_, pps)| Reverse(pps));

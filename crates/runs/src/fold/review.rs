@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use floodwatch_model::attack::Basis;
+use floodwatch_model::attack::{Basis, SILENCE_HOLDS};
 use floodwatch_model::ids::GroupId;
 use floodwatch_model::run::{Period, RunId, RunState};
-use floodwatch_model::time::{CALM_BEFORE_CLEAR, TICK};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK};
 use floodwatch_record::folded::{Admission, HeldRun, Position, Progress, Victim};
 use floodwatch_record::{Begin, Profile};
 use serde::Serialize;
@@ -18,7 +18,7 @@ use super::nesting::Recorded;
 use super::profile::Parts;
 use super::senders::Senders;
 use super::timeline::{Cover, FOR_EVER, Stretch, Timeline};
-use crate::{DATING_ERROR, LIVE_FOR};
+use crate::{DATING_ERROR, HEARTBEAT, LIVE_FOR};
 
 /// Word that is older than this comes from an outage or a backlog. If it is younger, no owner can have heard an end since.
 const FRESH_FOR: Duration = CALM_BEFORE_CLEAR;
@@ -142,6 +142,7 @@ impl<'a> Review<'a> {
             covers.push(Cover::from(attack));
             overruled.extend(&attack.overruled);
         }
+        covers.extend(context.state.spans_on(self.victim).map(Cover::from));
         let mut timeline = Timeline::new(self.outcome.progress.attack, covers);
         for (place, held) in self.runs.iter().enumerate() {
             let run = &held.run;
@@ -154,15 +155,25 @@ impl<'a> Review<'a> {
             }
             let is_void = matches!(run.state, RunState::Absent { .. })
                 || (run.is_cold() && overruled.contains(&run.id));
-            let is_listed = context.may_be_listed(run);
-            let extent = (!is_refused && !is_void)
-                .then(|| Extent::of(held, self.runs, self.senders, self.now.at, is_listed));
+            let extent = (!is_refused && !is_void).then(|| self.extent_of(held));
             self.extents.push(extent);
             if let Some(extent) = extent {
                 self.lay_out_run(&mut timeline, place, extent);
             }
         }
         timeline.into_stretches()
+    }
+
+    fn extent_of(&mut self, held: &HeldRun) -> Extent {
+        let (context, run) = (self.recorded.context, &held.run);
+        let extent = Extent::of(held, self.runs, self.senders, self.now.at, context.may_be_listed(run));
+        let is_left = !self.senders.follows(held) && context.roster.protects(run.victim);
+        let Some(cell) = is_left.then(|| context.roster.new_cell_of(run)).flatten() else { return extent };
+        let watched = context.folds().watched().first_after(cell, extent.flooded.until, run.end_delay());
+        if watched.is_none() {
+            self.await_evidence();
+        }
+        extent.after_move(watched, self.now.at)
     }
 
     fn lay_out_run(&mut self, timeline: &mut Timeline, place: usize, mut extent: Extent) {
@@ -209,11 +220,18 @@ impl<'a> Review<'a> {
     }
 
     fn is_fresh(&self, stretch: &Stretch) -> bool {
-        stretch.extent.standing >= Standing::Followed { active_at: self.now.at - FRESH_FOR }
+        // While the members' clocks disagree, an owner may go by an earlier time than the last fold's.
+        let now = self.now.at.min(self.recorded.context.time.best);
+        stretch.extent.standing >= Standing::Followed { active_at: now - FRESH_FOR }
     }
 
-    fn is_late(&self, stretch: &Stretch) -> bool {
-        stretch.runs.iter().any(|&place| self.runs[place].run.confirmed_at + FRESH_FOR < self.now.at)
+    /// No timer runs while the members' clocks disagree, so no alarm waits then.
+    fn has_heard_onsets(&mut self, stretch: &Stretch) -> bool {
+        let is_late = |&place: &usize| self.runs[place].run.confirmed_at + FRESH_FOR < self.now.at;
+        !stretch.runs.iter().any(is_late)
+            || self.recorded.context.time.latest.is_none()
+            || self.senders.are_all_current_at(self.now.at - FRESH_FOR)
+            || self.wait_for(GATHER_ONSETS_FOR)
     }
 
     fn record(&mut self, stretches: &[Stretch]) {
@@ -247,7 +265,7 @@ impl<'a> Review<'a> {
                 self.await_evidence();
             } else if was_open
                 || self.recorded.draft.closes_the_alarm()
-                || (self.may_begin() && (!self.is_late(stretch) || self.wait_for(GATHER_ONSETS_FOR)))
+                || (self.may_begin() && self.has_heard_onsets(stretch))
             {
                 self.open(stretch);
             }
@@ -255,24 +273,24 @@ impl<'a> Review<'a> {
     }
 
     /// A flood that nobody is known to follow may be over, and should then never be open. But silence is no end, so it
-    /// is opened once a tracker has had the time to adopt it and hear calm.
+    /// is opened if nobody listens, or once a tracker has had the time to adopt it and hear calm.
     fn is_overdue(&self, stretch: &Stretch) -> bool {
         let end_delay = stretch.runs.iter().map(|&place| self.runs[place].run.end_delay()).max();
         let adoption = LIVE_FOR + end_delay.unwrap_or_default().min(LONGEST_CALM);
-        !stretch.is_over()
-            && self.waited >= if self.has_fallen_silent(stretch) { SILENT_AFTER } else { adoption }
+        let mut unfinished =
+            stretch.runs.iter().filter(|&&place| self.extent(place).standing != Standing::Over);
+        let may_hear_calm = unfinished.all(|&place| self.has_listener(&self.runs[place]));
+        !stretch.is_over() && self.waited >= if may_hear_calm { adoption } else { SILENT_AFTER }
     }
 
-    /// Whether each of its owners last saw it go on, and is now either not heard or says that it hears nothing.
-    fn has_fallen_silent(&self, stretch: &Stretch) -> bool {
-        stretch.runs.iter().map(|&place| &self.runs[place].run).all(|run| {
-            self.senders.get(run.id.by).filter(|sender| sender.is_live).is_some_and(|sender| {
-                match run.state {
-                    RunState::Active => sender.heard_at + SILENT_AFTER <= self.now.uptime,
-                    state => state == RunState::Unheard,
-                }
-            })
-        })
+    /// Whether its owner is still speaking of it, or any owner is known to hear its cell.
+    fn has_listener(&self, held: &HeldRun) -> bool {
+        let (context, sender) = (self.recorded.context, self.senders.get(held.run.id.by));
+        let is_speaking = sender.is_some_and(|sender| self.now.uptime < sender.heard_at + SILENT_AFTER);
+        let watched =
+            context.roster.cell_of(&held.run).and_then(|cell| context.folds().watched().extent(cell));
+        (self.senders.follows(held) && is_speaking)
+            || watched.is_some_and(|watched| self.now.at <= watched.until + HEARTBEAT + LEASE)
     }
 
     /// Beside victims' floods, one on whole links waits for the victim that may explain it.
@@ -353,12 +371,16 @@ impl<'a> Review<'a> {
     fn hold(&mut self, stretch: &Stretch) {
         for &place in &stretch.runs {
             self.outcome.keeps[place] = true;
-            let (held, standing) = (&self.runs[place], self.extent(place).standing);
-            if standing != Standing::Over && needs_handover(held, self.runs, self.senders) {
+            let (held, Extent { standing, flooded, .. }) = (&self.runs[place], self.extent(place));
+            if standing != Standing::Over
+                && needs_handover(held, self.runs, self.senders)
+                && self.recorded.context.roster.new_cell_of(&held.run).is_none()
+            {
                 self.outcome.progress.handovers.push(held.run.id);
             }
             if standing == Standing::Unowned {
-                self.review_in(UNOWNED_REVIEW_EVERY);
+                let given_up_in = (flooded.until + SILENCE_HOLDS).since(self.now.at);
+                self.review_in(given_up_in.clamp(TICK, UNOWNED_REVIEW_EVERY));
             }
         }
     }

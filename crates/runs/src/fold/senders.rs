@@ -60,6 +60,12 @@ impl<'a> Senders<'a> {
         }
     }
 
+    /// Whether every owner that the ledger knows has told it all that happened before that time.
+    pub(super) fn are_all_current_at(&self, at: UnixMs) -> bool {
+        let all = self.state.senders().keys().chain(self.edits.keys());
+        all.filter_map(|&sender| self.get(sender)).all(|state| !state.is_live || state.current_at >= at)
+    }
+
     /// Whether the run is active, and its owner would tell of its end.
     pub(super) fn follows(&self, held: &HeldRun) -> bool {
         let sender = self.get(held.run.id.by);

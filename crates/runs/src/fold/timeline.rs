@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use floodwatch_model::run::{Period, Run};
 use floodwatch_model::time::UnixMs;
+use floodwatch_record::Span;
 use floodwatch_record::folded::EndedAttack;
 
 use super::leg::{Extent, JOIN_WITHIN, Standing, end_error};
@@ -27,6 +28,12 @@ pub(super) struct Cover {
 impl From<&EndedAttack> for Cover {
     fn from(attack: &EndedAttack) -> Self {
         Self { period: attack.flooded, calm: Duration::from_millis(attack.calm_ms.into()) }
+    }
+}
+
+impl From<Span> for Cover {
+    fn from(Span { from, to, calm, .. }: Span) -> Self {
+        Self { period: Period { from, until: to - calm }, calm }
     }
 }
 

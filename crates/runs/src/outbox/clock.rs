@@ -25,6 +25,10 @@ impl Clock {
         self.own.date(at)
     }
 
+    pub(super) fn uptime(&self, now: Mono) -> std::time::Duration {
+        self.own.uptime(now)
+    }
+
     /// Says whether the own clock has stood still for over a lease.
     pub(super) fn on_time(&mut self, now: Mono, time: UnixMs) -> bool {
         let lead_ms = time.0.wrapping_sub(self.date(now).0) as i64;

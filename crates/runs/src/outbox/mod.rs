@@ -128,6 +128,10 @@ impl Outbox {
         self.untold_watch.add(Watched { cell, period: period.hull(Period { until: period.from, ..period }) });
     }
 
+    pub fn has_watched(&self) -> bool {
+        !self.watched_until.is_empty()
+    }
+
     /// The batches to send to the servers now. Call it in each tick, and after a new run or a receipt.
     pub fn poll(&mut self, now: Mono) -> Vec<Batch> {
         self.poll_at_most(now, usize::MAX)
@@ -149,11 +153,11 @@ impl Outbox {
 
     /// A lost batch holds up all after it, so the repeats come first.
     fn poll_lane(&mut self, now: Mono, lane: Lane, most: usize) -> Vec<Batch> {
-        let (clock, current_at) = (self.clock.stamp(now), self.clock.date(self.current_at(now)));
+        let (clock, heartbeat) = (self.clock.stamp(now), self.heartbeat(now));
         let is_answered = self.last_receipt.is_some_and(|(_, at)| now.since(at) < LEASE);
         let repeats = self.lanes[lane as usize].take_due(now, is_answered).take(most);
         let mut batches: Vec<_> =
-            repeats.map(|batch| refreshed(batch, &self.entries, clock, current_at)).collect();
+            repeats.map(|batch| refreshed(batch, &self.entries, clock, &heartbeat)).collect();
         while batches.len() < most && self.needs_batch(now, lane) {
             let batch = self.next_batch(now, lane);
             self.lanes[lane as usize].push(now, batch.clone());
@@ -276,7 +280,8 @@ impl Outbox {
     }
 
     fn is_heartbeat_due(&self, now: Mono) -> bool {
-        let every = if self.entries.is_empty() { IDLE_HEARTBEAT } else { HEARTBEAT };
+        let is_wanted = self.last_receipt.is_some_and(|(receipt, _)| receipt.wants_heartbeats);
+        let every = if self.entries.is_empty() && !is_wanted { IDLE_HEARTBEAT } else { HEARTBEAT };
         self.last_heartbeat.is_none_or(|last| {
             now.since(last.at) >= every || self.current_at(now).since(last.current_at) >= every
         })
@@ -324,15 +329,26 @@ impl Outbox {
                 self.change(now, id, |entry| entry.on_sent(now, lane));
             }
         }
-        let current_at = self.current_at(now);
         // A batch of new runs may wait long for its turn, so it does not stand in for the next heartbeat.
         if lane == Lane::Changes && self.untold_watch.iter().next().is_none() {
-            self.last_heartbeat = Some(LastHeartbeat { at: now, current_at });
+            self.last_heartbeat = Some(LastHeartbeat { at: now, current_at: self.current_at(now) });
         }
-        let heartbeat =
-            Heartbeat { at: self.clock.date(now), current_at: self.clock.date(current_at), watched };
         let id = self.batch_id(lane, self.lane(lane).newest() + 1);
-        Batch { id, clock: self.clock.stamp(now), heartbeat, runs }
+        Batch {
+            id,
+            clock: self.clock.stamp(now),
+            heartbeat: Heartbeat { watched, ..self.heartbeat(now) },
+            runs,
+        }
+    }
+
+    fn heartbeat(&self, now: Mono) -> Heartbeat {
+        Heartbeat {
+            at: self.clock.date(now),
+            current_at: self.clock.date(self.current_at(now)),
+            uptime_ms: self.clock.uptime(now).as_millis().try_into().unwrap_or(u32::MAX),
+            watched: Vec::new(),
+        }
     }
 
     fn take_watched(&mut self) -> Vec<Watched> {
@@ -351,14 +367,14 @@ fn refreshed(
     first: &Batch,
     entries: &BTreeMap<RunId, Entry>,
     clock: SenderClock,
-    current_at: UnixMs,
+    heartbeat: &Heartbeat,
 ) -> Batch {
     let runs: Vec<_> = first.runs.iter().map(|run| entries[&run.id].run.clone()).collect();
     let watched = first.heartbeat.watched.clone();
     if runs.iter().map(encoded_len).chain(watched.iter().map(encoded_len)).sum::<usize>() > ITEM_BYTES {
         return Batch { clock, ..first.clone() };
     }
-    Batch { id: first.id, clock, heartbeat: Heartbeat { at: clock.sent_at, current_at, watched }, runs }
+    Batch { id: first.id, clock, heartbeat: Heartbeat { watched, ..*heartbeat }, runs }
 }
 
 impl Queues {

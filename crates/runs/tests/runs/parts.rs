@@ -127,7 +127,14 @@ impl Ledger {
     pub fn receipt(&self, to: Incarnation, time: FoldTime) -> Receipt {
         let folds = self.folds();
         let time = time.latest.map(|_| time.best);
-        Receipt { to, ledger: self.id, folds: folds.position().number, marks: folds.marks(to), time }
+        Receipt {
+            to,
+            ledger: self.id,
+            folds: folds.position().number,
+            marks: folds.marks(to),
+            time,
+            wants_heartbeats: folds.waiting() > 0,
+        }
     }
 
     pub fn reads_clear(&self) -> bool {

@@ -75,9 +75,9 @@ fn silence_holds_an_attack_for_ten_minutes() {
     let run = bench.begin(0, 0, HOST, 1000);
     bench.until(5000);
     bench.put(Run { last_seen_at: date(5000), state: RunState::Unheard, ..run });
-    bench.until(604_000);
+    bench.until(605_000);
     assert_eq!(bench.dates(HOST), [(0, None)]);
-    bench.until(616_000);
+    bench.until(605_100);
     assert_eq!(bench.dates(HOST), [(0, Some(5000))]);
 }
 

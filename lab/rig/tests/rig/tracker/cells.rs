@@ -64,3 +64,23 @@ fn a_second_flood_soon_after_an_end_has_its_own_date() {
         assert_dated(outcome.assert_victims([HOST, HOST]).attacks()[1], 37.5..40.0, 0.1);
     }
 }
+
+#[test]
+fn witnesses_that_move_to_a_silent_collector_still_hold_their_attack() {
+    let scene = scene(70.0).checked_every(199).with(syn(1e6, WARM..60.0).through(4..8));
+    let scene = scene
+        .change(35.0, Change::Recell { routers: 4..8, cell: "second" })
+        .change(35.0, Change::Move { routers: 4..8, collectors: vec![1] });
+    run(scene.fault(0.0..55.0, Fault::Kill(Collectors(1..2)))).assert_one(HOST, WARM..30.15, 62.0..66.0);
+}
+
+#[test]
+fn a_quiet_cell_keeps_its_place_among_the_entrances_of_a_loud_one() {
+    let scene = scene(38.0).routers(36).checked_every(199);
+    let scene = scene.change(0.0, Change::Recell { routers: 32..36, cell: "quiet" });
+    let outcome =
+        run(scene.with_all([syn(1e7, WARM..34.0).through(0..32), syn(2e5, WARM..34.0).through(32..36)]));
+    let entrances = &outcome.assert_one(HOST, WARM..30.15, 36.0..37.0).entrances;
+    let quiet = entrances.iter().filter(|it| guard(32..36).contains(it)).count();
+    assert!(entrances.len() == 32 && quiet >= 2, "{entrances:?}");
+}

@@ -63,3 +63,10 @@ fn an_upload_that_is_suspect_holds_calm_back_for_less_than_a_lease() {
     let outcome = run(scene(36.0).with(service(Role::Web, HOST, 1.7e6).packets(segments).during(WARM..36.0)));
     assert_eq!(outcome.assert_victims([]).unknown_s(WARM..36.0), 0.0);
 }
+
+#[test]
+fn a_flood_that_no_server_has_answered_keeps_its_date() {
+    let outcome = run(scene(45.0).with(syn(4e6, WARM..40.0)).fault(WARM - 1.0..36.0, CUT));
+    let attack = outcome.assert_one(HOST, 36.0..36.1, 42.0..42.5);
+    assert!((29.95..=30.05).contains(&attack.dated.start), "{attack}");
+}

@@ -30,7 +30,7 @@ fn a_restart_does_not_take_the_first_entrances_for_those_that_carry_the_flood_no
 #[test]
 fn silent_witnesses_are_given_up_ten_minutes_after_they_fell_silent() {
     let scene = moving_flood(scene(820.0), 210.0).fault(200.0..820.0, Fault::Silence(3..6));
-    run(scene.change(204.0, Change::Relist(Vec::new()))).assert_one(HOST, WARM..31.0, 799.0..808.0);
+    run(scene.change(204.0, Change::Relist(Vec::new()))).assert_one(HOST, WARM..31.0, 799.0..802.0);
 }
 
 #[test]
@@ -101,4 +101,19 @@ fn a_busy_hosts_attack_outlasts_the_silence_of_its_entrances() {
 fn an_alarm_that_the_links_neither_confirm_nor_deny_never_reads_unknown_while_its_routers_are_heard() {
     let outcome = run(scene(50.0).servers(3).with(syn(2e7, WARM..50.0).through(0..3)));
     assert_eq!((outcome.attacks().len(), outcome.unknown_s(WARM..50.0)), (1, 0.0));
+}
+
+#[test]
+fn the_backlog_of_a_long_pause_has_its_true_pulses_and_peaks() {
+    let floods = [syn(5e5, WARM..50.0), spray(OTHER, 1e6, 33.0..35.0), spray(OTHER, 1e6, 39.0..41.0)];
+    let scene = scene(55.0).sampling(0..8, 4096).with_all(floods);
+    let outcome = run(scene.fault(32.0..43.0, Fault::Pause(Collectors(0..1))));
+    let mut attacks = outcome.assert_victims([HOST, OTHER, OTHER]).attacks();
+    attacks.sort_by(|one, other| one.dated.start.total_cmp(&other.dated.start));
+    for (attack, (seconds, pps)) in
+        attacks.iter().zip([(WARM..50.0, 5e5), (33.0..35.0, 1e6), (39.0..41.0, 1e6)])
+    {
+        assert_dated(attack, seconds, 0.3);
+        assert_peak(attack, pps, 0.25);
+    }
 }
