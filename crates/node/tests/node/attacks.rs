@@ -186,38 +186,38 @@ crate::unless_folding! {
     }
 }
 
-crate::unless_folding! {
-    #[test]
-    fn an_alarm_that_format_1_left_open_becomes_attacks_which_then_end() {
-        for (targets, told) in [(vec![net(NET)], ["+NET", "-NET clear"]), (vec![], ["+links", "-links clear"])] {
-            let evidence = Evidence { kind: Some(FloodKind::Syn), targets, pps: 5000, ..Evidence::default() };
-            let epoch = (START - ms(60_000)).epoch();
-            let entry = Entry::Verdict(Record::migrated(&Verdict::plain(
-                east(),
-                1,
-                epoch,
-                Ruling::Attack,
-                evidence.clone(),
-            )));
-            let (slot, mut state) =
-                (Slot::after(Link::default(), None, &[entry.encode().into()]), State::default());
-            state.apply(&entry);
-            let (topology, mut store) = (topology(3, &CELLS), MemoryStore::default());
-            store.write(&Write::found(
-                LEDGER,
-                topology.members().cloned(),
-                (slot.link(), state.checkpoint().into()),
-                &[],
-            ));
-            store.slots.insert(1, slot);
+#[test]
+fn an_alarm_that_format_1_left_open_becomes_attacks_which_then_end() {
+    for (targets, told) in [(vec![net(NET)], ["+NET", "-NET clear"]), (vec![], ["+links", "-links clear"])] {
+        let evidence = Evidence { kind: Some(FloodKind::Syn), targets, pps: 5000, ..Evidence::default() };
+        let epoch = (START - ms(60_000)).epoch();
+        let entry = Entry::Verdict(Record::migrated(&Verdict::plain(
+            east(),
+            1,
+            epoch,
+            Ruling::Attack,
+            evidence.clone(),
+        )));
+        let (slot, mut state) =
+            (Slot::after(Link::default(), None, &[entry.encode().into()]), State::default());
+        state.apply(&entry);
+        let (topology, mut store) = (topology(3, &CELLS), MemoryStore::default());
+        store.write(&Write::found(
+            LEDGER,
+            topology.members().cloned(),
+            (slot.link(), state.checkpoint().into()),
+            &[],
+        ));
+        store.slots.insert(1, slot);
 
-            let mut cluster = Cluster::on(topology, &store).calmed();
-            cluster.run(1000);
-            assert_eq!(cluster.story(), story(&told));
-            let first = &cluster.history()[0];
-            assert_eq!((first.began[0].began_ms, first.evidence.kind), (epoch.start(), evidence.kind));
-            assert_eq!(first.evidence.targets, evidence.targets);
-        }
+        let mut cluster = Cluster::on(topology, &store);
+        cluster.run(2000);
+        let mut cluster = cluster.calmed();
+        cluster.run(1000);
+        assert_eq!(cluster.story(), story(&told));
+        let first = &cluster.history()[0];
+        assert_eq!((first.began[0].began_ms, first.evidence.kind), (epoch.start(), evidence.kind));
+        assert_eq!(first.evidence.targets, evidence.targets);
     }
 }
 

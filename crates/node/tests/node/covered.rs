@@ -174,8 +174,7 @@ fn silence_ends_no_kept_flood() {
         cluster.run(7000);
         if links_heal_first {
             cluster.cut_off(&[]);
-            // After a restart, the fold gives the trackers time to adopt the flood and find it calm.
-            cluster.run(if crate::IS_FOLDING && restarts { 8000 } else { 1000 });
+            cluster.run(1000);
             assert_eq!(cluster.east_on(1).alarm_open, Some(true));
         }
         cluster.flood(0, A, 100_000);
@@ -406,21 +405,23 @@ crate::unless_folding! {
     }
 }
 
-#[test]
-#[should_panic(expected = "it is recorded under its wrong stamps")]
-fn known_bug_wrong_stamps_come_true_across_a_restart() {
-    let mut cluster = Cluster::calm();
-    cluster.cut_off(&[0]);
-    set_site(&mut cluster, 0, 20_000);
-    cluster.restart(0);
-    cluster.pulse(0, A, 500);
-    set_site(&mut cluster, 0, 0);
-    cluster.cut_off(&[0, 1, 2]);
-    (0..4).for_each(|host| cluster.restart(host));
-    cluster.run(30_000);
-    cluster.cut_off(&[]);
-    cluster.run(20_000);
-    assert_eq!(cluster.story(), story(&[]), "it is recorded under its wrong stamps");
+crate::unless_folding! {
+    #[test]
+    #[should_panic(expected = "it is recorded under its wrong stamps")]
+    fn known_bug_wrong_stamps_come_true_across_a_restart() {
+        let mut cluster = Cluster::calm();
+        cluster.cut_off(&[0]);
+        set_site(&mut cluster, 0, 20_000);
+        cluster.restart(0);
+        cluster.pulse(0, A, 500);
+        set_site(&mut cluster, 0, 0);
+        cluster.cut_off(&[0, 1, 2]);
+        (0..4).for_each(|host| cluster.restart(host));
+        cluster.run(30_000);
+        cluster.cut_off(&[]);
+        cluster.run(20_000);
+        assert_eq!(cluster.story(), story(&[]), "it is recorded under its wrong stamps");
+    }
 }
 
 crate::unless_folding! {

@@ -216,7 +216,7 @@ fn a_time_that_no_quorum_confirms_drops_no_kept_flood() {
 
 #[test]
 #[should_panic(expected = "it is misdated")]
-fn known_bug_clocks_that_are_wrong_together_date_an_attack() {
+fn limit_clocks_that_are_wrong_together_date_an_attack() {
     let mut cluster = Cluster::calm();
     (0..4).for_each(|host| set_site(&mut cluster, host, 60_000));
     cluster.run(2000);

@@ -415,42 +415,9 @@ fn a_flood_on_whole_links_with_no_quorum_is_kept_on_its_judges_disk() {
     assert_eq!(fleet.history()[0].began[0].began_ms, began);
 }
 
-#[test]
-fn an_upgrade_keeps_the_open_attacks_their_shown_peaks_and_the_kept_floods() {
-    let mut fleet = Fleet::before_upgrade();
-    let flood = |fleet: &mut Fleet, victim, pps| {
-        let mut flood = crate::judge::flood(net(victim), pps, fleet.time());
-        flood.entrances[0].vantage = VantageId(0);
-        fleet.hosts[0].judge.floods.insert(net(victim), flood);
-        fleet.run(2000);
-    };
-    flood(&mut fleet, A, 100_000);
-    flood(&mut fleet, A, 150_000);
-    fleet.cut_off(&[0, 1, 2, 3]);
-    fleet.run(2000);
-    let kept_began = fleet.time();
-    flood(&mut fleet, B, 70_000);
-    fleet.stop(0, B);
-    fleet.run(5000);
-    assert_eq!(fleet.story(), story(&["+A"]));
-
-    fleet.restart_all();
-    fleet.play(1000);
-    fleet.restart_all();
-    fleet.cut_off(&[]);
-    fleet.play(5000);
-    fleet.answer_handovers(0);
-    fleet.play(500);
-    assert_eq!(fleet.story(), story(&["+A", "~A", "+B -B", "-A clear"]));
-    let history = fleet.history();
-    assert_eq!((history[2].began[0].began_ms, history[2].ended[0].peak_pps), (kept_began, 70_000));
-    assert_eq!((history[3].ended[0].peak_pps, fleet.status(0)), (150_000, Status::Clear));
-}
-
 /// The disk is that of a real server of 0.5.0, which was killed without a quorum. It has attacks open on `A` and on a
 /// carpet through both cells, and keeps a flood on `B` that is over and one on `C` that went on.
-#[test]
-fn a_real_ledger_of_0_5_carries_on_with_nothing_lost() {
+fn upgraded_from_0_5() -> Fleet {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../store/tests/fixtures/data-0.5.0");
     let (disk, _) =
         Store::open(Folder::read_only(path.as_ref()).unwrap(), &"floodwatch".parse().unwrap()).unwrap();
@@ -477,6 +444,59 @@ fn a_real_ledger_of_0_5_carries_on_with_nothing_lost() {
     let error_ms = 1_799_399_110_000 - START.0 as i64;
     fleet.hosts.iter_mut().for_each(|host| host.clock_error_ms = error_ms);
     fleet.hosts[0].kept = disk.kept().into();
+    fleet
+}
+
+#[test]
+fn an_upgrade_keeps_a_shown_peak_and_the_kept_floods_through_restarts_without_a_quorum() {
+    let mut fleet = upgraded_from_0_5();
+    let records = fleet.records();
+    let mut begins = records.iter().flat_map(|record| record.keyed_begins());
+    let (key, begin) = begins.find(|(_, begin)| begin.victim == Some(net(A))).unwrap();
+    let shown = Rate { pps: 3 * begin.profile.peak.pps / 2, ..begin.profile.peak };
+    // The fourth format, with no flood and one peak.
+    let file = (3u8, 0u8, vec![(east(), vec![(key, begin.began, shown)])]);
+    fleet.hosts[1].kept = postcard::to_stdvec(&file).unwrap().into();
+    fleet.cut_off(&[0, 1, 2, 3]);
+    for _ in 0..2 {
+        fleet.restart_all();
+        fleet.play(1000);
+    }
+    fleet.cut_off(&[]);
+    fleet.play(3000);
+    fleet.answer_handovers(0);
+    fleet.play(2000);
+    let ends = Vec::from_iter(fleet.history().into_iter().flat_map(|verdict| verdict.ended));
+    assert_eq!((ends.len(), fleet.status(0)), (5, Status::Unknown));
+    assert_eq!(ends.iter().find(|end| end.victim == Some(net(A))).unwrap().peak_pps, shown.pps);
+}
+
+/// Its outbox has kept all that it saw while the servers still ran 0.5.0.
+#[test]
+fn a_collector_that_was_upgraded_first_records_nothing_again() {
+    let (mut fleet, victim) = (upgraded_from_0_5(), net("192.0.2.9/32"));
+    let attacks = |fleet: &Fleet| {
+        let began = fleet.history().into_iter().flat_map(|verdict| verdict.began);
+        Vec::from_iter(began.filter(|attack| attack.victim == Some(victim)).map(|attack| attack.began_ms))
+    };
+    let (began, ended) =
+        (attacks(&fleet)[0], fleet.history().into_iter().flat_map(|it| it.ended).next().unwrap());
+    fleet.restart_all();
+    let clock = OwnerClock::new(fleet.now(0));
+    fleet.trackers[0].outbox = Outbox::new(fleet.trackers[0].me, clock);
+    for redate in [ms(0), ms(60_000)].map(|back| move |date| date - back) {
+        let calm = Period { from: ended.ended_ms, until: ended.ended_ms + ms(2000) }.map(redate);
+        let run = Run { state: RunState::Closed { calm }, ..fleet.begin(0, victim, 100_000) };
+        let first_seen_at = redate(began);
+        fleet.put(0, Run { first_seen_at, confirmed_at: first_seen_at, last_seen_at: calm.from, ..run });
+    }
+    fleet.play(3000);
+    assert_eq!(attacks(&fleet), [began, began - ms(60_000)]);
+}
+
+#[test]
+fn a_real_ledger_of_0_5_carries_on_with_nothing_lost() {
+    let mut fleet = upgraded_from_0_5();
     fleet.restart_all();
     fleet.play(3000);
     let open = Vec::from_iter(fleet.open(0).into_iter().map(|attack| attack.id.to_string()));

@@ -2,15 +2,19 @@
 #![expect(unused_imports, reason = "some helpers serve only the tests that are left out")]
 
 mod attacks;
+mod cells;
+mod clocks;
 mod cluster;
 mod covered;
 mod dates;
+mod growth;
 mod holds;
 mod judge;
 mod kept;
 mod leases;
 mod links;
 mod messages;
+mod nested;
 mod orders;
 mod revisions;
 mod sizes;

@@ -357,17 +357,19 @@ crate::fixed_by_the_fold! {
     }
 }
 
-#[test]
-#[should_panic(expected = "the host's flood is left out")]
-fn known_bug_a_kept_carpets_size_lacks_a_hosts_flood_through_another_cell() {
-    let mut cluster = in_outage();
-    flood_through(&mut cluster, 0, NET, 0, 300_000);
-    cluster.run(500);
-    flood_through(&mut cluster, 0, A, 1, 200_000);
-    cluster.run(1000);
-    cluster.hosts[0].judge.floods.clear();
-    cluster.run(3000);
-    cluster.cut_off(&[]);
-    cluster.run(3000);
-    assert_eq!(cluster.history()[0].ended[0].peak_pps, 500_000, "the host's flood is left out");
+crate::unless_folding! {
+    #[test]
+    #[should_panic(expected = "the host's flood is left out")]
+    fn known_bug_a_kept_carpets_size_lacks_a_hosts_flood_through_another_cell() {
+        let mut cluster = in_outage();
+        flood_through(&mut cluster, 0, NET, 0, 300_000);
+        cluster.run(500);
+        flood_through(&mut cluster, 0, A, 1, 200_000);
+        cluster.run(1000);
+        cluster.hosts[0].judge.floods.clear();
+        cluster.run(3000);
+        cluster.cut_off(&[]);
+        cluster.run(3000);
+        assert_eq!(cluster.history()[0].ended[0].peak_pps, 500_000, "the host's flood is left out");
+    }
 }

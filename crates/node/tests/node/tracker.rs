@@ -15,7 +15,6 @@ use ipnet::IpNet;
 
 use crate::judge::{Judge, east};
 
-/// Its dates are readings of the monotonic clock.
 #[derive(Default)]
 pub struct Tracker {
     runs: BTreeMap<(IpNet, GroupId), Run>,
@@ -114,5 +113,5 @@ fn parts(flood: &Flood) -> Vec<(VantageId, Rate)> {
 }
 
 fn reading(now: Mono) -> UnixMs {
-    UnixMs(0) + now.0
+    TrackerNews::clock().date(now)
 }
