@@ -54,6 +54,8 @@ pub enum Sabotage {
     Ghosts,
     /// A judge that hears nothing finds every victim calm.
     SilenceIsCalm,
+    /// One owner's close ends the runs of its twin too.
+    LoneEnd,
     /// A start does not read the floods that were kept on its disk.
     NothingKept,
     /// The log is not told of damaged slots.

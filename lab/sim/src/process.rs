@@ -8,7 +8,7 @@ use floodwatch_judge::{Judges, Output, Reply};
 use floodwatch_model::attack::Recorded;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{RegionName, ServerName};
-use floodwatch_model::run::{Owner, Run, RunState};
+use floodwatch_model::run::{Owner, Run, RunState, TrackerNews};
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::runs::{News, ReceiptPage};
@@ -175,8 +175,7 @@ impl Process {
         let (now, mut outputs) = (self.judges_clock(own), Vec::new());
         if let (Detection::Real(judges), Pipeline::Runs) = (&mut self.detection, self.pipeline) {
             for news in judges.regions().iter_mut().filter_map(|judge| judge.poll_trackers(now)) {
-                // Their dates are readings of the monotonic clock.
-                let date = |seen: UnixMs| now.wall - now.mono.since(Mono(ms(seen.0)));
+                let date = |seen| now.wall - TrackerNews::clock().date(now.mono).since(seen);
                 self.sights.extend(sights(&news.region, &news.runs, date));
                 self.node.on_tracked(own, news);
             }

@@ -3,7 +3,7 @@
 use floodwatch_audit::Promise;
 use floodwatch_ledger::Bug::{NoClockCheck, NoPurge, ShowBeforeSync, StartersVouch};
 use floodwatch_node::Bug;
-use floodwatch_sim::{Detector, Pipeline, Sabotage, is_outage, is_siege, pipeline, run};
+use floodwatch_sim::{Detector, Pipeline, Sabotage, is_outage, is_siege, run};
 use rayon::prelude::*;
 
 /// Far more than any of these needs. The search stops at the first seed that catches it.
@@ -11,29 +11,20 @@ const SEEDS: u64 = 5000;
 /// Mistakes in recovery show more rarely.
 const SIEGES: usize = 20_000;
 
-const PIPELINES: [Pipeline; 2] = [Pipeline::Claims, Pipeline::Runs];
-
-fn is_caught_among(
-    seeds: impl Iterator<Item = u64>,
-    pipeline: Pipeline,
-    sabotage: Sabotage,
-    promise: Promise,
-) {
+fn is_caught_among(seeds: impl Iterator<Item = u64>, sabotage: Sabotage, promise: Promise) {
     let breaks = |seed, sabotage| {
-        run(seed, pipeline, Detector::Scripted, sabotage)
+        run(seed, Pipeline::Runs, Detector::Scripted, sabotage)
             .breaches
             .iter()
             .any(|breach| breach.promise == promise)
     };
     let seeds: Vec<_> = seeds.collect();
     let caught = seeds.into_par_iter().any(|seed| breaks(seed, Some(sabotage)) && !breaks(seed, None));
-    assert!(caught, "no seed of {pipeline:?} saw {sabotage:?} break \"{promise}\"");
+    assert!(caught, "no seed saw {sabotage:?} break \"{promise}\"");
 }
 
 fn is_caught(sabotage: Sabotage, promise: Promise) {
-    for pipeline in PIPELINES {
-        is_caught_among(0..SEEDS, pipeline, sabotage, promise);
-    }
+    is_caught_among(0..SEEDS, sabotage, promise);
 }
 
 #[test]
@@ -45,7 +36,7 @@ fn showing_before_syncing_loses_a_shown_verdict() {
 fn shortcuts_in_recovery_leave_a_shown_verdict_on_too_few_disks() {
     for bug in [NoPurge, StartersVouch] {
         let sieges = (0..).filter(|&seed| is_siege(seed)).take(SIEGES);
-        is_caught_among(sieges, pipeline(), Sabotage::Planted(Bug::Log(bug)), Promise::Durable);
+        is_caught_among(sieges, Sabotage::Planted(Bug::Log(bug)), Promise::Durable);
     }
 }
 
@@ -91,10 +82,9 @@ fn a_judge_that_takes_silence_for_calm_ends_an_attack_in_mid_flood() {
 
 #[test]
 fn floods_that_no_disk_keeps_are_lost_in_a_restart() {
-    is_caught_among(0..SEEDS, Pipeline::Claims, Sabotage::NothingKept, Promise::Deadline);
     // A run is lost only if its collectors restart while no server hears them.
     let outages = (0..).filter(|&seed| is_outage(seed)).take(SEEDS as usize);
-    is_caught_among(outages, Pipeline::Runs, Sabotage::NothingKept, Promise::Deadline);
+    is_caught_among(outages, Sabotage::NothingKept, Promise::Deadline);
 }
 
 #[test]
@@ -108,6 +98,6 @@ fn a_stream_resumed_without_its_cursor_skips_verdicts() {
 }
 
 #[test]
-fn an_end_on_one_members_word_ends_an_attack_in_mid_flood() {
-    is_caught_among(0..SEEDS, Pipeline::Claims, Sabotage::Planted(Bug::LoneEnd), Promise::NoFalseClear);
+fn an_end_on_one_owners_word_ends_an_attack_in_mid_flood() {
+    is_caught(Sabotage::LoneEnd, Promise::NoFalseClear);
 }

@@ -1,62 +1,29 @@
 //! The promises hold over a sweep of seeds, and on each seed that once broke one.
 
-use floodwatch_sim::{Detector, Outcome, Pipeline, pipeline};
+use floodwatch_sim::{Detector, Outcome, Pipeline};
 use rayon::prelude::*;
 
 const SWEEP: u64 = 2000;
-const LATE_DATE: &str = "is dated to end after its flood";
 
 fn run(seed: u64) -> Outcome {
-    floodwatch_sim::run(seed, Pipeline::Claims, Detector::of(seed), None)
-}
-
-fn run_folding(seed: u64) -> Outcome {
     floodwatch_sim::run(seed, Pipeline::Runs, Detector::of(seed), None)
 }
 
 #[test]
 fn every_promise_holds_over_a_sweep() {
-    sweep(run, SWEEP);
-}
-
-#[test]
-fn every_promise_holds_over_a_sweep_with_runs() {
-    let but_for_the_known_bug = |seed| {
-        let mut outcome = run_folding(seed);
-        outcome
-            .breaches
-            .retain(|it| Detector::of(seed) == Detector::Scripted || !it.what.contains(LATE_DATE));
-        outcome
-    };
-    sweep(but_for_the_known_bug, SWEEP / 2);
-}
-
-/// A judge starts within seconds of a flood's end. Its tracker takes the samples that are still being forwarded for a
-/// flood after its start.
-#[test]
-#[should_panic(expected = "is dated to end after its flood")]
-fn known_bug_with_runs_a_judge_that_has_just_started_dates_an_end_late() {
-    for seed in [341, 100_018, 100_253, 100_347, 100_829, 101_341, 101_365] {
-        let breaches = floodwatch_sim::run(seed, Pipeline::Runs, Detector::Real, None).breaches;
-        assert!(breaches.iter().all(|it| !it.what.contains(LATE_DATE)), "{breaches:?}");
-    }
-}
-
-fn sweep(run: fn(u64) -> Outcome, seeds: u64) {
     let check = |seed| {
         let outcome = run(seed);
         assert_eq!(outcome.breaches, [], "trace it with: cargo run --release -p floodwatch-sim -- {seed} -v");
         outcome.floods
     };
-    let timed_floods: usize = (0..seeds).into_par_iter().map(check).sum();
-    assert!(timed_floods > seeds as usize / 2, "the sweep has stopped testing much");
+    let timed_floods: usize = (0..SWEEP).into_par_iter().map(check).sum();
+    assert!(timed_floods > SWEEP as usize / 2, "the sweep has stopped testing much");
 }
 
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 70..90 {
         assert!(run(seed) == run(seed), "seed {seed}");
-        assert!(run_folding(seed) == run_folding(seed), "seed {seed}");
         assert!(run(seed) != run(seed + 1), "seed {seed}");
     }
 }
@@ -70,54 +37,6 @@ fn known_bug_a_quiet_link_in_a_small_cell_delays_the_alarm() {
     assert!(breaches.is_empty(), "{breaches:?}");
 }
 
-/// They are 2.2 s apart, and no server can reach another.
-#[test]
-#[should_panic(expected = "merges two floods")]
-fn known_bug_two_kept_floods_that_are_just_over_two_seconds_apart_are_recorded_as_one() {
-    let breaches: Vec<_> = run(63_032_138).breaches.iter().map(ToString::to_string).collect();
-    assert!(breaches.is_empty(), "{breaches:?}");
-}
-
-/// The carpet's end waits for a quorum, and all servers die just as the host's flood stops.
-#[test]
-#[should_panic(expected = "was never recorded")]
-fn known_bug_a_flood_that_outlasts_its_open_carpet_is_lost_with_all_servers() {
-    let breaches: Vec<_> = run(70_012_707).breaches.iter().map(ToString::to_string).collect();
-    assert!(breaches.is_empty(), "{breaches:?}");
-}
-
-/// It stops 0.6 s before the carpet begins, and the servers restart while it waits for calm.
-#[test]
-#[should_panic(expected = "was never recorded")]
-fn known_bug_a_kept_flood_before_a_carpet_is_lost_in_restarts() {
-    let breaches: Vec<_> = run(70_074_581).breaches.iter().map(ToString::to_string).collect();
-    assert!(breaches.is_empty(), "{breaches:?}");
-}
-
-/// For 0.17 region-seconds of 4, with two faults.
-#[test]
-#[should_panic(expected = "unknown with no cause")]
-fn known_bug_a_region_reads_unknown_with_no_cause() {
-    let breaches: Vec<_> = run(70_035_283).breaches.iter().map(ToString::to_string).collect();
-    assert!(breaches.is_empty(), "{breaches:?}");
-}
-
-/// One member's clock is a year ahead as it restarts, while another is paused.
-#[test]
-#[should_panic(expected = "records a flood again")]
-fn known_bug_a_wrong_clock_in_an_outage_records_a_flood_twice() {
-    let breaches: Vec<_> = run(70_112_922).breaches.iter().map(ToString::to_string).collect();
-    assert!(breaches.is_empty(), "{breaches:?}");
-}
-
-/// It begins 2 ms into a run, with round trips of 65 ms.
-#[test]
-#[should_panic(expected = "floods are flagged in time")]
-fn known_bug_an_alarm_takes_a_second_and_a_half() {
-    let breaches: Vec<_> = run(70_137_939).breaches.iter().map(ToString::to_string).collect();
-    assert!(breaches.is_empty(), "{breaches:?}");
-}
-
 /// A seed fixes the plan, but the course of a run shifts with the code. So each of these bugs also has
 /// a direct test in the crate that had it.
 macro_rules! once_failed {
@@ -125,13 +44,21 @@ macro_rules! once_failed {
         #[test]
         fn $name() {
             for detector in [Detector::Real, Detector::Scripted] {
-                $(assert_eq!(floodwatch_sim::run($seed, pipeline(), detector, None).breaches, [], "seed {}", $seed);)+
+                $(assert_eq!(floodwatch_sim::run($seed, Pipeline::Runs, detector, None).breaches, [], "seed {}", $seed);)+
             }
         }
     )*};
 }
 
 once_failed! {
+    a_judge_dates_samples_from_before_its_start: 341, 100018, 100253, 100347, 100829, 101341, 101365, 3101018;
+    a_peers_wrong_clock_dates_no_flood_on_whole_links: 5000577, 5002684;
+    relayed_sizes_are_no_fresher_than_their_pages: 7000412;
+    kept_floods_that_are_just_over_two_seconds_apart_are_two: 63032138;
+    a_flood_beside_a_carpet_outlasts_all_servers: 70012707, 70074581;
+    a_region_reads_unknown_only_with_a_cause: 70035283;
+    a_wrong_clock_in_an_outage_records_a_flood_once: 70112922;
+    an_alarm_just_after_the_start_is_in_time: 70137939;
     a_carpet_stands_for_no_flood_that_was_confirmed_before_it: 50251522, 50260225, 50311241;
     a_flood_is_named_without_a_router_that_is_removed: 42004608, 42005379;
     a_flood_that_was_stamped_ahead_is_recorded_once: 50334104;

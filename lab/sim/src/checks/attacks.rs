@@ -229,9 +229,14 @@ impl Insider {
             // have begun when it was seen.
             let own =
                 floods.iter().filter(|it| Some(it.net) == sighting.victim && it.span.contains(sighting.seen));
-            // Judges refuse all reports while most clocks are wrong. A collector's flood is recorded, but misdated.
+            // A flood whose end is not in the ledger when most clocks go wrong is recorded, but under their time.
+            let awaits = |flood: Span, lost: Span| {
+                let wait = Span::new(flood.start, lost.end);
+                lost.overlaps(flood.extended(ENDED_WITHIN))
+                    || flood.start < lost.end && truth.outages.iter().any(|outage| outage.overlaps(wait))
+            };
             let is_undated = matches!(sighting.by, Observer::Collector(_))
-                && lost.is_some_and(|lost| own.clone().any(|flood| flood.span.start < lost.end));
+                && lost.is_some_and(|lost| own.clone().any(|flood| awaits(flood.span, lost)));
             let last = own.map(|flood| flood.span.end).fold(sighting.seen, UnixUs::max);
             attacks.iter().filter(names).any(|attack| {
                 let by = if attack.victim == sighting.victim { last } else { sighting.seen };
@@ -376,6 +381,6 @@ fn late_end(
     let is_hindered = !truth.outages.is_empty()
         || !truth.hindered.is_empty()
         || truth.floods.iter().any(|flood| flood.span.extended(LEASE).overlaps(wait));
-    (!is_hindered && closed > last + ENDED_WITHIN + truth.network_delay + script?.wait_for_twin())
+    (!is_hindered && closed > last + ENDED_WITHIN + truth.network_delay + script?.wait_for_twin(attack.span))
         .then_some((Promise::Progress, "was ended late"))
 }

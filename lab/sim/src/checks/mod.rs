@@ -43,7 +43,7 @@ pub struct Insider {
     /// Every slot that any server took for chosen.
     chosen: BTreeMap<u64, Slot>,
     /// What those up to `applied` add up to.
-    state: State,
+    pub state: State,
     applied: Link,
     /// The times of the evidence that each observer had about each region.
     hearings: BTreeMap<(RegionName, Observer), Vec<UnixUs>>,

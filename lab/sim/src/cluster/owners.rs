@@ -7,6 +7,7 @@ use floodwatch_model::run::{self, Boot, Run, Versions};
 use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::runs::{News, ReceiptPage, RunsPage};
+use floodwatch_record::folded::FoldState;
 use rand::Rng;
 use tracing::trace;
 
@@ -120,16 +121,17 @@ impl Cluster {
 
     /// What a sabotaged server makes of a batch with floods that are over.
     pub(super) fn sabotaged(&self, now: Now, mut input: Input) -> Input {
-        if let Some(sabotage @ (Sabotage::Ghosts | Sabotage::Forgetful)) = self.sabotage
+        if let Some(sabotage @ (Sabotage::Ghosts | Sabotage::Forgetful | Sabotage::LoneEnd)) = self.sabotage
             && let Input::Report(Report::Owned(page)) = &mut input
-            && let Body::Runs(RunsPage { news: News::Batch(batch), .. }) = &mut Rc::make_mut(page).body
+            && let Body::Runs(RunsPage { region, news: News::Batch(batch) }) = &mut Rc::make_mut(page).body
         {
             let is_old = |run: &Run| run.last_seen_at + LEASE < now.wall;
             match sabotage {
                 Sabotage::Ghosts => {
                     batch.runs.iter_mut().filter(|run| is_old(run)).for_each(|run| run.redate(|_| now.wall))
                 }
-                _ => batch.runs.retain(|run| !is_old(run)),
+                Sabotage::Forgetful => batch.runs.retain(|run| !is_old(run)),
+                _ => close_twins(&mut batch.runs, self.insider.state.region(region).folds()),
             }
         }
         input
@@ -162,5 +164,13 @@ impl Cluster {
             let bodies = self.owners[owner].poll(self.now);
             self.send_pages(owner, bodies);
         }
+    }
+}
+
+fn close_twins(runs: &mut Vec<Run>, ledger: &FoldState) {
+    for closed in runs.clone().iter().filter(|run| run.calm().is_some()) {
+        let held = ledger.victims().get(&closed.victim).into_iter().flat_map(|state| &state.runs);
+        let twins = held.filter(|held| held.run.group == closed.group && held.run.id.by != closed.id.by);
+        runs.extend(twins.map(|held| Run { id: held.run.id, ..closed.clone() }));
     }
 }

@@ -217,7 +217,7 @@ impl Plan {
     /// An attack also waits for a twin that has fallen silent, until that is no longer live.
     pub fn longer_calm(&self, faults: &[Fault]) -> Duration {
         if let Some(script) = &self.script {
-            return script.wait_for_twin();
+            return script.wait_for_twin(self.run);
         }
         let scenario = self.world.scenario();
         let is_plain = faults.is_empty() && scenario.drowning.is_empty() && scenario.faults.is_empty();

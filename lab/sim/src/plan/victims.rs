@@ -9,6 +9,7 @@ use floodwatch_audit::{Expect, Flood, Owed, Span, Truth, UnixUs, Victim};
 use floodwatch_model::attack::Vector;
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK};
 use floodwatch_model::topology::Topology;
+use floodwatch_runs::LIVE_FOR;
 use floodwatch_synth::World;
 use floodwatch_synth::scenario::Kind;
 use ipnet::IpNet;
@@ -91,9 +92,13 @@ impl Script {
         Self { blows, restarts: restarts.map(|spell| Span::of(spell, T0)).collect(), ..Self::default() }
     }
 
-    /// By how much a twin's mishap may put an attack's end off.
-    pub fn wait_for_twin(&self) -> Duration {
-        if self.mishaps.is_empty() { Duration::ZERO } else { floodwatch_runs::LIVE_FOR }
+    /// By how much a twin's mishap may put off the end of a flood of that time.
+    pub fn wait_for_twin(&self, flood: Span) -> Duration {
+        let mut mishaps = self.mishaps.iter().map(|&(.., span)| span);
+        let is_hit = mishaps.any(|mishap| {
+            mishap.start < flood.end + CALM_BEFORE_CLEAR + LEASE && flood.start < mishap.end + LIVE_FOR
+        });
+        if is_hit { LIVE_FOR } else { Duration::ZERO }
     }
 
     /// Whether the sites know nothing `at` that time of a flood that ended at `end`.
@@ -150,7 +155,7 @@ impl Script {
         }
         truth.faulty.extend(self.mishaps.iter().map(|&(.., span)| span));
         let lingering = |it: Victim| Victim {
-            linger: it.linger + self.wait_for_twin(),
+            linger: it.linger + self.wait_for_twin(it.span),
             owed: Owed::Nothing,
             peak_pps: 0.0..=0.0,
             ..it

@@ -9,7 +9,7 @@ use floodwatch_model::keys::CollectorId;
 use floodwatch_model::link::Axis;
 use floodwatch_model::names::CellName;
 use floodwatch_model::run::{self, Boot, Incarnation, OwnerClock, Period, Run, RunId, Versions, Witness};
-use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
+use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
 use floodwatch_model::wire::calm::Calm;
 use floodwatch_model::wire::runs::{News, ReceiptPage, RunsPage, page_of};
@@ -58,6 +58,7 @@ pub struct Life {
     tracker: Tracker,
     outbox: Outbox,
     sizes_due: Mono,
+    receipt_due: Mono,
 }
 
 impl Owner {
@@ -74,7 +75,8 @@ impl Owner {
         });
         let outbox =
             Outbox::restore(me, clock, Mono::default(), &self.file).expect("it wrote the file itself");
-        self.life = Some(Life { me, started_at: at, clock, tracker, outbox, sizes_due: Mono::default() });
+        let (sizes_due, receipt_due) = Default::default();
+        self.life = Some(Life { me, started_at: at, clock, tracker, outbox, sizes_due, receipt_due });
     }
 
     /// `sights` is none while it hears no router.
@@ -99,6 +101,12 @@ impl Owner {
         let Some(life) = &mut self.life else { return Vec::new() };
         let now = life.mono(at);
         let mut news: Vec<_> = life.outbox.poll(now).into_iter().map(News::Batch).collect();
+        if now >= life.receipt_due && news.is_empty() {
+            news.push(News::Idle(life.me));
+        }
+        if !news.is_empty() {
+            life.receipt_due = now + LEASE;
+        }
         if now >= life.sizes_due && life.tracker.sizes().next().is_some() {
             life.sizes_due = now + SIZES_EVERY;
             news.push(News::Sizes { sender: life.me, sizes: page_of(life.tracker.sizes()) });
