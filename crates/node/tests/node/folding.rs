@@ -409,6 +409,8 @@ fn a_flood_on_whole_links_with_no_quorum_is_kept_on_its_judges_disk() {
     fleet.play(5000);
     fleet.restart_all();
     fleet.find(0, "e1", Some(Ruling::Clear));
+    let (cell, watched) = (CellId::first_named(&"e1".parse().unwrap()), fleet.last_two_seconds());
+    fleet.trackers[0].outbox.watch(cell, watched);
     fleet.cut_off(&[]);
     fleet.play(6000);
     assert_eq!(fleet.story(), ["+links -links clear"]);
@@ -447,13 +449,18 @@ fn upgraded_from_0_5() -> Fleet {
     fleet
 }
 
+fn through_e1(run: Run) -> Run {
+    let witnesses = (1..6).map(|id| Witness { vantage: VantageId(id), pps: 20_000, baseline_pps: 0 });
+    Run { routers: 5, witnesses: witnesses.collect(), ..run }
+}
+
 #[test]
 fn an_upgrade_keeps_a_shown_peak_and_the_kept_floods_through_restarts_without_a_quorum() {
     let mut fleet = upgraded_from_0_5();
     let records = fleet.records();
     let mut begins = records.iter().flat_map(|record| record.keyed_begins());
     let (key, begin) = begins.find(|(_, begin)| begin.victim == Some(net(A))).unwrap();
-    let shown = Rate { pps: 3 * begin.profile.peak.pps / 2, ..begin.profile.peak };
+    let shown = Rate { pps: 3_000_000, ..begin.profile.peak };
     // The fourth format, with no flood and one peak.
     let file = (3u8, 0u8, vec![(east(), vec![(key, begin.began, shown)])]);
     fleet.hosts[1].kept = postcard::to_stdvec(&file).unwrap().into();
@@ -486,7 +493,7 @@ fn a_collector_that_was_upgraded_first_records_nothing_again() {
     fleet.trackers[0].outbox = Outbox::new(fleet.trackers[0].me, clock);
     for redate in [ms(0), ms(60_000)].map(|back| move |date| date - back) {
         let calm = Period { from: ended.ended_ms, until: ended.ended_ms + ms(2000) }.map(redate);
-        let run = Run { state: RunState::Closed { calm }, ..fleet.begin(0, victim, 100_000) };
+        let run = Run { state: RunState::Closed { calm }, ..through_e1(fleet.begin(0, victim, 100_000)) };
         let first_seen_at = redate(began);
         fleet.put(0, Run { first_seen_at, confirmed_at: first_seen_at, last_seen_at: calm.from, ..run });
     }
@@ -500,12 +507,10 @@ fn a_real_ledger_of_0_5_carries_on_with_nothing_lost() {
     fleet.restart_all();
     fleet.play(3000);
     let open = Vec::from_iter(fleet.open(0).into_iter().map(|attack| attack.id.to_string()));
-    assert_eq!(open, ["east-5-1", "east-4-1"]);
+    assert_eq!(open, ["east-8-1", "east-5-1", "east-4-1"]);
 
     // The flood on `A` is still there, and the carpet is not.
-    let witnesses =
-        (1..6).map(|id| Witness { vantage: VantageId(id), pps: 20_000, baseline_pps: 0 }).collect();
-    let run = Run { routers: 5, witnesses, ..fleet.begin(0, net(A), 100_000) };
+    let run = through_e1(fleet.begin(0, net(A), 100_000));
     fleet.put(0, run.clone());
     fleet.trackers[0].handovers.retain(|handover| handover.victim != Some(net(A)));
     fleet.answer_handovers(0);
