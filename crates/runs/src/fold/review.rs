@@ -207,7 +207,8 @@ impl<'a> Review<'a> {
             return;
         }
         if is_under_open_attack {
-            // That attack may yet turn out to have ended before this flood did.
+            // That attack may yet turn out to have ended before this flood did. Late word has waited by then.
+            self.is_waiting |= extent.standing == Standing::Unowned;
             if extent.flooded.until + 2 * LONGEST_CALM > self.now.at || self.outcome.keeps[place] {
                 self.outcome.keeps[place] = true;
                 self.review_in(if self.victim.is_none() { REVIEW_EVERY } else { UNOWNED_REVIEW_EVERY });
