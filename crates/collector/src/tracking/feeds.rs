@@ -14,6 +14,7 @@ use floodwatch_score::Counts;
 use super::exporter::{Arrival, Exporter};
 use super::meter::Meter;
 use super::queue::Queue;
+use super::stall::Stall;
 use super::weigher::{Notice, Weigher};
 use super::{CellPlan, Plan};
 use crate::channel::Channel;
@@ -37,8 +38,7 @@ pub(super) struct Feeds {
     risen_at: Option<Mono>,
     pub thinned: u64,
     next_tick: Mono,
-    /// The last tick, or the oldest arrival that has been read since.
-    read_from: Option<Mono>,
+    pub stall: Stall,
 }
 
 impl Feeds {
@@ -60,7 +60,7 @@ impl Feeds {
             risen_at: None,
             thinned: 0,
             next_tick: Mono::default(),
-            read_from: None,
+            stall: Stall::default(),
         }
     }
 
@@ -91,7 +91,7 @@ impl Feeds {
         scratch: &mut Scratch,
         mut on_new: impl FnMut(usize),
     ) {
-        self.read_from = arrivals.iter().map(|arrival| arrival.at).chain(self.read_from).min();
+        arrivals.first().into_iter().for_each(|first| self.stall.on_read(now.mono, first.at));
         arrivals.iter().take(AHEAD).for_each(|next| self.prefetch(next));
         for (place, arrival) in arrivals.iter().enumerate() {
             arrivals.get(place + AHEAD).into_iter().for_each(|next| self.prefetch(next));
@@ -164,19 +164,14 @@ impl Feeds {
         }
     }
 
-    /// Moves the routers' watermarks on, once in each tick. After a stall they follow the reading of the backlog, since
-    /// a router whose datagrams wait in a socket is not silent.
+    /// Moves the routers' watermarks on, once in each tick.
     pub fn tick(&mut self, now: Mono) {
-        if now < self.next_tick {
+        if self.stall.is_catching_up(now) || now < self.next_tick {
             return;
         }
         self.next_tick = now + TICK;
-        let read_until = self.read_from.replace(now).map_or(now, |from| now.min(from + 2 * TICK));
         for (router, exporter) in self.exporters.iter_mut().enumerate() {
-            exporter
-                .poll_coverage(read_until)
-                .into_iter()
-                .for_each(|it| self.queue.push_coverage(router, it));
+            exporter.poll_coverage(now).into_iter().for_each(|it| self.queue.push_coverage(router, it));
         }
         self.notices.push(Notice::Tick(now));
     }

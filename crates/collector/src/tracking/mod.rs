@@ -18,6 +18,7 @@ mod meter;
 mod plan;
 mod queue;
 mod region;
+mod stall;
 mod survey;
 mod telemetry;
 mod weigher;
@@ -153,7 +154,13 @@ impl Collector {
     pub fn weigh(&self, clock: impl Fn() -> Now, cell: usize, mut send: impl Uplinks) -> bool {
         let TrackedCell { plan, weigher, feeds, channel } = &self.cells[cell];
         let weigher = &mut *weigher.lock();
+        let is_catching_up = feeds.lock().stall.is_catching_up(clock().mono);
         feeds.lock().hand_over(weigher);
+        if is_catching_up {
+            weigher.count(clock().mono);
+            feeds.lock().take_back(weigher, None);
+            return false;
+        }
         let outcome = weigher.turn(clock().mono);
         self.file(clock().mono, plan, weigher, outcome);
         weigher.forward(clock(), channel, |datagram| send(&plan.judges, datagram));

@@ -166,7 +166,7 @@ impl Weigher {
         outcome
     }
 
-    fn count(&mut self, now: Mono) {
+    pub fn count(&mut self, now: Mono) {
         let Self { queue, tracker, routers, flooded, .. } = self;
         queue.drain(|router, event| match (&mut *tracker, event) {
             (None, _) => {}
