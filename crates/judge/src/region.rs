@@ -61,7 +61,6 @@ pub struct RegionJudge {
     sources: Vec<SourceState>,
     /// When it, or the judge before it, has heard its senders for that long.
     acquainted: Option<Mono>,
-    last_stamp: UnixMs,
     /// What the ledger holds.
     alarm: Option<Alarm>,
     open: BTreeMap<IpNet, Kinds>,
@@ -83,6 +82,7 @@ struct SourceState {
     /// The place among its vantages at which the next note's levels start.
     levels_from: usize,
     vouched: Vouched,
+    last_stamp: UnixMs,
 }
 
 impl RegionJudge {
@@ -98,6 +98,7 @@ impl RegionJudge {
             out_from: VantageId::default(),
             levels_from: 0,
             vouched: Vouched::default(),
+            last_stamp: UnixMs(0),
         };
         let by_reference: Vec<_> = cells.iter().collect();
         Self {
@@ -112,7 +113,6 @@ impl RegionJudge {
             tracking: Tracking::Unused,
             sources: sources.iter().map(state).collect(),
             acquainted: None,
-            last_stamp: UnixMs(0),
             alarm: None,
             open: BTreeMap::new(),
             is_cut_off: false,
@@ -163,7 +163,7 @@ impl RegionJudge {
         }
         let state = &mut self.sources[place];
         state.window.admit(now.mono, header, state.most_per_second)?;
-        self.last_stamp = header.stamp;
+        state.last_stamp = header.stamp;
         self.acquainted.get_or_insert(now.mono + CLAIMS_AWAITED);
         // A page from a clock that is a little ahead counts from its arrival.
         Ok(header.stamp.min(now.wall))

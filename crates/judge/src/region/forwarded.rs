@@ -7,13 +7,15 @@ use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Handover, TrackerNews};
 use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
+use floodwatch_model::topology::Cell;
 use floodwatch_model::wire::{self, DropReason, Kind};
+use floodwatch_rule::trim::honest_most;
 use floodwatch_tracker::SamplesPage;
 
 use super::{RegionJudge, SourceState};
-use crate::Verified;
 use crate::assignment::Source;
 use crate::trackers::Trackers;
+use crate::{Assignment, Verified};
 
 pub(super) enum Tracking {
     /// No sender has reported runs or samples yet.
@@ -123,8 +125,21 @@ impl RegionJudge {
             TrackerNews::clock().date(now.mono),
             unconfirmed.into_iter().map(Into::into).collect(),
         );
-        Some(TrackerNews { stamp: self.last_stamp, ..news })
-            .filter(|news| !(news.runs.is_empty() && news.sizes.is_empty()))
+        let has_news = !(news.runs.is_empty() && news.sizes.is_empty());
+        has_news.then(|| TrackerNews { stamp: self.heard_until(), ..news })
+    }
+
+    /// The newest stamp that more of a cell's routers have reached than may lie. So no liar can renew a lease.
+    fn heard_until(&self) -> UnixMs {
+        let Assignment { sources, cells, tolerance, .. } = &self.assignment;
+        let mut stamps = vec![Vec::new(); cells.len()];
+        for (source, state) in sources.iter().zip(&self.sources) {
+            stamps[source.cell].extend(std::iter::repeat_n(state.last_stamp, source.vantages.len()));
+        }
+        let honest = |(stamps, cell): (Vec<_>, &Cell)| {
+            honest_most(stamps.into_iter(), tolerance.liars(cell.roster.len()))
+        };
+        stamps.into_iter().zip(cells).filter_map(honest).max().unwrap_or_default()
     }
 
     /// Takes up the floods that have no live owner, as far as their groups are decided here.

@@ -133,7 +133,7 @@ pub struct Versions {
 pub struct TrackerNews {
     pub region: crate::names::RegionName,
     pub boot: Boot,
-    /// That of the last page which the judge took. An alarm's lease counts from it.
+    /// Until when the judge has heard more routers than may lie. An alarm's lease counts from it.
     pub stamp: UnixMs,
     pub runs: Vec<Run>,
     pub sizes: Vec<SizeNow>,
