@@ -27,6 +27,8 @@ pub enum Role {
     Provisioner,
     /// All of that, and apply revisions and take backups
     Admin,
+    /// Read, and copy the ledger and the configuration
+    Hub,
 }
 
 impl Role {
@@ -48,6 +50,15 @@ impl TokenDigest {
     pub fn of(token: &str) -> Self {
         Self(blake3::hash(token.as_bytes()).into())
     }
+}
+
+/// The digests of the tokens that `init` writes into the servers' files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct InitialTokens {
+    /// Without one, reading needs no token.
+    pub reader: Option<TokenDigest>,
+    pub admin: TokenDigest,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -79,6 +79,10 @@ name! {
     /// One server process.
     ServerName
 }
+name! {
+    /// A cluster that decides some regions by itself. Hubs show all zones together.
+    ZoneName
+}
 
 const MAX_LABEL_LEN: usize = 128;
 

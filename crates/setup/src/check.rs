@@ -1,19 +1,20 @@
 //! `floodwatch check`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{ClusterFile, ServerConfig, ServerFile, read_toml};
+use floodwatch_config::{ClusterFile, HubFile, ServerConfig, ServerFile, read_toml};
 use floodwatch_daemon::certificate::{certified_key, check_fits, check_for_peers, peer_names};
-use floodwatch_model::names::{ClusterName, ServerName};
+use floodwatch_model::names::{ClusterName, ServerName, ZoneName, list};
 use floodwatch_model::topology::{Cell, Topology};
 use floodwatch_store::SavedVersions;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
+use crate::ZonedFolder;
 use crate::bounds::Groups;
 use crate::changes::{changes, ranges, some_of};
 use crate::deployment::{CLUSTER, server_path};
@@ -26,7 +27,7 @@ use crate::deployment::{CLUSTER, server_path};
 
 Exits 0 if the configuration is valid, and 2 if not.")]
 pub struct Args {
-    /// A deployment's folder, its cluster.toml, or one server's file
+    /// A deployment's folder, its cluster.toml, or one server's or hub's file
     path: PathBuf,
     /// The configuration that is running now: say what PATH changes, and check that it can follow
     #[arg(long, value_name = "OLD")]
@@ -48,16 +49,95 @@ struct Summary<'a> {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let topology = load(&args.path)?;
-    let mut summary = summarise(&topology);
-    if let Some(old) = &args.against {
-        summary.notes.extend(next_revision(&load(old)?, &topology)?);
+    if let Some(folder) = ZonedFolder::open(&args.path)? {
+        return check_zones(&folder, args);
     }
+    if is_a_hubs_file(&args.path) {
+        let HubFile { name, zones, .. } = load_hub(&args.path)?;
+        let zones: Vec<_> = zones.iter().map(|zone| &zone.name).collect();
+        return Ok(match args.json {
+            true => writeln!(io::stdout(), "{}", serde_json::json!({"hub": name, "zones": zones})),
+            false => writeln!(io::stdout(), "Hub {name} is valid, and follows the zones {}.", list(zones)),
+        }?);
+    }
+    let topology = load(&args.path)?;
+    let summary = summarise_against(&topology, args.against.as_deref())?;
     let mut out = io::stdout().lock();
     if args.json {
         return Ok(writeln!(out, "{}", serde_json::to_string(&summary)?)?);
     }
     Ok(summary.print(&mut out)?)
+}
+
+fn summarise_against<'a>(topology: &'a Topology, old: Option<&Path>) -> Result<Summary<'a>> {
+    let mut summary = summarise(topology);
+    if let Some(old) = old {
+        summary.notes.extend(next_revision(&load(old)?, topology)?);
+    }
+    Ok(summary)
+}
+
+fn check_zones(folder: &ZonedFolder, args: &Args) -> Result<()> {
+    let load_zone = |(zone, dir): (_, PathBuf)| Ok((zone, load(&dir)?));
+    let topologies: Vec<_> = folder.zones().map(load_zone).collect::<Result<_>>()?;
+    check_apart(&topologies)?;
+    for path in folder.hub_paths() {
+        // A company's certificate and its key are on the hub's own machine.
+        if HubFile::load(&path)?.certificate.is_none_or(|files| files.key.exists()) {
+            load_hub(&path)?;
+        }
+    }
+    let mut summaries = BTreeMap::new();
+    for (zone, topology) in &topologies {
+        let old = args.against.as_ref().map(|old| old.join(zone.as_str())).filter(|old| old.exists());
+        summaries.insert(zone, summarise_against(topology, old.as_deref())?);
+    }
+    let mut out = io::stdout().lock();
+    if args.json {
+        return Ok(writeln!(out, "{}", serde_json::json!({"zones": summaries}))?);
+    }
+    for (zone, summary) in summaries {
+        writeln!(out, "Zone {zone}:")?;
+        summary.print(&mut out)?;
+        writeln!(out)?;
+    }
+    Ok(writeln!(out, "The files of {} hubs are valid.", folder.hub_paths().count())?)
+}
+
+/// A hub finds a zone by a region's name, a cell's name or a router's number.
+fn check_apart(zones: &[(&ZoneName, Topology)]) -> Result<()> {
+    let mut homes = BTreeMap::new();
+    for (zone, topology) in zones {
+        for cell in topology.cells() {
+            let seats = cell.roster.iter().map(|seat| format!("vantage {}", seat.vantage));
+            for name in
+                [format!("region {}", cell.region), format!("cell {}", cell.name)].into_iter().chain(seats)
+            {
+                let home = *homes.entry(name.clone()).or_insert(zone);
+                ensure!(home == zone, "{name} is in both the zones {home} and {zone}: rename or remove one");
+            }
+        }
+    }
+    Ok(())
+}
+
+fn is_a_hubs_file(path: &Path) -> bool {
+    #[derive(Deserialize)]
+    struct Kind {
+        token_digests: Option<IgnoredAny>,
+    }
+    read_toml::<Kind>(path).is_ok_and(|kind| kind.token_digests.is_some())
+}
+
+fn load_hub(path: &Path) -> Result<HubFile> {
+    let file = HubFile::load(path)?;
+    let check = || {
+        let Some(identity) = file.identity()? else { return Ok(()) };
+        let host = file.own_entry()?.address()?.host.to_string();
+        check_fits(&certified_key(&identity)?.cert[0], &host, SystemTime::now())
+    };
+    check().with_context(|| format!("in the certificate of {}", path.display()))?;
+    Ok(file)
 }
 
 fn load(path: &Path) -> Result<Topology> {

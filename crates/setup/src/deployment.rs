@@ -93,12 +93,16 @@ impl Deployment {
 
     /// Makes the folder, with `cluster.toml` and new secrets. It never overwrites a deployment.
     pub fn create(dir: &Path, cluster: ClusterFile) -> Result<Self> {
+        let secrets = Secrets::new(&cluster)?;
+        Self::create_with(dir, cluster, secrets)
+    }
+
+    pub(crate) fn create_with(dir: &Path, cluster: ClusterFile, secrets: Secrets) -> Result<Self> {
         ensure!(
             !dir.join(SECRETS).exists() && !dir.join(CLUSTER).exists(),
             "{} already holds a deployment: add --update to issue its files again, or choose another folder",
             dir.display()
         );
-        let secrets = Secrets::new(&cluster)?;
         let founding_token = Some(FoundingToken(rand::random()));
         let deployment = Self { founding_token, ..Self::new(dir, cluster, secrets)? };
         let text = checked_for_size(deployment.cluster.to_toml()?)?;

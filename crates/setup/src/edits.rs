@@ -93,7 +93,7 @@ impl EditRequest {
     }
 }
 
-fn rows<const N: usize>(objects: &[Value], columns: &[Column; N]) -> Result<Vec<table::Row<N>>> {
+pub(crate) fn rows<const N: usize>(objects: &[Value], columns: &[Column; N]) -> Result<Vec<table::Row<N>>> {
     let row = |(line, object)| {
         let fields = fields(object, columns).with_context(|| format!("added row {line}"))?;
         Ok(table::Row { line, fields })
@@ -115,7 +115,7 @@ fn fields<const N: usize>(object: &Value, columns: &[Column; N]) -> Result<[Stri
 }
 
 /// A list becomes its items with spaces between them, as in a spreadsheet's cell.
-fn field(value: &Value) -> Result<String> {
+pub(crate) fn field(value: &Value) -> Result<String> {
     Ok(match value {
         Value::Null => String::new(),
         Value::String(text) => text.trim().into(),

@@ -8,10 +8,10 @@ use floodwatch_config::{
     replace_durably,
 };
 
-use crate::Deployment;
 use crate::comments::with_comments_of;
 use crate::deployment::{CLUSTER, ISSUED, SECRETS};
 use crate::turn::take_turn;
+use crate::{Deployment, ZonedFolder};
 
 /// What was written.
 pub enum Exported {
@@ -23,6 +23,7 @@ pub enum Exported {
 /// `text` is the `cluster.toml` in force in that ledger. Only with `force` does it overwrite an edit that has not been
 /// applied.
 pub fn export(dir: &Path, text: &str, ledger: &str, force: bool) -> Result<Exported> {
+    ZonedFolder::refuse(dir)?;
     make_private_folder(dir)?;
     let (_turn, path) = (take_turn(dir)?, dir.join(CLUSTER));
     let in_force: ClusterFile = parse_toml(text)?;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{CellEntry, ClusterFile, WholeList, read_text};
+use floodwatch_model::groups::PrefixList;
 use floodwatch_model::names::{ClusterName, VantageId, list};
 use floodwatch_model::topology::{MAX_REGIONS, MAX_SERVERS, MAX_VANTAGES};
 
@@ -13,6 +14,7 @@ use crate::bounds::Groups;
 use crate::changes::{changes, ranges, some_of};
 use crate::layout::{self, Host, parse_host};
 use crate::turn::take_turn;
+use crate::zones::{self, ZoneArgs, ZonedFolder};
 use crate::{Deployment, Revised, Router, Scope, prefixes, roster};
 
 #[derive(clap::Args)]
@@ -23,30 +25,30 @@ use crate::{Deployment, Revised, Router, Scope, prefixes, roster};
   floodwatch init prod --update    # after an edit of prod/cluster.toml")]
 pub struct Args {
     /// The folder to write
-    dir: PathBuf,
+    pub(crate) dir: PathBuf,
     /// Make the next revision from the folder's cluster.toml and these options, with the same secrets
     #[arg(long, conflicts_with_all = ["name", "hosts", "servers", "regions", "vantages", "base_port"])]
-    update: bool,
+    pub(crate) update: bool,
     /// Move the judges to where the load is best shared
     #[arg(long, requires = "update")]
     rebalance: bool,
     /// The cluster's name
     #[arg(long, default_value = "floodwatch")]
-    name: ClusterName,
+    pub(crate) name: ClusterName,
     /// Each server's host name or IP address, separated by commas
     #[arg(long, value_delimiter = ',', value_parser = parse_host)]
-    hosts: Vec<Host>,
+    pub(crate) hosts: Vec<Host>,
     /// Without --hosts: this many servers on loopback
     #[arg(long, default_value_t = 3, conflicts_with = "hosts", value_parser = up_to(MAX_SERVERS))]
-    servers: u32,
+    pub(crate) servers: u32,
     /// A CSV file with the columns vantage, region and, optionally, cell, name, exporter, agent, collectors,
-    /// sampling_rate, active_timeout_s and direction
+    /// sampling_rate, active_timeout_s, direction and zone
     #[arg(long, value_name = "FILE")]
     roster: Option<PathBuf>,
     /// A CSV file with the column prefix and, optionally, customer, vantages (a guard), floor_pps, floor_bps,
     /// ceiling_pps, ceiling_bps and exempt. Addresses outside it are not protected
     #[arg(long, value_name = "FILE")]
-    prefixes: Option<PathBuf>,
+    pub(crate) prefixes: Option<PathBuf>,
     /// Without --roster: this many regions, r0, r1, ...
     #[arg(long, default_value_t = 1, conflicts_with = "roster", value_parser = up_to(MAX_REGIONS))]
     regions: u32,
@@ -55,7 +57,7 @@ pub struct Args {
     vantages: u32,
     /// Reports arrive on this UDP port; the API takes the next port, and the links between servers the one after
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
-    base_port: u16,
+    pub(crate) base_port: u16,
     /// The share of each cell and guard that may lie [default: 0.25]
     #[arg(long, value_name = "SHARE")]
     tolerated_liars: Option<f64>,
@@ -65,55 +67,41 @@ pub struct Args {
     /// PEM certificates of your own authority, which then issues the servers' certificates
     #[arg(long, value_name = "FILE")]
     ca: Option<PathBuf>,
+    #[command(flatten)]
+    pub(crate) zones: ZoneArgs,
 }
 
 fn up_to(most: usize) -> clap::builder::RangedI64ValueParser<u32> {
     clap::value_parser!(u32).range(1..=most as i64)
 }
 
+/// What the files that were given say about one cluster.
+pub(crate) struct Inputs {
+    pub routers: Option<Vec<Router>>,
+    /// Unless a zone has its share of the list here, `--prefixes` is read once the roster is known.
+    pub prefixes: Option<PrefixList>,
+}
+
 pub fn run(args: &Args) -> Result<()> {
-    let routers = args.roster.as_deref().map(|path| import(path, roster::import)).transpose()?;
-    let ca = args.ca.as_deref().map(read_authorities).transpose()?;
-    let change = |cluster: &mut ClusterFile, in_force: &ClusterFile| {
-        cluster.ca = ca.or(cluster.ca.take());
-        routers.iter().for_each(|routers| roster::correct(cluster, in_force, routers));
-        if let Some(path) = &args.prefixes {
-            let is_router = |vantage| cluster.cells.iter().any(|cell| cell.vantages.contains(vantage));
-            cluster.prefixes = Arc::new(import(path, |text| prefixes::import(text, is_router))?);
-        }
-        cluster.tolerated_liars = args.tolerated_liars.unwrap_or(cluster.tolerated_liars);
-        cluster.max_liars = args.max_liars.or(cluster.max_liars);
-        Ok(())
-    };
+    let roster = args.roster.as_deref().map(|path| import(path, roster::import)).transpose()?;
+    if roster.as_ref().is_some_and(|it| !it.zones.is_empty()) || ZonedFolder::open(&args.dir)?.is_some() {
+        return zones::init::run(args, roster);
+    }
+    ensure!(args.zones.is_empty(), "--zone-hosts needs a roster with the column zone");
+    let inputs = Inputs { routers: roster.map(|roster| roster.routers), prefixes: None };
     let _turn = args.update.then(|| take_turn(&args.dir)).transpose()?;
     // Printed last, so that a closed pipe cannot leave the folder half written.
     let mut said = Vec::new();
-    let (deployment, has_all_prefixes) = if args.update {
-        let scope = Scope { rebalances: args.rebalance, changes_prefixes: args.prefixes.is_some() };
-        let Revised { deployment, before, has_all_prefixes } = Deployment::revise(&args.dir, scope, change)?;
-        if args.prefixes.is_some() {
-            WholeList { after_revision: before.revision() }.note(&args.dir)?;
-        }
-        for line in changes(&before, deployment.topology()) {
-            writeln!(said, "This update {line}")?;
-        }
-        if !deployment.cluster().kept_judges.is_empty() {
-            writeln!(said, "Cells keep judges that placement would move: --rebalance moves them.")?;
-        }
-        (deployment, has_all_prefixes)
+    let deployment = if args.update {
+        args.revise(&args.dir, inputs, &mut said)?
     } else {
-        args.check_liars_are_chosen(routers.as_deref().unwrap_or_default())?;
-        let bare = args.cluster()?;
-        let mut cluster = bare.clone();
-        change(&mut cluster, &bare)?;
-        (Deployment::create(&args.dir, cluster)?, true)
+        args.check_liars_are_chosen(inputs.routers.as_deref().unwrap_or_default())?;
+        let loopback = vec![Host::Ipv4([127, 0, 0, 1].into()); args.servers as usize];
+        let hosts = if args.hosts.is_empty() { &loopback } else { &args.hosts };
+        let bare = args.bare_cluster(args.name.clone(), hosts, args.base_port)?;
+        let deployment = Deployment::create(&args.dir, args.first_revision(bare, inputs)?)?;
+        deployment.report(true, &mut said).map(|()| deployment)?
     };
-    issue(&deployment, &mut said)?;
-    let groups = Groups::of(deployment.topology());
-    if has_all_prefixes {
-        groups.print_prefixes(&mut said)?;
-    }
-    groups.print_cost(&mut said)?;
     writeln!(said, "`floodwatch check {}` has the details.", args.dir.display())?;
     if args.update {
         writeln!(said, "Running servers, collectors and vantages need no file. Put it in force with:")?;
@@ -124,6 +112,18 @@ pub fn run(args: &Args) -> Result<()> {
         writeln!(said, "  floodwatch server --config {}", deployment.server_path(first).display())?;
     }
     Ok(io::stdout().write_all(&said)?)
+}
+
+impl Deployment {
+    /// Issues every file, and says what each is for.
+    pub(crate) fn report(&self, has_all_prefixes: bool, out: &mut impl Write) -> Result<()> {
+        issue(self, out)?;
+        let groups = Groups::of(self.topology());
+        if has_all_prefixes {
+            groups.print_prefixes(out)?;
+        }
+        Ok(groups.print_cost(out)?)
+    }
 }
 
 fn issue(deployment: &Deployment, out: &mut impl Write) -> Result<()> {
@@ -168,7 +168,7 @@ pub fn import<T>(path: &Path, read: impl Fn(&str) -> Result<(T, Vec<String>)>) -
 }
 
 impl Args {
-    fn check_liars_are_chosen(&self, routers: &[Router]) -> Result<()> {
+    pub(crate) fn check_liars_are_chosen(&self, routers: &[Router]) -> Result<()> {
         ensure!(
             self.max_liars.is_some()
                 || self.tolerated_liars.is_some()
@@ -181,12 +181,50 @@ impl Args {
         Ok(())
     }
 
-    fn cluster(&self) -> Result<ClusterFile> {
-        let loopback = vec![Host::Ipv4([127, 0, 0, 1].into()); self.servers as usize];
-        let hosts = if self.hosts.is_empty() { &loopback } else { &self.hosts };
+    pub(crate) fn bare_cluster(
+        &self,
+        name: ClusterName,
+        hosts: &[Host],
+        base_port: u16,
+    ) -> Result<ClusterFile> {
         let members = if hosts.len() >= 5 { 5 } else { 3 };
-        let servers = layout::entries(layout::on_hosts(hosts, self.base_port)?, members)?;
-        Ok(ClusterFile::new(self.name.clone(), servers, self.even_cells()?))
+        let servers = layout::entries(layout::on_hosts(hosts, base_port)?, members)?;
+        Ok(ClusterFile::new(name, servers, self.even_cells()?))
+    }
+
+    pub(crate) fn first_revision(&self, bare: ClusterFile, inputs: Inputs) -> Result<ClusterFile> {
+        let mut cluster = bare.clone();
+        self.change(inputs, &mut cluster, &bare).map(|()| cluster)
+    }
+
+    pub(crate) fn revise(&self, dir: &Path, inputs: Inputs, said: &mut impl Write) -> Result<Deployment> {
+        let change = |cluster: &mut _, in_force: &_| self.change(inputs, cluster, in_force);
+        let scope = Scope { rebalances: self.rebalance, changes_prefixes: self.prefixes.is_some() };
+        let Revised { deployment, before, has_all_prefixes } = Deployment::revise(dir, scope, change)?;
+        if self.prefixes.is_some() {
+            WholeList { after_revision: before.revision() }.note(dir)?;
+        }
+        for line in changes(&before, deployment.topology()) {
+            writeln!(said, "This update {line}")?;
+        }
+        if !deployment.cluster().kept_judges.is_empty() {
+            writeln!(said, "Cells keep judges that placement would move: --rebalance moves them.")?;
+        }
+        deployment.report(has_all_prefixes, said).map(|()| deployment)
+    }
+
+    fn change(&self, inputs: Inputs, cluster: &mut ClusterFile, in_force: &ClusterFile) -> Result<()> {
+        cluster.ca = self.ca.as_deref().map(read_authorities).transpose()?.or(cluster.ca.take());
+        inputs.routers.iter().for_each(|routers| roster::correct(cluster, in_force, routers));
+        if let Some(prefixes) = inputs.prefixes {
+            cluster.prefixes = Arc::new(prefixes);
+        } else if let Some(path) = &self.prefixes {
+            let is_router = |vantage| cluster.cells.iter().any(|cell| cell.vantages.contains(vantage));
+            cluster.prefixes = Arc::new(import(path, |text| prefixes::import(text, is_router))?);
+        }
+        cluster.tolerated_liars = self.tolerated_liars.unwrap_or(cluster.tolerated_liars);
+        cluster.max_liars = self.max_liars.or(cluster.max_liars);
+        Ok(())
     }
 
     fn even_cells(&self) -> Result<Vec<CellEntry>> {

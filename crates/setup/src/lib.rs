@@ -27,6 +27,7 @@ mod senders;
 mod table;
 mod tokens;
 mod turn;
+mod zones;
 
 pub use changes::{changes, changes_of_credentials};
 pub use deployment::{Deployment, Revised, Scope};
@@ -38,3 +39,4 @@ pub use merge::{Merged, Replaces, Rows, Sides};
 pub use roster::{Router, set_roster};
 pub use senders::Issued;
 pub use turn::take_turn;
+pub use zones::{Home, Homes, ZonedFolder};

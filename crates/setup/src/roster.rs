@@ -8,13 +8,13 @@ use anyhow::{Context, Result, bail, ensure};
 use floodwatch_config::{CellEntry, ClusterFile, CollectorEntry, RouterEntry};
 use floodwatch_model::export::Direction;
 use floodwatch_model::keys::CollectorId;
-use floodwatch_model::names::{CellName, RegionName, VantageId, check_label};
+use floodwatch_model::names::{CellName, RegionName, VantageId, ZoneName, check_label};
 use floodwatch_model::topology::{COLLECTORS_PER_ROUTER, Topology};
 
 use crate::table::{self, Column, Row, is_digits, optional, whole};
 use crate::{cell_ids, judges};
 
-pub(crate) const COLUMNS: [Column; 10] = [
+pub(crate) const COLUMNS: [Column; 11] = [
     Column { name: "vantage", is_required: true, mistaken_for: &[], joins: None },
     Column { name: "region", is_required: true, mistaken_for: &[], joins: None },
     Column {
@@ -35,6 +35,7 @@ pub(crate) const COLUMNS: [Column; 10] = [
     Column { name: "sampling_rate", is_required: false, mistaken_for: &[], joins: Some(is_one_number) },
     Column { name: "active_timeout_s", is_required: false, mistaken_for: &[], joins: Some(is_one_number) },
     Column { name: "direction", is_required: false, mistaken_for: &[], joins: None },
+    Column { name: "zone", is_required: false, mistaken_for: &[], joins: None },
 ];
 
 /// One row of a roster.
@@ -47,18 +48,50 @@ pub struct Router {
     pub collectors: Vec<SocketAddr>,
 }
 
-/// The routers, and the columns that were not read. A row with no cell joins one named after its region.
-pub(crate) fn import(text: &str) -> Result<(Vec<Router>, Vec<String>)> {
-    let table = read_table(text)?;
-    Ok((of_rows("line", &table.rows)?, table.ignored))
+#[derive(Debug)]
+pub(crate) struct Roster {
+    pub routers: Vec<Router>,
+    /// Every region's zone, or none at all.
+    pub zones: HashMap<RegionName, ZoneName>,
 }
 
-pub(crate) fn read_table(text: &str) -> Result<table::Table<10>> {
+/// The roster, and the columns that were not read. A row with no cell joins one named after its region.
+pub(crate) fn import(text: &str) -> Result<(Roster, Vec<String>)> {
+    let table = read_table(text)?;
+    let routers = of_rows("line", &table.rows)?;
+    let zones = named_zones("line", &table.rows, &routers)?;
+    if let Some((row, it)) = table.rows.iter().zip(&routers).find(|(_, it)| !zones.contains_key(&it.region)) {
+        ensure!(zones.is_empty(), "line {}: region {} has no zone, and others have one", row.line, it.region);
+    }
+    Ok((Roster { routers, zones }, table.ignored))
+}
+
+/// One row of a region is enough to give its zone.
+pub(crate) fn named_zones(
+    noun: &str,
+    rows: &[Row<11>],
+    routers: &[Router],
+) -> Result<HashMap<RegionName, ZoneName>> {
+    let mut zones = HashMap::new();
+    for (Row { line, fields: [.., zone] }, Router { region, .. }) in rows.iter().zip(routers) {
+        if !zone.is_empty() {
+            let zone: ZoneName = zone.parse().with_context(|| format!("{noun} {line}: zone"))?;
+            let home = zones.entry(region.clone()).or_insert(zone.clone());
+            ensure!(
+                *home == zone,
+                "{noun} {line}: region {region} is in both {home} and {zone}: choose one zone"
+            );
+        }
+    }
+    Ok(zones)
+}
+
+pub(crate) fn read_table(text: &str) -> Result<table::Table<11>> {
     table::read(text, &COLUMNS, |field| vantage(field.trim()).is_ok(), &|_| false)
 }
 
 /// `noun` is what an error calls a row.
-pub(crate) fn of_rows(noun: &str, rows: &[Row<10>]) -> Result<Vec<Router>> {
+pub(crate) fn of_rows(noun: &str, rows: &[Row<11>]) -> Result<Vec<Router>> {
     let (mut routers, mut line_of, mut homes) = (Vec::new(), HashMap::new(), HashMap::new());
     for Row { line, fields } in rows {
         let router = Router::read(fields).with_context(|| format!("{noun} {line}"))?;
@@ -110,8 +143,8 @@ fn direction(field: &str) -> Result<Direction> {
 }
 
 impl Router {
-    fn read(fields: &[String; 10]) -> Result<Self> {
-        let [number, region, cell, name, exporter, agent, collectors, rate, timeout, side] = fields;
+    fn read(fields: &[String; 11]) -> Result<Self> {
+        let [number, region, cell, name, exporter, agent, collectors, rate, timeout, side, _zone] = fields;
         let address = |column, field| {
             optional(field, |field| {
                 let address = field.parse::<IpAddr>().ok();
@@ -299,7 +332,7 @@ mod tests {
     use super::*;
 
     fn with_roster(mut cluster: ClusterFile, text: &str) -> ClusterFile {
-        set_roster(&mut cluster, &import(text).unwrap().0);
+        set_roster(&mut cluster, &import(text).unwrap().0.routers);
         cluster
     }
 

@@ -9,7 +9,7 @@ use floodwatch_config::{ClusterVersion, read_toml, replace_durably};
 use crate::deployment::SECRETS;
 use crate::secrets::Secrets;
 use crate::turn::take_turn;
-use crate::{Deployment, Scope};
+use crate::{Deployment, Scope, ZonedFolder};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "Example:
@@ -30,6 +30,7 @@ pub enum Command {
 
 pub fn run(command: Command) -> Result<()> {
     let (Command::Start { dir } | Command::Finish { dir }) = &command;
+    ZonedFolder::refuse(dir)?;
     let _turn = take_turn(dir)?;
     let is_start = matches!(command, Command::Start { .. });
     let revised = Deployment::revise(dir, Scope::default(), |cluster, in_force| {

@@ -6,13 +6,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{
-    ClientFile, ClusterFile, INITIAL_ADMIN, INITIAL_READER, Role, TokenDigest, TokenEntry, TokenName,
+    ClientFile, ClusterFile, INITIAL_ADMIN, INITIAL_READER, Role, Secret, TokenDigest, TokenEntry, TokenName,
     make_private_folder, replace_durably, write_toml,
 };
 
 use crate::secrets::random_token;
 use crate::turn::take_turn;
-use crate::{Deployment, Scope};
+use crate::{Deployment, Scope, ZonedFolder};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "Examples:
@@ -50,39 +50,53 @@ pub enum Command {
     },
 }
 
+/// In a folder with zones, every zone gets the same change.
 pub fn run(command: Command) -> Result<()> {
     let (Command::Add { dir, .. } | Command::Revoke { dir, .. } | Command::List { dir }) = &command;
-    let _turn = take_turn(dir)?;
-    let (deployment, said) = match command {
-        Command::List { dir } => return list(Deployment::open(&dir)?.cluster()),
-        Command::Add { dir, name, role, identity_header } => {
-            let token = random_token();
-            let deployment = change(&dir, &name, role, |entry| {
+    let (_turn, token) = (take_turn(dir)?, random_token());
+    let zoned = ZonedFolder::open(dir)?;
+    let folders = zoned.as_ref().map_or(vec![dir.clone()], |it| it.zones().map(|(_, dir)| dir).collect());
+    let said = match &command {
+        Command::List { .. } => return list(Deployment::open(&folders[0])?.cluster()),
+        Command::Add { name, .. } => {
+            format!("Wrote {}, for {name} only.", token_path(dir, name.as_str()).display())
+        }
+        Command::Revoke { name, old, .. } => {
+            format!("Revoked the {}tokens of {name}.", if *old { "older " } else { "" })
+        }
+    };
+    let mut apply = String::new();
+    for folder in &folders {
+        apply = run_in(folder, &command, &token)?.apply_command();
+    }
+    if let Some(zoned) = zoned {
+        zoned.issue()?;
+        apply = zoned.apply_command();
+    }
+    Ok(writeln!(io::stdout(), "{said} Put that in force with:\n  {apply}")?)
+}
+
+fn run_in(dir: &Path, command: &Command, token: &Secret) -> Result<Deployment> {
+    let deployment = match command {
+        Command::List { .. } => return Deployment::open(dir),
+        Command::Add { name, role, identity_header, .. } => {
+            let deployment = change(dir, name, *role, |entry| {
                 entry.role = role.unwrap_or(entry.role);
-                entry.identity_header = identity_header.or(entry.identity_header.take());
+                entry.identity_header = identity_header.clone().or(entry.identity_header.take());
                 entry.digests.push(TokenDigest::of(token.expose()));
                 Ok(())
             })?;
-            let (path, file) = (deployment.token_path(name.as_str()), deployment.client_file(Some(token)));
-            make_private_folder(&dir.join("tokens"))?;
-            replace_durably(&path, toml::to_string(&file)?.as_bytes())?;
-            (deployment, format!("Wrote {}, for {name} only.", path.display()))
+            deployment.write_token(name, token.clone())?;
+            deployment
         }
-        Command::Revoke { dir, name, old } => {
-            let deployment = change(&dir, &name, None, |entry| {
-                ensure!(
-                    !old || !entry.digests.is_empty(),
-                    "{name} has no newer token: run `token add` first"
-                );
-                entry.digests.drain(..entry.digests.len() - usize::from(old));
-                entry.initial = false;
-                Ok(())
-            })?;
-            (deployment, format!("Revoked the {}tokens of {name}.", if old { "older " } else { "" }))
-        }
+        &Command::Revoke { ref name, old, .. } => change(dir, name, None, |entry| {
+            ensure!(!old || !entry.digests.is_empty(), "{name} has no newer token: run `token add` first");
+            entry.digests.drain(..entry.digests.len() - usize::from(old));
+            entry.initial = false;
+            Ok(())
+        })?,
     };
-    deployment.write_clients()?;
-    Ok(writeln!(io::stdout(), "{said} Put that in force with:\n  {}", deployment.apply_command())?)
+    deployment.write_clients().map(|()| deployment)
 }
 
 /// With a role, the name may be new.
@@ -132,9 +146,19 @@ fn list(cluster: &ClusterFile) -> Result<()> {
     Ok(())
 }
 
+fn token_path(dir: &Path, name: &str) -> PathBuf {
+    dir.join(format!("tokens/{name}.toml"))
+}
+
 impl Deployment {
-    fn token_path(&self, name: &str) -> PathBuf {
-        self.dir().join(format!("tokens/{name}.toml"))
+    pub(crate) fn token_path(&self, name: &str) -> PathBuf {
+        token_path(self.dir(), name)
+    }
+
+    pub(crate) fn write_token(&self, name: &TokenName, token: Secret) -> Result<()> {
+        make_private_folder(&self.dir().join("tokens"))?;
+        let text = toml::to_string(&self.client_file(Some(token)))?;
+        replace_durably(&self.token_path(name.as_str()), text.as_bytes())
     }
 
     /// Brings every client's file up to date with the servers' addresses and authorities, and removes those
@@ -163,7 +187,7 @@ impl Deployment {
     }
 }
 
-fn write_or_remove(path: &Path, file: Option<&ClientFile>) -> Result<()> {
+pub(crate) fn write_or_remove(path: &Path, file: Option<&ClientFile>) -> Result<()> {
     match file {
         Some(file) => write_toml(path, file),
         None if path.exists() => {

@@ -52,7 +52,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
-    let routers = import(&args.roster, roster::import)?;
+    let routers = import(&args.roster, roster::import)?.routers;
     let more = args.addresses.as_deref().map(|path| import(path, addresses::import)).transpose()?;
     let addresses = Addresses::new(&routers, more.unwrap_or_default())?;
     let read = |text: &str| prefixes::import(text, |vantage| addresses.is_router(vantage));
