@@ -126,6 +126,19 @@ impl Write {
     }
 }
 
+impl Write {
+    /// For a copy of a ledger, which never votes. It has every slot up to `head`, once it has these.
+    pub fn of_copy(ledger: LedgerId, head: Link, slots: Vec<Slot>, state: Option<(Link, Bytes)>) -> Self {
+        let members = Members { ledger, founded: 0, voters: BTreeSet::new(), fenced: BTreeSet::new() };
+        let checkpoint = state.map(|(link, state)| Checkpoint { link, members: members.clone(), state });
+        Self {
+            meta: Meta { members: Some(members), tip: Tip::at(head), ..Meta::default() },
+            checkpoint,
+            slots,
+        }
+    }
+}
+
 /// A disk for simulations: clone it to roll it back later, and remove from it to damage it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct MemoryStore {

@@ -12,7 +12,7 @@ use smol_str::SmolStr;
 use utoipa::ToSchema;
 
 use crate::attack::AttackId;
-use crate::names::RegionName;
+use crate::names::{RegionName, ZoneName};
 use crate::time::UnixMs;
 
 /// A controller reports every second, so one that is silent for this long is down.
@@ -89,7 +89,7 @@ fn typed_prefix<'de, D: Deserializer<'de>>(from: D) -> Result<Option<IpNet>, D::
 /// An order that the ledger holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Order {
-    /// Counts 1, 2, 3, ...
+    /// Counts 1, 2, 3, ... At a hub it only rises with time.
     pub id: u64,
     pub kind: OrderKind,
     /// For an order about an attack, its victim.
@@ -113,6 +113,9 @@ pub struct Order {
     /// A release is about the open attacks that began up to these verdicts.
     #[schema(value_type = BTreeMap<String, u64>)]
     pub up_to: BTreeMap<RegionName, u64>,
+    /// At a hub: the zones in which it does not stand, though it does in others. Absent if there is none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missed: Vec<ZoneName>,
 }
 
 /// The answer to `GET /v1/orders`, oldest first.
@@ -126,6 +129,18 @@ pub struct OrderPage {
     /// The cluster's time, by which they stand.
     #[serde(default)]
     pub now_ms: Option<UnixMs>,
+}
+
+impl OrderPage {
+    /// `standing` has the oldest first.
+    pub fn of_standing(standing: Vec<Order>, now: UnixMs) -> Self {
+        let is_route = |order: &Order| matches!(order.kind, OrderKind::Divert | OrderKind::Blackhole);
+        let routes = standing.iter().filter(|order| is_route(order) && order.replaced_by.is_none());
+        let newest: BTreeMap<_, _> = routes.map(|order| (order.prefix, order.id)).collect();
+        let is_on_top = |order: &Order| !is_route(order) || newest.get(&order.prefix) == Some(&order.id);
+        let (orders, replaced) = standing.into_iter().partition(is_on_top);
+        Self { orders, replaced, now_ms: Some(now) }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]

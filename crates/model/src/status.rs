@@ -7,8 +7,9 @@ use utoipa::ToSchema;
 use crate::attack::Unconfirmed;
 use crate::names::{CellName, RegionName, VantageId};
 use crate::time::{Epoch, UnixMs};
+use crate::topology::{Cell, Seat};
 use crate::verdict::Verdict;
-use crate::view::VantageState;
+use crate::view::{VantageState, VantageView};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
@@ -99,6 +100,25 @@ pub struct VantageStatus {
     /// How many unconfirmed floods it has shown in the last 24 hours.
     #[serde(default)]
     pub unconfirmed: u32,
+}
+
+impl VantageStatus {
+    /// With no maintenance, and no unconfirmed flood.
+    pub fn of(cell: &Cell, seat: &Seat, view: VantageView) -> Self {
+        Self {
+            vantage: seat.vantage,
+            name: seat.name.clone(),
+            region: cell.region.clone(),
+            cell: cell.name.clone(),
+            state: view.state,
+            suspect: view.is_suspect,
+            reason: view.why,
+            exporter: seat.exporter,
+            agent: seat.agent,
+            maintenance_until_ms: None,
+            unconfirmed: 0,
+        }
+    }
 }
 
 /// The answer to `GET /v1/vantages`.

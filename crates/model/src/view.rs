@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::link::Abstention;
-use crate::names::{CellName, ClusterName, RegionName, ServerName, VantageId};
+use crate::names::{CellName, ClusterName, RegionName, ServerName, VantageId, ZoneName};
 use crate::verdict::{Deviations, Evidence};
 
 /// The most suspects that one view lists.
@@ -90,7 +90,23 @@ pub struct ClusterView {
     pub cluster: ClusterName,
     /// The server that answers.
     pub server: ServerName,
+    /// At a hub these are the hubs.
     pub servers: Vec<ServerView>,
+    /// Only a hub has them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub zones: Vec<ZoneView>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ZoneView {
+    pub name: ZoneName,
+    pub regions: Vec<RegionName>,
+    /// Why this hub cannot vouch for the zone. Null while it can.
+    pub trouble: Option<String>,
+    /// The identity of the zone's ledger. Null until this hub has copied a slot of it.
+    pub ledger: Option<String>,
+    /// How many of that ledger's slots this hub has on its disk.
+    pub slots: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

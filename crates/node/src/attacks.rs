@@ -147,6 +147,15 @@ impl OpenAttacks {
 
     /// Those that follow `before`. Each is put together only as it is taken.
     pub fn sorted(&self, sort: Sort, before: Option<&Attack>) -> impl Iterator<Item = Attack> {
+        Self::sorted_among([self], sort, before)
+    }
+
+    /// The same for the lists of several ledgers, which share no region.
+    pub fn sorted_among<'a>(
+        lists: impl IntoIterator<Item = &'a Self>,
+        sort: Sort,
+        before: Option<&Attack>,
+    ) -> impl Iterator<Item = Attack> {
         let figure = move |began: UnixMs, peak_bps: u64| match sort {
             Sort::Newest => began.0,
             Sort::Peak => peak_bps,
@@ -156,8 +165,10 @@ impl OpenAttacks {
         let figure = |open: &Open| {
             figure(open.begin.began, open.begin.profile.peaks().reported.bps.max(open.peak.bps))
         };
-        let all =
-            self.regions.iter().flat_map(|(region, (_, open))| open.iter().map(move |open| (region, open)));
+        let all = lists
+            .into_iter()
+            .flat_map(|list| &list.regions)
+            .flat_map(|(region, (_, open))| open.iter().map(move |open| (region, open)));
         let mut ranked: Vec<_> = all.map(|(region, open)| ((figure(open), region, open.key), open)).collect();
         ranked.retain(|(rank, _)| before.is_none_or(|before| *rank < before));
         ranked.sort_unstable_by_key(|&(rank, _)| std::cmp::Reverse(rank));

@@ -26,6 +26,11 @@ pub struct Cursor {
 }
 
 impl Cursor {
+    /// Before a ledger's first verdict.
+    pub fn at_start(ledger: LedgerId) -> Self {
+        Self { ledger, place: Place::after_slot(0) }
+    }
+
     /// The slot with which a stream goes on.
     pub fn slot(&self) -> u64 {
         self.place.slot

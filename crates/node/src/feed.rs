@@ -8,11 +8,12 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use floodwatch_ledger::LedgerId;
+use floodwatch_ledger::{Hash, LedgerId, Link, Slot};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{Heads, Statuses};
 use floodwatch_model::time::Mono;
 use floodwatch_model::verdict::Verdict;
+use floodwatch_record::State;
 use serde::Serialize;
 
 use crate::cursor::{Cursor, Place};
@@ -31,7 +32,7 @@ pub struct Shared<T> {
 }
 
 impl<T: Serialize> Shared<T> {
-    pub(crate) fn new(value: T) -> Arc<Self> {
+    pub fn new(value: T) -> Arc<Self> {
         Arc::new(Self { value, json: OnceLock::new() })
     }
 
@@ -53,7 +54,7 @@ impl<T> Deref for Shared<T> {
 pub(crate) struct ShownSlot {
     /// None for an entry that is no verdict.
     pub entries: Vec<Option<Arc<Shared<Verdict>>>>,
-    pub bytes: usize,
+    pub slot: Slot,
 }
 
 /// The end of the log. It changes only with a slot.
@@ -61,6 +62,7 @@ pub(crate) struct ShownSlot {
 pub(crate) struct Tail {
     /// The number of the newest slot.
     pub head: u64,
+    hash: Hash,
     /// That of the newest in which an attack began.
     pub last_begin: u64,
     slots: VecDeque<Arc<ShownSlot>>,
@@ -72,23 +74,24 @@ pub(crate) struct Tail {
 
 impl Tail {
     /// Starts after a checkpoint.
-    pub(crate) fn at(head: u64, seqs: impl Iterator<Item = (RegionName, u64)>) -> Self {
+    pub(crate) fn at(Link { number: head, hash }: Link, state: &State) -> Self {
+        let seqs = state.regions().filter_map(|(name, region)| Some((name.clone(), region.head()?.seq)));
         let regions = seqs.map(|(region, seq)| (region, (seq, Place::after_slot(head)))).collect();
-        Self { head, last_begin: head, regions, ..Self::default() }
+        Self { head, hash, last_begin: head, regions, ..Self::default() }
     }
 
     pub(crate) fn push(&mut self, slot: ShownSlot) {
-        self.head += 1;
+        (self.head, self.hash) = (self.head + 1, slot.slot.link().hash);
         for (verdict, entry) in slot.entries.iter().zip(1..) {
             if let Some(verdict) = verdict {
                 self.regions.insert(verdict.region.clone(), (verdict.seq, Place { slot: self.head, entry }));
                 self.last_begin = if verdict.began.is_empty() { self.last_begin } else { self.head };
             }
         }
-        self.bytes += slot.bytes;
+        self.bytes += slot.slot.bytes().len();
         self.slots.push_back(Arc::new(slot));
         while self.slots.len() > RECENT_SLOTS || self.bytes > RECENT_BYTES {
-            self.bytes -= self.slots.pop_front().map_or(0, |oldest| oldest.bytes);
+            self.bytes -= self.slots.pop_front().map_or(0, |oldest| oldest.slot.bytes().len());
         }
     }
 
@@ -129,6 +132,16 @@ impl Feed {
     /// The number of the log's newest slot.
     pub fn last_slot(&self) -> u64 {
         self.tail.head
+    }
+
+    /// The log's newest slot.
+    pub fn link(&self) -> Link {
+        Link { number: self.tail.head, hash: self.tail.hash }
+    }
+
+    /// None until the server has joined one.
+    pub fn ledger(&self) -> Option<LedgerId> {
+        self.ledger
     }
 
     /// The end of the log. None until the server has joined a ledger.

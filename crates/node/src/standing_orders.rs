@@ -1,5 +1,7 @@
 //! The orders that stand at one place in the log, for the streams that carry them.
 
+use std::sync::Arc;
+
 use floodwatch_model::mitigation::{Order, OrderPage};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::update::OrderChanges;
@@ -7,13 +9,28 @@ use floodwatch_record::State;
 
 /// It follows from the log alone, so it is the same on every server: an order stands until its expiry is logged.
 #[derive(Debug, Default)]
-pub(crate) struct StandingOrders {
+pub struct StandingOrders {
     slot: u64,
     /// Sorted by id.
     orders: Vec<Order>,
 }
 
 impl StandingOrders {
+    /// `orders` must be sorted by id.
+    pub fn new(slot: u64, orders: Vec<Order>) -> Self {
+        Self { slot, orders }
+    }
+
+    /// What a reader that was last `told` of those must be told now.
+    pub fn tell(self: &Arc<Self>, told: &mut Option<Arc<Self>>) -> Option<OrderChanges> {
+        match told.replace(self.clone()) {
+            None => Some(self.whole()),
+            Some(told) if Arc::ptr_eq(&told, self) => None,
+            // Even with no difference, since the reader may have been told of a passing order by another server.
+            Some(told) => Some(self.changes_since(&told)),
+        }
+    }
+
     /// `state` is what the log adds up to after `slot`.
     pub(crate) fn of(state: &State, slot: u64) -> Self {
         let OrderPage { mut orders, replaced, .. } =
@@ -28,11 +45,11 @@ impl StandingOrders {
         self.orders.iter().filter_map(|order| order.attack.as_ref()).any(|id| !state.is_open(id))
     }
 
-    pub(crate) fn whole(&self) -> OrderChanges {
+    fn whole(&self) -> OrderChanges {
         OrderChanges { slot: self.slot, whole: true, standing: self.orders.clone(), ended: Vec::new() }
     }
 
-    pub(crate) fn changes_since(&self, earlier: &Self) -> OrderChanges {
+    fn changes_since(&self, earlier: &Self) -> OrderChanges {
         let standing = self.orders.iter().filter(|&order| earlier.get(order.id) != Some(order));
         let ended = earlier.orders.iter().map(|order| order.id).filter(|&id| self.get(id).is_none());
         OrderChanges {

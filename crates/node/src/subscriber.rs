@@ -121,13 +121,12 @@ impl Subscriber {
     /// that statuses which confirm any region vouch for the orders too.
     pub fn order_changes(&mut self, feed: &Feed) -> Option<OrderChanges> {
         let feed = Some(self.first.as_deref().unwrap_or(feed)).filter(|feed| feed.confirmed)?;
-        let orders = &feed.tail.orders;
-        match self.orders.replace(orders.clone()) {
-            None => Some(orders.whole()),
-            Some(told) if Arc::ptr_eq(&told, orders) => None,
-            // Even with no difference, since the reader may have been told of a passing order by another server.
-            Some(told) => Some(orders.changes_since(&told)),
-        }
+        feed.tail.orders.tell(&mut self.orders)
+    }
+
+    /// The statuses that may be sent at this place in the stream, whether or not any are due.
+    pub fn statuses(&self, feed: &Feed) -> Arc<Shared<Statuses>> {
+        self.stream.statuses(feed, self.stream.cursor.is_none() || self.stream.cursor == feed.cursor())
     }
 }
 

@@ -187,18 +187,19 @@ impl Orders {
         self.kept.iter().map(Kept::to_order)
     }
 
+    /// Oldest first, each with its nonce and whether it stands by the log alone. An order that was given to several
+    /// ledgers under one key has one nonce in all.
+    pub fn with_nonces(
+        &self,
+        is_open: impl Fn(&AttackId) -> bool,
+    ) -> impl Iterator<Item = ([u8; 16], Order, bool)> {
+        self.kept.iter().map(move |kept| (kept.given.nonce, kept.to_order(), kept.binds(UnixMs(0), &is_open)))
+    }
+
     /// Those that have neither expired nor been ended.
     pub fn standing(&self, now: UnixMs, is_open: impl Fn(&AttackId) -> bool) -> OrderPage {
         let standing = self.kept.iter().filter(|kept| kept.binds(now, &is_open));
-        let routes =
-            standing.clone().filter(|kept| kept.given.is_route() && kept.marks.replaced_by.is_none());
-        let newest: BTreeMap<_, _> = routes.map(|kept| (kept.given.prefix, kept.id)).collect();
-        let is_on_top =
-            |kept: &&Kept| !kept.given.is_route() || newest.get(&kept.given.prefix) == Some(&kept.id);
-        let (orders, replaced): (Vec<_>, Vec<_>) = standing.partition(is_on_top);
-        let [orders, replaced] =
-            [orders, replaced].map(|list| list.into_iter().map(Kept::to_order).collect());
-        OrderPage { orders, replaced, now_ms: Some(now) }
+        OrderPage::of_standing(standing.map(Kept::to_order).collect(), now)
     }
 }
 
@@ -286,6 +287,7 @@ impl Kept {
             replaced_by,
             released,
             up_to,
+            missed: Vec::new(),
         }
     }
 }

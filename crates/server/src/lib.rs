@@ -31,6 +31,7 @@ mod priority;
 mod recorder;
 mod revisions;
 mod rota;
+pub mod shared;
 mod space;
 mod tls;
 mod unconfirmed;
@@ -80,7 +81,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     let (files, gauges, events) = (config.clone(), metrics.disk.clone(), inputs.clone());
     // It may wait for space, or check a long history.
     let opening = spawn_blocking(move || {
-        let (disk, stored) = Disk::open(&files, host, gauges, events)?;
+        let (disk, stored) = Disk::open(&files.data_dir, files.topology.cluster(), host, gauges, events)?;
         dns::remember_in(files.data_dir.join("names"));
         anyhow::Ok((Arc::new(Upgrade::open(disk.store().clone())?), disk, stored))
     });

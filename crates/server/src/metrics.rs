@@ -23,7 +23,7 @@ use prometheus_client::registry::{Metric, Registry};
 use crate::deaf::DeafCells;
 use crate::gate::GateMetrics;
 
-type Labelled<M> = Family<Vec<(&'static str, String)>, M>;
+pub type Labelled<M> = Family<Vec<(&'static str, String)>, M>;
 
 pub struct Metrics {
     /// Locked for a whole scrape.
@@ -48,11 +48,7 @@ pub struct Metrics {
     link_dropped: Labelled<Counter>,
     link_strained: Labelled<Gauge>,
     link_detoured: Labelled<Counter>,
-    region_status: Labelled<Gauge>,
-    region_alarm_open: Labelled<Gauge>,
-    region_cached_only: Labelled<Gauge>,
-    region_unconfirmed: Labelled<Gauge>,
-    region_seq: Labelled<Gauge>,
+    statuses: StatusMetrics,
     cell_vantages: Labelled<Gauge>,
     deaf: Mutex<DeafCells>,
     cell_deaf: Labelled<Gauge>,
@@ -60,6 +56,14 @@ pub struct Metrics {
     cell_slow: Labelled<Gauge>,
     cell_suspects: Labelled<Gauge>,
     cell_unconfirmed: Labelled<Gauge>,
+}
+
+pub struct StatusMetrics {
+    region_status: Labelled<Gauge>,
+    region_alarm_open: Labelled<Gauge>,
+    region_cached_only: Labelled<Gauge>,
+    region_unconfirmed: Labelled<Gauge>,
+    region_seq: Labelled<Gauge>,
 }
 
 #[derive(Clone)]
@@ -113,8 +117,6 @@ impl Metrics {
         let r = &mut registry;
         let revision: Gauge = add(r, "config_revision", "The revision of cluster.toml in use");
         let version: Gauge = add(r, "config_version", "The version of the configuration in use");
-        let write_seconds = Histogram::new(exponential_buckets(0.00025, 4.0, 8));
-        r.register("disk_write_seconds", "Time to write and sync one batch", write_seconds.clone());
         let open = add(r, "connections", "Open incoming TCP connections");
         let refused = add(r, "connections_refused", "Connections closed at once for being over a limit");
         let gate = |port| GateMetrics {
@@ -123,15 +125,7 @@ impl Metrics {
         };
         Self {
             ingest: IngestMetrics::new(r),
-            disk: DiskMetrics {
-                write_seconds,
-                full: add(r, "disk_full", "1 while a write waits for space"),
-                free_bytes: add(r, "disk_free_bytes", "Room left on the file system of the ledger"),
-                size_bytes: add(r, "disk_size_bytes", "The size of that file system"),
-                damage_found: add(r, "disk_damage_found", "Pieces of the ledger that failed their checksum"),
-                damage_repaired: add(r, "disk_damage_repaired", "Damaged pieces that were written again"),
-                slots_missing: add(r, "disk_slots_missing", "Slots of history still to come from peers"),
-            },
+            disk: DiskMetrics::new(r),
             attacks: AttackMetrics::new(r),
             peer_gate: gate("peer"),
             api_gate: gate("api"),
@@ -156,15 +150,7 @@ impl Metrics {
             link_dropped: add(r, "link_messages_dropped", "Messages lost to a link that was down or full"),
             link_strained: add(r, "link_strained", "1 while full datagrams do not reach the peer"),
             link_detoured: add(r, "link_messages_detoured", "Messages that came from the peer by UDP"),
-            region_status: add(r, "region_status", "1 for the region's status, 0 for the others"),
-            region_alarm_open: add(r, "region_alarm_open", "1 if the newest known verdict is an attack"),
-            region_cached_only: add(
-                r,
-                "region_cached_only",
-                "1 if it is unknown only because its routers export cached flows",
-            ),
-            region_unconfirmed: add(r, "region_unconfirmed", "Floods that too few routers show to confirm"),
-            region_seq: add(r, "region_seq", "The seq of the newest confirmed verdict"),
+            statuses: StatusMetrics::new(r),
             cell_vantages: add(r, "cell_vantages", "Vantages in each state, by this server's judge"),
             deaf: Mutex::default(),
             cell_deaf: add(r, "cell_deaf", "1 if this judge has heard none of the cell for 10 s"),
@@ -201,36 +187,11 @@ impl Metrics {
     pub fn scrape(&self, statuses: Option<&Statuses>, pulse: Option<(UnixMs, bool)>) -> String {
         let (now, is_ready) = pulse.unzip();
         let (registry, mut text) = (self.registry.lock(), String::new());
-        statuses.inspect(|statuses| self.set_statuses(statuses, now));
+        statuses.inspect(|statuses| self.statuses.set(statuses, now));
         self.attacks.show();
         self.ready.set((is_ready == Some(true)).into());
         prometheus_text::encode(&mut text, &registry).expect("writing to a string cannot fail");
         text
-    }
-
-    fn set_statuses(&self, statuses: &Statuses, now: Option<UnixMs>) {
-        // A region that a new revision has dropped must not keep its last status.
-        for family in
-            [&self.region_status, &self.region_alarm_open, &self.region_cached_only, &self.region_unconfirmed]
-        {
-            family.clear();
-        }
-        for status in &statuses.regions {
-            let region = ("region", status.region.as_str());
-            let is_current = now.zip(status.valid_until_ms).is_some_and(|(now, until)| now < until);
-            let reads = if is_current { status.status } else { Status::Unknown };
-            get(&self.region_unconfirmed, &[region]).set(status.unconfirmed.len() as i64);
-            for (name, one) in
-                [("attack", Status::Attack), ("clear", Status::Clear), ("unknown", Status::Unknown)]
-            {
-                get(&self.region_status, &[region, ("status", name)]).set((reads == one).into());
-            }
-            get(&self.region_alarm_open, &[region]).set((status.alarm_open == Some(true)).into());
-            get(&self.region_cached_only, &[region]).set(status.cached_only.into());
-            if let Some(seq) = status.seq {
-                get(&self.region_seq, &[region]).set(seq as i64);
-            }
-        }
     }
 
     /// Both numbers are 0 until the server has a version of the ledger.
@@ -275,8 +236,65 @@ impl Metrics {
     }
 }
 
+impl DiskMetrics {
+    pub fn new(r: &mut Registry) -> Self {
+        let write_seconds = Histogram::new(exponential_buckets(0.00025, 4.0, 8));
+        r.register("disk_write_seconds", "Time to write and sync one batch", write_seconds.clone());
+        Self {
+            write_seconds,
+            full: add(r, "disk_full", "1 while a write waits for space"),
+            free_bytes: add(r, "disk_free_bytes", "Room left on the file system of the ledger"),
+            size_bytes: add(r, "disk_size_bytes", "The size of that file system"),
+            damage_found: add(r, "disk_damage_found", "Pieces of the ledger that failed their checksum"),
+            damage_repaired: add(r, "disk_damage_repaired", "Damaged pieces that were written again"),
+            slots_missing: add(r, "disk_slots_missing", "Slots of history still to come from peers"),
+        }
+    }
+}
+
+impl StatusMetrics {
+    pub fn new(r: &mut Registry) -> Self {
+        Self {
+            region_status: add(r, "region_status", "1 for the region's status, 0 for the others"),
+            region_alarm_open: add(r, "region_alarm_open", "1 if the newest known verdict is an attack"),
+            region_cached_only: add(
+                r,
+                "region_cached_only",
+                "1 if it is unknown only because its routers export cached flows",
+            ),
+            region_unconfirmed: add(r, "region_unconfirmed", "Floods that too few routers show to confirm"),
+            region_seq: add(r, "region_seq", "The seq of the newest confirmed verdict"),
+        }
+    }
+
+    pub fn set(&self, statuses: &Statuses, now: Option<UnixMs>) {
+        // A region that a new revision has dropped must not keep its last status.
+        for family in
+            [&self.region_status, &self.region_alarm_open, &self.region_cached_only, &self.region_unconfirmed]
+        {
+            family.clear();
+        }
+        for status in &statuses.regions {
+            let region = ("region", status.region.as_str());
+            let is_current = now.zip(status.valid_until_ms).is_some_and(|(now, until)| now < until);
+            let reads = if is_current { status.status } else { Status::Unknown };
+            get(&self.region_unconfirmed, &[region]).set(status.unconfirmed.len() as i64);
+            for (name, one) in
+                [("attack", Status::Attack), ("clear", Status::Clear), ("unknown", Status::Unknown)]
+            {
+                get(&self.region_status, &[region, ("status", name)]).set((reads == one).into());
+            }
+            get(&self.region_alarm_open, &[region]).set((status.alarm_open == Some(true)).into());
+            get(&self.region_cached_only, &[region]).set(status.cached_only.into());
+            if let Some(seq) = status.seq {
+                get(&self.region_seq, &[region]).set(seq as i64);
+            }
+        }
+    }
+}
+
 impl AttackMetrics {
-    fn new(r: &mut Registry) -> Self {
+    pub fn new(r: &mut Registry) -> Self {
         Self {
             open: add(r, "attacks_open", "Open attacks"),
             pps: add(r, "attacks_pps", "Packets a second in the open attacks"),
@@ -299,7 +317,7 @@ impl AttackMetrics {
         *self.sampled.lock() = (regions.to_vec(), open);
     }
 
-    fn show(&self) {
+    pub fn show(&self) {
         let (regions, open) = &*self.sampled.lock();
         let by_region = [
             &self.open,
@@ -359,13 +377,13 @@ impl IngestMetrics {
     }
 }
 
-fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+pub fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
     let metric = M::default();
     registry.register(name, help, metric.clone());
     metric
 }
 
-fn get<M: Clone + Default>(family: &Labelled<M>, labels: &[(&'static str, &str)]) -> M {
+pub fn get<M: Clone + Default>(family: &Labelled<M>, labels: &[(&'static str, &str)]) -> M {
     family.get_or_create_owned(&labels.iter().map(|&(key, value)| (key, value.to_owned())).collect())
 }
 

@@ -35,9 +35,7 @@ impl Node {
     fn restore(&mut self, now: Now, checkpoint: &Checkpoint) {
         let old = std::mem::replace(&mut self.state, State::restore(&checkpoint.state).expect(UNREADABLE));
         (self.applied, self.held) = (checkpoint.link, HeldBatches::of(&self.state).into());
-        let heads =
-            self.state.regions().filter_map(|(name, region)| Some((name.clone(), region.head()?.seq)));
-        *self.publisher.tail() = Tail::at(checkpoint.link.number, heads);
+        *self.publisher.tail() = Tail::at(checkpoint.link, &self.state);
         self.show_orders();
         self.recording.add(Input::Restored(now.mono, self.state.clone().into()), Need::Vital);
         self.recording.offers_need_slot = checkpoint.link.number;
@@ -70,7 +68,7 @@ impl Node {
             self.recording.add(Input::Applied(now.mono, entry), Need::Vital);
             shown
         });
-        let shown = ShownSlot { entries: entries.collect(), bytes: slot.bytes().len() };
+        let shown = ShownSlot { entries: entries.collect(), slot: slot.clone() };
         self.publisher.tail().push(shown);
         self.applied = slot.link();
         if has_orders || self.publisher.tail().orders.outlives_an_attack(&self.state) {

@@ -103,6 +103,7 @@ impl Node {
             cluster: self.topology.cluster().clone(),
             server: self.me.clone(),
             servers: servers.collect(),
+            zones: Vec::new(),
         }
     }
 

@@ -13,6 +13,7 @@ use floodwatch_config::{Role, ServerConfig};
 use floodwatch_node::{Feed, REVISION_GRACE};
 use futures_util::StreamExt;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
+use prometheus_client::metrics::counter::Counter;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tower_http::cors::{AllowOrigin, CorsLayer};
@@ -21,11 +22,21 @@ use tracing::{info, warn};
 use super::callers::{Bearer, Caller, Callers, is_loopback};
 use super::error::{Answer, Refusal};
 use super::room::Place;
-use super::{Api, apply, prefixes, provision};
+use super::{apply, prefixes, provision, replica};
 
 pub const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
+/// Unix milliseconds after which a hub no longer waits for a change. TCP may deliver the request when a cut has healed,
+/// and a blackhole must not arrive after its release.
+pub const NOT_AFTER: HeaderName = HeaderName::from_static("floodwatch-not-after");
 /// Room for an order.
 const MAX_BODY_BYTES: u64 = 1024;
+
+/// Who may ask now, and how many have been refused.
+#[derive(Clone)]
+pub struct Admission {
+    pub callers: watch::Receiver<Callers>,
+    pub refused: Counter,
+}
 
 /// Where a request's connection comes from.
 #[derive(Clone, Copy)]
@@ -56,12 +67,23 @@ impl Permit {
 
     /// By the revision that the log names in this feed, which the server may be about to take.
     pub async fn caller_in(&self, feed: &Feed) -> Answer<Caller> {
+        self.check_is_awaited(feed)?;
         let mut callers = self.callers.clone();
         match timeout(REVISION_GRACE, callers.wait_for(|callers| callers.version >= feed.config_version()))
             .await
         {
             Ok(Ok(callers)) => callers.admit(&self.headers, self.needed),
             _ => Err(Refusal::unavailable("this server is still taking the last revision: ask another")),
+        }
+    }
+
+    /// Fails once the time in [`NOT_AFTER`] has passed.
+    pub fn check_is_awaited(&self, feed: &Feed) -> Answer<()> {
+        match self.headers.get(NOT_AFTER).and_then(|value| value.to_str().ok()?.parse::<u64>().ok()) {
+            Some(end) if feed.statuses().now_ms.0 > end => {
+                Err(Refusal::unavailable("the request has come too late"))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -83,10 +105,10 @@ pub fn follow(mut configs: watch::Receiver<Arc<ServerConfig>>) -> watch::Receive
 
 /// Lets one server's page read the others. Browsers never add a bearer token by themselves, so
 /// with one any origin is safe. Without one, only pages from this machine may read.
-pub fn cors(config: &ServerConfig) -> CorsLayer {
-    let origins = match config.read_token {
-        Some(_) => AllowOrigin::any(),
-        None => AllowOrigin::predicate(|origin, _| is_loopback(origin.as_bytes())),
+pub fn cors_for(needs_a_token: bool) -> CorsLayer {
+    let origins = match needs_a_token {
+        true => AllowOrigin::any(),
+        false => AllowOrigin::predicate(|origin, _| is_loopback(origin.as_bytes())),
     };
     CorsLayer::new()
         .allow_origin(origins)
@@ -97,24 +119,24 @@ pub fn cors(config: &ServerConfig) -> CorsLayer {
 
 /// Lets through those who have the role, and hands the handler their [`Permit`].
 pub async fn guard(
-    State((api, needed)): State<(Arc<Api>, Role)>,
+    State((Admission { callers, refused }, needed)): State<(Admission, Role)>,
     mut request: Request,
     next: Next,
 ) -> Answer<Response> {
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let from = request.extensions().get::<Source>().expect("every connection has one").0;
     // A provisioner reads nothing but the list that it keeps.
-    let is_provisioner = uri.path() == prefixes::PATH
-        && api.callers.borrow().admit(request.headers(), Role::Provisioner).is_ok();
+    let is_provisioner =
+        uri.path() == prefixes::PATH && callers.borrow().admit(request.headers(), Role::Provisioner).is_ok();
     let is_logged = matches!(needed, Role::Operator | Role::Provisioner | Role::Admin);
     let needed = if is_provisioner { Role::Provisioner } else { needed };
-    let caller = api.callers.borrow().admit(request.headers(), needed).inspect_err(|refusal| {
-        api.metrics.access_refused.inc();
+    let caller = callers.borrow().admit(request.headers(), needed).inspect_err(|refusal| {
+        refused.inc();
         warn!("refused {method} {} from {from}: {refusal}", uri.path());
     })?;
     request.extensions().get::<Arc<Place>>().expect("every connection has one").on_admitted();
-    let permit = Permit { callers: api.callers.clone(), headers: credentials(request.headers()), needed };
-    let revoked = (uri.path() == "/v1/stream").then(|| permit.clone().until_revoked());
+    let permit = Permit { callers, headers: credentials(request.headers()), needed };
+    let revoked = uri.path().ends_with("/stream").then(|| permit.clone().until_revoked());
     request.extensions_mut().insert(permit);
     let response = next.run(request).await;
     if is_logged {
@@ -146,12 +168,14 @@ pub async fn large_body(body: Body, most: usize) -> Answer<Bytes> {
 }
 
 pub async fn small_bodies(request: Request) -> Answer<Request> {
+    let path = request.uri().path();
     match request.body().size_hint().upper() {
         Some(..=MAX_BODY_BYTES) => Ok(request),
         // Its handler reads the body, within a limit of its own, only after the token is checked.
-        _ if [apply::PATH, provision::PREFIXES, provision::ROUTERS].contains(&request.uri().path()) => {
+        _ if [apply::PATH, provision::PREFIXES, provision::ROUTERS].iter().any(|own| path.ends_with(own)) => {
             Ok(request)
         }
+        _ if path.starts_with(replica::PREFIX) => Ok(request),
         _ if request.uri().path().starts_with(super::diversions::REPORTS) => Ok(request),
         _ => Err(Refusal::new(
             StatusCode::PAYLOAD_TOO_LARGE,

@@ -27,7 +27,7 @@ use crate::peers::{Errand, Outcome};
 
 pub const PATH: &str = "/v1/admin/cluster";
 /// Room for the tables of a folder, and for those of its base.
-const MAX_SUBMISSION_BYTES: usize = 256 << 20;
+pub const MAX_SUBMISSION_BYTES: usize = 256 << 20;
 
 #[derive(Serialize, ToSchema)]
 pub struct Applied {

@@ -31,11 +31,11 @@ const MAX_GAPS: usize = 100;
 pub struct Selection {
     /// Only those that are open.
     #[serde(default)]
-    open: bool,
+    pub open: bool,
     /// The order of the open ones: `newest` first, or by their reported `peak`.
     #[serde(default)]
     #[param(value_type = Option<String>)]
-    sort: Sort,
+    pub sort: Sort,
     /// Only those of this region.
     #[param(value_type = Option<String>)]
     region: Option<RegionName>,
@@ -49,14 +49,20 @@ pub struct Selection {
     until: Option<String>,
     /// Start after this attack: the `next` of the last page.
     #[param(value_type = Option<String>)]
-    before: Option<AttackId>,
+    pub before: Option<AttackId>,
     /// At most this many. By default all that are open, or else 100; never over 20,000 or 1,000.
     #[param(value_type = Option<u64>, minimum = 1)]
     limit: Option<NonZeroUsize>,
 }
 
 impl Selection {
-    fn search(&self) -> Answer<Search> {
+    pub fn page_len(&self) -> usize {
+        let (default, most) =
+            if self.open { (MAX_OPEN_PAGE, MAX_OPEN_PAGE) } else { (DEFAULT_PAGE, MAX_PAGE) };
+        self.limit.map_or(default, |limit| limit.get().min(most))
+    }
+
+    pub fn search(&self) -> Answer<Search> {
         if self.sort != Sort::Newest && !self.open {
             return Err(Refusal::new(StatusCode::BAD_REQUEST, "sort=peak needs open=true"));
         }
@@ -107,15 +113,16 @@ pub async fn list(
     };
     let unwatched =
         if selection.open || before.is_some() { Vec::new() } else { api.unwatched(&search).await? };
-    let limit = |default, most| selection.limit.map_or(default, |limit| limit.get().min(most));
+    let limit = selection.page_len();
     let Found { attacks, next, is_incomplete } = match selection.open {
         true => {
-            let (open, limit) = (open.clone(), limit(MAX_OPEN_PAGE, MAX_OPEN_PAGE));
-            api.compute(move || search_open(&open, &search, selection.sort, before.as_ref(), limit)).await?
+            let open = open.clone();
+            api.compute(move || search_open(open.sorted(selection.sort, before.as_ref()), &search, limit))
+                .await?
         }
         false => {
             api.stored_up_to(open.last_slot()).await?;
-            let (before, limit) = (before.map(|attack| attack.id), limit(DEFAULT_PAGE, MAX_PAGE));
+            let before = before.map(|attack| attack.id);
             let (found, has_lost) = api
                 .stored(move |store| {
                     Ok((store.search(&search, before.as_ref(), limit)?, !store.lost().is_empty()))
@@ -137,14 +144,8 @@ pub async fn list(
     .await
 }
 
-fn search_open(
-    open: &OpenAttacks,
-    search: &Search,
-    sort: Sort,
-    before: Option<&Attack>,
-    limit: usize,
-) -> Found {
-    let found = open.sorted(sort, before).filter(|attack| search.matches(attack));
+pub fn search_open(sorted: impl Iterator<Item = Attack>, search: &Search, limit: usize) -> Found {
+    let found = sorted.filter(|attack| search.matches(attack));
     let mut attacks: Vec<_> = found.take(limit + 1).collect();
     let next = attacks.get(limit).map(|_| attacks[limit - 1].id.clone());
     attacks.truncate(limit);
@@ -167,9 +168,21 @@ pub async fn one(
 }
 
 /// The store may be ahead of `open`, which decides.
-fn as_of(open: &OpenAttacks, stored: Attack) -> Answer<Attack> {
+pub fn as_of(open: &OpenAttacks, stored: Attack) -> Answer<Attack> {
     let attack = open.get(&stored.id).or(Some(stored).filter(|stored| stored.ended_ms.is_some()));
     attack.ok_or_else(|| Refusal::unavailable("this server's index of attacks is damaged: ask another"))
+}
+
+/// Those that bear on the search, newest first.
+pub fn newest_gaps(mut gaps: Vec<Unwatched>, search: &Search) -> Vec<Unwatched> {
+    gaps.retain(|gap| {
+        search.region.as_ref().is_none_or(|region| *region == gap.region)
+            && search.until.is_none_or(|until| gap.from_ms <= until)
+            && search.since.zip(gap.until_ms).is_none_or(|(since, until)| since <= until)
+    });
+    gaps.sort_by_key(|gap| std::cmp::Reverse(gap.from_ms));
+    gaps.truncate(MAX_GAPS);
+    gaps
 }
 
 /// The node's open attacks, with the sizes of one of the recorder's lists.
@@ -212,17 +225,8 @@ impl Api {
         Ok(last.insert(joined).attacks.clone())
     }
 
-    /// Newest first.
     async fn unwatched(&self, search: &Search) -> Answer<Vec<Unwatched>> {
-        let mut gaps = self.call(|node, now| node.unwatched(now)).await?;
-        gaps.retain(|gap| {
-            search.region.as_ref().is_none_or(|region| *region == gap.region)
-                && search.until.is_none_or(|until| gap.from_ms <= until)
-                && search.since.zip(gap.until_ms).is_none_or(|(since, until)| since <= until)
-        });
-        gaps.sort_by_key(|gap| std::cmp::Reverse(gap.from_ms));
-        gaps.truncate(MAX_GAPS);
-        Ok(gaps)
+        Ok(newest_gaps(self.call(|node, now| node.unwatched(now)).await?, search))
     }
 
     fn shown(&self, mut attack: Attack) -> DatedAttack {

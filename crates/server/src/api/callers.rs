@@ -4,7 +4,8 @@ use std::collections::HashMap;
 
 use axum::http::{HeaderMap, StatusCode, header};
 use floodwatch_config::{
-    Address, ClusterFile, INITIAL_ADMIN, INITIAL_READER, Role, ServerConfig, ServerFile, TokenDigest,
+    Address, ClusterFile, INITIAL_ADMIN, INITIAL_READER, InitialTokens, Role, Secret, ServerConfig,
+    ServerFile, TokenDigest,
 };
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +47,34 @@ pub struct Callers {
 
 impl Callers {
     pub fn new(file: &ServerFile, cluster: &ClusterFile) -> Self {
+        let digest = |token: &Secret| TokenDigest::of(token.expose());
+        let initial =
+            InitialTokens { reader: file.read_token.as_ref().map(digest), admin: digest(&file.admin_token) };
+        Self::with(initial, cluster)
+    }
+
+    /// For a hub: those whom every one of these zones admits, with the least of their roles.
+    pub fn of_zones<'a>(initial: InitialTokens, zones: impl Iterator<Item = &'a ClusterFile>) -> Self {
+        let unknown = || {
+            let bare = ClusterFile::new("unknown".parse().expect("it is a name"), Vec::new(), Vec::new());
+            Self { has_only_seeds: true, ..Self::with(initial, &bare) }
+        };
+        zones.map(|zone| Self::with(initial, zone)).reduce(Self::also_in).unwrap_or_else(unknown)
+    }
+
+    fn also_in(mut self, other: Self) -> Self {
+        let lesser = |own: &mut Caller, other: &Caller| {
+            own.role = if own.role.includes(other.role) { other.role } else { own.role };
+            other.role.includes(own.role)
+        };
+        self.by_digest.retain(|digest, (own, header)| {
+            other.by_digest.get(digest).is_some_and(|other| *header == other.1 && lesser(own, &other.0))
+        });
+        self.anybody.iter_mut().zip(&other.anybody).for_each(|(own, other)| _ = lesser(own, other));
+        self
+    }
+
+    fn with(initial: InitialTokens, cluster: &ClusterFile) -> Self {
         // A controller of 0.3.0 has the readers' token. That reports until controllers have their own.
         let has_own = cluster.tokens.iter().any(|entry| entry.role == Role::Controller);
         let reading = if has_own { Role::Read } else { Role::Controller };
@@ -58,14 +87,13 @@ impl Callers {
                 (name, role) => Caller { name: name.into(), role, is_shared: false },
             };
             let initial = match entry.name.as_str() {
-                INITIAL_READER => file.read_token.as_ref(),
-                _ => Some(&file.admin_token),
+                INITIAL_READER => initial.reader,
+                _ => Some(initial.admin),
             };
-            let initial = initial.filter(|_| entry.initial).map(|token| TokenDigest::of(token.expose()));
-            let digests = entry.digests.into_iter().chain(initial);
+            let digests = entry.digests.into_iter().chain(initial.filter(|_| entry.initial));
             by_digest.extend(digests.map(|it| (it, (caller.clone(), entry.identity_header.clone()))));
         }
-        let anybody = file.read_token.is_none().then(|| shared("anybody", reading));
+        let anybody = initial.reader.is_none().then(|| shared("anybody", reading));
         Self { version: 0, by_digest, anybody, has_only_seeds: cluster.is_seeds() }
     }
 
@@ -150,6 +178,7 @@ fn wanted(role: Role) -> &'static str {
         Role::Operator => "an operator's token or the admin token",
         Role::Provisioner => "a provisioner's token or the admin token",
         Role::Admin => "the admin token",
+        Role::Hub => "a hub's token",
     }
 }
 

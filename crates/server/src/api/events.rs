@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use floodwatch_model::update::OrderChanges;
-use floodwatch_node::Cursor;
+use floodwatch_node::Cursors;
 
 /// How much of the text a subscriber's socket is handed at a time.
 const CHUNK_BYTES: usize = 16 << 10;
@@ -33,7 +33,7 @@ pub struct EventWriter {
 struct OpenUpdate {
     bytes: usize,
     /// The place after its last verdict.
-    cursor: Option<Cursor>,
+    cursor: Option<Cursors>,
 }
 
 impl EventWriter {
@@ -41,7 +41,7 @@ impl EventWriter {
         Self { style, unsent: VecDeque::new(), unsent_bytes: 0, open_update: None }
     }
 
-    pub fn verdict(&mut self, json: &Bytes, cursor: Option<Cursor>) {
+    pub fn verdict(&mut self, json: &Bytes, cursor: Option<Cursors>) {
         let Style::Updates = self.style else { return self.whole_event(VERDICT_HEAD, json, cursor) };
         if self.open_update.as_ref().is_some_and(|open| open.bytes + json.len() > FULL_UPDATE_BYTES) {
             self.end_update();
@@ -52,7 +52,7 @@ impl EventWriter {
         self.open_update = Some(OpenUpdate { bytes, cursor });
     }
 
-    pub fn statuses(&mut self, json: &Bytes, orders: Option<OrderChanges>, cursor: Option<Cursor>) {
+    pub fn statuses(&mut self, json: &Bytes, orders: Option<OrderChanges>, cursor: Option<Cursors>) {
         let Style::Updates = self.style else { return self.whole_event("event: status", json, cursor) };
         if self.open_update.take().is_none() {
             self.push(UPDATE_HEAD);
@@ -89,7 +89,7 @@ impl EventWriter {
         Some(chunk)
     }
 
-    fn whole_event(&mut self, head: &str, json: &Bytes, cursor: Option<Cursor>) {
+    fn whole_event(&mut self, head: &str, json: &Bytes, cursor: Option<Cursors>) {
         self.push(format!("{head}\n{}data: ", id_line(cursor)));
         self.push(json.clone());
         self.push("\n\n");
@@ -102,7 +102,7 @@ impl EventWriter {
     }
 }
 
-fn id_line(cursor: Option<Cursor>) -> String {
+fn id_line(cursor: Option<Cursors>) -> String {
     cursor.map(|cursor| format!("id: {cursor}\n")).unwrap_or_default()
 }
 
@@ -115,7 +115,7 @@ pub fn starts_with_a_verdict(chunk: &[u8]) -> bool {
 mod tests {
     use super::*;
 
-    fn cursor(entry: usize) -> Option<Cursor> {
+    fn cursor(entry: usize) -> Option<Cursors> {
         Some(format!("v2~{}~1~{entry}~", "07".repeat(16)).parse().unwrap())
     }
 

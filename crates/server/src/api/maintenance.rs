@@ -29,15 +29,26 @@ const MOST_WINDOWS: usize = 100;
 const COMMIT_WAIT: Duration = Duration::from_secs(3);
 const COMMIT_POLL: Duration = Duration::from_millis(5);
 
-#[derive(Deserialize, ToSchema)]
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct MaintenanceChange {
     /// Numbers and ranges, such as `1-6, 9`.
     #[schema(value_type = String)]
-    vantages: VantageIds,
+    pub vantages: VantageIds,
     /// For how long from now they are out of service. 0 brings them back.
     for_s: u32,
     note: Option<String>,
+}
+
+impl MaintenanceChange {
+    pub fn read(body: &[u8]) -> Answer<Self> {
+        let change: Self = serde_json::from_slice(body).map_err(invalid)?;
+        change.note.as_deref().map(check_label).transpose().map_err(invalid)?;
+        if !(1..=MOST_OUT as u64).contains(&change.vantages.count()) || change.for_s > LONGEST_S {
+            return Err(invalid(format!("name 1 to {MOST_OUT} vantages, for 30 days at most")));
+        }
+        Ok(change)
+    }
 }
 
 #[derive(Serialize, ToSchema)]
@@ -81,11 +92,7 @@ pub async fn change(
     Extension(permit): Extension<Permit>,
     body: Bytes,
 ) -> Answer<Json<MaintenancePage>> {
-    let MaintenanceChange { vantages, for_s, note } = serde_json::from_slice(&body).map_err(invalid)?;
-    note.as_deref().map(check_label).transpose().map_err(invalid)?;
-    if !(1..=MOST_OUT as u64).contains(&vantages.count()) || for_s > LONGEST_S {
-        return Err(invalid(format!("name 1 to {MOST_OUT} vantages, for 30 days at most")));
-    }
+    let MaintenanceChange { vantages, for_s, note } = MaintenanceChange::read(&body)?;
     let caller = permit.caller_in(&*api.confirmed_read().await?).await?;
     let (config, named): (_, BTreeSet<_>) = (api.revisions.config(), vantages.iter().collect());
     let committed = async {
@@ -157,7 +164,7 @@ fn check(
     Ok(())
 }
 
-fn page(now: UnixMs, schedule: &Schedule) -> Json<MaintenancePage> {
+pub fn page(now: UnixMs, schedule: &Schedule) -> Json<MaintenancePage> {
     let window = |Window { vantages, until, by, note }: &Window| MaintenanceWindow {
         vantages: vantages.iter().copied().collect(),
         until_ms: *until,

@@ -1,40 +1,41 @@
 //! The HTTP API. It runs on threads of its own, so that no request can hold up the node.
 
-mod access;
+pub mod access;
 mod admin;
-mod apply;
-mod attacks;
-mod callers;
+pub mod apply;
+pub mod attacks;
+pub mod callers;
 mod changes;
 mod configure;
-mod connection;
+pub mod connection;
 mod controllers;
 mod distant;
 mod diversions;
-mod error;
-mod events;
-mod maintenance;
+pub mod error;
+pub mod events;
+pub mod maintenance;
 mod metered;
 mod openapi;
-mod orders;
+pub mod orders;
 mod page;
 mod parameters;
-mod prefixes;
-mod provision;
-mod regions;
+pub mod prefixes;
+pub mod provision;
+pub mod regions;
 mod release;
+pub mod replica;
 mod room;
-mod serve;
+pub mod serve;
 mod sizes;
 mod state;
-mod stream;
-mod unconfirmed;
-mod vantages;
+pub mod stream;
+pub mod unconfirmed;
+pub mod vantages;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use axum::Router;
 use axum::extract::Request;
 use axum::http::{HeaderValue, StatusCode, header};
@@ -53,13 +54,13 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tower_http::timeout::RequestBodyTimeoutLayer;
 
+use self::access::Admission;
 use self::callers::Callers;
 pub use self::controllers::Controllers;
 use self::error::{Answer, Refusal};
 use self::sizes::Charts;
 use crate::disk::Archive;
 use crate::driver::NodeHandle;
-use crate::gate::Gate;
 use crate::ingest::Ingest;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
@@ -75,7 +76,7 @@ const NODE_TIMEOUT: Duration = Duration::from_millis(950);
 const STORE_WAIT: Duration = Duration::from_millis(600);
 const STORE_POLL: Duration = Duration::from_millis(2);
 
-struct Api {
+pub(crate) struct Api {
     node: NodeHandle,
     ingest: Arc<Ingest>,
     archive: Archive,
@@ -106,8 +107,7 @@ pub fn start(
         Builder::new_multi_thread().worker_threads(WORKERS).thread_name("api").enable_all().build()?;
     let _inside = runtime.enter();
     let tls = tls::api_acceptor(revisions.watch(), metrics.certificate_expiry.clone())?;
-    let gate = Gate::bind(config.listen.api, serve::connection_limit()?, metrics.api_gate.clone())
-        .with_context(|| format!("cannot serve the API on {}", config.listen.api))?;
+    let serve = serve::listen(config.listen.api, tls, metrics.api_gate.clone())?;
     let chart_file = sizes::file(&config.data_dir);
     let api = Api {
         node,
@@ -134,12 +134,13 @@ pub fn start(
     runtime.spawn(controllers::drop_revoked(api.clone()));
     runtime.spawn(sizes::sample(api.clone()));
     runtime.spawn(sizes::keep_saving(api.clone(), chart_file));
-    runtime.spawn(serve::serve(gate, distant::port_for_copies(config.listen.api), tls, router(api)));
+    serve(router(api));
     Ok(runtime)
 }
 
 fn router(api: Arc<Api>) -> Router {
-    let only = |role| from_fn_with_state((api.clone(), role), access::guard);
+    let admission = Admission { callers: api.callers.clone(), refused: api.metrics.access_refused.clone() };
+    let only = |role| from_fn_with_state((admission.clone(), role), access::guard);
     let read = Router::new()
         .route("/v1/regions", get(regions::statuses))
         .route("/v1/regions/{region}", get(regions::view))
@@ -183,15 +184,30 @@ fn router(api: Arc<Api>) -> Router {
         .route(apply::PATH, put(apply::apply).post(apply::apply_folder))
         .route("/v1/admin/changes", get(changes::list))
         .route_layer(only(Role::Admin));
-    Router::new()
+    let copy = Router::new()
+        .route(replica::STREAM, get(replica::stream))
+        .route(replica::HEAD, get(replica::head))
+        .route(replica::CONFIGURATION, post(replica::configuration))
+        .route(replica::SIZES, post(replica::sizes))
+        .route_layer(only(Role::Hub));
+    let routes = Router::new()
         .route("/healthz", get(state::healthz))
         .route("/readyz", get(state::readyz))
-        .route("/openapi.json", get(openapi::document))
         .merge(read)
         .merge(report)
         .merge(operate)
         .merge(provision)
         .merge(administer)
+        .merge(copy);
+    with_common_routes(routes)
+        .layer(access::cors_for(api.revisions.config().read_token.is_some()))
+        .with_state(api)
+}
+
+/// The page, the API's description, and the rules for every request.
+pub fn with_common_routes<S: Clone + Send + Sync + 'static>(routes: Router<S>) -> Router<S> {
+    routes
+        .route("/openapi.json", get(openapi::document))
         .fallback(page::asset)
         .method_not_allowed_fallback(async || {
             Refusal::new(StatusCode::METHOD_NOT_ALLOWED, "wrong method for this path")
@@ -199,12 +215,10 @@ fn router(api: Arc<Api>) -> Router {
         .layer(RequestBodyTimeoutLayer::new(serve::MAX_STALL))
         .layer(map_request(access::small_bodies))
         .layer(map_response(never_cached))
-        .layer(access::cors(&api.revisions.config()))
-        .with_state(api)
 }
 
 /// For the paths that take none. A client that counts on a filter, or on a dry run, must learn that there is no such thing.
-async fn no_parameters(request: Request) -> Answer<Request> {
+pub async fn no_parameters(request: Request) -> Answer<Request> {
     match request.uri().query().is_none_or(str::is_empty) {
         true => Ok(request),
         false => Err(Refusal::bad_parameter("this path takes no query parameters")),

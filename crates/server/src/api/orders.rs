@@ -73,7 +73,7 @@ pub async fn give(
     Extension(permit): Extension<Permit>,
     body: Bytes,
 ) -> Answer<Json<Order>> {
-    let order: NewOrder = serde_json::from_slice(&body).map_err(unreadable)?;
+    let order = read_order(&body)?;
     let (given, lasts) = checked(giver(&permit.caller()?, &order), order).map_err(invalid)?;
     let caller = permit.caller_in(&*api.confirmed_read().await?).await?;
     let refusal = |error| match error {
@@ -100,6 +100,10 @@ pub async fn give(
         order.kind
     );
     Ok(Json(order))
+}
+
+pub fn read_order(body: &[u8]) -> Answer<NewOrder> {
+    serde_json::from_slice(body).map_err(unreadable)
 }
 
 /// Only the holder of a shared token is taken at their word.

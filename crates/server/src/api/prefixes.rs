@@ -43,7 +43,7 @@ pub struct Selection {
 
 #[derive(Serialize, ToSchema)]
 #[schema(as = PrefixPage)]
-struct Page {
+pub struct Page {
     /// The version of the configuration that this page is of.
     revision: u64,
     /// Of the whole list in that version.
@@ -93,12 +93,7 @@ pub async fn list(
     query: Result<Query<Selection>, QueryRejection>,
 ) -> Answer<Response> {
     let Query(selection) = query?;
-    let is_partial = selection.limit.is_some() || selection.from.is_some() || selection.customer.is_some();
-    if selection.since.is_some() && is_partial {
-        return Err(Refusal::bad_parameter(
-            "since is for a copy of the whole list: leave out limit, from and customer",
-        ));
-    }
+    selection.check()?;
     let config = api.config_from(api.read().await?.config_version().max(1)).await?;
     // A million rows take too long for the threads that serve the streams.
     let write = move || {
@@ -109,7 +104,17 @@ pub async fn list(
 }
 
 impl Selection {
-    fn page(&self, version: u64, list: &PrefixList, lists: &Mutex<Lists>) -> Page {
+    pub fn check(&self) -> Answer<()> {
+        let is_partial = self.limit.is_some() || self.from.is_some() || self.customer.is_some();
+        if self.since.is_some() && is_partial {
+            return Err(Refusal::bad_parameter(
+                "since is for a copy of the whole list: leave out limit, from and customer",
+            ));
+        }
+        Ok(())
+    }
+
+    pub fn page(&self, version: u64, list: &PrefixList, lists: &Mutex<Lists>) -> Page {
         let digest = ListDigest(list.digest());
         let blank = Page { revision: version, digest, prefixes: None, removed: None, next: None };
         let patch = {

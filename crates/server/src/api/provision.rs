@@ -21,7 +21,7 @@ use super::error::{Answer, Refusal};
 pub const PREFIXES: &str = "/v1/admin/prefixes";
 pub const ROUTERS: &str = "/v1/admin/routers";
 /// Some 100,000 rows.
-const MAX_BODY_BYTES: usize = 8 << 20;
+pub const MAX_BODY_BYTES: usize = 8 << 20;
 
 /// Add, replace and remove prefixes
 ///
@@ -72,7 +72,7 @@ pub async fn routers(
 }
 
 /// The body is JSON, unless its type says that it is a CSV file of rows to add.
-fn request(
+pub fn request(
     headers: &HeaderMap,
     text: &str,
     of_csv: impl Fn(&str) -> Result<(EditRequest, Vec<String>)>,
@@ -83,6 +83,16 @@ fn request(
     }
 }
 
+/// `read` runs off the API's threads.
+pub async fn read_body<T: Send + 'static>(
+    body: Body,
+    read: impl FnOnce(&str) -> Result<T> + Send + 'static,
+) -> Answer<T> {
+    let body = large_body(body, MAX_BODY_BYTES).await?;
+    let read = move || read(str::from_utf8(&body).context("send UTF-8")?.trim_start_matches('\u{feff}'));
+    spawn_blocking(read).await.expect("a panic aborts").map_err(Refusal::bad_row)
+}
+
 async fn edit(
     api: &Arc<Api>,
     options: Options,
@@ -91,10 +101,9 @@ async fn edit(
     body: Body,
     read: impl FnOnce(&str) -> Result<Edit> + Send + 'static,
 ) -> Answer<Json<Edited>> {
-    let body = large_body(body, MAX_BODY_BYTES).await?;
+    api.node.feeds.borrow().iter().try_for_each(|feed| permit.check_is_awaited(feed))?;
+    let edit = read_body(body, read).await?;
     permit.caller()?;
-    let read = move || read(str::from_utf8(&body).context("send UTF-8")?.trim_start_matches('\u{feff}'));
-    let edit = spawn_blocking(read).await.expect("a panic aborts").map_err(Refusal::bad_row)?;
     let request = Request { permit, wish: Wish::Edit(edit, connection), if_version: options.if_version };
     let Done { version, changes, .. } = submit(api, request, options).await?;
     Ok(Json(Edited { version, changes }))

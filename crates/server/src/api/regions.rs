@@ -11,11 +11,13 @@ use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{Heads, Statuses, VerdictPage};
 use floodwatch_model::verdict::Verdict;
 use floodwatch_model::view::RegionView;
+use floodwatch_node::Feed;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Api;
 use super::error::{Answer, Refusal};
+use crate::disk::Archive;
 
 const MAX_PAGE: usize = 1000;
 
@@ -78,21 +80,33 @@ pub async fn verdicts(
     range: Result<Query<Range>, QueryRejection>,
 ) -> Answer<Json<VerdictPage>> {
     let (Path(region), Query(range)) = (region?, range?);
-    let (after, limit) = (range.after.unwrap_or(0), range.limit.map_or(MAX_PAGE, |n| n.get().min(MAX_PAGE)));
     let feed = api.confirmed_read().await?;
     super::check_region(&feed, &region)?;
+    page_of_verdicts(&feed, &api.archive, region, &range).await.map(Json)
+}
+
+/// It goes no further than the feed.
+pub async fn page_of_verdicts(
+    feed: &Feed,
+    archive: &Archive,
+    region: RegionName,
+    range: &Range,
+) -> Answer<VerdictPage> {
+    let (after, limit) = (range.after.unwrap_or(0), range.limit.map_or(MAX_PAGE, |n| n.get().min(MAX_PAGE)));
     if let Some(recent) = feed.verdicts_after(&region, after) {
         let verdicts = recent.iter().take(limit).map(|verdict| Verdict::clone(verdict)).collect();
-        return Ok(Json(VerdictPage { verdicts, lost: None }));
+        return Ok(VerdictPage { verdicts, lost: None });
     }
     let head = (feed.head(&region), feed.last_slot());
-    let page = api.stored(move |store| match store.lost_verdicts(&region, after, head)? {
+    let page = archive.read(move |store| match store.lost_verdicts(&region, after, head)? {
         0 => Ok(VerdictPage { verdicts: store.verdicts(&region, after, limit)?, lost: None }),
         lost => {
             let verdicts = store.verdicts(&region, after + lost, limit).unwrap_or_default();
             Ok(VerdictPage { verdicts, lost: Some(lost) })
         }
     });
+    let mut page = page.await.map_err(Refusal::unavailable)?;
+    page.verdicts.retain(|verdict| verdict.seq <= head.0);
     let is_behind = || Refusal::unavailable("this server has not stored those verdicts yet: ask another");
-    Some(page.await?).filter(|page| page.end(after) > after).map(Json).ok_or_else(is_behind)
+    Some(page).filter(|page| page.end(after) > after).ok_or_else(is_behind)
 }

@@ -2,9 +2,11 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use axum::Router;
 use axum::http::{HeaderValue, Request, header};
 use axum::response::{IntoResponse, Response};
@@ -26,11 +28,11 @@ use tracing::warn;
 
 use super::access::Source;
 use super::connection::Connection;
-use super::distant::Path;
+use super::distant::{Path, port_for_copies};
 use super::error::Refusal;
 use super::metered::{Metered, charged};
 use super::room::{Place, Room};
-use crate::gate::Gate;
+use crate::gate::{Gate, GateMetrics};
 use crate::tls::Stream;
 
 /// That leaves 4,096 for anybody's streams.
@@ -55,7 +57,7 @@ const TCP_RTO_MIN_US: libc::c_int = 45;
 sockopt_impl!(LeastTimeoutUs, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
 
 /// Raises the limit on open files as far as allowed, and says how many connections fit in it.
-pub fn connection_limit() -> io::Result<usize> {
+fn connection_limit() -> io::Result<usize> {
     let (_, files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, files, files)?;
     let files = usize::try_from(files).unwrap_or(usize::MAX);
@@ -66,7 +68,18 @@ pub fn connection_limit() -> io::Result<usize> {
     Ok(limit)
 }
 
-pub async fn serve(gate: Gate, copies: Option<Arc<Port>>, tls: Option<TlsAcceptor>, router: Router) {
+/// Binds the API's ports. What it returns starts to serve these routes. Call both inside the runtime that is to serve.
+pub fn listen(
+    address: SocketAddr,
+    tls: Option<TlsAcceptor>,
+    metrics: GateMetrics,
+) -> anyhow::Result<impl FnOnce(Router)> {
+    let gate = Gate::bind(address, connection_limit()?, metrics)
+        .with_context(|| format!("cannot serve the API on {address}"))?;
+    Ok(move |router| _ = tokio::spawn(serve(gate, port_for_copies(address), tls, router)))
+}
+
+async fn serve(gate: Gate, copies: Option<Arc<Port>>, tls: Option<TlsAcceptor>, router: Router) {
     let room = Room::new(gate.most(), gate.refused());
     loop {
         let (tcp, pass) = gate.accept_any().await;

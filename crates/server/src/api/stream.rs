@@ -9,9 +9,9 @@ use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use floodwatch_model::names::RegionName;
-use floodwatch_node::{Cursor, Feed, Step, Subscriber};
+use floodwatch_node::{CursorError, Cursors, Feed, Step, Subscriber};
 use serde::Deserialize;
 use tokio::sync::watch;
 use utoipa::IntoParams;
@@ -22,7 +22,7 @@ use super::error::{Answer, Refusal};
 use super::events::{EventWriter, Style};
 
 /// Read from the disk at a time. Each of thousands of slow replays may hold as much.
-const REPLAY_BYTES: usize = 8 << 10;
+pub const REPLAY_BYTES: usize = 8 << 10;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -67,16 +67,17 @@ pub async fn stream(
     query: Result<Query<Selection>, QueryRejection>,
     headers: HeaderMap,
 ) -> Answer<impl IntoResponse> {
-    let parse = |names: String| names.split(',').map(str::parse).collect::<Result<BTreeSet<RegionName>, _>>();
-    let Query(Selection { region, updates, orders }) = query?;
-    if orders && !updates {
-        return Err(Refusal::bad_parameter("orders come only in updates: add updates=true"));
-    }
-    let only = region.map(parse).transpose().map_err(Refusal::bad_parameter)?;
-    let id = headers.get(LAST_EVENT_ID).filter(|id| !id.is_empty());
-    let cursor = id.map(|id| String::from_utf8_lossy(id.as_bytes()).parse::<Cursor>()).transpose()?;
+    let Asked { only, cursors, writer, wants_orders } = Asked::read(query?.0, &headers)?;
     let (feeds, answer) = (api.node.feeds.clone(), api.read().await?);
     only.iter().flatten().try_for_each(|region| super::check_region(&answer, region))?;
+    let (is_resumed, mut others) = (cursors.is_some(), cursors.unwrap_or_default());
+    let cursor = others.take_own(answer.ledger());
+    if is_resumed && cursor.is_none() {
+        return Err(match answer.is_confirmed() {
+            true => CursorError::OtherLedger.into(),
+            false => Refusal::unavailable("this server cannot yet tell its part of the cursor: ask another"),
+        });
+    }
     let mut subscriber = Subscriber::new(cursor, answer)?;
     if cursor.is_some_and(|cursor| api.archive.is_lost(cursor.slot())) {
         let why = "every server has lost what follows the cursor: start again without it";
@@ -84,20 +85,49 @@ pub async fn stream(
     }
     only.into_iter().for_each(|regions| subscriber.only(regions));
     api.metrics.subscribers.inc();
-    let writer = EventWriter::new(if updates { Style::Updates } else { Style::VerdictsAndStatuses });
-    let follower = Follower { api, feeds, subscriber, writer, wants_orders: orders };
+    let follower = Follower { api, feeds, subscriber, others, writer, wants_orders };
     let chunks = futures_util::stream::unfold(follower, async |mut follower| {
         Some((Ok::<_, Infallible>(follower.next_chunk().await?), follower))
     });
+    Ok(event_stream(Body::from_stream(chunks)))
+}
+
+/// What a request for the stream asks for.
+pub struct Asked {
+    pub only: Option<BTreeSet<RegionName>>,
+    pub cursors: Option<Cursors>,
+    pub writer: EventWriter,
+    pub wants_orders: bool,
+}
+
+impl Asked {
+    pub fn read(Selection { region, updates, orders }: Selection, headers: &HeaderMap) -> Answer<Self> {
+        if orders && !updates {
+            return Err(Refusal::bad_parameter("orders come only in updates: add updates=true"));
+        }
+        let parse = |names: String| names.split(',').map(str::parse).collect::<Result<_, _>>();
+        let id = headers.get(LAST_EVENT_ID).filter(|id| !id.is_empty());
+        Ok(Self {
+            only: region.map(parse).transpose().map_err(Refusal::bad_parameter)?,
+            cursors: id.map(|id| String::from_utf8_lossy(id.as_bytes()).parse()).transpose()?,
+            writer: EventWriter::new(if updates { Style::Updates } else { Style::VerdictsAndStatuses }),
+            wants_orders: orders,
+        })
+    }
+}
+
+pub fn event_stream(events: Body) -> Response {
     // The second header asks a reverse proxy not to hold events back.
-    let headers = [(header::CONTENT_TYPE.as_str(), "text/event-stream"), ("x-accel-buffering", "no")];
-    Ok((headers, Body::from_stream(chunks)))
+    ([(header::CONTENT_TYPE.as_str(), "text/event-stream"), ("x-accel-buffering", "no")], events)
+        .into_response()
 }
 
 struct Follower {
     api: Arc<Api>,
     feeds: watch::Receiver<Option<Arc<Feed>>>,
     subscriber: Subscriber,
+    /// The rest of a hub's cursor, which this stream hands on.
+    others: Cursors,
     writer: EventWriter,
     wants_orders: bool,
 }
@@ -125,10 +155,12 @@ impl Follower {
     fn fill(&mut self, feed: &Feed) -> Step {
         while !self.writer.has_a_full_chunk() {
             match self.subscriber.step(feed) {
-                Step::Verdict(verdict) => self.writer.verdict(verdict.json(), self.subscriber.cursor()),
+                Step::Verdict(verdict) => {
+                    self.writer.verdict(verdict.json(), self.others.with(self.subscriber.cursor()))
+                }
                 Step::Statuses(statuses) => {
                     let orders = if self.wants_orders { self.subscriber.order_changes(feed) } else { None };
-                    self.writer.statuses(statuses.json(), orders, self.subscriber.cursor());
+                    self.writer.statuses(statuses.json(), orders, self.others.with(self.subscriber.cursor()));
                 }
                 other => {
                     self.writer.end_update();

@@ -64,7 +64,7 @@ pub async fn list(
     let (since, until) = parameters::period(since.as_deref(), until.as_deref())?;
     let prefix = prefix.as_deref().map(parameters::prefix).transpose()?;
     let before = before.as_deref().map(parse_rank).transpose()?;
-    let limit = limit.map_or(DEFAULT_PAGE, |limit| limit.get().min(MAX_PAGE));
+    let limit = page_len(limit);
     let now = api.call(|node, now| node.time(now).best).await?;
     if let Some((region, feed)) = region.as_ref().zip(api.node.feeds.borrow().as_ref()) {
         super::check_region(feed, region)?;
@@ -82,9 +82,17 @@ pub async fn list(
     let history = api.unconfirmed.clone();
     let mut rows = api.compute(move || history.lock().search(before.as_ref(), limit + 1, is_wanted)).await?;
     let last = (rows.len() > limit).then(|| &rows[limit - 1]);
-    let next = last.map(|row| format!("{}~{}~{}", row.first_seen_at.0, row.region, row.victim));
+    let next = last.map(|row| rank_text(&(row.first_seen_at, row.region.clone(), row.victim)));
     rows.truncate(limit);
     Ok(Json(UnconfirmedPage { unconfirmed: rows.into_iter().map(|row| shown(row, now)).collect(), next }))
+}
+
+pub fn page_len(limit: Option<NonZeroUsize>) -> usize {
+    limit.map_or(DEFAULT_PAGE, |limit| limit.get().min(MAX_PAGE))
+}
+
+pub fn rank_text((began, region, victim): &Rank) -> String {
+    format!("{}~{region}~{victim}", began.0)
 }
 
 fn parse_rank(text: &str) -> Answer<Rank> {

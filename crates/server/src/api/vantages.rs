@@ -79,17 +79,9 @@ pub async fn list(
         let cell = &topology.cells()[place];
         let asked = cell.roster.iter().zip(views).filter(|(seat, view)| is_asked(seat.vantage, view));
         asked.map(|(seat, view)| VantageStatus {
-            vantage: seat.vantage,
-            name: seat.name.clone(),
-            region: cell.region.clone(),
-            cell: cell.name.clone(),
-            state: view.state,
-            suspect: view.is_suspect,
-            reason: view.why,
-            exporter: seat.exporter,
-            agent: seat.agent,
             maintenance_until_ms: until.get(&seat.vantage).copied(),
             unconfirmed: floods_of(seat.vantage),
+            ..VantageStatus::of(cell, seat, view)
         })
     });
     Ok(Json(VantagePage { vantages: vantages.collect() }))
@@ -101,22 +93,29 @@ pub async fn list(
 ))]
 pub async fn coverage(State(api): State<Arc<Api>>) -> Answer<Json<CoveragePage>> {
     let Views { topology, cells, .. } = api.vantage_views(None).await?;
+    let region = |place: usize| &topology.cells()[place].region;
+    let views =
+        cells.iter().flat_map(|(place, views)| views.iter().map(|view| (region(*place).clone(), *view)));
+    Ok(Json(CoveragePage { coverage: count_coverage(views) }))
+}
+
+pub fn count_coverage(
+    views: impl Iterator<Item = (RegionName, VantageView)>,
+) -> BTreeMap<RegionName, Coverage> {
     let mut coverage = BTreeMap::<_, Coverage>::new();
-    for (place, views) in cells {
-        let counts = coverage.entry(topology.cells()[place].region.clone()).or_default();
-        for VantageView { state, is_suspect, .. } in views {
-            counts.roster += 1;
-            counts.suspect += u32::from(is_suspect);
-            match state {
-                VantageState::Calm | VantageState::Witness => {}
-                VantageState::Late => counts.late += 1,
-                VantageState::Silent => counts.silent += 1,
-                VantageState::Abstaining => counts.abstaining += 1,
-                VantageState::Maintenance => counts.maintenance += 1,
-            }
+    for (region, VantageView { state, is_suspect, .. }) in views {
+        let counts = coverage.entry(region).or_default();
+        counts.roster += 1;
+        counts.suspect += u32::from(is_suspect);
+        match state {
+            VantageState::Calm | VantageState::Witness => {}
+            VantageState::Late => counts.late += 1,
+            VantageState::Silent => counts.silent += 1,
+            VantageState::Abstaining => counts.abstaining += 1,
+            VantageState::Maintenance => counts.maintenance += 1,
         }
     }
-    Ok(Json(CoveragePage { coverage }))
+    coverage
 }
 
 struct Views {

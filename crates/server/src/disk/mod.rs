@@ -3,15 +3,15 @@
 mod archive;
 
 use std::ops::RangeInclusive;
+use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result};
 use bytes::Bytes;
-use floodwatch_config::ServerConfig;
 use floodwatch_ledger::{Gap, Slot, Stored, Write};
-use floodwatch_model::names::ServerName;
+use floodwatch_model::names::{ClusterName, ServerName};
 use floodwatch_store::{Folder, Store, StoreError, Upkeep};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -48,17 +48,17 @@ pub struct Disk {
 
 impl Disk {
     pub fn open<Input: From<DiskEvent> + Send + 'static>(
-        config: &ServerConfig,
+        dir: &Path,
+        cluster: &ClusterName,
         host: Arc<impl Host>,
         metrics: DiskMetrics,
         inputs: mpsc::Sender<Input>,
     ) -> Result<(Self, Stored)> {
         // Not measured is not whole. The node measures it.
         metrics.slots_missing.set(1);
-        let dir = &config.data_dir;
         let open = || {
             let host = host.clone();
-            Store::open(Folder::writable_on(dir, move |file| host.disk(file))?, config.topology.cluster())
+            Store::open(Folder::writable_on(dir, move |file| host.disk(file))?, cluster)
         };
         let (store, stored) = until_there_is_space(Some(&metrics.full), open)
             .with_context(|| format!("cannot open the ledger in {}", dir.display()))?;

@@ -23,20 +23,18 @@ pub fn api_acceptor(
     let Some(first) = load(&configs.borrow_and_update(), &expires).map_err(bad_configuration)? else {
         return Ok(None);
     };
-    let current = Arc::new(Renewable(first.into()));
+    let current = Renewable::new(first);
     let renewable = current.clone();
     tokio::spawn(async move {
         while configs.changed().await.is_ok() {
             match load(&configs.borrow_and_update(), &expires) {
-                Ok(Some(key)) => *renewable.0.write() = key,
+                Ok(Some(key)) => renewable.renew(key),
                 Ok(None) => {}
                 Err(why) => error!("the API keeps its old certificate: {why:#}"),
             }
         }
     });
-    let builder =
-        rustls::ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
-    Ok(Some(Arc::new(builder.with_no_client_auth().with_cert_resolver(current)).into()))
+    current.acceptor().map(Some)
 }
 
 fn load(config: &ServerConfig, expires: &Gauge) -> Result<Option<Arc<CertifiedKey>>> {
@@ -53,7 +51,24 @@ fn load(config: &ServerConfig, expires: &Gauge) -> Result<Option<Arc<CertifiedKe
 }
 
 #[derive(Debug)]
-struct Renewable(RwLock<Arc<CertifiedKey>>);
+pub struct Renewable(RwLock<Arc<CertifiedKey>>);
+
+impl Renewable {
+    pub fn new(key: Arc<CertifiedKey>) -> Arc<Self> {
+        Arc::new(Self(key.into()))
+    }
+
+    /// Open connections are not disturbed.
+    pub fn renew(&self, key: Arc<CertifiedKey>) {
+        *self.0.write() = key;
+    }
+
+    pub fn acceptor(self: Arc<Self>) -> Result<TlsAcceptor> {
+        let builder =
+            rustls::ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
+        Ok(Arc::new(builder.with_no_client_auth().with_cert_resolver(self)).into())
+    }
+}
 
 impl ResolvesServerCert for Renewable {
     fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {

@@ -10,7 +10,7 @@ use floodwatch_config::ServerConfig;
 use floodwatch_daemon::certificate::{certified_key, check_for_peers, peer_names};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-pub use self::api::api_acceptor;
+pub use self::api::{Renewable, api_acceptor};
 pub use self::peers::MutualTls;
 
 /// A connection, with or without TLS.

@@ -300,6 +300,7 @@ impl Rig {
             replaced_by,
             released,
             up_to,
+            missed: Vec::new(),
         });
         self.past_orders.extend(self.orders.last().cloned());
     }

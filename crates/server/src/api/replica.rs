@@ -1,0 +1,107 @@
+//! What a hub reads to keep its copy of this zone. These paths are between daemons, and no part of the public API.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::{Body, Bytes};
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::Response;
+use floodwatch_config::Inventory;
+use floodwatch_ledger::{LedgerId, Link};
+use floodwatch_model::attack::{Attack, AttackId};
+use floodwatch_node::{Feed, Shipment, Shipper, ShipperStep};
+use floodwatch_tables::Blob;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::Api;
+use super::access::{LAST_EVENT_ID, large_body};
+use super::error::{Answer, Refusal};
+use super::stream::event_stream;
+
+pub const PREFIX: &str = "/v1/replica/";
+pub const STREAM: &str = "/v1/replica/stream";
+pub const HEAD: &str = "/v1/replica/head";
+pub const CONFIGURATION: &str = "/v1/replica/configuration";
+pub const SIZES: &str = "/v1/replica/sizes";
+/// Room for the ids of a page of open attacks, and for the inventory of the largest configuration.
+const MAX_BODY_BYTES: usize = 8 << 20;
+
+/// Where the ledger ended at some moment after the request began.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Head {
+    pub ledger: LedgerId,
+    pub link: Link,
+}
+
+pub(super) async fn head(State(api): State<Arc<Api>>) -> Answer<Json<Head>> {
+    let feed = api.confirmed_read().await?;
+    let ledger = feed.ledger().ok_or_else(|| Refusal::unavailable("this server holds no ledger yet"))?;
+    Ok(Json(Head { ledger, link: feed.link() }))
+}
+
+/// Each `update` event is a [`Shipment`]. `Last-Event-ID` is `CLUSTER~SLOT`: the stream goes on after that slot.
+pub(super) async fn stream(State(api): State<Arc<Api>>, headers: HeaderMap) -> Answer<Response> {
+    let place = headers.get(LAST_EVENT_ID).and_then(|id| id.to_str().ok()?.split_once('~'));
+    let place = place.and_then(|(cluster, slot)| Some((cluster, slot.parse::<u64>().ok()?)));
+    let (cluster, after) =
+        place.ok_or_else(|| Refusal::bad_parameter("send CLUSTER~SLOT as Last-Event-ID"))?;
+    let own = api.revisions.config().cluster.name.clone();
+    if own.as_str() != cluster {
+        return Err(Refusal::new(StatusCode::CONFLICT, format!("this server is of cluster {own}")));
+    }
+    let next = after.saturating_add(1);
+    if api.archive.is_lost(next) {
+        return Err(Refusal::new(StatusCode::CONFLICT, format!("every server has lost slot {next}")));
+    }
+    let start = (api.node.feeds.clone(), Shipper::after(after), api);
+    let events = futures_util::stream::unfold(start, async |(mut feeds, mut shipper, api)| {
+        let shipment = next_shipment(&api, &mut feeds, &mut shipper).await?;
+        let json = serde_json::to_string(&shipment).expect("a shipment is plain data");
+        Some((Ok::<_, Infallible>(format!("event: update\ndata: {json}\n\n")), (feeds, shipper, api)))
+    });
+    Ok(event_stream(Body::from_stream(events)))
+}
+
+/// None if this server lacks what comes next. The hub follows the other servers too, and asks this one again.
+async fn next_shipment(
+    api: &Api,
+    feeds: &mut watch::Receiver<Option<Arc<Feed>>>,
+    shipper: &mut Shipper,
+) -> Option<Shipment> {
+    loop {
+        let feed = feeds.borrow_and_update().clone();
+        match feed.as_ref().map(|feed| (feed, shipper.step(feed))) {
+            Some((_, ShipperStep::Send(shipment))) => return Some(shipment),
+            Some((feed, ShipperStep::Load { after })) => {
+                api.stored_up_to(after + 1).await.ok()?;
+                return shipper.ship(feed, api.stored(move |store| store.slots(after)).await.ok()?);
+            }
+            _ => feeds.changed().await.ok()?,
+        }
+    }
+}
+
+/// The body is the hub's [`Inventory`], and the answer the parcel of the version in force. Both are blobs.
+pub(super) async fn configuration(State(api): State<Arc<Api>>, body: Body) -> Answer<Bytes> {
+    let known: Inventory =
+        Blob::from(large_body(body, MAX_BODY_BYTES).await?).decode().map_err(Refusal::bad_parameter)?;
+    let configuration = api.revisions.config().configuration.clone();
+    let configuration =
+        configuration.ok_or_else(|| Refusal::unavailable("this server has no configuration yet"))?;
+    api.compute(move || Blob::encode(&configuration.parcel().without(&known)).bytes().clone()).await
+}
+
+/// Those of the named attacks that are open, with their sizes now. Sizes decide nothing, so this needs no quorum.
+pub(super) async fn sizes(State(api): State<Arc<Api>>, body: Body) -> Answer<Vec<u8>> {
+    let ids: Vec<AttackId> =
+        serde_json::from_slice(&large_body(body, MAX_BODY_BYTES).await?).map_err(Refusal::bad_parameter)?;
+    let open = api.open_attacks_as_of(0).await?;
+    api.compute(move || {
+        let attacks: Vec<Attack> = ids.iter().filter_map(|id| open.get(id)).collect();
+        serde_json::to_vec(&attacks).expect("the model's types are plain data")
+    })
+    .await
+}

@@ -1,0 +1,28 @@
+//! The parts that a hub shares with a server: the listener, access, refusals, the stream's text, and the disk.
+
+pub use crate::api::access::{Admission, NOT_AFTER, Permit, cors_for, guard, large_body};
+pub use crate::api::apply::MAX_SUBMISSION_BYTES;
+pub use crate::api::attacks::{DatedAttack, Selection as AttackSelection, as_of, newest_gaps, search_open};
+pub use crate::api::callers::Callers;
+pub use crate::api::connection::Connection;
+pub use crate::api::error::{Answer, Refusal};
+pub use crate::api::events::EventWriter;
+pub use crate::api::maintenance::{MaintenanceChange, MaintenancePage, page as maintenance_page};
+pub use crate::api::orders::read_order;
+pub use crate::api::prefixes::Selection as PrefixSelection;
+pub use crate::api::provision::{
+    MAX_BODY_BYTES as MAX_EDIT_BYTES, read_body as read_edit, request as edit_request,
+};
+pub use crate::api::regions::{Range, page_of_verdicts};
+pub use crate::api::replica::{self, Head};
+pub use crate::api::serve::listen;
+pub use crate::api::stream::{Asked, REPLAY_BYTES, Selection as StreamSelection, event_stream};
+pub use crate::api::unconfirmed::{page_len as unconfirmed_page_len, rank_text};
+pub use crate::api::vantages::count_coverage;
+pub use crate::api::{no_parameters, with_common_routes};
+pub use crate::disk::{Archive, Disk, DiskEvent};
+pub use crate::gate::GateMetrics;
+pub use crate::lists::Lists;
+pub use crate::metrics::{AttackMetrics, DiskMetrics, Labelled, StatusMetrics, add, get};
+pub use crate::space::keep_measuring;
+pub use crate::tls::Renewable;
