@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, Status, Statuses};
-use floodwatch_model::time::{Epoch, LEASE, Mono, Now};
+use floodwatch_model::time::{Epoch, LEASE, Mono, Now, UnixMs};
 use floodwatch_model::verdict::{Ruling, Verdict};
 
 use crate::Seen;
@@ -117,6 +117,12 @@ impl Board {
     /// Whether a server that has a quorum is heard.
     pub fn is_in_touch(&self, now: Now) -> bool {
         self.streams.values().any(|stream| stream.has_quorum && stream.is_talking(now))
+    }
+
+    /// The time by which leases end now, if a server that is heard has granted one.
+    pub fn time(&self, now: Now) -> Option<UnixMs> {
+        let timed = self.streams.values().filter(|stream| stream.is_talking(now) && stream.clock.is_set());
+        timed.map(|stream| stream.clock.time(now)).max()
     }
 
     pub fn ledger(&self) -> Option<&String> {

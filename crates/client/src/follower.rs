@@ -53,6 +53,8 @@ pub enum Contents {
     /// Verdicts and the statuses after them as one event.
     Updates,
     UpdatesWithOrders,
+    /// For a hub: each update has the ledger's slots as they are stored.
+    Slots,
 }
 
 impl Contents {
@@ -61,6 +63,7 @@ impl Contents {
             Self::VerdictsAndStatuses => "/v1/stream",
             Self::Updates => "/v1/stream?updates=true",
             Self::UpdatesWithOrders => "/v1/stream?updates=true&orders=true",
+            Self::Slots => "/v1/replica/stream",
         }
     }
 }

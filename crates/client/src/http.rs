@@ -1,20 +1,21 @@
 //! Single requests to a cluster.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use floodwatch_config::ClusterFile;
+use floodwatch_config::{ClusterFile, MISSED_HEADER};
 use floodwatch_model::attack::{Attack, AttackPage};
-use floodwatch_model::names::RegionName;
+use floodwatch_model::names::{RegionName, ZoneName};
 use floodwatch_model::status::{Status, Statuses, VerdictPage};
 use floodwatch_model::time::LEASE;
 use floodwatch_model::verdict::Verdict;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
+use reqwest::header::HeaderValue;
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -44,6 +45,8 @@ pub struct Client {
     follows_orders: bool,
     /// A digest of what it was made from.
     settings: u64,
+    /// The zones that a hub has last said an answer may lack, so that this is logged once.
+    missed: Arc<Mutex<Option<HeaderValue>>>,
 }
 
 impl Client {
@@ -63,6 +66,7 @@ impl Client {
             is_controller: false,
             follows_orders: false,
             settings,
+            missed: Arc::default(),
         })
     }
 
@@ -93,6 +97,11 @@ impl Client {
         assert!(!servers.is_empty(), "a client needs a server");
         let servers = servers.iter().map(|&server| self.servers[server].clone()).collect();
         Self { servers, preferred: Arc::default(), ..self.clone() }
+    }
+
+    /// For a client of hubs: one that administers this zone alone, through them.
+    pub fn for_zone(self, zone: &ZoneName) -> Self {
+        Self { servers: self.servers.iter().map(|hub| format!("{hub}/zones/{zone}")).collect(), ..self }
     }
 
     pub fn servers(&self) -> &[String] {
@@ -297,7 +306,7 @@ impl Client {
         (first..first + count).map(move |server| server % count)
     }
 
-    pub(crate) fn request(&self, server: usize, method: Method, path: &str) -> RequestBuilder {
+    pub fn request(&self, server: usize, method: Method, path: &str) -> RequestBuilder {
         let request = self.http.request(method, format!("{}{path}", self.servers[server]));
         if self.is_controller { request.header("Floodwatch-Role", "controller") } else { request }
     }
@@ -320,6 +329,7 @@ impl Client {
         let response = request.send().await.map_err(|error| Error::unavailable(server, error))?;
         let status = response.status();
         if status.is_success() {
+            response.headers().get(MISSED_HEADER).into_iter().for_each(|zones| self.on_missed(zones));
             return Ok(response);
         }
         let message = quoted(&bounded_body(response).await.unwrap_or_default());
@@ -327,6 +337,15 @@ impl Client {
             return Err(Error::unavailable(server, anyhow!("{status}: {message}")));
         }
         Err(Error::Refused { server: server.clone(), status, message })
+    }
+
+    fn on_missed(&self, zones: &HeaderValue) {
+        if self.missed.lock().expect("nothing panics under this lock").replace(zones.clone()).as_ref()
+            != Some(zones)
+        {
+            let zones = quoted(zones.as_bytes());
+            tracing::warn!("the hub cannot reach these zones, so what it lists of them may be old: {zones}");
+        }
     }
 }
 

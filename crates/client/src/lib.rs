@@ -34,6 +34,7 @@ pub use error::Error;
 pub use feed::{Feed, Update};
 pub use follower::{Contents, Follower, RawEvent};
 pub use http::Client;
+pub use orders::take_newer;
 pub use prefix_copy::PrefixCopy;
 pub use seen::Seen;
 pub use subscription::Subscription;

@@ -52,7 +52,8 @@ impl Client {
     }
 }
 
-fn take_newer(page: &mut DiversionPage, other: DiversionPage) {
+/// Adds the controllers that `page` lacks, or of which `other` has a later report.
+pub fn take_newer(page: &mut DiversionPage, other: DiversionPage) {
     for controller in other.controllers {
         let name = controller.name.clone();
         if page

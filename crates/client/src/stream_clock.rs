@@ -100,6 +100,10 @@ impl StreamClock {
         if is_believed(statuses) { self.floor.follow(statuses.now_ms, arrived) } else { Duration::ZERO }
     }
 
+    pub fn is_set(&self) -> bool {
+        self.first_stamp.is_some()
+    }
+
     /// The time to hold this stream's leases against.
     pub fn time(&self, now: Now) -> UnixMs {
         let floor = self.floor.at(now.mono);

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use floodwatch_config::Draft;
-use floodwatch_model::names::CellName;
+use floodwatch_model::names::{CellName, ZoneName};
 use floodwatch_store::{Backup, StoreError};
 use reqwest::{Method, Response};
 use tokio::time::timeout;
 
+use super::zones::ZoneArgs;
 use crate::{Client, Error};
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -21,7 +22,15 @@ pub async fn relearn(client: &Client, cell: &CellName, force: bool) -> Result<()
     Ok(writeln!(io::stdout(), "{server} is telling the vantages of {cell} to relearn")?)
 }
 
-pub async fn backup(client: &Client, path: &Path) -> Result<()> {
+pub async fn backup(cluster: &ZoneArgs, path: &Path) -> Result<()> {
+    let of_ledger = async |zone: Option<&ZoneName>, client| {
+        let path = zone.map_or(path.into(), |zone| path.with_added_extension(zone.as_str()));
+        save(&cluster.with_longest_copy(zone, client).await?, &path).await
+    };
+    cluster.on_ledgers(of_ledger).await
+}
+
+async fn save(client: &Client, path: &Path) -> Result<()> {
     ensure!(!path.exists(), "{} exists already: name a new file", path.display());
     let (server, bytes) = in_turn(client, async |server| copy(client, server, path).await).await?;
     Ok(writeln!(io::stdout(), "saved {bytes} bytes from {server} in {}", path.display())?)

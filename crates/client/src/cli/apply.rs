@@ -14,8 +14,8 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
-use super::ClusterArgs;
 use super::admin::in_turn;
+use super::zones::ZoneArgs;
 use crate::words::printable;
 use crate::{Client, Error};
 
@@ -34,7 +34,7 @@ pub struct Args {
     #[arg(long)]
     replace: bool,
     #[command(flatten)]
-    cluster: ClusterArgs,
+    cluster: ZoneArgs,
 }
 
 #[derive(Deserialize)]
@@ -62,9 +62,12 @@ struct Contents {
 }
 
 pub async fn run(Args { dir, dry_run, replace, cluster }: Args) -> Result<()> {
-    let (client, mut out) = (cluster.client()?, io::stdout());
-    let folder = Folder::read(&dir, replace)?;
-    let contents = folder.contents(&folder.outline(&dir))?;
+    cluster.in_folders(&dir, async |dir, client| apply(dir, client, dry_run, replace).await).await
+}
+
+async fn apply(dir: &Path, client: Client, dry_run: bool, replace: bool) -> Result<()> {
+    let (folder, mut out) = (Folder::read(dir, replace)?, io::stdout());
+    let contents = folder.contents(&folder.outline(dir))?;
     let (checker, plan) =
         in_turn(&client, async |server| folder.send(&contents, &client, server, true).await).await?;
     for change in &plan.changes {
@@ -85,8 +88,8 @@ pub async fn run(Args { dir, dry_run, replace, cluster }: Args) -> Result<()> {
         done.revision,
         list(&done.members)
     )?;
-    let spent = contents.file.servers.iter().try_for_each(|server| spend_token(&dir, &server.name));
-    for error in [spent, folder.note_applied(&dir, &contents)].into_iter().filter_map(Result::err) {
+    let spent = contents.file.servers.iter().try_for_each(|server| spend_token(dir, &server.name));
+    for error in [spent, folder.note_applied(dir, &contents)].into_iter().filter_map(Result::err) {
         writeln!(io::stderr(), "warning: {error:#}")?;
     }
     Ok(())

@@ -1,17 +1,19 @@
 //! `floodwatch export` and `floodwatch changes`.
 
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use floodwatch_config::LEDGER_HEADER;
 use floodwatch_model::listed::{ChangePage, ListedChange};
-use floodwatch_setup::Exported;
+use floodwatch_model::names::ZoneName;
+use floodwatch_setup::{Exported, ZonedFolder};
 use reqwest::Method;
 
 use super::admin::in_turn;
 use super::apply::until_dead;
-use super::{ClusterArgs, write_json_line};
+use super::write_json_line;
+use super::zones::ZoneArgs;
 use crate::words::printable;
 use crate::{Client, Error};
 
@@ -23,7 +25,7 @@ pub struct ExportArgs {
     #[arg(long)]
     force: bool,
     #[command(flatten)]
-    cluster: ClusterArgs,
+    cluster: ZoneArgs,
 }
 
 #[derive(clap::Args)]
@@ -35,11 +37,15 @@ pub struct ChangesArgs {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    cluster: ClusterArgs,
+    cluster: ZoneArgs,
 }
 
 pub async fn export(ExportArgs { dir, force, cluster }: ExportArgs) -> Result<()> {
-    let client = cluster.client()?;
+    cluster.in_folders(&dir, async |dir, client| export_one(dir, client, force).await).await?;
+    ZonedFolder::open(&dir)?.map_or(Ok(()), |folder| folder.issue())
+}
+
+async fn export_one(dir: &Path, client: Client, force: bool) -> Result<()> {
     let (server, (ledger, text)) = in_turn(&client, async |server| {
         tokio::select! {
             fetched = fetch(&client, server) => fetched,
@@ -47,7 +53,7 @@ pub async fn export(ExportArgs { dir, force, cluster }: ExportArgs) -> Result<()
         }
     })
     .await?;
-    let written = match floodwatch_setup::export(&dir, &text, &ledger, force)? {
+    let written = match floodwatch_setup::export(dir, &text, &ledger, force)? {
         Exported::AllFiles => "cluster.toml and the hosts' files",
         Exported::OnlyClusterFile => "cluster.toml",
     };
@@ -63,12 +69,29 @@ async fn fetch(client: &Client, server: usize) -> Result<(String, String)> {
     Ok((ledger, text))
 }
 
-pub async fn changes(ChangesArgs { mut limit, json, cluster }: ChangesArgs) -> Result<()> {
-    let (client, mut out, mut query) = (cluster.client()?, io::stdout(), Some(String::new()));
+#[derive(serde::Serialize)]
+struct InZone<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    zone: Option<&'a ZoneName>,
+    #[serde(flatten)]
+    change: &'a ListedChange,
+}
+
+pub async fn changes(ChangesArgs { limit, json, cluster }: ChangesArgs) -> Result<()> {
+    cluster.on_ledgers(async |zone, client| list_changes(zone, &client, limit, json).await).await
+}
+
+async fn list_changes(zone: Option<&ZoneName>, client: &Client, mut limit: usize, json: bool) -> Result<()> {
+    let (mut out, mut query) = (io::stdout(), Some(String::new()));
+    zone.filter(|_| !json).map_or(Ok(()), |zone| writeln!(out, "zone {zone}:"))?;
     while let Some(from) = query.filter(|_| limit > 0) {
         let ChangePage { changes, next } = client.fetch(&format!("/v1/admin/changes{from}")).await?;
         for change in changes.iter().take(limit) {
-            if json { write_json_line(&mut out, change) } else { write_change(&mut out, change) }?;
+            if json {
+                write_json_line(&mut out, &InZone { zone, change })
+            } else {
+                write_change(&mut out, change)
+            }?;
         }
         limit = limit.saturating_sub(changes.len());
         query = next.map(|next| format!("?from={next}"));

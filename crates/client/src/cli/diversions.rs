@@ -7,6 +7,7 @@ use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{
     ControllerStatus, Diversion, DiversionPage, Order, OutputStatus, is_controller_name,
 };
+use floodwatch_model::names::list;
 use floodwatch_model::time::UnixMs;
 use futures_util::future::join_all;
 
@@ -88,6 +89,7 @@ pub(super) fn render(page: &DiversionPage) -> String {
 pub(super) fn orders(orders: &[Order]) -> String {
     let row = |order: &Order| {
         let subject = order.attack.as_ref().map(ToString::to_string).or(order.prefix.map(|p| p.to_string()));
+        let missed = (!order.missed.is_empty()).then(|| format!("NOT IN ZONE {}", list(&order.missed)));
         [
             order.id.to_string(),
             word(&order.kind),
@@ -95,7 +97,7 @@ pub(super) fn orders(orders: &[Order]) -> String {
             order.by.to_string(),
             time(Some(order.given_ms)),
             order.ended_by.map_or_else(|| time(order.expires_ms), |id| format!("order {id}")),
-            order.note.clone().unwrap_or_default(),
+            Vec::from_iter(missed.into_iter().chain(order.note.clone())).join("; "),
         ]
     };
     columns(["ORDER", "KIND", "FOR", "BY", "GIVEN", "UNTIL", "NOTE"], orders.iter().map(row))

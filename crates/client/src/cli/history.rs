@@ -36,10 +36,18 @@ pub struct Args {
     cluster: ClusterArgs,
 }
 
+#[derive(serde::Deserialize)]
+struct Ends {
+    #[serde(flatten)]
+    heads: Heads,
+    #[serde(default)]
+    incomplete: bool,
+}
+
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = args.cluster.client()?;
     let mut out = BufWriter::new(io::stdout().lock());
-    let Heads { regions } = client.fetch("/v1/history").await?;
+    let Ends { heads: Heads { regions }, incomplete } = client.fetch("/v1/history").await?;
     let heads = chosen(regions.into_iter().collect(), |(region, _)| region, &args.regions)?;
     if args.csv {
         writeln!(out, "{}", csv::VERDICT_HEADING)?;
@@ -59,6 +67,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
                     false => writeln!(out, "{}", table::verdict_lines(verdict).join("\n"))?,
                 }
             }
+        }
+        // A hub gives the empty page at the end only of a zone that it reaches.
+        if incomplete && let Err(error) = client.page(&region, u64::MAX, 1).await {
+            lost.push(format!("the history of {region} may go on: {error}"));
         }
     }
     out.flush()?;

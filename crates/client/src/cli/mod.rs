@@ -16,6 +16,7 @@ mod times;
 mod unconfirmed;
 mod vantages;
 mod watch;
+mod zones;
 
 use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
@@ -136,10 +137,10 @@ Examples:
     /// Copy a running server's ledger to a new file (needs the admin token)
     #[command(after_help = "Example:\n  floodwatch backup --config admin.toml ledger-2027-01-05.backup")]
     Backup {
-        /// Where to write it; it must not exist yet
+        /// Where to write it; it must not exist yet. At a hub, each zone goes to FILE.ZONE
         file: PathBuf,
         #[command(flatten)]
-        cluster: ClusterArgs,
+        cluster: zones::ZoneArgs,
     },
 }
 
@@ -163,7 +164,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::Prefixes(command) => provision::prefixes(command).await?,
             Command::Routers(command) => provision::edit(&provision::ROUTERS, command).await?,
             Command::Changes(args) => configuration::changes(args).await?,
-            Command::Backup { file, cluster } => admin::backup(&cluster.client()?, &file).await?,
+            Command::Backup { file, cluster } => admin::backup(&cluster, &file).await?,
         }
         Ok(ExitCode::SUCCESS)
     });

@@ -105,6 +105,9 @@ pub struct Giver {
     /// Why, in a line
     #[arg(long, value_name = "TEXT")]
     note: Option<String>,
+    /// To send an order again that has missed a zone: the key that its error gave
+    #[arg(long, value_name = "TEXT")]
+    key: Option<String>,
     /// Print the API's answer, and do not wait for the controllers
     #[arg(long)]
     json: bool,
@@ -135,7 +138,8 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Acknowledge { attack, giver } => (OrderKind::Acknowledge, None, Some(attack), None, giver),
     };
     let (client, by) = (giver.cluster.client()?, giver.by.filter(|by| !by.is_empty()));
-    let key = Some(format!("{:?} {}", SystemTime::now(), std::process::id()));
+    let now_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+    let key = giver.key.or(Some(format!("{now_ns:x}-{}", std::process::id())));
     let order = NewOrder { kind, prefix, attack, for_s, by, note: giver.note, key };
     let (_, order) = in_turn(&client, async |server| Ok(client.give(server, &order).await?)).await?;
     if giver.json {
