@@ -21,6 +21,8 @@ enum Command {
     #[command(flatten)]
     Server(floodwatch_server::cli::Command),
     #[command(flatten)]
+    Hub(floodwatch_hub::cli::Command),
+    #[command(flatten)]
     Collector(floodwatch_collector::cli::Command),
     #[command(flatten)]
     Inspect(floodwatch_inspect::cli::Command),
@@ -76,6 +78,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Drill(command) => floodwatch_drill::cli::run(command),
         Command::Setup(command) => floodwatch_setup::cli::run(command),
         Command::Server(command) => floodwatch_server::cli::run(command),
+        Command::Hub(command) => floodwatch_hub::cli::run(command),
         Command::Collector(command) => floodwatch_collector::cli::run(command),
         Command::Inspect(command) => floodwatch_inspect::cli::run(command),
         Command::Client(command) => floodwatch_client::cli::run(command),

@@ -1,0 +1,221 @@
+//! The HTTP API at a hub. What the ledgers hold comes from the copies, and all else from the zones themselves.
+
+mod attacks;
+mod changes;
+mod diversions;
+mod lists;
+mod one_zone;
+mod orders;
+mod prefixes;
+mod regions;
+mod search;
+mod state;
+mod stream;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use axum::http::HeaderValue;
+use axum::middleware::{from_fn_with_state, map_request};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{delete, get, post, put};
+use axum::{Json, Router};
+use floodwatch_client::clock;
+use floodwatch_config::{HubFile, MISSED_HEADER, Role};
+use floodwatch_model::names::{RegionName, ZoneName, list};
+use floodwatch_server::shared::{
+    Admission, Answer, Callers, Refusal, cors_for, guard, no_parameters, with_common_routes,
+};
+use futures_util::future::{join_all, select_all};
+use serde::Serialize;
+use tokio::sync::{Semaphore, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use crate::merge::{Reading, View};
+use crate::metrics::Metrics;
+use crate::zone::{Known, Reply, Request, Zone};
+
+/// How long a request waits for a zone to say where its ledger ends.
+const READ_WITHIN: Duration = Duration::from_millis(500);
+/// For a list that only the zone has. The page gives up on an answer after 1.5 s.
+const LIST_WITHIN: Duration = Duration::from_millis(1_200);
+
+pub struct Hub {
+    pub file: HubFile,
+    pub metrics: Metrics,
+    zones: Vec<Arc<Zone>>,
+    views: watch::Receiver<Arc<View>>,
+    callers: watch::Receiver<Callers>,
+    others: state::OtherHubs,
+    prefixes: Arc<prefixes::Joined>,
+    last_diversions: diversions::LastLists,
+    computing: Arc<Semaphore>,
+}
+
+impl Hub {
+    pub fn start(
+        file: HubFile,
+        zones: Vec<Arc<Zone>>,
+        views: watch::Receiver<Arc<View>>,
+        metrics: Metrics,
+    ) -> Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            callers: follow_callers(&file, &zones),
+            others: state::OtherHubs::watch(&file)?,
+            prefixes: Arc::default(),
+            last_diversions: Default::default(),
+            computing: Semaphore::new(crate::WORKERS).into(),
+            file,
+            metrics,
+            zones,
+            views,
+        }))
+    }
+
+    pub fn router(self: &Arc<Self>) -> Router {
+        let admission =
+            Admission { callers: self.callers.clone(), refused: self.metrics.access_refused.clone() };
+        let only = |role| from_fn_with_state((admission.clone(), role), guard);
+        let read = Router::new()
+            .route("/v1/regions", get(regions::statuses))
+            .route("/v1/regions/{region}", get(regions::view))
+            .route("/v1/history", get(regions::heads))
+            .route("/v1/attacks/{id}", get(attacks::one))
+            .route("/v1/coverage", get(lists::coverage))
+            .route("/v1/cluster", get(state::cluster))
+            .route("/v1/maintenance", get(lists::maintenance))
+            .route_layer(map_request(no_parameters))
+            .route("/v1/attacks/{id}/{part}", get(attacks::part))
+            .route("/v1/regions/{region}/verdicts", get(regions::verdicts))
+            .route("/v1/stream", get(stream::stream))
+            .route("/v1/attacks", get(attacks::list))
+            .route("/v1/unconfirmed", get(lists::unconfirmed))
+            .route("/v1/vantages", get(lists::vantages))
+            .route("/v1/diversions", get(diversions::list))
+            .route("/v1/prefixes", get(prefixes::list))
+            .route("/v1/release-preview", get(diversions::release_preview))
+            .route("/v1/orders", get(orders::list))
+            .route("/metrics", get(state::metrics))
+            .route_layer(only(Role::Read));
+        let report = Router::new()
+            .route("/v1/controllers/{name}", put(diversions::report))
+            .route_layer(only(Role::Controller));
+        let operate = Router::new()
+            .route("/v1/admin/orders", post(orders::give))
+            .route("/v1/admin/maintenance", post(changes::maintenance))
+            .route("/v1/admin/controllers/{name}", delete(diversions::forget))
+            .route_layer(map_request(no_parameters))
+            .route("/v1/admin/cells/{cell}/relearn", post(changes::relearn))
+            .route_layer(only(Role::Operator));
+        let provision = Router::new()
+            .route("/v1/admin/prefixes", post(changes::prefixes))
+            .route("/v1/admin/routers", post(changes::routers))
+            .route("/zones/{zone}/v1/admin/prefixes", post(one_zone::pass_on))
+            .route("/zones/{zone}/v1/admin/routers", post(one_zone::pass_on))
+            .route_layer(only(Role::Provisioner));
+        let (whole, zone) = (one_zone::name_a_zone, one_zone::pass_on);
+        let administer = Router::new()
+            .route("/v1/admin/backup", post(whole))
+            .route("/v1/admin/cluster", get(whole).put(whole).post(whole))
+            .route("/v1/admin/changes", get(whole))
+            .route("/zones/{zone}/v1/admin/backup", post(one_zone::backup))
+            .route("/zones/{zone}/v1/admin/cluster", get(zone).put(zone).post(zone))
+            .route("/zones/{zone}/v1/admin/changes", get(zone))
+            .route_layer(only(Role::Admin));
+        let routes = Router::new()
+            .route("/healthz", get(state::healthz))
+            .route("/zones/{zone}/healthz", get(state::healthz))
+            .route("/readyz", get(state::readyz))
+            .merge(read)
+            .merge(report)
+            .merge(operate)
+            .merge(provision)
+            .merge(administer);
+        with_common_routes(routes)
+            .layer(cors_for(self.file.token_digests.reader.is_some()))
+            .with_state(self.clone())
+    }
+
+    fn view(&self) -> Arc<View> {
+        self.views.borrow().clone()
+    }
+
+    fn all_zones(&self) -> Vec<usize> {
+        (0..self.zones.len()).collect()
+    }
+
+    fn zone_of(&self, region: &RegionName) -> Answer<usize> {
+        self.view().zone_of(region).ok_or_else(|| Refusal::no_region(region))
+    }
+
+    /// The zone of that region, or all.
+    fn zones_of(&self, region: Option<&RegionName>) -> Answer<Vec<usize>> {
+        region.map_or(Ok(self.all_zones()), |region| Ok(vec![self.zone_of(region)?]))
+    }
+
+    fn known(&self, zone: usize) -> Option<Arc<Known>> {
+        self.zones[zone].known.borrow().clone()
+    }
+
+    /// Asks these zones afresh. It does not wait for one that is out of reach.
+    async fn read(&self, zones: &[usize]) -> Reading {
+        let (began, view) = (clock::now().mono, self.view());
+        let heard = zones.iter().filter(|&&zone| view.zones[zone].trouble.is_none());
+        _ = timeout(READ_WITHIN, join_all(heard.map(|&zone| self.zones[zone].until_fresh(began)))).await;
+        // A zone's view is published before it is called fresh, so the view is taken last.
+        let is_fresh: Vec<_> = self.zones.iter().map(|zone| zone.is_fresh(began)).collect();
+        let view = self.view();
+        let is_fresh =
+            is_fresh.into_iter().zip(&view.zones).map(|(fresh, zone)| fresh && zone.trouble.is_none());
+        Reading { is_fresh: is_fresh.collect(), view, began }
+    }
+
+    /// None for a zone that is out of reach, or has not answered in time.
+    async fn ask(&self, zone: usize, request: &Request) -> Option<Reply> {
+        let is_heard = self.view().zones[zone].trouble.is_none() || self.zones[zone].is_answering();
+        if is_heard { self.zones[zone].ask_any(request, LIST_WITHIN).await } else { None }
+    }
+
+    fn out_of_reach(&self, zone: usize) -> Refusal {
+        let zone = &self.view().zones[zone];
+        let late = || format!("zone {} has not answered this hub in time", zone.name);
+        Refusal::unavailable(zone.trouble.clone().unwrap_or_else(late))
+    }
+
+    /// Sorts or encodes a long list. That takes two cores at most, and never a thread that carries the streams.
+    async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Answer<T> {
+        let turn = self.computing.clone().acquire_owned().await.map_err(Refusal::unavailable)?;
+        spawn_blocking(move || (work(), turn).0).await.map_err(Refusal::unavailable)
+    }
+}
+
+/// A token counts only while every zone whose configuration the hub has takes it.
+fn follow_callers(file: &HubFile, zones: &[Arc<Zone>]) -> watch::Receiver<Callers> {
+    let (initial, mut known) =
+        (file.token_digests, Vec::from_iter(zones.iter().map(|zone| zone.known.subscribe())));
+    let of = move |known: &mut [watch::Receiver<Option<Arc<Known>>>]| {
+        let versions: Vec<_> =
+            known.iter_mut().filter_map(|known| known.borrow_and_update().clone()).collect();
+        Callers::of_zones(initial, versions.iter().map(|known| &**known.configuration.in_force()))
+    };
+    let (sender, callers) = watch::channel(of(&mut known));
+    tokio::spawn(async move {
+        while select_all(known.iter_mut().map(|known| Box::pin(known.changed()))).await.0.is_ok() {
+            sender.send_replace(of(&mut known));
+        }
+    });
+    callers
+}
+
+/// A list that may lack the news of the `missed` zones says so, in its body and in a header.
+fn listed(page: impl Serialize, missed: &[ZoneName]) -> Response {
+    if missed.is_empty() {
+        return Json(page).into_response();
+    }
+    let mut page = serde_json::to_value(page).expect("the model's types are plain data");
+    (page["incomplete"], page["missed"]) = (true.into(), serde_json::json!(missed));
+    ([(MISSED_HEADER, HeaderValue::try_from(list(missed)).expect("names are plain"))], Json(page))
+        .into_response()
+}

@@ -1,0 +1,59 @@
+//! `/zones/NAME/...`: what only makes sense for one zone, such as its `cluster.toml`. A client takes `HUB/zones/NAME` for a
+//! server's address, and needs nothing else.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use axum::http::request::Parts;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use floodwatch_model::names::{ZoneName, list};
+use floodwatch_server::shared::{Answer, MAX_EDIT_BYTES, MAX_SUBMISSION_BYTES, Refusal, large_body};
+
+use super::Hub;
+use crate::zone::{Reply, Request};
+
+type Named = Result<Path<ZoneName>, PathRejection>;
+
+impl Hub {
+    fn zone_named(&self, name: &ZoneName) -> Answer<usize> {
+        self.zones.iter().position(|zone| zone.entry.name == *name).ok_or_else(|| {
+            let why = format!("there is no zone {name}: this hub follows {}", self.zone_names());
+            Refusal::new(StatusCode::NOT_FOUND, why).with_code("no-zone")
+        })
+    }
+
+    fn zone_names(&self) -> String {
+        list(self.zones.iter().map(|zone| &zone.entry.name))
+    }
+}
+
+pub async fn name_a_zone(State(hub): State<Arc<Hub>>) -> Refusal {
+    let why = format!(
+        "each zone has its own: add --zone NAME, or put /zones/NAME before the path. The zones are {}",
+        hub.zone_names()
+    );
+    Refusal::new(StatusCode::BAD_REQUEST, why).with_code("no-zone")
+}
+
+pub async fn pass_on(State(hub): State<Arc<Hub>>, name: Named, parts: Parts, body: Body) -> Answer<Reply> {
+    let zone = hub.zone_named(&name?.0)?;
+    let most = if parts.uri.path().ends_with("/cluster") { MAX_SUBMISSION_BYTES } else { MAX_EDIT_BYTES };
+    let mut request = Request::of_caller(&parts, large_body(body, most).await?);
+    request.path = format!("/{}", request.path.splitn(4, '/').nth(3).unwrap_or_default());
+    hub.change_one(&parts, zone, request).await
+}
+
+/// It is made from the copy, so that it can rebuild a zone that is gone. It has every verdict that this hub has shown.
+pub async fn backup(State(hub): State<Arc<Hub>>, name: Named) -> Answer<impl IntoResponse> {
+    let zone = hub.zone_named(&name?.0)?;
+    let reading = hub.read(&[zone]).await;
+    let known = hub.known(zone).filter(|_| reading.view.zones[zone].open.is_some());
+    let known =
+        known.ok_or_else(|| Refusal::unavailable("this hub has no copy of that zone: ask another"))?;
+    let chunks =
+        hub.zones[zone].archive.backup(vec![known.configuration.clone()]).map_err(Refusal::unavailable)?;
+    Ok(([(header::CONTENT_TYPE, "application/jsonl")], Body::from_stream(chunks)))
+}

@@ -1,0 +1,58 @@
+//! Operators' orders. A hub stores none: a blackhole that waited for a zone could arrive after its release.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use floodwatch_client::clock;
+use floodwatch_model::mitigation::{NewOrder, Order, OrderPage};
+use floodwatch_server::shared::{Answer, read_order};
+use serde::Deserialize;
+
+use super::changes::Outcomes;
+use super::{Hub, listed};
+use crate::zone::Request;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Selection {
+    #[serde(default)]
+    all: bool,
+}
+
+pub async fn list(
+    State(hub): State<Arc<Hub>>,
+    query: Result<Query<Selection>, QueryRejection>,
+) -> Answer<Response> {
+    let Query(Selection { all }) = query?;
+    let reading = hub.read(&hub.all_zones()).await;
+    let (book, now) = (&reading.view.orders, reading.view.time(clock::now()));
+    let page = match all {
+        true => OrderPage { orders: book.all(), replaced: Vec::new(), now_ms: Some(now) },
+        false => OrderPage::of_standing(book.standing_at(now), now),
+    };
+    Ok(listed(page, &reading.missed(hub.all_zones())))
+}
+
+/// An order about an attack goes to its zone, and any other to every zone, under one key. It succeeds only if all have it.
+pub async fn give(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes) -> Answer<Response> {
+    let mut order: NewOrder = read_order(&body)?;
+    let key = order.key.get_or_insert_with(|| hex::encode(rand::random::<[u8; 8]>())).clone();
+    let zones = hub.zones_of(order.attack.as_ref().map(|attack| &attack.region))?;
+    // Nulls are left out, since a server takes a body of 1 KiB at most.
+    let mut fields = serde_json::json!(order);
+    fields.as_object_mut().into_iter().for_each(|fields| fields.retain(|_, value| !value.is_null()));
+    let request = Request::of_caller(&parts, fields.to_string().into());
+    let outcomes = hub.change(&parts, zones.iter().map(|&zone| (zone, request.clone())).collect()).await?;
+    let given = match Outcomes::all_done::<Order>(outcomes, Some(&key)) {
+        Ok(given) => given,
+        Err(refusal) => return Ok(refusal),
+    };
+    let (reading, (zone, first)) = (hub.read(&zones).await, &given[0]);
+    let order = reading.view.orders.find(*zone, first.id).ok_or_else(|| hub.out_of_reach(*zone))?;
+    Ok(Json(Order { missed: Vec::new(), ..order.clone() }).into_response())
+}

@@ -1,0 +1,135 @@
+//! Searches the recorded attacks of several zones.
+//!
+//! No log orders two zones' verdicts, and a page's `next` is only an attack's id. So the order is by the epoch of the verdict
+//! that began an attack, and then by id. Epochs rise within a region, so any id gives an exact place in every region.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+
+use floodwatch_model::attack::{Attack, AttackId};
+use floodwatch_model::names::RegionName;
+use floodwatch_model::time::Epoch;
+use floodwatch_server::shared::{Answer, Refusal, as_of};
+use floodwatch_store::{Found, Search, Store, StoreError};
+
+use super::Hub;
+use crate::merge::View;
+
+type Rank = (Epoch, AttackId);
+
+/// What one region adds to a page.
+#[derive(Default)]
+struct Share {
+    attacks: Vec<(Rank, Attack)>,
+    /// It may have further matches below this.
+    horizon: Option<Rank>,
+}
+
+/// `before` must be in the view.
+pub async fn recorded(
+    hub: &Hub,
+    view: &View,
+    zones: &[usize],
+    search: Search,
+    before: Option<AttackId>,
+    limit: usize,
+) -> Answer<Found> {
+    let before = match before {
+        Some(id) => {
+            let archive = &hub.zones[hub.zone_of(&id.region)?].archive;
+            let rank = archive.read(move |store| Ok((epoch_of(store, &id.region, id.seq)?, id)));
+            Some(rank.await.map_err(Refusal::unavailable)?)
+        }
+        None => None,
+    };
+    let mut shares = Vec::new();
+    for &zone in zones {
+        let Some(open) = &view.zones[zone].open else { continue };
+        let heads = view.zones[zone].feed.heads().regions.into_iter();
+        for (region, head) in
+            heads.filter(|(name, head)| *head > 0 && search.region.as_ref().is_none_or(|it| it == name))
+        {
+            let (search, before) = (search.clone(), before.clone());
+            let share =
+                hub.zones[zone].archive.read(move |store| share(store, region, head, search, before, limit));
+            let mut share = share.await.map_err(Refusal::unavailable)?;
+            let in_view = share.attacks.into_iter().filter(|(_, stored)| open.knows(&stored.id));
+            share.attacks =
+                in_view.map(|(rank, stored)| Ok((rank, as_of(open, stored)?))).collect::<Answer<_>>()?;
+            shares.push(share);
+        }
+    }
+    Ok(page(shares, limit))
+}
+
+fn page(shares: Vec<Share>, limit: usize) -> Found {
+    let horizon = shares.iter().filter_map(|share| share.horizon.clone()).max();
+    let mut ranked: Vec<_> = shares.into_iter().flat_map(|share| share.attacks).collect();
+    ranked.retain(|(rank, _)| horizon.as_ref().is_none_or(|horizon| rank >= horizon));
+    ranked.sort_unstable_by_key(|(rank, _)| Reverse(rank.clone()));
+    let next = if ranked.len() > limit { Some(ranked[limit - 1].0.clone()) } else { horizon };
+    let attacks = ranked.into_iter().take(limit).map(|(_, attack)| attack).collect();
+    Found { attacks, next: next.map(|(_, id)| id), is_incomplete: false }
+}
+
+fn share(
+    store: &Store,
+    region: RegionName,
+    head: u64,
+    search: Search,
+    before: Option<Rank>,
+    limit: usize,
+) -> Result<Share, StoreError> {
+    let mut from = Some(start(store, &region, head, before)?);
+    let (all, mut epochs) = (Search { region: Some(region.clone()), ..Search::default() }, HashMap::new());
+    let search = Search { region: Some(region.clone()), ..search };
+    let mut rank = |attack: &Attack| {
+        let known = epochs.get(&attack.id.seq).copied();
+        let epoch = known.map_or_else(|| epoch_of(store, &region, attack.id.seq), Ok)?;
+        epochs.insert(attack.id.seq, epoch);
+        Ok::<_, StoreError>((epoch, attack.id.clone()))
+    };
+    while let Some(id) = from {
+        let mut found = store.search(&search, Some(&id), limit)?;
+        // A search that has given up names an attack of any region. The horizon must be one of this region.
+        if let Some(id) = found.next.as_ref().filter(|_| found.attacks.is_empty()) {
+            found = store.search(&all, Some(id), 1)?;
+        }
+        if let Some(last) = found.attacks.last() {
+            let horizon = found.next.is_some().then(|| rank(last)).transpose()?;
+            let matches = found.attacks.into_iter().filter(|attack| search.matches(attack));
+            let attacks =
+                matches.map(|attack| Ok((rank(&attack)?, attack))).collect::<Result<_, StoreError>>()?;
+            return Ok(Share { attacks, horizon });
+        }
+        from = found.next;
+    }
+    Ok(Share::default())
+}
+
+/// The region's attacks that rank below `before` are those that were recorded before this id, which need not exist.
+fn start(
+    store: &Store,
+    region: &RegionName,
+    head: u64,
+    before: Option<Rank>,
+) -> Result<AttackId, StoreError> {
+    let (mut below, mut above) = (0, head + 1);
+    match before {
+        Some((_, id)) if id.region == *region => return Ok(id),
+        Some((epoch, id)) => {
+            while below + 1 < above {
+                let middle = below.midpoint(above);
+                let is_below = (epoch_of(store, region, middle)?, region) < (epoch, &id.region);
+                *(if is_below { &mut below } else { &mut above }) = middle;
+            }
+        }
+        None => {}
+    }
+    Ok(AttackId { region: region.clone(), seq: above, place: 1 })
+}
+
+fn epoch_of(store: &Store, region: &RegionName, seq: u64) -> Result<Epoch, StoreError> {
+    let verdicts = store.verdicts(region, seq.saturating_sub(1), 1)?;
+    verdicts.first().map(|verdict| verdict.epoch).ok_or(StoreError::Incomplete)
+}

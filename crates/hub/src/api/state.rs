@@ -1,0 +1,106 @@
+//! How this hub, the other hubs and the zones are doing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use axum::Json;
+use axum::extract::State;
+use axum::http::{Method, header};
+use axum::response::IntoResponse;
+use floodwatch_client::{Client, clock};
+use floodwatch_config::HubFile;
+use floodwatch_model::time::LEASE;
+use floodwatch_model::view::{ClusterView, ServerView, ZoneView};
+use floodwatch_server::shared::{Answer, Refusal};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::Hub;
+
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+const PROBE_WITHIN: Duration = Duration::from_secs(2);
+
+/// For each hub, whether it is ready. None while it does not answer. Hubs need nothing else of each other.
+pub struct OtherHubs(Arc<Mutex<Vec<Option<bool>>>>);
+
+impl OtherHubs {
+    pub fn watch(file: &HubFile) -> Result<Self> {
+        let urls: Vec<_> = file.hubs.iter().map(|hub| hub.api.to_string()).collect();
+        let client = Client::new(&urls, None, file.ca.as_deref().map(str::as_bytes))?;
+        let states = Arc::new(Mutex::new(vec![None; urls.len()]));
+        for (index, _) in file.hubs.iter().enumerate().filter(|(_, hub)| hub.name != file.name) {
+            let (client, states) = (client.clone(), states.clone());
+            tokio::spawn(async move {
+                loop {
+                    let answer =
+                        client.request(index, Method::GET, "/readyz").timeout(PROBE_WITHIN).send().await;
+                    states.lock()[index] = answer.ok().map(|answer| answer.status().is_success());
+                    sleep(PROBE_EVERY).await;
+                }
+            });
+        }
+        Ok(Self(states))
+    }
+}
+
+impl Hub {
+    /// Whether every zone's thread still turns.
+    pub fn is_alive(&self) -> bool {
+        self.view().zones.iter().all(|zone| clock::now().mono.since(zone.feed.made()) < 2 * LEASE)
+    }
+
+    /// A zone that is cut off from every hub must not take them all out of service.
+    fn is_ready(&self) -> bool {
+        let view = self.view();
+        let is_served = |zone: usize| view.zones[zone].trouble.is_none() && self.known(zone).is_some();
+        self.is_alive() && self.all_zones().into_iter().any(is_served)
+    }
+}
+
+pub async fn cluster(State(hub): State<Arc<Hub>>) -> Json<ClusterView> {
+    let servers = hub.file.hubs.iter().zip(hub.others.0.lock().clone()).map(|(entry, state)| {
+        let state = if entry.name == hub.file.name { Some(hub.is_ready()) } else { state };
+        ServerView {
+            name: entry.name.clone(),
+            api: entry.api.as_str().trim_end_matches('/').into(),
+            member: false,
+            reachable: state.is_some(),
+            ready: state == Some(true),
+        }
+    });
+    let view = hub.view();
+    let zones = view.zones.iter().map(|zone| ZoneView {
+        name: zone.name.clone(),
+        regions: zone.feed.statuses().regions.iter().map(|status| status.region.clone()).collect(),
+        trouble: zone.trouble.clone(),
+        ledger: zone.feed.ledger().map(|ledger| ledger.to_string()),
+        slots: zone.feed.last_slot(),
+    });
+    let (cluster, server) = (hub.file.cluster.clone(), hub.file.name.clone());
+    Json(ClusterView { cluster, server, servers: servers.collect(), zones: zones.collect() })
+}
+
+pub async fn metrics(State(hub): State<Arc<Hub>>) -> Answer<impl IntoResponse> {
+    let mut reading = hub.read(&hub.all_zones()).await;
+    let open: Vec<_> = reading.view.zones.iter().filter_map(|zone| zone.open.clone()).collect();
+    let mut open: Vec<_> =
+        hub.compute(move || open.iter().flat_map(|it| it.newest(None, usize::MAX)).collect()).await?;
+    let statuses = reading.statuses(clock::now());
+    hub.add_sizes(&mut reading, &mut open).await;
+    let is_sized = |region: &_| reading.view.zone_of(region).is_some_and(|zone| reading.is_fresh[zone]);
+    let regions: Vec<_> =
+        statuses.regions.iter().map(|status| status.region.clone()).filter(is_sized).collect();
+    open.retain(|attack| regions.contains(&attack.region));
+    let text = hub.metrics.scrape(&reading.view, &statuses, &regions, open);
+    Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
+}
+
+pub async fn healthz(State(hub): State<Arc<Hub>>) -> Answer<&'static str> {
+    hub.is_alive().then_some("ok\n").ok_or_else(|| Refusal::unavailable("this hub is stalled: ask another"))
+}
+
+pub async fn readyz(State(hub): State<Arc<Hub>>) -> Answer<&'static str> {
+    let unready = || Refusal::unavailable("this hub can vouch for no zone: /v1/cluster gives the reasons");
+    hub.is_ready().then_some("ready\n").ok_or_else(unready)
+}

@@ -1,0 +1,170 @@
+//! All that a hub may tell readers at one moment, as one immutable value.
+
+use std::sync::{Arc, OnceLock};
+
+use floodwatch_model::attack::Unwatched;
+use floodwatch_model::names::{RegionName, ZoneName};
+use floodwatch_model::status::{RegionStatus, Status, Statuses};
+use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_node::{Cursors, Feed, OpenAttacks, Shared};
+use floodwatch_record::Schedule;
+
+use super::orders::{OrderBook, ZoneOrders};
+
+/// One zone, as of one synced slot.
+#[derive(Clone)]
+pub struct ZoneView {
+    pub name: ZoneName,
+    /// It is confirmed while the hub hears a server with a quorum. It may still be a moment behind.
+    pub feed: Arc<Feed>,
+    /// Why the feed is not confirmed.
+    pub trouble: Option<String>,
+    /// The feed has every slot that the zone had at this time.
+    pub fresh_as_of: Option<Mono>,
+    /// Whether a feed has been confirmed since the hub's start. Until then the copy may be of any age.
+    pub was_in_touch: bool,
+    /// None until the hub has copied a slot.
+    pub open: Option<Arc<OpenAttacks>>,
+    pub(super) orders: Arc<ZoneOrders>,
+    pub maintenance: Arc<Schedule>,
+    pub unwatched: Arc<[Unwatched]>,
+    /// Of the version that the copy names.
+    pub configuration_digest: Option<[u8; 32]>,
+}
+
+pub struct View {
+    /// Sorted by name.
+    pub zones: Vec<Arc<ZoneView>>,
+    pub orders: Arc<OrderBook>,
+    pub made: Now,
+    statuses: OnceLock<Arc<Shared<Statuses>>>,
+}
+
+/// A view, as one request may use it.
+pub struct Reading {
+    pub view: Arc<View>,
+    /// When the request began.
+    pub began: Mono,
+    /// For each zone, whether the view has all that the zone had shown by then.
+    pub is_fresh: Vec<bool>,
+}
+
+impl ZoneView {
+    /// The zone's own time, which is this machine's unless that is far off.
+    pub fn time(&self, now: Now) -> UnixMs {
+        self.feed.statuses().now_ms + now.mono.since(self.feed.made())
+    }
+
+    /// A region that has left the configuration keeps its history.
+    pub fn has_region(&self, region: &RegionName) -> bool {
+        self.feed.head(region) > 0 || self.feed.statuses().regions.iter().any(|own| own.region == *region)
+    }
+
+    /// Its feed for a reader who may know more than the hub does.
+    pub(super) fn doubted(&self) -> Arc<Feed> {
+        match self.feed.is_confirmed() {
+            true => {
+                self.feed.doubted(&format!("zone {} has not answered this hub in time", self.name)).into()
+            }
+            false => self.feed.clone(),
+        }
+    }
+}
+
+impl View {
+    pub fn new(now: Now, zones: Vec<ZoneView>) -> Self {
+        let zones: Vec<_> = zones.into_iter().map(Arc::new).collect();
+        Self { orders: OrderBook::of(&zones).into(), zones, made: now, statuses: OnceLock::new() }
+    }
+
+    /// The same, with a newer view of one zone.
+    pub fn with(&self, now: Now, index: usize, zone: ZoneView) -> Self {
+        let mut zones = self.zones.clone();
+        let has_same_orders = Arc::ptr_eq(&zones[index].orders, &zone.orders);
+        zones[index] = zone.into();
+        let orders = if has_same_orders { self.orders.clone() } else { OrderBook::of(&zones).into() };
+        Self { zones, orders, made: now, statuses: OnceLock::new() }
+    }
+
+    pub fn zone_of(&self, region: &RegionName) -> Option<usize> {
+        self.zones.iter().position(|zone| zone.has_region(region))
+    }
+
+    /// The median of the times of the zones that are heard, so that no one zone's wrong clocks end another's leases.
+    /// This machine's clock breaks a tie.
+    pub fn time(&self, now: Now) -> UnixMs {
+        let heard = self.zones.iter().filter(|zone| zone.feed.is_confirmed());
+        let mut times: Vec<_> = heard.map(|zone| zone.time(now)).collect();
+        times.extend(times.len().is_multiple_of(2).then_some(now.wall));
+        times.sort_unstable();
+        times[times.len() / 2]
+    }
+
+    /// It changes when any zone's does. None until the hub has a copy of every zone.
+    pub fn ledger(&self) -> Option<String> {
+        let mut hasher = blake3::Hasher::new();
+        for zone in &self.zones {
+            hasher.update(&zone.feed.ledger()?.0);
+        }
+        Some(hex::encode(&hasher.finalize().as_bytes()[..16]))
+    }
+
+    /// A stream that is resumed from this carries every verdict that the view lacks.
+    pub fn cursors(&self) -> Cursors {
+        let parts: Vec<_> = self.zones.iter().filter_map(|zone| zone.feed.cursor()).collect();
+        Cursors { reads_others_whole: parts.len() < self.zones.len(), parts }
+    }
+
+    /// Those of the zones' own feeds. They are put together once for all the streams that are in step.
+    pub fn statuses(&self) -> &Arc<Shared<Statuses>> {
+        let own = || self.zones.iter().map(|zone| &***zone.feed.statuses());
+        self.statuses.get_or_init(|| Shared::new(self.join(self.made, own())))
+    }
+
+    /// `parts` has the statuses of each zone. Each lease ends by its own zone's time at the latest.
+    pub(super) fn join<'a>(&self, now: Now, parts: impl Iterator<Item = &'a Statuses>) -> Statuses {
+        let (now_ms, mut regions) = (self.time(now), Vec::new());
+        for (zone, statuses) in self.zones.iter().zip(parts) {
+            let shortened = |until: UnixMs| until.min(now_ms + until.since(zone.time(now)));
+            regions.extend(statuses.regions.iter().map(|own| match own.valid_until_ms.map(shortened) {
+                Some(until) if until <= now_ms => unknown(own.clone(), "the lease ran out"),
+                valid_until_ms => RegionStatus { valid_until_ms, ..own.clone() },
+            }));
+        }
+        regions.sort_by(|a, b| a.region.cmp(&b.region));
+        regions.dedup_by(|twin, kept| {
+            let is_twin = twin.region == kept.region;
+            if is_twin {
+                let alarm_open = [twin.alarm_open, kept.alarm_open].contains(&Some(true)).then_some(true);
+                let own = RegionStatus { seq: None, epoch: None, alarm_open, ..kept.clone() };
+                *kept = unknown(own, "two zones have a region of this name: rename one");
+            }
+            is_twin
+        });
+        Statuses { regions, now_ms, ledger: self.ledger() }
+    }
+}
+
+fn unknown(status: RegionStatus, why: &str) -> RegionStatus {
+    RegionStatus { status: Status::Unknown, reason: Some(why.into()), valid_until_ms: None, ..status }
+}
+
+impl Reading {
+    /// The answer to `GET /v1/regions`.
+    pub fn statuses(&self, now: Now) -> Statuses {
+        let feeds: Vec<_> = (0..self.view.zones.len()).map(|zone| self.feed(zone)).collect();
+        self.view.join(now, feeds.iter().map(|feed| &***feed.statuses()))
+    }
+
+    /// It is confirmed only if it is fresh.
+    pub fn feed(&self, index: usize) -> Arc<Feed> {
+        let zone = &self.view.zones[index];
+        if self.is_fresh[index] { zone.feed.clone() } else { zone.doubted() }
+    }
+
+    /// Those of these zones that may have more than the view has.
+    pub fn missed(&self, zones: impl IntoIterator<Item = usize>) -> Vec<ZoneName> {
+        let stale = zones.into_iter().filter(|&zone| !self.is_fresh[zone]);
+        stale.map(|zone| self.view.zones[zone].name.clone()).collect()
+    }
+}

@@ -1,0 +1,104 @@
+//! Keeps a copy of the zone's configuration. The hub needs its tokens and its roster, and a rebuilt zone needs all of it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use floodwatch_config::{Configuration, Inventory, Parcel};
+use floodwatch_model::topology::Topology;
+use floodwatch_server::shared::replica;
+use floodwatch_tables::Blob;
+use reqwest::Method;
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+use tracing::{info, warn};
+
+use super::Zone;
+use super::driver::Input;
+use crate::merge::{View, ZoneView};
+
+/// Enough for a million prefixes on a long and slow link.
+const FETCH_WITHIN: Duration = Duration::from_secs(120);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+
+/// One version.
+pub struct Known {
+    pub configuration: Configuration,
+    pub topology: Arc<Topology>,
+}
+
+impl Known {
+    /// Most versions change only prefixes, and then the roster of `last` need not be checked again.
+    pub(super) fn of(configuration: Configuration, last: Option<&Self>) -> Result<Self> {
+        let tables = configuration.in_force();
+        let alike = last.filter(|last| last.configuration.in_force().differ_only_in_prefixes(tables));
+        let topology = alike.and_then(|last| last.topology.with_prefixes(&tables.prefixes));
+        let topology =
+            topology.map_or_else(|| configuration.topology(), Ok)?.with_version(configuration.version());
+        Ok(Self { topology: topology.into(), configuration })
+    }
+}
+
+impl Zone {
+    pub(super) async fn keep_configuration(self: Arc<Self>, mut views: watch::Receiver<Arc<View>>) {
+        // The ledger whose log has named the version that the hub has. A rebuilt zone may have gone back to an earlier one.
+        let (mut named_by, mut last_complaint) = (None, String::new());
+        loop {
+            let view = views.borrow_and_update().zones[self.index].clone();
+            let held = self.known.borrow().clone();
+            let own = held.as_ref().map(|held| &held.configuration);
+            if own.map(Configuration::digest) == view.configuration_digest {
+                named_by = view.feed.ledger();
+            } else if own.is_none_or(|own| own.version() < view.feed.config_version())
+                || (view.feed.is_confirmed() && named_by != view.feed.ledger())
+            {
+                let may_go_back = view.feed.is_confirmed() && named_by != view.feed.ledger();
+                match self.fetch(held, &view, may_go_back).await.map_err(|why| format!("{why:#}")) {
+                    Ok(()) => continue,
+                    Err(why) if why == last_complaint || !view.feed.is_confirmed() => {}
+                    Err(why) => {
+                        warn!("cannot fetch the configuration of zone {} yet: {why}", self.entry.name);
+                        last_complaint = why;
+                    }
+                }
+                sleep(PAUSE_AFTER_FAILURE).await;
+            }
+            if views.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn fetch(
+        self: &Arc<Self>,
+        held: Option<Arc<Known>>,
+        view: &ZoneView,
+        may_go_back: bool,
+    ) -> Result<()> {
+        let inventory = Inventory::of(held.iter().flat_map(|held| held.configuration.blobs()));
+        let request =
+            self.own_request(Method::POST, replica::CONFIGURATION, Blob::encode(&inventory).bytes().clone());
+        let reply = self.ask_any(&request, FETCH_WITHIN).await.context("no server answers")?;
+        ensure!(reply.status.is_success(), "{}", reply.complaint());
+        let (zone, named) = (self.clone(), view.configuration_digest.filter(|_| may_go_back));
+        let take = move || {
+            let own: Vec<_> = held.iter().map(|held| held.configuration.clone()).collect();
+            let fetched = Blob::from(reply.body).decode::<Parcel>()?.open(&own)?;
+            let is_later = own.iter().all(|own| own.version() < fetched.version());
+            ensure!(
+                is_later || Some(fetched.digest()) == named,
+                "the server has yet to take the newest version"
+            );
+            let known = Arc::new(Known::of(fetched, held.as_deref())?);
+            // A revoked token is refused from now on, even while the disk is full.
+            zone.known.send_replace(Some(known.clone()));
+            let saved = zone.saved.lock().put_in_force(&known.configuration);
+            anyhow::Ok((known, saved))
+        };
+        let (known, saved) = spawn_blocking(take).await??;
+        info!("zone {} runs version {} of its configuration", self.entry.name, known.configuration.version());
+        _ = self.inputs.send(Input::Topology(known.topology.clone())).await;
+        saved.context("it will be fetched again after a restart")
+    }
+}

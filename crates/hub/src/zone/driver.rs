@@ -1,0 +1,154 @@
+//! The thread that drives one zone's [`Replica`]. No other zone waits for it.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Error, Result, bail};
+use floodwatch_client::{Client, Contents, Follower, RawEvent, clock};
+use floodwatch_model::time::{Mono, Now, TICK};
+use floodwatch_model::topology::Topology;
+use floodwatch_node::Shipment;
+use floodwatch_server::shared::{Disk, DiskEvent, Head};
+use tokio::runtime::Builder;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::sleep;
+use tracing::{error, info, warn};
+
+use super::Zone;
+use crate::merge::{HangUp, Replica, Ticket, View, ZoneView};
+
+/// Before a server is tried again.
+const PAUSE: Duration = Duration::from_millis(100);
+/// The same, after it has answered with something of no use.
+const LONG_PAUSE: Duration = Duration::from_millis(500);
+
+pub enum Input {
+    Connected(usize, Mono),
+    Shipment(usize, Now, Box<Shipment>, oneshot::Sender<Result<(), HangUp>>),
+    Refused(String),
+    Read(Ticket, Head),
+    Topology(Arc<Topology>),
+}
+
+pub struct Driver {
+    pub(super) zone: Arc<Zone>,
+    /// It has the hub's token.
+    pub(super) client: Client,
+    pub(super) replica: Replica,
+    pub(super) disk: Disk,
+    pub(super) inbox: mpsc::Receiver<Input>,
+    pub(super) from_disk: mpsc::Receiver<DiskEvent>,
+    pub(super) fresh: watch::Sender<Option<Mono>>,
+}
+
+impl Driver {
+    pub fn first_view(&mut self) -> ZoneView {
+        self.replica.poll_view(clock::now()).expect("the first call gives a view")
+    }
+
+    /// It runs until the disk fails.
+    pub fn start(self, views: watch::Sender<Arc<View>>, fail: mpsc::UnboundedSender<Error>) -> Result<()> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let name = format!("zone-{}", self.zone.entry.name);
+        thread::Builder::new().name(name).spawn(move || _ = fail.send(runtime.block_on(self.run(views))))?;
+        Ok(())
+    }
+
+    async fn run(mut self, views: watch::Sender<Arc<View>>) -> Error {
+        let received = watch::Sender::new(self.replica.received());
+        for server in 0..self.client.servers().len() {
+            tokio::spawn(follow(self.zone.clone(), self.client.clone(), server, received.subscribe()));
+        }
+        loop {
+            let rest = self.replica.due().map_or(TICK, |due| due.since(clock::now().mono).min(TICK));
+            tokio::select! {
+                biased;
+                Some(event) = self.from_disk.recv() => match event {
+                    DiskEvent::Synced => self.replica.on_synced(),
+                    DiskEvent::Failed(error) => return error.context(format!("in zone {}", self.zone.entry.name)),
+                    DiskEvent::Damaged(_) | DiskEvent::Kept(_) | DiskEvent::Loaded(..) => {}
+                },
+                Some(input) = self.inbox.recv(), if self.replica.has_room() => self.take(input),
+                () = sleep(rest) => {}
+            }
+            self.replica.take_write().into_iter().for_each(|write| self.disk.write(write));
+            received.send_replace(self.replica.received());
+            if let Some(view) = self.replica.poll_view(clock::now()) {
+                self.publish(&views, view);
+            }
+            let fresh_as_of = self.replica.fresh_as_of();
+            self.fresh.send_if_modified(|told| std::mem::replace(told, fresh_as_of) != fresh_as_of);
+        }
+    }
+
+    fn take(&mut self, input: Input) {
+        match input {
+            Input::Connected(server, asked) => self.replica.on_connected(server, asked),
+            Input::Shipment(server, arrived, shipment, reply) => {
+                _ = reply.send(self.replica.on_shipment(arrived, server, *shipment));
+            }
+            Input::Refused(why) => self.replica.on_refused(why),
+            Input::Read(ticket, head) => self.replica.on_read(ticket, head),
+            Input::Topology(topology) => self.replica.on_topology(topology),
+        }
+    }
+
+    fn publish(&self, views: &watch::Sender<Arc<View>>, own: ZoneView) {
+        let (index, trouble) = (self.zone.index, own.trouble.clone());
+        let is_news = views.borrow().zones[index].trouble != trouble;
+        views.send_modify(|view| *view = view.with(clock::now(), index, own).into());
+        match trouble.filter(|_| is_news) {
+            Some(why) => warn!("{why}"),
+            None if is_news => {
+                info!("zone {} is in reach, and its copy has caught up", self.zone.entry.name);
+                // Streams that began meanwhile wait for a read.
+                self.zone.is_read_wanted.notify_one();
+            }
+            None => {}
+        }
+    }
+}
+
+/// Keeps a stream from one server flowing. Each new one starts after all that any server has brought.
+async fn follow(zone: Arc<Zone>, client: Client, server: usize, received: watch::Receiver<u64>) {
+    let (name, url, mut last_complaint) = (&zone.entry.name, &client.servers()[server], String::new());
+    loop {
+        let place = format!("{}~{}", zone.entry.cluster, *received.borrow());
+        let follower = Follower::new(client.clone(), server).carrying(Contents::Slots).resuming(Some(&place));
+        let Err(why) = deliver(&zone, follower, &mut last_complaint).await;
+        let is_refused = why.downcast_ref::<floodwatch_client::Error>().is_some_and(|it| !it.is_transient());
+        if is_refused {
+            _ = zone.inputs.send(Input::Refused(why.to_string())).await;
+        }
+        let (complaint, hang_up) = (why.to_string(), why.downcast_ref::<HangUp>());
+        match hang_up {
+            _ if complaint == last_complaint => {}
+            Some(HangUp::Behind | HangUp::OtherLedger) => {}
+            Some(_) => error!("zone {name}: {url}: {complaint}"),
+            None => warn!("zone {name}: {complaint}"),
+        }
+        last_complaint = complaint;
+        sleep(if is_refused || hang_up.is_some() { LONG_PAUSE } else { PAUSE }).await;
+    }
+}
+
+async fn deliver(
+    zone: &Zone,
+    mut follower: Follower,
+    last_complaint: &mut String,
+) -> Result<std::convert::Infallible> {
+    let server = follower.server();
+    loop {
+        match follower.next().await? {
+            (_, RawEvent::Connected(asked)) => _ = zone.inputs.send(Input::Connected(server, asked)).await,
+            (arrived, RawEvent::Update(json)) => {
+                let (shipment, (reply, outcome)) = (serde_json::from_str(&json)?, oneshot::channel());
+                _ = zone.inputs.send(Input::Shipment(server, arrived, shipment, reply)).await;
+                outcome.await??;
+                last_complaint.clear();
+            }
+            _ => bail!("{} sends no slots", zone.entry.servers[server]),
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Asks the zone where its ledger ends, for every request that must not be behind. Concurrent requests share a round.
+//!
+//! Each round asks all members, and the first answer counts. So a dead member or a lost packet costs no time. Rounds go on
+//! while nobody asks, which keeps the connections open: a new one takes three round trips.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwatch_client::clock;
+use floodwatch_model::time::{LEASE, Mono};
+use floodwatch_server::shared::{Head, replica};
+use reqwest::Method;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{sleep, timeout};
+
+use super::Zone;
+use super::driver::Input;
+use crate::merge::{Ticket, View};
+
+const IDLE_ROUND_EVERY: Duration = Duration::from_millis(500);
+/// A busy hub starts this many rounds in each round trip, so that no request waits long for one to begin.
+const ROUNDS_PER_TRIP: u32 = 8;
+const LONGEST_GAP: Duration = Duration::from_millis(30);
+const MOST_UNANSWERED: usize = 16;
+const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
+
+/// How the zone's servers have answered.
+pub struct Contact {
+    answered_at: Vec<Option<Mono>>,
+    round_trips: Vec<Duration>,
+    /// When any last replied, even with a refusal.
+    heard_at: Option<Mono>,
+}
+
+impl Contact {
+    pub fn new(servers: usize) -> Self {
+        Self { answered_at: vec![None; servers], round_trips: vec![Duration::ZERO; servers], heard_at: None }
+    }
+
+    /// Those with a quorum come first. The order changes only with a failure, so that one caller stays with one server.
+    pub fn in_turn(&self, now: Mono) -> Vec<usize> {
+        let mut servers: Vec<_> = (0..self.answered_at.len()).collect();
+        servers.sort_by_key(|&server| self.answered_at[server].is_none_or(|at| now.since(at) > LEASE));
+        servers
+    }
+
+    pub fn round_trip(&self, now: Mono) -> Duration {
+        self.round_trips[self.in_turn(now)[0]]
+    }
+}
+
+impl Zone {
+    /// Returns once the newest view has all that the zone had shown at `began`. It may never.
+    pub async fn until_fresh(&self, began: Mono) {
+        self.is_read_wanted.notify_one();
+        _ = self.fresh_as_of.clone().wait_for(|fresh| *fresh >= Some(began)).await;
+    }
+
+    /// Whether some server answers at all. Many lists need no quorum.
+    pub fn is_answering(&self) -> bool {
+        self.contact.lock().heard_at.is_some_and(|at| clock::now().mono.since(at) <= LEASE)
+    }
+
+    pub fn is_fresh(&self, began: Mono) -> bool {
+        *self.fresh_as_of.borrow() >= Some(began)
+    }
+
+    pub(super) async fn keep_reading(self: Arc<Self>, views: watch::Receiver<Arc<View>>) {
+        let rooms: Vec<_> =
+            self.entry.servers.iter().map(|_| Arc::new(Semaphore::new(MOST_UNANSWERED))).collect();
+        loop {
+            let copied = views.borrow().zones[self.index].feed.last_slot();
+            let ticket = Ticket { began: clock::now().mono, copied };
+            for (server, room) in rooms.iter().enumerate() {
+                if let Ok(place) = room.clone().try_acquire_owned() {
+                    let zone = self.clone();
+                    tokio::spawn(async move { (zone.read_from(server, ticket).await, place) });
+                }
+            }
+            let gap = LONGEST_GAP.min(self.contact.lock().round_trip(ticket.began) / ROUNDS_PER_TRIP);
+            sleep(gap).await;
+            _ = timeout(IDLE_ROUND_EVERY, self.is_read_wanted.notified()).await;
+        }
+    }
+
+    async fn read_from(&self, server: usize, ticket: Ticket) {
+        let request =
+            self.client.request(server, Method::GET, replica::HEAD).bearer_auth(self.entry.token.expose());
+        let ask = async {
+            let response = request.timeout(GIVE_UP_AFTER).send().await?;
+            self.contact.lock().heard_at = Some(clock::now().mono);
+            response.error_for_status()?.json::<Head>().await
+        };
+        let answer = ask.await;
+        {
+            let (mut contact, now) = (self.contact.lock(), clock::now().mono);
+            contact.answered_at[server] = answer.is_ok().then_some(now);
+            contact.round_trips[server] = now.since(ticket.began);
+        }
+        if let Ok(head) = answer {
+            _ = self.inputs.send(Input::Read(ticket, head)).await;
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Orders, tokens and changes through the hubs, and a controller that follows them.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use floodwatch_config::ClientFile;
+use serde_json::{Value, json};
+
+use crate::fleet::{Fleet, HUBS, US, column};
+use crate::support::wait_for;
+
+fn routes(fleet: &Fleet) -> String {
+    column(&fleet.get(HUBS[1], "/v1/diversions").1["diversions"], "prefix")
+}
+
+#[test]
+fn an_order_that_misses_a_zone_says_so_and_never_arrives_late() {
+    let mut fleet = Fleet::start();
+    fleet.write("obey.sh", "#!/bin/sh\ncat >/dev/null\n");
+    fs::set_permissions(fleet.path("obey.sh"), fs::Permissions::from_mode(0o755)).unwrap();
+    let output = "[output.log]\nkind = 'command'\nprogram = 'obey.sh'\n";
+    fleet.write(
+        "rules.toml",
+        &format!("allow = ['203.0.113.0/24', '198.51.100.0/24']\nhold_s = 0.2\n{output}"),
+    );
+    fleet.spawn("controller", "controller --config reader.toml --rules rules.toml --state-dir state");
+    fleet.flood("nyc", "203.0.113.1");
+    wait_for("the diversion", || routes(&fleet) == "203.0.113.0/24");
+
+    // The hub has yet to notice the cut, so the order is on its way when the link stands still.
+    fleet.cut_us(true);
+    let order = json!({"kind": "divert", "prefix": "198.51.100.0/24", "key": "k1"});
+    let give = || {
+        let answer =
+            fleet.http.post(format!("{}/v1/admin/orders", HUBS[0])).bearer_auth(&fleet.token).json(&order);
+        answer.send().map(|answer| (answer.status().as_u16(), answer.json::<Value>().unwrap())).unwrap()
+    };
+    let (status, refusal) = give();
+    assert_eq!((status, &refusal["code"], &refusal["key"]), (503, &json!("zones-missed"), &json!("k1")));
+    wait_for("the zone in reach", || give().1["missed"] == json!(["us"]));
+    fleet.calm();
+    wait_for("both routes", || routes(&fleet) == "198.51.100.0/24 203.0.113.0/24");
+    assert!(fleet.run("diversions", 0).contains("NOT IN ZONE us"));
+    fleet.until_reading(US, "clear");
+    assert_eq!(
+        routes(&fleet),
+        "198.51.100.0/24 203.0.113.0/24",
+        "a zone out of reach has had a route released"
+    );
+
+    fleet.cut_us(false);
+    fleet.until_reading(HUBS[0], "clear clear clear");
+    wait_for("the release", || routes(&fleet) == "198.51.100.0/24");
+    assert_eq!(fleet.list(US, "/v1/orders?all=true")["orders"], json!([]));
+    fleet.insist("divert 198.51.100.0/24 --key k1 --json");
+    let orders = fleet.list(HUBS[1], "/v1/orders?all=true")["orders"].clone();
+    assert_eq!(
+        (column(&orders, "missed"), column(&fleet.list(US, "/v1/orders")["orders"], "id")),
+        ("null".into(), "1".into())
+    );
+    fleet.insist("release 198.51.100.0/24 --key k2 --json");
+    wait_for("no route", || routes(&fleet).is_empty());
+}
+
+#[test]
+fn changes_go_to_every_zone_and_a_token_that_one_has_revoked_is_refused() {
+    let fleet = Fleet::start();
+    fleet.run("token add . alice --role operator", 0);
+    fleet.insist("apply .");
+    fleet.insist("maintenance start 4,9 --for 1h --config tokens/alice.toml");
+    assert_eq!(column(&fleet.list(HUBS[0], "/v1/maintenance")["windows"], "vantages"), "4 9");
+    assert_eq!(column(&fleet.list(US, "/v1/maintenance")["windows"], "by"), "alice");
+    assert!(fleet.run("prefixes add 192.0.2.0/24 --config tokens/alice.toml", 2).contains("403"));
+
+    fleet.insist("prefixes add 192.0.2.0/24 customer=new vantages=1-2");
+    let guards = |base| column(&fleet.list(base, "/v1/prefixes")["prefixes"], "guards");
+    assert_eq!([guards(HUBS[0]), guards(US)], ["[[1,2]] [[9,10]] null", "null [[9,10]] null"]);
+    fleet.run("prefixes add 192.0.3.0/24 vantages=8-9", 2);
+    assert_eq!(guards(US), "null [[9,10]] null", "a refused row has reached a zone");
+    assert!(fleet.run("routers add 20 region=sfo", 2).contains("give it a zone"));
+    fleet.insist("routers add 20 region=sfo zone=us");
+    fleet.until_reading(HUBS[1], "clear clear clear unknown");
+    fleet.insist("routers remove 20");
+    fleet.until_reading(HUBS[1], "clear clear clear");
+
+    let token = ClientFile::load(&fleet.path("tokens/alice.toml")).unwrap().token.unwrap();
+    let relearn = |base: &str| {
+        let request =
+            fleet.http.post(format!("{base}/v1/admin/cells/nyc/relearn")).bearer_auth(token.expose());
+        request.send().unwrap().status().as_u16()
+    };
+    wait_for("a cell to relearn", || relearn(HUBS[0]) == 202);
+    fleet.cut_us(true);
+    fleet.run("token revoke . alice", 0);
+    assert!(!fleet.path("tokens/alice.toml").exists());
+    wait_for("one zone to take it", || fleet.run("apply .", 2).contains("these zones were missed: us."));
+    HUBS.iter().for_each(|hub| wait_for("the refusal", || relearn(hub) == 401));
+    assert_ne!(relearn(US), 401);
+    fleet.cut_us(false);
+    fleet.insist("apply .");
+    wait_for("the zone's own refusal", || relearn(US) == 401);
+    fleet.insist("export .");
+    assert!(fs::read_to_string(fleet.path("us/cluster.toml")).unwrap().contains("192.0.2.0/24"));
+}
