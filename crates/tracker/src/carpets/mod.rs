@@ -6,9 +6,10 @@ pub mod open;
 use floodwatch_rule::sieve;
 use floodwatch_rule::tiers::{self, Demand};
 
-pub use self::memory::{Naming, Undecided};
+pub use self::memory::{BaselineAround, Naming, Undecided};
 use crate::intake::Entry;
 use crate::names::{self, Age, Hit, Scope};
+use crate::onset::Outcome;
 use crate::onset::evidence::{Evidence, Trust};
 use crate::onset::timing::{BURST_MS, Timing};
 use crate::prefix::Prefix;
@@ -16,6 +17,8 @@ use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
 /// How long a flood's narrow names have to pass the rule, before a wider one may stand in for them.
 const YOUNG_MS: Ms = 4000;
+/// The evidence for a carpet grows with the square of its samples, so this share more adds half to it.
+const UNDECIDED_SHORTFALL: f32 = 0.25;
 
 /// What some of a block's samples form.
 #[derive(Default)]
@@ -23,17 +26,19 @@ struct Division<'a> {
     carpets: Vec<Evidence<'a>>,
     /// None if a longer window can tell better.
     undecided: Option<Undecided>,
+    /// Whether a prefix lacks only more samples to be a carpet.
+    is_close: bool,
 }
 
 /// The evidence for each carpet that a block's samples of one shape may be. One that lies in another comes before it.
-pub fn find<'a>(
-    block: Evidence<'a>,
-    demand: &Demand,
-    undecided: &mut Option<Undecided>,
-) -> Vec<Evidence<'a>> {
+pub fn find<'a>(block: Evidence<'a>, demand: &Demand, outcome: &mut Outcome) -> Vec<Evidence<'a>> {
     let (window, key) = (block.window, block.window.of.key);
     let division = divide(&block, demand);
-    division.undecided.into_iter().for_each(|open| undecided.get_or_insert_default().extend(open));
+    if division.is_close {
+        outcome.fall_short(window, UNDECIDED_SHORTFALL);
+        outcome.is_suspect |= demand.is_certain && window.of.is_warm() && window.may_hold_calm();
+    }
+    division.undecided.into_iter().for_each(|open| outcome.undecided.get_or_insert_default().extend(open));
 
     let class = sieve::classes(block.shape())[0];
     let quiet_areas = match window.of.routers.senders {
@@ -89,7 +94,7 @@ fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
         block: block.victim,
         liars: loudest,
         floors_per_sample: floors_per_sample(block, loudest, timing),
-        age: if timing.first_ms < YOUNG_MS { Age::Young } else { Age::Settled },
+        age: if timing.first_ms < YOUNG_MS { Age::Young(timing.first_ms) } else { Age::Settled },
         calm: &|_| calm,
         open: &open,
         holes: &holes,
@@ -107,6 +112,7 @@ fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
     let has_onset = timing.first_ms < window.length_ms * 3 / 4 || window.length_ms == LONGEST_WINDOW_MS;
     Division {
         carpets: own.collect(),
+        is_close: loudest == window.liars && !names.undecided.is_empty(),
         undecided: (has_onset && loudest == window.liars)
             .then(|| Undecided::new(names.undecided, window.of.now, timing.first_ms)),
     }

@@ -1,8 +1,8 @@
 //! Keeps a slow ramp out of the baselines of the hostile shapes.
 //!
 //! A mean of five minutes follows a flood that doubles every three, to any size. So a baseline may lie above its
-//! settled level only by an allowance, or by what the key's other traffic explains if that is more. The allowance is the
-//! floor for the shapes that no service has, and the ceiling for the other hostile ones.
+//! settled level only by an allowance, or by what the key's other traffic explains if that is more. For ICMP and the
+//! shapes that no service has, the allowance is so small that a ramp is named at the floor. For the others it is the ceiling.
 //!
 //! A sender that hears a part of a cell cannot add up its growth. It holds each router to a part of the allowance, which
 //! only makes it forward the key. The judge is given the plain levels, and caps those as a whole.
@@ -13,7 +13,7 @@ use floodwatch_rule::tiers::{self, Demand};
 use floodwatch_rule::trim::trimmed;
 
 use super::Key;
-use super::baselines::Row;
+use super::baselines::{RISE, Row};
 use super::level::Level;
 use crate::routers::Routers;
 
@@ -79,8 +79,10 @@ impl Key {
         if tiers::is_service(Shape::Only(class)) {
             return f32::INFINITY;
         }
-        let limit = if is_certain(class) { tiers::floor } else { tiers::ceiling };
-        let limit = limit(self.prefix.into(), limits);
+        let limit = match is_certain(class) || class == Class::Icmp {
+            true => tiers::times(tiers::floor(self.prefix.into(), limits), 1.0 / (RISE + 1.0)),
+            false => tiers::ceiling(self.prefix.into(), limits),
+        };
         limit.pps.min(limit.bps / 8.0 / f32::from(self.policy().usual_length(class)))
     }
 

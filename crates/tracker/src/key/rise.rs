@@ -2,6 +2,7 @@
 //!
 //! A rise is weighed whenever its samples have grown by a fixed share. A liar can swell that count, so new samples
 //! also wait no longer than a part of each window. Either way a sample is weighed a bounded number of times.
+//! What is close to a name is weighed as soon as it can have one, so that the luck of a schedule does not date it.
 
 use crate::carpets::Naming;
 use crate::classes::ClassSet;
@@ -50,6 +51,8 @@ pub struct Rise {
     /// How many samples have found their gauge full, in all and as of the last weighing.
     samples: u32,
     weighed_samples: u32,
+    /// At how many each window is weighed at the latest, since something in it was close to a name.
+    awaited_samples: [u32; WINDOWS_MS.len()],
     /// A bit for each router that they came from, by its index's low bits.
     router_bits: u64,
     /// Their volume since the last weighing, in seconds at the floor.
@@ -83,6 +86,7 @@ impl Default for Rise {
             latest_at: LONG_AGO,
             samples: 0,
             weighed_samples: 0,
+            awaited_samples: [u32::MAX; _],
             router_bits: 0,
             floor_s: 0.0,
             queued_floor_s: 0.0,
@@ -137,6 +141,7 @@ impl Rise {
         }
         if !self.classes.has(entry.class) {
             self.classes |= entry.class.into();
+            self.awaited_samples = self.awaited_samples.map(|it| it.saturating_sub(self.samples));
             (self.since, self.samples, self.weighed_samples) = (now, 0, 0);
         }
         self.latest_at = now;
@@ -161,6 +166,7 @@ impl Rise {
         let before = self.weighed_samples;
         let step = if before < FEW_SAMPLES { before / 8 } else { before / 2 };
         self.samples - before > if self.is_ripening { 0 } else { step }
+            || self.awaited_samples.iter().any(|&awaited| self.samples >= awaited)
     }
 
     #[inline]
@@ -184,7 +190,11 @@ impl Rise {
         // A window can only add to the one before if the rise is thin, or reaches back beyond that one.
         let can_add =
             |window: usize| self.samples < FEW_SAMPLES || now - self.since > WINDOWS_MS[window - 1] / 2;
-        let is_due = |&window: &usize| now >= self.due_at(window, now) || self.has_news() && can_add(window);
+        let is_due = |&window: &usize| {
+            now >= self.due_at(window, now)
+                || self.samples >= self.awaited_samples[window]
+                || self.has_news() && can_add(window)
+        };
         1 + (1..WINDOWS_MS.len()).rfind(is_due).unwrap_or(0)
     }
 
@@ -197,6 +207,13 @@ impl Rise {
     /// A young rise may lack only time, so the search rests for no longer than the rise has lasted.
     pub fn rest_search(&mut self, now: Ms, rest_ms: Ms) {
         self.next_search_at = now + rest_ms.min(now - self.since);
+    }
+
+    /// For each window that has just been weighed, how many more samples could name a flood in it.
+    pub fn await_samples(&mut self, lacking: &[Option<u32>]) {
+        for (awaited, lacking) in self.awaited_samples.iter_mut().zip(lacking) {
+            *awaited = self.samples.saturating_add(lacking.unwrap_or(u32::MAX));
+        }
     }
 
     /// `unripe_ms` is how much longer a flood must last, if that is all that it lacks.

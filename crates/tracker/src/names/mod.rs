@@ -27,14 +27,17 @@ use floodwatch_rule::tiers;
 use self::counts::{Counter, without};
 use self::tree::Piece;
 use crate::prefix::Prefix;
+use crate::time::Ms;
 
 /// How many levels of names within names are sought at once: a host in a /24 in a /16.
 const ROUNDS: usize = 3;
 /// A name with fewer samples for each address than this share of the densest waits for the next round.
 const DENSE_SHARE: f64 = 0.25;
-/// A young flood's rate can read this many times too low, while some routers are still filling their datagrams.
-const YOUNG_RATE_ERROR: f32 = 2.0;
-/// A settled flood's count is taken to lie within so many deviations of its mean.
+/// So much of a young flood can still lie in the datagrams that its routers are filling, on average.
+const UNSENT_MS: Ms = 500;
+/// That and chance make a rate read no more than this many times too low.
+const MOST_RATE_ERROR: f32 = 2.0;
+/// A flood's count is taken to lie within so many deviations of its mean.
 const DEVIATIONS: f32 = 2.5;
 
 /// One window of one shape's samples in a block.
@@ -59,8 +62,8 @@ pub struct Scope<'a> {
 /// How long the flood has lasted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Age {
-    /// Narrow names get the benefit of the doubt, and a close choice waits for more samples.
-    Young,
+    /// It has lasted this long. Narrow names get the benefit of the doubt, and a close choice waits for more samples.
+    Young(Ms),
     /// The narrow names have had their time, and no choice waits any longer.
     Settled,
 }
@@ -115,10 +118,13 @@ fn keep_densest(pieces: &mut Vec<Piece>) {
 
 impl Scope<'_> {
     fn verify<'h>(&self, piece: Piece<'h>, passed: &mut Vec<Piece<'h>>, undecided: &mut Vec<Prefix>) {
-        let is_spread = |burden| self.is_spread(piece.prefix, piece.hits, piece.samples, burden);
-        if piece.prefix.is_host() || is_spread(Burden::Sure) {
+        let is_spread =
+            |scope: &Self, burden| scope.is_spread(piece.prefix, piece.hits, piece.samples, burden);
+        // If it will be a carpet once its rate is known, no lucky part of it may become one first.
+        let settled = Self { age: Age::Settled, ..*self };
+        if piece.prefix.is_host() || is_spread(self, Burden::Sure) {
             passed.push(piece);
-        } else if self.age == Age::Young && is_spread(Burden::Likely) {
+        } else if self.age != Age::Settled && is_spread(&settled, Burden::Likely) {
             undecided.push(piece.prefix);
         } else {
             piece.replaced.into_iter().for_each(|narrower| self.verify(narrower, passed, undecided));
@@ -142,11 +148,12 @@ impl Scope<'_> {
 
     /// The most hosts at their floor that so many samples can stand for.
     fn most_floors(&self, samples: f32) -> f32 {
+        let unsent = match self.age {
+            Age::Young(age_ms) => samples * UNSENT_MS as f32 / age_ms.max(1) as f32,
+            Age::Settled => 0.0,
+        };
         self.floors_per_sample
-            * match self.age {
-                Age::Young => YOUNG_RATE_ERROR * samples,
-                Age::Settled => (samples + DEVIATIONS * samples.sqrt()).min(YOUNG_RATE_ERROR * samples),
-            }
+            * (samples + unsent + DEVIATIONS * samples.sqrt()).min(MOST_RATE_ERROR * samples)
     }
 
     fn may_reach_floor(&self, prefix: Prefix, samples: f32) -> bool {
@@ -155,7 +162,7 @@ impl Scope<'_> {
 
     /// Whether a prefix that may reach its floor can be relied on to, so that no wider name need stand in for it.
     fn will_reach_floor(&self, prefix: Prefix, samples: f32) -> bool {
-        self.age == Age::Young
+        self.age != Age::Settled
             || self.floors_per_sample * (samples - DEVIATIONS * samples.sqrt()) >= floor_of(prefix)
     }
 }

@@ -55,7 +55,7 @@ struct Scene {
 
 impl Scene {
     fn new(block: Prefix, streams: impl IntoIterator<Item = Stream>) -> Self {
-        Self { block, streams: streams.into_iter().collect(), liars: 1, age: Age::Young }
+        Self { block, streams: streams.into_iter().collect(), liars: 1, age: Age::Young(0) }
     }
 
     /// Shows `look` ever more samples, up to `most`, until it returns something.

@@ -13,7 +13,7 @@ pub mod timing;
 mod trial;
 pub mod window;
 
-use floodwatch_model::claim::Shape;
+use floodwatch_model::claim::{Shape, Size};
 use floodwatch_rule::tiers::{self, Demand};
 
 use self::anchor::Anchor;
@@ -27,6 +27,7 @@ use crate::classes::ClassSet;
 use crate::group::Group;
 use crate::intake::Entry;
 use crate::key::Key;
+use crate::key::baselines::RISE;
 use crate::listings::Terms;
 use crate::prefix::Prefix;
 use crate::routers::{RouterIndex, Routers};
@@ -36,6 +37,8 @@ use crate::time::{Ms, WINDOWS_MS, seconds};
 const SUSPECT_WINDOW_MS: Ms = WINDOWS_MS[1];
 /// Twice as many as the most exacting shape needs.
 const PLENTY_SAMPLES: usize = 1024;
+/// However close a flood is to its name, no sample is looked at more than this many times for that.
+const CLOSEST_LOOKS: usize = 256;
 /// What a weighing costs before it has looked at any sample, in samples.
 const LEAST_WORK: usize = 32;
 
@@ -60,6 +63,8 @@ pub struct Outcome {
     pub flooded_routers: Vec<RouterIndex>,
     /// How much longer a flood must last, if that may be all that it lacks.
     pub unripe_ms: Option<Ms>,
+    /// For each window in which something is close to a name, how many more samples could give it one.
+    pub lacking: [Option<u32>; WINDOWS_MS.len()],
     /// If only the lack of a baseline keeps a flood from being confirmed, the length of its window.
     pub doubted_ms: Option<Ms>,
     /// Whether a large flood lacks only more samples like those that have come.
@@ -68,6 +73,18 @@ pub struct Outcome {
     pub undecided: Option<carpets::Undecided>,
     /// How many samples were looked at.
     pub work: usize,
+}
+
+impl Outcome {
+    /// Something in the window would pass if its samples grew by this `share`. Chance may bring it there with fewer, so
+    /// half of those are waited for.
+    pub fn fall_short(&mut self, window: &Window, share: f32) {
+        let samples: usize = window.routers.iter().map(|own| own.entries.len()).sum();
+        let least = 1 + samples / CLOSEST_LOOKS;
+        let lacking = ((samples as f32 * share / 2.0) as usize).max(least) as u32;
+        let place = &mut self.lacking[WINDOWS_MS.partition_point(|&length| length < window.length_ms)];
+        *place = Some(place.map_or(lacking, |other| other.min(lacking)));
+    }
 }
 
 impl Weighing<'_> {
@@ -150,6 +167,13 @@ impl Weighing<'_> {
     }
 }
 
+impl Window<'_> {
+    /// Whether a flood in it that lacks only more samples may hold calm back.
+    pub fn may_hold_calm(&self) -> bool {
+        self.length_ms <= SUSPECT_WINDOW_MS && !self.of.key.rise.was_suspect
+    }
+}
+
 fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
     let showing = window.routers.iter().filter(|own| !own.entries.is_empty()).count();
     if showing <= if window.of.seeks_unconfirmed { 0 } else { window.liars } {
@@ -166,7 +190,7 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
         let least = suspicion.as_ref().unwrap_or(&demand);
         let victims = match evidence.victim.is_host() {
             true => Vec::from_iter(evidence.could_stand(least).then_some(evidence)),
-            false => carpets::find(evidence, least, &mut outcome.undecided),
+            false => carpets::find(evidence, least, outcome),
         };
         for evidence in victims {
             weigh_victim(evidence, &demand, suspicion.as_ref(), outcome);
@@ -184,14 +208,17 @@ fn weigh_victim(mut plain: Evidence, demand: &Demand, suspicion: Option<&Demand>
     if demand.is_connected {
         plain.explain_by_connections();
     }
-    let presuming =
-        plain.presuming(tiers::presumed(plain.shape(), plain.victim.into(), &weighing.terms.limits));
+    let presuming = plain.presuming(match weighing.key.rise.naming.most_usual_pps(plain.shape()) {
+        Some(pps) => Size { pps: RISE * pps, bps: f32::INFINITY },
+        None => tiers::presumed(plain.shape(), plain.victim.into(), &weighing.terms.limits),
+    });
     let evidence = presuming.as_ref().unwrap_or(&plain);
     match evidence.judge(trust, demand) {
         Verdict::Flood(timing) => return outcome.confirmed.extend(evidence.describe(liars, timing)),
         Verdict::Unripe(wait_ms) if length_ms == WINDOWS_MS[0] => {
             outcome.unripe_ms = Some(outcome.unripe_ms.map_or(wait_ms, |other| other.min(wait_ms)));
         }
+        Verdict::Short(share) => outcome.fall_short(evidence.window, share),
         Verdict::Unripe(_) | Verdict::NoFlood => {}
     }
     if presuming.is_some() && outcome.doubted_ms.is_none() && plain.judge(trust, demand).is_flood() {
@@ -200,7 +227,7 @@ fn weigh_victim(mut plain: Evidence, demand: &Demand, suspicion: Option<&Demand>
     // With no baseline, nearly every busy block would be suspect.
     let suspect = if plain.victim.is_host() { &plain } else { evidence };
     outcome.is_suspect |=
-        !weighing.key.rise.was_suspect && suspicion.is_some_and(|it| suspect.judge(trust, it).is_flood());
+        plain.window.may_hold_calm() && suspicion.is_some_and(|it| suspect.judge(trust, it).is_flood());
     if weighing.seeks_unconfirmed && liars > 0 {
         weigh_unconfirmed(evidence, demand, outcome);
     }

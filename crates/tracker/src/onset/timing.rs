@@ -8,6 +8,7 @@ use floodwatch_rule::trim::trimmed;
 use super::evidence::{Evidence, RouterEvidence};
 use super::window::RECENT_MS;
 use crate::intake::Entry;
+use crate::key::baselines::RISE;
 use crate::time::{Ms, seconds};
 
 /// Traffic that spans no more than this is one burst: 50 ms, and a little for jitter in its delivery.
@@ -28,6 +29,8 @@ pub struct Timing {
     pub latest_ms: Ms,
     /// The time over which its rate is taken.
     lasted_ms: Ms,
+    /// Whether its rate includes its baseline.
+    is_gross: bool,
 }
 
 impl Timing {
@@ -48,7 +51,23 @@ impl Timing {
             lowest(evidence, loudest, late_strays, |entry| now - entry.at + Ms::from(entry.span_ms))?;
         // A start that is dated late raises the rate, and for a service the rate is all there is to go by.
         let lasted_ms = if tiers::is_service(evidence.shape()) { length_ms } else { first_ms.max(BURST_MS) };
-        (latest_ms <= RECENT_MS).then_some(Self { first_ms, last_ms, latest_ms, lasted_ms })
+        (latest_ms <= RECENT_MS).then_some(Self { first_ms, last_ms, latest_ms, lasted_ms, is_gross: false })
+    }
+
+    /// None if the traffic has tripled within the window. Otherwise it is a ramp, whose baseline is its own past.
+    ///
+    /// So all of it counts against the floor. It then passes that at the same sample on any tracker, whatever each has
+    /// learned of it.
+    pub fn as_ramp(&self, evidence: &Evidence, loudest: usize) -> Option<Self> {
+        let (now, length_ms) = (evidence.window.of.now, evidence.window.length_ms);
+        let since = evidence.count(loudest, |entry| entry.at >= now - self.first_ms);
+        let before = evidence.sum(loudest, |router| router.samples) - since;
+        let is_level = RISE * before * seconds(self.first_ms) >= since * seconds(length_ms - self.first_ms);
+        (is_level && !tiers::is_service(evidence.shape())).then_some(Self {
+            lasted_ms: length_ms,
+            is_gross: true,
+            ..*self
+        })
     }
 
     pub fn is_one_burst(&self) -> bool {
@@ -70,7 +89,8 @@ impl Timing {
         if packets == 0.0 {
             return Size::default();
         }
-        let baseline_pps = router.expected * router.packets / router.samples / evidence.window.seconds();
+        let expected = if self.is_gross { 0.0 } else { router.expected };
+        let baseline_pps = expected * router.packets / router.samples / evidence.window.seconds();
         let pps = (packets / seconds(self.lasted_ms) - baseline_pps).max(0.0);
         Size { pps, bps: pps * router.bits / router.packets }
     }

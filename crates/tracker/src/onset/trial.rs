@@ -21,6 +21,8 @@ pub enum Verdict {
     Flood(Timing),
     /// It could still be one burst. In this long, any further datagram can show that it is not.
     Unripe(Ms),
+    /// It would pass if its samples grew by this share.
+    Short(f32),
     NoFlood,
 }
 
@@ -36,8 +38,8 @@ impl Evidence<'_> {
         let timing = stands.then(|| Timing::of(self, trust.loudest)).flatten();
         match timing {
             Some(timing) if timing.is_one_burst() => Verdict::Unripe((BURST_MS + 1 - timing.first_ms).max(0)),
-            Some(timing) if self.is_large_and_wide_enough(trust, demand, timing) => Verdict::Flood(timing),
-            _ => Verdict::NoFlood,
+            Some(timing) => self.judge_size_and_sources(trust, demand, timing),
+            None => Verdict::NoFlood,
         }
     }
 
@@ -58,21 +60,27 @@ impl Evidence<'_> {
     }
 
     /// Whether it passes its limit beyond the noise of sampling, and comes from enough sources.
-    fn is_large_and_wide_enough(&self, trust: Trust, demand: &Demand, timing: Timing) -> bool {
+    fn judge_size_and_sources(&self, trust: Trust, demand: &Demand, timing: Timing) -> Verdict {
         let (shape, victim, limits) = (self.shape(), self.victim.into(), &self.window.of.terms.limits);
         let (rate, noise) = (timing.rate(self, trust.loudest), self.noise(trust.loudest));
-        let multiple_of = |limit: Size| (rate.pps / limit.pps).max(rate.bps / limit.bps);
+        let multiple_of = |rate: Size, limit: Size| (rate.pps / limit.pps).max(rate.bps / limit.bps);
 
-        let multiple = multiple_of(tiers::limit(shape, victim, limits));
+        let limit = tiers::limit(shape, victim, limits);
+        let multiple = multiple_of(rate, limit);
         let usual_multiple =
             multiple * self.expected(trust.loudest) / self.sum(trust.loudest, |it| it.samples);
         let needed =
             tiers::headroom(shape, victim, limits, usual_multiple) * (1.0 + demand.doubt(limits) * noise);
-        let ceilings = multiple_of(tiers::ceiling(victim, limits)) * timing.counted_share();
+        let ceilings = multiple_of(rate, tiers::ceiling(victim, limits)) * timing.counted_share();
         let samples_needed = if ceilings >= demand.small { demand.samples } else { demand.samples_if_small };
         let samples_needed = samples_needed.max(demand.samples_against_calls(rate.pps));
-        if multiple * timing.counted_share() < needed || self.unexplained(trust, demand) < samples_needed {
-            return false;
+        let counted = match timing.as_ramp(self, trust.loudest) {
+            Some(ramp) => multiple_of(ramp.rate(self, trust.loudest), limit) * ramp.counted_share(),
+            None => multiple * timing.counted_share(),
+        };
+        let shortfall = f32::max(needed / counted, samples_needed / self.unexplained(trust, demand)) - 1.0;
+        if shortfall > 0.0 {
+            return Verdict::Short(shortfall);
         }
 
         let is_to_host = self.victim.is_host();
@@ -81,7 +89,10 @@ impl Evidence<'_> {
         let ceilings = ceilings / (1.0 + SURE_DEVIATIONS * noise);
         let sources_needed =
             Traffic { shape, is_to_host, ceilings, lone_connections }.sources_needed(*demand);
-        sources_needed == 0.0 || self.sources(trust.loudest) >= sources_needed
+        match sources_needed == 0.0 || self.sources(trust.loudest) >= sources_needed {
+            true => Verdict::Flood(timing),
+            false => Verdict::NoFlood,
+        }
     }
 
     /// The relative deviation of the rate. A few samples of a coarse router can outweigh all those of the fine ones.

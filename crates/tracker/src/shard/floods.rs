@@ -22,7 +22,7 @@ use crate::onset::parts::Attack;
 use crate::prefix::Prefix;
 use crate::report::Reporter;
 use crate::routers::RouterIndex;
-use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms};
+use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms};
 
 /// Once a victim has this many floods, the next takes its whole class. So a flood that hops through lengths or ports
 /// cannot make each sample pass more claims than this.
@@ -57,10 +57,14 @@ impl Shard {
             finding.age_ms = 0;
         }
         let has_backlog = key.log.late().iter().any(|entry| selector.selects(entry));
+        // How much more the log holds depends on when the key last learned, which must not date a ramp.
+        let is_prompt = !has_backlog && context.routers.senders.is_none();
+        let from = if is_prompt { context.now - LONGEST_WINDOW_MS } else { LONG_AGO };
         key.log.take(&mut self.room, |entry| {
             let is_own = selector.selects(entry);
             if is_own
                 && !are_counted
+                && entry.at >= from
                 && finding.apart.binary_search(&Prefix::host(entry.destination)).is_err()
             {
                 flood.count(entry, context.routers);
@@ -127,7 +131,7 @@ impl Shard {
 
     fn install(&mut self, context: Context, id: KeyId, flood: Flood, carpet: OpenCarpet) {
         let Kind { selector, role, .. } = flood.facts.kind;
-        let due = flood.next_due(context.now);
+        let due = flood.first_due(context.now);
         let flood = self.floods.insert(flood);
         if !selector.victim.is_host() {
             self.carpets.insert(flood, carpet);

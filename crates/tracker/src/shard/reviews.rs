@@ -5,6 +5,7 @@ use rustc_hash::FxHashMap;
 
 use super::table::KeyId;
 use super::{Context, Shard};
+use crate::carpets::BaselineAround;
 use crate::carpets::open::{OpenCarpet, Review};
 use crate::classes::ClassSet;
 use crate::flood::FloodId;
@@ -29,6 +30,17 @@ impl Shard {
         let claims = keys.into_iter().flatten().flat_map(|key| &self.keys[key].claims);
         self.keys[id].rise.naming.carpets =
             claims.filter(|it| it.flood().is_some()).map(|it| it.selector).collect();
+    }
+
+    pub(super) fn note_baseline_around(&mut self, context: Context, id: KeyId) {
+        let key = &self.keys[id];
+        let blocks = (!self.carpets.is_empty()).then(|| self.keys.around(key.prefix, key.listed.length));
+        let floods = blocks.into_iter().flatten().flat_map(|block| self.keys[block].floods());
+        let mut around =
+            floods.map(|flood| &self.floods[flood]).filter(|it| it.victim().contains(key.prefix));
+        let known = (!key.is_warm(context.routers)).then(|| around.find_map(BaselineAround::of));
+        drop(around);
+        self.keys[id].rise.naming.baseline_around = known.flatten();
     }
 
     pub(super) fn review_next(&mut self, context: Context) -> Option<usize> {

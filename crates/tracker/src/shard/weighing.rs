@@ -76,6 +76,7 @@ impl Shard {
             return work;
         }
         self.note_carpets_within(id);
+        self.note_baseline_around(context, id);
         loop {
             work += self.drop_claimed_samples(now, id);
             let key = &self.keys[id];
@@ -184,6 +185,7 @@ impl Shard {
             key.rise.rest_search(now, ((outcome.work / WORK_PER_SEARCH_MS) as Ms).min(UNCONFIRMED_EVERY_MS));
         }
         key.rise.on_weighed(now, windows, rest_ms, outcome.unripe_ms);
+        key.rise.await_samples(&outcome.lacking[..windows]);
         if let Some(undecided) = outcome.undecided {
             key.rise.naming.undecided = undecided;
         }

@@ -45,8 +45,8 @@ fn scattered_hosts_just_over_their_floor_get_no_wide_name_even_as_their_floods_s
 
 #[test]
 fn scattered_networks_that_are_each_under_their_floor_are_named_together() {
-    let each = |k: u32| syn(&format!("10.1.{}.0/24", 6 * k), 2.5e4).during(22.0..30.0);
-    assert_covered(&run(&scene(30.0), (0..41).map(each)), "10.1.0.0/16", 27..30);
+    let each = |k: u32| syn(&format!("10.1.{}.0/24", 6 * k), 2.5e4).bytes(46..=46).during(22.0..27.0);
+    assert_covered(&run(&scene(27.0), (0..41).map(each)), "10.1.0.0/16", 24..27);
 }
 
 #[test]

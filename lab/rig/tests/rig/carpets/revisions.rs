@@ -48,7 +48,7 @@ fn a_part_that_is_listed_in_a_carpet_is_an_attack_for_just_as_long() {
             let scene = scene.change(35.0, Change::Relist(listed(&["10.1.0.0/16", part])));
             let outcome = run(&scene, [sprayed(served, 8e4), spray(flooded, pps).during(WARM..55.0)]);
             assert_eq!(covered(&outcome, net(part), 54.0), 1.0, "{part} of {flooded}: {outcome}");
-            assert_eq!(still_open(&outcome), [], "{part} of {flooded}: {outcome}");
+            assert!(outcome.attacks().iter().all(|it| it.shown.end < 73.0), "{part} of {flooded}: {outcome}");
         }
     }
 }

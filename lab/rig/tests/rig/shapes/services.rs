@@ -64,7 +64,7 @@ fn a_networks_own_large_answers_are_normal_from_a_cold_start() {
         .with(traffic(block, FORGED, &[downloads(1e6), vec![(1.5e5, answer)]].concat()))
         .with(traffic(block, FORGED, &[(2e6, answer)]).during(WARM..33.0))
         .run(Pipeline::Runs)
-        .assert_one(block, WARM..31.0, 35.0..36.0);
+        .assert_one(block, WARM..30.6, 35.0..36.0);
 }
 
 #[test]

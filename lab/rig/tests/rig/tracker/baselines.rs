@@ -153,3 +153,18 @@ fn a_collector_that_drops_most_datagrams_names_no_service_afterwards() {
         run(scene.fault(lossy, Fault::Lossy(Collectors(0..1), 0.95))).assert_victims([]);
     }
 }
+
+#[test]
+fn a_slow_ramp_has_one_date_whatever_its_collectors_have_learned_of_it() {
+    let ramps = [(syn(5e5, 40.0..230.0), 60.0), (icmp(5e5, 40.0..230.0), 30.0)];
+    for (seed, (ramp, doubling_s)) in (1..).zip(ramps) {
+        let scene = long_scene(230.0).sampling(0..4, 1024).seed(seed).layout(Layout::Twins);
+        let scene = scene.with(ramp.bytes(60..=60).doubling(5e3, doubling_s));
+        let away = 40.0 + doubling_s / 2.0..40.0 + doubling_s * 1.3;
+        let faults = [Fault::Kill, Fault::Wipe].map(|fault| fault(Collectors(0..1)));
+        let date = |scene: Scene| run(scene).assert_victims([HOST]).attacks()[0].dated.start;
+        let dates = faults.map(|fault| date(scene.clone().fault(away.clone(), fault)));
+        let usual = date(scene);
+        assert!(dates.iter().all(|it| (it - usual).abs() < 0.1), "{dates:?}, and not {usual}");
+    }
+}

@@ -42,6 +42,22 @@ fn a_few_samples_of_many_flooded_hosts_are_no_carpet() {
 }
 
 #[test]
+fn a_cold_start_finds_the_flooded_host_inside_an_open_prefix() {
+    for scene in layouts(90.0) {
+        let carpet = "10.1.2.0/24";
+        let traffic =
+            [spray(carpet, 2e6, WARM..35.0), game(HOST, 2e6).during(35.0..80.0), game("10.1.3.3", 2e6)];
+        let scene = scene.with_all(traffic).fault(0.0..90.0, Fault::NoDeposits);
+        let outcome = run(scene.fault(35.0..35.01, Fault::Wipe(ALL_SENDERS)));
+        let attacks = outcome.assert_victims([carpet, HOST]).attacks();
+        assert!(
+            attacks[1].shown.start < attacks[0].shown.end + 1.0 && attacks[1].shown.end > 80.0,
+            "{outcome}"
+        );
+    }
+}
+
+#[test]
 fn a_twin_that_returns_names_a_flood_that_was_unconfirmed_while_it_was_away() {
     let floods = [spray(HOST, 4e4, 100.0..190.0).through(1..2), spray(HOST, 4e4, 170.0..190.0).through(2..3)];
     let scene = scene(210.0).layout(Layout::Twins).checked_every(199).with_all(floods);
