@@ -22,6 +22,8 @@ pub struct Quality {
     short: Share,
     /// Whether the latest datagram had records with no template, or the recent ones lack rates.
     pub is_impaired: bool,
+    /// Whether records with no template have come since this was last taken, or many with no rate.
+    pub was_impaired: bool,
     /// The datagrams that were lost just before the latest.
     pub just_lost: u32,
 }
@@ -44,6 +46,7 @@ impl Quality {
         let short = lost * u32::from(batch.made_up == 0.0);
         self.short.add(DATAGRAM_SAMPLES * short, DATAGRAM_SAMPLES * (lost + 1), 0.25);
         self.is_impaired = batch.unread > 0 || self.unrated.is_high;
+        self.was_impaired |= batch.unread > 0 || batch.unrated > 0 && self.unrated.is_high;
     }
 
     pub fn kept_in_loss(&self) -> Option<f32> {

@@ -197,7 +197,8 @@ impl Router {
         let netflow = self.netflow.iter_mut().flat_map(|feed| feed.senders(now));
         let mut senders: SmallVec<[_; 4]> = self.sflow.senders(now).chain(netflow).collect();
         let coverage = self.watermark.advance(now, &mut senders)?;
-        Some(Coverage { share: coverage.share * self.quality.usable_share(), ..coverage })
+        let has_unread = std::mem::take(&mut self.quality.was_impaired);
+        Some(Coverage { share: coverage.share * self.quality.usable_share(), has_unread, ..coverage })
     }
 
     /// The time up to which the deliveries would have shown a flood, or why their calm proves nothing.

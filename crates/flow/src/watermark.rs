@@ -96,6 +96,7 @@ impl Watermark {
             share: share.min(1.0),
             longest_hole: Duration::from_micros(longest_hole),
             inactive_timeout: Duration::from_micros(inactive_timeout),
+            has_unread: false,
         })
     }
 }

@@ -111,4 +111,7 @@ pub struct Coverage {
     /// How long a flow cache keeps a flow after its last packet. That long after a flood has stopped, all of it has
     /// been exported, however far behind the watermark is. It is zero for a router with no cache.
     pub inactive_timeout: Duration,
+    /// Whether records have come since the last stretch that lack a template or a rate. However few they are, they may
+    /// be all of one flood.
+    pub has_unread: bool,
 }

@@ -11,6 +11,8 @@ use crate::time::{LATEST_MS, LONG_AGO, Ms};
 const REMEMBERED_MS: Ms = 2 * LATEST_MS;
 /// Shorter gaps are merged with the next, so that a router cannot make the list grow beyond a thousand.
 const SHORTEST_GAP_MS: Ms = 250;
+/// Records that cannot be read are of one fault if they come within this long of each other, and a cache's timeout.
+const SAME_FAULT_MS: Ms = 5000;
 
 /// A stretch in which some of the router's traffic is not accounted for.
 struct Gap {
@@ -33,6 +35,8 @@ pub struct CoverageHistory {
     pub longest_hole_ms: Ms,
     pub inactive_timeout_ms: Ms,
     all_missed_ms: f64,
+    /// When the first and the last record of its latest fault came, which could not be read.
+    pub unread: Range<Ms>,
 }
 
 impl Default for CoverageHistory {
@@ -43,6 +47,7 @@ impl Default for CoverageHistory {
             longest_hole_ms: 0,
             inactive_timeout_ms: 0,
             all_missed_ms: 0.0,
+            unread: LONG_AGO..LONG_AGO,
         }
     }
 }
@@ -73,6 +78,16 @@ impl CoverageHistory {
             }
             _ => self.gaps.push_back(Gap { span: from..until, missed_ms }),
         }
+    }
+
+    pub fn on_unread(&mut self, at: Ms) {
+        let since = if self.is_impaired(at) { self.unread.start } else { at };
+        self.unread = since..self.unread.end.max(at);
+    }
+
+    /// Whether its latest fault may still stand.
+    pub fn is_impaired(&self, now: Ms) -> bool {
+        self.unread.end + SAME_FAULT_MS >= now.min(self.known.end).max(now - LATEST_MS)
     }
 
     /// The watermark: no more samples are expected from before this.

@@ -207,6 +207,9 @@ impl Tracker {
         router.coverage.record(millis(coverage.from)..millis(coverage.complete_until), share);
         [router.coverage.longest_hole_ms, router.coverage.inactive_timeout_ms] =
             [coverage.longest_hole, coverage.inactive_timeout].map(|length| length.as_millis() as Ms);
+        if coverage.has_unread {
+            router.coverage.on_unread(self.cell.now.max(millis(coverage.complete_until)));
+        }
         if share > 0.0 {
             self.polled_at.get_or_insert(Ms::MIN);
         }

@@ -66,6 +66,8 @@ pub struct Run {
     pub baseline: Option<Rate>,
     /// Whether only cached flows show it.
     pub is_slow: bool,
+    /// Whether some witnesses have records that cannot be read, and each of those has shown the flood all the same.
+    pub outlasts_faults: bool,
     /// What the owner knew when it last confirmed the flood.
     pub judged_under: Versions,
 }
@@ -166,6 +168,7 @@ pub struct Handover {
     pub witnesses: Vec<Witness>,
     pub baseline: Option<Rate>,
     pub is_slow: bool,
+    pub outlasts_faults: bool,
 }
 
 impl Run {
@@ -187,6 +190,7 @@ impl Run {
             witnesses: Vec::new(),
             baseline: None,
             is_slow: false,
+            outlasts_faults: false,
             judged_under: Versions::default(),
         }
     }
@@ -262,6 +266,7 @@ impl Run {
             witnesses: self.witnesses.clone(),
             baseline: self.baseline,
             is_slow: self.is_slow,
+            outlasts_faults: self.outlasts_faults,
         }
     }
 }

@@ -75,6 +75,19 @@ impl Account {
         }
     }
 
+    /// Caches take a timeout to complete a flood's first second. What they have exported of it so far is a lower bound.
+    pub fn measure_early(&mut self, scope: &Scope, tallies: &Tallies) {
+        let (mut sizer, until) = (self.sizer, self.sizer.from + GRACE_MS);
+        if self.unclosed.is_some()
+            && until + GRACE_MS <= scope.now
+            && let Some(measured) = sizer.measure(scope, tallies, until)
+        {
+            let size = measured.lower_bound(OPEN_DEVIATIONS);
+            self.size_now = self.size_now.max(size);
+            self.raise_peak(measured.from, size);
+        }
+    }
+
     /// Adds what the routers that the watermark leaves out have shown. Returns from when it still needs the tallies.
     pub fn measure_late_routers(&mut self, scope: &Scope, tallies: &Tallies, last_seen: Ms) -> Ms {
         let complete_until = scope.routers.all_complete_until;
@@ -126,10 +139,12 @@ impl Account {
             .is_some_and(|before| !peak.exceeds(before.0, REPORTED_GROWTH) && before.1 == last_change);
         let baseline =
             scope.facts.baseline.for_run.filter(|_| progress.last_seen >= scope.facts.baseline.holds_from);
+        let outlasts_faults = witnesses.outlast_faults(scope);
         let has_changed = !is_sized_alike
             || self.run.baseline != baseline
             || self.run.judged_under != reporter.versions
             || progress.end_delay_ms > self.run.end_delay_ms.into()
+            || self.run.outlasts_faults != outlasts_faults
             || self.has_other_witnesses(scope, witnesses);
         if has_changed {
             self.reported = Some((peak, last_change));
@@ -138,6 +153,7 @@ impl Account {
             self.run.witnesses = witnesses.for_run(scope);
             self.run.routers = witnesses.count as u32;
             self.run.is_slow = witnesses.are_all_slow(scope);
+            self.run.outlasts_faults = outlasts_faults;
             self.report(progress, reporter);
         }
         (reporter.emit)(Report::Size(self.last_size()));

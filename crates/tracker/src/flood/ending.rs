@@ -13,7 +13,6 @@ use std::ops::Range;
 use floodwatch_model::time::CALM_BEFORE_CLEAR;
 
 use super::stretch::Trimmed;
-use crate::onset::parts::TOGETHER_MS;
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
 /// Floods that are less than this apart are one.
@@ -24,10 +23,14 @@ const MOST_CALM_MS: Ms = 15_000;
 const END_NATS: f32 = 16.0;
 /// Just after another flood on its victim has stopped, once in 400 will do.
 const JOINT_END_NATS: f32 = 6.0;
+/// Floods that stop together are last seen up to this far apart, since routers hold their samples for a second.
+pub const JOINT_END_MS: Ms = 1000;
 /// Calm passes for the flood once in e^SIGHT_NATS stretches: 8,000. That only delays an end.
 const SIGHT_NATS: f32 = 9.0;
-/// No flood with fewer samples a second is ever named. So the few that lie beyond a flood's edge hold nothing for long.
+/// No flood with fewer samples a second is ever named. So a few strays hold nothing for long.
 const THINNEST_PER_S: f32 = 4e3 / LONGEST_WINDOW_MS as f32;
+/// Samples that lie this close to a flood's edge are its own last ones, and no sign of a thin one.
+const EDGE_MS: Ms = 250;
 /// The estimate of a flood's rate follows a change in about this long.
 const FOLLOW_S: f32 = 1.0;
 
@@ -57,6 +60,8 @@ pub struct Lull {
     pub length_ms: Ms,
     /// For how much of it the witnesses were heard.
     pub heard_ms: Ms,
+    /// How far into it its last sample lies.
+    pub reach_ms: Ms,
     /// What a sample of a typical witness stands for now.
     pub witnesses_weight: f32,
 }
@@ -106,7 +111,7 @@ impl EndTest {
         let weight = self.weight * self.witnesses_weight.map_or(1.0, |then| lull.witnesses_weight / then);
         let haste = if self.sibling_stopped_at.is_some() { END_NATS / JOINT_END_NATS } else { 1.0 };
         let if_flooded = expected + self.ruled_out_pps(thresholds) / weight * heard_s;
-        let may_be_thin = is_strong && excess_samples > THINNEST_PER_S * heard_s;
+        let may_be_thin = is_strong && lull.reach_ms > EDGE_MS && excess_samples > THINNEST_PER_S * heard_s;
         let is_ruled_out =
             !may_be_thin && samples < if_flooded && haste * deviance(samples, if_flooded) >= END_NATS;
         if lull.length_ms >= LEAST_CALM_MS && is_ruled_out || haste * heard_s >= seconds(MOST_CALM_MS) {
@@ -115,19 +120,19 @@ impl EndTest {
         Decision::Undecided
     }
 
-    /// The flood was there in `seen`, which is the first part of the lull.
+    /// The flood was there in `seen`, which is the first part of the lull. Its samples are from `covered_ms` of that.
     ///
     /// The mean is geometric, so that it follows a flood that weakens a hundredfold before that can pass for calm.
-    pub fn on_seen(&mut self, lull: Lull, seen: Range<Ms>) {
+    pub fn on_seen(&mut self, lull: Lull, seen: Range<Ms>, covered_ms: Ms) {
         let Trimmed { excess_samples, weight, .. } = lull.samples;
-        let seen_s = seconds(lull.heard_ms.min(seen.end - seen.start));
+        let seen_s = seconds(covered_ms.min(seen.end - seen.start));
         if seen_s > 0.0 {
             self.weight = weight;
             self.witnesses_weight = Some(lull.witnesses_weight);
             let (pps, gain) = (self.weight * excess_samples / seen_s, -(-seen_s / FOLLOW_S).exp_m1());
             self.pps *= (pps / self.pps).powf(gain);
         }
-        self.sibling_stopped_at.take_if(|at| seen.end > *at + TOGETHER_MS);
+        self.sibling_stopped_at.take_if(|at| seen.end > *at + JOINT_END_MS);
     }
 }
 

@@ -22,7 +22,7 @@ use floodwatch_model::run::{self, Handover, SizeNow};
 use floodwatch_rule::{sieve, tiers};
 
 use self::baseline::Baseline;
-use self::ending::Thresholds;
+use self::ending::{LEAST_CALM_MS, Thresholds};
 use self::selector::Selector;
 use self::stretch::{CARRIES_BASELINES, Stretch, Trimmed};
 use self::track::Track;
@@ -191,11 +191,15 @@ impl Flood {
             ..Baseline::of(key, &kind.selector, *shape, routers, baseline.shared_weight)
         };
         self.is_key_cold = !key.is_warm(routers);
+        let rate_of = |pps: f32| Rate { pps: pps as u64, bps: (pps * *packet_bits) as u64 };
         if !self.is_key_cold {
             let widest = Selector::of_vectors(kind.selector.victim, kind.vectors, &kind.source_ports);
             let pps =
                 Baseline::of(key, &widest, *shape, routers, baseline.shared_weight).sure_pps(routers.liars());
-            baseline.for_run = Some(Rate { pps: pps as u64, bps: (pps * *packet_bits) as u64 });
+            baseline.for_run = Some(rate_of(pps));
+        } else if let Some(pps) = key.rise.naming.most_usual_pps(*shape) {
+            let none = Baseline::none(baseline.shared_weight);
+            *baseline = Baseline { prior_pps: pps, for_run: Some(rate_of(pps)), holds_from: now, ..none };
         }
         self.set_limits(limits, routers);
     }
@@ -426,6 +430,7 @@ impl Flood {
                     router: routers.index_of(listed.vantage)?,
                     pps: listed.pps as f32,
                     shown_at: now,
+                    outlasts_fault: handover.outlasts_faults,
                 })
             };
             let witnesses = handover.witnesses.iter().filter_map(witness).collect();
@@ -465,6 +470,11 @@ impl Flood {
 
     pub fn last_size(&self) -> Option<SizeNow> {
         self.tracks.iter().find_map(Track::last_size)
+    }
+
+    /// One that is found in a backlog may be over already, and must not be shown as open.
+    pub fn first_due(&self, now: Ms) -> Ms {
+        if self.last_seen() + LEAST_CALM_MS <= now { now } else { self.next_due(now) }
     }
 
     pub fn next_due(&self, now: Ms) -> Ms {

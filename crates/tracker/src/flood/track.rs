@@ -2,18 +2,18 @@
 
 use std::ops::Range;
 
+use floodwatch_model::claim::Size;
 use floodwatch_model::run::{Handover, SizeNow};
 use floodwatch_rule::tiers::Demand;
 use floodwatch_rule::trim::honest_most;
 
 use super::account::Account;
-use super::ending::{Decision, EndTest, LEAST_CALM_MS, Lull};
+use super::ending::{Decision, EndTest, JOINT_END_MS, LEAST_CALM_MS, Lull};
 use super::sizes::{Measurement, size_of_entrances};
 use super::stretch::{Edge, Stretch, find_edge};
 use super::tallies::{Tallies, Tally, last_bin_end};
-use super::witnesses::{SILENCE_HOLDS_MS, Witness, Witnesses};
+use super::witnesses::{GRACE_MS, SILENCE_HOLDS_MS, Witness, Witnesses};
 use super::{Onset, Scope};
-use crate::onset::parts::TOGETHER_MS;
 use crate::onset::timing::BURST_MS;
 use crate::report::{Report, Reporter};
 use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, seconds};
@@ -112,11 +112,7 @@ impl Track {
         (self.last_seen, self.tested_until) = (onset.seen_at, onset.seen_at);
         self.forget_until(first_seen - 1);
         self.test = EndTest::new(onset.pps, onset.weight);
-        let witness = |&(router, size): &(_, floodwatch_model::claim::Size)| Witness {
-            router,
-            pps: size.pps,
-            shown_at: onset.seen_at,
-        };
+        let witness = |&(router, size): &(_, Size)| Witness::new(router, size.pps, onset.seen_at);
         let lasted_s = seconds((onset.seen_at - first_seen).max(BURST_MS));
         let shown = onset
             .entrances
@@ -143,7 +139,12 @@ impl Track {
             self.step(scope, reporter);
         }
         let needed_from = match &mut self.state {
-            State::Active(account) => account.measure_late_routers(scope, &self.tallies, self.last_seen),
+            State::Active(account) => {
+                if self.tested_until < account.first_seen + GRACE_MS {
+                    account.measure_early(scope, &self.tallies);
+                }
+                account.measure_late_routers(scope, &self.tallies, self.last_seen)
+            }
             State::Quiet if !may_begin => scope.now,
             State::Quiet => self.tested_until.max(scope.routers.all_complete_until - LONGEST_WINDOW_MS),
             State::Adopted(_) | State::Unheard { .. } => self.last_seen,
@@ -174,6 +175,7 @@ impl Track {
             samples: trimmed,
             length_ms: span.end - self.last_seen,
             heard_ms: hearing.heard_ms,
+            reach_ms: stretch.latest(loudest).map_or(0, |at| at - self.last_seen),
             witnesses_weight: self.witnesses.typical_weight(scope),
         };
         let is_calm_without = |loudest| {
@@ -185,6 +187,7 @@ impl Track {
             Decision::Seen if hearing.heard_ms == 0 && matches!(self.state, State::Unheard { .. }) => {
                 self.last_seen =
                     find_edge(Edge::Last, scope, span.clone(), tallies(), trimmed.excess_pps, loudest);
+                self.witnesses.renew(scope, &self.tallies, span.start, self.kept_from);
                 self.abandon(scope, reporter);
             }
             Decision::Seen => {
@@ -200,7 +203,7 @@ impl Track {
                 let State::Active(account) = &mut self.state else {
                     return self.begin(scope, Onset::of(&stretch, trimmed, seen_at), reporter);
                 };
-                self.test.on_seen(lull, span.start..seen_at);
+                self.test.on_seen(lull, span.start..seen_at, hearing.covered_ms);
                 self.last_seen = seen_at;
                 account.measure(scope, &self.tallies, seen_at);
             }
@@ -264,7 +267,7 @@ impl Track {
     }
 
     pub fn on_sibling_stopped(&mut self, at: Ms) {
-        if self.last_seen <= at + TOGETHER_MS {
+        if self.last_seen <= at + JOINT_END_MS {
             self.test.on_sibling_stopped(at);
         }
     }

@@ -20,12 +20,28 @@ const LISTED_MS: Ms = 4000;
 /// The f slowest witnesses are waited for if they are at most this far behind the rest. Otherwise they would always
 /// be missing from the newest stretch, and the liars would take their places among the routers that are left out.
 pub const GRACE_MS: Ms = 1000;
+/// The edges of a fault are known to within this.
+const FAULT_EDGE_MS: Ms = 500;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Witness {
     pub router: RouterIndex,
     pub pps: f32,
     pub shown_at: Ms,
+    /// Whether it has shown the flood since some of its records became unreadable. Those then hide nothing.
+    pub outlasts_fault: bool,
+}
+
+impl Witness {
+    pub fn new(router: RouterIndex, pps: f32, shown_at: Ms) -> Self {
+        Self { router, pps, shown_at, outlasts_fault: false }
+    }
+
+    /// The part of a span in which the flood cannot have gone on in records that were not read.
+    fn readable(&self, scope: &Scope, span: Range<Ms>) -> Range<Ms> {
+        let unread_until = scope.routers[self.router].coverage.unread.end + FAULT_EDGE_MS;
+        if self.outlasts_fault { span } else { span.start.max(unread_until)..span.end }
+    }
 }
 
 /// How well the witnesses were heard in one stretch.
@@ -33,6 +49,8 @@ pub struct Witness {
 pub struct Hearing {
     /// All but f of them were heard for this long.
     pub heard_ms: Ms,
+    /// And for this long, if no lost record is taken to have held the flood.
+    pub covered_ms: Ms,
     /// Those of the other f that have hardly been heard, sorted. They may carry the flood as before.
     pub silent: Vec<RouterIndex>,
     /// How many others have yet to tell of the stretch, as a cache with a long timeout has.
@@ -68,11 +86,7 @@ impl Witnesses {
         let shown = recent.sums.iter().filter(|sum| {
             sum.carries_flood() && scope.is_beyond_chance(sum.tally.router, sum.excess_pps(), sum.seconds)
         });
-        let witness = |sum: &RouterSum| Witness {
-            router: sum.tally.router,
-            pps: sum.excess_pps(),
-            shown_at: sum.tally.at,
-        };
+        let witness = |sum: &RouterSum| Witness::new(sum.tally.router, sum.excess_pps(), sum.tally.at);
         self.add(scope, shown.map(witness).collect(), from);
     }
 
@@ -85,10 +99,17 @@ impl Witnesses {
     /// Lists the routers that have shown the flood since `from`, which must be sorted, and drops those that have
     /// long been heard without it.
     pub fn add(&mut self, scope: &Scope, mut list: Vec<Witness>, from: Ms) {
+        for new in &mut list {
+            let coverage = &scope.routers[new.router].coverage;
+            new.outlasts_fault = coverage.is_impaired(scope.now)
+                && (new.shown_at > coverage.unread.start + FAULT_EDGE_MS
+                    || self.list.iter().any(|old| old.router == new.router && old.outlasts_fault));
+        }
         let is_still_one = |old: &&Witness| {
             list.binary_search_by_key(&old.router, |new| new.router).is_err()
                 && scope.group.counts(&scope.routers[old.router])
-                && scope.routers[old.router].coverage.heard_ms(old.shown_at..from) < LISTED_MS
+                && scope.routers[old.router].coverage.heard_ms(old.readable(scope, old.shown_at..from))
+                    < LISTED_MS
                 && from < old.shown_at + SILENCE_HOLDS_MS
         };
         list.extend(Vec::from_iter(self.list.iter().filter(is_still_one)));
@@ -96,48 +117,58 @@ impl Witnesses {
     }
 
     /// The witnesses that are in service. If maintenance has left too few, the whole group stands in.
-    fn serving(&self, scope: &Scope) -> Vec<RouterIndex> {
-        let counts = |&router: &RouterIndex| scope.group.counts(&scope.routers[router]);
-        let listed: Vec<_> = self.list.iter().map(|witness| witness.router).filter(counts).collect();
+    fn serving(&self, scope: &Scope) -> Vec<Witness> {
+        let counts = |witness: &Witness| scope.group.counts(&scope.routers[witness.router]);
+        let listed: Vec<_> = self.list.iter().copied().filter(counts).collect();
+        let stand_in = |(router, _)| Witness { outlasts_fault: true, ..Witness::new(router, 0.0, LONG_AGO) };
         match listed.len() > scope.liars {
             true => listed,
-            false => scope.routers.iter().map(|(index, _)| index).filter(counts).collect(),
+            false => scope.routers.iter().map(stand_in).filter(counts).collect(),
         }
     }
 
     /// The group's watermark. The liars can neither advance it, nor hold it back by more than [`GRACE_MS`].
     pub fn complete_until(&self, scope: &Scope) -> Ms {
-        let mut marks: Vec<_> =
-            self.serving(scope).into_iter().map(|it| scope.routers[it].coverage.complete_until()).collect();
+        let mut marks: Vec<_> = self
+            .serving(scope)
+            .into_iter()
+            .map(|it| scope.routers[it.router].coverage.complete_until())
+            .collect();
         let Some(honest) = without_lowest(&mut marks, scope.liars) else { return scope.now };
         marks.into_iter().filter(|&mark| mark >= honest - GRACE_MS).min().unwrap_or(LONG_AGO)
     }
 
     /// Whether more than f of them were not heard at all.
     pub fn are_silent(&self, scope: &Scope, span: Range<Ms>) -> bool {
+        self.covered_ms(scope, span) == Some(0)
+    }
+
+    fn covered_ms(&self, scope: &Scope, span: Range<Ms>) -> Option<Ms> {
         let mut each: Vec<_> = self
             .serving(scope)
             .into_iter()
-            .map(|it| scope.routers[it].coverage.heard_ms(span.clone()))
+            .map(|it| scope.routers[it.router].coverage.heard_ms(it.readable(scope, span.clone())))
             .collect();
-        without_lowest(&mut each, scope.liars) == Some(0)
+        without_lowest(&mut each, scope.liars)
     }
 
     pub fn hearing(&self, scope: &Scope, span: Range<Ms>) -> Hearing {
-        let mut routers = self.serving(scope);
-        let heard_ms_of = |&router: &RouterIndex| scope.routers[router].coverage.vouched_ms(span.clone());
+        let routers = self.serving(scope);
+        let readable = |witness: &Witness| witness.readable(scope, span.clone());
+        let heard_ms_of = |it: &Witness| scope.routers[it.router].coverage.vouched_ms(readable(it));
         let mut each: Vec<_> = routers.iter().map(heard_ms_of).collect();
         let heard_ms = without_lowest(&mut each, scope.liars).unwrap_or(span.end - span.start);
-        let is_silent = |&router: &RouterIndex| {
-            let Router { is_slow, coverage, .. } = &scope.routers[router];
-            2 * if *is_slow { coverage.most_heard_ms(span.clone()) } else { heard_ms_of(&router) } <= heard_ms
+        let covered_ms = self.covered_ms(scope, span.clone()).unwrap_or(heard_ms);
+        let is_silent = |it: &Witness| {
+            let Router { is_slow, coverage, .. } = &scope.routers[it.router];
+            2 * if *is_slow { coverage.most_heard_ms(readable(it)) } else { heard_ms_of(it) } <= heard_ms
         };
-        let is_behind = |it: &&RouterIndex| !is_silent(it) && heard_ms_of(it) <= LISTED_MS.min(heard_ms / 2);
+        let is_behind = |it: &&Witness| !is_silent(it) && heard_ms_of(it) <= LISTED_MS.min(heard_ms / 2);
         let behind = routers.iter().filter(is_behind).count();
-        routers.retain(is_silent);
-        routers.truncate(scope.liars);
-        routers.sort_unstable();
-        Hearing { heard_ms, silent: routers, behind }
+        let mut silent: Vec<_> = routers.into_iter().filter(is_silent).map(|it| it.router).collect();
+        silent.truncate(scope.liars);
+        silent.sort_unstable();
+        Hearing { heard_ms, covered_ms, silent, behind }
     }
 
     /// What a sample of the median witness stands for now.
@@ -152,6 +183,13 @@ impl Witnesses {
 
     pub fn are_all_slow(&self, scope: &Scope) -> bool {
         self.list.iter().all(|witness| scope.routers[witness.router].is_slow)
+    }
+
+    /// As [`run::Run::outlasts_faults`].
+    pub fn outlast_faults(&self, scope: &Scope) -> bool {
+        let is_impaired = |it: &&Witness| scope.routers[it.router].coverage.is_impaired(scope.now);
+        let impaired = self.list.iter().filter(is_impaired).map(|witness| witness.outlasts_fault);
+        impaired.reduce(|all, next| all && next).unwrap_or(false)
     }
 
     pub fn for_run(&self, scope: &Scope) -> Vec<run::Witness> {

@@ -337,6 +337,8 @@ impl Forwarder {
                 missed_ms: router.coverage.missed_ms() as u32,
                 longest_hole_ms: router.coverage.longest_hole_ms as u32,
                 inactive_timeout_ms: router.coverage.inactive_timeout_ms as u32,
+                unread_age_ms: (router.coverage.is_impaired(now))
+                    .then(|| (now - router.coverage.unread.end).max(0) as u32),
                 is_warm: router.is_warm(),
             };
             pager.push(&Item::Progress(progress), false, false);

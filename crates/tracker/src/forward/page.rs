@@ -58,6 +58,8 @@ pub struct Progress {
     /// As in its latest coverage.
     pub longest_hole_ms: u32,
     pub inactive_timeout_ms: u32,
+    /// The age of its last record that could not be read, while that fault may stand.
+    pub unread_age_ms: Option<u32>,
     pub is_warm: bool,
 }
 

@@ -47,6 +47,7 @@ impl Follower {
         while let Some(next) = self.waiting.pop_front_if(|(at, _)| *at <= arrived_until) {
             [coverage.longest_hole_ms, coverage.inactive_timeout_ms] =
                 [next.1.longest_hole_ms, next.1.inactive_timeout_ms].map(|it| Ms::from(it).min(LATEST_MS));
+            next.1.unread_age_ms.into_iter().for_each(|age_ms| coverage.on_unread(next.0 - Ms::from(age_ms)));
             let Some(last) = self.followed.replace(next) else { continue };
             let (from, until) = (watermark(last), watermark(next));
             let missed_ms = next.1.missed_ms.wrapping_sub(last.1.missed_ms);

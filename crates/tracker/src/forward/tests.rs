@@ -163,6 +163,7 @@ fn lie(rng: &mut SmallRng, now: Ms, vantage: VantageId) -> Vec<u8> {
         missed_ms,
         longest_hole_ms,
         inactive_timeout_ms,
+        unread_age_ms: Some(missed_ms),
         is_warm: true,
     };
     let excerpt = Excerpt { vantage, ..excerpt(key, class, samples, figure) };
@@ -222,6 +223,7 @@ fn the_luckiest_of_many_lone_vantages_do_not_add_up_to_a_rise() {
                     missed_ms: 0,
                     longest_hole_ms,
                     inactive_timeout_ms,
+                    unread_age_ms: None,
                     is_warm: true,
                 };
                 let item =

@@ -54,6 +54,15 @@ fn a_pause_adds_nothing_to_the_peak_of_cached_flows() {
 }
 
 #[test]
+fn a_cache_that_first_shows_itself_in_a_flood_gives_that_its_size_at_once() {
+    for until_s in [45.0, 70.0] {
+        let scene = scene(until_s).exporting(0..8, Format::Ipfix, 2.0).inactive_timeout(0..8, 0.25);
+        let outcome = run(scene.checked_every(199).with(ntp(2e6, 40.0..60.0).sources(40)));
+        assert_peak(outcome.assert_victims([HOST]).attacks()[0], 2e6, 0.1);
+    }
+}
+
+#[test]
 fn a_flow_that_floods_again_or_harder_is_named_as_its_record_arrives() {
     for (first_pps, again_s) in [(4e5, 132.0), (4e5, 147.0), (300.0, 101.0), (300.0, 132.0)] {
         let flows = |pps, seconds| ntp(pps, seconds).sources(60);
@@ -62,5 +71,17 @@ fn a_flow_that_floods_again_or_harder_is_named_as_its_record_arrives() {
         let outcome = run(scene.checked_every(199).with_all(floods));
         let is_named = |it: &&Attack| it.shown.start < again_s + 5.5 && it.dated.end > again_s + 2.0;
         assert!(outcome.attacks().iter().any(is_named), "from {again_s} s: {outcome}");
+    }
+}
+
+#[test]
+fn one_lost_datagram_of_long_flows_ends_no_attack_and_losses_do_not_keep_it_open() {
+    let scene = long_flows(180.0, 10.0, 70.0..150.0);
+    let sweep_lost =
+        |scene: Scene| scene.fault(118.0..124.0, Fault::Exports { routers: 0..8, loss: 0.3, delay_s: 0.0 });
+    let always_lossy =
+        scene.clone().fault(0.0..180.0, Fault::Exports { routers: 0..8, loss: 0.035, delay_s: 0.0 });
+    for scene in [sweep_lost(scene), always_lossy.clone(), sweep_lost(always_lossy)] {
+        run(scene).assert_one(HOST, 80.0..92.0, 150.0..176.0);
     }
 }
