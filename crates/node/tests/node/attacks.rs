@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use floodwatch_ledger::{Link, MemoryStore, Slot, Write};
-use floodwatch_model::attack::{Unconfirmed, Vector, VictimNews};
+use floodwatch_model::attack::{Unconfirmed, VictimNews};
 use floodwatch_model::status::Status;
 use floodwatch_model::time::TICK;
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling, Verdict};
 use floodwatch_record::{Entry, Record, Revision, State};
 
 use crate::cluster::{A, B, C, Cluster, LEDGER, NET, START, ms, story, topology};
-use crate::judge::{CELLS, east, flood, net};
+use crate::judge::{CELLS, east, net};
 
 #[test]
 fn one_judge_begins_an_attack_on_every_server_without_waiting_for_a_tick() {
@@ -54,7 +54,7 @@ fn a_new_victim_waits_a_tick_at_most_while_the_alarm_is_open() {
     cluster.run(40);
     assert_eq!(cluster.feed(2).head(&east()), 3);
     cluster.run(100);
-    assert_eq!(cluster.story(), story(if crate::IS_FOLDING { &["+A", "+B +C"] } else { &["+A", "+C +B"] }));
+    assert_eq!(cluster.story(), story(&["+A", "+B +C"]));
     assert_eq!(cluster.history()[1].evidence.targets, [net(NET), net("2001:db8:7::/48")]);
 }
 
@@ -97,29 +97,6 @@ fn one_member_that_does_not_hear_the_flood_cannot_end_it() {
     assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
 }
 
-crate::unless_folding! {
-    #[test]
-    fn a_new_vector_and_a_doubled_peak_are_recorded_and_the_end_has_the_true_peak() {
-        let mut cluster = Cluster::calm();
-        for pps in [100_000, 150_000, 210_000, 300_000, 120_000] {
-            cluster.flood(0, A, pps);
-            cluster.run(1000);
-        }
-        cluster.hosts[0].judge.floods.get_mut(&net(A)).unwrap().vectors = vec![Vector::Ntp];
-        cluster.run(1000);
-        let open = cluster.hosts[2].node.open_attacks().unwrap().newest(None, 9);
-        assert_eq!((open[0].pps, open[0].peak_pps, open[0].entrance_rates[0].pps), (120_000, 300_000, 60_000));
-        cluster.stop(0, A);
-        cluster.run(2500);
-        assert_eq!(cluster.story(), story(&["+A", "~A", "~A", "-A clear"]));
-        let history = cluster.history();
-        assert_eq!(history[1].changed[0].peak_pps, 210_000);
-        assert_eq!(history[2].changed[0].vectors, [Vector::Syn, Vector::Ntp]);
-        assert_eq!(history[2].evidence.kind, Some(FloodKind::Amplification));
-        assert_eq!(history[3].ended[0].peak_pps, 300_000);
-    }
-}
-
 #[test]
 fn the_verdict_that_ends_a_carpet_begins_what_is_left() {
     let mut cluster = Cluster::calm();
@@ -128,10 +105,7 @@ fn the_verdict_that_ends_a_carpet_begins_what_is_left() {
     cluster.run(1000);
     cluster.stop(0, NET);
     cluster.run(3000);
-    assert_eq!(
-        cluster.story(),
-        story(if crate::IS_FOLDING { &["+NET", "+A", "-NET"] } else { &["+NET", "+A -NET"] })
-    );
+    assert_eq!(cluster.story(), story(&["+NET", "+A", "-NET"]));
 }
 
 #[test]
@@ -154,36 +128,6 @@ fn a_restarted_judge_is_told_what_is_open() {
     assert_eq!(cluster.story(), story(&["+A"]));
     cluster.run(600);
     assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
-}
-
-crate::unless_folding! {
-    #[test]
-    fn five_thousand_attacks_begin_and_end_in_bounded_verdicts_a_tick_apart() {
-        let mut cluster = Cluster::calm();
-        let (now, victim) = (cluster.time(), |k: u64| net(&format!("10.{}.{}.1/32", k / 250, k % 250)));
-        cluster.hosts[0].judge.floods = (0..5000).map(|k| (victim(k), flood(victim(k), 1000 + k, now))).collect();
-        cluster.run(6000);
-        let history = cluster.history();
-        assert_eq!(history[0].began[0].victim, Some(victim(4999)));
-        assert_eq!(history.iter().map(|verdict| verdict.began.len()).sum::<usize>(), 5000);
-        let oldest: BTreeSet<_> = history.iter().flat_map(|verdict| &verdict.began).take(256).collect();
-        let targets = &history.last().unwrap().evidence.targets;
-        assert!(
-            targets.len() == 256 && oldest.iter().all(|a| targets.iter().any(|t| t.contains(&a.victim.unwrap())))
-        );
-
-        cluster.run(20);
-        cluster.flood(3, A, 1);
-        assert_eq!(cluster.feed(1).head(&east()), history.len() as u64 + 2);
-        assert_eq!(cluster.hosts[1].node.open_attacks().unwrap().newest(None, 9999).len(), 5001);
-        cluster.hosts.iter_mut().for_each(|host| host.judge.floods.clear());
-        cluster.run(6000);
-        let history = cluster.history();
-        assert_eq!(history.iter().map(|verdict| verdict.ended.len()).sum::<usize>(), 5001);
-        assert_eq!(history.last().unwrap().status, Ruling::Clear);
-        assert!(history.iter().all(|verdict| serde_json::to_vec(verdict).unwrap().len() < 22 << 10));
-        assert!(history.last().unwrap().epoch.start() <= cluster.time() + TICK);
-    }
 }
 
 #[test]

@@ -1,13 +1,12 @@
 //! An attack ends when calm has been heard in each cell that showed its flood. Other cells hold only `clear` back.
 
-use floodwatch_model::attack::Flood;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::status::Status;
 use floodwatch_model::verdict::FloodKind;
 use floodwatch_model::verdict::Ruling::{Attack, Clear};
 
 use crate::cluster::{A, Cluster, story};
-use crate::judge::{east, flood, net};
+use crate::judge::{Flood, east, flood, net};
 use crate::kept::in_outage;
 
 #[test]
@@ -68,7 +67,7 @@ fn nor_does_a_later_flood_which_is_on_whole_links_until_its_victim_is_named() {
         cluster.find(0, "e1", Some(Attack));
         cluster.run(named_after_ms);
         let named = cluster.time();
-        cluster.hosts[0].judge.floods.insert(net(A), Flood { routers: 90, ..flood(net(A), 100_000, named) });
+        cluster.hosts[0].judge.floods.insert(net(A), Flood { routers: 90, ..flood(100_000, named) });
         cluster.run(4000);
         cluster.stop(0, A);
         ["e1", "e2"].into_iter().for_each(|cell| cluster.find(0, cell, Some(Clear)));

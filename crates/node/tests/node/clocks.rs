@@ -91,7 +91,7 @@ fn a_flood_whose_onset_was_stamped_ahead_of_its_evidence_is_recorded_once() {
     let mut cluster = Cluster::calm();
     cluster.cut_off(&[0]);
     cluster.run(1500);
-    let ahead = flood(net(A), 100_000, cluster.time() + ms(8000));
+    let ahead = flood(100_000, cluster.time() + ms(8000));
     cluster.hosts[0].judge.floods.insert(net(A), ahead);
     cluster.run(50);
     cluster.stop(0, A);

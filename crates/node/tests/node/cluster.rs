@@ -7,23 +7,22 @@ use std::time::Duration;
 use bytes::Bytes;
 use floodwatch_ledger::{LedgerId, MemoryStore, Write};
 use floodwatch_model::names::{ServerName, VantageId};
-use floodwatch_model::run::Owner;
+use floodwatch_model::run::{Boot, Owner, TrackerNews};
 use floodwatch_model::status::RegionStatus;
-use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::{Cell, Parts, Seat, Server, Topology};
 use floodwatch_model::verdict::{Ruling, Verdict};
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_node::{Action, Feed, Message, Node, Start, Ticket};
 use floodwatch_record::{Entry, Record};
 
-use crate::IS_FOLDING;
-use crate::judge::{CELLS, Judge, east, flood, net, region_of};
+use crate::judge::{CELLS, Flood, Judge, east, flood, net, region_of};
 use crate::tracker::Tracker;
 
 pub const START: UnixMs = UnixMs(1_800_000_000_000);
 pub const LEDGER: LedgerId = LedgerId([7; 16]);
-/// A server that folds takes runs only from the trackers of cells that it judges.
-pub const JUDGES: &[&str] = if IS_FOLDING { &["s0", "s3", "s2"] } else { &["s0", "s3"] };
+/// A server takes runs only from the trackers of cells that it judges.
+pub const JUDGES: &[&str] = &["s0", "s3", "s2"];
 
 pub fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -69,8 +68,6 @@ pub struct Cluster {
     pub are_keeps_stuck: bool,
     /// Every message so far, while this is some.
     pub tap: Option<Vec<Message>>,
-    /// Whether a server that starts is one that folds.
-    pub is_folding: bool,
     pub step: Duration,
     wire: VecDeque<(Duration, usize, usize, Message)>,
     elapsed: Duration,
@@ -117,12 +114,11 @@ impl Cluster {
 
     /// Every server starts with a copy of `store`.
     pub fn on(topology: Arc<Topology>, store: &MemoryStore) -> Self {
-        let new = if IS_FOLDING { Node::folding } else { Node::new };
         let host = |(server, nonce): (&Server, u64)| {
             let start = Start { stored: store.stored(), token: Some(LEDGER), nonce, ..Start::default() };
             Host {
                 name: server.name.clone(),
-                node: new(
+                node: Node::folding(
                     topology.clone(),
                     server.name.clone(),
                     start,
@@ -148,8 +144,7 @@ impl Cluster {
         let (delay, cut_link, deaf_to_all, unheard, are_disks_stuck, tap, wire, elapsed) = Default::default();
         Self {
             are_keeps_stuck: false,
-            is_folding: IS_FOLDING,
-            step: ms(if IS_FOLDING { 5 } else { 10 }),
+            step: ms(5),
             hosts,
             topology,
             delay,
@@ -169,14 +164,13 @@ impl Cluster {
         self
     }
 
-    /// Its judges go on seeing what they saw, but forget what is open.
+    /// Its judges go on seeing what they saw.
     pub fn restart(&mut self, host: usize) {
         let (now, nonce) = (self.now(host), self.elapsed.as_millis() as u64 * 4 + host as u64);
-        let Host { name, node, store, kept, judge, tracker, answer, .. } = &mut self.hosts[host];
+        let Host { name, node, store, kept, tracker, answer, .. } = &mut self.hosts[host];
         let start = Start { stored: store.stored(), kept: kept.clone(), token: None, nonce };
-        let new = if self.is_folding { Node::folding } else { Node::new };
-        *node = new(self.topology.clone(), name.clone(), start, now);
-        (judge.open, judge.seen, *tracker, *answer) = Default::default();
+        *node = Node::folding(self.topology.clone(), name.clone(), start, now);
+        (*tracker, *answer) = Default::default();
     }
 
     /// These servers take that revision.
@@ -207,14 +201,14 @@ impl Cluster {
         let links = &mut self.hosts[host].judge.links;
         links.remove(cell);
         links.extend(ruling.map(|ruling| (cell, (ruling, stamp))));
-        self.judge(host, 1);
+        self.judge(host);
         self.settle();
     }
 
     pub fn flood(&mut self, host: usize, victim: &str, pps: u64) {
-        let flood = flood(net(victim), pps, self.stamp(host));
+        let flood = flood(pps, self.stamp(host));
         self.hosts[host].judge.floods.insert(net(victim), flood);
-        self.judge(host, 0);
+        self.judge(host);
         self.settle();
     }
 
@@ -230,9 +224,24 @@ impl Cluster {
         self.run(2700);
     }
 
+    /// Another tracker there tells, only now, of a flood that it last saw then.
+    pub fn tell_late(&mut self, host: usize, victim: &str, flood: Flood, seen: UnixMs) {
+        let (now, stamp) = (self.now(host), self.stamp(host));
+        let then = Mono(now.mono.0 - stamp.since(seen));
+        let (mut tracker, mut judge) = (Tracker::default(), Judge::default());
+        let node = &mut self.hosts[host].node;
+        judge.links.insert("e1", (Ruling::Clear, seen));
+        judge.floods.insert(net(victim), flood);
+        tracker.poll(then, seen, &judge, node);
+        judge.floods.clear();
+        let news = tracker.poll(then + CALM_BEFORE_CLEAR, stamp, &judge, node);
+        assert!(!news.runs.is_empty());
+        node.on_tracked(now, TrackerNews { boot: Boot(1 << 32), ..news });
+    }
+
     /// The fold waits a second for other owners' word of a flood that is over.
     pub fn gather(&mut self) {
-        self.run(if IS_FOLDING { 1000 } else { 0 });
+        self.run(1000);
     }
 
     pub fn cut_off(&mut self, hosts: &[usize]) {
@@ -249,28 +258,23 @@ impl Cluster {
         }
     }
 
-    fn judge(&mut self, host: usize, tick: u64) {
+    fn judge(&mut self, host: usize) {
         let (now, stamp) = (self.now(host), self.stamp(host));
         let Host { node, judge, tracker, .. } = &mut self.hosts[host];
         judge.findings(stamp).into_iter().for_each(|finding| node.on_finding(now, finding));
-        if IS_FOLDING {
-            let news = tracker.poll(now.mono, stamp, judge, node);
-            node.on_tracked(now, news);
-        } else if !judge.links.is_empty() || !judge.floods.is_empty() || !judge.seen.is_empty() {
-            node.on_victims(now, judge.news(stamp, tick));
-        }
+        let news = tracker.poll(now.mono, stamp, judge, node);
+        node.on_tracked(now, news);
     }
 
     pub fn run(&mut self, millis: u64) {
         for _ in 0..millis / self.step.as_millis() as u64 {
             self.elapsed += self.step;
-            let (tick, rest) =
-                (self.elapsed.as_millis() / TICK.as_millis(), self.elapsed.as_millis() % TICK.as_millis());
+            let rest = self.elapsed.as_millis() % TICK.as_millis();
             for k in 0..self.hosts.len() {
                 if self.hosts[k].is_paused {
                     self.hosts[k].lost += self.step;
                 } else if rest == 0 {
-                    self.judge(k, tick as u64);
+                    self.judge(k);
                 }
             }
             self.settle();
@@ -295,7 +299,7 @@ impl Cluster {
     }
 
     fn drain(&mut self, k: usize) {
-        let (now, time, stamp) = (self.now(k), self.time(), self.stamp(k));
+        let (now, time) = (self.now(k), self.time());
         let host = &mut self.hosts[k];
         while !host.is_paused
             && let Some(action) = host.node.poll(now)
@@ -317,16 +321,12 @@ impl Cluster {
                 }
                 Action::Load { to, range } => host.node.on_loaded(&to, range.clone(), host.store.load(range)),
                 Action::Keep(_) if self.are_keeps_stuck => {}
-                Action::Keep(bytes) => {
-                    host.node.on_kept(&bytes);
-                    host.kept = bytes;
-                }
+                Action::Keep(bytes) => host.kept = bytes,
                 Action::Publish(feed) => host.published.push((time, feed)),
                 Action::Answer { up_to, feed } => host.answer = Some((up_to, feed)),
                 Action::Relearn(_, order) => host.relearned.push(order.at),
-                Action::Recorded(_, recorded) => host.judge.on_recorded(stamp, recorded),
                 Action::Alarm(region, alarm) if region == east() => host.judge.alarm = Some(alarm),
-                Action::Alarm(..) | Action::Revision(_) => {}
+                Action::Alarm(..) | Action::Recorded(..) | Action::Revision(_) => {}
             }
         }
         for page in host.node.take_receipts() {

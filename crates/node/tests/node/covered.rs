@@ -2,15 +2,14 @@
 
 use std::sync::Arc;
 
-use floodwatch_model::attack::{Basis, Entrance, Flood, Hold, Vector, VictimNews};
+use floodwatch_model::attack::{Entrance, Vector};
 use floodwatch_model::groups::{Listing, PrefixList};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::verdict::Ruling::{Attack, Clear};
-use floodwatch_model::wire::CellTag;
 
 use crate::cluster::{A, B, Cluster, NET, ms, revised_with, story};
-use crate::judge::{CELLS, Judge, east, flood, net};
+use crate::judge::{CELLS, Flood, Judge, flood, net};
 use crate::kept::in_outage;
 use crate::orders::take_out;
 use crate::time::set_site;
@@ -33,7 +32,7 @@ fn set_hearing(cluster: &mut Cluster, hears: bool) {
 /// So many floods at once, on the hosts of 10.`wave`.0.0/16.
 fn add_wave(cluster: &mut Cluster, wave: u64, count: u64) {
     let (now, victim) = (cluster.time(), |k: u64| net(&format!("10.{wave}.{}.{}/32", k / 250, k % 250)));
-    cluster.hosts[0].judge.floods.extend((0..count).map(|k| (victim(k), flood(victim(k), 1000, now))));
+    cluster.hosts[0].judge.floods.extend((0..count).map(|k| (victim(k), flood(1000, now))));
 }
 
 #[test]
@@ -52,34 +51,6 @@ fn a_carpet_is_recorded_though_a_host_inside_it_has_an_attack() {
         cluster.run(1000);
         cluster.gather();
         assert_eq!(dates(&cluster, NET), [(onset, Some(onset + ms(500)))]);
-    }
-}
-
-crate::unless_folding! {
-    #[test]
-    fn a_carpet_covers_a_host_only_for_as_long_as_it_went_on() {
-        for (carpet_goes_on, heals_late) in [(false, false), (false, true), (true, false), (true, true)] {
-            let mut cluster = Cluster::calm();
-            cluster.flood(0, NET, 100_000);
-            cluster.cut_off(&[1, 2, 3]);
-            cluster.run(1000);
-            if !carpet_goes_on {
-                cluster.stop(0, NET);
-            }
-            cluster.run(5000);
-            let onset = cluster.time();
-            cluster.pulse(3, A, 500);
-            cluster.stop(0, NET);
-            if heals_late {
-                cluster.cut_off(&[3]);
-                cluster.run(4000);
-            }
-            cluster.cut_off(&[]);
-            cluster.run(4000);
-            let expected = Vec::from_iter((!carpet_goes_on).then_some((onset, Some(onset + ms(500)))));
-            assert_eq!(dates(&cluster, A), expected, "{carpet_goes_on} {heals_late}");
-            assert_eq!(cluster.history().last().unwrap().status, Clear);
-        }
     }
 }
 
@@ -140,7 +111,7 @@ fn a_flood_on_whole_links_is_explained_however_many_attacks_have_ended_since() {
 fn an_attack_whose_flood_has_stopped_explains_no_flood_on_whole_links() {
     for (pause_ms, outlasts_the_outage) in [(12_000, false), (12_000, true), (0, false)] {
         let mut cluster = Cluster::calm();
-        let wide = Flood { routers: 90, ..flood(net(A), 100_000, cluster.time()) };
+        let wide = Flood { routers: 90, ..flood(100_000, cluster.time()) };
         cluster.hosts[0].judge.floods.insert(net(A), wide);
         cluster.run(100);
         cluster.cut_off(&[1, 2]);
@@ -223,7 +194,6 @@ fn judges_that_are_heard_get_the_time_to_find_it_calm_but_not_for_ever() {
         cluster.cut_off(&[]);
         cluster.run(17_000);
         assert_eq!(cluster.story(), story(&[expected]));
-        assert_eq!(cluster.hosts[0].judge.open.len(), usize::from(is_deaf && !crate::IS_FOLDING));
     }
 }
 
@@ -264,8 +234,8 @@ fn routers_in_maintenance_raise_nothing_through_a_server_that_was_cut_off() {
         let mut cluster = Cluster::calm();
         let see = |cluster: &mut Cluster, victim, vantage| {
             let entrances = vec![Entrance { vantage: VantageId(vantage), pps: 1, bps: 1 }];
-            let seen = flood(net(victim), 100_000, cluster.time());
-            let seen = Flood { basis: Basis::Cell, routers: 1, entrances, ..seen };
+            let seen = flood(100_000, cluster.time());
+            let seen = Flood { routers: 1, entrances, ..seen };
             cluster.hosts[2].judge.floods.insert(net(victim), seen);
         };
         match is_heard {
@@ -294,8 +264,7 @@ fn nor_while_its_judges_have_yet_to_hear_of_the_window() {
         cluster.run(500);
         take_out(&mut cluster, &[0], 60_000);
         let entrances = vec![Entrance { vantage: VantageId(0), pps: 1, bps: 1 }];
-        let seen =
-            Flood { basis: Basis::Cell, routers: 1, entrances, ..flood(net(A), 100_000, cluster.time()) };
+        let seen = Flood { routers: 1, entrances, ..flood(100_000, cluster.time()) };
         let finding = |cluster: &Cluster| {
             let mut judge = Judge::default();
             judge.links.insert("e1", (Attack, seen.since));
@@ -355,19 +324,6 @@ fn stamps_that_jumped_in_an_outage_are_dated_by_their_arrival_even_once_they_hav
     assert_eq!(dates(&cluster, A), [(onset, Some(onset + ms(1000)))]);
 }
 
-crate::unless_folding! {
-    #[test]
-    fn a_flood_on_a_host_inside_an_open_carpet_adds_its_vectors_to_that_attack() {
-        let mut cluster = Cluster::calm();
-        cluster.flood(0, NET, 100_000);
-        let inside = Flood { vectors: vec![Vector::Ntp], ..flood(net(A), 900_000, cluster.time()) };
-        cluster.hosts[3].judge.floods.insert(net(A), inside);
-        cluster.run(1500);
-        let open = cluster.hosts[1].node.open_attacks().unwrap().newest(None, 9);
-        assert!(open.len() == 1 && open[0].vectors.contains(&Vector::Ntp), "{open:?}");
-    }
-}
-
 #[test]
 fn a_carpet_does_not_cover_a_flood_that_stopped_just_before_it() {
     let mut cluster = in_outage();
@@ -383,81 +339,18 @@ fn a_carpet_does_not_cover_a_flood_that_stopped_just_before_it() {
     assert_eq!(dates(&cluster, A), [(onset, Some(onset + ms(500)))]);
 }
 
-crate::unless_folding! {
-    #[test]
-    fn what_a_peer_keeps_under_a_later_date_is_not_dated_by_its_arrival() {
-        let mut cluster = Cluster::calm();
-        cluster.cut_off(&[0]);
-        set_site(&mut cluster, 0, 3_600_000);
-        cluster.restart(0);
-        cluster.pulse(0, A, 500);
-        set_site(&mut cluster, 0, 0);
-        // `s1` carries the time, and cannot check it.
-        cluster.cut_off(&[0, 1, 2]);
-        cluster.run(1500);
-        cluster.restart(0);
-        (cluster.hosts[0].is_cut_off, cluster.hosts[1].is_cut_off, cluster.deaf_to_all) = (false, false, Some(0));
-        cluster.run(1500);
-        cluster.deaf_to_all = None;
-        cluster.cut_off(&[]);
-        cluster.run(20_000);
-        assert_eq!(cluster.story(), story(&[]));
-    }
-}
-
-crate::unless_folding! {
-    #[test]
-    #[should_panic(expected = "it is recorded under its wrong stamps")]
-    fn known_bug_wrong_stamps_come_true_across_a_restart() {
-        let mut cluster = Cluster::calm();
-        cluster.cut_off(&[0]);
-        set_site(&mut cluster, 0, 20_000);
-        cluster.restart(0);
-        cluster.pulse(0, A, 500);
-        set_site(&mut cluster, 0, 0);
-        cluster.cut_off(&[0, 1, 2]);
-        (0..4).for_each(|host| cluster.restart(host));
-        cluster.run(30_000);
-        cluster.cut_off(&[]);
-        cluster.run(20_000);
-        assert_eq!(cluster.story(), story(&[]), "it is recorded under its wrong stamps");
-    }
-}
-
-crate::unless_folding! {
-    #[test]
-    fn a_flood_that_the_first_server_to_boot_has_kept_outlasts_the_slow_clocks_of_the_others() {
-        let mut cluster = Cluster::calm();
-        cluster.cut_off(&[0, 1, 2, 3]);
-        cluster.run(40_000);
-        cluster.restart(0);
-        let onset = cluster.time();
-        cluster.pulse(0, A, 500);
-        (1..4).for_each(|host| cluster.hosts[host].clock_error_ms = -30_000);
-        (1..4).for_each(|host| cluster.restart(host));
-        cluster.cut_off(&[]);
-        cluster.run(4000);
-        cluster.hosts.iter_mut().for_each(|host| host.clock_error_ms = 0);
-        cluster.run(5000);
-        assert_eq!(dates(&cluster, A), [(onset, Some(onset + ms(500)))]);
-    }
-}
-
-crate::fixed_by_the_fold! {
-    #[test]
-    #[should_panic(expected = "they are joined")]
-    fn known_bug_two_floods_are_one_attack_if_the_quorum_is_lost_between_them() {
-        let mut cluster = Cluster::calm();
-        cluster.flood(0, A, 100_000);
-        cluster.run(2000);
-        cluster.cut_off(&[1, 2]);
-        cluster.stop(0, A);
-        cluster.run(7000);
-        cluster.pulse(0, A, 2000);
-        cluster.cut_off(&[]);
-        cluster.run(5000);
-        assert_eq!(dates(&cluster, A).len(), 2, "they are joined");
-    }
+#[test]
+fn two_floods_stay_two_attacks_if_the_quorum_is_lost_between_them() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, A, 100_000);
+    cluster.run(2000);
+    cluster.cut_off(&[1, 2]);
+    cluster.stop(0, A);
+    cluster.run(7000);
+    cluster.pulse(0, A, 2000);
+    cluster.cut_off(&[]);
+    cluster.run(5000);
+    assert_eq!(dates(&cluster, A).len(), 2, "they are joined");
 }
 
 #[test]
@@ -471,7 +364,7 @@ fn a_carpet_covers_no_flood_in_a_prefix_that_is_listed_apart() {
         cluster.run(500);
         cluster.flood(0, "192.0.0.0/16", 200_000);
         cluster.run(1000);
-        let inside = Flood { vectors: vec![Vector::Ntp], ..flood(net(A), 100_000, cluster.time()) };
+        let inside = Flood { vectors: vec![Vector::Ntp], ..flood(100_000, cluster.time()) };
         cluster.hosts[0].judge.floods.insert(net(A), inside);
         cluster.run(1000);
         cluster.cut_off(&[]);
@@ -490,23 +383,13 @@ fn a_carpet_that_awaits_its_end_in_an_outage_takes_nothing_from_a_later_flood_in
     cluster.stop(0, NET);
     cluster.cut_off(&[1, 2]);
     cluster.run(10_000);
-    let inside = Flood { vectors: vec![Vector::Ntp], ..flood(net(A), 100_000, cluster.time()) };
+    let inside = Flood { vectors: vec![Vector::Ntp], ..flood(100_000, cluster.time()) };
     cluster.hosts[0].judge.floods.insert(net(A), inside);
     cluster.find(0, "e1", Some(Attack));
-    cluster.run(4000);
-    // A judge that has just started holds every attack.
-    let (now, began) = (cluster.now(0), cluster.history()[0].began[0].began_ms);
-    let holds =
-        vec![Hold { victim: net(NET), began, cell: CellTag::of(&"e1".parse().unwrap()), carried: None }];
-    let (floods, calms, unconfirmed) = Default::default();
-    cluster.hosts[0].node.on_victims(now, VictimNews { region: east(), floods, calms, holds, unconfirmed });
-    cluster.run(100);
+    cluster.run(4100);
     cluster.cut_off(&[]);
     cluster.run(3000);
-    assert_eq!(
-        cluster.story(),
-        story(if crate::IS_FOLDING { &["+NET", "+A", "-NET"] } else { &["+NET", "+A -NET"] })
-    );
+    assert_eq!(cluster.story(), story(&["+NET", "+A", "-NET"]));
     assert_eq!(cluster.records().last().unwrap().ended[0].last.profile.vectors, [Vector::Syn]);
 }
 
@@ -583,26 +466,6 @@ fn a_carpet_does_not_stand_for_a_kept_flood_that_was_confirmed_before_it_began()
     }
 }
 
-crate::unless_folding! {
-    #[test]
-    fn but_for_a_part_that_is_only_dated_a_little_earlier() {
-        for is_kept in [false, true] {
-            let mut cluster = Cluster::calm();
-            cluster.cut_off(if is_kept { &[3] } else { &[] });
-            let early = flood(net(A), 100_000, cluster.time());
-            cluster.run(300);
-            cluster.flood(0, NET, 200_000);
-            cluster.hosts[3].judge.floods.insert(net(A), early);
-            cluster.run(1000);
-            cluster.stop(0, NET);
-            cluster.pulse(3, A, 0);
-            cluster.cut_off(&[]);
-            cluster.run(5000);
-            assert_eq!(cluster.story().join(" "), story(&["+NET -NET clear"])[0], "{is_kept}");
-        }
-    }
-}
-
 #[test]
 fn a_flood_that_begins_after_a_carpet_has_stopped_is_no_part_of_it() {
     for (pause_ms, lasts_ms) in [(200, 500), (200, 5000), (1500, 200)] {
@@ -612,7 +475,7 @@ fn a_flood_that_begins_after_a_carpet_has_stopped_is_no_part_of_it() {
         cluster.stop(0, NET);
         cluster.run(pause_ms);
         let onset = cluster.time();
-        let inside = Flood { vectors: vec![Vector::Ntp], ..flood(net(A), 100_000, onset) };
+        let inside = Flood { vectors: vec![Vector::Ntp], ..flood(100_000, onset) };
         cluster.hosts[0].judge.floods.insert(net(A), inside);
         cluster.hosts[0].judge.held_by = Some("e1");
         cluster.run(200);
@@ -624,95 +487,6 @@ fn a_flood_that_begins_after_a_carpet_has_stopped_is_no_part_of_it() {
         let vectors: Vec<_> = ends.map(|end| end.last.profile.vectors).collect();
         assert_eq!(vectors, [[Vector::Syn], [Vector::Ntp]], "{pause_ms} {lasts_ms}");
         assert_eq!(dates(&cluster, A), [(onset, Some(onset + ms(lasts_ms)))]);
-    }
-}
-
-crate::unless_folding! {
-    #[test]
-    fn unless_silent_witnesses_hold_the_carpet_open() {
-        let mut cluster = Cluster::calm();
-        cluster.flood(0, NET, 100_000);
-        cluster.run(3000);
-        cluster.stop(0, NET);
-        cluster.hosts[0].judge.held_by = Some("e1");
-        cluster.run(500);
-        let inside = Flood { vectors: vec![Vector::Ntp], ..flood(net(A), 100_000, cluster.time()) };
-        cluster.hosts[0].judge.floods.insert(net(A), inside);
-        cluster.run(3000);
-        assert_eq!(cluster.history().last().unwrap().changed[0].vectors, [Vector::Syn, Vector::Ntp]);
-    }
-}
-
-crate::unless_folding! {
-    #[test]
-    fn nor_is_a_carpets_tail_in_a_cell_whose_exports_are_later_an_attack() {
-        let mut cluster = Cluster::calm();
-        cluster.flood(0, NET, 100_000);
-        cluster.run(3000);
-        cluster.stop(0, NET);
-        cluster.run(400);
-        cluster.pulse(0, A, 500);
-        cluster.run(3000);
-        assert_eq!(cluster.story(), story(&["+NET", "-NET clear"]));
-    }
-}
-
-crate::unless_folding! {
-    #[test]
-    #[should_panic(expected = "it has the later vector")]
-    fn known_bug_a_carpet_whose_calm_takes_long_gains_the_vector_of_a_later_flood() {
-        let mut cluster = Cluster::calm();
-        cluster.flood(0, NET, 100_000);
-        cluster.run(3000);
-        cluster.stop(0, NET);
-        cluster.hosts[0].judge.held_by = Some("e1");
-        cluster.run(5000);
-        let inside = Flood { vectors: vec![Vector::Ntp], ..flood(net(A), 100_000, cluster.time()) };
-        cluster.hosts[0].judge.floods.insert(net(A), inside);
-        cluster.run(5000);
-        (cluster.hosts[0].judge.held_by, cluster.hosts[0].judge.hears) = (None, Some("e1"));
-        cluster.run(2000);
-        let end = cluster.records().into_iter().flat_map(|record| record.ended).next().unwrap();
-        assert_eq!(end.last.profile.vectors, [Vector::Syn], "it has the later vector");
-    }
-}
-
-crate::unless_folding! {
-    #[test]
-    fn a_kept_carpet_has_the_vectors_of_the_floods_that_it_stands_for() {
-        let mut cluster = in_outage();
-        cluster.flood(0, NET, 100_000);
-        for (victim, vector, is_inside) in [(A, Vector::Ntp, true), (B, Vector::Icmp, false)] {
-            cluster.run(500);
-            let part = Flood { vectors: vec![vector], ..flood(net(victim), 100_000, cluster.time()) };
-            cluster.hosts[0].judge.floods.insert(net(victim), part);
-            cluster.run(800);
-            [victim, NET].into_iter().take(1 + usize::from(is_inside)).for_each(|it| cluster.stop(0, it));
-        }
-        cluster.run(3000);
-        cluster.cut_off(&[]);
-        cluster.run(3000);
-        let vectors: Vec<_> =
-            cluster.history().into_iter().flat_map(|it| it.began).map(|it| it.vectors).collect();
-        assert_eq!(vectors, [vec![Vector::Syn, Vector::Ntp], vec![Vector::Icmp]]);
-    }
-}
-
-crate::unless_folding! {
-    #[test]
-    fn a_flood_between_two_words_on_its_carpet_adds_its_vector() {
-        let mut cluster = Cluster::calm();
-        cluster.flood(0, NET, 100_000);
-        cluster.run(1100);
-        let inside = Flood { vectors: vec![Vector::Ntp], ..flood(net(A), 100_000, cluster.time()) };
-        cluster.hosts[0].judge.floods.insert(net(A), inside);
-        cluster.run(100);
-        cluster.stop(0, A);
-        cluster.run(100);
-        cluster.stop(0, NET);
-        cluster.run(5000);
-        let ends: Vec<_> = cluster.records().into_iter().flat_map(|record| record.ended).collect();
-        assert!(ends.len() == 1 && ends[0].last.profile.vectors.contains(&Vector::Ntp), "{ends:?}");
     }
 }
 

@@ -1,9 +1,6 @@
 //! How attacks are dated beside wrong clocks.
 
-use floodwatch_model::attack::{Flood, VictimNews};
-
 use crate::cluster::{A, Cluster, ms, story};
-use crate::judge::{east, flood, net};
 use crate::time::{YEAR_MS, set_site};
 
 #[test]
@@ -28,7 +25,7 @@ fn an_attack_ends_though_its_last_sighting_was_stamped_far_ahead() {
     cluster.hosts[0].stamp_error_ms = 3_600_000;
     cluster.run(100);
     cluster.stop(0, A);
-    (cluster.hosts[0].stamp_error_ms, cluster.hosts[0].judge.holds_stamps) = (0, true);
+    cluster.hosts[0].stamp_error_ms = 0;
     cluster.run(3000);
     assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
 }
@@ -46,29 +43,6 @@ fn a_flood_that_a_lone_server_heard_by_a_fast_clock_is_still_recorded() {
         cluster.run(2000);
         assert_eq!(cluster.story(), story(&["+A -A clear"]));
         assert_eq!(cluster.history()[0].began[0].began_ms, onset);
-    }
-}
-
-crate::unless_folding! {
-    #[test]
-    fn a_flood_whose_onset_was_stamped_ahead_of_its_evidence_is_recorded_once() {
-        let mut cluster = Cluster::calm();
-        cluster.cut_off(&[0]);
-        cluster.run(1500);
-        let flood = Flood { since: cluster.time() + ms(8000), ..flood(net(A), 100_000, cluster.time()) };
-        let news = VictimNews {
-            region: east(),
-            floods: vec![flood],
-            calms: Vec::new(),
-            holds: Vec::new(),
-            unconfirmed: None,
-        };
-        let now = cluster.now(0);
-        cluster.hosts[0].node.on_victims(now, news);
-        cluster.run(5000);
-        cluster.cut_off(&[]);
-        cluster.run(4000);
-        assert_eq!(cluster.story(), story(&["+A -A clear"]));
     }
 }
 
@@ -148,26 +122,12 @@ fn stamps_that_jump_while_the_time_is_not_known_date_no_end() {
         cluster.stop(0, A);
         let last_seen = cluster.time();
         set_site(&mut cluster, 0, jump_ms);
-        cluster.hosts[0].judge.open.insert(net(A), last_seen + ms(jump_ms as u64));
         cluster.run(3000);
         set_site(&mut cluster, 0, 0);
-        cluster.hosts[0].judge.open.insert(net(A), last_seen);
         cluster.cut_off(&[2]);
         cluster.run(8000);
         assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
         assert_eq!(cluster.history()[1].ended[0].ended_ms, last_seen, "{lasts_into_the_jump} {jump_ms}");
-    }
-}
-
-crate::unless_folding! {
-    #[test]
-    fn a_time_that_is_a_little_behind_dates_no_attack() {
-        let mut cluster = Cluster::calm();
-        cluster.hosts.iter_mut().for_each(|host| host.clock_error_ms = -200);
-        cluster.run(500);
-        let onset = cluster.time();
-        cluster.flood(0, A, 100_000);
-        assert_eq!(cluster.history()[0].began[0].began_ms, onset);
     }
 }
 
@@ -226,18 +186,15 @@ fn limit_clocks_that_are_wrong_together_date_an_attack() {
     assert_eq!(cluster.history()[0].began[0].began_ms, onset, "it is misdated");
 }
 
-crate::fixed_by_the_fold! {
-    #[test]
-    #[should_panic(expected = "it is misdated")]
-    fn known_bug_an_end_that_nobody_remembers_is_dated_by_the_restart() {
-        let mut cluster = Cluster::calm();
-        cluster.flood(0, A, 100_000);
-        cluster.run(2000);
-        cluster.stop(0, A);
-        let stopped = cluster.time();
-        cluster.run(1500);
-        (0..4).for_each(|host| cluster.restart(host));
-        cluster.run(5000);
-        assert!(cluster.history()[1].ended[0].ended_ms.0.abs_diff(stopped.0) < 1000, "it is misdated");
-    }
+#[test]
+fn an_end_just_before_a_restart_of_all_servers_has_its_own_date() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, A, 100_000);
+    cluster.run(2000);
+    cluster.stop(0, A);
+    let stopped = cluster.time();
+    cluster.run(1500);
+    (0..4).for_each(|host| cluster.restart(host));
+    cluster.run(5000);
+    assert!(cluster.history()[1].ended[0].ended_ms.0.abs_diff(stopped.0) < 1000, "it is misdated");
 }

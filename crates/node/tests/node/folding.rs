@@ -62,12 +62,6 @@ fn host(number: u32) -> IpNet {
 }
 
 impl Fleet {
-    /// Its servers do not fold yet.
-    fn before_upgrade() -> Self {
-        let fleet = Self::on(&MemoryStore::default(), |_| {});
-        Self { cluster: fleet.cluster.calmed(), ..fleet }
-    }
-
     fn on(store: &MemoryStore, change: impl FnOnce(&mut Parts)) -> Self {
         let topology = revised_with(1, |parts| {
             change(parts);
@@ -93,15 +87,14 @@ impl Fleet {
     }
 
     fn new() -> Self {
-        let mut fleet = Self::before_upgrade();
+        let fleet = Self::on(&MemoryStore::default(), |_| {});
+        let mut fleet = Self { cluster: fleet.cluster.calmed(), ..fleet };
         fleet.restart_all();
         fleet.play(3000);
         fleet
     }
 
     fn restart_all(&mut self) {
-        self.is_folding = true;
-        self.step = ms(5);
         for server in 0..4 {
             self.restart(server);
         }

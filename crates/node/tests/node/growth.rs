@@ -43,7 +43,7 @@ fn a_new_vector_and_each_higher_peak_are_recorded_and_the_end_has_the_true_peak(
 fn five_thousand_attacks_begin_and_end_in_bounded_verdicts_a_tick_apart() {
     let mut cluster = Cluster::calm();
     let (now, victim) = (cluster.time(), |k: u64| net(&format!("10.{}.{}.1/32", k / 250, k % 250)));
-    cluster.hosts[0].judge.floods = (0..5000).map(|k| (victim(k), flood(victim(k), 1000 + k, now))).collect();
+    cluster.hosts[0].judge.floods = (0..5000).map(|k| (victim(k), flood(1000 + k, now))).collect();
     cluster.run(500);
     let history = cluster.history();
     assert!(history[0].began.iter().any(|attack| attack.victim == Some(victim(4999))));

@@ -46,14 +46,11 @@ fn one_that_still_goes_on_is_opened_and_dated_by_its_onset() {
     cluster.run(5000);
     cluster.cut_off(&[]);
     cluster.run(2000);
-    assert_eq!(cluster.story(), story(if crate::IS_FOLDING { &["+A", "+A -A"] } else { &["+A +A -A"] }));
+    assert_eq!(cluster.story(), story(&["+A", "+A -A"]));
     assert_eq!((cluster.history()[0].began[0].began_ms, cluster.history()[0].status), (onset, Attack));
     cluster.stop(0, A);
     cluster.run(2500);
-    assert_eq!(
-        cluster.story(),
-        story(if crate::IS_FOLDING { &["+A", "+A -A", "-A clear"] } else { &["+A +A -A", "-A clear"] })
-    );
+    assert_eq!(cluster.story(), story(&["+A", "+A -A", "-A clear"]));
 }
 
 #[test]
@@ -69,14 +66,7 @@ fn floods_of_whole_links_are_kept_too_unless_a_victim_explains_them() {
     }
     cluster.cut_off(&[]);
     cluster.run(3000);
-    assert_eq!(
-        cluster.story(),
-        story(if crate::IS_FOLDING {
-            &["+A -A clear", "+links -links clear"]
-        } else {
-            &["+links +A -links -A clear"]
-        })
-    );
+    assert_eq!(cluster.story(), story(&["+A -A clear", "+links -links clear"]));
 }
 
 #[test]
@@ -94,46 +84,12 @@ fn what_only_a_cut_off_judge_saw_is_recorded_though_the_history_has_passed_it() 
     assert_eq!(cluster.history()[2].began[0].began_ms, onset);
 }
 
-crate::unless_folding! {
-    #[test]
-    fn a_healed_judge_begins_nothing_that_was_recorded_under_its_name_or_a_wider() {
-        for (healed, its_name, our_name) in [(2, A, A), (3, A, A), (3, A, NET)] {
-            let mut cluster = Cluster::calm();
-            cluster.cut_off(&[healed]);
-            cluster.flood(healed, its_name, 100_000);
-            cluster.find(healed, "e1", Some(Attack));
-            cluster.flood(0, our_name, 100_000);
-            cluster.run(1000);
-            cluster.stop(0, our_name);
-            cluster.hosts[healed].judge = Default::default();
-            cluster.run(4000);
-            cluster.cut_off(&[]);
-            cluster.run(3000);
-            assert_eq!(cluster.story(), [format!("+{our_name}"), format!("-{our_name} clear")]);
-        }
-    }
-}
-
-crate::unless_folding! {
-    #[test]
-    fn a_working_cluster_keeps_nothing_on_disk() {
-        let mut cluster = Cluster::calm();
-        cluster.delay = ms(40);
-        for k in 0..100 {
-            cluster.flood(3, &format!("10.0.0.{k}/32"), 100_000);
-            cluster.run(30);
-            assert!(cluster.hosts.iter().all(|host| host.kept.is_empty()));
-        }
-    }
-}
-
 #[test]
 fn more_floods_than_the_ledger_remembers_ends_are_all_recorded() {
     let mut cluster = in_outage();
     for wave in 0..6 {
         let (now, victim) = (cluster.time(), |k: u64| net(&format!("10.{wave}.{}.{}/32", k / 250, k % 250)));
-        cluster.hosts[0].judge.floods =
-            (0..1000).map(|k| (victim(k), flood(victim(k), 1000 + wave, now))).collect();
+        cluster.hosts[0].judge.floods = (0..1000).map(|k| (victim(k), flood(1000 + wave, now))).collect();
         cluster.run(100);
         cluster.hosts[0].judge.floods.clear();
         cluster.run(3000);
@@ -193,22 +149,6 @@ fn a_member_that_heard_only_the_start_of_a_flood_does_not_record_it_as_over() {
     assert_eq!(cluster.story(), story(&["+A"]));
 }
 
-crate::unless_folding! {
-    #[test]
-    fn a_flood_that_a_slow_clock_passes_on_is_not_taken_for_over() {
-        let mut cluster = Cluster::calm();
-        cluster.cut_off(&[1, 2]);
-        cluster.cut_link = Some((0, 3));
-        cluster.hosts[3].clock_error_ms = -60_000;
-        cluster.restart(3);
-        cluster.run(6000);
-        cluster.flood(3, A, 100_000);
-        cluster.cut_off(&[3]);
-        cluster.run(1000);
-        assert_eq!(cluster.story(), story(&["+A"]));
-    }
-}
-
 #[test]
 fn an_end_is_dated_by_the_last_sighting_though_every_server_has_restarted_since() {
     for stops_before_the_outage in [true, false] {
@@ -251,7 +191,7 @@ fn two_parts_of_a_flood_are_one_once_its_middle_is_heard() {
 
 #[test]
 fn the_one_server_that_kept_a_flood_dates_it_for_those_that_return() {
-    let keepers = (0..3).filter(|&keeper| keeper != 1 || !crate::IS_FOLDING);
+    let keepers = (0..3).filter(|&keeper| keeper != 1);
     for (keeper, phase_ms) in keepers.flat_map(|keeper| [0, 10, 20, 30, 40].map(|phase| (keeper, phase))) {
         let mut cluster = Cluster::calm();
         cluster.flood(keeper, B, 100_000);
@@ -285,13 +225,11 @@ fn a_flood_that_returns_in_an_outage_is_dated_by_its_own_onset() {
     cluster.flood(0, A, 100_000);
     cluster.run(300);
     cluster.stop(0, A);
-    let last_seen = cluster.time();
     cluster.run(1500);
     // It is recorded long after its last evidence, and then ended without `s3`.
     cluster.cut_off(&[]);
     cluster.run(400);
     cluster.cut_off(&[3]);
-    cluster.hosts[0].judge.open.insert(net(A), last_seen);
     cluster.run(800);
     let onset = cluster.time();
     cluster.flood(3, A, 100_000);
@@ -301,26 +239,6 @@ fn a_flood_that_returns_in_an_outage_is_dated_by_its_own_onset() {
     cluster.run(1000);
     assert_eq!(cluster.story(), story(&["+A", "-A clear", "+A"]));
     assert_eq!(cluster.history()[2].began[0].began_ms, onset);
-}
-
-crate::unless_folding! {
-    #[test]
-    fn a_return_that_is_known_only_by_its_end_is_not_dated_by_the_last_attack() {
-        let mut cluster = Cluster::calm();
-        cluster.flood(0, A, 100_000);
-        cluster.run(500);
-        cluster.stop(0, A);
-        // The end is proposed, and then waits for the disks.
-        cluster.are_disks_stuck = true;
-        cluster.run(6000);
-        let last_seen = cluster.time() - ms(2000);
-        cluster.hosts[0].judge.open.insert(net(A), last_seen);
-        cluster.run(300);
-        cluster.free_disks();
-        cluster.run(3000);
-        assert_eq!(cluster.story(), story(&["+A", "-A clear", "+A -A clear"]));
-        assert!(cluster.history()[2].began[0].began_ms >= last_seen);
-    }
 }
 
 #[test]
@@ -359,45 +277,19 @@ fn a_carpet_ends_after_an_outage_only_once_what_is_left_of_it_can_have_been_told
     cluster.run(200);
     cluster.flood(3, A, 100_000);
     cluster.run(1000);
-    assert_eq!(
-        cluster.story(),
-        story(if crate::IS_FOLDING { &["+NET", "+A", "-NET"] } else { &["+NET", "+A -NET"] })
-    );
+    assert_eq!(cluster.story(), story(&["+NET", "+A", "-NET"]));
 }
 
-crate::unless_folding! {
-    #[test]
-    fn a_kept_flood_outlasts_clocks_that_are_set_back_together_as_the_quorum_returns() {
-        for restarts in [false, true] {
-            let mut cluster = in_outage();
-            let onset = cluster.time();
-            cluster.pulse(0, A, 500);
-            for error_ms in [-60_000, 0] {
-                cluster.hosts.iter_mut().for_each(|host| host.clock_error_ms = error_ms);
-                cluster.cut_off(&[]);
-                cluster.run(10_000);
-                (0..4).filter(|_| restarts).for_each(|host| cluster.restart(host));
-                cluster.run(10_000);
-            }
-            assert_eq!(cluster.story(), story(&["+A -A clear"]));
-            assert_eq!(cluster.history()[0].began[0].began_ms, onset);
-        }
+#[test]
+fn a_kept_flood_outlasts_clocks_that_stay_set_back_for_ten_minutes() {
+    let mut cluster = in_outage();
+    cluster.pulse(0, A, 500);
+    for (error_ms, millis) in [(-3_600_000, 610_000), (0, 10_000)] {
+        cluster.hosts.iter_mut().for_each(|host| host.clock_error_ms = error_ms);
+        cluster.cut_off(&[]);
+        cluster.run(millis);
     }
-}
-
-crate::fixed_by_the_fold! {
-    #[test]
-    #[should_panic(expected = "it is lost")]
-    fn known_bug_a_kept_flood_is_lost_if_the_clocks_stay_set_back_for_ten_minutes() {
-        let mut cluster = in_outage();
-        cluster.pulse(0, A, 500);
-        for (error_ms, millis) in [(-3_600_000, 610_000), (0, 10_000)] {
-            cluster.hosts.iter_mut().for_each(|host| host.clock_error_ms = error_ms);
-            cluster.cut_off(&[]);
-            cluster.run(millis);
-        }
-        assert!(!cluster.history().is_empty(), "it is lost");
-    }
+    assert!(!cluster.history().is_empty(), "it is lost");
 }
 
 #[test]
@@ -465,22 +357,6 @@ fn a_flood_is_written_within_a_quarter_of_a_second_whatever_was_written_before()
     }
 }
 
-crate::unless_folding! {
-    #[test]
-    fn the_first_of_an_outage_is_written_in_its_tick() {
-        let mut cluster = Cluster::calm();
-        cluster.cut_off(&[0]);
-        cluster.run(1500);
-        cluster.flood(0, A, 100_000);
-        cluster.run(50);
-        cluster.stop(0, A);
-        cluster.restart(0);
-        cluster.cut_off(&[]);
-        cluster.run(20_000);
-        assert!(!cluster.history().is_empty(), "it is lost");
-    }
-}
-
 #[test]
 fn a_pulse_that_does_not_fit_the_first_verdict_is_recorded_beside_the_next_pulses_attack() {
     let mut cluster = in_outage();
@@ -488,12 +364,8 @@ fn a_pulse_that_does_not_fit_the_first_verdict_is_recorded_beside_the_next_pulse
     victims.iter().for_each(|victim| cluster.flood(0, victim, 100_000));
     cluster.run(1000);
     let last_seen = cluster.time();
-    let mut pulses: Vec<_> = std::mem::take(&mut cluster.hosts[0].judge.floods).into_values().collect();
-    pulses.iter_mut().for_each(|pulse| pulse.seen = last_seen);
-    // A real judge repeats a flood for as long as its windows show it.
-    cluster.run(1900);
-    crate::sizes::tell(&mut cluster, 0, pulses, None);
-    cluster.run(700);
+    cluster.hosts[0].judge.floods.clear();
+    cluster.run(2600);
     victims.iter().for_each(|victim| cluster.flood(0, victim, 100_000));
     cluster.cut_off(&[]);
     cluster.run(5000);

@@ -1,46 +1,11 @@
 //! Floods that whole links show, and the attack with no victim.
 
-use floodwatch_model::attack::Flood;
-use floodwatch_model::link::{Abstention, Alarm};
-use floodwatch_model::verdict::FloodKind;
+use floodwatch_model::link::Alarm;
 use floodwatch_model::verdict::Ruling::{Attack, Clear};
 use floodwatch_node::RelearnError;
 
 use crate::cluster::{A, B, Cluster, JUDGES, NET, ms, story};
-use crate::judge::{east, flood, net};
-use crate::leases::abstaining;
-
-crate::unless_folding! {
-    #[test]
-    fn a_flood_with_no_victim_is_an_attack_until_every_cell_has_been_calm_for_two_seconds() {
-        let mut cluster = Cluster::calm();
-        cluster.find(3, "e2", Some(Attack));
-        assert!((0..4).all(|host| cluster.feed(host).head(&east()) == 2));
-        cluster.run(5000);
-        let evidence = &cluster.history()[0].evidence;
-        assert_eq!((evidence.kind, evidence.witnesses, evidence.roster), (Some(FloodKind::Udp), 90, 100));
-        assert_eq!(cluster.hosts[0].judge.alarm, Some(Alarm::SmallUdp));
-        cluster.find(3, "e2", None);
-        cluster.run(1950);
-        assert_eq!(cluster.story(), story(&["+links"]));
-        cluster.run(250);
-        assert_eq!(cluster.story(), story(&["+links", "-links clear"]));
-        assert_eq!(cluster.hosts[0].judge.alarm, Some(Alarm::Closed));
-    }
-}
-
-crate::unless_folding! {
-    #[test]
-    fn a_silent_cell_keeps_it_open() {
-        let mut cluster = Cluster::calm();
-        cluster.find(0, "e2", None);
-        cluster.find(0, "e1", Some(Attack));
-        cluster.find(0, "e1", Some(Clear));
-        cluster.run(8000);
-        assert_eq!(cluster.story(), story(&["+links"]));
-        assert_eq!((cluster.east_on(2).valid_until_ms, cluster.east_on(2).alarm_open), (None, Some(true)));
-    }
-}
+use crate::judge::{Flood, east, flood, net};
 
 #[test]
 fn a_pulse_whose_news_was_skipped_still_puts_off_the_end() {
@@ -80,10 +45,7 @@ fn an_alarm_with_no_victim_gets_its_first_at_once_and_then_gives_way() {
     cluster.flood(0, A, 100_000);
     assert_eq!(cluster.feed(2).head(&east()), 3);
     cluster.run(5000);
-    assert_eq!(
-        cluster.story(),
-        story(if crate::IS_FOLDING { &["+links", "+A -links"] } else { &["+links", "+A", "-links"] })
-    );
+    assert_eq!(cluster.story(), story(&["+links", "+A -links"]));
 }
 
 #[test]
@@ -107,16 +69,6 @@ fn the_region_never_clears_while_its_links_stay_flooded() {
     assert_eq!(cluster.story(), story(&["+A", "+links -A"]));
 }
 
-crate::unless_folding! {
-    #[test]
-    fn a_flood_counts_in_a_cell_that_is_not_configured_yet() {
-        let mut cluster = Cluster::calm();
-        cluster.find(3, "e9", Some(Attack));
-        cluster.run(5000);
-        assert_eq!(cluster.story(), story(&["+links"]));
-    }
-}
-
 #[test]
 fn relearning_reaches_the_cells_judges_but_needs_force_under_an_alarm() {
     let mut cluster = Cluster::calm();
@@ -130,55 +82,7 @@ fn relearning_reaches_the_cells_judges_but_needs_force_under_an_alarm() {
         (JUDGES.len(), JUDGES.len())
     );
     cluster.settle();
-    assert_eq!(
-        cluster.hosts.iter().map(|host| host.relearned.len()).collect::<Vec<_>>(),
-        [2, 0, 2 * usize::from(crate::IS_FOLDING), 2]
-    );
-}
-
-crate::unless_folding! {
-    #[test]
-    fn a_cell_that_was_never_flooded_may_learn_once_the_flood_is_over_and_does_not_date_its_end() {
-        let mut cluster = Cluster::calm();
-        cluster.find(0, "e1", Some(Attack));
-        cluster.find(0, "e2", None);
-        cluster.run(5000);
-        assert_ne!(cluster.hosts[0].judge.alarm, Some(Alarm::Closed));
-        cluster.find(0, "e1", Some(Clear));
-        let stopped = cluster.time();
-        cluster.run(30_000);
-        assert_eq!((cluster.story(), cluster.hosts[0].judge.alarm), (story(&["+links"]), Some(Alarm::Closed)));
-        cluster.find(0, "e2", Some(Clear));
-        cluster.run(3000);
-        assert_eq!(cluster.history()[1].ended[0].ended_ms, stopped);
-    }
-}
-
-crate::unless_folding! {
-    #[test]
-    fn nor_does_a_victims_later_flood_that_takes_its_place() {
-        // A flood that returns and goes without a name for long is its own.
-        for (named_after_ms, is_its_own) in [(0, false), (300, false), (8000, true)] {
-            let mut cluster = Cluster::calm();
-            cluster.find(0, "e1", Some(Attack));
-            cluster.find(0, "e2", None);
-            cluster.run(2000);
-            cluster.find(0, "e1", Some(Clear));
-            let stopped = cluster.time();
-            cluster.run(8000);
-            cluster.find(0, "e1", Some(Attack));
-            cluster.run(named_after_ms);
-            let named = cluster.time();
-            cluster.hosts[0].judge.floods.insert(net(A), Flood { routers: 90, ..flood(net(A), 100_000, named) });
-            cluster.run(4000);
-            cluster.stop(0, A);
-            ["e1", "e2"].into_iter().for_each(|cell| cluster.find(0, cell, Some(Clear)));
-            cluster.run(4000);
-            assert_eq!(cluster.story(), story(&["+links", "+A", "-links", "-A clear"]));
-            let ended = cluster.history()[2].ended[0].ended_ms;
-            assert!(if is_its_own { ended >= named } else { ended == stopped }, "{named_after_ms}");
-        }
-    }
+    assert_eq!(cluster.hosts.iter().map(|host| host.relearned.len()).collect::<Vec<_>>(), [2, 0, 2, 2]);
 }
 
 #[test]
@@ -210,10 +114,7 @@ fn what_is_left_of_a_carpet_takes_its_place_and_explains_the_links() {
     cluster.run(1000);
     cluster.stop(0, NET);
     cluster.run(6000);
-    assert_eq!(
-        cluster.story(),
-        story(if crate::IS_FOLDING { &["+NET", "+A", "-NET"] } else { &["+NET", "+A -NET"] })
-    );
+    assert_eq!(cluster.story(), story(&["+NET", "+A", "-NET"]));
 }
 
 #[test]
@@ -226,33 +127,13 @@ fn an_attack_that_began_unexplained_gives_way_once_however_long_a_commit_takes()
         cluster.stop(0, A);
         cluster.delay = ms(delay_ms);
         cluster.run(6000);
-        let wide = Flood { routers: 90, ..flood(net(B), 100_000, cluster.time()) };
+        let wide = Flood { routers: 90, ..flood(100_000, cluster.time()) };
         cluster.hosts[0].judge.floods.insert(net(B), wide);
         cluster.run(5000);
         assert_eq!(cluster.story().join(" "), story(&["+A +links -A +B -links"])[0], "{delay_ms}");
         cluster.stop(0, B);
         cluster.run(6000);
         assert_eq!(cluster.story().last(), story(&["+links -B"]).last(), "{delay_ms}");
-    }
-}
-
-crate::unless_folding! {
-    #[test]
-    fn no_end_waits_for_a_cell_of_cached_flows_unless_it_showed_the_flood() {
-        for (flooded, why, verdicts) in
-            [("e1", Abstention::Slow, 2), ("e2", Abstention::Slow, 1), ("e1", Abstention::NoSamples, 1)]
-        {
-            let mut cluster = Cluster::calm();
-            cluster.find(0, flooded, Some(Attack));
-            cluster.find(0, "e1", Some(Clear));
-            cluster.find(0, "e2", None);
-            for _ in 0..20 {
-                let now = cluster.now(0);
-                cluster.hosts[0].node.on_view(now, abstaining("e2", why, why == Abstention::Slow));
-                cluster.run(250);
-            }
-            assert_eq!(cluster.story().len(), verdicts, "{flooded} {why:?}");
-        }
     }
 }
 
@@ -290,7 +171,7 @@ fn a_server_that_was_cut_off_records_no_flood_that_a_victims_attack_has_explaine
             |cluster: &mut Cluster, ruling| [0, 3].map(|host| cluster.find(host, "e1", Some(ruling)));
         set_links(&mut cluster, Attack);
         cluster.run(named_after_ms);
-        let wide = Flood { routers: 90, ..flood(net(A), 100_000, cluster.time()) };
+        let wide = Flood { routers: 90, ..flood(100_000, cluster.time()) };
         cluster.hosts[3].judge.floods.insert(net(A), wide);
         cluster.run(8000);
         if goes_on {
@@ -311,12 +192,9 @@ fn a_server_that_was_cut_off_records_no_flood_that_an_earlier_large_attack_expla
     assert_an_earlier_large_attack_explains(0);
 }
 
-crate::fixed_by_the_fold! {
-    #[test]
-    #[should_panic(expected = "it was explained")]
-    fn known_bug_it_does_if_it_catches_up_from_a_checkpoint() {
-        assert_an_earlier_large_attack_explains(10);
-    }
+#[test]
+fn nor_does_it_if_it_catches_up_from_a_checkpoint() {
+    assert_an_earlier_large_attack_explains(10);
 }
 
 /// So many other attacks follow it before the server returns.
@@ -326,7 +204,7 @@ fn assert_an_earlier_large_attack_explains(others: usize) {
     cluster.cut_off(&[0]);
     cluster.find(3, "e2", Some(Clear));
     cluster.run(1500);
-    let wide = Flood { routers: 90, ..flood(net(A), 100_000, cluster.time()) };
+    let wide = Flood { routers: 90, ..flood(100_000, cluster.time()) };
     cluster.hosts[3].judge.floods.insert(net(A), wide);
     for ruling in [Clear, Attack, Clear] {
         [0, 3].into_iter().for_each(|host| cluster.find(host, "e1", Some(ruling)));

@@ -16,21 +16,11 @@ fn chatter() -> Vec<Message> {
     let mut cluster = Cluster::calm();
     cluster.tap = Some(Vec::new());
     let (now, victim) = (cluster.time(), |k| net(&format!("10.0.0.{k}/32")));
-    cluster.hosts[0].judge.floods = (0..200).map(|k| (victim(k), flood(victim(k), 1000, now))).collect();
+    cluster.hosts[0].judge.floods = (0..200).map(|k| (victim(k), flood(1000, now))).collect();
     cluster.flood(3, A, 100_000);
     cluster.find(3, "e1", Some(Ruling::Attack));
     cluster.run(500);
     cluster.tap.unwrap()
-}
-
-crate::unless_folding! {
-    #[test]
-    fn each_fits_a_datagram_and_news_splits_into_far_smaller_ones() {
-        for message in chatter() {
-            assert!(encode(&message).len() <= 1200);
-            assert!(!message.may_wait() || message.split(160).iter().all(|part| encode(part).len() <= 160));
-        }
-    }
 }
 
 #[test]

@@ -41,7 +41,7 @@ pub fn begin(
     victim: &str,
     (vector, router, pps): (Vector, u32, u64),
 ) -> UnixMs {
-    let mut flood = crate::judge::flood(net(victim), pps, cluster.time());
+    let mut flood = crate::judge::flood(pps, cluster.time());
     (flood.vectors, flood.entrances[0].vantage.0) = (vec![vector], router);
     cluster.hosts[host].judge.floods.insert(net(victim), flood);
     cluster.time()

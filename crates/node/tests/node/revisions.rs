@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use floodwatch_model::attack::{Basis, Entrance, Flood};
+use floodwatch_model::attack::Entrance;
 use floodwatch_model::groups::{Listing, PrefixList};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::status::Status;
@@ -10,8 +10,8 @@ use floodwatch_model::topology::{Seat, Topology};
 use floodwatch_model::verdict::Ruling;
 use floodwatch_record::Revision;
 
-use crate::cluster::{A, Cluster, NET, revised_with, story};
-use crate::judge::{CELLS, east, flood, net};
+use crate::cluster::{A, Cluster, revised_with, story};
+use crate::judge::{CELLS, Flood, east, flood, net};
 
 fn log(cluster: &mut Cluster, number: u64) {
     let members = cluster.topology.members().cloned().collect();
@@ -165,29 +165,6 @@ fn second(key: u16, listed: Option<&str>) -> Arc<Topology> {
     })
 }
 
-crate::unless_folding! {
-    #[test]
-    fn what_a_server_finds_by_an_unapplied_file_counts_only_if_the_revision_in_force_would_have_found_it() {
-        let files = [(0, None, true), (1, None, false), (0, Some(NET), false), (0, Some("10.0.0.0/8"), true)];
-        for (key, listed, expected) in files {
-            let mut cluster = at_revision_1();
-            cluster.cut_off(&[0]);
-            let now = cluster.now(0);
-            cluster.hosts[0].node.set_topology(now, second(key, listed));
-            cluster.run(1500);
-            cluster.flood(0, A, 100_000);
-            cluster.run(1000);
-            cluster.cut_off(&[]);
-            cluster.run(1500);
-            assert_eq!(cluster.story(), story(&[]), "it has yet to fetch the revision");
-            cluster.stop(0, A);
-            cluster.revise(&[0], 1, &CELLS);
-            cluster.run(20_000);
-            assert_eq!(!cluster.story().is_empty(), expected, "{key} {listed:?}");
-        }
-    }
-}
-
 #[test]
 #[should_panic(expected = "the real flood is recorded")]
 fn limit_a_real_flood_that_only_a_server_with_a_withdrawn_key_saw_is_lost() {
@@ -227,7 +204,7 @@ fn a_flood_that_was_found_by_an_old_revision_counts_if_routers_that_are_still_tr
         cluster.run(5000);
         let entrances =
             entrances.map(|it| Entrance { vantage: VantageId(it), pps: 50_000, bps: 1 }).collect();
-        let seen = Flood { basis: Basis::Cell, entrances, ..flood(net(A), 100_000, cluster.time()) };
+        let seen = Flood { entrances, ..flood(100_000, cluster.time()) };
         cluster.hosts[0].judge.floods.insert(net(A), seen);
         cluster.run(1000);
         cluster.stop(0, A);
@@ -276,10 +253,7 @@ fn a_flood_on_whole_links_that_was_found_by_an_old_revision_counts_if_it_has_wit
     assert_eq!([[100, 20], [250, 20]].map(is_recorded_after_f_was_raised), [true, false]);
 }
 
-crate::fixed_by_the_fold! {
-    #[test]
-    #[should_panic(expected = "the real flood is recorded")]
-    fn known_bug_it_is_lost_if_the_liars_of_all_cells_together_could_be_as_many() {
-        assert!(is_recorded_after_f_was_raised([100, 100]), "the real flood is recorded");
-    }
+#[test]
+fn it_is_kept_even_if_the_liars_of_all_cells_together_could_be_as_many() {
+    assert!(is_recorded_after_f_was_raised([100, 100]), "the real flood is recorded");
 }

@@ -200,27 +200,6 @@ fn delay_is_not_taken_for_a_wrong_clock() {
     assert_eq!(cluster.east_on(3).status, Clear);
 }
 
-crate::unless_folding! {
-    #[test]
-    fn two_floods_on_one_victim_are_never_open_together_whatever_the_clocks_say() {
-        let mut cluster = Cluster::on(topology(2, &CELLS), &Default::default()).calmed();
-        cluster.hosts[1].clock_error_ms = -60_000;
-        cluster.restart(1);
-        cluster.run(1000);
-        cluster.cut_off(&[1, 2, 3]);
-        cluster.run(6000);
-        cluster.pulse(0, A, 300);
-        cluster.flood(0, A, 100_000);
-        cluster.run(300);
-        // Neither remembers the time now, so the slow clock makes both floods look recent.
-        (0..2).for_each(|host| cluster.restart(host));
-        cluster.cut_off(&[2, 3]);
-        cluster.hosts[0].judge.is_deaf = true;
-        cluster.run(1000);
-        assert_eq!(cluster.story(), story(&["+A +A -A"]));
-    }
-}
-
 #[test]
 fn a_dead_members_wrong_clock_makes_no_majority_with_the_next() {
     let mut cluster = Cluster::calm();

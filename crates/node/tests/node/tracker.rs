@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use floodwatch_model::attack::{Flood, Rate};
+use floodwatch_model::attack::Rate;
 use floodwatch_model::ids::GroupId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{
@@ -13,7 +13,7 @@ use floodwatch_model::time::{CALM_BEFORE_CLEAR, Mono, UnixMs};
 use floodwatch_node::Node;
 use ipnet::IpNet;
 
-use crate::judge::{Judge, east};
+use crate::judge::{Flood, Judge, east};
 
 #[derive(Default)]
 pub struct Tracker {
