@@ -3,7 +3,8 @@
 use std::fs;
 
 use floodwatch_config::{ClusterFile, read_toml};
-use floodwatch_store::{Folder, Founding, Store, format1};
+use floodwatch_migrate::ledger;
+use floodwatch_store::{Folder, Founding, Store};
 use serde_json::{Value, json};
 
 use crate::site::{Site, TRIO, server};
@@ -21,7 +22,9 @@ fn give_a_long_history(site: &Site) {
     for seq in 1..=VERDICTS {
         (verdict["seq"], verdict["epoch"]) = (json!(seq), json!(seq));
         verdict["status"] = json!(["clear", "attack"][seq as usize % 2]);
-        founding.push_old(serde_json::from_value::<format1::Verdict>(verdict.clone()).unwrap()).unwrap();
+        founding
+            .push(&serde_json::from_value::<ledger::Verdict>(verdict.clone()).unwrap().into_entry())
+            .unwrap();
     }
     founding.finish(TRIO.map(|k| format!("s{k}").parse().unwrap())).unwrap();
 }

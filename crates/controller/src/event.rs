@@ -137,7 +137,6 @@ pub struct Sighting {
 #[serde(rename_all = "lowercase")]
 pub enum Ending {
     /// Its hold or its order has ended, so that cause is spent.
-    #[serde(alias = "stray")]
     Over,
     /// This order overrules it.
     Order(u64),

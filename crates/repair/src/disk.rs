@@ -3,7 +3,7 @@
 use anyhow::Result;
 use floodwatch_config::ServerConfig;
 use floodwatch_ledger::Stored;
-use floodwatch_store::format1::OldLedger;
+use floodwatch_migrate::ledger::OldLedger;
 use floodwatch_store::{Folder, Store, StoreError};
 
 pub struct Disk {
@@ -32,7 +32,7 @@ impl Disk {
         let (store, stored) = Store::open(folder, config.topology.cluster())?;
         let holds = match store.ledger() {
             Some(_) => Holds::New(stored.into()),
-            None => OldLedger::open(&config.data_dir)?.map_or(Holds::Nothing, Holds::Old),
+            None => floodwatch_store::open_old_ledger(&config.data_dir)?.map_or(Holds::Nothing, Holds::Old),
         };
         Ok(Self { store, holds })
     }

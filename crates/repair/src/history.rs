@@ -7,10 +7,10 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{Draft, ServerConfig};
 use floodwatch_ledger::{Gap, Meta, Slot, Stored};
+use floodwatch_migrate::ledger::OldLedger;
 use floodwatch_model::names::{RegionName, list};
 use floodwatch_model::time::Epoch;
 use floodwatch_model::verdict::{Deviations, FloodKind, Ruling, Verdict};
-use floodwatch_store::format1::OldLedger;
 use floodwatch_store::{Backup, Founding, Store};
 use serde::Serialize;
 
@@ -103,7 +103,7 @@ pub fn backup(config: &ServerConfig, path: &Path) -> Result<ExitCode> {
     let write = || -> Result<u64> {
         let draft = Draft::new(path)?;
         let count = match &disk.holds {
-            Holds::Old(old) => old.backup(draft.file())?,
+            Holds::Old(old) => floodwatch_store::back_up_old_ledger(old, draft.file())?,
             Holds::New(stored) => disk.store.backup_for_recovery(stored, draft.file())?,
             Holds::Nothing => return Err(disk.missing()),
         };

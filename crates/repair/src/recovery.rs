@@ -82,7 +82,7 @@ pub fn recover(config: &ServerConfig, from_nothing: bool, accepted: bool) -> Res
             let mut founding = Founding::anew(&store)?;
             let votes = old.summary().tips.values().flat_map(|tip| &tip.vote);
             let voted: Vec<_> = votes.map(|vote| vote.ballot.verdict.clone()).collect();
-            old.verdicts_with(&voted).try_for_each(|verdict| founding.push_old(verdict?))?;
+            old.verdicts_with(&voted).try_for_each(|verdict| founding.push(&verdict?.into_entry()))?;
             founding
         }
     };

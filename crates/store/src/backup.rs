@@ -11,25 +11,23 @@
 //! A stopped server's backup ends with the slot that it voted for, if any. That may have been shown, or never chosen,
 //! so it is marked, has no lines of verdicts, and counts only for a recovery.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Read, Seek, Write};
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use floodwatch_config::{Configuration, Parcel};
 use floodwatch_ledger::{Gap, LedgerId, Link, Slot, Stored};
-use floodwatch_model::names::{ClusterName, RegionName};
+use floodwatch_migrate::ledger::{OldLedger, Order, read_backup};
+use floodwatch_model::names::ClusterName;
 use floodwatch_model::verdict::Verdict;
-use floodwatch_record::State;
+use floodwatch_record::{Entry, State};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::Reading;
 use crate::error::{Result, StoreError};
 use crate::folder::encode;
-use crate::format1::{self, OldLedger};
 use crate::index::records;
 use crate::remains::Restored;
 use crate::{FORMAT, Founding, SavedVersions, Store};
@@ -194,16 +192,13 @@ impl Store {
     }
 }
 
-impl OldLedger {
-    /// In format 1. Returns how many verdicts it wrote.
-    pub fn backup(&self, out: impl Write) -> Result<u64> {
-        let cluster = self.summary().owner.cluster.clone();
-        let header =
-            Header { floodwatch_backup: 1, cluster, ledger: None, holes: Vec::new(), checkpoint: None };
-        let mut writer = Writer::new(out, &header)?;
-        self.verdicts().try_for_each(|verdict| writer.put(&verdict?))?;
-        writer.finish().map(|()| self.summary().heads().map(|head| head.seq).sum())
-    }
+/// Returns how many verdicts it wrote.
+pub fn back_up_old_ledger(old: &OldLedger, out: impl Write) -> Result<u64> {
+    let cluster = old.summary().owner.cluster.clone();
+    let header = Header { floodwatch_backup: 1, cluster, ledger: None, holes: Vec::new(), checkpoint: None };
+    let mut writer = Writer::new(out, &header)?;
+    old.verdicts().try_for_each(|verdict| writer.put(&verdict?))?;
+    writer.finish().map(|()| old.summary().heads().map(|head| head.seq).sum())
 }
 
 /// A backup file whose checksum is right.
@@ -299,36 +294,9 @@ impl Backup {
         Ok(self.lines(None)?.map(|line| parse(&line?, "a line is not a verdict")))
     }
 
-    /// Region by region, which is how 0.4.0 converted them.
-    pub(crate) fn old_verdicts_as_written(
-        &mut self,
-    ) -> Result<impl Iterator<Item = Result<format1::Verdict>>> {
-        Ok(self.lines(None)?.map(|line| parse(&line?, "a line is not a verdict")))
-    }
-
-    /// In the order of a conversion.
-    pub(crate) fn old_verdicts(&mut self) -> Result<impl Iterator<Item = Result<format1::Verdict>>> {
-        #[derive(Deserialize)]
-        struct Line {
-            region: RegionName,
-        }
-        const COMPLAINT: &str = "a line is not a verdict";
-        self.reader.rewind()?;
-        let (mut offset, mut regions) = (read_line(&mut self.reader)?.len() as u64, BTreeMap::new());
-        for _ in 0..self.lines {
-            let line = read_line(&mut self.reader)?;
-            regions.entry(parse::<Line>(&line, COMPLAINT)?.region).or_insert((offset, 0)).1 += 1;
-            offset += line.len() as u64;
-        }
-        let file = self.reader.get_ref();
-        let verdicts_of = |(region, (first, count))| {
-            let mut reader = BufReader::new(Cursor(file, first));
-            let all = std::iter::repeat_with(move || {
-                parse::<format1::Verdict>(&read_line(&mut reader)?, COMPLAINT)
-            });
-            all.filter(move |verdict| !verdict.as_ref().is_ok_and(|it| it.region != region)).take(count)
-        };
-        Ok(format1::by_time(regions.into_iter().map(verdicts_of).collect()))
+    /// Of a backup that has no slots.
+    pub(crate) fn entries(&self, order: Order) -> Result<impl Iterator<Item = Result<Entry>>> {
+        Ok(read_backup(self.reader.get_ref(), self.lines as usize, order)?.map(|entry| Ok(entry?)))
     }
 
     /// One chain from the first slot, broken only by the holes. Each comes with whether it is known to be chosen.
@@ -347,15 +315,6 @@ impl Backup {
             last = slot.link();
             Ok((slot, !unconfirmed))
         }))
-    }
-}
-
-/// One of several places at which a file is read.
-struct Cursor<'a>(&'a File, u64);
-
-impl Read for Cursor<'_> {
-    fn read(&mut self, bytes: &mut [u8]) -> std::io::Result<usize> {
-        self.0.read_at(bytes, self.1).inspect(|&len| self.1 += len as u64)
     }
 }
 

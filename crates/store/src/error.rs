@@ -3,6 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
+use floodwatch_migrate::ledger;
 use floodwatch_model::names::{ClusterName, RegionName};
 
 pub type Result<T, E = StoreError> = std::result::Result<T, E>;
@@ -33,6 +34,17 @@ pub enum StoreError {
     Sync(io::Error),
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+impl From<ledger::Error> for StoreError {
+    fn from(error: ledger::Error) -> Self {
+        match error {
+            ledger::Error::Corrupt(why) => Self::Corrupt(why),
+            ledger::Error::LaterFormat => Self::LaterFormat,
+            ledger::Error::BadBackup => Self::BadBackup(error.to_string()),
+            ledger::Error::Io(error) => Self::Io(error),
+        }
+    }
 }
 
 impl StoreError {

@@ -7,11 +7,11 @@ use floodwatch_ledger::{Gap, LedgerId, Link, Slot, Stored, Write};
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_record::{Entry, Record, State};
 
+use crate::Store;
 use crate::archive::Reading;
 use crate::error::{Result, StoreError};
 use crate::packer::Packer;
 use crate::remains::{Restored, Traces};
-use crate::{Store, format1};
 
 const SLOTS_PER_WRITE: usize = 64;
 
@@ -157,10 +157,6 @@ impl Founding {
     /// Zero before the region's first verdict.
     pub fn seq(&self, region: &RegionName) -> u64 {
         self.state.region(region).head().map_or(0, |head| head.seq)
-    }
-
-    pub fn push_old(&mut self, verdict: format1::Verdict) -> Result<()> {
-        self.push(&verdict.into_entry())
     }
 
     pub fn push(&mut self, entry: &Entry) -> Result<()> {

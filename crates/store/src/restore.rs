@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use floodwatch_ledger::{Gap, Slot};
+use floodwatch_migrate::ledger::{ORDERS, Order};
 use floodwatch_model::names::RegionName;
 use floodwatch_record::{Record, State};
 
@@ -34,7 +35,7 @@ impl Backup {
     pub fn found(&mut self, store: &Store) -> Result<Founding> {
         let mut founding = Founding::anew(store)?;
         if self.ledger.is_none() {
-            self.old_verdicts()?.try_for_each(|verdict| founding.push_old(verdict?))?;
+            self.entries(ORDERS[0])?.try_for_each(|entry| founding.push(&entry?))?;
             return Ok(founding);
         }
         self.slots()?.try_for_each(|slot| founding.write(slot?.0))?;
@@ -94,32 +95,28 @@ impl Backup {
         Ok((added, last))
     }
 
-    /// The slots that a conversion makes of its verdicts: this release's, or that of 0.4.0.
-    fn old_slots(&mut self, is_by_time: bool) -> Result<impl Iterator<Item = Result<Slot>>> {
-        let mut verdicts: Box<dyn Iterator<Item = _>> = match is_by_time {
-            true => Box::new(self.old_verdicts()?),
-            false => Box::new(self.old_verdicts_as_written()?),
-        };
+    /// The slots that a conversion makes of a backup that has none.
+    fn old_slots(&self, order: Order) -> Result<impl Iterator<Item = Result<Slot>>> {
+        let mut entries = self.entries(order)?;
         let mut packer = Packer::default();
         Ok(std::iter::from_fn(move || {
-            let filled =
-                verdicts.find_map(|it| it.map(|verdict| packer.push(&verdict.into_entry())).transpose());
+            let filled = entries.find_map(|it| it.map(|entry| packer.push(&entry)).transpose());
             filled.or_else(|| packer.end_slot().map(Ok))
         }))
     }
 
     /// The disk's history may have had later verdicts in the last of those slots. So they count as far as it vouches.
     fn mend_from_old(&mut self, store: &Store) -> Result<(u64, u64)> {
-        let (mut added, mut last, mut is_by_time) = (0, 0, true);
-        for order in [true, false] {
+        let (mut added, mut last, mut fitting) = (0, 0, ORDERS[0]);
+        for order in ORDERS {
             for slot in self.old_slots(order)? {
                 let link = slot?.link();
                 if link.number > last && store.vouches_for(link) {
-                    (last, is_by_time) = (link.number, order);
+                    (last, fitting) = (link.number, order);
                 }
             }
         }
-        for slot in self.old_slots(is_by_time)?.take(last as usize) {
+        for slot in self.old_slots(fitting)?.take(last as usize) {
             let slot = slot?;
             if store.slot(slot.number()).is_err() {
                 store.0.archive.put(&[slot])?;

@@ -3,19 +3,19 @@
 //! The log names each version by the digest of a small manifest, and the manifest names the tables by theirs. So a
 //! version shares with the one before it all that has not changed, on disk and on the way between servers.
 
-mod old;
 mod tables;
 
 use std::collections::{BTreeMap, HashSet};
 
-use anyhow::{Result, ensure};
+use anyhow::{Error, Result, ensure};
+use floodwatch_migrate::revision::RevisionFile;
 use floodwatch_model::names::ServerName;
 use floodwatch_model::topology::Topology;
 use floodwatch_tables::{Blob, Blobs, Digest, LoadError};
 use serde::{Deserialize, Serialize};
 
 pub use self::tables::{TableDigests, Tables};
-use crate::{Address, ClusterFile};
+use crate::{Address, ClusterFile, parse_toml};
 
 /// One version. A clone shares the tables.
 #[derive(Clone, Debug)]
@@ -72,10 +72,22 @@ impl Configuration {
         Ok(Self::new(version, tables.clone(), tables, BTreeMap::new()))
     }
 
+    /// The version that an earlier release would have recorded for this file, if it dropped no member.
+    pub fn of_old_file(file: &ClusterFile) -> Result<Self> {
+        let manifest = Blob::encode(&RevisionFile { cluster: file.to_toml()?, leaving: BTreeMap::new() });
+        Self::load(file.revision, manifest, &Blobs::default(), None)
+    }
+
     /// What it shares with `like` is not read again. If a blob is missing, the error is [`LoadError::Missing`].
     pub fn load(version: u64, manifest: Blob, blobs: &Blobs, like: Option<&Self>) -> Result<Self> {
-        if manifest.bytes().first() != Some(&0) {
-            return old::load(version, manifest);
+        if RevisionFile::is_one(manifest.bytes()) {
+            let RevisionFile { cluster, leaving } = manifest.decode()?;
+            let leaving = leaving
+                .into_iter()
+                .map(|(name, at)| Ok((name, at.parse().map_err(Error::msg)?)))
+                .collect::<Result<_>>()?;
+            let tables = Tables::new(parse_toml(&cluster)?)?;
+            return Ok(Self { version, in_force: tables.clone(), applied: tables, leaving, manifest });
         }
         let Manifest::Chunked { version: named, in_force, applied, leaving } = manifest.decode()?;
         ensure!(named == version, LoadError::Malformed);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use floodwatch_migrate::controller::Migrated;
 use floodwatch_model::mitigation::{Diversion, Order};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Epoch, UnixMs};
@@ -133,6 +134,15 @@ impl State {
     pub fn note_loss(&mut self) {
         (self.is_incomplete, self.last_order) = (true, None);
         self.marks.retain(|(reader, _), _| reader.is_some());
+    }
+
+    /// Adds what an earlier release had saved.
+    pub fn take_over(&mut self, Migrated { facts, unseen }: Migrated) -> serde_json::Result<()> {
+        self.unseen = serde_json::from_value(unseen.into())?;
+        let outcomes =
+            facts.into_iter().map(|fact| serde_json::from_value(fact).map(|fact| self.apply(fact)));
+        // A damaged fact costs no other.
+        Vec::from_iter(outcomes).into_iter().collect()
     }
 
     pub fn apply(&mut self, fact: Fact) {

@@ -15,17 +15,15 @@ use std::{iter, mem, thread};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::replace_durably;
+use floodwatch_migrate::controller as migrate;
 use nix::fcntl::{FallocateFlags, fallocate};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::sync::watch;
 
 use super::facts::{Fact, State};
-use super::v4;
 
 const VERSION: u64 = 5;
-/// The lines of this version have no checksums.
-const OLDEST_VERSION: u64 = 2;
 /// Of `["0123456789abcdef",`.
 const SUM_BYTES: usize = 20;
 /// Beside the state file, with its routes once more. Nothing else could give back all that damage takes of those.
@@ -49,15 +47,15 @@ pub fn read(path: &Path) -> Result<(State, Option<u64>)> {
     file.read_until(b'\n', &mut first)?;
     let named = serde_json::from_slice::<Value>(&first).ok().and_then(|header| header["version"].as_u64());
     ensure!(named <= Some(VERSION), "a later release wrote it: upgrade Floodwatch");
-    let version = (OLDEST_VERSION..=VERSION).find(|&version| first == header(version).as_bytes());
+    let version = migrate::VERSIONS.chain([VERSION]).find(|&version| first == header(version).as_bytes());
     let mut state = State::default();
     let sound_bytes = match version {
         Some(VERSION) | None => read_lines(file, true, |fact| state.apply(fact))?,
         Some(old) => {
             let mut facts = Vec::new();
-            let sound_bytes = read_lines(file, old > OLDEST_VERSION, |fact| facts.push(fact))?;
-            state = v4::migrate(facts);
-            sound_bytes
+            let sound_bytes = read_lines(file, migrate::has_checksums(old), |fact| facts.push(fact))?;
+            let migrated = migrate::read_journal(facts, |fact| state.apply(fact));
+            state.take_over(migrated).ok().and(sound_bytes)
         }
     };
     if sound_bytes.is_none() || version.is_none() {

@@ -2,15 +2,14 @@
 
 mod facts;
 mod journal;
-mod v1;
-mod v4;
 mod victim;
 
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use floodwatch_config::{make_private_folder, read_text};
+use anyhow::{Context, Result, anyhow};
+use floodwatch_config::make_private_folder;
+use floodwatch_migrate::controller as migrate;
 use floodwatch_model::mitigation::Action;
 
 pub use self::facts::{Calm, Fact, MOST_PAST, Mark, SavedRules, Sent, State};
@@ -81,12 +80,13 @@ impl StateDir {
             return Ok(state);
         }
         let mut state = State::default();
-        for path in self.old_files()? {
-            let output = path.file_stem().unwrap_or_default().to_string_lossy();
-            let does = rules.profiles.get(&*output).and_then(|profile| profile.does(Action::Divert));
-            let action = does.map_or(Action::Divert, |(action, _)| action);
-            v1::migrate(&mut state, &output, action, &read_text(&path)?).with_context(|| unusable(&path))?;
-        }
+        let action_of = |output: &str| {
+            let does = rules.profiles.get(output).and_then(|profile| profile.does(Action::Divert));
+            does.map_or(Action::Divert, |(action, _)| action)
+        };
+        let migrated = migrate::read_outputs(&self.old_files()?, action_of);
+        let migrated = migrated.map_err(|(path, why)| anyhow!(why).context(unusable(&path)))?;
+        state.take_over(migrated).with_context(|| unusable(&self.path))?;
         if state == State::default() {
             state.note_loss();
         }
@@ -96,17 +96,12 @@ impl StateDir {
     /// An earlier release's files are set aside once the new one holds what they did.
     pub fn keep(&self, state: State) -> Result<Journal> {
         let old = self.old_files()?;
-        let set_aside =
-            move || old.iter().for_each(|path| _ = fs::rename(path, path.with_extension("json.v1")));
+        let set_aside = move || migrate::set_aside(&old);
         Journal::start(self.path.join(FILE), State { destinations: Vec::new(), ..state }, set_aside)
     }
 
     fn old_files(&self) -> Result<Vec<PathBuf>> {
-        let paths = fs::read_dir(&self.path).and_then(|dir| dir.map(|entry| Ok(entry?.path())).collect());
-        let mut paths: Vec<PathBuf> =
-            paths.with_context(|| format!("cannot read {}", self.path.display()))?;
-        paths.retain(|path| path.extension().is_some_and(|extension| extension == "json"));
-        Ok(paths)
+        migrate::output_files(&self.path).with_context(|| format!("cannot read {}", self.path.display()))
     }
 }
 

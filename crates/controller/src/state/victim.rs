@@ -37,7 +37,6 @@ pub struct VictimState {
 #[serde(rename_all = "lowercase")]
 pub enum Phase {
     Open,
-    #[serde(alias = "missed")]
     Held(Duration),
     /// The victim is remembered for a while, to notice a return.
     Released(Duration),

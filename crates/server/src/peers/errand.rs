@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::Result;
 use floodwatch_config::{Inventory, Parcel};
 use floodwatch_ledger::Slot;
+use floodwatch_migrate::ledger::{Summary, Verdict};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
-use floodwatch_store::format1::{self, Summary};
 use floodwatch_tables::Digest;
 use serde::{Deserialize, Serialize};
 
@@ -58,7 +58,7 @@ pub enum Outcome {
     NewDisk(Option<Slot>),
     /// It does not, and has this in format 1.
     OldDisk(Option<Summary>),
-    Old(Vec<format1::Verdict>),
+    Old(Vec<Verdict>),
     /// As JSON, since a verdict leaves out its empty fields, and the encoding of errands cannot.
     Verdict(Option<String>),
     Slots(Vec<Slot>),

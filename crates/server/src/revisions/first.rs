@@ -15,11 +15,11 @@ use tracing::warn;
 
 use super::follow::{Follower, RETRY};
 
-pub(super) const PATIENCE: Duration = Duration::from_secs(15);
+pub const PATIENCE: Duration = Duration::from_secs(15);
 
 impl Follower {
     /// The first version is the file that a majority of the members start with.
-    pub(super) async fn propose_own(&self, members: &BTreeSet<ServerName>) {
+    pub async fn propose_own(&self, members: &BTreeSet<ServerName>) {
         let (own, revisions) = (self.revisions.links(), self.revisions.clone());
         if !may_propose(&own, members) {
             return;
@@ -57,7 +57,7 @@ impl Follower {
 }
 
 /// No file changes the members. Servers that have only seeds wait for `apply`.
-pub(super) fn may_propose(own: &ServerConfig, members: &BTreeSet<ServerName>) -> bool {
+pub fn may_propose(own: &ServerConfig, members: &BTreeSet<ServerName>) -> bool {
     !own.cluster.is_seeds()
         && members.contains(&own.name)
         && *members == own.topology.members().cloned().collect()

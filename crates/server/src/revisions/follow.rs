@@ -19,7 +19,7 @@ use crate::ingest::Ingest;
 use crate::metrics::Metrics;
 use crate::peers::{Logged, Peers};
 
-pub(super) const RETRY: Duration = Duration::from_millis(250);
+pub const RETRY: Duration = Duration::from_millis(250);
 
 pub struct Follower {
     pub revisions: Arc<Revisions>,

@@ -8,7 +8,6 @@ mod fetch;
 mod first;
 mod follow;
 mod named;
-mod undated;
 
 use std::collections::BTreeSet;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -27,7 +26,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 use tracing::{info, warn};
 
-pub use self::follow::Follower;
+pub use self::first::{PATIENCE, may_propose};
+pub use self::follow::{Follower, RETRY};
 pub use self::named::{Fate, Named};
 use crate::peers::{Applied, Logged};
 use crate::tls;
@@ -97,7 +97,7 @@ impl Revisions {
                 config = from_files.in_version(last).context(CONTEXT)?.into();
                 links = config.clone();
             } else if number < own
-                && undated::is_dated(&store, stored)
+                && crate::upgrade::is_dated(&store, stored)
                 // It fails for a server that has been added again since, or that no longer has those secrets.
                 && let Ok(last) = from_files.in_version(last)
             {

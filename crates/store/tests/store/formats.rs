@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use floodwatch_migrate::ledger::{self as format1, Ballot, Ruling, Summary, Unsettled, Vote};
 use floodwatch_model::verdict::Verdict;
-use floodwatch_store::format1::{self, Ballot, OldLedger, Ruling, Summary, Unsettled, Vote};
 use floodwatch_store::{Backup, Folder, Store, StoreError};
+use floodwatch_store::{back_up_old_ledger, open_old_ledger};
 use tempfile::{TempDir, tempdir};
 
 use crate::server::{REGIONS, Server, cluster, copy_of, expected, files, history, keep_up, me, open, region};
@@ -22,15 +23,15 @@ fn old_disk() -> TempDir {
 }
 
 fn old_summary() -> Summary {
-    OldLedger::open(old_disk().path()).unwrap().unwrap().summary().clone()
+    open_old_ledger(old_disk().path()).unwrap().unwrap().summary().clone()
 }
 
 #[test]
 fn format_1_reads_as_its_own_backup_does_and_its_file_never_changes() {
     let dir = old_disk();
     let (store, _) = open(dir.path());
-    let (old, mut backup) = (OldLedger::open(dir.path()).unwrap().unwrap(), Vec::new());
-    assert_eq!(old.backup(&mut backup).unwrap(), 6);
+    let (old, mut backup) = (open_old_ledger(dir.path()).unwrap().unwrap(), Vec::new());
+    assert_eq!(back_up_old_ledger(&old, &mut backup).unwrap(), 6);
     assert!(backup == fs::read(fixture("backup-v1.jsonl")).unwrap());
 
     Backup::open(&fixture("backup-v1.jsonl")).unwrap().found(&store).unwrap().finish([me()]).unwrap();

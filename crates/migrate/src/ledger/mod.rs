@@ -1,33 +1,50 @@
 //! The ledger of releases 0.1.0 to 0.3.0: postcard records in redb tables. It is only ever read.
 
+mod backup;
+mod marker;
 mod order;
 mod settle;
 mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::io::ErrorKind::{InvalidData, UnexpectedEof};
-use std::path::Path;
 
 use crc::{CRC_32_ISCSI, Crc, Table};
 use floodwatch_model::names::RegionName;
-use redb::{Database, ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+use redb::{
+    Database, ReadTransaction, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition, TableError,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::order::by_time;
+pub use self::backup::{ORDERS, Order, read_backup};
+pub use self::marker::{check_not_later, write_marker};
+use self::order::by_time;
 pub use self::settle::{End, Plan, Unsettled, settle};
 pub use self::verdict::*;
-use crate::FORMAT;
-use crate::error::{Result, StoreError};
-use crate::overlay::Overlay;
 
 pub const FILE: &str = "ledger.redb";
 /// Holds `format`, `owner` and `tenure`.
-pub(crate) const META: TableDefinition<&str, &[u8]> = TableDefinition::new("meta");
+const META: TableDefinition<&str, &[u8]> = TableDefinition::new("meta");
 const TIPS: TableDefinition<&str, &[u8]> = TableDefinition::new("tips");
 static CRC: Crc<u32, Table<16>> = Crc::<u32, Table<16>>::new(&CRC_32_ISCSI);
 const CACHE_BYTES: usize = 1 << 20;
 const PAGE_BYTES: usize = 256 << 10;
+
+type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the ledger of an earlier release is damaged: {0}")]
+    Corrupt(String),
+    #[error("a later release wrote it")]
+    LaterFormat,
+    #[error("a line is not a verdict")]
+    BadBackup,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
 
 /// All that a file holds but its history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,20 +67,21 @@ pub struct OldLedger {
 }
 
 impl OldLedger {
-    /// Checks every page. It is none if the folder has no ledger of format 1.
-    pub fn open(dir: &Path) -> Result<Option<Self>> {
+    /// Checks every page. It is none if [`FILE`] is empty, or only marks a folder of a format up to `newest`. `file`
+    /// must keep writes from the disk.
+    pub fn open(file: impl StorageBackend, newest: u32) -> Result<Option<Self>> {
         let database = Database::builder()
             .set_cache_size(CACHE_BYTES)
             .set_check_integrity_on_open(true)
-            .create_with_backend(Overlay::open(&dir.join(FILE))?)?;
+            .create_with_backend(file)?;
         let txn = database.begin_read()?;
         if txn.list_tables()?.next().is_none() {
             return Ok(None);
         }
-        match meta(&txn, "format")? {
+        match meta::<u32>(&txn, "format")? {
             1 => {}
-            2..=FORMAT => return Ok(None),
-            _ => return Err(StoreError::LaterFormat),
+            format if (2..=newest).contains(&format) => return Ok(None),
+            _ => return Err(Error::LaterFormat),
         }
         let mut tips = BTreeMap::new();
         for entry in txn.open_table(TIPS)?.iter()? {
@@ -143,13 +161,13 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     postcard::from_bytes(bytes).map_err(corrupt)
 }
 
-fn corrupt(why: impl ToString) -> StoreError {
-    StoreError::Corrupt(why.to_string())
+fn corrupt(why: impl ToString) -> Error {
+    Error::Corrupt(why.to_string())
 }
 
 macro_rules! from_redb {
     ($($error:ident),*) => {$(
-        impl From<redb::$error> for StoreError {
+        impl From<redb::$error> for Error {
             fn from(error: redb::$error) -> Self {
                 match error.into() {
                     // These two are how redb reports a foreign or truncated file.

@@ -12,13 +12,12 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 
-use super::first::{PATIENCE, may_propose};
-use super::follow::{Follower, RETRY};
 use crate::peers::{Errand, Outcome};
+use crate::revisions::{Follower, PATIENCE, RETRY, may_propose};
 
 impl Follower {
     /// Returns once the log's revision is the one to run.
-    pub(super) async fn replace_if_outrun(&self, logged: &Revision, members: &BTreeSet<ServerName>) {
+    pub async fn replace_if_outrun(&self, logged: &Revision, members: &BTreeSet<ServerName>) {
         while self.is_outrun(logged, members).await {
             _ = timeout(PATIENCE, self.propose_own(members)).await;
             sleep(RETRY).await;
@@ -36,7 +35,7 @@ impl Follower {
     }
 
     /// Records an undated revision again, with a date, once most members run it. No file outruns it after that.
-    pub(super) async fn date(&self, members: &BTreeSet<ServerName>) -> ! {
+    pub async fn date(&self, members: &BTreeSet<ServerName>) -> ! {
         let own = self.revisions.config();
         while members.contains(&own.name)
             && let Some(Some(revision)) = self.node.call(|node, _| node.undated_revision().cloned()).await
@@ -63,6 +62,6 @@ impl Follower {
 }
 
 /// Whether the revision in force on this disk has a date. If not, a later file may have been in force in its place.
-pub(super) fn is_dated(store: &Store, stored: &Stored) -> bool {
+pub fn is_dated(store: &Store, stored: &Stored) -> bool {
     Founding::on_what_is_left(store, stored).is_ok_and(|history| history.state().revised().is_some())
 }

@@ -7,8 +7,7 @@ use std::collections::BinaryHeap;
 
 use floodwatch_record::{Entry, Record};
 
-use super::Verdict;
-use crate::error::Result;
+use super::{Result, Verdict};
 
 /// Merges the histories of regions, each of which is in order.
 pub fn by_time(
@@ -30,7 +29,7 @@ pub fn by_time(
 }
 
 impl Verdict {
-    pub(crate) fn into_entry(self) -> Entry {
+    pub fn into_entry(self) -> Entry {
         Entry::Verdict(Record::migrated(&self.into()))
     }
 }

@@ -12,9 +12,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use floodwatch_config::ServerConfig;
 use floodwatch_ledger::{Slot, Stored};
+use floodwatch_migrate::ledger::{self, OldLedger, Plan, Summary, Verdict};
 use floodwatch_model::names::{RegionName, ServerName, list};
-use floodwatch_store::format1::{self, OldLedger, Plan, Summary, Verdict};
-use floodwatch_store::{Founding, Store, StoreError, Upkeep};
+use floodwatch_store::{Founding, Store, StoreError, Upkeep, open_old_ledger};
 use futures_util::future::join_all;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
@@ -47,7 +47,7 @@ impl<E: Into<anyhow::Error>> From<E> for Setback {
 impl Upgrade {
     pub fn open(store: Store) -> Result<Self> {
         let dir = store.folder().path();
-        let (old, is_damaged) = match store.ledger().map_or_else(|| OldLedger::open(dir), |_| Ok(None)) {
+        let (old, is_damaged) = match store.ledger().map_or_else(|| open_old_ledger(dir), |_| Ok(None)) {
             Err(damaged @ StoreError::Corrupt(_)) => {
                 error!("{damaged}. It stays in {}, and this server counts as an empty one", dir.display());
                 (None, true)
@@ -143,7 +143,7 @@ impl Upgrade {
         if config.topology.members().any(|member| *member == config.name) {
             disks.insert(config.name.clone(), Some(own.clone()));
         }
-        let plan = format1::settle(&disks).map_err(|unsettled| Setback::Wait(unsettled.to_string()))?;
+        let plan = ledger::settle(&disks).map_err(|unsettled| Setback::Wait(unsettled.to_string()))?;
         if plan.founder != config.name {
             return Err(Setback::Wait(format!("waiting for {} to convert the history", plan.founder)));
         }
@@ -152,7 +152,7 @@ impl Upgrade {
         let rest = fetch_rest(own, &plan, ask).await?;
         let this = self.clone();
         let stored = spawn_blocking(move || this.convert(rest, &disks)).await??;
-        info!("converted the ledger. {} stays as it is, and is no longer used", format1::FILE);
+        info!("converted the ledger. {} stays as it is, and is no longer used", ledger::FILE);
         Ok(Some(stored))
     }
 
@@ -169,7 +169,7 @@ impl Upgrade {
             for (server, head) in heads.get(&(verdict.region.clone(), verdict.seq)).into_iter().flatten() {
                 ensure!(**head == verdict, "{}: empty the data folder that is wrong", differs(head, server));
             }
-            founding.push_old(verdict)?;
+            founding.push(&verdict.into_entry())?;
         }
         let stored = founding.finish(disks.keys().cloned())?;
         Upkeep::finish(&self.store)?;
@@ -184,11 +184,11 @@ impl Upgrade {
         info!("converting this server's copy of the ledger of an earlier release");
         let mut founding = Founding::anew(&self.store)?;
         for verdict in self.old.iter().flat_map(|old| old.verdicts_with(&[])) {
-            founding.push_old(verdict?)?;
+            founding.push(&verdict?.into_entry())?;
         }
         let stored = founding.finish_like(slot, fetch)?;
         Upkeep::finish(&self.store)?;
-        info!("{} stays as it is, and is no longer used", format1::FILE);
+        info!("{} stays as it is, and is no longer used", ledger::FILE);
         Ok(stored)
     }
 }
