@@ -73,13 +73,46 @@ Under that load 13 still fail, against 15 before. Either a server's main thread 
 - A server that missed a revocation kept that token's reports. Refusing every report without a quorum was rejected, since it would show all controllers as down in just such an outage.
 - A restore brought back revoked tokens without a word. It lists them, and a later `cluster.toml` overrides them.
 
-## What is left
+## The last open parts
 
-- A collector's file still names its routers, as its first cached copy, so that it learns baselines before a server answers.
-- A router that moves to another cell is unheard until a large change of prefixes in the same revision has come. Regrouping first would judge the new cells by the old ceilings.
-- Each voter sends a new member its own checkpoint, so a slow link still takes long. `apply` no longer sends the whole file again.
-- Old formats are not in one place. Slots are hashed and never rewritten, so their decoders stay beside the present ones. The configuration's old formats are in `config/src/configuration/old.rs` and `server/src/revisions/undated.rs`, and the ledger of 0.3.0 is in `store/src/format1` and `server/src/upgrade.rs`.
-  `python3 -m lab.blackbox.upgrading` passed from the released 0.4.0 and 0.5.0, with stale hosts' files, an open attack, a revoked token and an old backup.
+All figures here are with runs, on eight cores, from the same script.
+
+| | before | after |
+|---|---|---|
+| ten changes a second: at both collectors, p50 / p99 / most | 241 / 1,274 / 1,574 ms | 207 / 347 / 560 ms |
+| unknown readings | 0 of 3,348 | 0 of 3,411 |
+| `token add`, and its `apply` | 3.6 s and 1.7 s | 0.2 s and 0.2 s |
+
+Nothing in that work touched the path of a small change, so the first row shows only how runs differ. In the slower one, durability itself took up to 1.4 s, while other jobs were building on the same disk.
+
+**Senders' files hold only seeds.** The routers had stayed as a first cached copy, so that a collector could learn before any server answered. But that copy needed a test of whether it "did the work" of the ledger's part.
+Now the work always comes from a server, and the file adds only addresses. The price is that a collector with an empty disk hears nothing until a server answers. One that has baselines and no routers must not overwrite them, so it saves what it read.
+
+**Commands pass over a long list.** A token made `init` parse the list three times and write it twice.
+
+| option | finding |
+|---|---|
+| The list in a file of its own | `cluster.toml` is what `PUT` takes and what founders start on, so it must stay whole |
+| Parse once, or keep a binary copy | About a second at best, and still linear |
+| A shortcut for tokens alone | Leaves a renamed cell waiting |
+| Keep an outline: the hash of the list's text, its digest, and one row for each set of guards | Chosen. Placement and validation need only the guards, so every command that leaves the list alone runs its usual code |
+
+**Routers move ahead of a long list.** Regrouping at once judged new cells by old ceilings, and gave a false attack. Holding back their runs would still have delayed real ones.
+But only rows that change limits matter, and those are few. So a server notes a long change as two: first the rows that change the limits of addresses which are protected already, and then the rest. A collector regroups once it has the first.
+One pass over the difference was not enough, since a row that is taken changes what the rows inside it inherit.
+
+**Servers invite silent collectors.** After a recovery on new hosts a collector knew nobody. Each judge now sends its address, sealed with the collector's key, to the port for routers of a collector that has not asked it for 5 s. The collector heeds that only while all its judges are silent.
+
+**A company's certificate is tied to the fleet secret.** It names a host, and a member that missed a revision does not know the new hosts. Having leaving members sign their successors fails when those are dead.
+A newcomer now shows a MAC of its own certificate under the fleet secret. That counts only if it claims a later revision, and the certificate names the host that it claims. So a retired server can pose as a moved one until the secret is rotated, but it could already forge every collector.
+
+**One download at a time.** Each voter sent a new member its checkpoint, and each its configuration. The ledger asks again for whatever is lost, so the links now drop a request for slots while a large frame is arriving. No rule of the ledger changed, so there was nothing to model-check.
+With 200,000 prefixes, a checkpoint of 2.5 MB and a link of 2 Mbit/s, `apply` took 62 s and 15.2 MB before, and takes 36 s and 8.9 MB (one run each). It now waits for as long as some server is downloading, which a member with a full disk is not.
+
+**A draft's fate can be unknown.** Writing the missing test showed that a server which caught up from a checkpoint would take its draft for lost, and make the change again. It now answers 503.
+
+**Old formats are in `crates/migrate`.** A crate above the daemons would have needed their private types made public, so it lies below them. It turns a controller's old facts into the JSON of the present ones, which gave the same state for all five stored files.
+Two things cannot move there. Slots are hashed, so old kinds of entry stay in `record`. And two steps need the members to agree, so they are in `server/src/upgrade`.
 
 ## A late try undid a later change
 

@@ -12,7 +12,7 @@
 
 **Cause** of the time: each voter sends its checkpoint at once, so they share the link. Each member answers `apply` with 503 after 15 s, and the command then sends the file to the next, the slow one included. Had the last one answered before the member voted, it would have exited 2 with "the revision is recorded", which may be what was seen. The runbook named only a leaving member as the reason for that.
 
-**Fix** None in the code. The runbook now names both reasons.
+**Fix** None at first. [Later](../one-configuration.md#the-last-open-parts), a member came to download from one peer at a time, and `apply` to wait for that.
 
 **What did not work** On paper, waiting for as long as the new member answers: one with a full disk answers for ever, and nothing shows a checkpoint's progress.
 

@@ -72,12 +72,17 @@ def timed(site: Deployment, *arguments: object) -> None:
     print(f"floodwatch {arguments[0]}: {time.time() - began:.1f} s")
 
 
-def found(site: Deployment, prefixes: int, customers: int, silent: int) -> None:
+def write_lists(site: Deployment, prefixes: int, customers: int) -> list[str]:
     """Customers are scattered over the addresses, which makes the list as large as it can be."""
     options = site.lists()
     with (site.folder / "prefixes.csv").open("a") as file:
         for block in random.sample(range(11 << 16, 100 << 16), prefixes):
             file.write(f"\n{ipaddress.IPv4Address(block << 8)}/24,customer-{random.randrange(customers)}")
+    return options
+
+
+def found(site: Deployment, prefixes: int, customers: int, silent: int) -> None:
+    options = write_lists(site, prefixes, customers)
     collectors = " ".join(f"127.0.0.1:{port}" for port in site.collector_ports)
     with (site.folder / "roster.csv").open("a") as file:
         for n in range(silent):
@@ -175,6 +180,34 @@ def measure(site: Deployment, args: argparse.Namespace) -> bool:
     return not watch.unknown and attacks == [(f"{VICTIM}/32", None)] and rows == expected
 
 
+def use_the_folder(site: Deployment, args: argparse.Namespace) -> bool:
+    """Times a new token, a renamed cell, and then another list in which no row is the same."""
+    watch, roster, admin = Watch(), site.folder / "roster.csv", ("--config", site.dir / "admin.toml")
+    header, *rows = roster.read_text().splitlines()
+    with ThreadPoolExecutor(1 + COLLECTORS) as pool, ExitStack() as stopping:
+        stopping.callback(watch.stop.set)
+        watchers = [pool.submit(watch_collector, site, watch, n) for n in range(COLLECTORS)]
+        watchers.append(pool.submit(watch_servers, site, watch))
+
+        def apply() -> None:
+            before = max(seen[-1][1] for seen in watch.versions)
+            timed(site, "apply", site.dir, *admin)
+            wait_until("at both collectors", lambda: all(seen[-1][1] > before for seen in watch.versions))
+
+        timed(site, "token", "add", site.dir, "alice", "--role", "read")
+        apply()
+        roster.write_text("\n".join([f"{header},cell", *(f"{row},new-{row.split(',')[1]}" for row in rows)]))
+        timed(site, "init", site.dir, "--update", "--roster", roster)
+        apply()
+        timed(site, "init", site.dir, "--update", *write_lists(site, args.prefixes, args.customers)[2:])
+        apply()
+        timed(site, "export", site.dir, *admin)
+    for watcher in watchers:
+        watcher.result()
+    print(f"unknown: {len(watch.unknown)} of {watch.readings} readings {sorted(set(watch.unknown))[:3]}")
+    return not watch.unknown and [it["ended_ms"] for it in read(site.api(0) + "/v1/attacks")["attacks"]] == [None]
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary")
@@ -196,9 +229,7 @@ def main() -> int:
         print_usage(site)
         is_right = measure(site, args)
         print_usage(site)
-        timed(site, "token", "add", site.dir, "alice", "--role", "read")
-        timed(site, "apply", site.dir, "--config", site.dir / "admin.toml")
-        timed(site, "export", site.dir, "--config", site.dir / "admin.toml")
+        is_right &= use_the_folder(site, args)
     return int(not is_right)
 
 

@@ -24,7 +24,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Collector {
-    /// The collector's key, routers and judges, as `init` wrote them
+    /// The collector's key and servers, as `init` wrote them
     #[arg(long, value_name = "FILE", env = "FLOODWATCH_CONFIG")]
     config: PathBuf,
     /// Where to listen, if not on the address that the routers send to

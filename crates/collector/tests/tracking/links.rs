@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use floodwatch_model::ids::CellId;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::sample::Sample;
 use floodwatch_model::verdict::Ruling;
@@ -93,5 +94,28 @@ fn an_order_to_relearn_that_comes_late_is_passed_on_under_its_own_date_or_not_at
             bench.answers.iter().flat_map(|it| Envelope::parse(it)).rfind(|it| it.header.kind == Kind::Note);
         let note = Note::read(envelope.unwrap().open(&bench.plan.key).unwrap()).unwrap();
         assert_eq!(note.relearn, is_passed_on.then_some(order));
+    }
+}
+
+#[test]
+fn links_that_move_to_judges_who_know_of_no_flood_do_not_learn_it() {
+    for is_other_collector in [false, true] {
+        let mut bench = flooded_links();
+        let left_with_servers = bench.collector.save(bench.now.mono).baselines;
+        bench.plan.cells[0].id = CellId([7; 8]);
+        bench.restart_judge();
+        if is_other_collector {
+            bench.restart_collector(false);
+            bench.play_steps(25, SCATTERED);
+            bench.collector.on_baselines(bench.now.mono, &bench.plan.cells[0].routers, &left_with_servers);
+        } else {
+            bench.collector.revise(bench.now.mono, &bench.plan);
+        }
+        bench.play(20, SCATTERED);
+        assert_eq!(
+            bench.rulings().last(),
+            Some(&Ruling::Attack),
+            "at another collector: {is_other_collector}"
+        );
     }
 }
