@@ -163,7 +163,7 @@ impl Lab {
     #[track_caller]
     fn until_the_states_are(&self, expected: &[&str]) {
         self.bench.until(&format!("the routes read {expected:?}"), || {
-            self.bench.cluster.world().diversions.iter().map(|own| &own["state"]).eq(expected)
+            self.bench.cluster.world().diversions.values().map(|own| &own["state"]).eq(expected)
         });
     }
 
@@ -378,14 +378,15 @@ fn a_mistyped_neighbor_is_corrected_at_once_or_after_a_drain() {
             lab.edit("rules.toml", "neighbor", "actions = []\nneighbor");
             reload();
             let is_gone = |row: &serde_json::Value| row["state"] == "withdrawn" || row["state"] == "refused";
-            lab.bench.until("it is drained", || lab.bench.cluster.world().diversions.iter().all(is_gone));
+            lab.bench.until("it is drained", || lab.bench.cluster.world().diversions.values().all(is_gone));
         }
         lab.edit("rules.toml", "actions = []", "");
         lab.edit("rules.toml", wrong, "127.0.0.1");
         reload();
         lab.until_the_router_has(&[A, B]);
         lab.bench.until("both read announced", || {
-            lab.bench.cluster.world().diversions.iter().filter(|row| row["state"] == "announced").count() == 2
+            lab.bench.cluster.world().diversions.values().filter(|row| row["state"] == "announced").count()
+                == 2
         });
         drop(controller);
         let _controller = lab.bench.controller("state");
@@ -555,7 +556,7 @@ fn a_hung_exabgp_has_no_route_announced_and_gets_no_line_that_was_given_up() {
     std::thread::sleep(Duration::from_secs(4));
     signal(&exabgp, Signal::SIGCONT);
     let is_withdrawn = |row: &serde_json::Value| row["state"] == "withdrawn";
-    lab.bench.until("all is withdrawn", || lab.bench.cluster.world().diversions.iter().all(is_withdrawn));
+    lab.bench.until("all is withdrawn", || lab.bench.cluster.world().diversions.values().all(is_withdrawn));
     std::thread::sleep(Duration::from_secs(1));
     lab.until_the_router_has(&[]);
 }

@@ -13,6 +13,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Json, Router, body::Body};
 use floodwatch_model::attack::{Attack, AttackPage, Unconfirmed};
+use floodwatch_model::controller_report::ControllerReport;
 use floodwatch_model::status::{RegionStatus, Status, Statuses, VerdictPage};
 use floodwatch_model::time::{Epoch, LEASE, UnixMs};
 use floodwatch_model::verdict::{Began, Evidence, FloodKind, Ruling, Verdict};
@@ -75,7 +76,7 @@ pub struct World {
     pub vectors: Vec<&'static str>,
     pub orders: Vec<Value>,
     /// The last list of routes that a controller has sent.
-    pub diversions: Vec<Value>,
+    pub diversions: BTreeMap<u64, Value>,
     /// How far its readers' clocks are ahead of the cluster's.
     pub readers_ahead: Duration,
 }
@@ -228,7 +229,7 @@ fn api(server: Server) -> Router {
         )
         .route("/v1/unconfirmed", get(async || Json(json!({"unconfirmed": []}))))
         .route("/v1/orders", get(orders))
-        .route("/v1/controllers/{name}", put(report))
+        .route("/v1/controllers/{name}", put(report).get(async || StatusCode::NOT_FOUND))
         .route("/v1/stream", get(events))
         .route("/v1/admin/cells/{cell}/relearn", post(relearn))
         .route("/v1/admin/backup", post(backup))
@@ -244,8 +245,10 @@ async fn heads(State((index, world)): State<Server>) -> Result<Json<Value>, Stat
 }
 
 async fn report(State((_, world)): State<Server>, body: axum::body::Bytes) -> StatusCode {
-    if let Value::Array(diversions) = serde_json::from_slice::<Value>(&body).unwrap()["diversions"].take() {
-        world.lock().unwrap().diversions = diversions;
+    if let Some(changes) = serde_json::from_slice::<ControllerReport>(&body).unwrap().changes {
+        let list = &mut world.lock().unwrap().diversions;
+        list.retain(|number, _| changes.after.is_some() && !changes.removed.contains(number));
+        list.extend(changes.rows.iter().map(|row| (row.number, json!(row.diversion))));
     }
     StatusCode::NO_CONTENT
 }

@@ -33,6 +33,15 @@ impl Error {
         page.lost.map(|count| Self::Lost { region: region.clone(), after, count })
     }
 
+    /// Whether any server answered with one of these HTTP statuses.
+    pub fn is_refused_with(&self, statuses: &[u16]) -> bool {
+        match self {
+            Self::Refused { status, .. } => statuses.contains(&status.as_u16()),
+            Self::AllFailed(errors) => errors.iter().any(|error| error.is_refused_with(statuses)),
+            Self::Settings(_) | Self::Unavailable { .. } | Self::Lost { .. } => false,
+        }
+    }
+
     /// Whether the same request may succeed later.
     pub fn is_transient(&self) -> bool {
         match self {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use bytes::Bytes;
+use floodwatch_model::controller_report::ControllerRoutes;
 use floodwatch_model::mitigation::{DiversionPage, NewOrder, Order};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Response};
@@ -39,6 +40,19 @@ impl Client {
         self.send_in_time(server, request.header(CONTENT_TYPE, "application/json").body(report))
             .await
             .map(drop)
+    }
+
+    /// The newest report of that controller which any server has. It fails only if no server answers.
+    pub async fn last_report(&self, name: &str) -> Result<Option<ControllerRoutes>, Error> {
+        let path = format!("/v1/controllers/{name}");
+        let all = self.fetch_each::<ControllerRoutes>(&path, WAIT_FOR_EACH).await;
+        if let Some(newest) = all.into_iter().max_by_key(|own| own.last.heard_ms) {
+            return Ok(Some(newest));
+        }
+        match self.fetch(&path).await {
+            Err(error) if error.is_refused_with(&[401, 403, 404]) => Ok(None),
+            outcome => outcome.map(Some),
+        }
     }
 
     pub async fn forget_controller(&self, server: usize, name: &str) -> Result<(), Error> {

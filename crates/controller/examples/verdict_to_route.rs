@@ -107,10 +107,13 @@ fn server(ledger: Ledger, events: broadcast::Sender<Event>) -> Router {
         .route("/v1/regions", get(async |State(ledger): State<Ledger>| Json(statuses(&ledger.borrow()))))
         .route("/v1/regions/r0/verdicts", get(history))
         .route("/v1/attacks", get(async move || attacks))
+        .route("/v1/growth", get(async || Json(json!({"attacks": [], "mark": "0", "more": false}))))
         .route("/v1/orders", get(async || Json(json!({"orders": []}))))
         .route(
             "/v1/controllers/{name}",
-            put(async |_: String| ()).layer(axum::extract::DefaultBodyLimit::disable()),
+            put(async |_: String| ())
+                .get(async || axum::http::StatusCode::NOT_FOUND)
+                .layer(axum::extract::DefaultBodyLimit::disable()),
         )
         .route("/v1/stream", get(events))
         .with_state(ledger)

@@ -16,7 +16,7 @@ use crate::exabgp;
 use crate::output::host_name;
 use crate::rules::{self, Rules};
 
-/// The plan has a thread to itself. These parse the cluster's answers and make the deliveries.
+/// The plan has a thread to itself. These parse the cluster's answers and make all deliveries but those to webhooks.
 const WORKERS: usize = 3;
 
 #[derive(clap::Subcommand)]

@@ -11,6 +11,7 @@ mod effects;
 mod event;
 mod exabgp;
 mod flowspec;
+mod listing;
 mod output;
 mod plan;
 mod planner;

@@ -3,9 +3,11 @@
 pub mod attack;
 mod calendar;
 pub mod claim;
+pub mod controller_report;
 pub mod export;
 pub mod finding;
 pub mod groups;
+pub mod growth;
 pub mod ids;
 pub mod keys;
 pub mod link;

@@ -18,8 +18,6 @@ use crate::time::UnixMs;
 /// A controller reports every second, so one that is silent for this long is down.
 pub const DOWN_AFTER: Duration = Duration::from_secs(5);
 
-pub const MAX_REPORT_BYTES: usize = 8 << 20;
-
 /// A controller's name goes into URLs and tables as it is.
 pub fn is_controller_name(name: &str) -> bool {
     let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
@@ -222,19 +220,6 @@ pub struct SessionStatus {
     #[schema(value_type = Option<String>)]
     pub neighbor: Option<IpAddr>,
     pub established: bool,
-}
-
-/// The body of `PUT /v1/controllers/NAME`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct ControllerReport {
-    /// Why it cannot do its whole job.
-    pub trouble: Option<String>,
-    pub outputs: Vec<OutputStatus>,
-    /// Changes whenever `diversions` does.
-    pub revision: u64,
-    /// Null if this server has been sent that revision.
-    #[schema(value_type = Option<Vec<Diversion>>)]
-    pub diversions: Option<Vec<Arc<Diversion>>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

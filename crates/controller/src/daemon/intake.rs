@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use floodwatch_client::cli::ClusterArgs;
 use floodwatch_client::{AttackFeed, AttackUpdate, Client, Error, PrefixCopy, clock, is_confirmed};
-use floodwatch_model::attack::Attack;
+use floodwatch_model::growth::GrowthPage;
 use floodwatch_model::listed::Listed;
 use floodwatch_model::mitigation::OrderPage;
 use floodwatch_model::names::RegionName;
@@ -16,14 +16,18 @@ use floodwatch_model::status::{Statuses, VerdictPage};
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedPage;
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::bulk::Bulk;
+use super::reported::{Identity, last_routes, senior_routes};
+use super::sizes::Sizes;
+use crate::listing::ReportedRoute;
 use crate::plan::Plan;
 use crate::planner::{Clocks, is_watched};
 
-const SIZES_EVERY: Duration = Duration::from_secs(1);
-/// With more open attacks, their sizes are read less often. A peak that doubles comes on the stream all the same.
-const SIZES_A_SECOND: usize = 10_000;
+const SENIORS_EVERY: Duration = Duration::from_secs(1);
+/// A start waits this long to hear what other controllers have chosen.
+const WAIT_FOR_SENIORS: Duration = Duration::from_secs(1);
 const PREFIXES_EVERY: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_FAILED_READ: Duration = Duration::from_millis(200);
 const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(3);
@@ -34,7 +38,9 @@ const TRIES_FOR_A_TOKEN: u32 = 10;
 pub enum Input {
     Feed(AttackUpdate),
     Past(Option<(OrderPage, Option<UnconfirmedPage>)>),
-    Sizes(Vec<Attack>),
+    Sizes(Option<GrowthPage>),
+    LastRoutes(Option<Vec<ReportedRoute>>),
+    SeniorRoutes(Vec<ReportedRoute>),
     Proof(Clocks, Option<Statuses>),
     /// The copy comes back, with what the policies need of it if it has changed.
     Prefixes(PrefixCopy, Option<Vec<Listed>>),
@@ -47,8 +53,11 @@ pub enum Input {
 
 pub struct Intake {
     args: Arc<ClusterArgs>,
+    me: Identity,
     pub client: Client,
     feed: AttackFeed,
+    /// The feed waits until the plan has all of it.
+    verdict: Option<Bulk>,
     /// Whether the plan has yet to be given the feed's open attacks. Those wait for the orders that may release them.
     is_behind: bool,
     /// When the plan was last given the orders and the cluster's time.
@@ -61,7 +70,11 @@ pub struct Intake {
     /// Since when those reads have failed.
     unread: BTreeMap<(RegionName, u64), Instant>,
     is_reading_past_orders: bool,
-    is_sizing: bool,
+    sizes: Sizes,
+    is_reading_last_routes: bool,
+    is_reading_seniors: bool,
+    /// Whether the plan has been told what senior controllers have chosen, or that nobody can say.
+    has_seniors: bool,
     is_proving: bool,
     is_refused: bool,
     is_rereading: bool,
@@ -74,22 +87,27 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub fn new(args: Arc<ClusterArgs>, client: Client, plan: &Plan) -> Self {
+    pub fn new(args: Arc<ClusterArgs>, me: Identity, client: Client, plan: &Plan) -> Self {
         let client = client.as_controller().following_orders();
         let feed = AttackFeed::knowing(&client, plan.seen());
-        let (is_behind, orders_given, tasks, reading, is_sizing, is_refused) = Default::default();
+        let (is_behind, orders_given, tasks, reading, sizes, is_refused) = Default::default();
         let in_touch = Instant::now();
         Self {
             args,
+            me,
             client,
             feed,
+            verdict: None,
             is_behind,
             orders_given,
             in_touch,
             has_missed_a_server: Arc::default(),
             tasks,
             reading,
-            is_sizing,
+            sizes,
+            is_reading_last_routes: false,
+            is_reading_seniors: false,
+            has_seniors: false,
             is_refused,
             unread: BTreeMap::new(),
             is_reading_past_orders: false,
@@ -103,22 +121,23 @@ impl Intake {
 
     /// From the files as they are now.
     pub fn renewed(&self, plan: &Plan) -> Result<Self> {
-        Ok(Self::new(self.args.clone(), self.args.client()?, plan))
+        Ok(Self::new(self.args.clone(), self.me.clone(), self.args.client()?, plan))
     }
 
     /// Safe to cancel.
     pub async fn next(&mut self) -> Input {
         tokio::select! {
-            update = self.feed.next() => Input::Feed(update),
+            update = self.feed.next(), if self.verdict.is_none() => Input::Feed(update),
             Some(input) = self.tasks.join_next() => input.expect("a read does not panic"),
+            else => std::future::pending().await,
         }
     }
 
-    /// Returns whether `client` has changed.
+    /// Returns whether the reports must start anew.
     pub fn take(&mut self, input: Input, plan: &mut Plan) -> Result<bool> {
         match input {
             Input::Feed(AttackUpdate::Verdict { verdict, age }) if !self.is_behind => {
-                plan.on_verdict(verdict, age)
+                self.verdict = Some(Bulk::new(verdict, age));
             }
             Input::Feed(AttackUpdate::Verdict { .. }) => {}
             Input::Feed(AttackUpdate::Orders(_)) => self.give_orders(plan),
@@ -141,10 +160,11 @@ impl Intake {
                     plan.on_rewound(&seen.region);
                 }
                 // What is under way may be of the old ledger.
-                (self.tasks, self.reading, self.is_sizing, self.is_refused) = Default::default();
+                (self.tasks, self.reading, self.sizes, self.is_refused) = Default::default();
                 (self.is_proving, self.is_rereading, self.prefixes) =
                     (false, false, Some(PrefixCopy::default()));
-                self.is_reading_past_orders = false;
+                (self.is_reading_past_orders, self.is_reading_last_routes, self.is_reading_seniors) =
+                    Default::default();
             }
             Input::Past(pages) => {
                 self.is_reading_past_orders = false;
@@ -153,9 +173,17 @@ impl Intake {
                     plan.on_past_orders(&orders.orders);
                 }
             }
-            Input::Sizes(attacks) => {
-                self.is_sizing = false;
-                plan.on_sizes(&attacks);
+            Input::Sizes(page) => self.sizes.on_page(page),
+            Input::LastRoutes(routes) => {
+                self.is_reading_last_routes = false;
+                if let Some(routes) = routes {
+                    plan.on_last_report(routes);
+                    return Ok(true);
+                }
+            }
+            Input::SeniorRoutes(routes) => {
+                (self.is_reading_seniors, self.has_seniors) = (false, true);
+                plan.on_senior_routes(&routes);
             }
             Input::Proof(clocks, statuses) => {
                 self.is_proving = false;
@@ -190,14 +218,14 @@ impl Intake {
             Input::Files(None) => self.is_rereading = false,
             Input::Files(Some(client)) => {
                 tracing::info!("its files have changed, and the cluster answers by the new ones");
-                *self = Self::new(self.args.clone(), client, plan);
+                *self = Self::new(self.args.clone(), self.me.clone(), client, plan);
                 return Ok(true);
             }
             Input::Access(client) => {
                 self.is_refused = false;
                 if let Some(client) = client.context("the cluster no longer takes this controller's token")? {
                     tracing::info!("the cluster takes the new token");
-                    *self = Self::new(self.args.clone(), client, plan);
+                    *self = Self::new(self.args.clone(), self.me.clone(), client, plan);
                     return Ok(true);
                 }
             }
@@ -207,6 +235,10 @@ impl Intake {
 
     /// Call it after each input, and several times a second. Returns whether it has more to do at once.
     pub fn review(&mut self, plan: &mut Plan) -> bool {
+        self.verdict = self.verdict.take().and_then(|verdict| verdict.step(plan));
+        if self.verdict.is_some() {
+            return true;
+        }
         let statuses = if self.has_statuses { self.feed.board().statuses(clock::now()) } else { Vec::new() };
         let knows_orders = self.feed.orders(clock::now()).is_some();
         if self.has_missed_a_server.swap(false, Ordering::Relaxed) {
@@ -214,6 +246,7 @@ impl Intake {
         }
         if let Some(open) = self.feed.open()
             && knows_orders
+            && self.has_seniors
             && !statuses.is_empty()
             && std::mem::take(&mut self.is_behind)
         {
@@ -224,7 +257,11 @@ impl Intake {
         if is_current && knows_orders && statuses.iter().any(is_watched) {
             self.in_touch = Instant::now();
         }
+        if is_current {
+            plan.on_growth(&self.sizes.take_known(&statuses));
+        }
         self.read_what_is_missing(plan);
+        self.read_reports(plan);
         is_current && plan.read_missed_verdict()
     }
 
@@ -315,19 +352,42 @@ impl Intake {
                 Input::Proof(clocks, statuses)
             });
         }
-        if plan.needs_sizes() && !std::mem::replace(&mut self.is_sizing, true) {
-            let client = self.client.clone();
-            let open = self.feed.open().map_or(0, BTreeMap::len);
-            let pause = SIZES_EVERY.max(Duration::from_secs((open / SIZES_A_SECOND) as u64));
+        if plan.needs_sizes()
+            && let Some(read) = self.sizes.read(&self.client)
+        {
+            self.tasks.spawn(async move { Input::Sizes(read.await) });
+        }
+    }
+
+    fn read_reports(&mut self, plan: &Plan) {
+        if plan.needs_last_report() && !std::mem::replace(&mut self.is_reading_last_routes, true) {
+            let (client, name) = (self.client.clone(), self.me.name.clone());
+            self.tasks.spawn(async move {
+                let routes = last_routes(&client, &name).await.ok();
+                if routes.is_none() {
+                    sleep(PAUSE_AFTER_FAILED_READ).await;
+                }
+                Input::LastRoutes(routes)
+            });
+        }
+        if (!self.has_seniors || plan.has_queue()) && !std::mem::replace(&mut self.is_reading_seniors, true) {
+            let (client, me, receivers) =
+                (self.client.clone(), self.me.clone(), plan.receivers().into_values().collect());
+            let (pause, patience) = if self.has_seniors {
+                (SENIORS_EVERY, Duration::MAX)
+            } else {
+                (Duration::ZERO, WAIT_FOR_SENIORS)
+            };
             self.tasks.spawn(async move {
                 sleep(pause).await;
-                Input::Sizes(client.open_attacks().await.unwrap_or_default().0)
+                let routes = timeout(patience, senior_routes(&client, &me, receivers)).await;
+                Input::SeniorRoutes(routes.ok().and_then(Result::ok).unwrap_or_default())
             });
         }
     }
 
     fn check_access(&mut self, error: &Error) {
-        if !is_refused_with(error, &[401, 403]) {
+        if !error.is_refused_with(&[401, 403]) {
             self.reread_files();
         } else if !std::mem::replace(&mut self.is_refused, true) {
             let (args, old) = (self.args.clone(), self.client.clone());
@@ -340,14 +400,6 @@ impl Intake {
             let (args, old) = (self.args.clone(), self.client.clone());
             self.tasks.spawn(async move { Input::Files(args.reread(old).await) });
         }
-    }
-}
-
-pub fn is_refused_with(error: &Error, statuses: &[u16]) -> bool {
-    match error {
-        Error::Refused { status, .. } => statuses.contains(&status.as_u16()),
-        Error::AllFailed(errors) => errors.iter().any(|error| is_refused_with(error, statuses)),
-        Error::Settings(_) | Error::Unavailable { .. } | Error::Lost { .. } => false,
     }
 }
 

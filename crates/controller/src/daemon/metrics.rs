@@ -24,8 +24,11 @@ impl Health for Status {
             return Some("it is standing by".into());
         }
         // An output's own words may name a victim.
-        let failing = self.outputs.iter().find(|output| output.error.is_some());
-        self.trouble.clone().or_else(|| failing.map(|output| format!("output {} is failing", output.name)))
+        let failing = self.report.outputs.iter().find(|output| output.error.is_some());
+        self.report
+            .trouble
+            .clone()
+            .or_else(|| failing.map(|output| format!("output {} is failing", output.name)))
     }
 }
 
@@ -35,7 +38,7 @@ impl Collector for Status {
 
         let mut by_output = |name, help, value: fn(&OutputStatus) -> usize| {
             let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
-            self.outputs.iter().try_for_each(|output| {
+            self.report.outputs.iter().try_for_each(|output| {
                 metric
                     .encode_family(&[("output", output.name.as_str())])?
                     .encode_gauge(&(value(output) as i64))
@@ -50,13 +53,13 @@ impl Collector for Status {
         let mut metric =
             encoder.encode_descriptor("diversions", "Routes and rules", None, MetricType::Gauge)?;
         for state in [Announced, Held, Withdrawing, Sending, Queued, Proposed, Refused] {
-            let count = self.diversions.iter().filter(|diversion| diversion.state == state).count();
+            let count = self.counts.get(&state).copied().unwrap_or(0);
             metric.encode_family(&[("state", word(&state))])?.encode_gauge(&(count as i64))?;
         }
         let mut metric =
             encoder.encode_descriptor("deliveries", "Tries to tell an output", None, MetricType::Counter)?;
         for (output, is_done) in
-            self.outputs.iter().flat_map(|output| [(&output.name, true), (&output.name, false)])
+            self.report.outputs.iter().flat_map(|output| [(&output.name, true), (&output.name, false)])
         {
             let labels = [("output", output.as_str()), ("outcome", if is_done { "done" } else { "failed" })];
             let count = self.deliveries.get(&(output.clone(), is_done)).unwrap_or(&0);

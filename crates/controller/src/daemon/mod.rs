@@ -1,12 +1,17 @@
 //! The loop around the plan. It never waits for a server, an output or the disk.
 
+mod bulk;
 mod dry_run;
 mod intake;
 mod metrics;
 mod outputs;
+mod reported;
+mod shared_list;
+mod sizes;
 mod speakers;
 mod status;
 
+use std::collections::HashSet;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -20,6 +25,7 @@ use floodwatch_config::{folder_of, make_private_folder};
 use floodwatch_daemon::signals::{Signal, Signals};
 use floodwatch_daemon::systemd::{Pulse, bad_configuration};
 use floodwatch_daemon::{dns, health};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -27,8 +33,10 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use self::dry_run::Tally;
 use self::intake::Intake;
 use self::outputs::{Built, Outputs};
+use self::reported::Identity;
+use self::shared_list::SharedList;
 use self::speakers::Speakers;
-use self::status::{Status, start_reports};
+use self::status::{Reporter, Status};
 use crate::event::News;
 use crate::plan::{Outgoing, Plan};
 use crate::rules::Rules;
@@ -56,13 +64,7 @@ pub enum Mode {
 
 /// Where the plan's facts go.
 enum Memory {
-    Disk {
-        journal: Journal,
-        progress: watch::Receiver<Progress>,
-        /// The last change that gave a route a place, and until when it is waited for.
-        awaited: (u64, Instant),
-        _locked: StateDir,
-    },
+    Disk { journal: Journal, progress: watch::Receiver<Progress>, _locked: StateDir },
     Tally(Tally),
 }
 
@@ -83,6 +85,7 @@ struct Controller {
     speakers: Speakers,
     memory: Memory,
     status: watch::Sender<Status>,
+    list: Arc<Mutex<SharedList>>,
     reports: JoinSet<()>,
     /// Why the last reload was refused.
     bad_rules: Option<String>,
@@ -93,7 +96,7 @@ pub async fn run(settings: Settings) -> Result<()> {
     let folder = settings.rules.as_deref().map_or(Path::new("."), folder_of).to_owned();
     let prints = if let Mode::DryRun { json, .. } = settings.mode { Some(json) } else { None };
     let (client, mut outputs) =
-        (settings.cluster.client().map_err(bad_configuration)?, Outputs::new(folder, prints));
+        (settings.cluster.client().map_err(bad_configuration)?, Outputs::new(folder, prints)?);
     settings.load(&outputs, &client).map_err(bad_configuration)?;
     let status = watch::Sender::new(Status::default());
     if let Some(address) = settings.listen {
@@ -128,15 +131,18 @@ pub async fn run(settings: Settings) -> Result<()> {
     let memory = match dir {
         Some(dir) => {
             let journal = dir.keep(state)?;
-            Memory::Disk { progress: journal.progress(), journal, awaited: (0, Instant::now()), _locked: dir }
+            Memory::Disk { progress: journal.progress(), journal, _locked: dir }
         }
         None => {
             plan.on_saved(u64::MAX);
+            plan.on_last_report(Vec::new());
             Memory::Tally(Tally::default())
         }
     };
     plan.outputs().iter().for_each(|output| tracing::info!("output {} is starting", output.name));
-    let intake = Intake::new(settings.cluster.clone(), client, &plan);
+    let me = Identity { name: settings.name.as_str().into(), started_ms: clock::now().wall };
+    status.send_modify(|status| status.report.started_ms = me.started_ms);
+    let intake = Intake::new(settings.cluster.clone(), me, client, &plan);
     let mut controller = Controller {
         settings,
         plan,
@@ -145,10 +151,10 @@ pub async fn run(settings: Settings) -> Result<()> {
         speakers,
         memory,
         status,
+        list: Arc::default(),
         reports: JoinSet::new(),
         bad_rules: None,
     };
-    controller.start_reports();
     let outcome = controller.run(&mut signals).await;
     controller.finish().await.and(outcome)
 }
@@ -195,7 +201,7 @@ impl Controller {
             if input.map(|input| self.intake.take(input, &mut self.plan)).transpose()? == Some(true) {
                 self.start_reports();
             }
-            if let Some((delivery, outcome)) = outcome {
+            for (delivery, outcome) in self.outputs.ended(outcome) {
                 self.plan.on_outcome(&delivery, outcome);
             }
             if let Some((speaker, notice)) = notice {
@@ -222,22 +228,23 @@ impl Controller {
         self.speakers.keep(self.plan.speakers());
         self.outputs.on_delivered(delivered);
         let facts = self.plan.take_facts();
-        match &mut self.memory {
-            Memory::Tally(tally) => tally.take(facts, &self.plan),
-            Memory::Disk { journal, awaited, .. } => {
-                let has_route = facts.iter().any(|fact| matches!(fact, Fact::Route(_, _, Some(_))));
-                let change = journal.write(facts)?;
-                if has_route {
-                    *awaited = (change, Instant::now() + WAIT_FOR_DISK);
-                }
+        let place =
+            |fact: &Fact| if let Fact::Route(_, target, Some(_)) = fact { Some(*target) } else { None };
+        let placed =
+            HashSet::<_>::from_iter(facts.iter().filter(|_| !deliveries.is_empty()).filter_map(place));
+        let awaited = match &mut self.memory {
+            Memory::Tally(tally) => {
+                tally.take(facts, &self.plan);
+                None
             }
-        }
+            Memory::Disk { journal, .. } => Some((journal.write(facts)?, &*journal)),
+        };
         for delivery in deliveries {
-            let is_new = matches!(delivery.event.news, News::Announce(_)) && !delivery.event.repeat;
-            let saved = match &self.memory {
-                Memory::Disk { journal, awaited, .. } if is_new => Some(saved(journal.progress(), *awaited)),
-                _ => None,
-            };
+            let is_new =
+                matches!(&delivery.event.news, News::Announce(route) if placed.contains(&route.target));
+            let saved = awaited
+                .filter(|_| is_new && !delivery.event.repeat)
+                .map(|(change, journal)| saved(journal.progress(), (change, Instant::now() + WAIT_FOR_DISK)));
             self.outputs.deliver(delivery, timeout, futures_util::future::OptionFuture::from(saved));
         }
         Ok(())
@@ -263,31 +270,36 @@ impl Controller {
     }
 
     fn start_reports(&mut self) {
-        if let Memory::Disk { .. } = self.memory {
-            self.reports = start_reports(
-                &self.settings.cluster,
-                &self.intake,
-                &self.settings.name,
-                &self.status.subscribe(),
-            );
+        if matches!(self.memory, Memory::Tally(_)) || self.plan.needs_last_report() {
+            return;
         }
+        // The former reporters may run for a moment more, so they keep a list of their own.
+        let list = self.list.lock().for_new_reporters();
+        self.list = Arc::new(list.into());
+        let reporter = |server| Reporter {
+            args: self.settings.cluster.clone(),
+            client: self.intake.client.clone(),
+            server,
+            name: self.settings.name.as_str().into(),
+            statuses: self.status.subscribe(),
+            list: self.list.clone(),
+            has_missed: self.intake.has_missed_a_server.clone(),
+        };
+        self.reports = (0..self.intake.client.servers().len()).map(|server| reporter(server).run()).collect();
     }
 
     fn publish(&mut self) {
         let unsaved = if let Memory::Disk { journal, .. } = &self.memory { journal.error() } else { None };
-        self.status.send_modify(|status| {
-            if status.revision != self.plan.revision() {
-                (status.revision, status.diversions) =
-                    (self.plan.revision(), Arc::new(self.plan.diversions()));
-            }
-            status.trouble = self
-                .intake
-                .trouble()
-                .or(unsaved)
-                .or_else(|| self.bad_rules.clone())
-                .or_else(|| self.intake.misnamed.clone());
-            (status.at, status.outputs) = (Some(Instant::now()), self.plan.outputs());
-            status.deliveries.clone_from(&self.outputs.counts);
+        let mut list = self.list.lock();
+        list.apply(self.plan.take_list_changes());
+        let counts = list.counts.clone();
+        drop(list);
+        self.status.send_modify(|Status { at, report, counts: published, deliveries }| {
+            let misconfigured = || self.bad_rules.clone().or_else(|| self.intake.misnamed.clone());
+            report.trouble = self.intake.trouble().or(unsaved).or_else(misconfigured);
+            (report.outputs, report.receivers) = (self.plan.outputs(), self.plan.receivers());
+            (*at, *published) = (Some(Instant::now()), counts);
+            deliveries.clone_from(&self.outputs.counts);
         });
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use floodwatch_client::Client;
 use smol_str::SmolStr;
+use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinSet;
 
 use crate::delivery::{Delivery, Failure};
@@ -18,7 +19,10 @@ use crate::rules::Rules;
 
 /// Batches of lines for syslog that may be on their way. It is told of what other outputs did, as well as it can be.
 const MAX_MENTIONS: usize = 1_000;
+/// Each makes some 9,000 requests a second.
+const WEBHOOK_THREADS: usize = 2;
 
+type Outcome = (Delivery, Result<(), Failure>);
 pub type Built = BTreeMap<SmolStr, Arc<Output>>;
 
 pub struct Outputs {
@@ -27,22 +31,24 @@ pub struct Outputs {
     /// In a dry run, whether to print JSON.
     prints: Option<bool>,
     built: Built,
-    flights: JoinSet<(Delivery, Result<(), Failure>)>,
+    flights: JoinSet<Outcome>,
+    webhook_threads: Vec<Handle>,
     mentions: JoinSet<()>,
     /// The deliveries so far, by output and by whether they succeeded.
     pub counts: BTreeMap<(SmolStr, bool), u64>,
 }
 
 impl Outputs {
-    pub fn new(folder: PathBuf, prints: Option<bool>) -> Self {
-        Self {
+    pub fn new(folder: PathBuf, prints: Option<bool>) -> Result<Self> {
+        Ok(Self {
             folder,
             prints,
             built: Built::new(),
             flights: JoinSet::new(),
+            webhook_threads: (0..WEBHOOK_THREADS).map(|_| webhook_thread()).collect::<Result<_>>()?,
             mentions: JoinSet::new(),
             counts: BTreeMap::new(),
-        }
+        })
     }
 
     /// Checks every output, even in a dry run. Nothing changes until `install`.
@@ -80,27 +86,45 @@ impl Outputs {
     /// It begins once `first` has completed.
     pub fn deliver(&mut self, delivery: Delivery, timeout: Duration, first: impl Future + Send + 'static) {
         let output = self.built[&delivery.output].clone();
-        self.flights.spawn(async move {
+
+        self.webhook_threads.rotate_left(1);
+        let runtime = if let Output::Webhook(_) = *output {
+            self.webhook_threads[0].clone()
+        } else {
+            Handle::current()
+        };
+        let flight = async move {
             first.await;
             let outcome = output.deliver(&delivery.event, timeout).await;
             (delivery, outcome)
-        });
+        };
+        self.flights.spawn_on(flight, &runtime);
     }
 
-    /// Safe to cancel.
-    pub async fn next(&mut self) -> Option<(Delivery, Result<(), Failure>)> {
-        let (delivery, outcome) = self.flights.join_next().await?.expect("a delivery does not panic");
-        let (output, news) = (&delivery.output, &delivery.event.news);
-        match &outcome {
-            Ok(()) if !delivery.event.repeat && self.prints.is_none() && news.route().is_some() => {
-                self.on_delivered(vec![(output.clone(), news.clone())]);
+    /// Safe to cancel. Give it to `ended`.
+    pub async fn next(&mut self) -> Option<Outcome> {
+        Some(self.flights.join_next().await?.expect("a delivery does not panic"))
+    }
+
+    /// All the deliveries that have ended, beginning with one from `next`.
+    pub fn ended(&mut self, first: Option<Outcome>) -> Vec<Outcome> {
+        let others =
+            std::iter::from_fn(|| Some(self.flights.try_join_next()?.expect("a delivery does not panic")));
+        let outcomes = Vec::from_iter(first.into_iter().chain(others));
+        outcomes.iter().for_each(|outcome| self.count(outcome));
+        outcomes
+    }
+
+    fn count(&mut self, (Delivery { output, event, .. }, outcome): &Outcome) {
+        match outcome {
+            Ok(()) if !event.repeat && self.prints.is_none() && event.news.route().is_some() => {
+                self.on_delivered(vec![(output.clone(), event.news.clone())]);
             }
             _ => *self.counts.entry((output.clone(), outcome.is_ok())).or_default() += 1,
         }
-        if let Err(Failure { why, .. }) = &outcome {
-            tracing::warn!("{output} could not {news}, and will try again: {why}");
+        if let Err(Failure { why, .. }) = outcome {
+            tracing::warn!("{output} could not {}, and will try again: {why}", event.news);
         }
-        Some((delivery, outcome))
     }
 
     /// Counts and logs the routes that have been announced or withdrawn, each with its output's name.
@@ -132,4 +156,14 @@ impl Outputs {
     pub async fn stop(&mut self) {
         self.flights.shutdown().await;
     }
+}
+
+/// In a pool whose threads share their work, a request spends a third of its time waking them.
+fn webhook_thread() -> Result<Handle> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    std::thread::Builder::new()
+        .name("webhooks".into())
+        .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+    Ok(handle)
 }

@@ -8,6 +8,7 @@ use floodwatch_model::time::{Mono, UnixMs};
 use super::Stage;
 use super::timers::{Retry, Told};
 use crate::event::{Cause, Ending, MAX_ATTACKS_LISTED, News, Route};
+use crate::listing::Memo;
 use crate::planner::{Desired, Reason, Wanted};
 use crate::state::Sent;
 
@@ -184,6 +185,13 @@ impl Entry {
         // Whatever the outcome, the output may no longer have it.
         self.receipt = Receipt::Unknown;
         Some(News::Withdraw(sent.route.clone(), ending))
+    }
+
+    /// None unless the output may have a route.
+    pub fn memo(&self) -> Option<Memo> {
+        let Route { target, measure, cause, .. } = &self.sent.as_ref().filter(|sent| !sent.is_refused)?.route;
+        let held_until = self.desired.wanted.as_ref().and_then(|wanted| wanted.held_until);
+        Some(Memo { filter: target.filter, rate_bps: measure.rate_bps, cause: cause.clone(), held_until })
     }
 
     /// The route to list, its state and the reason for that. It `is_carried` unless its BGP session is down.

@@ -5,12 +5,12 @@
 //! output never holds more than its budget. Each entry is filed in the indexes that apply to it, so no step scans.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use floodwatch_model::mitigation::Diversion;
 use floodwatch_model::names::RegionName;
-use floodwatch_model::time::Mono;
+use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_routes::Family;
 use smol_str::SmolStr;
 
@@ -23,8 +23,16 @@ use crate::planner::{Class, Desired, Ground, Rank, Reason};
 use crate::rules::{Budgets, Profile};
 use crate::state::{Fact, Sent};
 
-/// The first that is due goes first, and of those the largest.
-type Job = (Mono, Reverse<Option<Rank>>, Target);
+/// The first that is due goes first, and of those the largest. Floods of one order of magnitude take turns by their
+/// age, so that in a campaign no route waits while ever more pass it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Job {
+    due: Mono,
+    magnitude: Reverse<Option<(Class, Option<u32>)>>,
+    placed_at: Option<UnixMs>,
+    rank: Reverse<Option<Rank>>,
+    target: Target,
+}
 
 #[derive(Debug, Default)]
 pub struct Register {
@@ -34,7 +42,7 @@ pub struct Register {
     repeat: Option<Duration>,
     /// The families for which it has a BGP session.
     carried: BTreeSet<Family>,
-    entries: BTreeMap<Target, Entry>,
+    entries: HashMap<Target, Box<Entry>>,
     jobs: BTreeMap<Urgency, BTreeSet<Job>>,
     places: Budgets<Places>,
     unsaved: BTreeSet<Target>,
@@ -223,7 +231,7 @@ impl Register {
     }
 
     fn first(&self, urgency: Urgency) -> Option<(Mono, Target)> {
-        let own = self.jobs.get(&urgency).and_then(BTreeSet::first).map(|&(due, _, target)| (due, target));
+        let own = self.jobs.get(&urgency).and_then(BTreeSet::first).map(|job| (job.due, job.target));
         // While something waits for a place, withdrawals are as urgent as that.
         let is_pressed =
             urgency == Urgency::New && self.places.iter().any(|places| !places.waiting.is_empty());
@@ -272,7 +280,9 @@ impl Register {
     }
 
     pub fn targets(&self) -> Vec<Target> {
-        self.entries.keys().copied().collect()
+        let mut targets = Vec::from_iter(self.entries.keys().copied());
+        targets.sort_unstable();
+        targets
     }
 
     pub fn is_empty(&self) -> bool {
@@ -293,7 +303,7 @@ impl Register {
     /// The whole table. It lists a route only once that is on record, like any other announcement.
     pub fn sync(&self, effects: &Effects) -> Sync {
         let mut sync = Sync { at_ms: effects.now.wall, routes: Vec::new(), may_keep: Vec::new() };
-        for entry in self.entries.values() {
+        for entry in self.targets().iter().map(|target| &self.entries[target]) {
             match (&entry.desired.wanted, &entry.sent, &entry.receipt) {
                 (Some(_), Some(sent), Receipt::Told(..) | Receipt::Presumed)
                     if !entry.is_leaving(self.stage) =>
@@ -342,7 +352,8 @@ impl Register {
         if entry.strays != strays {
             effects.facts.push(Fact::Strays(self.output.clone(), target, entry.strays.clone()));
         }
-        effects.listing.set_route(&self.output, target, self.row(&entry, effects));
+        let row = self.row(&entry, effects).map(|row| (row, entry.memo()));
+        effects.listing.set_route(&self.output, target, row);
         let is_in_use = entry.sent.is_some() || !entry.strays.is_empty() || entry.flight != Flight::None;
         if is_in_use || entry.desired != Desired::default() {
             self.file(target, &entry, true);
@@ -374,7 +385,7 @@ impl Register {
 
     /// Changes a setting on which the indexes or the listing depend.
     fn refile_all(&mut self, effects: &mut Effects, change: impl FnOnce(&mut Self)) {
-        let (entries, old_name) = (std::mem::take(&mut self.entries), self.output.clone());
+        let (entries, old_name) = (BTreeMap::from_iter(self.entries.drain()), self.output.clone());
         for (&target, entry) in &entries {
             self.file(target, entry, false);
         }
@@ -387,7 +398,7 @@ impl Register {
                 effects.facts.push(Fact::Route(old_name.clone(), target, None));
                 effects.facts.push(Fact::Strays(old_name.clone(), target, Vec::new()));
                 effects.listing.set_route(&old_name, target, None);
-                self.change(target, effects, |new| *new = entry);
+                self.change(target, effects, |new| *new = *entry);
             }
         }
     }
@@ -399,7 +410,10 @@ impl Register {
         }
         let rank = entry.desired.wanted.as_ref().map(|wanted| wanted.rank);
         if let Some((urgency, due)) = entry.job(self.stage, self.repeat) {
-            set(self.jobs.entry(urgency).or_default(), Some((due, Reverse(rank), target)), is_in);
+            let magnitude = Reverse(rank.map(|rank| (rank.class, rank.weight.checked_ilog10())));
+            let placed_at = entry.sent.as_ref().map(|sent| sent.since_ms);
+            let job = Job { due, magnitude, placed_at, rank: Reverse(rank), target };
+            set(self.jobs.entry(urgency).or_default(), Some(job), is_in);
         }
         set(&mut self.unsaved, entry.waits_for_facts.map(|_| target), is_in);
         set(&mut self.queued, entry.desired.queued.as_ref().map(|_| target), is_in);

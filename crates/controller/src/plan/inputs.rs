@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use floodwatch_client::{begun, is_confirmed};
 use floodwatch_model::attack::{Attack, AttackId, Rate};
+use floodwatch_model::growth::Growth;
 use floodwatch_model::mitigation::{Order, OrderKind};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, VerdictPage};
@@ -17,7 +18,7 @@ use super::Plan;
 use crate::delivery::{Stage, Start, Told, Trail};
 use crate::effects::Effects;
 use crate::event::Cause;
-use crate::planner::{Awaited, Case, Clocks, Reported, Wait, is_watched};
+use crate::planner::{Awaited, Case, Clocks, Wait, is_watched};
 use crate::state::{AttackState, Fact, Victim, larger};
 
 /// The floods that came and went unseen are read only while fewer victims than this are waiting out a hold.
@@ -59,7 +60,6 @@ impl Plan {
             let attack = AttackState { is_undated: true, ..state_of(listed, listed.began_ms.epoch()) };
             let (is_news, is_old) = (self.is_news(&victim, &attack), age(&listed.id) > HELD_UP_AFTER);
             self.planner.begin(&victim, attack);
-            self.planner.on_reported(&victim, reported(listed));
             if is_news && is_old {
                 self.history_from = now + WAIT_FOR_END;
             }
@@ -97,39 +97,46 @@ impl Plan {
     }
 
     /// Newer figures for attacks that are open. The ledger records a peak only when it doubles, and no new router.
-    pub fn on_sizes(&mut self, attacks: &[Attack]) {
-        for attack in attacks {
-            let Some((victim, known)) = self.latest(&attack.id, attack.victim) else { continue };
-            if self.planner.victims().is_open(&victim) {
-                let (peak, reported_peak) = peaks(attack);
-                let has_grown = larger(known.peak, peak) != known.peak
-                    || larger(known.reported_peak, reported_peak) != known.reported_peak
-                    || attack.routers > known.routers;
-                if has_grown {
-                    self.planner.edit(&victim, |state| {
-                        state.latest.raise_peaks(peak, reported_peak);
-                        state.latest.routers = state.latest.routers.max(attack.routers);
-                    });
-                }
-                self.planner.on_reported(&victim, reported(attack));
+    pub fn on_growth(&mut self, attacks: &[Growth]) {
+        for Growth { id, victim, routers, peak, reported_peak } in attacks {
+            let Some((victim, known)) = self.latest(id, Some(*victim)) else { continue };
+            let has_grown = larger(known.peak, *peak) != known.peak
+                || larger(known.reported_peak, *reported_peak) != known.reported_peak
+                || *routers > known.routers;
+            if has_grown && self.planner.victims().is_open(&victim) {
+                self.planner.edit(&victim, |state| {
+                    state.latest.raise_peaks(*peak, *reported_peak);
+                    state.latest.routers = state.latest.routers.max(*routers);
+                });
             }
         }
     }
 
-    /// A verdict as it happens, `age` after its decision.
+    /// Some of the attacks that a verdict begins and does not end, ahead of that verdict.
+    pub fn on_began(&mut self, attacks: impl Iterator<Item = Began>, epoch: Epoch, age: Duration) {
+        for attack in attacks.map(begun) {
+            if let Some(victim) = victim_of(&attack.id, attack.victim) {
+                self.begin(&victim, state_of(&attack, epoch), age);
+            }
+        }
+    }
+
+    fn begin(&mut self, victim: &Victim, attack: AttackState, age: Duration) {
+        let is_news = self.is_news(victim, &attack);
+        self.planner.begin(victim, attack);
+        match is_news {
+            true if age > HELD_UP_AFTER => self.wait_for(victim, Awaited::End, WAIT_FOR_END),
+            true => self.planner.set_wait(victim, None),
+            false => self.stop_waiting(victim, Awaited::Verdict),
+        }
+    }
+
     pub fn on_verdict(&mut self, verdict: Verdict, age: Duration) {
-        for (began, victim, attack) in begun_by(&verdict) {
+        for (_, victim, attack) in begun_by(&verdict) {
             if attack.ended.is_some() {
                 self.planner.come_and_go(&victim, attack, false);
-                continue;
-            }
-            let is_news = self.is_news(&victim, &attack);
-            self.planner.begin(&victim, attack);
-            self.planner.on_reported(&victim, reported(&begun(began.clone())));
-            match is_news {
-                true if age > HELD_UP_AFTER => self.wait_for(&victim, Awaited::End, WAIT_FOR_END),
-                true => self.planner.set_wait(&victim, None),
-                false => self.stop_waiting(&victim, Awaited::Verdict),
+            } else {
+                self.begin(&victim, attack, age);
             }
         }
         self.take_figures(&verdict);
@@ -292,7 +299,8 @@ impl Plan {
         let has_read_all = is_current
             && !statuses.is_empty()
             && !self.history.is_behind(statuses.iter().map(|status| &status.region))
-            && !self.needs_past_orders();
+            && !self.needs_past_orders()
+            && !self.needs_last_report();
         if self.catches_up_until.is_some_and(|until| has_read_all || until <= now) {
             self.catch_up();
         }
@@ -457,21 +465,10 @@ fn begun_by(verdict: &Verdict) -> impl Iterator<Item = (&Began, Victim, AttackSt
     })
 }
 
-/// The sure peak and the reported one.
-fn peaks(attack: &Attack) -> (Rate, Rate) {
-    let sure = Rate { pps: attack.peak_pps.max(attack.pps), bps: attack.peak_bps.max(attack.bps) };
-    let recorded = Rate { pps: attack.peak_reported_pps, bps: attack.peak_reported_bps };
-    (sure, larger(larger(sure, recorded), reported(attack).rate))
-}
-
-fn reported(attack: &Attack) -> Reported {
-    let rate = Rate { pps: attack.reported_pps.max(attack.pps), bps: attack.reported_bps.max(attack.bps) };
-    Reported { rate, basis: attack.basis }
-}
-
 fn state_of(attack: &Attack, epoch: Epoch) -> AttackState {
     let kind = FloodKind::of(attack.victim, &attack.vectors);
-    let (peak, reported_peak) = peaks(attack);
+    let (peak, size) = (attack.peak(), attack.size());
+    let (peak, reported_peak) = (larger(peak.sure, size.sure), larger(peak.reported, size.reported));
     let mut state = AttackState {
         id: Some(attack.id.clone()),
         customer: attack.customer.clone(),

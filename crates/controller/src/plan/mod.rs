@@ -6,13 +6,13 @@
 mod inputs;
 mod outlets;
 mod recovery;
+mod reported;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use floodwatch_client::Seen;
+use floodwatch_model::controller_report::ListRow;
 use floodwatch_model::listed::Listed;
-use floodwatch_model::mitigation::Diversion;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_routes::Update;
@@ -211,12 +211,13 @@ impl Plan {
         (has_alerts || may_act) && !self.planner.victims().attacked().is_empty()
     }
 
-    /// Changes whenever `diversions` does.
-    pub fn revision(&self) -> u64 {
-        self.effects.listing.revision()
+    /// The rows of the list that have changed since the last call, by their numbers.
+    pub fn take_list_changes(&mut self) -> impl Iterator<Item = (u64, Option<ListRow>)> + use<> {
+        self.effects.listing.take_changes()
     }
 
-    pub fn diversions(&self) -> Vec<Arc<Diversion>> {
+    #[cfg(test)]
+    pub fn diversions(&self) -> Vec<std::sync::Arc<floodwatch_model::mitigation::Diversion>> {
         self.effects.listing.rows()
     }
 

@@ -113,10 +113,8 @@ impl Plan {
         for speaker in speakers {
             self.links.entry(speaker.clone()).or_insert_with(|| Link::new(self.effects.now));
         }
-        let receivers =
-            self.outlets.iter().map(|(name, outlet)| (name.clone(), outlet.profile.receiver.clone()));
         let destinations = self.destinations().map(|(_, destination)| destination.clone()).collect();
-        self.effects.facts.extend([Fact::Destinations(destinations), Fact::Receivers(receivers.collect())]);
+        self.effects.facts.extend([Fact::Destinations(destinations), Fact::Receivers(self.receivers())]);
     }
 
     /// A route that nothing claims stays until the ledger has been read, but not if the rules forbid it.

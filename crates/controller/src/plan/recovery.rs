@@ -2,7 +2,7 @@
 //!
 //! A BGP speaker says what it is announcing. No other receiver can, so it is taken to have all that the saved rules
 //! give for the attacks and orders that the folder does not know. That is why only such a route may be sent before it
-//! is saved.
+//! is saved. The servers' copy of the last run's report adds what other rules gave.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,11 +15,12 @@ use smol_str::SmolStr;
 use super::Plan;
 use super::outlets::base_name;
 use crate::delivery::{Outlet, Stage, Start, Trail};
-use crate::effects::{Effects, Listing};
+use crate::effects::Effects;
 use crate::event::{Cause, Route};
+use crate::listing::{Listing, ReportedRoute};
 use crate::planner::{Awaited, Orders, Planner, Victims, Wait, ordered_route, routes_of};
 use crate::rules::{Customers, Profile, Rules};
-use crate::state::{AttackState, Fact, Phase, SavedRules, Sent, State, Victim};
+use crate::state::{AttackState, Fact, Grant, Phase, SavedRules, Sent, State, Victim};
 
 /// Rules that forbid a route must withdraw it even with no cluster to ask, but first the cluster gets this long.
 const WAIT_FOR_CLUSTER: Duration = Duration::from_secs(3);
@@ -39,6 +40,8 @@ pub struct Recovery {
     pub last_order: Option<u64>,
     /// The orders that came and went after that one. None until they have been read.
     missed_orders: Option<Vec<Order>>,
+    /// What the last run reported to be in force at BGP peers. None until that has been read.
+    pub reported: Option<BTreeMap<Grant, ReportedRoute>>,
     /// The folder is no older than this.
     saved_after: UnixMs,
 }
@@ -60,7 +63,7 @@ impl Recovery {
 impl Plan {
     pub fn new(now: Now, controller: SmolStr, mut rules: Rules, mut state: State) -> Self {
         rules.policies.set_list(&state.customers);
-        let listing = Listing::new(controller, now, std::mem::take(&mut state.past));
+        let listing = Listing::new(controller, std::mem::take(&mut state.past));
         let mut effects = Effects { now, listing, ..Effects::default() };
         let mut plan = Self {
             planner: Planner::new(
@@ -81,6 +84,7 @@ impl Plan {
                 saved_rules: state.rules.take().map(|saved| (saved, state.customers.clone())),
                 last_order: state.last_order,
                 missed_orders: None,
+                reported: None,
                 saved_after: state
                     .marks
                     .values()
@@ -218,7 +222,12 @@ impl Plan {
         self.catches_up_until = None;
         if self.stage == Stage::Reading {
             let missed = self.recovery.missed_orders.as_mut().map(std::mem::take).unwrap_or_default();
-            self.planner.doubt_saved_grants(self.cluster_now().unwrap_or(self.effects.now.wall), missed);
+            let reported = self.recovery.reported.as_mut().map(std::mem::take).unwrap_or_default();
+            self.planner.review_saved_grants(
+                self.cluster_now().unwrap_or(self.effects.now.wall),
+                missed,
+                &reported,
+            );
             self.settle();
             self.stage = Stage::Current;
             self.recovery.former_rules = None;

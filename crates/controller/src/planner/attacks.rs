@@ -1,6 +1,6 @@
 //! How a victim passes from one attack to the next, through its hold, and to its release.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use floodwatch_model::mitigation::Order;
@@ -10,6 +10,7 @@ use super::earned::{Case, Earning};
 use super::holds::stretched_hold;
 use super::request::{Reason, Request, Standing};
 use super::{Orders, Planner, Wait, possible_routes};
+use crate::listing::ReportedRoute;
 use crate::state::{AttackState, Grant, Phase, Victim, VictimState};
 
 /// Of one victim's earlier attacks that keep nothing of their own, so many are remembered.
@@ -89,7 +90,6 @@ impl Planner {
         if verdict.is_none() || !self.victims.is_acting(victim) {
             self.suspect(victim);
         }
-        self.reported.remove(victim);
         let held = Phase::Held(self.holds.clock(&victim.region));
         self.edit(victim, |state| (state.phase, state.latest.ended) = (held, verdict));
     }
@@ -155,7 +155,14 @@ impl Planner {
 
     /// The state folder may be an old copy, whose routes a later run has withdrawn. So wherever the ledger leaves room
     /// for that, a held route is only tolerated from now on. `missed` are the orders that the folder does not know.
-    pub fn doubt_saved_grants(&mut self, now: UnixMs, missed: Vec<Order>) {
+    ///
+    /// Where the ledger leaves no room for that, a route that the last run `reported` in force is granted again.
+    pub fn review_saved_grants(
+        &mut self,
+        now: UnixMs,
+        missed: Vec<Order>,
+        reported: &BTreeMap<Grant, ReportedRoute>,
+    ) {
         let missed = Orders::new(missed);
         for victim in self.victims.select(|_, state| state.phase != Phase::Open || !state.earlier.is_empty())
         {
@@ -167,9 +174,26 @@ impl Planner {
                     attack.confirm(order);
                 }
                 let is_within_hold = attack.ended.is_some_and(|ended| now < ended.start() + hold);
-                if !is_within_hold || !missed.releases(&victim, attack, false).is_empty() {
+                let is_released = !missed.releases(&victim, attack, false).is_empty();
+                if !is_within_hold || is_released {
                     attack.suspected.extend(mem::take(&mut attack.grants));
                 }
+                // A lost folder also takes with it how far the hold had been stretched.
+                let is_held = |last: &ReportedRoute| {
+                    let is_its_cause = last.route.cause == attack.cause || !victim.is_confirmed;
+                    let was_for_it = attack
+                        .id
+                        .as_ref()
+                        .map_or(last.route.by.is_none(), |id| last.route.attacks.contains(id));
+                    was_for_it
+                        && (is_within_hold
+                            || (is_its_cause && last.held_until.is_some_and(|until| now < until)))
+                };
+                let kept = attack
+                    .suspected
+                    .iter()
+                    .filter(|&grant| !is_released && reported.get(grant).is_some_and(is_held));
+                attack.grants.extend(kept.cloned());
             }
             self.set(&victim, Some(state));
         }

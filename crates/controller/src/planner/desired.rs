@@ -3,7 +3,7 @@
 //! [`desired`] builds the tables from nothing. The planner calls it at a start and a reload, and in between replaces
 //! the requests of one source at a time, which gives the same tables: `Planner::check_invariants` asserts that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::mem;
 
 use floodwatch_model::mitigation::Action;
@@ -36,7 +36,7 @@ pub fn desired(victims: &Victims, orders: &Orders, rules: &Rules) -> Tables {
 #[derive(Debug)]
 pub struct Tables {
     outputs: BTreeMap<SmolStr, Output>,
-    requests: BTreeMap<Source, Vec<Request>>,
+    requests: HashMap<Source, Vec<Request>>,
     /// What orders ask for, by the route's prefix.
     ordered: PrefixMap<Vec<Request>>,
     /// The prefixes whose extension may have to change.
@@ -62,7 +62,7 @@ impl Tables {
         let output = |profile: &Profile| Output { profile: profile.clone(), table: Table::new(profile) };
         Self {
             outputs: rules.profiles.iter().map(|(name, profile)| (name.clone(), output(profile))).collect(),
-            requests: BTreeMap::new(),
+            requests: HashMap::new(),
             ordered: PrefixMap::default(),
             unextended: BTreeSet::new(),
         }
@@ -178,6 +178,12 @@ impl Tables {
                 .requests(grant.target)
                 .any(|request| request.action() == grant.action && test(request))
         })
+    }
+
+    pub fn set_senior(&mut self, output: &str, targets: BTreeSet<Target>) {
+        if let Some(output) = self.outputs.get_mut(output) {
+            output.table.set_senior(targets);
+        }
     }
 
     pub fn regrants(&self) -> Vec<Regrant> {

@@ -10,6 +10,7 @@ use floodwatch_model::mitigation::Action;
 use smol_str::SmolStr;
 
 use super::earned::{Case, Earned, Earning, Note};
+use super::holds::stretched_hold;
 use super::orders::Orders;
 use super::request::{Class, Rank, Reason, Request, Standing};
 use crate::event::{Route, Target};
@@ -35,6 +36,8 @@ pub fn decide(
 ) -> Decision {
     let mut decision = Decision::default();
     let (latest, is_open) = (state.latest.clone(), state.phase == Phase::Open);
+    let held_until =
+        latest.ended.filter(|_| !is_open).map(|ended| ended.start() + stretched_hold(victim, state, rules));
     let mut requests = BTreeMap::new();
     for (age, attack) in state.attacks_mut().enumerate() {
         let is_asking = is_acting && age == 0;
@@ -74,7 +77,7 @@ pub fn decide(
         for request in counted.into_iter().chain(suspected) {
             let suspicion = Some(request.standing).filter(|_| !request.counts());
             let key = (request.output.clone(), request.route.target, request.route.measure, suspicion);
-            requests.entry(key).or_insert(request);
+            requests.entry(key).or_insert(Request { held_until, ..request });
         }
     }
     state.earlier.retain(|attack| !attack.is_spent());
@@ -145,7 +148,14 @@ impl Asker<'_> {
             by: earning.confirmed_by.clone().filter(|_| !matches!(standing, Standing::Suspects { .. })),
         };
         let rank = Rank { class, weight: latest.peak.bps };
-        let mut request = Request { output: earning.output.clone(), route, rank, standing, unmatched: None };
+        let mut request = Request {
+            output: earning.output.clone(),
+            route,
+            rank,
+            standing,
+            unmatched: None,
+            held_until: None,
+        };
 
         // A route serves any flood, but a rule serves only the kind that it was made for.
         let is_alike = latest.vectors.iter().all(|vector| attack.vectors.contains(vector))

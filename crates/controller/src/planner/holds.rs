@@ -4,7 +4,7 @@
 //! a restart neither starts a hold again nor cuts it short. A server that was just cut off still says `clear`, so a
 //! hold ends only once a read has shown that no attack was recorded within it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,7 +33,7 @@ pub type Clocks = Vec<(RegionName, Duration)>;
 #[derive(Debug, Default)]
 pub struct Holds {
     regions: BTreeMap<RegionName, Region>,
-    ends: BTreeMap<Victim, Duration>,
+    ends: HashMap<Victim, Duration>,
 }
 
 #[derive(Debug, Default)]
@@ -55,7 +55,7 @@ struct Proof {
 impl Holds {
     pub fn new(calms: BTreeMap<RegionName, Calm>) -> Self {
         let region = |(name, calm)| (name, Region { calm, saved: calm, ..Region::default() });
-        Self { regions: calms.into_iter().map(region).collect(), ends: BTreeMap::new() }
+        Self { regions: calms.into_iter().map(region).collect(), ends: HashMap::new() }
     }
 
     pub fn clock(&self, region: &RegionName) -> Duration {

@@ -11,7 +11,6 @@ mod grants;
 mod holds;
 mod orders;
 mod request;
-mod sizes;
 mod table;
 mod victims;
 
@@ -31,11 +30,10 @@ pub use self::grants::possible_routes;
 pub use self::holds::{Clocks, Holds, is_watched};
 pub use self::orders::{Orders, ordered_route, routes_of};
 pub use self::request::{Class, Desired, Ground, Rank, Reason, Source, Wanted};
-pub use self::sizes::Reported;
 use self::table::Regrant;
 pub use self::victims::{Awaited, Victims, Wait};
 use crate::effects::Effects;
-use crate::event::{Cause, Ending};
+use crate::event::{Cause, Ending, Target};
 use crate::rules::{Rules, overlaps};
 use crate::state::{AttackState, Calm, Fact, Victim, VictimState};
 
@@ -46,10 +44,6 @@ pub struct Planner {
     victims: Victims,
     pub holds: Holds,
     tables: Tables,
-    /// The latest size of each open attack.
-    reported: BTreeMap<Victim, Reported>,
-    /// The victims in several regions whose size has changed in one of them.
-    unsummed: BTreeSet<IpNet>,
     /// The victims whose requests must be made again, each with the reason for any that it will lose.
     undecided: BTreeMap<Victim, Option<Reason>>,
     unsaved: BTreeSet<Victim>,
@@ -78,8 +72,6 @@ impl Planner {
             orders,
             victims,
             holds: Holds::new(calms),
-            reported: BTreeMap::new(),
-            unsummed: BTreeSet::new(),
             undecided: BTreeMap::new(),
             unsaved: BTreeSet::new(),
             unseen: Vec::new(),
@@ -177,11 +169,13 @@ impl Planner {
         effects.listing.set_notes(Source::Order(prefix), refusal.into_iter().collect());
     }
 
+    /// `targets` are what a senior controller has at the receiver of this output.
+    pub fn set_senior(&mut self, output: &str, targets: BTreeSet<Target>) {
+        self.tables.set_senior(output, targets);
+    }
+
     /// Brings the tables and the grants up to date with the inputs so far.
     pub fn settle(&mut self, effects: &mut Effects) -> Settled {
-        for net in mem::take(&mut self.unsummed) {
-            self.sum_regions(net);
-        }
         loop {
             for (victim, reason) in mem::take(&mut self.undecided) {
                 self.decide(&victim, reason, effects);
@@ -271,7 +265,7 @@ impl Planner {
 
     /// Call it after `settle`. Returns all of the tables.
     #[cfg(test)]
-    pub fn check_invariants(&self) -> BTreeMap<(SmolStr, crate::event::Target), Desired> {
+    pub fn check_invariants(&self) -> BTreeMap<(SmolStr, Target), Desired> {
         let all = desired(&self.victims, &self.orders, &self.rules).all();
         assert_eq!(self.tables.all(), all, "the tables depend on the way by which they were reached");
         for (name, profile) in &self.rules.profiles {

@@ -86,7 +86,14 @@ impl Orders {
             let released = Vec::from_iter(released.chain(order.released.iter().copied()));
             routes.retain(|(_, route)| !released.iter().any(|net| net.contains(&route.target.prefix)));
             let standing = Standing::Asks { is_granted: false };
-            let request = |(output, route)| Request { output, route, rank, standing, unmatched: None };
+            let request = |(output, route)| Request {
+                output,
+                route,
+                rank,
+                standing,
+                unmatched: None,
+                held_until: None,
+            };
             decision.requests = routes.into_iter().map(request).collect();
             break;
         }

@@ -2,13 +2,14 @@
 
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::Action;
+use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use smol_str::SmolStr;
 
 use crate::event::{Ending, Route};
 use crate::state::{Grant, Victim};
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Source {
     Victim(Victim),
     /// The order that counts for this prefix.
@@ -25,6 +26,8 @@ pub struct Request {
     pub standing: Standing,
     /// An attack that the rule outlasts but does not match. The rule is not listed for that attack.
     pub unmatched: Option<AttackId>,
+    /// Its victim's hold does not end before this.
+    pub held_until: Option<UnixMs>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -107,6 +110,8 @@ pub struct Wanted {
     /// Whether no attack asks for it or keeps it.
     pub is_only_ordered: bool,
     pub unmatched: Vec<AttackId>,
+    /// The hold of its newest cause does not end before this.
+    pub held_until: Option<UnixMs>,
 }
 
 /// Where the reason for a route is on record.

@@ -15,6 +15,8 @@ use crate::state::{Grant, Victim};
 pub struct Table {
     slots: BTreeMap<Target, Slot>,
     budgets: Budgets<Budget>,
+    /// What a senior controller has at the same receiver. It only settles ties that the ranks leave open.
+    senior: BTreeSet<Target>,
     /// The targets that may read differently now, each with the reason for any request that it lost.
     pub changed: BTreeMap<Target, Option<Reason>>,
 }
@@ -110,8 +112,9 @@ impl Slot {
             }
         }
         let mut customers = [winner].into_iter().chain(self.counted());
+        let newest = self.counted().max_by_key(|request| &request.route.cause)?;
         let mut route = Route {
-            cause: self.counted().map(|request| &request.route.cause).max()?.clone(),
+            cause: newest.route.cause.clone(),
             attacks: listed.into_iter().map(|(_, _, id)| id.clone()).collect(),
             customer: customers.find_map(|request| request.route.customer.clone()),
             ..winner.route.clone()
@@ -122,6 +125,7 @@ impl Slot {
             rank: self.rank?,
             ground: alike().map(ground).max()?,
             is_only_ordered: alike().all(Request::is_ordered),
+            held_until: newest.held_until,
             is_held: self.counted().all(is_held),
             unmatched: self.counted().filter_map(|request| request.unmatched.clone()).collect(),
         })
@@ -131,7 +135,7 @@ impl Slot {
 impl Table {
     pub fn new(profile: &Profile) -> Self {
         let budgets = profile.budgets().map(|places| Budget { places, ..Budget::default() });
-        Self { slots: BTreeMap::new(), budgets, changed: BTreeMap::new() }
+        Self { slots: BTreeMap::new(), budgets, senior: BTreeSet::new(), changed: BTreeMap::new() }
     }
 
     /// Replaces what `source` asks for `target`. It takes effect in `admit`.
@@ -151,16 +155,55 @@ impl Table {
         for target in Vec::from_iter(self.changed.keys().copied()) {
             self.refile(target);
         }
+        let mut moves = Vec::new();
         for budget in self.budgets.iter_mut() {
-            while let Some((priority, is_placed)) = budget.move_one() {
-                let Reverse(target) = priority.target;
-                self.slots.get_mut(&target).expect("each priority has a slot").is_placed = is_placed;
-                let reason = self.changed.entry(target).or_default();
-                if !is_placed {
-                    *reason = Some(Reason::own("its place in the budget was needed"));
+            moves.extend(std::iter::from_fn(|| budget.move_one()));
+        }
+        self.take_moves(moves);
+        let moves = self.follow_senior();
+        self.take_moves(moves);
+    }
+
+    fn take_moves(&mut self, moves: Vec<(Priority, bool)>) {
+        for (Priority { target: Reverse(target), .. }, is_placed) in moves {
+            self.slots.get_mut(&target).expect("each priority has a slot").is_placed = is_placed;
+            let reason = self.changed.entry(target).or_default();
+            if !is_placed {
+                *reason = Some(Reason::own("its place in the budget was needed"));
+            }
+        }
+    }
+
+    /// It takes effect in `admit`.
+    pub fn set_senior(&mut self, targets: BTreeSet<Target>) {
+        for &target in
+            targets.iter().filter(|target| self.slots.get(target).is_some_and(|slot| !slot.is_placed))
+        {
+            self.changed.entry(target).or_default();
+        }
+        self.senior = targets;
+    }
+
+    /// Between like attacks, a place goes to whichever came first, which two controllers may see differently. So the
+    /// junior one exchanges its choice for the senior's, and together they stay within the receiver's budget.
+    fn follow_senior(&mut self) -> Vec<(Priority, bool)> {
+        let mut entering = Budgets::<Vec<Priority>>::default();
+        for &target in self.changed.keys().filter(|target| self.senior.contains(target)) {
+            let queued = self.slots.get(&target).filter(|slot| !slot.is_placed).and_then(|slot| slot.rank);
+            entering.of_mut(target).extend(queued.map(|rank| Priority::new(rank, target)));
+        }
+        let mut moves = Vec::new();
+        for (budget, entering) in self.budgets.iter_mut().zip(entering.iter()) {
+            let own = budget.placed.iter().filter(|placed| !self.senior.contains(&placed.target.0));
+            for (leaving, &entering) in
+                Vec::from_iter(own.take(entering.len()).copied()).into_iter().zip(entering)
+            {
+                if budget.exchange(leaving, entering) {
+                    moves.extend([(leaving, false), (entering, true)]);
                 }
             }
         }
+        moves
     }
 
     fn refile(&mut self, target: Target) {
@@ -238,6 +281,22 @@ impl Table {
 impl Budget {
     fn list(&mut self, is_placed: bool) -> &mut BTreeSet<Priority> {
         if is_placed { &mut self.placed } else { &mut self.queued }
+    }
+
+    /// Refuses if anything that is queued would then displace something.
+    fn exchange(&mut self, leaving: Priority, entering: Priority) -> bool {
+        let highest =
+            self.queued.iter().rfind(|&&own| own != entering).map_or(leaving, |&own| own.max(leaving));
+        let lowest =
+            self.placed.iter().find(|&&own| own != leaving).map_or(entering, |&own| own.min(entering));
+        let is_stable = !highest.displaces(lowest);
+        if is_stable {
+            self.placed.remove(&leaving);
+            self.queued.remove(&entering);
+            self.placed.insert(entering);
+            self.queued.insert(leaving);
+        }
+        is_stable
     }
 
     /// Returns what it has moved, and whether that has a place now.

@@ -1,6 +1,6 @@
 //! The state of every victim, with the indexes that let an input touch only the victims that it names.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::names::RegionName;
@@ -12,14 +12,14 @@ use crate::state::{Phase, Victim, VictimState};
 
 #[derive(Debug, Default)]
 pub struct Victims {
-    states: BTreeMap<Victim, VictimState>,
+    states: HashMap<Victim, Box<VictimState>>,
     by_net: PrefixMap<Vec<Victim>>,
     /// Those with an open attack, and those with an unconfirmed flood.
     attacked: BTreeSet<Victim>,
     unconfirmed: BTreeSet<Victim>,
     /// The attacks whose first verdict has not been read.
     undated: BTreeMap<RegionName, BTreeSet<AttackId>>,
-    waits: BTreeMap<Victim, Wait>,
+    waits: HashMap<Victim, Wait>,
     waits_by_end: BTreeSet<(Mono, Victim)>,
 }
 
@@ -43,20 +43,19 @@ pub enum Awaited {
 
 impl Victims {
     pub fn get(&self, victim: &Victim) -> Option<&VictimState> {
-        self.states.get(victim)
+        self.states.get(victim).map(Box::as_ref)
     }
 
+    /// In no order.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (&Victim, &VictimState)> {
-        self.states.iter()
+        self.states.iter().map(|(victim, state)| (victim, &**state))
     }
 
     pub fn select(&self, test: impl Fn(&Victim, &VictimState) -> bool) -> Vec<Victim> {
-        self.iter().filter(|(victim, state)| test(victim, state)).map(|(victim, _)| victim.clone()).collect()
-    }
-
-    /// The same addresses in each region.
-    pub fn at(&self, net: IpNet) -> impl Iterator<Item = &Victim> {
-        self.by_net.get(net).into_iter().flatten()
+        let selected = self.iter().filter(|(victim, state)| test(victim, state));
+        let mut selected = Vec::from_iter(selected.map(|(victim, _)| victim.clone()));
+        selected.sort_unstable();
+        selected
     }
 
     pub fn overlapping(&self, net: IpNet) -> impl Iterator<Item = &Victim> {
@@ -102,7 +101,7 @@ impl Victims {
             self.by_net.push(victim.net, victim.clone());
         }
         undated.extend(state.latest.id.clone().filter(|_| state.latest.is_undated));
-        self.states.insert(victim.clone(), state);
+        self.states.insert(victim.clone(), state.into());
     }
 
     pub fn awaited(&self, victim: &Victim) -> Option<Awaited> {

@@ -15,10 +15,10 @@ use smol_str::SmolStr;
 use crate::event::{Cause, Target};
 
 /// A victim in one region. An unconfirmed flood is kept apart, so that it never passes for an attack.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Victim {
-    pub region: RegionName,
     pub net: IpNet,
+    pub region: RegionName,
     pub is_confirmed: bool,
 }
 

@@ -176,7 +176,7 @@ pub async fn small_bodies(request: Request) -> Answer<Request> {
             Ok(request)
         }
         _ if path.starts_with(replica::PREFIX) => Ok(request),
-        _ if request.uri().path().starts_with(super::diversions::REPORTS) => Ok(request),
+        _ if request.uri().path().starts_with(super::reports::REPORTS) => Ok(request),
         _ => Err(Refusal::new(
             StatusCode::PAYLOAD_TOO_LARGE,
             "this request takes a body of at most 1 KiB, of a stated length",

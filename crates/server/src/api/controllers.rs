@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use floodwatch_config::Role;
-use floodwatch_model::mitigation::{ControllerReport, DOWN_AFTER};
+use floodwatch_model::controller_report::{ControllerReport, LastReport};
+use floodwatch_model::mitigation::{ControllerStatus, DOWN_AFTER};
 use floodwatch_model::time::UnixMs;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -22,12 +23,13 @@ use tracing::warn;
 
 use super::Api;
 use super::callers::Bearer;
+use super::route_list::RouteList;
 use crate::peers::{Errand, Outcome};
 use crate::rota::Rota;
 
 const FILE: &str = "controllers.json";
 const VERSION: u32 = 1;
-pub const MAX_CONTROLLERS: usize = 16;
+const MAX_CONTROLLERS: usize = 16;
 const MAX_FORGOTTEN: usize = 256;
 const REPORTS_AT_ONCE: usize = 3;
 const SAVE_EVERY: Duration = Duration::from_secs(1);
@@ -48,7 +50,7 @@ pub struct Controllers {
     file: Mutex<PathBuf>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Heard {
     /// None if it was before this server started.
     #[serde(skip)]
@@ -60,7 +62,13 @@ pub struct Heard {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub doubtful: Option<Bearer>,
     pub at_ms: UnixMs,
-    pub report: ControllerReport,
+    /// Its rows have been moved to `list`.
+    report: ControllerReport,
+    #[serde(default)]
+    pub list: Arc<RouteList>,
+    /// A new list that is still coming, part by part.
+    #[serde(skip)]
+    draft: Option<Arc<RouteList>>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -74,6 +82,46 @@ struct Saved {
 impl Heard {
     pub fn is_up(&self) -> bool {
         self.at.is_some_and(|at| at.elapsed() < DOWN_AFTER)
+    }
+
+    pub fn last_report(&self) -> LastReport {
+        LastReport { up: self.is_up(), heard_ms: self.at_ms, report: self.report.clone() }
+    }
+
+    pub fn status(&self, name: String) -> ControllerStatus {
+        let ControllerReport { trouble, outputs, .. } = self.report.clone();
+        let cut = self.list.is_cut.then(|| "it has more routes than this server lists".into());
+        ControllerStatus {
+            name: name.into(),
+            up: self.is_up(),
+            heard_ms: self.at_ms,
+            trouble: trouble.or(cut),
+            outputs,
+        }
+    }
+
+    /// Before 0.6, the list was saved inside the report.
+    fn migrate(&mut self) {
+        if let Some(diversions) = self.report.diversions.take() {
+            self.list = RouteList::of(diversions).into();
+        }
+    }
+
+    fn take(&mut self, mut report: ControllerReport) {
+        if let Some(diversions) = report.diversions.take() {
+            (self.list, self.draft, self.listed_at) = (RouteList::of(diversions).into(), None, self.at);
+        } else if let Some(changes) = report.changes.take() {
+            if changes.after.is_none() {
+                self.draft = Some(Arc::default());
+            }
+            let is_complete = !changes.incomplete;
+            Arc::make_mut(self.draft.as_mut().unwrap_or(&mut self.list)).apply(changes);
+            if let Some(list) = self.draft.take_if(|_| is_complete) {
+                self.list = list;
+            }
+            self.listed_at = self.at;
+        }
+        self.report = report;
     }
 }
 
@@ -91,6 +139,37 @@ impl Controllers {
             turns: Semaphore::new(REPORTS_AT_ONCE),
             file: Mutex::new(file),
         }
+    }
+
+    /// `doubtful` is as in [`Heard`]. The error says why the report does not fit.
+    pub fn take(
+        &self,
+        name: String,
+        report: ControllerReport,
+        at_ms: UnixMs,
+        doubtful: Option<Bearer>,
+    ) -> Result<(), &'static str> {
+        let mut heard = self.heard.lock();
+        let after = report.changes.as_ref().map_or(Some(report.revision), |changes| changes.after);
+        // A saved report may be from an earlier run of the controller, whose revisions had the same numbers.
+        let is_followed = |last: &Heard| {
+            last.at.is_some()
+                && Some(last.report.revision) == after
+                && (last.draft.is_some() || !last.list.wants_renewal())
+        };
+        if report.diversions.is_none() && after.is_some() && !heard.get(&name).is_some_and(is_followed) {
+            return Err("send the whole list");
+        }
+        if heard.len() >= MAX_CONTROLLERS && !heard.contains_key(&name) {
+            let down = heard.iter().filter(|(_, heard)| !heard.is_up());
+            let oldest = down.min_by_key(|(_, heard)| (heard.at, heard.at_ms));
+            let oldest = oldest.ok_or("this server has as many controllers as it takes")?.0.clone();
+            heard.remove(&oldest);
+        }
+        let own = heard.entry(name).or_default();
+        (own.at, own.at_ms, own.doubtful) = (Some(Instant::now()), at_ms, doubtful);
+        own.take(report);
+        Ok(())
     }
 
     pub fn forget(&self, name: String, now: UnixMs) {
@@ -154,11 +233,12 @@ impl Controllers {
 }
 
 fn load(file: &Path) -> Result<Saved> {
-    let saved: Saved = match std::fs::read(file) {
+    let mut saved: Saved = match std::fs::read(file) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Saved::default()),
         json => serde_json::from_slice(&json?)?,
     };
     ensure!(saved.version == VERSION, "it has version {}", saved.version);
+    saved.controllers.values_mut().for_each(Heard::migrate);
     Ok(saved)
 }
 
@@ -215,6 +295,8 @@ pub(super) fn keep_saving(api: Arc<Api>) -> impl Future<Output = ()> {
 
 #[cfg(test)]
 mod tests {
+    use serde_json::json;
+
     use super::*;
 
     fn opened(json: &str) -> BTreeMap<String, Heard> {
@@ -243,11 +325,36 @@ mod tests {
     }
 
     #[test]
+    fn a_list_changes_row_by_row_and_a_new_one_is_shown_only_once_it_is_whole() {
+        let dir = tempfile::tempdir().unwrap();
+        let controllers = Controllers::open(dir.path());
+        let send = |revision: u64, after: Option<u64>, set: &[u8], removed: &[u8], incomplete: bool| {
+            let row = |number| {
+                json!({"number": number, "diversion": {"prefix": format!("10.0.{number}.0/24"), "action": "divert",
+                    "state": "held", "controller": "one", "attacks": []}})
+            };
+            let rows = Vec::from_iter(set.iter().map(row));
+            let report = json!({"outputs": [], "revision": revision,
+                "changes": {"after": after, "rows": rows, "removed": removed, "incomplete": incomplete}});
+            controllers.take("one".into(), serde_json::from_value(report).unwrap(), UnixMs(0), None)?;
+            Ok(Vec::from_iter(controllers.heard.lock()["one"].list.rows().map(|row| row.number)))
+        };
+        assert_eq!(send(1, Some(0), &[1], &[], false), Err("send the whole list"));
+        assert_eq!(send(2, None, &[1, 2], &[], false), Ok(vec![1, 2]));
+        assert_eq!(send(3, Some(2), &[2, 3], &[1], false), Ok(vec![2, 3]));
+        assert_eq!(send(5, Some(4), &[], &[2], false), Err("send the whole list"));
+        assert_eq!(send(6, None, &[7], &[], true), Ok(vec![2, 3]));
+        assert_eq!(send(7, Some(6), &[8], &[], false), Ok(vec![7, 8]));
+        controllers.save().unwrap();
+        assert_eq!(Controllers::open(dir.path()).heard.lock()["one"].list.rows().count(), 2);
+    }
+
+    #[test]
     fn saved_reports_open_as_down_and_damaged_or_later_ones_as_none() {
         let fixture = include_str!("../../tests/fixtures/controllers-v1.json");
         let heard = &opened(fixture)["one"];
         assert!(!heard.is_up());
-        assert_eq!(heard.report.diversions.as_ref().unwrap()[0].prefix.to_string(), "192.0.2.0/24");
+        assert_eq!(heard.list.sorted()[0].prefix.to_string(), "192.0.2.0/24");
         assert!(opened(&fixture[..fixture.len() / 2]).is_empty());
         assert!(opened(&fixture.replace(r#""version":1"#, r#""version":2"#)).is_empty());
     }

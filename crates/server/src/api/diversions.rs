@@ -3,32 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use axum::body::Body;
-use axum::extract::rejection::{PathRejection, QueryRejection};
-use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
-use axum::{Extension, Json};
+use axum::Json;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::response::{IntoResponse, Response};
 use floodwatch_model::attack::{Attack, AttackId};
-use floodwatch_model::mitigation::{
-    Action, ControllerReport, ControllerStatus, Diversion, DiversionPage, DiversionState, MAX_REPORT_BYTES,
-    Order, OrderKind, is_controller_name,
-};
+use floodwatch_model::mitigation::{Action, Diversion, DiversionPage, DiversionState, Order, OrderKind};
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::Deserialize;
-use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use super::Api;
-use super::access::{Permit, large_body};
-use super::controllers::{Heard, MAX_CONTROLLERS};
+use super::controllers::Heard;
 use super::error::{Answer, Refusal};
-
-pub const REPORTS: &str = "/v1/controllers/";
-const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -53,7 +42,7 @@ pub struct Selection {
 pub async fn list(
     State(api): State<Arc<Api>>,
     query: Result<Query<Selection>, QueryRejection>,
-) -> Answer<Json<DiversionPage>> {
+) -> Answer<Response> {
     let Query(Selection { attack: id, past, orders }) = query?;
     let past = past || id.is_some();
     let attack = match &id {
@@ -70,17 +59,20 @@ pub async fn list(
         page.orders = orders.await?;
     }
     let heard = api.controllers.heard.lock().clone();
+    api.compute(move || Json(filled(page, heard, attack, past)).into_response()).await
+}
+
+/// `page` has the orders.
+fn filled(
+    mut page: DiversionPage,
+    heard: BTreeMap<String, Heard>,
+    attack: Option<Attack>,
+    past: bool,
+) -> DiversionPage {
     for (name, heard) in heard {
-        let (up, ControllerReport { trouble, outputs, diversions, .. }) = (heard.is_up(), heard.report);
-        page.controllers.push(ControllerStatus {
-            name: name.into(),
-            up,
-            heard_ms: heard.at_ms,
-            trouble,
-            outputs,
-        });
+        page.controllers.push(heard.status(name));
         let is_asked = |done: &Arc<Diversion>| attack.as_ref().is_none_or(|attack| was_for(done, attack));
-        for diversion in without_needless(diversions.unwrap_or_default()).filter(is_asked) {
+        for diversion in without_needless(heard.list.sorted()).filter(is_asked) {
             match diversion.state {
                 DiversionState::Withdrawn => page.past.extend(past.then_some(diversion)),
                 state if state.is_in_force() => page.diversions.push(diversion),
@@ -96,7 +88,7 @@ pub async fn list(
         let ended = |order: &Order| order.ended_by.and_then(|id| given.get(&id).copied());
         page.orders.retain(|order| bears_on(order, ended(order), attack, until));
     }
-    Ok(Json(page))
+    page
 }
 
 /// Leaves out one controller's proposals of what it has in force already, as for the same victim in another region.
@@ -136,78 +128,6 @@ fn bears_on(order: &Order, ended: Option<UnixMs>, attack: &Attack, until: Option
     touches
         && (stood || order.given_ms >= attack.began_ms)
         && until.is_none_or(|until| order.given_ms <= until)
-}
-
-/// Take a controller's report
-#[utoipa::path(put, path = "/v1/controllers/{name}", params(("name" = String, Path)),
-    security(("controller" = [])), request_body = ControllerReport, responses(
-        (status = 204, description = "It was taken"),
-        (status = 400, description = "It is not a report", body = Refusal),
-        (status = 409, description = "This server lacks that revision, or has too many controllers", body = Refusal),
-    ))]
-pub async fn report(
-    State(api): State<Arc<Api>>,
-    name: Result<Path<String>, PathRejection>,
-    Extension(permit): Extension<Permit>,
-    body: Body,
-) -> Answer<StatusCode> {
-    let Path(name) = name?;
-    if !is_controller_name(&name) {
-        return Err(Refusal::bad_parameter(
-            "a controller's name is 1 to 64 ASCII letters, digits, '.', '-' or '_'",
-        ));
-    }
-    let read = timeout(REPORT_TIMEOUT, async {
-        let _turn = api.controllers.turns.acquire().await.expect("it is never closed");
-        let report = serde_json::from_slice::<ControllerReport>(&large_body(body, MAX_REPORT_BYTES).await?);
-        report.map_err(|error| Refusal::new(StatusCode::BAD_REQUEST, error))
-    });
-    let mut report = read.await.map_err(|_| Refusal::unavailable("the report took too long"))??;
-    let (at_ms, is_ready) = api.call(|node, now| (node.time(now).best, node.is_ready(now))).await?;
-    permit.caller()?;
-
-    let conflict = |why| Refusal::new(StatusCode::CONFLICT, why);
-    let mut heard = api.controllers.heard.lock();
-    let at = Some(Instant::now());
-    let mut listed_at = at;
-    if report.diversions.is_none() {
-        // A saved report may be from an earlier run of the controller, whose revisions had the same numbers.
-        let last =
-            heard.get_mut(&name).filter(|last| last.at.is_some() && last.report.revision == report.revision);
-        let last = last.ok_or_else(|| conflict("send the diversions too"))?;
-        (report.diversions, listed_at) = (last.report.diversions.take(), last.listed_at);
-    }
-    if heard.len() >= MAX_CONTROLLERS && !heard.contains_key(&name) {
-        let down =
-            heard.iter().filter(|(_, heard)| !heard.is_up()).min_by_key(|(_, heard)| (heard.at, heard.at_ms));
-        let down = down.ok_or_else(|| conflict("this server has as many controllers as it takes"))?.0.clone();
-        heard.remove(&down);
-    }
-    heard
-        .insert(name, Heard { at, listed_at, doubtful: (!is_ready).then(|| permit.bearer()), at_ms, report });
-    Ok(StatusCode::NO_CONTENT)
-}
-
-/// Have this server forget a controller that has been retired
-#[utoipa::path(delete, path = "/v1/admin/controllers/{name}", params(("name" = String, Path)),
-    security(("operator" = [])), responses(
-        (status = 204, description = "This server does not list it now, nor after a restart"),
-        (status = 503, description = "This server has no quorum, or could not save that", body = Refusal),
-    ))]
-pub async fn forget(
-    State(api): State<Arc<Api>>,
-    name: Result<Path<String>, PathRejection>,
-    Extension(permit): Extension<Permit>,
-) -> Answer<StatusCode> {
-    permit.caller_in(&*api.confirmed_read().await?).await?;
-    let Path(name) = name?;
-    if is_controller_name(&name) {
-        api.controllers.forget(name, api.call(|node, now| node.time(now).best).await?);
-    }
-    let saved = spawn_blocking(move || api.controllers.save()).await.unwrap_or_else(|why| Err(why.into()));
-    saved
-        .map_err(|why| Refusal::unavailable(format!("it would be listed again after a restart: {why:#}")))?;
-    Ok(StatusCode::NO_CONTENT)
 }
 
 #[cfg(test)]

@@ -13,6 +13,7 @@ mod distant;
 mod diversions;
 pub mod error;
 pub mod events;
+mod growth;
 pub mod maintenance;
 mod metered;
 mod openapi;
@@ -24,7 +25,9 @@ pub mod provision;
 pub mod regions;
 mod release;
 pub mod replica;
+mod reports;
 mod room;
+mod route_list;
 pub mod serve;
 mod sizes;
 mod state;
@@ -87,6 +90,7 @@ pub(crate) struct Api {
     peers: Peers,
     controllers: Arc<Controllers>,
     charts: Mutex<Charts>,
+    growth: tokio::sync::Mutex<growth::GrowthLog>,
     unconfirmed: SharedHistory,
     computing: Arc<Semaphore>,
     joined: tokio::sync::Mutex<Option<attacks::Joined>>,
@@ -120,6 +124,7 @@ pub fn start(
         peers,
         controllers,
         charts: Mutex::new(Charts::restored(chart_file.read())),
+        growth: growth::GrowthLog::new(None).into(),
         unconfirmed: unconfirmed.history.clone(),
         computing: Semaphore::new(WORKERS).into(),
         joined: Default::default(),
@@ -154,6 +159,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/v1/regions/{region}/verdicts", get(regions::verdicts))
         .route("/v1/stream", get(stream::stream))
         .route("/v1/attacks", get(attacks::list))
+        .route("/v1/growth", get(growth::list))
         .route("/v1/unconfirmed", get(unconfirmed::list))
         .route("/v1/vantages", get(vantages::list))
         .route("/v1/diversions", get(diversions::list))
@@ -163,13 +169,14 @@ fn router(api: Arc<Api>) -> Router {
         .route("/metrics", get(state::metrics))
         .route_layer(only(Role::Read));
     let report = Router::new()
-        .route("/v1/controllers/{name}", put(diversions::report))
+        .route("/v1/controllers", get(reports::list))
+        .route("/v1/controllers/{name}", put(reports::report).get(reports::routes))
         .route_layer(map_request(no_parameters))
         .route_layer(only(Role::Controller));
     let operate = Router::new()
         .route("/v1/admin/orders", post(orders::give))
         .route("/v1/admin/maintenance", post(maintenance::change))
-        .route("/v1/admin/controllers/{name}", delete(diversions::forget))
+        .route("/v1/admin/controllers/{name}", delete(reports::forget))
         .route_layer(map_request(no_parameters))
         .route("/v1/admin/cells/{cell}/relearn", post(admin::relearn))
         .route_layer(only(Role::Operator));

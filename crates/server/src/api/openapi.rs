@@ -6,8 +6,8 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
-    admin, apply, attacks, changes, diversions, maintenance, orders, prefixes, provision, regions, release,
-    sizes, state, stream, unconfirmed, vantages,
+    admin, apply, attacks, changes, diversions, growth, maintenance, orders, prefixes, provision, regions,
+    release, reports, sizes, state, stream, unconfirmed, vantages,
 };
 
 #[derive(OpenApi)]
@@ -27,8 +27,11 @@ use super::{
         vantages::list,
         vantages::coverage,
         diversions::list,
-        diversions::report,
-        diversions::forget,
+        growth::list,
+        reports::list,
+        reports::routes,
+        reports::report,
+        reports::forget,
         maintenance::list,
         maintenance::change,
         release::preview,

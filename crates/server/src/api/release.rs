@@ -40,7 +40,7 @@ pub async fn preview(
     let orders = api.call(|node, now| node.standing_orders(now)).await?;
     let reports = api.controllers.heard.lock().clone();
     let work_out = move || {
-        let routes = reports.into_values().flat_map(|heard| heard.report.diversions.unwrap_or_default());
+        let routes = reports.values().flat_map(|heard| heard.list.sorted());
         preview_of(prefix.trunc(), routes.collect(), &open.newest(None, usize::MAX), &orders)
     };
     Ok(Json(api.compute(work_out).await?))

@@ -281,6 +281,7 @@ pub async fn sample(api: Arc<Api>) {
         ticks.tick().await;
         if sample_once(&api).await.is_none() {
             api.ingest.set_open_attacks(&[]);
+            api.growth.lock().await.is_current = false;
             api.metrics.attacks.set(&[], Vec::new());
         }
     }
@@ -302,6 +303,7 @@ async fn sample_once(api: &Arc<Api>) -> Option<()> {
         };
         open.iter_mut().for_each(|attack| api.charts.lock().add_reported(attack, topology.prefixes()));
         api.charts.lock().note(now, feed.statuses().ledger.clone(), &open, is_known);
+        api.growth.blocking_lock().note(&feed.statuses().ledger, &open);
         api.ingest.set_open_attacks(&open);
         api.unconfirmed.lock().on_attacks(&open);
         api.metrics.attacks.set(topology.regions(), open);

@@ -36,7 +36,7 @@ fn each_victim_has_an_alert_whose_severity_rises_with_its_size_and_which_ends_wi
             .any(|alert| alert.key.scope == of("10.0.2.7") && alert.attacks == 0)
     );
     rig.open.get_mut(&small).unwrap().reported_bps = 100;
-    rig.plan.on_sizes(&[rig.open[&small].clone()]);
+    rig.read_growth();
     rig.wait(2);
     assert_eq!((firing(&rig), rig.alerts.last().unwrap().len()), (vec![(of("10.0.1.7"), true)], 1));
 }
@@ -106,7 +106,7 @@ fn a_far_larger_flood_pages_though_its_group_is_critical_already() {
     assert_eq!(ever_fired(&rig).len(), 20 + 1);
     for bps in [150, 200, 300] {
         rig.open.get_mut(&growing).unwrap().reported_bps = bps;
-        rig.plan.on_sizes(&[rig.open[&growing].clone()]);
+        rig.read_growth();
         rig.wait(1);
     }
     assert!(firing(&rig).contains(&(of("10.0.1.7"), true)));

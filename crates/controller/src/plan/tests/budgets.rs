@@ -1,5 +1,3 @@
-use std::collections::BTreeSet;
-
 use floodwatch_model::attack::Vector;
 use floodwatch_model::mitigation::{DiversionState, OrderKind};
 
@@ -82,9 +80,8 @@ fn an_attack_is_displaced_by_its_size_now_and_not_by_that_in_its_verdict() {
     let mut rig = Rig::new("max_routes = 1");
     begin_at(&mut rig, "10.0.1.7", 100);
     assert!(rig.plan.needs_sizes());
-    let mut sizes = Vec::from_iter(rig.open.values().cloned());
-    sizes[0].bps = 110_000_000_000;
-    rig.plan.on_sizes(&sizes);
+    rig.open.values_mut().for_each(|attack| attack.bps = 110_000_000_000);
+    rig.read_growth();
     begin_at(&mut rig, "10.0.2.7", 210);
     rig.has(&[A]);
 }
@@ -111,18 +108,35 @@ fn a_victim_that_must_give_up_a_rule_keeps_the_one_for_its_port() {
 }
 
 #[test]
-#[should_panic(expected = "the peer has more than its budget")]
-fn known_bug_two_controllers_can_pass_the_budget_of_a_peer_that_they_share() {
-    let rigs = [true, false].map(|is_up| {
+fn a_controller_that_starts_beside_another_takes_over_its_choice() {
+    let [senior, mut junior] = [true, false].map(|is_up| {
         let mut rig = Rig::new("max_routes = 1");
         rig.is_up = is_up;
         begin_at(&mut rig, "10.0.1.7", 10);
         begin_at(&mut rig, "10.0.2.7", 15);
-        rig.restart();
         rig
     });
-    let routes = BTreeSet::from_iter(rigs.iter().flat_map(|rig| rig.in_force.keys()));
-    assert!(routes.len() <= 1, "the peer has more than its budget");
+    junior.restart_without_cluster();
+    junior.plan.on_senior_routes(&senior.reported_routes());
+    junior.list_open_attacks();
+    junior.wait(1);
+    senior.has(&[A]);
+    junior.has(&[A]);
+    assert_eq!(junior.count("divert"), 1);
+}
+
+#[test]
+fn a_junior_controller_exchanges_its_choice_for_the_seniors_unless_its_own_is_twice_as_large() {
+    for (own_size, expected) in [(15, A), (21, B)] {
+        let [mut senior, mut junior] = [(); 2].map(|()| Rig::new("max_routes = 1"));
+        begin_at(&mut senior, "10.0.1.7", 10);
+        begin_at(&mut junior, "10.0.2.7", own_size);
+        begin_at(&mut junior, "10.0.1.7", 10);
+        assert!(junior.plan.has_queue());
+        junior.plan.on_senior_routes(&senior.reported_routes());
+        junior.wait(1);
+        junior.has(&[expected]);
+    }
 }
 
 #[test]

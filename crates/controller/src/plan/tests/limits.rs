@@ -107,7 +107,7 @@ fn an_attack_that_spreads_to_enough_routers_is_acted_on() {
     let attack = rig.begin("10.0.1.7");
     assert!(rig.plan.needs_sizes());
     rig.open.get_mut(&attack).unwrap().routers = 5;
-    rig.plan.on_sizes(&[rig.open[&attack].clone()]);
+    rig.read_growth();
     rig.settle();
     rig.has(&[HOST]);
 }

@@ -143,7 +143,7 @@ impl Model {
                 let grown = rig.open.get_mut(&attack.id).unwrap();
                 (grown.bps, grown.routers) = (attack.bps, attack.routers);
                 if rig.plan.needs_sizes() {
-                    rig.plan.on_sizes(std::slice::from_ref(grown));
+                    rig.read_growth();
                 }
                 return format!("{} grows", attack.id);
             }

@@ -1,4 +1,4 @@
-use floodwatch_model::attack::{Attack, Unconfirmed, Vector};
+use floodwatch_model::attack::{Unconfirmed, Vector};
 use floodwatch_model::mitigation::DiversionState::{Announced, Held, Proposed, Refused, Withdrawn};
 use floodwatch_model::mitigation::OrderKind::{Blackhole, Confirm, Divert, Pause, Release};
 use floodwatch_model::verdict::Changed;
@@ -46,7 +46,7 @@ fn an_attack_climbs_its_policies_as_it_grows_and_loses_no_rule_when_its_vectors_
     rig.has(&[NTP, FRAGMENTS]);
     assert!(rig.plan.needs_sizes());
     rig.open.get_mut(&attack).unwrap().bps = 10_000_000_000;
-    rig.plan.on_sizes(&[rig.open[&attack].clone()]);
+    rig.read_growth();
     rig.settle();
     rig.has(&[A, NTP, FRAGMENTS]);
     let (source_ports, entrances, victim) = (Vec::new(), Vec::new(), Some(net("10.0.1.7")));
@@ -291,7 +291,8 @@ fn a_confirmed_route_stays_whole_when_enough_routers_see_its_flood() {
     let mut rig = Rig::new(BESIDE_ONE_TO_CONFIRM);
     let attack = rig.begin("10.0.1.7");
     rig.order(Confirm, &attack.to_string());
-    rig.plan.on_sizes(&[Attack { routers: 8, ..rig.open[&attack].clone() }]);
+    rig.open.get_mut(&attack).unwrap().routers = 8;
+    rig.read_growth();
     rig.wait(1);
     rig.has(&[A]);
 }

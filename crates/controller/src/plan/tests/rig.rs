@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwatch_client::begun;
-use floodwatch_model::attack::{Attack, AttackId, Basis, Unconfirmed, Vector};
+use floodwatch_model::attack::{Attack, AttackId, Basis, Rate, Unconfirmed, Vector};
+use floodwatch_model::controller_report::ListRow;
+use floodwatch_model::growth::Growth;
 use floodwatch_model::listed::Listed;
 use floodwatch_model::mitigation::{Action, DiversionState, Order, OrderKind};
 use floodwatch_model::names::RegionName;
@@ -13,10 +15,12 @@ use floodwatch_model::time::{Epoch, Now, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedFlood;
 use floodwatch_model::verdict::{Began, Ended, Evidence, Ruling, Verdict};
 use ipnet::IpNet;
+use smol_str::SmolStr;
 
 use super::speaker::FakeSpeaker;
 use crate::delivery::{Delivery, Failure};
 use crate::event::{Alert, Measure, News, Sync, Target, rule};
+use crate::listing::ReportedRoute;
 use crate::plan::{Outgoing, Plan};
 use crate::rules::{Rules, Speaker};
 use crate::state::{Fact, State};
@@ -76,6 +80,9 @@ pub struct Rig {
     /// Of the last event.
     pub victims: Vec<IpNet>,
     pub given: u64,
+    /// The servers' copy of the list, with its receivers, and how many changes it has had.
+    pub report: (BTreeMap<u64, ListRow>, BTreeMap<SmolStr, SmolStr>),
+    pub reported_changes: usize,
 }
 
 /// `more` is added to rules that allow 10.0.0.0/8 and hold for 10 s.
@@ -147,6 +154,8 @@ impl Rig {
             keys: BTreeSet::new(),
             refuses: false,
             victims: Vec::new(),
+            report: Default::default(),
+            reported_changes: 0,
         };
         rig.list_open_attacks();
         rig.settle();
@@ -248,7 +257,9 @@ impl Rig {
         fill(&mut verdict);
         self.ledger.push(verdict.clone());
         if self.is_up {
+            let victims = Vec::from_iter(verdict.began.iter().filter_map(|began| began.victim));
             self.plan.on_verdict(verdict, self.now.wall.since(epoch.start()));
+            victims.into_iter().for_each(|victim| self.read_growth_of(victim));
             self.settle();
         }
     }
@@ -359,11 +370,49 @@ impl Rig {
 
     pub fn list_open_attacks(&mut self) {
         self.plan.on_open_attacks(self.open.values(), |_| Duration::ZERO);
+        self.read_growth();
+    }
+
+    pub fn read_growth(&mut self) {
+        for victim in BTreeSet::from_iter(self.open.values().filter_map(|attack| attack.victim)) {
+            self.read_growth_of(victim);
+        }
+    }
+
+    fn read_growth_of(&mut self, victim: IpNet) {
+        let attacks = Vec::from_iter(self.open.values().filter(|attack| attack.victim == Some(victim)));
+        let reported_peak =
+            Rate::reported(attacks.iter().map(|own| (own.size().reported, own.basis == Basis::Guard)));
+        let growth = |own: &&Attack| Growth {
+            id: own.id.clone(),
+            victim,
+            routers: own.routers,
+            peak: own.size().sure,
+            reported_peak,
+        };
+        self.plan.on_growth(&Vec::from_iter(attacks.iter().map(growth)));
+    }
+
+    pub fn reported_routes(&self) -> Vec<ReportedRoute> {
+        self.report.0.values().filter_map(|row| ReportedRoute::of(row, &self.report.1)).collect()
+    }
+
+    fn send_report(&mut self) {
+        self.report.1 = self.plan.receivers();
+        for (number, row) in self.plan.take_list_changes() {
+            self.reported_changes += 1;
+            self.report.0.remove(&number);
+            self.report.0.extend(row.map(|row| (number, row)));
+        }
     }
 
     fn read_orders(&mut self) {
         self.orders.retain(|order| order.expires_ms.is_none_or(|expires| self.now.wall < expires));
         self.plan.on_orders(&self.orders, self.now.wall);
+        if self.plan.needs_last_report() {
+            self.plan.on_last_report(self.reported_routes());
+            self.report.0.clear();
+        }
         if self.plan.needs_past_orders() {
             self.plan.on_past_unconfirmed(&self.past_unconfirmed);
             self.plan.on_past_orders(&self.past_orders);
@@ -396,6 +445,9 @@ impl Rig {
                 self.plan.planner.check_invariants();
             }
             self.told.extend(delivered.iter().map(|(_, news)| line(news)));
+            if self.is_up && !self.plan.needs_last_report() {
+                self.send_report();
+            }
             let has_facts = !facts.is_empty();
             self.unsaved.extend(facts);
             if !self.is_disk_full {

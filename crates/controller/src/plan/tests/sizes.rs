@@ -45,7 +45,7 @@ fn narrow_rules_go_by_the_plain_sum_and_broad_ones_by_the_sure_size() {
     let ntp = "10.0.1.7/32 discard udp from port 123 over 300 bytes";
     rig.has(&[ntp, "10.0.1.7/32 discard udp fragments over 900 bytes"]);
     rig.open.get_mut(&attack).unwrap().bps = 10;
-    rig.plan.on_sizes(&[rig.open[&attack].clone()]);
+    rig.read_growth();
     rig.settle();
     rig.has(&["10.0.1.7/32 discard tcp syn", ntp, "10.0.1.7/32 discard udp fragments"]);
 }

@@ -132,11 +132,11 @@ fn a_new_attack_changes_as_little_among_thousands_as_alone() {
         let mut rig = Rig::new(&format!("max_routes = 10000\n{SPEAKER}"));
         rig.checks_invariants = false;
         (0..count).for_each(|k| _ = rig.begin(&format!("10.{}.{}.7", 1 + k / 256, k % 256)));
-        let before = (rig.plan.effects.fact_count(), rig.plan.revision());
+        let before = (rig.plan.effects.fact_count(), rig.reported_changes);
         rig.begin("10.0.1.7");
         rig.order(Release, A);
         rig.wait(5);
-        (rig.plan.effects.fact_count() - before.0, rig.plan.revision() - before.1)
+        (rig.plan.effects.fact_count() - before.0, rig.reported_changes - before.1)
     });
     assert_eq!(alone, among_many);
 }

@@ -68,6 +68,48 @@ fn what_an_old_or_empty_folder_does_not_know_lasts_its_hold_and_no_longer() {
     }
 }
 
+/// The controller and its speaker both start again with nothing.
+fn lose_both_folders(rig: &mut Rig) {
+    rig.saved = State::default();
+    rig.saved.note_loss();
+    rig.speakers.clear();
+    rig.restart();
+}
+
+#[test]
+fn a_held_route_outlasts_the_loss_of_both_folders_also_late_in_a_stretched_hold() {
+    for (floods, held_s) in [(1, 5), (2, 30)] {
+        let mut rig = Rig::new(SPEAKER);
+        for flood in 1..=floods {
+            let attack = rig.begin("10.0.1.7");
+            rig.end(&attack);
+            rig.wait(if flood < floods { 11 } else { held_s });
+        }
+        lose_both_folders(&mut rig);
+        rig.wait(4);
+        rig.has(&[A]);
+        rig.wait(7);
+        rig.has(&[]);
+    }
+}
+
+#[test]
+fn an_outdated_report_brings_back_no_route_that_was_released_or_ran_out() {
+    for is_released in [true, false] {
+        let mut rig = Rig::new(&format!("[[policy]]\naction = 'blackhole'\n{SPEAKER}"));
+        let attack = rig.begin("10.0.1.7");
+        rig.end(&attack);
+        rig.wait(1);
+        let outdated = rig.report.clone();
+        is_released.then(|| rig.give(Release, A, Some(Duration::from_secs(1))));
+        rig.wait(if is_released { 2 } else { 11 });
+        rig.report = outdated;
+        lose_both_folders(&mut rig);
+        rig.wait(4);
+        assert_eq!(rig.count("blackhole"), 1);
+    }
+}
+
 #[test]
 fn with_no_cluster_saved_diversions_are_sent_after_a_while_and_blackholes_never() {
     for output in [COMMAND, SPEAKER] {

@@ -709,14 +709,13 @@ fn damage_to_both_state_files_strands_no_route_of_an_unconfirmed_flood() {
 }
 
 #[test]
-#[should_panic(expected = "its route is left behind")]
-fn known_bug_losing_both_the_state_and_the_rules_strands_a_route_at_a_command() {
-    let mut rig = Rig::new("");
+fn losing_both_the_state_and_the_rules_strands_nothing_at_a_command() {
+    let mut rig = Rig::new("[[policy]]\n[[policy]]\naction = 'flowspec'\nbroad = true\nrate_bps = 1e6");
     let attack = rig.begin("10.0.1.7");
     rig.end(&attack);
+    assert_eq!(rig.in_force.len(), 2);
     rig.saved = Default::default();
     rig.saved.note_loss();
     rig.restart_with("allow = ['10.1.0.0/16']");
-    rig.wait(60);
-    assert!(rig.in_force.is_empty(), "its route is left behind");
+    rig.has(&[]);
 }

@@ -1,0 +1,117 @@
+//! The controller's list of routes, and what each server has yet to be told of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodwatch_model::controller_report::{ListChanges, ListRow};
+use floodwatch_model::mitigation::DiversionState;
+
+/// A row has under 4 KiB, so this many fit a report.
+const ROWS_IN_REPORT: usize = 2_000;
+
+#[derive(Debug, Default)]
+pub struct SharedList {
+    rows: BTreeMap<u64, ListRow>,
+    pub counts: BTreeMap<DiversionState, usize>,
+    /// By the server's place among the client's.
+    backlogs: BTreeMap<usize, Backlog>,
+}
+
+#[derive(Debug, Default)]
+struct Backlog {
+    /// While it is being sent the whole list: the number from which that goes on.
+    whole_from: Option<u64>,
+    /// The numbers of the other rows that it lacks, or that have been removed.
+    changed: BTreeSet<u64>,
+}
+
+impl SharedList {
+    pub fn apply(&mut self, changes: impl Iterator<Item = (u64, Option<ListRow>)>) {
+        for (number, row) in changes {
+            let old = match row {
+                Some(row) => {
+                    *self.counts.entry(row.diversion.state).or_default() += 1;
+                    self.rows.insert(number, row)
+                }
+                None => self.rows.remove(&number),
+            };
+            if let Some(old) = old {
+                *self.counts.entry(old.diversion.state).or_default() -= 1;
+            }
+            for backlog in
+                self.backlogs.values_mut().filter(|own| own.whole_from.is_none_or(|from| number < from))
+            {
+                backlog.changed.insert(number);
+            }
+        }
+    }
+
+    pub fn for_new_reporters(&self) -> Self {
+        Self { rows: self.rows.clone(), counts: self.counts.clone(), backlogs: BTreeMap::new() }
+    }
+
+    /// What to tell a server that has taken the revision `after`. With no `after`, the whole list begins again.
+    pub fn next_for(&mut self, server: usize, after: Option<u64>) -> Option<ListChanges> {
+        let backlog = self.backlogs.entry(server).or_default();
+        if after.is_none() {
+            *backlog = Backlog { whole_from: Some(0), changed: BTreeSet::new() };
+        }
+        let mut changes = ListChanges { after, ..ListChanges::default() };
+        if let Some(from) = backlog.whole_from {
+            let mut rows = self.rows.range(from..).map(|(_, row)| row);
+            changes.rows.extend(rows.by_ref().take(ROWS_IN_REPORT).cloned());
+            backlog.whole_from = rows.next().map(|row| row.number);
+            changes.incomplete = backlog.whole_from.is_some();
+            return Some(changes);
+        }
+        backlog.changed.first()?;
+        for number in std::iter::from_fn(|| backlog.changed.pop_first()).take(ROWS_IN_REPORT) {
+            match self.rows.get(&number) {
+                Some(row) => changes.rows.push(row.clone()),
+                None => changes.removed.push(number),
+            }
+        }
+        Some(changes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use floodwatch_model::mitigation::{Action, Diversion};
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::listing::Listing;
+
+    fn row(number: u64, version: u64) -> (u64, Option<ListRow>) {
+        let blank = Listing::default().blank_row(Default::default(), Action::Divert, DiversionState::Held);
+        let diversion = Arc::new(Diversion { reason: Some(version.to_string()), ..blank });
+        (number, Some(ListRow { number, diversion, memo: None }))
+    }
+
+    #[test]
+    fn a_server_ends_with_the_whole_list_though_it_changes_between_the_parts() {
+        let (mut list, mut random) = (SharedList::default(), SmallRng::seed_from_u64(1));
+        list.apply((0..30_000).map(|number| row(number, 0)));
+        let (mut copy, mut reports) = (BTreeMap::new(), 0);
+        while let Some(changes) = list.next_for(0, (reports > 0).then_some(reports)) {
+            assert!(changes.rows.len() + changes.removed.len() <= ROWS_IN_REPORT);
+            changes.removed.iter().for_each(|number| _ = copy.remove(number));
+            copy.extend(changes.rows.into_iter().map(|row| (row.number, row)));
+            reports += 1;
+            let numbers =
+                Vec::from_iter((0..500).map(|_| random.random_range(0..31_000)).filter(|_| reports < 25));
+            list.apply(
+                numbers
+                    .into_iter()
+                    .map(|own| if own % 2 == reports % 2 { (own, None) } else { row(own, reports) }),
+            );
+        }
+        assert_eq!((copy.len(), copy == list.rows), (list.counts[&DiversionState::Held], true));
+
+        list.apply([row(7, 99)].into_iter());
+        assert_eq!(list.next_for(0, Some(reports)).unwrap().rows.len(), 1);
+    }
+}

@@ -1,0 +1,201 @@
+//! The rows that `floodwatch diversions` shows for this controller, and which of them have changed.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::Arc;
+
+use floodwatch_model::controller_report::ListRow;
+use floodwatch_model::mitigation::{Action, Diversion, DiversionState};
+use floodwatch_model::names::RegionName;
+use floodwatch_model::time::UnixMs;
+use floodwatch_routes::Match;
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use crate::event::{Cause, Measure, Route, Target};
+use crate::planner::Source;
+use crate::state::MOST_PAST;
+
+/// What a row does not say of a route that an output may have. The servers keep it, so it outlasts the state folder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Memo {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub filter: Option<Match>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rate_bps: Option<u64>,
+    pub cause: Cause,
+    /// The hold of that cause does not end before this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held_until: Option<UnixMs>,
+}
+
+/// A route in a controller's last report.
+#[derive(Clone, Debug)]
+pub struct ReportedRoute {
+    /// Stands for where its output led.
+    pub receiver: SmolStr,
+    pub route: Route,
+    pub state: DiversionState,
+    pub since_ms: UnixMs,
+    pub held_until: Option<UnixMs>,
+}
+
+impl ReportedRoute {
+    /// `receivers` are that report's.
+    pub fn of(row: &ListRow, receivers: &BTreeMap<SmolStr, SmolStr>) -> Option<Self> {
+        let Memo { filter, rate_bps, cause, held_until } = serde_json::from_str(row.memo.as_ref()?).ok()?;
+        let Diversion { prefix, action, state, output, attacks, customer, by, since_ms, .. } =
+            Diversion::clone(&row.diversion);
+        let (target, measure) = (Target { prefix, filter }, Measure { action, rate_bps });
+        let route = Route { target, measure, cause, attacks, customer, by };
+        Some(Self {
+            receiver: receivers.get(&output?)?.clone(),
+            route,
+            state,
+            since_ms: since_ms?,
+            held_until,
+        })
+    }
+}
+
+#[derive(Clone, Debug)]
+struct Row {
+    number: u64,
+    diversion: Arc<Diversion>,
+    memo: Option<Memo>,
+}
+
+#[derive(Debug, Default)]
+pub struct Listing {
+    controller: SmolStr,
+    last_number: u64,
+    /// By the output's name.
+    routes: HashMap<(SmolStr, Target), Row>,
+    /// What reaches no output.
+    notes: BTreeMap<Source, Vec<Row>>,
+    past: VecDeque<Row>,
+    /// By number. None for a row that has been removed.
+    changed: BTreeMap<u64, Option<Row>>,
+}
+
+impl Listing {
+    pub fn new(controller: SmolStr, past: VecDeque<Arc<Diversion>>) -> Self {
+        let mut listing = Self { controller, ..Self::default() };
+        past.into_iter().for_each(|withdrawn| listing.add_past(withdrawn));
+        listing
+    }
+
+    /// Each row that has changed since the last call, by its number.
+    pub fn take_changes(&mut self) -> impl Iterator<Item = (u64, Option<ListRow>)> + use<> {
+        let encode = |Row { number, diversion, memo }| {
+            let memo = memo.map(|memo| serde_json::to_string(&memo).expect("it is plain data").into());
+            ListRow { number, diversion, memo }
+        };
+        std::mem::take(&mut self.changed).into_iter().map(move |(number, row)| (number, row.map(encode)))
+    }
+
+    #[cfg(test)]
+    pub fn rows(&self) -> Vec<Arc<Diversion>> {
+        let all = BTreeMap::from_iter(&self.routes)
+            .into_values()
+            .chain(self.notes.values().flatten())
+            .chain(&self.past);
+        all.map(|row| row.diversion.clone()).collect()
+    }
+
+    pub fn past(&self) -> impl Iterator<Item = &Diversion> {
+        self.past.iter().map(|row| &*row.diversion)
+    }
+
+    pub fn has_proposal(&self, source: &Source) -> bool {
+        self.notes
+            .get(source)
+            .into_iter()
+            .flatten()
+            .any(|note| note.diversion.state == DiversionState::Proposed)
+    }
+
+    /// With no `number`, it is a new row.
+    fn note(&mut self, number: Option<u64>, diversion: Arc<Diversion>, memo: Option<Memo>) -> Row {
+        self.last_number += 1;
+        let row = Row { number: number.unwrap_or(self.last_number), diversion, memo };
+        self.changed.insert(row.number, Some(row.clone()));
+        row
+    }
+
+    pub fn set_route(&mut self, output: &SmolStr, target: Target, new: Option<(Diversion, Option<Memo>)>) {
+        let key = (output.clone(), target);
+        let Some((diversion, memo)) = new else {
+            return self.changed.extend(self.routes.remove(&key).map(|old| (old.number, None)));
+        };
+        let old = self.routes.get(&key);
+        if old.is_none_or(|old| *old.diversion != diversion || old.memo != memo) {
+            let row = self.note(old.map(|old| old.number), diversion.into(), memo);
+            self.routes.insert(key, row);
+        }
+    }
+
+    /// Each new note is logged too.
+    pub fn set_notes(&mut self, source: Source, notes: Vec<Diversion>) {
+        let (mut old, mut rows) = (self.notes.remove(&source).unwrap_or_default(), Vec::new());
+        for note in notes {
+            if let Some(same) = old.iter().position(|own| *own.diversion == note) {
+                rows.push(old.remove(same));
+                continue;
+            }
+            let verb = match note.state {
+                DiversionState::Proposed => "waiting for a person to confirm",
+                DiversionState::Queued => "waiting to",
+                _ => "refusing",
+            };
+            tracing::warn!(
+                "{verb} {} {}: {}",
+                note.action,
+                note.prefix,
+                note.reason.as_deref().unwrap_or_default()
+            );
+            rows.push(self.note(None, note.into(), None));
+        }
+        self.changed.extend(old.iter().map(|gone| (gone.number, None)));
+        if !rows.is_empty() {
+            self.notes.insert(source, rows);
+        }
+    }
+
+    pub fn add_past(&mut self, withdrawn: Arc<Diversion>) {
+        let row = self.note(None, withdrawn, None);
+        self.past.push_back(row);
+        let forgotten = self.past.drain(..self.past.len().saturating_sub(MOST_PAST));
+        self.changed.extend(forgotten.map(|row| (row.number, None)));
+    }
+
+    /// Takes the region's attacks out of the withdrawn routes, and returns those that had any.
+    pub fn forget_attacks(&mut self, region: &RegionName) -> Vec<Arc<Diversion>> {
+        let mut edited = Vec::new();
+        for row in
+            self.past.iter_mut().filter(|row| row.diversion.attacks.iter().any(|id| id.region == *region))
+        {
+            Arc::make_mut(&mut row.diversion).attacks.retain(|id| id.region != *region);
+            self.changed.insert(row.number, Some(row.clone()));
+            edited.push(row.diversion.clone());
+        }
+        edited
+    }
+
+    pub fn blank_row(&self, prefix: IpNet, action: Action, state: DiversionState) -> Diversion {
+        Diversion {
+            prefix,
+            action,
+            rule: None,
+            state,
+            reason: None,
+            controller: self.controller.clone(),
+            output: None,
+            attacks: Vec::new(),
+            customer: None,
+            by: None,
+            since_ms: None,
+            withdrawn_ms: None,
+        }
+    }
+}

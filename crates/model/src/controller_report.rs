@@ -1,0 +1,79 @@
+//! What a controller tells each server, and what it can read back.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+use utoipa::ToSchema;
+
+use crate::mitigation::{Diversion, OutputStatus};
+use crate::time::UnixMs;
+
+pub const MAX_REPORT_BYTES: usize = 8 << 20;
+
+/// The body of `PUT /v1/controllers/NAME`. With neither `diversions` nor `changes`, the list is that of `revision`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ControllerReport {
+    /// Why it cannot do its whole job.
+    pub trouble: Option<String>,
+    pub outputs: Vec<OutputStatus>,
+    /// A digest of where each output leads, by the output's name.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub receivers: BTreeMap<SmolStr, SmolStr>,
+    /// By its own clock.
+    #[serde(default)]
+    pub started_ms: UnixMs,
+    /// Names the list as it is after this report.
+    pub revision: u64,
+    /// The whole list.
+    #[schema(value_type = Option<Vec<Diversion>>)]
+    pub diversions: Option<Vec<Arc<Diversion>>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub changes: Option<ListChanges>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ListChanges {
+    /// The revision that these change. Null begins a new list.
+    pub after: Option<u64>,
+    /// Each replaces the row that has its number.
+    pub rows: Vec<ListRow>,
+    pub removed: Vec<u64>,
+    /// Whether the new list still lacks rows. The server shows the old list meanwhile.
+    pub incomplete: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ListRow {
+    pub number: u64,
+    #[schema(value_type = Diversion)]
+    pub diversion: Arc<Diversion>,
+    /// What a controller needs to know of a route that may be in force. A server only keeps it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub memo: Option<Arc<str>>,
+}
+
+/// A controller's last report, without its list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LastReport {
+    pub up: bool,
+    pub heard_ms: UnixMs,
+    pub report: ControllerReport,
+}
+
+/// The answer to `GET /v1/controllers`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ControllerPage {
+    pub controllers: BTreeMap<String, LastReport>,
+}
+
+/// The answer to `GET /v1/controllers/NAME`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ControllerRoutes {
+    pub last: LastReport,
+    /// The rows that have a memo.
+    pub rows: Vec<ListRow>,
+}

@@ -1,0 +1,30 @@
+//! How open attacks have grown. A verdict records a peak only when it doubles, which is too coarse for a threshold.
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::attack::{AttackId, Rate};
+
+/// The answer to `GET /v1/growth`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GrowthPage {
+    pub attacks: Vec<Growth>,
+    /// The `after` of the next request.
+    pub mark: String,
+    /// Whether this page is cut short.
+    pub more: bool,
+}
+
+/// The largest figures so far of one open attack.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Growth {
+    pub id: AttackId,
+    #[schema(value_type = String)]
+    pub victim: IpNet,
+    pub routers: u32,
+    /// The peak that liars cannot inflate, in the attack's region.
+    pub peak: Rate,
+    /// The peak of the plain sum, over all the regions in which the victim is under attack.
+    pub reported_peak: Rate,
+}
