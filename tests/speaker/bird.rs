@@ -244,6 +244,20 @@ fn random_crashes_reloads_and_resets_end_with_the_table_in_bird() {
     lab.until_bird_holds(&table);
 }
 
+#[test]
+#[ignore = "needs root and BIRD"]
+fn a_peer_that_is_removed_while_the_speaker_is_down_loses_its_routes_when_that_is_back() {
+    let mut lab = Lab::new(ROUTER_AS);
+    lab.peer.graceful_restart_s = 4_095;
+    let (_bird, mut speaker) = (lab.start_bird(""), lab.start_speaker());
+    speaker.send_table(&assortment());
+    lab.until_bird_holds(&assortment());
+    drop(speaker);
+    let mut speaker = lab.start_speaker();
+    speaker.send(Update::Snapshot { number: 1, peers: Vec::new(), tables: Tables::new() });
+    lab.until_bird_holds(&Table::default());
+}
+
 fn random_change(rng: &mut SmallRng, peer: PeerAddress, table: &mut Table) -> Change {
     let host = rng.random_range(1..10);
     let prefix = if rng.random() { format!("203.0.113.{host}/32") } else { format!("2001:db8::{host}/128") };

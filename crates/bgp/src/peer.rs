@@ -1,9 +1,11 @@
 //! One peer: the table that it is to hold, and what its session has yet to send.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::net::IpAddr;
+use std::time::Duration;
 
 use floodwatch_model::time::Mono;
-use floodwatch_routes::{Family, PeerSettings, Route, SessionState, Table, Target};
+use floodwatch_routes::{Family, PeerAddress, PeerSettings, Route, SessionState, Table, Target};
 
 use crate::wire::{Advertisement, Closed, Session, SessionEvent};
 
@@ -11,6 +13,18 @@ use crate::wire::{Advertisement, Closed, Session, SessionEvent};
 const MAX_BACKLOG: usize = 100_000;
 /// How much is written ahead of the socket. A KEEPALIVE waits behind it.
 const CHUNK_BYTES: usize = 64 << 10;
+const REDIAL_AFTER: Duration = Duration::from_secs(1);
+/// A router that is past its prefix limit would install and withdraw the whole table with each new session. So the
+/// pause doubles from the first of these to the second (RFC 4486, section 4), until a session has lasted that long.
+const FIRST_DAMPED_PAUSE: Duration = Duration::from_secs(5);
+const LAST_DAMPED_PAUSE: Duration = Duration::from_secs(60);
+
+/// The peer's address and ours. From another address we are another neighbor to it, with routes of its own.
+pub type Neighbors = (PeerAddress, Option<IpAddr>);
+
+pub fn neighbors(settings: &PeerSettings) -> Neighbors {
+    (settings.address, settings.local_address)
+}
 
 pub struct Peer {
     settings: PeerSettings,
@@ -20,6 +34,8 @@ pub struct Peer {
     number: Option<u64>,
     /// Whether any session of this process has had the table.
     has_had_table: bool,
+    connected_at: Mono,
+    redial_after: Duration,
     state: State,
 }
 
@@ -48,7 +64,15 @@ enum Step {
 impl Peer {
     pub fn new(settings: PeerSettings) -> Self {
         let state = State::Down { reason: "connecting".into() };
-        Self { settings, table: None, number: None, has_had_table: false, state }
+        Self {
+            settings,
+            table: None,
+            number: None,
+            has_had_table: false,
+            connected_at: Mono::default(),
+            redial_after: REDIAL_AFTER,
+            state,
+        }
     }
 
     pub fn settings(&self) -> &PeerSettings {
@@ -61,6 +85,11 @@ impl Peer {
 
     pub fn is_established(&self) -> bool {
         matches!(self.state, State::Established(..))
+    }
+
+    /// How long to wait after a session has ended, or a connection has failed.
+    pub fn redial_after(&self) -> Duration {
+        self.redial_after
     }
 
     pub fn backlog(&self) -> usize {
@@ -131,6 +160,7 @@ impl Peer {
     }
 
     pub fn on_connected(&mut self, now: Mono) {
+        self.connected_at = now;
         self.state = State::Opening(Box::new(Session::new(now, &self.settings, !self.has_had_table)));
     }
 
@@ -139,14 +169,18 @@ impl Peer {
         self.state = State::Down { reason };
     }
 
-    /// The peer drops our routes at once. If there is no session, they lapse with its graceful restart.
+    /// The peer drops our routes at once. With no session, it is told nothing.
     pub fn cease(&mut self, reason: &str) -> Closed {
         self.session().map_or_else(|| Closed::silently(reason), |session| session.cease(reason))
     }
 
     pub fn on_bytes(&mut self, now: Mono, bytes: &[u8]) -> Result<(), Closed> {
         let Some(session) = self.session() else { return Ok(()) };
-        for event in session.on_bytes(now, bytes)? {
+        let events = session.on_bytes(now, bytes);
+        if events.as_ref().is_err_and(|closed| closed.is_over_limit) {
+            self.redial_after = (2 * self.redial_after).clamp(FIRST_DAMPED_PAUSE, LAST_DAMPED_PAUSE);
+        }
+        for event in events? {
             match (event, &mut self.state) {
                 (SessionEvent::Established(families), _) => self.on_established(families),
                 (SessionEvent::RefreshAsked(family), State::Established(_, backlog)) => {
@@ -174,6 +208,9 @@ impl Peer {
             && backlog.steps.len() > 2 * backlog.largest_table + MAX_BACKLOG
         {
             return Err(Closed::silently("the peer takes changes more slowly than they come"));
+        }
+        if self.is_established() && now.since(self.connected_at) >= LAST_DAMPED_PAUSE {
+            self.redial_after = REDIAL_AFTER;
         }
         self.session().map_or(Ok(()), |session| session.on_time(now))
     }

@@ -8,20 +8,31 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodwatch_model::time::Mono;
-use floodwatch_routes::{Change, PeerAddress, PeerSettings, Session, Tables, Update};
+use floodwatch_routes::{Change, PeerAddress, PeerSettings, Session, Table, Tables, Update};
 
-use crate::peer::Peer;
+use crate::peer::{Neighbors, Peer, neighbors};
 use crate::wire::Closed;
 
 pub struct Speaker {
     peers: BTreeMap<PeerAddress, Peer>,
+    /// Peers that were removed while they had no session, each with the end of its graceful restart. Until then they
+    /// keep our routes, so they are dialed and given an empty table.
+    removed: Vec<(Peer, Mono)>,
     source: Source,
+}
+
+/// What a speaker keeps through a restart.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Saved {
+    pub tables: Tables,
+    /// All that may hold our routes.
+    pub peers: Vec<PeerSettings>,
 }
 
 enum Source {
     /// A peer's table is taken out when it is sent.
     Saved {
-        tables: Tables,
+        saved: Saved,
         started_at: Mono,
     },
     Controller {
@@ -34,17 +45,18 @@ enum Source {
 pub struct Gap;
 
 impl Speaker {
-    pub fn new(now: Mono, peers: Vec<PeerSettings>, saved: Tables) -> Self {
+    pub fn new(now: Mono, peers: Vec<PeerSettings>, saved: Saved) -> Self {
         let peers = peers.into_iter().map(|settings| (settings.address, Peer::new(settings))).collect();
-        Self { peers, source: Source::Saved { tables: saved, started_at: now } }
+        Self { peers, removed: Vec::new(), source: Source::Saved { saved, started_at: now } }
     }
 
     pub fn peers(&self) -> impl Iterator<Item = &Peer> {
         self.peers.values()
     }
 
+    /// With those that have been removed, and have yet to be told.
     pub fn peers_mut(&mut self) -> impl Iterator<Item = &mut Peer> {
-        self.peers.values_mut()
+        self.peers.values_mut().chain(self.removed.iter_mut().map(|(peer, _)| peer))
     }
 
     pub fn has_heard_controller(&self) -> bool {
@@ -56,6 +68,20 @@ impl Speaker {
         self.peers.iter().filter_map(|(&address, peer)| Some((address, peer.table()?.clone()))).collect()
     }
 
+    pub fn to_save(&self) -> Saved {
+        let all = self.peers().chain(self.removed.iter().map(|(peer, _)| peer));
+        Saved { tables: self.tables(), peers: all.map(|peer| peer.settings().clone()).collect() }
+    }
+
+    /// The connections that are to be closed, because their removed peers no longer have any of our routes.
+    pub fn take_emptied(&mut self, now: Mono) -> BTreeMap<Neighbors, Closed> {
+        let is_empty = |(peer, until): &mut (Peer, Mono)| {
+            (peer.is_established() && peer.backlog() == 0) || now >= *until
+        };
+        let emptied = self.removed.extract_if(.., is_empty);
+        emptied.map(|(mut peer, _)| (neighbors(peer.settings()), peer.cease("it was removed"))).collect()
+    }
+
     pub fn sessions(&self) -> Vec<Session> {
         self.peers
             .iter()
@@ -64,7 +90,7 @@ impl Speaker {
     }
 
     pub fn on_time(&mut self, now: Mono) {
-        let Source::Saved { tables, started_at } = &mut self.source else { return };
+        let Source::Saved { saved: Saved { tables, .. }, started_at } = &mut self.source else { return };
         for (address, peer) in &mut self.peers {
             if now.since(*started_at) >= wait_for_controller(peer.settings())
                 && let Some(saved) = tables.remove(address)
@@ -75,7 +101,7 @@ impl Speaker {
     }
 
     /// Returns the connections that are to be closed, because their peers were removed or have new settings.
-    pub fn on_update(&mut self, update: Update) -> Result<BTreeMap<PeerAddress, Closed>, Gap> {
+    pub fn on_update(&mut self, now: Mono, update: Update) -> Result<BTreeMap<Neighbors, Closed>, Gap> {
         let last = match self.source {
             Source::Saved { .. } => None,
             Source::Controller { number } => Some(number),
@@ -86,7 +112,7 @@ impl Speaker {
         let (number, mut closed) = (update.number(), BTreeMap::new());
         match update {
             Update::Snapshot { peers, mut tables, .. } => {
-                closed = self.set_peers(peers);
+                closed = self.set_peers(now, peers);
                 for (address, peer) in &mut self.peers {
                     peer.set_table(tables.remove(address).unwrap_or_default());
                 }
@@ -107,30 +133,34 @@ impl Speaker {
         }
     }
 
-    fn set_peers(&mut self, all: Vec<PeerSettings>) -> BTreeMap<PeerAddress, Closed> {
-        let mut dropped = std::mem::take(&mut self.peers);
-        for settings in all {
-            let address = settings.address;
-            let is_same = dropped.get(&address).is_some_and(|peer| *peer.settings() == settings);
-            let kept = if is_same { dropped.remove(&address) } else { None };
-            self.peers.insert(address, kept.unwrap_or_else(|| Peer::new(settings)));
-        }
-        let close = |(address, mut old): (PeerAddress, Peer)| {
-            // From another local address we are another neighbor, whose End-of-RIB would not replace these routes.
-            let returns = self
-                .peers
-                .get(&address)
-                .is_some_and(|new| new.settings().local_address == old.settings().local_address);
-            (
-                address,
-                if returns {
-                    Closed::silently("its settings have changed")
-                } else {
-                    old.cease("it was removed")
-                },
-            )
+    fn set_peers(&mut self, now: Mono, all: Vec<PeerSettings>) -> BTreeMap<Neighbors, Closed> {
+        let by_neighbors = |peer: Peer| (neighbors(peer.settings()), peer);
+        let saved = match &mut self.source {
+            Source::Saved { saved, .. } => std::mem::take(&mut saved.peers),
+            Source::Controller { .. } => Vec::new(),
         };
-        dropped.into_iter().map(close).collect()
+        let mut dropped = BTreeMap::from_iter(saved.into_iter().map(Peer::new).map(by_neighbors));
+        dropped.extend(std::mem::take(&mut self.peers).into_values().map(by_neighbors));
+        let mut closed = BTreeMap::new();
+        for settings in all {
+            let key = neighbors(&settings);
+            let returned = self.removed.extract_if(.., |(peer, _)| neighbors(peer.settings()) == key).next();
+            let mut old = dropped.remove(&key).or(returned.map(|(peer, _)| peer));
+            if old.take_if(|old| *old.settings() != settings).is_some() {
+                closed.insert(key, Closed::silently("its settings have changed"));
+            }
+            self.peers.insert(settings.address, old.unwrap_or_else(|| Peer::new(settings)));
+        }
+        for (key, mut peer) in dropped {
+            if peer.is_established() {
+                closed.insert(key, peer.cease("it was removed"));
+            } else {
+                peer.set_table(Table::default());
+                let until = now + Duration::from_secs(peer.settings().graceful_restart_s.into());
+                self.removed.push((peer, until));
+            }
+        }
+        closed
     }
 }
 

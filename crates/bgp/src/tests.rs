@@ -15,7 +15,7 @@ use rustbgpd_wire::{
 use tokio_util::codec::Decoder;
 
 use crate::peer::Peer;
-use crate::speaker::Speaker;
+use crate::speaker::{Saved, Speaker};
 
 pub fn settings() -> PeerSettings {
     PeerSettings::new("127.0.0.1:179".parse().unwrap(), 64_500, 64_500, [192, 0, 2, 2].into())
@@ -79,8 +79,8 @@ fn refresh() -> Message {
 }
 
 impl Speaker {
-    fn established(settings: PeerSettings, saved: Tables) -> Self {
-        let mut speaker = Self::new(at(0), vec![settings], saved);
+    fn established(settings: PeerSettings, tables: Tables) -> Self {
+        let mut speaker = Self::new(at(0), vec![settings], Saved { tables, peers: Vec::new() });
         speaker.connect();
         speaker
     }
@@ -139,7 +139,7 @@ fn a_starting_speaker_sends_nothing_of_an_old_table_once_the_controller_speaks()
     speaker.on_time(at(59));
     speaker.peer().on_bytes(at(0), &bytes(&[refresh()])).unwrap();
     assert!(speaker.words().is_empty() && speaker.tables().is_empty());
-    speaker.on_update(snapshot([diversion(3)])).unwrap();
+    speaker.on_update(at(0), snapshot([diversion(3)])).unwrap();
     speaker.on_time(at(61));
     assert_eq!(speaker.words(), ["+3", "end", "+3"]);
 }
@@ -166,17 +166,17 @@ fn with_an_empty_folder_and_no_controller_it_never_tells_the_peer_to_drop_its_ro
 #[test]
 fn changes_go_out_in_order_and_count_as_sent_only_when_written() {
     let mut speaker = Speaker::established(settings(), Tables::new());
-    speaker.on_update(snapshot([1, 2].map(diversion))).unwrap();
+    speaker.on_update(at(0), snapshot([1, 2].map(diversion))).unwrap();
     speaker.words();
     let changes = vec![withdraw(2), announce(3), announce(1), withdraw(9), withdraw(1), announce(2)];
-    speaker.on_update(Update::Difference { number: 2, changes }).unwrap();
+    speaker.on_update(at(0), Update::Difference { number: 2, changes }).unwrap();
     speaker.peer().poll_output().unwrap();
     assert_eq!(speaker.sent_number(), Some(1));
     assert_eq!(speaker.words(), ["-2", "+3", "-1", "+2"]);
     assert_eq!(speaker.sent_number(), Some(2));
 
-    assert!(speaker.on_update(Update::Difference { number: 4, changes: vec![withdraw(2)] }).is_err());
-    speaker.on_update(snapshot([0, 2].map(diversion))).unwrap();
+    assert!(speaker.on_update(at(0), Update::Difference { number: 4, changes: vec![withdraw(2)] }).is_err());
+    speaker.on_update(at(0), snapshot([0, 2].map(diversion))).unwrap();
     assert_eq!(speaker.words(), ["-3", "+0"]);
 }
 
@@ -187,10 +187,14 @@ fn only_a_peer_that_will_not_see_us_again_is_told_to_drop_our_routes() {
     for (peers, is_ceased) in [(vec![longer_hold], false), (vec![moved], true), (vec![], true)] {
         let mut speaker = Speaker::established(settings(), Tables::new());
         speaker.messages();
-        let closed = speaker.on_update(Update::Snapshot { number: 1, peers, tables: Tables::new() }).unwrap();
+        let closed =
+            speaker.on_update(at(0), Update::Snapshot { number: 1, peers, tables: Tables::new() }).unwrap();
         let cease =
             bytes(&[Message::Notification(NotificationMessage::new(NotificationCode::Cease, 3, "".into()))]);
-        assert_eq!(closed[&settings().address].last_bytes, if is_ceased { cease } else { Vec::new() });
+        assert_eq!(
+            closed[&(settings().address, None)].last_bytes,
+            if is_ceased { cease } else { Vec::new() }
+        );
     }
 }
 
@@ -199,7 +203,10 @@ fn a_peer_without_four_octet_as_numbers_still_learns_our_path() {
     let settings = PeerSettings { local_as: 4_200_000_000, ..settings() };
     let mut speaker = Speaker::established(settings.clone(), Tables::new());
     speaker
-        .on_update(Update::Snapshot { number: 1, peers: vec![settings], tables: tables([diversion(1)]) })
+        .on_update(
+            at(0),
+            Update::Snapshot { number: 1, peers: vec![settings], tables: tables([diversion(1)]) },
+        )
         .unwrap();
     let attributes = speaker.updates()[0].parse(false, false, &[]).unwrap().attributes;
     let is_our_path =
@@ -224,13 +231,52 @@ fn a_silent_peer_and_one_that_does_not_read_both_lose_their_session() {
 #[test]
 fn the_backlog_is_bounded_whatever_the_peer_asks_for_or_fails_to_take() {
     let mut speaker = Speaker::established(settings(), Tables::new());
-    speaker.on_update(snapshot((0..1000).map(diversion))).unwrap();
+    speaker.on_update(at(0), snapshot((0..1000).map(diversion))).unwrap();
     speaker.peer().on_bytes(at(0), &bytes(&vec![refresh(); 1000])).unwrap();
     assert_eq!(speaker.words().len(), 2001);
 
     let changes = (0..60_000).flat_map(|_| [withdraw(1), announce(1)]).collect();
-    speaker.on_update(Update::Difference { number: 2, changes }).unwrap();
+    speaker.on_update(at(0), Update::Difference { number: 2, changes }).unwrap();
     assert!(speaker.peer().on_time(at(0)).is_err());
+}
+
+#[test]
+fn a_peer_that_has_closed_for_its_prefix_limit_is_dialed_ever_less_often_until_a_session_lasts() {
+    let mut speaker = Speaker::established(settings(), Tables::new());
+    let mut pause_after = |subcode| {
+        let cease = NotificationMessage::new(NotificationCode::Cease, subcode, Default::default());
+        speaker.peer().on_bytes(at(0), &bytes(&[Message::Notification(cease)])).unwrap_err();
+        speaker.connect();
+        speaker.peer().redial_after().as_secs()
+    };
+    // 4 is an operator's reset.
+    assert_eq!([4, 1, 1, 1, 1, 1, 1].map(&mut pause_after), [1, 5, 10, 20, 40, 60, 60]);
+    speaker.messages();
+    speaker.peer().on_time(at(60)).unwrap();
+    assert_eq!(speaker.peer().redial_after().as_secs(), 1);
+}
+
+#[test]
+fn a_peer_that_is_removed_with_no_session_is_dialed_to_be_emptied_also_after_a_restart() {
+    for (is_restarted, is_reached) in [(false, true), (true, true), (false, false)] {
+        let mut speaker = Speaker::established(settings(), Tables::new());
+        speaker.on_update(at(0), snapshot([diversion(1)])).unwrap();
+        speaker.peer().on_closed("its link is down".into());
+        if is_restarted {
+            speaker = Speaker::new(at(0), Vec::new(), speaker.to_save());
+        }
+        speaker
+            .on_update(at(0), Update::Snapshot { number: 2, peers: Vec::new(), tables: Tables::new() })
+            .unwrap();
+        assert!(speaker.take_emptied(at(119)).is_empty() && speaker.sessions().is_empty());
+        if is_reached {
+            speaker.connect();
+            assert_eq!(speaker.words(), ["end"]);
+        }
+        let closed = speaker.take_emptied(at(if is_reached { 119 } else { 120 })).into_values();
+        assert!(closed.map(|closed| closed.last_bytes.is_empty()).eq([!is_reached]));
+        assert_eq!(speaker.to_save(), Saved::default());
+    }
 }
 
 proptest! {
@@ -238,7 +284,7 @@ proptest! {
     #[test]
     fn after_any_resets_the_router_holds_just_the_table(steps in prop::collection::vec((0..5, 0..8u16), 0..80)) {
         let mut speaker = Speaker::established(settings(), Tables::new());
-        speaker.on_update(snapshot([])).unwrap();
+        speaker.on_update(at(0), snapshot([])).unwrap();
         let (mut wanted, mut held, mut stale) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         let mut last = 1;
         for (kind, number) in steps.into_iter().chain([(4, 0)]) {
@@ -246,11 +292,11 @@ proptest! {
                 0 | 1 => {
                     let change = if wanted.remove(&number) { withdraw(number) } else { wanted.insert(number); announce(number) };
                     last += 1;
-                    speaker.on_update(Update::Difference { number: last, changes: vec![change] }).unwrap();
+                    speaker.on_update(at(0), Update::Difference { number: last, changes: vec![change] }).unwrap();
                 }
                 2 => {
                     (wanted, last) = ((number..number + 3).collect(), 1);
-                    speaker.on_update(snapshot(wanted.iter().copied().map(diversion))).unwrap();
+                    speaker.on_update(at(0), snapshot(wanted.iter().copied().map(diversion))).unwrap();
                 }
                 3 => {
                     stale.append(&mut held);
@@ -288,7 +334,7 @@ proptest! {
             if let rustbgpd_fsm::Action::SendOpen(open) = action { Some(open.capabilities) } else { None }
         });
         let mut speaker = Speaker::established(settings(), Tables::new());
-        speaker.on_update(snapshot([diversion(1)])).unwrap();
+        speaker.on_update(at(0), snapshot([diversion(1)])).unwrap();
         let update = Message::Update(speaker.updates().remove(0));
         let cease = Message::Notification(NotificationMessage::new(NotificationCode::Cease, 2, "\x03bye".into()));
         let mut stream = [greeting(every_capability.unwrap()), bytes(&[update, refresh(), cease])].concat();

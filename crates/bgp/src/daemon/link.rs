@@ -16,7 +16,6 @@ use super::dial::dial;
 use crate::peer::Peer;
 use crate::wire::Closed;
 
-const REDIAL_AFTER: Duration = Duration::from_secs(1);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Link {
@@ -64,7 +63,7 @@ impl Link {
         }
         match exchange(now, &tcp, peer) {
             Ok(interest) => Self { state: State::Open { tcp, interest }, logged_reason },
-            Err(Closed { reason, last_bytes }) => {
+            Err(Closed { reason, last_bytes, .. }) => {
                 hang_up(tcp, last_bytes);
                 Self::redial(peer, reason, &logged_reason)
             }
@@ -77,7 +76,7 @@ impl Link {
             warn!("the session with {} is down: {reason}", settings.address);
         }
         peer.on_closed(reason.clone());
-        let dialing = tokio::time::sleep(REDIAL_AFTER).then(|()| dial(settings));
+        let dialing = tokio::time::sleep(peer.redial_after()).then(|()| dial(settings));
         Self { state: State::Dialing(dialing.boxed()), logged_reason: reason }
     }
 

@@ -17,7 +17,7 @@ use floodwatch_daemon::health;
 use floodwatch_daemon::signals::{Signal, Signals};
 use floodwatch_daemon::systemd::{Pulse, bad_configuration};
 use floodwatch_model::time::Mono;
-use floodwatch_routes::{PeerAddress, PeerSettings, SPEAKER_SOCKET};
+use floodwatch_routes::{PeerSettings, SPEAKER_SOCKET};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::sync::{mpsc, watch};
@@ -27,7 +27,9 @@ use self::control::Request;
 use self::http::Status;
 use self::link::Link;
 use self::saved::Saver;
+use crate::peer::{Neighbors, neighbors};
 use crate::speaker::Speaker;
+use crate::wire::Closed;
 
 /// How often the timers are looked at. The shortest is a KEEPALIVE each second.
 const TIMER_PERIOD: Duration = Duration::from_millis(100);
@@ -80,17 +82,17 @@ pub async fn run_until(settings: Settings, stop: impl Future<Output = ()>) -> Re
             () = tokio::time::sleep(TIMER_PERIOD) => {}
         }
     }
-    daemon.saver.finish(daemon.speaker.tables()).await;
+    daemon.saver.finish(daemon.speaker.to_save()).await;
     Ok(())
 }
 
-async fn any_ready(links: &mut BTreeMap<PeerAddress, Link>) -> Option<()> {
+async fn any_ready(links: &mut BTreeMap<Neighbors, Link>) -> Option<()> {
     links.values_mut().map(Link::ready).collect::<FuturesUnordered<_>>().next().await
 }
 
 struct Daemon {
     speaker: Speaker,
-    links: BTreeMap<PeerAddress, Link>,
+    links: BTreeMap<Neighbors, Link>,
     saver: Saver,
     started_at: Instant,
 }
@@ -109,34 +111,45 @@ impl Daemon {
         Ok(Self { speaker, links: BTreeMap::new(), saver, started_at: Instant::now() })
     }
 
+    fn now(&self) -> Mono {
+        Mono(self.started_at.elapsed())
+    }
+
     fn serve_peers(&mut self) {
-        let now = Mono(self.started_at.elapsed());
+        let now = self.now();
         self.speaker.on_time(now);
         // A session with no table yet would stop the router's restart timer, and its loss would drop every stale route.
         for peer in self.speaker.peers_mut().filter(|peer| peer.table().is_some()) {
-            let (address, was_established) = (peer.settings().address, peer.is_established());
-            let link = self.links.remove(&address).unwrap_or_else(|| Link::new(peer.settings()));
-            self.links.insert(address, link.serve(now, peer));
+            let (key, was_established) = (neighbors(peer.settings()), peer.is_established());
+            let link = self.links.remove(&key).unwrap_or_else(|| Link::new(peer.settings()));
+            self.links.insert(key, link.serve(now, peer));
             if peer.is_established() && !was_established {
-                info!("the session with {address} is established");
+                info!("the session with {} is established", key.0);
             }
         }
-        self.saver.poll(|| self.speaker.tables());
+        let emptied = self.speaker.take_emptied(now);
+        self.close(emptied);
+        self.saver.poll(|| self.speaker.to_save());
     }
 
     fn on_request(&mut self, request: Request) {
         match request {
             Request::Tables(answer) => _ = answer.send(self.speaker.tables()),
             Request::Apply(update, answer) => {
-                _ = answer.send(self.speaker.on_update(update).map(|ended| {
+                _ = answer.send(self.speaker.on_update(self.now(), update).map(|ended| {
                     self.saver.on_change();
-                    for (address, closed) in ended {
-                        info!("closing the session with {address}: {}", closed.reason);
-                        if let Some(link) = self.links.remove(&address) {
-                            link.close(closed);
-                        }
-                    }
+                    self.close(ended);
                 }));
+            }
+        }
+    }
+
+    fn close(&mut self, ended: BTreeMap<Neighbors, Closed>) {
+        for (key, closed) in ended {
+            info!("closing the session with {}: {}", key.0, closed.reason);
+            self.saver.on_change();
+            if let Some(link) = self.links.remove(&key) {
+                link.close(closed);
             }
         }
     }

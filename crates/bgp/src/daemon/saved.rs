@@ -4,12 +4,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_routes::Tables;
+use floodwatch_routes::{PeerSettings, Tables};
 use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tracing::warn;
+
+use crate::speaker::Saved;
 
 const FILE_NAME: &str = "bgp-tables";
 const VERSION: u32 = 1;
@@ -21,6 +23,8 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 struct Contents {
     version: u32,
     tables: Tables,
+    #[serde(default)]
+    peers: Vec<PeerSettings>,
 }
 
 /// Saves behind the sessions, since the controller can always give the tables again. No route waits for the disk.
@@ -38,17 +42,17 @@ impl Saver {
         Self { path, is_outdated: false, due_at: Instant::now(), writing: None, is_failing: false }
     }
 
-    pub fn load(&self) -> Result<Tables> {
+    pub fn load(&self) -> Result<Saved> {
         if !self.path.try_exists()? {
-            return Ok(Tables::new());
+            return Ok(Saved::default());
         }
         let read = || {
             let text = std::fs::read_to_string(&self.path)?;
             let (digest, json) = text.split_once('\n').unwrap_or_default();
             ensure!(blake3::hash(json.as_bytes()).to_hex().as_str() == digest, "it is damaged");
-            let Contents { version, tables } = serde_json::from_str(json)?;
+            let Contents { version, tables, peers } = serde_json::from_str(json)?;
             ensure!(version == VERSION, "it has format {version}, of a later release");
-            Ok(tables)
+            Ok(Saved { tables, peers })
         };
         read().with_context(|| format!("cannot read {}", self.path.display()))
     }
@@ -61,7 +65,7 @@ impl Saver {
         self.is_failing
     }
 
-    pub fn poll(&mut self, tables: impl FnOnce() -> Tables) {
+    pub fn poll(&mut self, saved: impl FnOnce() -> Saved) {
         if let Some(outcome) = self.writing.as_mut().and_then(FutureExt::now_or_never) {
             let error = outcome.expect("a save does not panic").err();
             if let Some(error) = error.as_ref().filter(|_| !self.is_failing) {
@@ -72,17 +76,17 @@ impl Saver {
         }
         if self.is_outdated && self.writing.is_none() && Instant::now() >= self.due_at {
             (self.is_outdated, self.due_at) = (false, Instant::now() + SAVE_EVERY);
-            self.writing = Some(self.write(tables()));
+            self.writing = Some(self.write(saved()));
         }
     }
 
-    pub async fn finish(mut self, tables: Tables) {
+    pub async fn finish(mut self, saved: Saved) {
         let flush = async {
             if let Some(writing) = self.writing.take() {
                 _ = writing.await;
             }
             if self.is_outdated
-                && let Ok(Err(error)) = self.write(tables).await
+                && let Ok(Err(error)) = self.write(saved).await
             {
                 warn!("{error:#}");
             }
@@ -90,10 +94,10 @@ impl Saver {
         _ = tokio::time::timeout(STOP_TIMEOUT, flush).await;
     }
 
-    fn write(&self, tables: Tables) -> JoinHandle<Result<()>> {
+    fn write(&self, Saved { tables, peers }: Saved) -> JoinHandle<Result<()>> {
         let path = self.path.clone();
         tokio::task::spawn_blocking(move || {
-            let json = serde_json::to_string(&Contents { version: VERSION, tables })?;
+            let json = serde_json::to_string(&Contents { version: VERSION, tables, peers })?;
             floodwatch_config::replace_durably(
                 &path,
                 format!("{}\n{json}", blake3::hash(json.as_bytes())).as_bytes(),
@@ -112,9 +116,10 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let tables = Tables::from([(settings().address, [diversion(7)].into_iter().collect())]);
         let saver = Saver::new(folder.path());
-        assert_eq!(saver.load().unwrap(), Tables::new());
-        saver.write(tables.clone()).await.unwrap().unwrap();
-        assert_eq!(saver.load().unwrap(), tables);
+        assert_eq!(saver.load().unwrap(), Saved::default());
+        let saved = || Saved { tables: tables.clone(), peers: vec![settings()] };
+        saver.write(saved()).await.unwrap().unwrap();
+        assert_eq!(saver.load().unwrap(), saved());
 
         let text = std::fs::read_to_string(&saver.path).unwrap();
         std::fs::write(&saver.path, text.replace("10.0.7.0", "10.0.6.0")).unwrap();

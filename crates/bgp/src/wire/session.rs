@@ -16,7 +16,8 @@ use tokio_util::codec::Decoder;
 
 use super::update::{Advertisement, Encoder, codes};
 
-/// The subcode of Cease (RFC 4486).
+/// Subcodes of Cease (RFC 4486).
+const MAX_PREFIXES: u8 = 1;
 const PEER_DECONFIGURED: u8 = 3;
 
 pub struct Session {
@@ -44,12 +45,14 @@ pub enum SessionEvent {
 pub struct Closed {
     pub reason: String,
     pub last_bytes: Bytes,
+    /// Whether the peer ended it because we had passed its prefix limit.
+    pub is_over_limit: bool,
 }
 
 impl Closed {
     /// With no NOTIFICATION, so that a peer with graceful restart keeps our routes.
     pub fn silently(reason: impl Into<String>) -> Self {
-        Self { reason: reason.into(), last_bytes: Bytes::new() }
+        Self { reason: reason.into(), last_bytes: Bytes::new(), is_over_limit: false }
     }
 }
 
@@ -102,7 +105,11 @@ impl Session {
             Message::Open(open) => self.handle(now, Event::OpenReceived(open)),
             Message::Keepalive => self.handle(now, Event::KeepaliveReceived),
             Message::Notification(notice) => {
-                Err(Closed::silently(format!("the peer sent: {}", describe(&notice))))
+                let is_over_limit = (notice.code, notice.subcode) == (NotificationCode::Cease, MAX_PREFIXES);
+                Err(Closed {
+                    is_over_limit,
+                    ..Closed::silently(format!("the peer sent: {}", describe(&notice)))
+                })
             }
             // A request for a family that was not offered is ignored (RFC 2918).
             Message::RouteRefresh(request) if self.machine.state() == SessionState::Established => {
@@ -206,7 +213,7 @@ impl Session {
     }
 
     fn close(&mut self, reason: String) -> Closed {
-        Closed { reason, last_bytes: self.output.split().freeze() }
+        Closed { last_bytes: self.output.split().freeze(), ..Closed::silently(reason) }
     }
 
     fn send(&mut self, message: &Message) {

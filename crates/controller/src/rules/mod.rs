@@ -212,6 +212,17 @@ mod tests {
     }
 
     #[test]
+    fn a_local_preference_is_refused_on_ebgp() {
+        let parse = |peer_as| {
+            Rules::parse(&format!(
+                "[output.a]\nkind = 'bgp'\nneighbor = '192.0.2.20'\nrouter_id = '192.0.2.21'\nlocal_as = 1
+                peer_as = {peer_as}\ndivert = {{ next_hop_v4 = '192.0.2.66', local_preference = 200 }}"
+            ))
+        };
+        assert!(parse(1).is_ok() && format!("{:#}", parse(2).unwrap_err()).contains("local_preference"));
+    }
+
+    #[test]
     fn opens_version_1_with_every_key() {
         let rules = Rules::parse(include_str!("../../tests/fixtures/rules-v1.toml")).unwrap();
         assert_eq!(

@@ -181,6 +181,11 @@ impl OutputEntry {
         bounds: &Bounds,
     ) -> Result<Destination> {
         let attributes = self.take_actions(profile, bounds)?;
+        let is_external = settings.as_ref().is_some_and(|own| own.local_as != own.peer_as);
+        ensure!(
+            !is_external || attributes.values().all(|table| table.local_preference.is_none()),
+            "eBGP does not carry local_preference: set it in the router's import policy"
+        );
         profile.verdicts = Verdicts::None;
         profile.peering = Some(Peering { endpoint: endpoint.clone(), settings, attributes });
         Ok(Destination::Peer(endpoint))
