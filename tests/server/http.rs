@@ -142,13 +142,18 @@ fn every_documented_path_answers_as_documented() {
     let cluster = cluster.started();
     let document: Value = cluster.get(0, "/openapi.json").send().unwrap().json().unwrap();
     let paths = document["paths"].as_object().unwrap();
+    let report = cluster
+        .http
+        .put(cluster.url(0, "/v1/controllers/c"))
+        .body(r#"{"revision": 1, "outputs": [], "diversions": []}"#);
+    report.send().unwrap().error_for_status().unwrap();
     for (path, methods) in paths {
         assert!(
             include_str!("../../docs/api.md").contains(path.split('{').next().unwrap()),
             "docs/api.md lacks {path}"
         );
         let path = path.replace("{region}", "r0").replace("{cell}", "c0").replace("{id}", "r0-1-1");
-        let path = path.replace("release-preview", "release-preview?prefix=192.0.2.7");
+        let path = path.replace("{name}", "c").replace("release-preview", "release-preview?prefix=192.0.2.7");
         let (request, described) = match (methods.get("get"), methods.get("post")) {
             (Some(get), _) if path.starts_with("/v1/admin/") => {
                 (cluster.as_admin(Method::GET, 0, &path), get)

@@ -250,3 +250,34 @@ fn a_server_comes_to_list_a_controller_that_came_and_died_while_it_was_down() {
     until_in_force_at(&cluster, 0, &["one"]);
     assert!(!page(&cluster, 0, "").controllers[0].up);
 }
+
+#[test]
+fn a_release_is_previewed_against_every_route_of_a_list_that_came_in_parts() {
+    let cluster = Cluster::write("http").started();
+    let row = |number: u32| {
+        let prefix = format!("{}/24", std::net::Ipv4Addr::from_bits((10 << 24) + (number << 8)));
+        json!({"number": number, "diversion":
+            {"prefix": prefix, "action": "divert", "state": "announced", "controller": "c", "attacks": []}})
+    };
+    for part in 0..2_u32 {
+        let rows = Vec::from_iter((part * 20_000..).take(20_000).map(row));
+        let changes =
+            json!({"after": part.checked_sub(1), "rows": rows, "removed": [], "incomplete": part == 0});
+        let report = json!({"outputs": [], "revision": part, "changes": changes});
+        assert_eq!(
+            cluster.http.put(cluster.url(0, "/v1/controllers/c")).json(&report).send().unwrap().status(),
+            204
+        );
+    }
+    let preview: Value = eventually("the preview", || {
+        cluster
+            .get(0, "/v1/release-preview?prefix=10.0.0.0/8")
+            .send()
+            .ok()?
+            .error_for_status()
+            .ok()?
+            .json()
+            .ok()
+    });
+    assert_eq!(preview["withdrawn"].as_array().unwrap().len(), 40_000);
+}
