@@ -50,7 +50,7 @@ impl Client {
             return Ok(Some(newest));
         }
         match self.fetch(&path).await {
-            Err(error) if error.is_refused_with(&[401, 403, 404]) => Ok(None),
+            Err(error) if error.is_refused_with(&[401, 403, 404, 405]) => Ok(None),
             outcome => outcome.map(Some),
         }
     }
