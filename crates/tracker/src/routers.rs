@@ -166,6 +166,8 @@ pub struct Routers {
     /// The oldest watermark of any router in service.
     pub all_complete_until: Ms,
     pub caches: Caches,
+    /// Whether the tracker has stalled, and no watermark has moved since.
+    pub are_marks_stale: bool,
 }
 
 impl Routers {
@@ -185,6 +187,7 @@ impl Routers {
             refinement: 1.0,
             all_complete_until: LONG_AGO,
             caches: Caches::default(),
+            are_marks_stale: false,
         }
     }
 

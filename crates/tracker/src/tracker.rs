@@ -210,6 +210,7 @@ impl Tracker {
         if coverage.has_unread {
             router.coverage.on_unread(self.cell.now.max(millis(coverage.complete_until)));
         }
+        self.cell.routers.are_marks_stale = false;
         if share > 0.0 {
             self.polled_at.get_or_insert(Ms::MIN);
         }
@@ -231,6 +232,7 @@ impl Tracker {
         let is_first = *polled_at == Ms::MIN;
         if std::mem::replace(polled_at, now) <= now - millis(Mono(LEASE)) {
             self.shard.doubts.be_blind_until(now + WAKING_MS);
+            self.cell.routers.are_marks_stale = !is_first;
         }
         self.flush();
         // A key that was picked just before a stall must find the time of the stall in the seconds that it learns.

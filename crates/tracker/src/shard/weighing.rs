@@ -5,6 +5,7 @@ use floodwatch_model::attack::{Entrance, MAX_ENTRANCES};
 use super::table::KeyId;
 use super::{Context, Shard};
 use crate::classes::ClassSet;
+use crate::flood::ending::LEAST_CALM_MS;
 use crate::key::Key;
 use crate::key::rise::{Turn, Unconfirmed};
 use crate::onset::finding::Finding;
@@ -89,6 +90,11 @@ impl Shard {
                 self.conclude(context, id, windows, outcome, reporter);
                 return work;
             };
+            // A flood in a backlog may be over, which only the watermarks can show. It must not be shown as open.
+            if routers.are_marks_stale && outcome.confirmed.iter().all(|it| it.age_ms >= LEAST_CALM_MS) {
+                self.weigh_again_at(now + UNDECIDED_REST_MS, id);
+                return work;
+            }
             if !std::mem::replace(&mut has_asked_blocks, true) && !self.is_lone_host(id, classes) {
                 let carpets = self.carpets.len();
                 work += self.weigh_blocks_around(context, id, classes, reporter);
@@ -148,9 +154,13 @@ impl Shard {
         let Some(due) = self.blocks_risen_in(id, selector.classes).filter_map(ready_at).max() else {
             return false;
         };
+        self.weigh_again_at(due, id);
+        true
+    }
+
+    fn weigh_again_at(&mut self, due: Ms, id: KeyId) {
         self.keys[id].rise.turn = Turn::Due(due);
         self.to_weigh.add(due, self.keys.digester.of(self.keys[id].prefix));
-        true
     }
 
     fn blocks_risen_in(&self, id: KeyId, classes: ClassSet) -> impl Iterator<Item = KeyId> {

@@ -85,3 +85,11 @@ fn one_lost_datagram_of_long_flows_ends_no_attack_and_losses_do_not_keep_it_open
         run(scene).assert_one(HOST, 80.0..92.0, 150.0..176.0);
     }
 }
+
+#[test]
+fn cached_flows_that_waited_out_a_pause_are_no_flood_now() {
+    let outcome = run(long_flows(80.0, 1.0, 52.0..55.0).fault(50.0..70.0, Fault::Pause(ALL_SENDERS)));
+    let attack = outcome.assert_one(HOST, 70.0..71.5, 70.0..71.5);
+    assert_dated(attack, 52.0..55.0, 1.0);
+    assert!(attack.shown.is_empty(), "it was shown as open: {attack}");
+}
