@@ -6,6 +6,7 @@
 use floodwatch_model::claim::{Class, FULL_SEGMENT};
 use floodwatch_model::sample::{Delivery, Sample};
 use floodwatch_rule::survey::Header;
+use rustc_hash::FxHashMap;
 
 use crate::chance::{Dice, Digest, Digester};
 use crate::listings::{Listed, Listings};
@@ -16,8 +17,8 @@ use crate::time::{LATEST_MS, Ms, millis};
 
 /// Samples that are known only to lie within a longer time than this are taken to be spread evenly over it.
 const LONGEST_DATAGRAM_MS: Ms = 2000;
-/// How many /24s and /48s have their listing at hand. A search among a million prefixes costs ten times as much.
-const CACHED_BLOCKS: usize = 1 << 16;
+/// How many blocks have their listing at hand. A search among a million prefixes costs ten times as much.
+const CACHED_BLOCKS: usize = 100_000;
 
 /// A sample, as the tracker keeps it.
 #[derive(Clone, Copy, Debug)]
@@ -79,28 +80,31 @@ impl Observation {
     }
 }
 
-/// The listing of a whole /24 or /48.
-#[derive(Clone, Copy, Default)]
+/// The listing of a whole block.
+#[derive(Clone, Copy)]
 enum BlockListing {
     Whole(Listed),
     Unprotected,
-    /// Its addresses differ, so each must be looked up.
-    #[default]
+    /// Its addresses differ.
     Divided,
 }
 
 pub struct Intake {
     listings: Listings,
-    cache: Vec<(Digest, BlockListing)>,
-    /// Its seed changes with a wide row of the list, so that nothing in the cache matches any more.
-    cache_digester: Digester,
+    /// A /24 is in here only if its /16 is divided, so for most lists it fits the processor's cache.
+    cache: FxHashMap<Digest, BlockListing>,
+    digester: Digester,
     dice: Dice,
 }
 
 impl Intake {
     pub fn new(listings: Listings, seed: u64) -> Self {
-        let cache = vec![Default::default(); CACHED_BLOCKS];
-        Self { listings, cache, cache_digester: Digester { seed }, dice: Dice { state: seed } }
+        Self {
+            listings,
+            cache: FxHashMap::default(),
+            digester: Digester { seed },
+            dice: Dice { state: seed },
+        }
     }
 
     /// It must then [forget](Self::forget) each prefix that has changed.
@@ -109,10 +113,10 @@ impl Intake {
     }
 
     pub fn forget(&mut self, prefix: Prefix) {
-        let block = cached_block(prefix.first());
-        match block.contains(prefix) {
-            true => self.cache[self.cache_digester.of(block) as usize % CACHED_BLOCKS] = Default::default(),
-            false => self.cache_digester.seed = self.cache_digester.of(Prefix::default()),
+        let blocks @ [_, narrow] = cached_blocks(prefix.first());
+        match narrow.contains(prefix) {
+            true => blocks.into_iter().for_each(|block| _ = self.cache.remove(&self.digester.of(block))),
+            false => self.cache = FxHashMap::default(),
         }
     }
 
@@ -167,32 +171,35 @@ impl Intake {
 
     #[inline]
     pub fn listed(&mut self, address: u128) -> Option<Listed> {
-        let host = Prefix::host(address);
-        let block = cached_block(address);
-        let digest = self.cache_digester.of(block);
-        let cached = &mut self.cache[digest as usize % CACHED_BLOCKS];
-        if cached.0 != digest {
-            *cached = (digest, look_up(&self.listings, block));
+        for block in cached_blocks(address) {
+            match self.cache.get(&self.digester.of(block)).copied().unwrap_or_else(|| self.look_up(block)) {
+                BlockListing::Whole(listed) => return Some(listed),
+                BlockListing::Unprotected => return None,
+                BlockListing::Divided => {}
+            }
         }
-        match cached.1 {
-            BlockListing::Whole(listed) => Some(listed),
-            BlockListing::Unprotected => None,
-            BlockListing::Divided => self.listings.listed(host),
+        self.listings.listed(Prefix::host(address))
+    }
+
+    #[cold]
+    fn look_up(&mut self, block: Prefix) -> BlockListing {
+        let listing = match self.listings.is_divided(block) {
+            true => BlockListing::Divided,
+            false => self.listings.listed(block).map_or(BlockListing::Unprotected, BlockListing::Whole),
+        };
+        if self.cache.len() >= CACHED_BLOCKS {
+            self.cache.clear();
         }
+        self.cache.insert(self.digester.of(block), listing);
+        listing
     }
 }
 
+/// The /16 and the /24, or in IPv6 the /32 and the /48.
 #[inline]
-fn cached_block(address: u128) -> Prefix {
-    Prefix::new(address, if Prefix::host(address).is_v4() { 120 } else { 48 })
-}
-
-#[cold]
-fn look_up(listings: &Listings, block: Prefix) -> BlockListing {
-    if listings.is_divided(block) {
-        return BlockListing::Divided;
-    }
-    listings.listed(block).map_or(BlockListing::Unprotected, BlockListing::Whole)
+fn cached_blocks(address: u128) -> [Prefix; 2] {
+    let host = Prefix::host(address);
+    [host.widest_block(), Prefix::new(address, if host.is_v4() { 120 } else { 48 })]
 }
 
 /// One push among a flow's full segments marks its whole record, so there it says nothing.
