@@ -17,6 +17,8 @@ pub const BURST_MS: Ms = 54;
 const SPARSE_SAMPLES: f32 = 6.0;
 /// This share of a flood's samples may be a trickle before or after it.
 const TRICKLE_SHARE: f32 = 1.0 / 32.0;
+/// A trickle is far sparser than its flood. If that share of a burst takes no longer than this, it is the flood's own.
+const DENSE_MS: Ms = (2.0 * TRICKLE_SHARE * BURST_MS as f32) as Ms;
 
 /// Ages behind the end of the window.
 #[derive(Clone, Copy, Debug)]
@@ -39,8 +41,10 @@ impl Timing {
         let (now, length_ms) = (evidence.window.of.now, evidence.window.length_ms);
         let (samples, expected) =
             (evidence.sum(loudest, |router| router.samples), evidence.expected(loudest));
-        let strays =
-            |expected| (samples * TRICKLE_SHARE + by_chance(expected)).min(samples / 2.0 - 0.5) as usize;
+        let strays = |expected| {
+            [0.0, TRICKLE_SHARE]
+                .map(|share| (samples * share + by_chance(expected)).min(samples / 2.0 - 0.5) as usize)
+        };
         // Only recent samples can be a flood's latest, so only that time's calm is among those, as far as it is sparse.
         let recent_share = (RECENT_MS as f32 / length_ms as f32).min(1.0);
         let late_strays = strays(f32::max(expected * recent_share, expected - SPARSE_SAMPLES));
@@ -110,8 +114,14 @@ impl Timing {
     }
 }
 
-/// The lowest value up to which there are more samples than `strays`, without the routers that have most of those.
-fn lowest(evidence: &Evidence, loudest: usize, strays: usize, value_of: impl Fn(&Entry) -> Ms) -> Option<Ms> {
+/// The lowest value up to which there are more samples than strays, without the routers that have most of those.
+/// The strays are counted without a trickle, and with one.
+fn lowest(
+    evidence: &Evidence,
+    loudest: usize,
+    [calm, with_trickle]: [usize; 2],
+    value_of: impl Fn(&Entry) -> Ms,
+) -> Option<Ms> {
     // Each is its value and then its router's place, since plain numbers sort several times faster than pairs.
     let mut samples = Vec::new();
     for (place, router) in evidence.routers.iter().enumerate() {
@@ -126,5 +136,7 @@ fn lowest(evidence: &Evidence, loudest: usize, strays: usize, value_of: impl Fn(
         routers_with[counts[place]] += 1;
         routers_with[counts[place]] > loudest
     });
-    kept.nth(strays).map(|sample| sample >> u16::BITS)
+    let outer = kept.nth(calm)? >> u16::BITS;
+    let inner = if with_trickle > calm { kept.nth(with_trickle - calm - 1)? >> u16::BITS } else { outer };
+    Some(if inner - outer <= DENSE_MS { outer } else { inner })
 }
