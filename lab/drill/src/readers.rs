@@ -94,7 +94,7 @@ pub fn run(
 struct Notebook {
     record: Record,
     verdicts: BTreeMap<String, VerdictId>,
-    recent: BTreeMap<usize, VecDeque<(String, StatusesId)>>,
+    recent: BTreeMap<usize, VecDeque<(String, Heard)>>,
     /// For each region, the lowest seq that has come up. The history before it is not read.
     lowest: BTreeMap<RegionName, u64>,
 }
@@ -109,26 +109,43 @@ impl Notebook {
         Ok(*self.verdicts.entry(body.into()).or_insert(self.record.keep_verdict(verdict)))
     }
 
-    fn statuses(&mut self, server: usize, body: &str) -> Result<StatusesId> {
-        let recent = self.recent.entry(server).or_default();
-        if let Some(&(_, id)) = recent.iter().find(|(known, _)| *known == body) {
-            return Ok(id);
-        }
+    fn statuses(&mut self, body: &str) -> Result<StatusesId> {
         let statuses: floodwatch_model::status::Statuses = serde_json::from_str(body)?;
         for status in &statuses.regions {
             status.seq.inspect(|&seq| self.came_up(&status.region, seq));
         }
-        let id = self.record.keep_statuses(statuses);
+        Ok(self.record.keep_statuses(statuses))
+    }
+
+    /// Most readers of a server get the same bytes. To scan those for each would delay the last one's arrival time.
+    fn update(&mut self, server: usize, body: String) -> Result<Heard> {
+        if let Some((_, heard)) =
+            self.recent.entry(server).or_default().iter().find(|(known, _)| *known == body)
+        {
+            return Ok(heard.clone());
+        }
+        let UpdateBodies { verdicts, statuses } = serde_json::from_str(&body)?;
+        let heard = Heard {
+            verdicts: verdicts.into_iter().map(|it| self.verdict(it.get())).collect::<Result<_>>()?,
+            statuses: statuses.map(|it| self.statuses(it.get())).transpose()?,
+        };
         let recent = self.recent.entry(server).or_default();
         recent.truncate(RECENT_BODIES - 1);
-        recent.push_front((body.into(), id));
-        Ok(id)
+        recent.push_front((body, heard.clone()));
+        Ok(heard)
     }
 
     fn came_up(&mut self, region: &RegionName, seq: u64) {
         let lowest = self.lowest.entry(region.clone()).or_insert(seq);
         *lowest = seq.min(*lowest);
     }
+}
+
+/// What one event held.
+#[derive(Clone)]
+struct Heard {
+    verdicts: Vec<VerdictId>,
+    statuses: Option<StatusesId>,
 }
 
 /// The parts of an update, unparsed.
@@ -167,23 +184,16 @@ impl Listener {
 
     fn note(&self, at: UnixUs, event: RawEvent) -> Result<()> {
         let (notebook, server) = (&mut *self.notebook.borrow_mut(), self.follower.server());
-        let (verdicts, statuses) = match &event {
+        let Heard { verdicts, statuses } = match event {
             RawEvent::Connected(_) => return Ok(()),
-            RawEvent::Verdict(body) => (vec![body.as_str()], None),
-            RawEvent::Statuses(body) => (Vec::new(), Some(body.as_str())),
-            RawEvent::Update(body) => {
-                let UpdateBodies { verdicts, statuses } = serde_json::from_str(body)?;
-                (verdicts.into_iter().map(RawValue::get).collect(), statuses.map(RawValue::get))
+            RawEvent::Verdict(body) => Heard { verdicts: vec![notebook.verdict(&body)?], statuses: None },
+            RawEvent::Statuses(body) => {
+                Heard { verdicts: Vec::new(), statuses: Some(notebook.statuses(&body)?) }
             }
+            RawEvent::Update(body) => notebook.update(server, body)?,
         };
-        for body in verdicts {
-            let id = notebook.verdict(body)?;
-            notebook.record.heard_verdict(self.stream, server, at, id);
-        }
-        if let Some(body) = statuses {
-            let id = notebook.statuses(server, body)?;
-            notebook.record.heard_statuses(self.stream, server, at, id);
-        }
+        verdicts.into_iter().for_each(|id| notebook.record.heard_verdict(self.stream, server, at, id));
+        statuses.into_iter().for_each(|id| notebook.record.heard_statuses(self.stream, server, at, id));
         Ok(())
     }
 
