@@ -44,5 +44,6 @@ pub use forward::{Assembler, Forwarder, Outgoing, SamplesPage, WeighedPage};
 pub use intake::Observation;
 pub use prefix::Prefix;
 pub use report::{Report, UnconfirmedFlood};
+pub use shard::haste::Haste;
 pub use snapshot::{Snapshot, Unreadable};
 pub use tracker::{Roster, Settings, Statistics, Tracker};

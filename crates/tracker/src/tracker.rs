@@ -17,6 +17,7 @@ use crate::listings::Listings;
 use crate::prefix::Prefix;
 use crate::report::{Report, Reporter};
 use crate::routers::{MEMORY_MS, RouterIndex, Routers, Standing};
+use crate::shard::haste::Haste;
 use crate::shard::{Context, Shard};
 use crate::snapshot::Snapshot;
 use crate::time::{LONGEST_WINDOW_MS, Ms, WINDOWS_MS, millis, mono};
@@ -223,8 +224,8 @@ impl Tracker {
         }
     }
 
-    /// Call it after each batch of deliveries, and at least every 10 ms. It does a bounded amount of work, so call it
-    /// again whenever there is nothing to read and it [has a backlog](Self::has_backlog).
+    /// Call it as often as its [haste](Self::haste) says. It does a bounded amount of work, so call it again whenever
+    /// there is nothing to read and it [has a backlog](Self::has_backlog).
     pub fn poll(&mut self, now: Mono, ids: &mut RunIds, mut emit: impl FnMut(Report)) {
         self.cell.set_time(now);
         let now = self.cell.now;
@@ -274,6 +275,11 @@ impl Tracker {
         self.batch.clear();
     }
 
+    /// As of the last poll.
+    pub fn haste(&self) -> Haste {
+        self.shard.signs.haste(self.cell.now)
+    }
+
     pub fn has_backlog(&self) -> bool {
         self.polled_at.is_some() && self.shard.has_backlog(self.cell.now)
     }
@@ -308,12 +314,28 @@ impl Tracker {
 
     /// The baselines. They hold no flood, so they can be taken at any time.
     pub fn snapshot(&self) -> Snapshot {
-        Snapshot::take(
+        let (mut snapshot, mut next) = self.begin_snapshot();
+        while let Some(first) = next {
+            next = self.continue_snapshot(&mut snapshot, first);
+        }
+        snapshot
+    }
+
+    /// For an owner that must not keep its samples waiting. Each key stands by itself, so it may poll between the
+    /// slices. This gives where the first slice begins.
+    pub fn begin_snapshot(&self) -> (Snapshot, Option<Prefix>) {
+        let snapshot = Snapshot::begin(
             self.cell.context(),
             self.cell.clock.date(mono(self.cell.now)),
             &self.list_digest,
             &self.shard,
-        )
+        );
+        (snapshot, Some(Prefix::default()))
+    }
+
+    /// Adds a slice, and gives where the next begins. The snapshot must not be used until that is none.
+    pub fn continue_snapshot(&self, snapshot: &mut Snapshot, first: Prefix) -> Option<Prefix> {
+        snapshot.add_keys(&self.cell.routers, &self.shard, first)
     }
 
     /// Takes the baselines of the snapshot's routers, as far as they are in this cell, in place of what it has learned

@@ -62,7 +62,7 @@ struct Reader {
     scratch: Scratch,
     /// Each datagram's router, and its place in the batch.
     sorted: Vec<(Place, usize)>,
-    /// The cells that have had datagrams in this sweep.
+    /// The cells that have had datagrams in this sweep, or were hurried in the last.
     touched: BTreeSet<usize>,
 }
 
@@ -79,9 +79,8 @@ impl Reader {
             cells.step();
             self.touched.extend(0..cells.collector.cell_count());
         }
-        while let Some(cell) = self.touched.pop_first() {
-            self.shared.wake_weigher(cell);
-        }
+        // A revision may have taken a cell away since the sweep.
+        self.touched.retain(|&cell| cell < cells.collector.cell_count() && self.shared.attend(&cells, cell));
     }
 }
 
@@ -131,7 +130,7 @@ impl floodwatch_udp::Reader for Reader {
     }
 
     fn is_hurried(&self) -> bool {
-        self.claims.is_hurried
+        self.claims.is_hurried || !self.touched.is_empty()
     }
 
     fn step(&mut self) {

@@ -52,12 +52,11 @@ pub(super) struct Cells<'a> {
 }
 
 impl Cells<'_> {
-    /// The readers' timed work, every few milliseconds. It takes the judges' answers, so that no thread wakes for those.
+    /// Takes the judges' answers. The readers call it every few milliseconds, so that no thread wakes for those.
     pub(super) fn step(&self) {
         let Self { revision, collector, .. } = self;
         let take = |it: &[u8]| revision.claims.on_note(it) || collector.on_answer(clock::now(), it).is_ok();
         revision.uplinks.iter().for_each(|uplink| uplink.read_notes(take));
-        collector.report(clock::now, revision.sender());
         revision.claims.cells.iter().for_each(|cell| cell.poll(revision));
     }
 

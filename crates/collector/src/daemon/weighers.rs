@@ -5,7 +5,8 @@ use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
 
 use super::clock;
-use super::shared::Shared;
+use super::shared::{Cells, Shared};
+use crate::tracking::Haste;
 
 /// Beyond this many cells, they take turns on the threads.
 const MOST_THREADS: usize = 64;
@@ -20,7 +21,13 @@ impl Default for Weighers {
 }
 
 impl Shared {
-    pub(super) fn wake_weigher(self: &Arc<Self>, cell: usize) {
+    /// Sends the cell's link pages, and wakes its weigher if that is due. Says whether the cell is hurried.
+    pub(super) fn attend(self: &Arc<Self>, cells: &Cells, cell: usize) -> bool {
+        let haste = cells.collector.report(clock::now, cell, cells.revision.sender());
+        haste.inspect(|_| self.wake_weigher(cell)) == Some(Haste::Hurried)
+    }
+
+    fn wake_weigher(self: &Arc<Self>, cell: usize) {
         let rank = cell % MOST_THREADS;
         let start = || {
             let (shared, builder) = (self.clone(), thread::Builder::new().name(format!("weigher-{rank}")));

@@ -9,10 +9,12 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
 use floodwatch_score::Baseline;
 use floodwatch_tracker::Snapshot;
+use parking_lot::MutexGuard;
 use serde::{Deserialize, Serialize};
 
 use super::Collector;
 use super::cell::TrackedCell;
+use super::weigher::Weigher;
 
 /// What one sender has learned of one cell.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -130,8 +132,8 @@ impl Collector {
 
 impl TrackedCell {
     pub fn baselines(&self, now: Mono) -> Baselines {
-        let weigher = self.weigher.lock();
-        let snapshot = weigher.tracker.as_ref().map(|tracker| tracker.snapshot());
+        let mut weigher = self.weigher.lock();
+        let snapshot = take_snapshot(&mut weigher);
         // Links learn without a tracker too.
         let learned_until = if snapshot.is_some() { weigher.watched_until } else { weigher.clock.date(now) };
         let dated =
@@ -168,4 +170,14 @@ impl TrackedCell {
         }
         taken
     }
+}
+
+/// The weigher has its turns between the slices, so that no alarm waits for a whole copy.
+fn take_snapshot(weigher: &mut MutexGuard<Weigher>) -> Option<Snapshot> {
+    let (mut snapshot, mut next) = weigher.tracker.as_ref()?.begin_snapshot();
+    while let Some(first) = next {
+        MutexGuard::bump(weigher);
+        next = weigher.tracker.as_ref()?.continue_snapshot(&mut snapshot, first);
+    }
+    Some(snapshot)
 }

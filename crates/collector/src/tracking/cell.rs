@@ -5,6 +5,7 @@ use std::sync::Arc;
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::time::Mono;
 use floodwatch_runs::Outbox;
+use floodwatch_tracker::Haste;
 use parking_lot::Mutex;
 use rand::RngCore;
 
@@ -68,10 +69,10 @@ impl Collector {
     /// Weighs all that waits, since that names routers by places which are about to change.
     pub(super) fn wind_up(&self, now: Mono, cell: &TrackedCell, goes_on: bool) {
         let weigher = &mut *cell.weigher.lock();
-        cell.feeds.lock().hand_over(weigher);
+        cell.feeds.lock().hand_over(now, weigher);
         let outcomes = [Some(weigher.turn(now)), (!goes_on).then(|| weigher.abandon(now))];
         outcomes.into_iter().flatten().for_each(|outcome| self.file(now, &cell.plan, weigher, outcome));
-        cell.feeds.lock().take_back(weigher, None);
+        cell.feeds.lock().take_back(weigher, None, Haste::Keen);
     }
 
     fn successor(

@@ -10,6 +10,7 @@ use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::wire::calm::{Calm, MAX_HEAD_BYTES};
 use floodwatch_score::Counts;
+use floodwatch_tracker::Haste;
 
 use super::exporter::{Arrival, Exporter};
 use super::meter::Meter;
@@ -22,6 +23,10 @@ use crate::links::{Contents, Links, Vantage};
 
 /// A router's state is fetched from memory while this many datagrams before its own are read.
 const AHEAD: usize = 4;
+/// In calm, samples gather for this long before they are weighed, or until they are so many. It leaves the larger
+/// part of a burst's length for a flood's first turn.
+const CALM_GATHER: Duration = Duration::from_millis(20);
+const CALM_SAMPLES: usize = 2048;
 
 pub(super) struct Feeds {
     pub exporters: Vec<Exporter>,
@@ -39,6 +44,9 @@ pub(super) struct Feeds {
     pub thinned: u64,
     next_tick: Mono,
     pub stall: Stall,
+    /// What the weigher's last turn found, and when that began.
+    haste: Haste,
+    handed_over_at: Mono,
 }
 
 impl Feeds {
@@ -61,6 +69,8 @@ impl Feeds {
             thinned: 0,
             next_tick: Mono::default(),
             stall: Stall::default(),
+            haste: Haste::default(),
+            handed_over_at: Mono::default(),
         }
     }
 
@@ -146,15 +156,23 @@ impl Feeds {
         }
     }
 
+    /// None while the weigher's next turn can wait.
+    pub fn due_turn(&self, now: Mono) -> Option<Haste> {
+        let has_gathered =
+            now.since(self.handed_over_at) >= CALM_GATHER || self.queue.samples() >= CALM_SAMPLES;
+        (has_gathered || self.haste > Haste::Calm).then_some(self.haste)
+    }
+
     /// Begins the weigher's turn. It takes no time, so the readers never wait for it.
-    pub fn hand_over(&mut self, weigher: &mut Weigher) {
-        self.weighing_since = self.queue.since;
+    pub fn hand_over(&mut self, now: Mono, weigher: &mut Weigher) {
+        (self.weighing_since, self.handed_over_at) = (self.queue.since, now);
         std::mem::swap(&mut self.queue, &mut weigher.queue);
         weigher.notices.append(&mut self.notices);
     }
 
     /// Ends the weigher's turn. `needs` is the batch with the region's last new run.
-    pub fn take_back(&mut self, weigher: &mut Weigher, needs: Option<BatchId>) {
+    pub fn take_back(&mut self, weigher: &mut Weigher, needs: Option<BatchId>, haste: Haste) {
+        self.haste = haste;
         let needs = if weigher.decides { needs.map(Some) } else { Some(None) };
         self.risen_at = weigher.forwarder.risen_at();
         (self.weighing_since, self.vouched) = (None, weigher.calm_until().zip(needs));

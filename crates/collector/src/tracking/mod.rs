@@ -34,6 +34,7 @@ use floodwatch_model::wire::note::Note;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_model::wire::{DropReason, Envelope, Kind};
 use floodwatch_score::Counts;
+pub use floodwatch_tracker::Haste;
 use floodwatch_tracker::{Report, WeighedPage};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -140,36 +141,40 @@ impl Collector {
         Ok(())
     }
 
-    /// The readers' timed work: it moves the watermarks on, and sends the link pages. Call it at least every 10 ms.
-    pub fn report(&self, clock: impl Fn() -> Now, mut send: impl Uplinks) {
-        for TrackedCell { plan, feeds, channel, .. } in &self.cells {
-            let (mut feeds, now) = (feeds.lock(), clock());
-            feeds.tick(now.mono);
-            feeds.report(now, &mut channel.lock(), |datagram| send(&plan.judges, datagram));
-        }
+    /// The readers' timed work: it moves the watermarks on, and sends the link pages. Call it after each batch of
+    /// datagrams, and at least every 10 ms. It gives the cell's haste if that is due to be [weighed](Self::weigh).
+    pub fn report(&self, clock: impl Fn() -> Now, cell: usize, mut send: impl Uplinks) -> Option<Haste> {
+        let TrackedCell { plan, feeds, channel, .. } = &self.cells[cell];
+        let (mut feeds, now) = (feeds.lock(), clock());
+        feeds.tick(now.mono);
+        feeds.report(now, &mut channel.lock(), |datagram| send(&plan.judges, datagram));
+        feeds.due_turn(now.mono)
     }
 
-    /// Weighs what has been read of a cell, and sends its runs. Call it after each batch of datagrams, and at least
-    /// every 10 ms. Its work is bounded, and it says whether some is left for another call at once.
+    /// Weighs what has been read of a cell, and sends its runs. Its work is bounded, and it says whether some is left
+    /// for another call at once.
     pub fn weigh(&self, clock: impl Fn() -> Now, cell: usize, mut send: impl Uplinks) -> bool {
         let TrackedCell { plan, weigher, feeds, channel } = &self.cells[cell];
         let weigher = &mut *weigher.lock();
         let is_catching_up = feeds.lock().stall.is_catching_up(clock().mono);
-        feeds.lock().hand_over(weigher);
+        feeds.lock().hand_over(clock().mono, weigher);
         if is_catching_up {
             weigher.count(clock().mono);
-            feeds.lock().take_back(weigher, None);
+            feeds.lock().take_back(weigher, None, Haste::Keen);
             return false;
         }
         let outcome = weigher.turn(clock().mono);
         self.file(clock().mono, plan, weigher, outcome);
         weigher.forward(clock(), channel, |datagram| send(&plan.judges, datagram));
-        let needs = plan.region.as_ref().and_then(|name| {
-            let mut region = self.regions[name].lock();
+        let (mut needs, mut haste) = (None, weigher.haste());
+        if let Some(mut region) = plan.region.as_ref().map(|name| self.regions[name].lock()) {
             region.poll(clock(), &self.cells, &mut send);
-            region.outbox.calm_needs()
-        });
-        feeds.lock().take_back(weigher, needs);
+            needs = region.outbox.calm_needs();
+            if region.outbox.is_pressed(clock().mono) {
+                haste = haste.max(Haste::Keen);
+            }
+        }
+        feeds.lock().take_back(weigher, needs, haste);
         for mut region in self.left_regions.iter().map(|name| self.regions[name].lock()) {
             if region.outbox.runs().len() > 0 {
                 region.poll(clock(), &self.cells, &mut send);
@@ -182,10 +187,13 @@ impl Collector {
     pub fn poll(&self, now: Now, mut send: impl Uplinks) {
         // Runs leave first, so that a link page seldom names a batch that its judge has not seen.
         for (place, cell) in self.cells.iter().enumerate() {
-            cell.feeds.lock().tick(now.mono);
-            while self.weigh(|| now, place, &mut send) {}
+            let mut feeds = cell.feeds.lock();
+            feeds.tick(now.mono);
+            let is_due = feeds.due_turn(now.mono).is_some();
+            drop(feeds);
+            while is_due && self.weigh(|| now, place, &mut send) {}
         }
-        self.report(|| now, send);
+        (0..self.cells.len()).for_each(|cell| _ = self.report(|| now, cell, &mut send));
     }
 
     /// Puts what a cell's turn has found into the outboxes.

@@ -66,6 +66,10 @@ impl Queue {
         self.since = Some(self.since.map_or(arrived, |since| since.min(arrived)));
     }
 
+    pub fn samples(&self) -> usize {
+        self.samples.len()
+    }
+
     pub fn push_coverage(&mut self, router: usize, coverage: Coverage) {
         self.push(router, 0, Event::Coverage(coverage));
     }

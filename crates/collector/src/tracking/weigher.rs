@@ -10,7 +10,7 @@ use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_model::wire::note::Maintenance;
 use floodwatch_model::wire::{self, Header, Kind};
 use floodwatch_rule::trim::honest_most;
-use floodwatch_tracker::{Duty, Forwarder, Outgoing, Report, Roster, Settings, Tracker, WeighedPage};
+use floodwatch_tracker::{Duty, Forwarder, Haste, Outgoing, Report, Roster, Settings, Tracker, WeighedPage};
 use parking_lot::Mutex;
 
 use super::baselines::Knowledge;
@@ -219,6 +219,12 @@ impl Weigher {
 
     pub fn calm_until(&self) -> Option<Mono> {
         self.tracker.as_ref()?.calm_until()
+    }
+
+    /// The judges weigh what is forwarded, so only they know how ripe it is.
+    pub fn haste(&self) -> Haste {
+        let own = self.tracker.as_ref().map_or(Haste::Calm, Tracker::haste);
+        if self.forwarder.risen_at().is_some() { own.max(Haste::Keen) } else { own }
     }
 
     pub fn has_backlog(&self) -> bool {

@@ -215,6 +215,12 @@ impl Outbox {
         self.queues.new.is_empty().then(|| self.batch_id(Lane::New, self.lane(Lane::New).newest()))
     }
 
+    /// Whether a new run may need a repeat, or any run waits only for the budget. It should then be polled often.
+    pub fn is_pressed(&self, now: Mono) -> bool {
+        self.lane(Lane::New).batches().next().is_some()
+            || [Lane::New, Lane::Changes].into_iter().any(|lane| self.needs_batch(now, lane))
+    }
+
     /// The newest version of each run that is active, or that the ledger lacks.
     pub fn runs(&self) -> impl ExactSizeIterator<Item = &Run> {
         self.entries.values().map(|entry| &entry.run)

@@ -9,9 +9,10 @@ use floodwatch_model::claim::{CLASSES, Class, Size};
 use super::areas::AreaSet;
 use super::baselines::Baselines;
 use super::learning::SELDOM_PER_S;
+use super::router_table::RouterTable;
 use crate::intake::Entry;
 use crate::prefix::Prefix;
-use crate::routers::{RouterIndex, Routers};
+use crate::routers::Routers;
 use crate::sampling::{SamplingPolicy, floor_seconds};
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, WINDOWS_MS, seconds};
 
@@ -54,7 +55,8 @@ struct ClassGauges {
     /// The class's baseline in samples a second, but for the loud routers'.
     baseline_per_s: f32,
     has_loud_routers: bool,
-    has_quiet_areas: bool,
+    /// Empty if it has none.
+    quiet_areas: AreaSet,
     prompt: Bucket,
     late: Bucket,
     /// In seconds at the floor.
@@ -64,7 +66,6 @@ struct ClassGauges {
 /// A router with one of the f largest baselines of a class.
 #[derive(Clone, Copy)]
 struct LoudRouter {
-    order: (RouterIndex, Class),
     baseline_pps: f32,
     bucket: Bucket,
 }
@@ -73,7 +74,6 @@ struct LoudRouter {
 #[derive(Clone, Copy)]
 struct QuietAreas {
     class: Class,
-    areas: AreaSet,
     baseline_pps: f32,
     bucket: Bucket,
     risen_at: Ms,
@@ -82,8 +82,7 @@ struct QuietAreas {
 #[derive(Default)]
 pub struct Gauges {
     classes: [ClassGauges; CLASSES],
-    /// Sorted.
-    loud: Vec<LoudRouter>,
+    loud: RouterTable<LoudRouter>,
     quiet: Vec<QuietAreas>,
     /// All classes, in seconds at a ceiling that the operator has set.
     ceiling: Bucket,
@@ -103,6 +102,12 @@ impl Gauges {
     #[inline]
     pub fn prefetch(&self, class: Class) {
         prefetch_read_data::<_, 0>(&self.classes[class as usize]);
+        prefetch_read_data::<_, 0>(&self.loud);
+    }
+
+    #[inline]
+    pub fn prefetch_loud(&self, entry: &Entry) {
+        self.loud.prefetch((entry.router, entry.class));
     }
 
     /// A class's baseline in samples a second, without the part that liars could have poisoned.
@@ -128,13 +133,10 @@ impl Gauges {
         {
             return false;
         }
-        let find = || self.loud.binary_search_by_key(&(entry.router, entry.class), |loud| loud.order).ok();
+        let loud = gauges.has_loud_routers.then(|| self.loud.get_mut((entry.router, entry.class))).flatten();
         let least_rise = policy.least_rise(entry.class);
-        let (bucket, baseline_per_s, least_rise) = match gauges.has_loud_routers.then(find).flatten() {
-            Some(place) => {
-                let loud = &mut self.loud[place];
-                (&mut loud.bucket, loud.baseline_pps / entry.weight, least_rise / 2.0)
-            }
+        let (bucket, baseline_per_s, least_rise) = match loud {
+            Some(loud) => (&mut loud.bucket, loud.baseline_pps / entry.weight, least_rise / 2.0),
             None if is_late => (&mut gauges.late, gauges.baseline_per_s, least_rise),
             None => (&mut gauges.prompt, gauges.baseline_per_s, least_rise),
         };
@@ -154,9 +156,9 @@ impl Gauges {
         Arrival { now, entry, is_late, doubt_per_s }: Arrival,
         block: Prefix,
     ) -> bool {
-        let is_own = |it: &&mut QuietAreas| it.class == entry.class && it.areas.has(block, entry.destination);
-        let has_any = self.classes[entry.class as usize].has_quiet_areas;
-        let Some(quiet) = has_any.then(|| self.quiet.iter_mut().find(is_own)).flatten() else { return false };
+        let is_inside = self.classes[entry.class as usize].quiet_areas.has(block, entry.destination);
+        let own = is_inside.then(|| self.quiet.iter_mut().find(|quiet| quiet.class == entry.class));
+        let Some(quiet) = own.flatten() else { return false };
         let per_s = DRAIN_BASELINES * (quiet.baseline_pps / entry.weight + doubt_per_s) + BUSY_MARK / 32.0;
         let leak = Leak { per_s, mark: BUSY_MARK, credit_s: if is_late { LUMP_S } else { 0.0 } };
         quiet.bucket.add(now, 1.0, leak).then(|| quiet.risen_at = now).is_some()
@@ -165,7 +167,7 @@ impl Gauges {
     /// A block's quiet areas, if the class has lately risen there.
     pub fn risen_areas(&self, now: Ms, class: Class) -> Option<AreaSet> {
         let mut risen = self.quiet.iter().filter(|quiet| now < quiet.risen_at + WINDOWS_MS[2]);
-        risen.find(|quiet| quiet.class == class).map(|quiet| quiet.areas)
+        risen.find(|quiet| quiet.class == class).map(|_| self.classes[class as usize].quiet_areas)
     }
 
     fn find_quiet_areas(&mut self, baselines: &Baselines, routers: &Routers, policy: SamplingPolicy) {
@@ -177,13 +179,12 @@ impl Gauges {
             let can_hide =
                 gauges.baseline_per_s * each_s >= policy.least_floor_s(class) || gauges.has_loud_routers;
             let quiet = can_hide.then(|| baselines.areas.quiet(class)).flatten();
-            gauges.has_quiet_areas = quiet.is_some();
+            gauges.quiet_areas = quiet.map(|(areas, _)| areas).unwrap_or_default();
             let before = before.iter().find(|it| it.class == class);
             let (bucket, risen_at) =
                 before.map_or((Bucket::default(), LONG_AGO), |it| (it.bucket, it.risen_at));
-            self.quiet.extend(quiet.map(|(areas, baseline_pps)| QuietAreas {
+            self.quiet.extend(quiet.map(|(_, baseline_pps)| QuietAreas {
                 class,
-                areas,
                 baseline_pps,
                 bucket,
                 risen_at,
@@ -212,19 +213,18 @@ impl Gauges {
             }
         }
         busy.sort_unstable_by_key(|&(row, per_s)| (row.class as u64) << 32 | u64::from(!per_s.to_bits()));
-        let before = std::mem::take(&mut self.loud);
+        let mut all_loud = Vec::new();
         for same in busy.chunk_by(|one, next| one.0.class == next.0.class) {
             let class = same[0].0.class as usize;
             let (loud, rest) = same.split_at(routers.liars().min(same.len()));
             self.classes[class].baseline_per_s += rest.iter().map(|&(_, per_s)| per_s).sum::<f32>();
             self.classes[class].has_loud_routers = !loud.is_empty();
-            self.loud.extend(loud.iter().map(|&(row, _)| {
-                let place = before.binary_search_by_key(&row.order(), |loud| loud.order);
-                let bucket = place.map(|place| before[place].bucket).unwrap_or_default();
-                LoudRouter { order: row.order(), baseline_pps: row.baseline_pps, bucket }
+            all_loud.extend(loud.iter().map(|&(row, _)| {
+                let bucket = self.loud.get_mut(row.order()).map(|before| before.bucket).unwrap_or_default();
+                (row.order(), LoudRouter { baseline_pps: row.baseline_pps, bucket })
             }));
         }
-        self.loud.sort_unstable_by_key(|loud| loud.order);
+        self.loud = RouterTable::new(all_loud);
         self.find_quiet_areas(baselines, routers, policy);
     }
 }

@@ -35,7 +35,14 @@ impl Log {
     #[inline]
     pub fn push(&mut self, entry: Entry, is_late: bool, room: &mut Room) {
         room.hold_entry(entry.router);
-        if is_late { self.late.push(entry) } else { self.prompt.push_back(entry) }
+        if is_late {
+            return self.late.push(entry);
+        }
+        // A ring comes to touch all of its memory, so it grows by a quarter and does not double.
+        if self.prompt.len() == self.prompt.capacity() {
+            self.prompt.reserve_exact(self.prompt.len() / 4 + 4);
+        }
+        self.prompt.push_back(entry);
     }
 
     /// For a sample that has been forwarded. It may have been prompt at its sender, and old by now.

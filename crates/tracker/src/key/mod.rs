@@ -8,6 +8,7 @@ pub mod level;
 pub mod log;
 pub mod ramps;
 pub mod rise;
+mod router_table;
 
 use branches::prefetch_read_data;
 use floodwatch_model::claim::Class;
@@ -131,7 +132,8 @@ impl Key {
 
     /// Asks for what those fields point to.
     #[inline]
-    pub fn prefetch_lists(&self) {
+    pub fn prefetch_lists(&self, entry: &Entry) {
+        self.gauges.prefetch_loud(entry);
         self.log.prefetch();
         prefetch_read_data::<_, 0>(self.claims.as_ptr());
     }

@@ -47,7 +47,7 @@ pub struct Rise {
     pub classes: ClassSet,
     /// When the last of those first did, and when any last did.
     since: Ms,
-    latest_at: Ms,
+    pub latest_at: Ms,
     /// How many samples have found their gauge full, in all and as of the last weighing.
     samples: u32,
     weighed_samples: u32,
@@ -62,7 +62,7 @@ pub struct Rise {
     /// It is not weighed again before this.
     rests_until: Ms,
     /// Whether the last weighing found a flood that lacked only time, so that any further sample may confirm it.
-    is_ripening: bool,
+    pub is_ripening: bool,
     /// Whether a long window lacked only a baseline. The doubt lasts only as long as each weighing renews it.
     pub is_doubted: bool,
     /// Whether a late sample has come since then. Any window may have been filled at once.

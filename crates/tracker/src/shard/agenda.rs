@@ -1,6 +1,7 @@
 //! What is due when. Nothing in a shard is ever visited on a tick unless it is in one of these queues.
 
 use std::cmp::Reverse;
+use std::collections::binary_heap::PeekMut;
 use std::collections::{BinaryHeap, VecDeque};
 
 use crate::chance::Digest;
@@ -31,7 +32,13 @@ impl<T: Ord> Schedule<T> {
 
     /// The item that has been due longest, and since when.
     pub fn take_due(&mut self, now: Ms) -> Option<(Ms, T)> {
-        if self.has_due(now) { self.0.pop().map(|Reverse(first)| first) } else { None }
+        self.take_if(|due, _| due <= now)
+    }
+
+    /// The first item, if it passes.
+    pub fn take_if(&mut self, passes: impl FnOnce(Ms, &T) -> bool) -> Option<(Ms, T)> {
+        let first = self.0.peek_mut().filter(|first| passes(first.0.0, &first.0.1))?;
+        Some(PeekMut::pop(first).0)
     }
 }
 

@@ -69,7 +69,11 @@ impl Shard {
                 None => self.picker.prefetch(step.digest, class),
             }
         }
-        steps.iter().filter_map(|step| step.key).for_each(|id| self.keys[id].prefetch_lists());
+        for step in &steps {
+            step.key
+                .into_iter()
+                .for_each(|id| self.keys[id].prefetch_lists(&batch[step.observation as usize].entry));
+        }
         self.prefetch_floods(&steps);
         for path in steps.chunk_by(|one, next| one.observation == next.observation) {
             self.count_one(context, &batch[path[0].observation as usize], path);
@@ -154,10 +158,13 @@ impl Shard {
         let Some(weight) = self.room.admit(now, digest, &entry, key.log.len()) else { return };
         let entry = Entry { weight, ..entry };
         key.log.push(entry, is_late, &mut self.room);
-        if has_risen && let Some(due) = key.rise.add(now, &entry) {
-            self.to_weigh.add(due, digest);
+        if has_risen {
+            if !key.is_cold_block(routers) {
+                self.signs.on_rise(now, key.rise.latest_at);
+            }
+            key.rise.add(now, &entry).into_iter().for_each(|due| self.to_weigh.add(due, digest));
+            key.rise.has_late_news |= is_late;
         }
-        key.rise.has_late_news |= has_risen && is_late;
     }
 
     /// Returns the key if it is followed from now on. A followed key is not counted, or it would get every key

@@ -8,6 +8,7 @@ mod agenda;
 mod counting;
 mod fed;
 mod floods;
+pub mod haste;
 mod picker;
 mod reviews;
 pub mod table;
@@ -21,6 +22,7 @@ use slab::Slab;
 
 use self::agenda::{Schedule, WaitingRoom};
 use self::counting::Step;
+use self::haste::Signs;
 use self::picker::Picker;
 use self::reviews::Carpets;
 use self::table::{KeyId, KeyTable};
@@ -59,6 +61,7 @@ pub struct Shard {
     /// The prefixes whose limits have lately been lowered. Only their smallest keys have an unknown past.
     refined: Unwatched,
     pub doubts: Doubts,
+    pub signs: Signs,
     /// What the forwarder has yet to take.
     pub tapped: Vec<Tapped>,
     picker: Picker,
@@ -88,6 +91,7 @@ impl Shard {
             unwatched: Unwatched::default(),
             refined: Unwatched::default(),
             doubts: Doubts::default(),
+            signs: Signs::default(),
             tapped: Vec::new(),
             picker: Picker::new(memory_bytes / 16 * 3),
             carpets: Carpets::default(),
@@ -115,8 +119,11 @@ impl Shard {
             }
         }
         self.admit_due_rises(context);
+        let weighed = work_up_to(WORK_PER_POLL + counted, || self.weigh_next(context, reporter));
+        let is_ripening = |key| self.keys.find_digest(key).is_some_and(|id| self.keys[id].rise.is_ripening);
+        self.signs.forget_decided(context.now, is_ripening);
         reviewed
-            + work_up_to(WORK_PER_POLL + counted, || self.weigh_next(context, reporter))
+            + weighed
             + work_up_to(limit, || self.advance_next(context, reporter))
             + work_up_to(limit, || self.learn_next(context))
     }

@@ -14,7 +14,8 @@ use crate::prefix::Prefix;
 pub type KeyId = u32;
 
 pub struct KeyTable {
-    keys: Slab<Key>,
+    /// Boxed, so that finding a key reads none of its memory, and a growing table copies none.
+    keys: Slab<Box<Key>>,
     pub digester: Digester,
     /// A digest is secret, and long enough never to be another key's.
     by_digest: FxHashMap<Digest, KeyId>,
@@ -67,14 +68,19 @@ impl KeyTable {
         keys.filter(|(key, _)| !key.is_host()).map(|(_, &id)| id)
     }
 
+    /// The keys from `first` on, in the order of their addresses.
+    pub fn from(&self, first: Prefix) -> impl Iterator<Item = &Key> {
+        self.by_address.range(first..).map(|(_, &id)| &self[id])
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Key> {
-        self.keys.iter().map(|(_, key)| key)
+        self.keys.iter().map(|(_, key)| &**key)
     }
 
     /// The prefix must not be followed yet.
     pub fn insert(&mut self, key: Key) -> KeyId {
         let prefix = key.prefix;
-        let id = self.keys.insert(key) as KeyId;
+        let id = self.keys.insert(key.into()) as KeyId;
         self.by_digest.insert(self.digester.of(prefix), id);
         self.by_address.insert(prefix, id);
         id
@@ -84,7 +90,7 @@ impl KeyTable {
         let key = self.keys.remove(id as usize);
         self.by_digest.remove(&self.digester.of(key.prefix));
         self.by_address.remove(&key.prefix);
-        key
+        *key
     }
 
     pub fn check_invariants(&self) {

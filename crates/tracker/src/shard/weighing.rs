@@ -177,12 +177,16 @@ impl Shard {
         outcome: Outcome,
         reporter: &mut Reporter,
     ) {
+        if let Some(wait_ms) = outcome.unripe_ms {
+            self.signs.on_ripening(context.now + wait_ms, self.keys.digester.of(self.keys[id].prefix));
+        }
         let (now, key) = (context.now, &mut self.keys[id]);
         key.rise.is_doubted = outcome.doubted_ms > Some(RECENT_MS);
         if let Some(window_ms) = outcome.doubted_ms {
             // The window is weighed again before this has passed, if the traffic goes on.
             self.doubts.be_blind_until(now + window_ms.min(RECENT_MS) + 2 * UNHURRIED_REST_MS);
         }
+
         if outcome.is_suspect {
             key.rise.was_suspect = true;
             self.doubts.suspect(now);

@@ -17,12 +17,16 @@ use crate::key::areas::Areas;
 use crate::key::baselines::LENGTH_LEVELS;
 use crate::key::level::Level;
 use crate::list_digest::ListDigest;
+use crate::prefix::Prefix;
 use crate::routers::Routers;
 use crate::shard::unwatched::Extent;
 use crate::shard::{Context, Shard};
 
 /// The first byte. The lower numbers are the formats of [`former`].
 const VERSION: u8 = 4;
+/// So many rows are copied in about a quarter of a millisecond. The rest of a key costs as much as a hundred.
+const SLICE_ROWS: usize = 16_384;
+const ROWS_PER_KEY: usize = 100;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unreadable {
@@ -83,7 +87,8 @@ struct SavedRow {
 }
 
 impl Snapshot {
-    pub(crate) fn take(
+    /// It has no keys yet.
+    pub(crate) fn begin(
         Context { now, routers, .. }: Context,
         taken_at: UnixMs,
         list: &ListDigest,
@@ -101,15 +106,23 @@ impl Snapshot {
             taken_at,
             routers: saved.collect(),
             sharing_routers: routers.roster as u32,
-            keys: shard
-                .keys
-                .iter()
-                .map(|key| SavedKey::of(key, routers))
-                .filter(SavedKey::says_anything)
-                .collect(),
+            keys: Vec::new(),
             unwatched: unwatched.map(|(prefix, extent)| (prefix.into(), extent)).collect(),
             list: Some(list.clone()),
         }
+    }
+
+    /// Adds a slice of the keys, from `first` on. Gives the first of the next slice, if there is one.
+    pub(crate) fn add_keys(&mut self, routers: &Routers, shard: &Shard, first: Prefix) -> Option<Prefix> {
+        let mut work = 0;
+        for key in shard.keys.from(first) {
+            if work >= SLICE_ROWS {
+                return Some(key.prefix);
+            }
+            work += ROWS_PER_KEY + key.baselines.rows.len();
+            self.keys.extend(Some(SavedKey::of(key, routers)).filter(SavedKey::says_anything));
+        }
+        None
     }
 
     /// Of two snapshots of a router, the later is the better.
