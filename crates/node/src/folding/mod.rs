@@ -31,6 +31,9 @@ use crate::kept::{Kept, KeptFile};
 
 /// So many fit the tick for which a greeting may hold the log's messages up.
 const GREETING_BATCHES: usize = 128;
+/// A second region's bulk joins a slot only up to this, which takes some 10 ms to fold. An urgent flood waits for the
+/// round that is under way, and then for all that shares its own.
+const SHARED_SLOT_BYTES: usize = 2 * URGENT_BYTES;
 /// The file of the judges' outboxes is written whole, on the ledger's disk. So a large one is written less often.
 const FILE_BYTES_PER_MS: usize = 1000;
 
@@ -110,15 +113,17 @@ impl Folding {
     }
 
     /// The folds that are due, the most urgent region first. Those that do not fit stay due for the next slot.
-    pub(crate) fn propose(&mut self, state: &State, time: Time, mut room_bytes: usize) -> Vec<Entry> {
+    pub(crate) fn propose(&mut self, state: &State, time: Time, room_bytes: usize) -> Vec<Entry> {
         let mut regions: Vec<_> = self.regions.values_mut().collect();
         regions.sort_by_cached_key(|region| std::cmp::Reverse(region.precedence(state, time.mono)));
-        let mut entries = Vec::new();
+        let (mut entries, mut used_bytes) = (Vec::new(), 0);
         for region in regions {
-            if room_bytes >= URGENT_BYTES
-                && let Some(fold) = region.propose(state, &self.roster, time, room_bytes)
+            let is_limited = !entries.is_empty() && !region.precedence(state, time.mono).0;
+            let most_bytes = if is_limited { room_bytes.min(SHARED_SLOT_BYTES) } else { room_bytes };
+            if let Some(fold) =
+                region.propose(state, &self.roster, time, most_bytes.saturating_sub(used_bytes))
             {
-                room_bytes = room_bytes.saturating_sub(encoded_len(&fold));
+                used_bytes += encoded_len(&fold);
                 entries.push(Entry::Folded(fold.into()));
             }
         }

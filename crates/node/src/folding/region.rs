@@ -14,7 +14,7 @@ use floodwatch_runs::{Context, FoldTime, Inbox, Priority, Roster, fold, next_fol
 use super::handovers::Handovers;
 use super::link_runs::LinkRuns;
 use super::migration::Takeover;
-use super::pace::Pace;
+use super::pace::{Pace, URGENT_BYTES};
 use super::sizes::RunSizes;
 use crate::clock::Time;
 use crate::links::Links;
@@ -188,6 +188,7 @@ impl FoldedRegion {
         (self.pace.is_urgent(now, first), self.pace.overdue(now))
     }
 
+    /// A fold that gets too little room is only planned, so that its wait counts.
     pub(super) fn propose(
         &mut self,
         state: &State,
@@ -203,6 +204,9 @@ impl FoldedRegion {
         let ready_at = next_fold_at(&context, &self.inbox).map(|at| time.mono + at.since(time.best));
         context.room_bytes =
             self.pace.room(time, ready_at, self.inbox.highest_priority(folds))?.min(most_bytes);
+        if context.room_bytes < URGENT_BYTES {
+            return None;
+        }
         context.are_links_flooded = self.links.flood(time).is_some();
         context.cells = self.links.evidence(time);
         fold(&context, &self.inbox).inspect(|fold| self.pace.on_proposed(fold, folds))
