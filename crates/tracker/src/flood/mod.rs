@@ -253,6 +253,11 @@ impl Flood {
         self.tracks.iter().all(Track::is_quiet)
     }
 
+    /// How many its tracks hold.
+    pub fn tallies(&self) -> usize {
+        self.tracks.iter().map(|track| track.tallies.all().len()).sum()
+    }
+
     pub fn last_seen(&self) -> Ms {
         self.tracks.iter().map(|track| track.last_seen).max().unwrap_or(LONG_AGO)
     }

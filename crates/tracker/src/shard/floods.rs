@@ -27,8 +27,9 @@ use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms};
 /// Once a victim has this many floods, the next takes its whole class. So a flood that hops through lengths or ports
 /// cannot make each sample pass more claims than this.
 const MOST_MARKED_FLOODS: usize = 16;
-/// What it costs to advance a flood, in samples.
-const ADVANCE_WORK: usize = 64;
+/// What it costs to advance a flood, in samples: its tallies are sorted and searched several times over.
+const ADVANCE_WORK: usize = 256;
+const WORK_PER_TALLY: usize = 8;
 
 impl Shard {
     pub(super) fn begin(
@@ -234,12 +235,13 @@ impl Shard {
                 })
         });
         flood.excuse(key, unlearned_pps, routers);
+        let work = ADVANCE_WORK + WORK_PER_TALLY * flood.tallies();
         flood.advance(now, routers, reporter);
         match flood.is_over() {
             true => self.end(context, id, reporter),
             false => self.to_advance.add(flood.next_due(now), id),
         }
-        Some(reviewed + ADVANCE_WORK)
+        Some(reviewed + work)
     }
 
     /// The open floods on a flood's victim.
