@@ -49,10 +49,16 @@ fn a_thin_flood_is_named_once_and_sized_though_most_pages_are_lost() {
 
 #[test]
 fn calm_links_do_not_read_clear_while_the_judges_lack_a_rise() {
-    for outcome in outcomes(Scene::new(45.0).with(narrow_flood()).fault(29.0..35.0, Fault::OnlyLinks)) {
-        let dated = &outcome.assert_right().assert_one(HOST, 35.0..35.2, 42.0..43.0).dated;
-        assert_eq!([dated.start.round(), outcome.clear_s(31.2..35.0)], [WARM, 0.0], "{outcome}");
-    }
+    let scene = Scene::new(45.0).with(narrow_flood()).fault(29.0..35.0, Fault::OnlyLinks);
+    let date_error_s = |outcome: Outcome| {
+        assert_eq!(outcome.clear_s(31.2..35.0), 0.0, "{outcome}");
+        (outcome.assert_right().assert_one(HOST, 35.0..35.2, 42.0..43.0).dated.start - WARM).abs()
+    };
+    // Any one of the flood's first second of samples may be kept for all of those, and so date it.
+    let errors_s: Vec<_> =
+        (1..=4).flat_map(|seed| outcomes(scene.clone().seed(seed))).map(date_error_s).collect();
+    let mean_s = errors_s.iter().sum::<f64>() / errors_s.len() as f64;
+    assert!(mean_s < 0.5 && errors_s.iter().all(|&error_s| error_s < 1.0), "{errors_s:?}");
 }
 
 #[test]
