@@ -454,6 +454,13 @@ impl Flood {
         }
     }
 
+    /// For tracks that must wait. A run that said nothing would be taken to have been flooded until just now.
+    pub fn report_lag(&mut self, now: Ms, routers: &Routers, reporter: &mut Reporter) {
+        for (place, track) in self.tracks.iter_mut().enumerate() {
+            track.report(&Scope::new(now, routers, &self.facts, place), reporter);
+        }
+    }
+
     pub fn abandon(&mut self, now: Ms, routers: &Routers, reporter: &mut Reporter) {
         for (place, track) in self.tracks.iter_mut().enumerate() {
             track.abandon(&Scope::new(now, routers, &self.facts, place), reporter);

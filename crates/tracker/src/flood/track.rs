@@ -351,7 +351,7 @@ impl Track {
         }
     }
 
-    fn report(&mut self, scope: &Scope, reporter: &mut Reporter) {
+    pub fn report(&mut self, scope: &Scope, reporter: &mut Reporter) {
         let progress = self.progress(scope);
         if let State::Active(account) = &mut self.state {
             account.report_changes(scope, progress, &self.witnesses, reporter);

@@ -18,6 +18,8 @@ use crate::time::{LONG_AGO, Ms, WINDOWS_MS};
 
 /// So many of each router's latest arrivals are news.
 const NEWS: u16 = 64;
+/// With so many in two slots, the sample at which a window ends adds little to that window.
+const MANY: u16 = 32;
 /// A cache is swept about this often, so each of its exports tells of about this much time.
 const SLOT_MS: Ms = 1000;
 
@@ -72,11 +74,11 @@ impl Weighing<'_> {
         }
         let liars = self.terms.groups.iter().map(|group| group.liars(self.routers));
         let (news, slots) = self.news();
-        let mut times: Vec<_> = liars.clone().filter_map(|liars| self.busiest(&slots, liars)).collect();
-        times.sort_unstable_by_key(|&at| Reverse(at));
-        times.dedup_by(|next, kept| *kept - *next <= WINDOWS_MS[0]);
-        times.extend(self.attacks.iter().filter_map(Attack::anchor_at));
-        anchors.extend(times.into_iter().map(|at| self.anchor(at)));
+        let mut busiest: Vec<_> = liars.clone().filter_map(|liars| self.busiest(&slots, liars)).collect();
+        busiest.sort_unstable_by_key(|anchor| Reverse(anchor.at));
+        busiest.dedup_by(|next, kept| kept.at - next.at <= WINDOWS_MS[0]);
+        anchors.extend(busiest);
+        anchors.extend(self.attacks.iter().filter_map(Attack::anchor_at).map(|at| self.anchor(at)));
         let liars = liars.min().unwrap_or(0);
         let agreed_at = honest_most(news.iter().take(2 * liars + 2).map(|tally| tally.latest_at), liars);
         anchors.extend(
@@ -136,7 +138,10 @@ impl Weighing<'_> {
     }
 
     /// The end of the samples in that slot which, with the one before it, has most without the loudest routers.
-    fn busiest(&self, slots: &[Ms], liars: usize) -> Option<Ms> {
+    ///
+    /// Caches whose clocks have whole seconds date the same traffic up to a second apart. So the windows of a router
+    /// that has many samples there end with its own last one.
+    fn busiest(&self, slots: &[Ms], liars: usize) -> Option<Anchor> {
         let (mut tallies, first) = (FxHashMap::default(), *slots.first()?);
         let mut is_news = vec![false; (slots.last()? - first + 1) as usize];
         slots.iter().for_each(|slot| is_news[(slot - first) as usize] = true);
@@ -148,15 +153,20 @@ impl Weighing<'_> {
                 tallies.entry((slot, entry.router)).or_insert(Tally::EMPTY).add(entry.at);
             }
         }
-        let mut tallies: Vec<_> = tallies.into_iter().map(|((slot, _), tally)| (slot, tally)).collect();
-        tallies.sort_unstable_by_key(|&(slot, _)| slot);
-        let samples = |slot: &&[(Ms, Tally)]| {
+        let mut tallies: Vec<_> = tallies.into_iter().collect();
+        tallies.sort_unstable_by_key(|&((slot, _), _)| slot);
+        let samples = |slot: &&[(_, Tally)]| {
             [liars, 0].map(|loudest| {
                 trimmed(slot.iter().map(|(_, tally)| f32::from(tally.samples)), loudest) as u64
             })
         };
-        let slot = tallies.chunk_by(|one, next| one.0 == next.0).max_by_key(samples)?;
-        honest_most(slot.iter().map(|(_, tally)| tally.latest_at), liars.min(slot.len() - 1))
+        let slot = tallies.chunk_by(|one, next| one.0.0 == next.0.0).max_by_key(samples)?;
+        let at = honest_most(slot.iter().map(|(_, tally)| tally.latest_at), liars.min(slot.len() - 1))?;
+        let mut ends = self.anchor(at).ends;
+        for &((_, router), tally) in slot.iter().filter(|(_, tally)| tally.samples >= MANY) {
+            ends[usize::from(router)] = tally.latest_at;
+        }
+        Some(Anchor::new(at, ends))
     }
 
     fn anchor(&self, at: Ms) -> Anchor {

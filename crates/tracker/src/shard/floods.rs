@@ -208,6 +208,7 @@ impl Shard {
         let (_, id) = self.to_advance.take_due(now)?;
         let reviewed = self.review(context, id);
         if let Some(until) = self.carpets.get(&id).and_then(|carpet| carpet.holds_until(now)) {
+            self.floods[id].report_lag(now, routers, reporter);
             self.to_advance.add(until, id);
             return Some(reviewed + 1);
         }

@@ -124,3 +124,9 @@ fn a_small_carpet_that_a_liar_goes_on_with_does_not_fall_into_its_hosts() {
         run(&scene(45.0).seed(seed).with(lie), real).assert_victims(["10.1.2.16/28"]);
     }
 }
+
+#[test]
+fn a_twin_that_wakes_after_a_carpet_has_ended_does_not_record_it_again() {
+    let scene = scene(60.0).layout(Layout::Twins).fault(38.5..55.0, Fault::Pause(Collectors(0..1)));
+    run(&scene, [syn("10.1.4.0/22", 8e5)]).assert_one("10.1.4.0/22", WARM..30.5, 42.0..46.0);
+}
