@@ -26,7 +26,7 @@ const FALSE_CARPET_CHANCE: f64 = 1e-4;
 /// repeats of an uneven one.
 const ALTERNATIVES: [f64; 3] = [2.0, 4.0, 16.0];
 /// A flood on more than this share of a prefix's addresses is a carpet, however loud each host is.
-const DENSE_SHARE: f64 = 0.125;
+pub const DENSE_SHARE: f64 = 0.125;
 /// So few hosts lie together by chance. They are dense only if they fill over half of a prefix.
 const FEW_HOSTS: f64 = 16.0;
 /// A part is hit if it has this share of the flooded hosts of a typical part.

@@ -125,6 +125,8 @@ impl SamplingPolicy {
     /// The fewest samples above the baseline that are worth weighing.
     #[inline]
     pub fn least_rise(self, class: Class) -> f32 {
+        // A block that shows a few ACKs gets finer samples.
+        let class = if class == Ack && self.breadth == Breadth::Block { Bulk } else { class };
         (POLICIES[class as usize].least_rise * self.share).max(1.5)
     }
 

@@ -168,6 +168,13 @@ impl OpenCarpet {
         std::mem::replace(&mut self.held, next)
     }
 
+    /// A backlog reaches beyond the window in which the carpet was found, and may hold other floods there.
+    pub fn review_backlog<'e>(&mut self, review: &Review, entries: impl Iterator<Item = &'e Entry> + Clone) {
+        let entries = entries.filter(|entry| review.group.counts(&review.routers[entry.router]));
+        let apart = Reviewed::of(entries, BURST_MS, review.group.liars(review.routers)).apart(review);
+        self.release(review.now, apart);
+    }
+
     /// A release lasts as long as the rule can need to name a flood.
     pub fn release(&mut self, now: Ms, prefixes: Vec<Prefix>) {
         self.released.retain(|release| now < release.until);

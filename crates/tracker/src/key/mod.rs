@@ -10,6 +10,8 @@ pub mod ramps;
 pub mod rise;
 mod router_table;
 
+use std::ops::Range;
+
 use branches::prefetch_read_data;
 use floodwatch_model::claim::Class;
 
@@ -28,7 +30,7 @@ use crate::prefix::Prefix;
 use crate::room::Payer;
 use crate::routers::{RouterIndex, Routers};
 use crate::sampling::SamplingPolicy;
-use crate::time::Ms;
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms};
 
 /// A flood's hold on some of a key's samples.
 #[derive(Clone, Copy, Debug)]
@@ -98,6 +100,8 @@ pub struct Key {
     pub rise: Rise,
     pub baselines: Baselines,
     pub distrusted: Vec<Distrust>,
+    /// When a block has logged its samples as finely as a host does.
+    pub fine: Range<Ms>,
 }
 
 impl Key {
@@ -114,6 +118,7 @@ impl Key {
             rise: Rise::default(),
             baselines,
             distrusted: Vec::new(),
+            fine: LONG_AGO..LONG_AGO,
         }
     }
 
@@ -156,6 +161,12 @@ impl Key {
         self.claims.reserve_exact(1);
         self.claims.push(claim);
         self.claims.sort_by_key(|claim| (!claim.selector.victim.length(), claim.role));
+    }
+
+    /// A pause that a window could span counts as fine too, which can only raise what is expected.
+    pub fn log_finely(&mut self, span: Range<Ms>) {
+        let from = if span.start < self.fine.end + LONGEST_WINDOW_MS { self.fine.start } else { span.start };
+        self.fine = from..span.end;
     }
 
     pub fn distrust(&mut self, router: RouterIndex, flooded_at: Ms) {

@@ -88,6 +88,7 @@ pub fn choose(scope: &Scope, hits: &[Hit]) -> Names {
             scope.verify(piece, &mut passed, &mut names.undecided);
         }
         if round < ROUNDS {
+            passed = passed.into_iter().flat_map(|piece| piece.or_its_loud_hosts(&scope)).collect();
             keep_densest(&mut passed);
         }
         let chosen: Vec<_> = passed.iter().map(|piece| piece.prefix).collect();

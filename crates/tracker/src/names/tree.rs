@@ -5,9 +5,11 @@
 //! penalty for each name beyond the first.
 
 use floodwatch_rule::poisson::by_chance;
+use floodwatch_rule::spread::DENSE_SHARE;
 
 use super::counts::{Counter, between, within};
 use super::{Age, Hit, Scope};
+use crate::key::baselines::RISE;
 use crate::prefix::Prefix;
 
 /// Fewer addresses than this are hosts, and no carpet.
@@ -21,6 +23,8 @@ const STRAY_SHARE: f64 = 1.0 / 32.0;
 /// No choice is surer than so many samples make it. Otherwise any gap, however small, would break up a loud carpet.
 /// So up to four names are worth sparing a quarter of a prefix, and ten are worth sparing half.
 const TELLING_SAMPLES: f64 = 128.0;
+/// A host with less of a carpet's samples than this is left to the carpet's reviews.
+const LOUD_HOST_SHARE: f32 = 1.0 / 16.0;
 /// A node that stands in for floods under their floor must have this share of them in each half.
 const LEAST_SHARE_OF_HALF: f32 = 0.125;
 
@@ -35,6 +39,22 @@ pub struct Piece<'h> {
 }
 
 impl Piece<'_> {
+    /// A carpet that is loud all over beats its pieces, however much louder some hosts in it are.
+    pub fn or_its_loud_hosts(mut self, scope: &Scope) -> Vec<Self> {
+        let usual = (self.density() / DENSE_SHARE) as f32;
+        let least = (LOUD_HOST_SHARE * self.samples).max(FEWEST_SAMPLES + by_chance(RISE * usual));
+        let (mut hosts, mut pending) = (Vec::new(), std::mem::take(&mut self.replaced));
+        while let Some(piece) = pending.pop() {
+            match piece.prefix.is_host() {
+                _ if piece.samples < least => {}
+                true if scope.will_reach_floor(piece.prefix, piece.samples) => hosts.push(piece),
+                _ => pending.extend(piece.replaced),
+            }
+        }
+        hosts.sort_unstable_by_key(|host| host.prefix);
+        if hosts.is_empty() { vec![self] } else { hosts }
+    }
+
     pub fn density(&self) -> f64 {
         f64::from(self.samples) / self.prefix.addresses()
     }

@@ -12,6 +12,8 @@ use crate::prefix::Prefix;
 
 /// Large DNS answers, fragments and handshakes can each be this share of a network's calm packets.
 const AMONG_OTHERS: f32 = 1.0 / 12.0;
+/// So many unexplained samples are seldom chance, and a wrong guess costs only work.
+const PROMISING_SAMPLES: f32 = 4.0;
 /// A resolver has a few large answers, even if none has been sampled yet: this share of what its others explain.
 const RARE_ANSWERS: f32 = 1.0 / 32.0;
 
@@ -98,7 +100,7 @@ impl<'a> Evidence<'a> {
         let most_pps: f32 = drawn_on.map(|class| key.most_pps_in(self.victim, class, weighing.routers)).sum();
         let usual_packets = self.sum(liars, |router| router.expected * router.weight)
             + (self.shared_expected - doubt)
-                * key.policy().thinned(self.class(), weighing.routers.typical_weight);
+                * self.window.weight_of(self.class(), weighing.routers.typical_weight);
         let share = (most_pps * self.window.seconds() / usual_packets.max(0.0)).min(1.0);
         self.shared_expected = doubt + share * (self.shared_expected - doubt);
         self.routers.iter_mut().for_each(|router| router.expected *= share);
@@ -108,9 +110,8 @@ impl<'a> Evidence<'a> {
     /// Lets only the victim's own traffic explain the shape, and that of a host which stands `apart` only its own samples.
     pub fn explained_in_place(mut self, apart: Vec<Prefix>) -> Self {
         self.apart = apart;
-        let stands_apart = |address| self.apart.binary_search(&Prefix::host(address)).is_ok();
         let explains =
-            |entry: &Entry| match (self.sieve.sort(&entry.header()), stands_apart(entry.destination)) {
+            |entry: &Entry| match (self.sieve.sort(&entry.header()), self.stands_apart(entry.destination)) {
                 (Sorted::Explains(each), false) => entry.weight * each,
                 (Sorted::Shaped, true) => entry.weight,
                 _ => 0.0,
@@ -154,6 +155,15 @@ impl<'a> Evidence<'a> {
             .filter(move |entry| sieve.passes(&entry.header()) && victim.has(entry.destination))
     }
 
+    /// The same, without those of the hosts that stand apart.
+    pub fn own(&self, router: &RouterEvidence<'a>) -> impl Iterator<Item = &'a Entry> {
+        self.shaped(router).filter(|entry| !self.stands_apart(entry.destination))
+    }
+
+    pub fn stands_apart(&self, address: u128) -> bool {
+        self.apart.binary_search(&Prefix::host(address)).is_ok()
+    }
+
     /// `share` of the baseline of the shape's classes can be of the shape. The rest is other traffic.
     fn of_router(&self, own: RouterSamples<'a>, share: f32) -> RouterEvidence<'a> {
         let [mut samples, mut packets, mut bits, mut explained_packets] = [0.0; 4];
@@ -179,9 +189,11 @@ impl<'a> Evidence<'a> {
                     * self.sieve.explained_by(row.class);
             }
         }
-        let policy = self.window.of.key.policy();
-        let weight =
-            if samples > 0.0 { packets / samples } else { policy.thinned(self.class(), own.router.weight) };
+        let weight = if samples > 0.0 {
+            packets / samples
+        } else {
+            self.window.weight_of(self.class(), own.router.weight)
+        };
         let expected_pps = f32::max(baseline_pps, self.rare_share() * usually_explained_pps);
         let explained_packets = explained_packets - usually_explained_pps * self.window.seconds();
         let expected = expected_pps * self.window.seconds() / weight;
@@ -217,11 +229,14 @@ impl<'a> Evidence<'a> {
                     / weight_of(self.class());
             }
         }
-        self.shared_expected = self.window.expected(expected_per_s + self.rare_share() * credit_per_s)
+        let finer =
+            weight_of(self.class()) / self.window.weight_of(self.class(), weighing.routers.typical_weight);
+        self.shared_expected = finer
+            * self.window.expected(expected_per_s + self.rare_share() * credit_per_s)
             + weighing.doubt_per_s() * self.window.seconds();
         // The shared baseline of other traffic can only cancel other traffic that is there.
         let explained = trimmed(self.routers.iter().map(|router| router.explained.max(0.0)), liars);
-        self.shared_credit = self.window.expected(credit_per_s).min(explained);
+        self.shared_credit = (finer * self.window.expected(credit_per_s)).min(explained);
     }
 
     fn is_cold(&self, router: &RouterEvidence) -> bool {
@@ -291,11 +306,24 @@ impl<'a> Evidence<'a> {
     /// How many packets a second of the shape the rise in other traffic explains, without the loudest routers.
     pub fn explained_pps(&self) -> f32 {
         let pps_of = |samples: f32, weight| {
-            samples * self.window.of.key.policy().thinned(self.class(), weight) / self.window.seconds()
+            samples * self.window.weight_of(self.class(), weight) / self.window.seconds()
         };
         let explained =
             self.sum(self.window.liars, |router| pps_of(router.explained, router.own.router.weight));
         (explained - pps_of(self.shared_credit, self.window.of.routers.typical_weight)).max(0.0)
+    }
+
+    /// Whether a block has a rise in one of the shapes of TCP that take many samples, and little explains it so far.
+    pub fn is_worth_finer_samples(&self, demand: &Demand) -> bool {
+        let Window { of: weighing, liars, .. } = *self.window;
+        let is_thinned = matches!(
+            self.shape(),
+            Shape::Only(Class::Ack | Class::Bulk) | Shape::OneSize(Class::Ack | Class::Request, _)
+        );
+        is_thinned && !self.victim.is_host() && weighing.is_warm() && weighing.routers.senders.is_none() && {
+            let samples = self.sum(liars, |router| router.samples);
+            self.unexplained(Trust { loudest: liars, liars }, demand) >= PROMISING_SAMPLES.max(samples / 2.0)
+        }
     }
 
     /// That host's own key weighs it.

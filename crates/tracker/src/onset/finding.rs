@@ -143,10 +143,16 @@ impl Evidence<'_> {
             }
             _ => None,
         };
-        let all = self.routers.iter().flat_map(|router| self.shaped(router));
-        let seen = all.filter_map(reflector_of).fold(0u32, |bits, place| bits | 1 << place);
+        let all = || self.routers.iter().flat_map(|router| self.shaped(router));
+        let seen = all().filter_map(reflector_of).fold(0u32, |bits, place| bits | 1 << place);
         let is_named = |&place: &usize| {
-            seen >> place & 1 == 1 && self.count(loudest, |entry| reflector_of(entry) == Some(place)) > least
+            // What goes to one host of a carpet, or to those that stand apart, is their own flood.
+            let is_own =
+                |entry: &Entry| reflector_of(entry) == Some(place) && !self.stands_apart(entry.destination);
+            let mut hosts = all().filter(|entry| is_own(entry)).map(|entry| entry.destination);
+            seen >> place & 1 == 1
+                && self.count(loudest, is_own) > least
+                && (self.victim.is_host() || hosts.next().is_some_and(|first| hosts.any(|it| it != first)))
         };
         let named: Vec<_> = (0..REFLECTORS.len()).filter(is_named).collect();
         if named.is_empty() {

@@ -69,6 +69,8 @@ pub struct Outcome {
     pub doubted_ms: Option<Ms>,
     /// Whether a large flood lacks only more samples like those that have come.
     pub is_suspect: bool,
+    /// Whether a block's thinning may be all that keeps a flood from being named.
+    pub wants_finer_samples: bool,
     /// None if no window of a block has had its carpets named.
     pub undecided: Option<carpets::Undecided>,
     /// How many samples were looked at.
@@ -187,6 +189,7 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
         if evidence.is_of_one_host_in_a_block() {
             continue;
         }
+        outcome.wants_finer_samples |= evidence.is_worth_finer_samples(&demand);
         let least = suspicion.as_ref().unwrap_or(&demand);
         let victims = match evidence.victim.is_host() {
             true => Vec::from_iter(evidence.could_stand(least).then_some(evidence)),

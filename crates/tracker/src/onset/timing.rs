@@ -81,7 +81,7 @@ impl Timing {
     /// A router's rate above its baseline, since the traffic began.
     pub fn rate_of<'a>(&self, evidence: &Evidence<'a>, router: &RouterEvidence<'a>) -> Size {
         let since =
-            evidence.shaped(router).take_while(|entry| entry.at >= evidence.window.of.now - self.lasted_ms);
+            evidence.own(router).take_while(|entry| entry.at >= evidence.window.of.now - self.lasted_ms);
         // A sample that makes up for lost ones has its extra weight from all of its span, which may be far longer.
         let packets_of = |entry: &Entry| {
             let own =
@@ -125,7 +125,7 @@ fn lowest(
     // Each is its value and then its router's place, since plain numbers sort several times faster than pairs.
     let mut samples = Vec::new();
     for (place, router) in evidence.routers.iter().enumerate() {
-        samples.extend(evidence.shaped(router).map(|entry| value_of(entry) << u16::BITS | place as Ms));
+        samples.extend(evidence.own(router).map(|entry| value_of(entry) << u16::BITS | place as Ms));
     }
     samples.sort_unstable();
     // A router's n-th sample outlasts the trimming if more than `loudest` routers have an n-th.

@@ -10,7 +10,7 @@ use crate::group::Group;
 use crate::intake::Entry;
 use crate::key::baselines::Row;
 use crate::routers::{Router, RouterIndex};
-use crate::sampling::floor_seconds;
+use crate::sampling::{Breadth, SamplingPolicy, floor_seconds};
 use crate::time::{Ms, WINDOWS_MS, seconds};
 
 /// A long window remembers a flood that is over. Only this long after its last samples can it still begin a track.
@@ -49,6 +49,18 @@ impl Window<'_> {
     /// How many samples a rate gives that was learned in samples a second.
     pub fn expected(&self, per_s: f32) -> f32 {
         per_s * self.seconds() * self.of.routers.refinement
+    }
+
+    /// What one of its samples stands for on average, from a router that samples one in `router_weight`.
+    pub fn weight_of(&self, class: Class, router_weight: f32) -> f32 {
+        let Weighing { key, now, .. } = *self.of;
+        let weight = key.policy().thinned(class, router_weight);
+        let fine_ms = key.fine.end.min(now) - key.fine.start.max(now - self.length_ms);
+        if fine_ms <= 0 {
+            return weight;
+        }
+        let fine = SamplingPolicy { breadth: Breadth::Host, ..key.policy() }.thinned(class, router_weight);
+        weight / (1.0 + (weight / fine - 1.0) * seconds(fine_ms) / self.seconds())
     }
 
     /// The most that one length can be of a class's baseline.

@@ -57,7 +57,7 @@ impl Shard {
                 digest: self.keys.digester.of(key),
             };
             steps.push(step(host));
-            if observation.block_weight > 0.0 || !self.carpets.is_empty() {
+            if observation.block_weight > 0.0 || !self.carpets.is_empty() || context.now < self.fine_until {
                 host.blocks(observation.listed.length).for_each(|block| steps.push(step(block)));
             }
         }
@@ -111,7 +111,13 @@ impl Shard {
             path = &path[..usize::from(!claim.is_exclusive())];
         }
         for step in path {
-            let Some(entry) = step.entry(observation) else { return };
+            if context.now < self.fine_until
+                && let Some(id) = step.key.filter(|&id| context.now < self.keys[id].fine.end)
+            {
+                self.log_finely(context, id, step, observation, is_late);
+                continue;
+            }
+            let Some(entry) = step.entry(observation) else { continue };
             if let Some(id) =
                 step.key.or_else(|| self.count_unfollowed(context, &entry, step, observation.listed))
             {
@@ -163,6 +169,32 @@ impl Shard {
                 self.signs.on_rise(now, key.rise.latest_at);
             }
             key.rise.add(now, &entry).into_iter().for_each(|due| self.to_weigh.add(due, digest));
+            key.rise.has_late_news |= is_late;
+        }
+    }
+
+    /// The block's gauges are set for its usual thinning, so they get only the samples that outlast that.
+    #[cold]
+    fn log_finely(
+        &mut self,
+        context: Context,
+        id: KeyId,
+        step: &Step,
+        observation: &Observation,
+        is_late: bool,
+    ) {
+        let (Context { now, routers, .. }, key) = (context, &mut self.keys[id]);
+        let fills_gauge = step.entry(observation).is_some_and(|entry| {
+            let arrival = Arrival { now, entry: &entry, is_late, doubt_per_s: routers.doubt_per_s() };
+            key.gauges.add(arrival, key.policy()) | key.gauges.add_to_areas(arrival, key.prefix)
+        });
+        let Some(weight) = self.room.admit(now, step.digest, &observation.entry, key.log.len()) else {
+            return;
+        };
+        let entry = Entry { weight, ..observation.entry };
+        key.log.push(entry, is_late, &mut self.room);
+        if fills_gauge || key.rise.classes.has(entry.class) {
+            key.rise.add(now, &entry).into_iter().for_each(|due| self.to_weigh.add(due, step.digest));
             key.rise.has_late_news |= is_late;
         }
     }

@@ -4,7 +4,7 @@ use floodwatch_model::attack::Vector;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::run::Handover;
 
-use super::reviews::is_released;
+use super::reviews::{is_released, open_carpet};
 use super::table::KeyId;
 use super::unwatched::Extent;
 use super::{Context, Shard};
@@ -58,6 +58,7 @@ impl Shard {
             finding.age_ms = 0;
         }
         let has_backlog = key.log.late().iter().any(|entry| selector.selects(entry));
+        let carpet = open_carpet(context, key, terms, &flood, &finding);
         // How much more the log holds depends on when the key last learned, which must not date a ramp.
         let is_prompt = !has_backlog && context.routers.senders.is_none();
         let from = if is_prompt { context.now - LONGEST_WINDOW_MS } else { LONG_AGO };
@@ -66,17 +67,13 @@ impl Shard {
             if is_own
                 && !are_counted
                 && entry.at >= from
-                && finding.apart.binary_search(&Prefix::host(entry.destination)).is_err()
+                && !carpet.has_released(context.now, entry.destination)
             {
                 flood.count(entry, context.routers);
             }
             is_own && role == Role::Shaped
         });
         flood.set_carriers(self.carriers(context, id, terms));
-        let samples_per_s =
-            finding.entrances.iter().map(|&(router, size)| size.pps / context.routers[router].weight).sum();
-        let mut carpet = OpenCarpet::new(context.now, samples_per_s);
-        carpet.release(context.now, finding.apart.clone());
         flood.begin(context.now, finding, has_backlog, context.routers, reporter);
         self.install(context, id, flood, carpet);
     }

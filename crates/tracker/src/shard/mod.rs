@@ -35,7 +35,7 @@ use crate::listings::Listings;
 use crate::report::{Report, Reporter};
 use crate::room::{Payer, Room, Usage};
 use crate::routers::Routers;
-use crate::time::Ms;
+use crate::time::{LONG_AGO, Ms};
 
 /// How many samples' worth of each kind of work one poll does. That takes a millisecond or two, so new samples
 /// never wait for long.
@@ -67,6 +67,8 @@ pub struct Shard {
     picker: Picker,
     /// The floods that are on more than a host. While there are none, most samples need not look at any block.
     carpets: Carpets,
+    /// Until then some block logs the samples that blocks are usually spared.
+    fine_until: Ms,
     /// The carpets that are due for an early review.
     surging: Vec<FloodId>,
     /// The floods whose prefixes have changed since they were last advanced.
@@ -95,6 +97,7 @@ impl Shard {
             tapped: Vec::new(),
             picker: Picker::new(memory_bytes / 16 * 3),
             carpets: Carpets::default(),
+            fine_until: LONG_AGO,
             surging: Vec::new(),
             relisted: FxHashSet::default(),
             to_learn: Schedule::default(),

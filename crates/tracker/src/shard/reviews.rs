@@ -8,9 +8,11 @@ use super::{Context, Shard};
 use crate::carpets::BaselineAround;
 use crate::carpets::open::{OpenCarpet, Review};
 use crate::classes::ClassSet;
-use crate::flood::FloodId;
+use crate::flood::{Flood, FloodId};
 use crate::intake::Entry;
-use crate::key::Claim;
+use crate::key::{Claim, Key};
+use crate::listings::Terms;
+use crate::onset::finding::Finding;
 use crate::prefix::Prefix;
 use crate::time::Ms;
 
@@ -21,6 +23,28 @@ pub type Carpets = FxHashMap<FloodId, OpenCarpet>;
 pub fn is_released(carpets: &Carpets, now: Ms, claim: &Claim, entry: &Entry) -> bool {
     let carpet = claim.flood().and_then(|id| carpets.get(&id));
     carpet.is_some_and(|carpet| carpet.has_released(now, entry.destination))
+}
+
+/// It has released what stands apart in the key's log.
+pub fn open_carpet(
+    context: Context,
+    key: &Key,
+    terms: &Terms,
+    flood: &Flood,
+    finding: &Finding,
+) -> OpenCarpet {
+    let (Context { now, routers, .. }, selector, group) = (context, finding.kind.selector, &finding.group);
+    let samples_per_s =
+        finding.entrances.iter().map(|&(router, size)| size.pps / routers[router].weight).sum();
+    let mut carpet = OpenCarpet::new(now, samples_per_s);
+    carpet.release(now, finding.apart.clone());
+    if !selector.victim.is_host() && !key.log.late().is_empty() {
+        let floor = tiers::floor(Prefix::host(selector.victim.first()).into(), &terms.limits);
+        let calm_pps = flood.facts.baseline.trimmed_pps(group.liars(routers));
+        let review = Review { now, carpet: selector.victim, routers, group, floor, calm_pps: &|_| calm_pps };
+        carpet.review_backlog(&review, key.log.iter().filter(|entry| selector.selects(entry)));
+    }
+    carpet
 }
 
 impl Shard {

@@ -24,6 +24,8 @@ const BLOCK_WORK_PER_SAMPLE: usize = 8;
 const TELLING_SAMPLES: usize = 128;
 /// Late samples are seconds old, and cold blocks have all risen. Neither is worth weighing more often than this.
 const UNHURRIED_REST_MS: Ms = 100;
+/// For how long a block that wants finer samples gets them. Its longest window is weighed again within that.
+const FINE_MS: Ms = 4000;
 /// How often a carpet asks whether the block around it has decided.
 const UNDECIDED_REST_MS: Ms = 10;
 /// An unconfirmed flood is first reported when it has stayed so for this long, and then every second.
@@ -186,7 +188,10 @@ impl Shard {
             // The window is weighed again before this has passed, if the traffic goes on.
             self.doubts.be_blind_until(now + window_ms.min(RECENT_MS) + 2 * UNHURRIED_REST_MS);
         }
-
+        if outcome.wants_finer_samples {
+            self.fine_until = now + FINE_MS;
+            key.log_finely(now..self.fine_until);
+        }
         if outcome.is_suspect {
             key.rise.was_suspect = true;
             self.doubts.suspect(now);

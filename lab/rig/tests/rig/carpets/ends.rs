@@ -130,3 +130,17 @@ fn a_twin_that_wakes_after_a_carpet_has_ended_does_not_record_it_again() {
     let scene = scene(60.0).layout(Layout::Twins).fault(38.5..55.0, Fault::Pause(Collectors(0..1)));
     run(&scene, [syn("10.1.4.0/22", 8e5)]).assert_one("10.1.4.0/22", WARM..30.5, 42.0..46.0);
 }
+
+#[test]
+fn a_host_that_outlasts_a_carpet_in_a_backlog_neither_prolongs_it_nor_gives_it_a_vector() {
+    for (seed, vector) in seeds(6).zip([Vector::Ntp, Vector::Memcached].into_iter().cycle()) {
+        let scene = scene(55.0).seed(seed).fault(WARM..47.0, Fault::Pause(Collectors(0..1)));
+        let traffic = [
+            ntp("10.1.16.0/20", 9e5).during(35.0..41.0),
+            flood(vector, "10.1.30.21", 4e5).during(40.0..48.0),
+        ];
+        let outcome = run(&scene, traffic);
+        let carpet = attack_on(outcome.assert_victims(["10.1.16.0/20", "10.1.30.21"]), "10.1.16.0/20");
+        assert!(carpet.vectors == [Vector::Ntp] && carpet.dated.end < 42.0, "{outcome}");
+    }
+}

@@ -203,13 +203,11 @@ fn known_bug_a_carpet_on_a_slash_12_that_is_under_the_floor_of_each_slash_16_has
 }
 
 #[test]
-#[should_panic(expected = "the victims are not")]
-fn known_bug_a_carpet_of_bare_acks_is_thinned_away() {
-    let acks = flood(Vector::Ack, "10.1.2.0/24", 2.8e5).packets(only(tcp(
-        packet::ACK,
-        Port::Any,
-        Port::Is(443),
-        [40; 2],
-    )));
-    run(&scene(45.0), [acks.during(WARM..45.0)]).assert_victims(["10.1.2.0/24"]);
+fn a_carpet_of_bare_acks_is_not_thinned_away() {
+    let acks = only(tcp(packet::ACK, Port::Any, Port::Is(443), [40; 2]));
+    for (carpet, pps) in [("10.1.2.0/24", 2.8e5), ("10.1.2.0/24", 1e5), ("10.1.16.0/20", 1.5e5)] {
+        let flood = flood(Vector::Ack, carpet, pps).packets(acks.clone()).during(WARM..45.0);
+        let traffic = [service(Role::Web, "10.1.0.0/16", 2e5), flood];
+        run(&scene(50.0), traffic).assert_one(carpet, WARM..44.0, 47.0..49.0);
+    }
 }
