@@ -281,7 +281,9 @@ impl Forwarder {
         let (id, sharing) = (shard.keys.find_digest(digest)?, rise.routers.len());
         let (key, forwarded) = (&mut shard.keys[id], rise.routers.get_mut(&index)?);
         let unanswered_ms = now - forwarded.answered_at;
-        let repeat_ms = match now - rise.since {
+        // A judge needs all of a sender's excerpts from after its latest news. Those of a few routers share their pages.
+        let news_at = if routers.len() <= FEW_ROUTERS { self.news_at } else { rise.since };
+        let repeat_ms = match now - news_at {
             _ if unanswered_ms < ANSWER_LASTS_MS && now >= self.lossy_until => REPEAT_MS,
             age_ms if age_ms < FIRST_REPEATS * FIRST_REPEAT_MS => FIRST_REPEAT_MS,
             _ => UNANSWERED_REPEAT_MS,
