@@ -7,6 +7,7 @@ use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{ServerName, VantageId};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Cell;
+use floodwatch_model::wire::budget::Budget;
 
 use crate::common::{Common, Datagram};
 use crate::draw::{Purpose, stream};
@@ -83,6 +84,10 @@ impl Crew {
 
     pub fn retire(&mut self, time: UnixMs, last: VantageId) {
         self.stations.iter_mut().for_each(|station| station.retire(time, last));
+    }
+
+    pub fn set_budget(&mut self, time: UnixMs, budget: Budget) {
+        self.stations.iter_mut().for_each(|station| station.set_budget(time, budget));
     }
 
     /// Plays the slots that end at `time`.

@@ -9,6 +9,7 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::Envelope;
+use floodwatch_model::wire::budget::Budget;
 
 use crate::common::{Common, Datagram};
 use crate::crew::Crew;
@@ -41,10 +42,14 @@ impl Fleet {
         vantages: Range<usize>,
         start: UnixMs,
     ) -> Self {
-        let common = Common::new(world, topology, secret);
+        Self::of(&Common::new(world, topology, secret), vantages, start)
+    }
+
+    fn of(common: &Common, vantages: Range<usize>, start: UnixMs) -> Self {
+        let Common { world, topology, .. } = common;
         let crews = (world.sites.iter().zip(topology.cells()))
             .filter(|(site, _)| site.vantages.start < vantages.end && vantages.start < site.vantages.end)
-            .filter_map(|(site, cell)| Crew::new(&common, site, cell, &vantages, start));
+            .filter_map(|(site, cell)| Crew::new(common, site, cell, &vantages, start));
         Self { crews: crews.collect(), next: start, t0: None }
     }
 
@@ -56,8 +61,11 @@ impl Fleet {
         vantages: Range<usize>,
         now: UnixMs,
     ) -> Self {
-        let mut fleet = Self::new(world, topology, secret, vantages, now - past(world.pipeline));
+        // Nobody hears their past, so they write as few pages of it as they can.
+        let common = Common { budget: Budget::from(0), ..Common::new(world, topology, secret) };
+        let mut fleet = Self::of(&common, vantages, now - past(world.pipeline));
         fleet.step(now, |_| {});
+        fleet.crews.iter_mut().for_each(|crew| crew.set_budget(now, topology.budget()));
         fleet
     }
 

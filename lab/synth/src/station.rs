@@ -10,6 +10,7 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_model::topology::Cell;
 use floodwatch_model::wire::CellTag;
+use floodwatch_model::wire::budget::Budget;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -154,6 +155,11 @@ impl Station {
         self.senders.restart(now, &self.plan);
         self.feeds.fill(Feed::default());
         self.held_back.clear();
+    }
+
+    pub fn set_budget(&mut self, time: UnixMs, budget: Budget) {
+        self.plan.budget = budget;
+        self.senders.revise(true_clocks(time).mono, &self.plan);
     }
 
     /// Takes a revision in which the cell lacks its last vantage, as the daemon would.

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use super::carriers;
 use super::excerpt::{Draft, baseline_of};
 use super::line::Line;
+use super::loss::Loss;
 use super::page::{Amount, Excerpt, Item, Judgment, Progress, Question, SamplesPage, WeighedPage};
 use super::thinning::Held;
 use crate::chance::{Dice, Digest};
@@ -25,8 +26,6 @@ use crate::tracker::Tracker;
 pub const TAIL_MS: Ms = WINDOWS_MS[2];
 /// Rises end at multiples of this, when all are looked at.
 const SWEEP_MS: Ms = 480;
-/// A question that has had no answer for as long shows that pages are lost. Repeats then stay frequent for this long.
-const LOSSY_MS: Ms = 60_000;
 /// Pages are written no more often than this, so that news shares them.
 const ROUND_MS: Ms = 4;
 /// How often an excerpt with no news is repeated: while no judge has answered its first pages, while pages are being
@@ -69,9 +68,9 @@ pub struct Forwarder {
     is_needed_until: Ms,
     live_until: Ms,
     news_at: Ms,
-    /// When it first asked, since the last answer.
-    asked_at: Option<Ms>,
-    lossy_until: Ms,
+    loss: Loss,
+    /// As of the last sweep, when few answers were on their way.
+    is_lossy: bool,
     dice: Dice,
 }
 
@@ -81,6 +80,8 @@ struct Rise {
     since: Ms,
     live_until: Ms,
     flooded_until: Ms,
+    /// Whether it has risen above a baseline. With none, every busy key has risen.
+    is_warm: bool,
     /// The packets of its risen classes since the last sweep, and how many those were when it last made news.
     packets: f32,
     most_packets: f32,
@@ -94,6 +95,7 @@ impl Rise {
             since: LONG_AGO,
             live_until: LONG_AGO,
             flooded_until: LONG_AGO,
+            is_warm: false,
             packets: 0.0,
             most_packets: 0.0,
             routers: BTreeMap::new(),
@@ -126,8 +128,8 @@ impl Forwarder {
             is_needed_until: LONG_AGO,
             live_until: LONG_AGO,
             news_at: LONG_AGO,
-            asked_at: None,
-            lossy_until: LONG_AGO,
+            loss: Loss::default(),
+            is_lossy: false,
             dice: Dice { state: seed },
         }
     }
@@ -176,15 +178,23 @@ impl Forwarder {
             if pager.finish() > 0 {
                 self.next_round_at = now + ROUND_MS;
             }
+            (0..pager.asked).for_each(|_| self.loss.on_asked());
         }
     }
 
-    fn on_risen(&mut self, Context { now, .. }: Context, shard: &Shard, key: Digest, classes: ClassSet) {
+    fn on_risen(
+        &mut self,
+        Context { now, routers, .. }: Context,
+        shard: &Shard,
+        key: Digest,
+        classes: ClassSet,
+    ) {
         let Some(id) = shard.keys.find_digest(key) else { return };
         let rise = self.rises.entry(key).or_insert_with(Rise::over);
         if now >= rise.live_until {
             *rise = Rise { since: now, routers: std::mem::take(&mut rise.routers), ..Rise::over() };
         }
+        rise.is_warm |= shard.keys[id].is_warm(routers);
         rise.live_until = rise.live_until.max(next_multiple(now + RETEST_MS + TAIL_MS, SWEEP_MS));
         self.live_until = self.live_until.max(rise.live_until);
         if rise.classes | classes == rise.classes {
@@ -219,9 +229,7 @@ impl Forwarder {
     }
 
     fn sweep(&mut self, Context { now, routers, .. }: Context, shard: &mut Shard) {
-        if self.asked_at.take_if(|at| now - *at >= SWEEP_MS).is_some() {
-            self.lossy_until = now + LOSSY_MS;
-        }
+        self.is_lossy = self.loss.is_heavy();
         self.rises.retain(|&key, rise| {
             rise.packets = 0.0;
             for &router in rise.routers.keys().filter(|_| now >= rise.live_until) {
@@ -262,7 +270,6 @@ impl Forwarder {
             let router = self.next_line as RouterIndex;
             if let Some((excerpt, asks)) = self.excerpt(context, shard, key, router, samples_each) {
                 pager.push(&Item::Excerpt(excerpt), is_news, asks);
-                self.asked_at = self.asked_at.or(asks.then_some(context.now));
             }
         }
     }
@@ -284,13 +291,13 @@ impl Forwarder {
         // A judge needs all of a sender's excerpts from after its latest news. Those of a few routers share their pages.
         let news_at = if routers.len() <= FEW_ROUTERS { self.news_at } else { rise.since };
         let repeat_ms = match now - news_at {
-            _ if unanswered_ms < ANSWER_LASTS_MS && now >= self.lossy_until => REPEAT_MS,
+            _ if unanswered_ms < ANSWER_LASTS_MS && !self.is_lossy => REPEAT_MS,
             age_ms if age_ms < FIRST_REPEATS * FIRST_REPEAT_MS => FIRST_REPEAT_MS,
             _ => UNANSWERED_REPEAT_MS,
         };
         self.lines[usize::from(index)].join(digest, next_multiple(now, repeat_ms));
         // Only a judge can say that a rise is no flood. A cold key must learn all the same.
-        if unanswered_ms.min(now - rise.since) >= ANSWER_LASTS_MS && key.is_warm(routers) {
+        if unanswered_ms.min(now - rise.since) >= ANSWER_LASTS_MS && rise.is_warm && key.is_warm(routers) {
             key.distrust(index, now);
         }
         let excerpt = Excerpt {
@@ -307,7 +314,7 @@ impl Forwarder {
                 now,
                 key.prefix,
                 most_samples,
-                now < self.lossy_until,
+                self.is_lossy,
                 &mut self.dice,
             ),
         };
@@ -320,7 +327,7 @@ impl Forwarder {
         let is_recent = now < self.live_until + LONGEST_WINDOW_MS;
         let repeat_ms = match is_recent {
             true if self.news_at > self.progress_at => UNANSWERED_REPEAT_MS,
-            true if now >= self.lossy_until => REPEAT_MS,
+            true if !self.is_lossy => REPEAT_MS,
             true => UNANSWERED_REPEAT_MS,
             false => QUIET_REPEAT_MS,
         };
@@ -350,7 +357,7 @@ impl Forwarder {
     pub fn on_answer(&mut self, tracker: &mut Tracker, answer: &WeighedPage) {
         let (context, shard) = tracker.parts();
         let now = context.now;
-        self.asked_at = None;
+        self.loss.on_answered();
         self.questions.extend(&answer.questions);
         for flood in &answer.floods {
             let selector = Selector { victim: flood.victim.into(), classes: flood.classes, mark: flood.mark };
@@ -389,12 +396,14 @@ struct Pager<F> {
     is_urgent: bool,
     asks_for_answer: bool,
     sent: usize,
+    /// How many of those asked for an answer.
+    asked: usize,
     send: F,
 }
 
 impl<F: FnMut(Outgoing)> Pager<F> {
     fn new(now: Ms, send: F) -> Self {
-        Self { now, body: Vec::new(), is_urgent: false, asks_for_answer: false, sent: 0, send }
+        Self { now, body: Vec::new(), is_urgent: false, asks_for_answer: false, sent: 0, asked: 0, send }
     }
 
     fn push(&mut self, item: &Item, is_urgent: bool, asks_for_answer: bool) {
@@ -418,6 +427,7 @@ impl<F: FnMut(Outgoing)> Pager<F> {
                 [&mut self.is_urgent, &mut self.asks_for_answer].map(std::mem::take);
             (self.send)(Outgoing { body: &std::mem::take(&mut self.body), is_urgent, asks_for_answer });
             self.sent += 1;
+            self.asked += usize::from(asks_for_answer);
         }
         self.sent
     }

@@ -17,6 +17,7 @@ mod carriers;
 mod excerpt;
 mod forwarder;
 mod line;
+mod loss;
 mod page;
 mod progress;
 #[cfg(test)]

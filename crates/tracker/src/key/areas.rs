@@ -70,6 +70,10 @@ impl AreaSet {
         self.0 >> area_of(block, address) & 1 == 1
     }
 
+    pub fn count(self) -> u32 {
+        self.0.count_ones()
+    }
+
     /// The fewest prefixes that they make up.
     pub fn prefixes(self, block: Prefix) -> Vec<Prefix> {
         let (mut prefixes, mut pending) = (Vec::new(), vec![block]);

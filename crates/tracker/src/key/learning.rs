@@ -80,7 +80,10 @@ impl Key {
 
         let explained_pps = self.explained_pps_of(growing, routers);
         let shared_gain = Gain::new(heard_ms, exposure_ms.min(routers.exposure_ms()));
-        self.fade_shared(shared_gain, claimed);
+        // A sender that no judge answers distrusts all of a key's routers, and they add nothing to what is shared.
+        let trusted =
+            if routers.are_forwarded { 1.0 - distrusted.len() as f32 / routers.len() as f32 } else { 1.0 };
+        self.fade_shared(Gain { replaced: shared_gain.replaced * trusted, ..shared_gain }, claimed);
         let learned = self.learn_rows(now, routers, room, claimed, learnable_until, gain_of);
         self.pool_seldom_rows(learned, routers, &terms.groups, shared_gain);
         let lengths = self.baselines.lengths.iter_mut().flat_map(|lengths| lengths.iter_mut());

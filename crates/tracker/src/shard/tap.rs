@@ -1,7 +1,9 @@
 //! Finds the keys that a judge must weigh, and copies their samples out for the [forwarder](crate::forward).
 
-use floodwatch_model::claim::Class;
-use floodwatch_rule::poisson::{Count, rise_nats};
+use floodwatch_model::claim::{Class, Shape};
+use floodwatch_rule::poisson::{Count, difference_nats, rise_nats};
+use floodwatch_rule::tiers::Demand;
+use floodwatch_rule::trim::trimmed;
 
 use super::table::KeyId;
 use super::{Context, Shard};
@@ -14,8 +16,9 @@ use crate::listings::Terms;
 use crate::onset::Weighing;
 use crate::onset::finding::Role;
 use crate::onset::window::{RouterSamples, Window};
+use crate::routers::MEMORY_MS;
 use crate::sampling::floor_seconds;
-use crate::time::{Ms, WINDOWS_MS};
+use crate::time::{Ms, WINDOWS_MS, seconds};
 
 /// A rise is forwarded if calm traffic gives it once in e^PROMISING_NATS windows at most: 400. Two samples of a rare
 /// class are enough for that.
@@ -138,10 +141,46 @@ fn has_risen(window: &Window, class: Class) -> bool {
     let pooled_per_s = if window.group.is_guard() { 0.0 } else { shared.pool_baseline };
     let doubt_per_s = window.of.routers.doubt_per_s() * policy.share;
     let expected = window.expected(shared.prior + pooled_per_s + doubt_per_s);
-    key.gauges.risen_areas(window.of.now, class).is_some()
+    let counts = window.routers.iter().map(count);
+    has_risen_in_quiet_areas(window, class)
         || policy.can_flood(class)
             && floor_s >= policy.least_floor_s(class) * window.seconds()
-            && rise_nats(window.routers.iter().map(count), expected, 0, window.liars) >= PROMISING_NATS
+            && rise_nats(counts.clone(), expected, 0, window.liars) >= PROMISING_NATS
+            && outweighs_a_lull(window, class, counts, expected)
+}
+
+/// Hundreds of blocks have standing traffic of the classes that services send, and a young baseline may be a lull in any
+/// of them. The liars' baselines do not count here, since those could only withhold a rise.
+fn outweighs_a_lull(
+    window: &Window,
+    class: Class,
+    counts: impl Iterator<Item = Count> + Clone,
+    shared: f32,
+) -> bool {
+    let key = window.of.key;
+    if key.prefix.is_host() || !window.of.is_warm() || Demand::of(Shape::Only(class)).is_certain {
+        return true;
+    }
+    let samples = counts.clone().map(|count| count.samples).sum();
+    let expected = trimmed(counts.map(|count| count.expected), window.liars) + shared;
+    difference_nats(samples, expected, learned_s(window) / window.seconds()) >= PROMISING_NATS
+}
+
+/// While a baseline is made of few samples, many areas are quiet by chance. So each may have had two more.
+fn has_risen_in_quiet_areas(window: &Window, class: Class) -> bool {
+    let Weighing { key, now, routers, .. } = *window.of;
+    let Some(areas) = key.gauges.risen_areas(now, class) else { return false };
+    let entries = window.routers.iter().flat_map(|own| own.entries);
+    let samples =
+        entries.filter(|it| it.class == class && areas.has(key.prefix, it.destination)).count() as f32;
+    let pps = key.baselines.areas.quiet(class).map_or(0.0, |(_, pps)| pps);
+    let per_s = pps / key.policy().thinned(class, routers.typical_weight)
+        + 2.0 * areas.count() as f32 / learned_s(window);
+    rise_nats([Count { samples, expected: window.expected(per_s) }].into_iter(), 0.0, 0, 0) >= PROMISING_NATS
+}
+
+fn learned_s(window: &Window) -> f32 {
+    seconds(window.of.key.baselines.exposure_ms.clamp(1, MEMORY_MS))
 }
 
 /// An operator's ceiling is on all of a host's traffic, which need not have risen.
