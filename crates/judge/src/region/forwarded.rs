@@ -142,9 +142,11 @@ impl RegionJudge {
         stamps.into_iter().zip(cells).filter_map(honest).max().unwrap_or_default()
     }
 
-    /// Takes up the floods that have no live owner, as far as their groups are decided here.
+    /// Takes up the floods that have no live owner, as far as their groups are decided here. Handovers are repeated, so
+    /// a new judge first waits for its senders' excerpts: those name a flood at once, and an adopted one takes a second.
     pub fn adopt(&mut self, now: Mono, handovers: &[Handover]) {
-        if let Some(trackers) = self.tracking.get_mut() {
+        let is_acquainted = self.acquainted.is_some_and(|at| at <= now);
+        if let Some(trackers) = self.tracking.get_mut().filter(|_| is_acquainted) {
             handovers.iter().for_each(|handover| trackers.adopt(now, handover));
         }
     }

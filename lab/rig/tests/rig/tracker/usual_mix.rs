@@ -43,7 +43,9 @@ fn known_bug_a_host_with_three_quarters_of_most_links_is_named_late() {
 
 #[test]
 fn a_server_that_starts_in_a_flood_records_its_victim_and_no_flood_on_whole_links() {
-    for scene in layouts(50.0) {
+    // With some seeds the handover reaches the new judge before the first excerpt.
+    let splits = (2..=5).map(|seed| scene(50.0).layout(Layout::Split).seed(seed).checked_every(199));
+    for scene in layouts(50.0).into_iter().chain(splits) {
         let restarts = [33.0, 36.0, 39.0, 42.0].map(|at_s| at_s..at_s + 0.1);
         let scene = scene.with(syn(3.2e6, WARM..45.0));
         let outcome =
