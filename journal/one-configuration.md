@@ -101,6 +101,17 @@ Now the work always comes from a server, and the file adds only addresses. The p
 But only rows that change limits matter, and those are few. So a server notes a long change as two: first the rows that change the limits of addresses which are protected already, and then the rest. A collector regroups once it has the first.
 One pass over the difference was not enough, since a row that is taken changes what the rows inside it inherit.
 
+**A wholly new list.** I added that step to the script only to time it. It showed the region unknown for 11 s, which small changes never had.
+
+| cause | cure | unknown readings that were left |
+|---|---|---|
+| as found | | 804 of 4,599 |
+| My own search for rows that change limits looked up every row three times | It gives up after 20,000 | (it had made that 1,239) |
+| A tracker takes 1.3 µs for each changed row, and three cells did so under the lock that readers wait for | The collector walks to the new list in steps of 5,000 rows. New rows go in from the inside out, and old ones leave from the outside in, so each address changes once | 27 of 6,786, with a comparison of tables that is a merge |
+| The third server was cut off as soon as two held the version, and began to fetch it again | After a slow hand-out, the rest get as long again | 0 of 6,453 |
+
+The new million then takes 45 s to be in force, against 16 s. A judge's own trackers, for lone vantages and split cells, still take a change whole.
+
 **Servers invite silent collectors.** After a recovery on new hosts a collector knew nobody. Each judge now sends its address, sealed with the collector's key, to the port for routers of a collector that has not asked it for 5 s. The collector heeds that only while all its judges are silent.
 
 **A company's certificate is tied to the fleet secret.** It names a host, and a member that missed a revision does not know the new hosts. Having leaving members sign their successors fails when those are dead.

@@ -48,8 +48,13 @@ class Watch:
 
     versions: list[list[tuple[float, int]]] = field(default_factory=lambda: [[] for _ in range(COLLECTORS)])
     readings: int = 0
-    unknown: list[str] = field(default_factory=list)
+    unknown: dict[str, list[float]] = field(default_factory=dict)
     stop: threading.Event = field(default_factory=threading.Event)
+
+    def print_unknown(self) -> None:
+        print(f"unknown: {sum(map(len, self.unknown.values()))} of {self.readings} readings")
+        for reason, times in self.unknown.items():
+            print(f"  from {times[0]:.1f} s to {times[-1]:.1f} s: {reason}")
 
 
 def read(url: str) -> Any:
@@ -110,7 +115,8 @@ def watch_servers(site: Deployment, watch: Watch) -> None:
     while not watch.stop.wait(5 * POLL_S):
         regions = statuses(site)
         watch.readings += len(regions)
-        watch.unknown += [f"{time.time() - began:.1f} s: {it['reason']}" for it in regions if it["status"] == "unknown"]
+        for reason in (it["reason"] for it in regions if it["status"] == "unknown"):
+            watch.unknown.setdefault(reason, []).append(time.time() - began)
 
 
 def watch_collector(site: Deployment, watch: Watch, collector: int) -> None:
@@ -173,7 +179,7 @@ def measure(site: Deployment, args: argparse.Namespace) -> bool:
 
     print_spread("durable", [it.answered - it.sent for it in changes])
     print_spread("in force at both collectors", [arrival(it.version) - it.sent for it in changes])
-    print(f"unknown: {len(watch.unknown)} of {watch.readings} readings {sorted(set(watch.unknown))[:3]}")
+    watch.print_unknown()
     attacks = [(it["victim"], it["ended_ms"]) for it in read(site.api(0) + "/v1/attacks")["attacks"]]
     rows, expected = len(read(site.api(0) + "/v1/prefixes?customer=new")["prefixes"]), count - len(range(51, count, 2))
     print(f"attacks and their ends: {attacks}; new rows: {rows} of {expected}")
@@ -204,7 +210,7 @@ def use_the_folder(site: Deployment, args: argparse.Namespace) -> bool:
         timed(site, "export", site.dir, *admin)
     for watcher in watchers:
         watcher.result()
-    print(f"unknown: {len(watch.unknown)} of {watch.readings} readings {sorted(set(watch.unknown))[:3]}")
+    watch.print_unknown()
     return not watch.unknown and [it["ended_ms"] for it in read(site.api(0) + "/v1/attacks")["attacks"]] == [None]
 
 

@@ -166,6 +166,25 @@ impl PrefixList {
         self.0.is_empty()
     }
 
+    /// Lists that lead towards `next`, each `rows` rows from the last, and none if it is no further than that. On the way
+    /// each address changes its terms once at most: rows come from the inside out, and then go from the outside in.
+    pub fn steps_towards(&self, next: &Self, rows: usize) -> impl Iterator<Item = Self> + use<> {
+        let spelled_out = |list: &Self| {
+            let all =
+                ["0.0.0.0/0", "::/0"].map(|net| (net.parse().expect("it is a prefix"), Some(Arc::default())));
+            if list.is_empty() { list.patched(&all.into_iter().collect()) } else { list.0.clone() }
+        };
+        let (mut list, last) = (spelled_out(self), spelled_out(next));
+        let differences = list.diff(&last).into_iter().map(|it| (it.net, it.new.cloned()));
+        let (mut edits, removals): (Vec<_>, Vec<_>) = differences.partition(|(_, terms)| terms.is_some());
+        edits.reverse();
+        edits.extend(removals);
+        (rows..edits.len()).step_by(rows).map(move |end| {
+            list = list.patched(&edits[end - rows..end].iter().cloned().collect());
+            Self(list.clone())
+        })
+    }
+
     /// For a list that has come as blobs from outside. Every other was checked when it was made.
     pub fn is_valid(&self) -> bool {
         self.values().all(|terms| {
@@ -194,4 +213,37 @@ fn joined(same: &[Prefix]) -> Result<Arc<Terms>, ListingError> {
     }
     let guards = same.iter().flat_map(|row| &row.guards).map(|guard| guard.vantages.clone()).collect();
     Ok(Terms::new(first.customer.clone(), guards, first.limits).into())
+}
+
+#[test]
+fn on_the_way_between_two_lists_each_address_has_its_old_terms_or_its_new_ones() {
+    let list = |name: &str, nets: &[&str]| {
+        let row = |net: &&str| Listing {
+            net: net.parse().unwrap(),
+            customer: Some(format!("{name} {net}").into()),
+            ..Listing::default()
+        };
+        PrefixList::new(nets.iter().map(row).collect()).unwrap()
+    };
+    let lists = [
+        list("a", &["10.0.0.0/8", "10.1.0.0/16", "10.1.1.0/24", "10.2.2.0/24", "11.0.0.0/8"]),
+        list("b", &["10.0.0.0/7", "10.1.1.0/24", "10.2.0.0/16", "11.1.0.0/16", "12.0.0.0/8"]),
+        PrefixList::default(),
+    ];
+    for (old, new) in lists.iter().flat_map(|old| lists.iter().map(move |new| (old, new))) {
+        assert_eq!(old.steps_towards(new, 1).count() > 4, old != new);
+        for step in old.steps_towards(new, 1) {
+            for host in [
+                "10.0.0.1", "10.1.0.1", "10.1.1.1", "10.2.0.1", "10.2.2.1", "11.1.0.1", "12.0.0.1",
+                "13.0.0.1",
+            ] {
+                let row = |list: &PrefixList| {
+                    list.longest(host.parse::<std::net::IpAddr>().unwrap().into())
+                        .map(|it| it.customer.clone())
+                };
+                let terms = |list: &PrefixList| row(list).or(list.is_empty().then_some(None));
+                assert!([terms(old), terms(new)].contains(&terms(&step)), "{host} in {step:?}");
+            }
+        }
+    }
 }

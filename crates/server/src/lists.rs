@@ -5,7 +5,7 @@ use std::collections::{HashMap, VecDeque};
 
 use floodwatch_daemon::parts::Step;
 use floodwatch_model::groups::{Limits, PrefixList, Terms};
-use floodwatch_tables::{Blob, Digest, Patch};
+use floodwatch_tables::{Blob, Difference, Digest, Patch};
 use ipnet::IpNet;
 
 /// Some 8 MB, or seven hours of ten rows a second, beyond the length of the list itself. A sender that is further behind
@@ -13,6 +13,8 @@ use ipnet::IpNet;
 const SPARE_ROWS: usize = 250_000;
 /// Fewer rows than this reach any sender within a second or so.
 const LONG_PATCH_ROWS: usize = 1000;
+/// Looking for more than these would hold up the version.
+const MOST_EARLY_ROWS: usize = 20_000;
 /// Senders that keep up have one of the last few lists.
 const MOST_ENCODED: usize = 16;
 
@@ -44,24 +46,27 @@ impl Lists {
     /// Call it for every version, since a sender may have got its list from another server. A long change is noted in two
     /// parts, since a sender can regroup its routers as soon as it has the first.
     pub fn go_on_to(&mut self, next: &PrefixList) {
-        if !self.current.is_empty() && self.current.diff(next).len() > LONG_PATCH_ROWS {
-            let halfway = with_limits_of(&self.current, next);
-            // An empty list would protect every address.
-            if !halfway.is_empty() {
-                self.note(&halfway);
-            }
+        let old = self.current.clone();
+        let mut edits = old.diff(next);
+        if edits.len() <= LONG_PATCH_ROWS {
+            let is_altered =
+                |net| limits(&old, net).zip(limits(next, net)).is_some_and(|(old, new)| old != new);
+            let alters_limits = edits.iter().any(|it| is_altered(it.net));
+            return self.note(edits.into_iter().collect(), next, alters_limits);
         }
-        self.note(next);
+        match with_limits_of(&old, next, &mut edits) {
+            Some(halfway) => {
+                self.note(old.diff(&halfway).into_iter().collect(), &halfway, true);
+                self.note(edits.into_iter().collect(), next, false);
+            }
+            None => self.note(old.diff(next).into_iter().collect(), next, true),
+        }
     }
 
-    fn note(&mut self, next: &PrefixList) {
+    fn note(&mut self, patch: Patch<Terms>, next: &PrefixList, alters_limits: bool) {
         if *next == self.current {
             return;
         }
-        let patch = Patch::from_iter(self.current.diff(next));
-        let is_altered =
-            |net| limits(&self.current, net).zip(limits(next, net)).is_some_and(|(old, new)| old != new);
-        let alters_limits = patch.edits().iter().any(|&(net, _)| is_altered(net));
         let long = (patch.edits().len() > LONG_PATCH_ROWS).then(OnceCell::new);
         self.rows += patch.edits().len();
         self.changes.push_back(Change { from: self.current.digest(), patch, alters_limits, long });
@@ -127,21 +132,28 @@ fn limits(list: &PrefixList, net: IpNet) -> Option<Limits> {
     list.longest(net).map(|row| row.limits).or(list.is_empty().then(Limits::default))
 }
 
-/// `old`, with just enough rows of `new` that each address which it protects has the limits of `new`.
-fn with_limits_of(old: &PrefixList, new: &PrefixList) -> PrefixList {
-    let mut list = old.clone();
+/// `old`, with just enough of the `edits` that each address which it protects has the limits of `new`. It leaves the
+/// others. None if those would be long too, or if either list is empty, which stands for all addresses.
+fn with_limits_of(
+    old: &PrefixList,
+    new: &PrefixList,
+    edits: &mut Vec<Difference<Terms>>,
+) -> Option<PrefixList> {
+    let (mut list, mut room) = (old.clone(), MOST_EARLY_ROWS);
     // A row that is taken changes what those inside it inherit.
-    loop {
-        let is_needed = |net| {
-            let own = limits(&list, net);
-            own.or_else(|| limits(old, net)).is_some() && own != limits(new, net)
+    while !list.is_empty() {
+        let is_needed = |it: &mut Difference<Terms>| match limits(&list, it.net) {
+            None => list != *old && limits(old, it.net).is_some() && limits(new, it.net).is_some(),
+            own => own != limits(new, it.net),
         };
-        let needed = Patch::from_iter(list.diff(new).into_iter().filter(|it| is_needed(it.net)));
+        let needed = Patch::from_iter(edits.extract_if(.., is_needed).take(room + 1));
         if needed.edits().is_empty() {
-            return list;
+            return Some(list);
         }
+        room = room.checked_sub(needed.edits().len())?;
         list = PrefixList(list.patched(&needed));
     }
+    None
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! How one table becomes another.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use ipnet::IpNet;
@@ -99,14 +99,16 @@ impl<V: Value> Table<V> {
 
     /// In the order of the prefixes. It reads only the chunks that the tables do not share.
     pub fn diff<'a>(&'a self, new: &'a Self) -> Vec<Difference<'a, V>> {
-        let mut differences = BTreeMap::new();
-        for &Row { net, ref value } in self.rows_outside(&new.chunk_digests()) {
-            differences.insert(net, Difference { net, old: Some(value), new: None });
+        let (own_chunks, new_chunks) = (self.chunk_digests(), new.chunk_digests());
+        let (mut olds, mut differences) = (self.rows_outside(&new_chunks).peekable(), Vec::new());
+        let removed = |row: &'a Row<V>| Difference { net: row.net, old: Some(&row.value), new: None };
+        for &Row { net, ref value } in new.rows_outside(&own_chunks) {
+            differences.extend(std::iter::from_fn(|| olds.next_if(|old| old.net < net)).map(removed));
+            let old = olds.next_if(|old| old.net == net).map(|old| &old.value);
+            differences.extend((old != Some(value)).then_some(Difference { net, old, new: Some(value) }));
         }
-        for &Row { net, ref value } in new.rows_outside(&self.chunk_digests()) {
-            differences.entry(net).or_insert(Difference { net, old: None, new: None }).new = Some(value);
-        }
-        differences.into_values().filter(|difference| difference.old != difference.new).collect()
+        differences.extend(olds.map(removed));
+        differences
     }
 
     /// Reads the stored table that has this digest. The chunks that it shares with `self` are not read again.

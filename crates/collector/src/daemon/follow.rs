@@ -208,6 +208,7 @@ impl Follower {
         let plan =
             new_plan.unwrap_or_else(|| Plan::clone(&old)).with_prefixes(part.version, part.prefixes.clone());
         warn_of_restart(&old, &plan);
+        self.approach(&plan).await?;
         if is_new_plan {
             self.swap_in(plan).await?;
         } else if self.shared.take_prefixes_of(&plan) {
@@ -246,10 +247,19 @@ impl Follower {
             false => self.plan.with_judges_of(&next),
         };
         if let Some(plan) = early {
+            self.approach(&plan).await?;
             self.hand_over(plan).await?;
             self.regrouped_for = has_limits.then(|| own.clone());
             // This is no revision's part, so whichever is offered next replaces it.
             (self.running, self.taken) = (Some((Arc::default(), Instant::now())), None);
+        }
+        Ok(())
+    }
+
+    async fn approach(&self, next: &Plan) -> Result<()> {
+        let (shared, running, prefixes) = (self.shared.clone(), self.plan.clone(), next.prefixes.clone());
+        if running.has_routers() {
+            spawn_blocking(move || shared.approach(&running, &prefixes)).await?;
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use floodwatch_config::Address;
 use floodwatch_daemon::parts::Answer;
+use floodwatch_model::groups::PrefixList;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 use super::clock;
@@ -20,6 +21,7 @@ use super::weighers::Weighers;
 use crate::tracking::Collector;
 
 const MOST_STRANGERS: usize = 256;
+const ROWS_IN_A_STEP: usize = 5000;
 
 pub(super) struct Shared {
     /// Read for any long work on the cells. A revision waits for that here, where the readers do not queue behind it.
@@ -96,6 +98,20 @@ impl Shared {
     pub(super) fn cells_for_long(&self) -> Cells<'_> {
         let long_work = self.long_work.read();
         Cells { _long_work: Some(long_work), ..self.cells() }
+    }
+
+    /// A tracker takes a microsecond for each row that changes, and weighs nothing meanwhile. So a long change is taken
+    /// in steps, with as much time between them.
+    pub(super) fn approach(&self, running: &Plan, prefixes: &PrefixList) {
+        for step in running.prefixes.steps_towards(prefixes, ROWS_IN_A_STEP) {
+            let began = Instant::now();
+            self.cells_for_long().collector.take_prefixes(
+                || clock::now().mono,
+                running.version,
+                &step.into(),
+            );
+            std::thread::sleep(began.elapsed());
+        }
     }
 
     /// For a plan that differs in nothing else. False if it needs a revision of its own all the same.

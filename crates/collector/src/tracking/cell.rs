@@ -58,6 +58,15 @@ impl Collector {
         }
     }
 
+    /// As `set_prefixes`, but it does the work itself, and each cell's weighing waits for that.
+    pub fn take_prefixes(&self, now: impl Fn() -> Mono, version: u64, prefixes: &Arc<PrefixList>) {
+        for cell in &self.cells {
+            let mut weigher = cell.weigher.lock();
+            cell.feeds.lock().notices.retain(|notice| !matches!(notice, Notice::Prefixes(..)));
+            weigher.set_prefixes(now(), version, prefixes.clone());
+        }
+    }
+
     pub(super) fn choose_carriers(&mut self) {
         for (name, region) in &mut self.regions {
             region.get_mut().carriers = carriers(&self.cells, name);

@@ -127,7 +127,7 @@ impl Weigher {
         self.set_prefixes(now, plan.version, plan.prefixes.clone());
     }
 
-    fn set_prefixes(&mut self, now: Mono, version: u64, prefixes: Arc<PrefixList>) {
+    pub fn set_prefixes(&mut self, now: Mono, version: u64, prefixes: Arc<PrefixList>) {
         if let Some(tracker) = &mut self.tracker {
             tracker.set_prefixes(now, prefixes);
             // Notes do not number the maintenance that they tell of, so the fold holds each run against all of it.

@@ -114,6 +114,7 @@ impl Handout {
     /// Has a majority of the old members and of the new hold the version, and every newcomer. A newcomer that
     /// does not answer is most likely a wrong address, and would leave the cluster with less room for a failure.
     async fn hand_out(&self, api: &Api, listens: bool) -> Result<()> {
+        let began = Instant::now();
         let ask = async |peer: ServerName| (self.hold_at(api, &peer).await, peer);
         let mut asked: FuturesUnordered<_> = self.servers.keys().cloned().map(ask).collect();
         let (mut holders, mut troubles) = (BTreeSet::from([self.me.clone()]), BTreeMap::new());
@@ -126,7 +127,7 @@ impl Handout {
                 }
             }
             needed.extend(self.guides.iter().filter(|kept| kept.is_disjoint(&listeners)).flatten().cloned());
-            let Some(first) = needed.first() else { return Ok(()) };
+            let Some(first) = needed.first() else { break };
             match asked.next().await {
                 Some((Ok(listens), peer)) => {
                     listeners.extend(listens.then(|| peer.clone()));
@@ -143,6 +144,11 @@ impl Handout {
                 ),
             }
         }
+        // A server that lacked a large version would read unknown while it fetched that. So the rest get as long again.
+        if began.elapsed() > RETRY {
+            _ = timeout(PATIENCE.min(began.elapsed()), asked.count()).await;
+        }
+        Ok(())
     }
 }
 
