@@ -36,4 +36,4 @@ a third claiming a flood, the last finding came at most 0.45 s after the flood, 
 
 **Cost.** None.
 
-**Test.** The `known_bug_` tests in `lab/evaluate/src/studies/stalls.rs`, `crates/score/tests/link.rs`, `crates/judge/tests/links.rs` and `lab/sim/tests/seeds.rs`.
+**Test.** The `limit_` and `known_bug_` tests in `lab/evaluate/src/studies/stalls.rs`, `crates/score/tests/link.rs`, `crates/judge/tests/links.rs` and `lab/sim/tests/seeds.rs`.

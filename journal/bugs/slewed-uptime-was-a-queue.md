@@ -15,4 +15,4 @@ Two other rules were dropped on paper. A level lag alone would let a slowly leng
 
 **Cost.** The bug is open.
 
-**Test.** The `known_bug_` tests of `crates/flow/tests/all/slews.rs`, and `known_bug_an_ipfix_clock_that_is_slewed_to_a_wrong_time_is_no_queue`. The plain tests beside them hold any later fix to the queues that it must still see.
+**Test.** The `limit_` tests of `crates/flow/tests/all/slews.rs`, and `limit_an_ipfix_clock_that_is_slewed_to_a_wrong_time_is_taken_for_a_queue`. The plain tests beside them hold any later fix to the queues that it must still see.

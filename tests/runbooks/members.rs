@@ -76,7 +76,7 @@ fn members_that_never_heard_of_their_removal_are_refused_by_one_that_lost_its_di
 
 #[test]
 #[should_panic(expected = "retired members serve nothing")]
-fn known_bug_retired_members_serve_an_old_history_beside_one_that_is_rebuilt_from_old_files() {
+fn limit_retired_members_serve_an_old_history_beside_one_that_is_rebuilt_from_old_files() {
     let (mut site, _) = with_ghosts();
     site.kill(&[3, 4]);
     site.wipe(&[2]);

@@ -328,7 +328,7 @@ fn a_collector_whose_key_a_restore_has_lost_goes_back_to_the_key_in_its_file() {
 
 #[test]
 #[should_panic(expected = "they are heard")]
-fn known_bug_collectors_that_have_no_key_of_a_restored_revision_need_their_files() {
+fn limit_collectors_that_have_no_key_of_a_restored_revision_need_their_files() {
     let network = restored_from_before_a_new_key(|network| {
         network.stop_collectors();
         Site::copy(network.site.path("collectors"), network.site.path("far"));
@@ -341,7 +341,7 @@ fn known_bug_collectors_that_have_no_key_of_a_restored_revision_need_their_files
 
 #[test]
 #[should_panic(expected = "it stays clear")]
-fn known_bug_a_cell_of_new_routers_makes_its_region_unknown_until_they_have_learned() {
+fn limit_a_cell_of_new_routers_makes_its_region_unknown_until_they_have_learned() {
     let network = Network::start("http");
     network.traffic.lock().unwrap().routers.extend(111..=116);
     network.write_roster(&[("c0", 101..=106), ("c1", 111..=116)]);

@@ -152,13 +152,13 @@ fn beside_servers_that_are_behind(seq: u64, for_ms: u64) -> Status {
 
 #[test]
 #[should_panic(expected = "its lease has run out")]
-fn known_bug_a_new_reader_shows_an_alarm_on_the_lease_of_a_server_that_is_behind() {
+fn limit_a_new_reader_shows_an_alarm_on_the_lease_of_a_server_that_is_behind() {
     assert_eq!(beside_servers_that_are_behind(2, 0), Status::Unknown, "its lease has run out");
 }
 
 #[test]
 #[should_panic(expected = "its lease has run out")]
-fn known_bug_a_new_reader_shows_clear_on_the_leases_of_servers_that_are_behind() {
+fn limit_a_new_reader_shows_clear_on_the_leases_of_servers_that_are_behind() {
     assert_eq!(beside_servers_that_are_behind(1, 1_000), Status::Unknown, "its lease has run out");
 }
 

@@ -454,7 +454,7 @@ fn known_bug_a_link_whose_judges_have_lost_its_level_too_misses_the_floods_end_f
 
 #[test]
 #[should_panic(expected = "was learned")]
-fn known_bug_a_flood_of_the_usual_mix_at_a_cold_start_is_learned() {
+fn limit_a_flood_of_the_usual_mix_at_a_cold_start_is_learned() {
     let mut player = Player::cold(1000.0, 100);
     player.play(10_000, MIMIC);
     assert!(!player.is_calm(), "the flood was learned");

@@ -9,7 +9,7 @@ use stage::*;
 
 #[test]
 #[should_panic(expected = "a shown slot stays")]
-fn known_bug_old_disks_in_most_members_lose_shown_slots() {
+fn limit_old_disks_in_most_members_lose_shown_slots() {
     let mut cluster = ready(Shape::new(3, 0));
     let disks: Vec<_> = cluster.servers.iter().map(|server| server.disk.clone()).collect();
     cut_off(&mut cluster, &[2]);
@@ -24,7 +24,7 @@ fn known_bug_old_disks_in_most_members_lose_shown_slots() {
 
 #[test]
 #[should_panic(expected = "two of three go on")]
-fn known_bug_a_restart_just_after_a_death_waits_for_the_dead() {
+fn limit_a_restart_just_after_a_death_waits_for_the_dead() {
     let mut cluster = ready(Shape::new(3, 0));
     cut_off(&mut cluster, &[2]);
     restart(&mut cluster, 0, None);
@@ -33,7 +33,7 @@ fn known_bug_a_restart_just_after_a_death_waits_for_the_dead() {
 
 #[test]
 #[should_panic(expected = "two of three go on")]
-fn known_bug_a_fenced_member_cannot_stand_in_for_one_that_fails() {
+fn limit_a_fenced_member_cannot_stand_in_for_one_that_fails() {
     let mut cluster = ready(Shape::new(3, 0));
     cut_off(&mut cluster, &[2]);
     cluster.run_for(65 * SECOND);

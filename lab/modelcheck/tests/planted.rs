@@ -340,7 +340,7 @@ fn machines_that_show_nothing_and_lost_the_same_time_count_as_restored_together(
 
 #[test]
 #[should_panic(expected = "a shown slot stays")]
-fn known_bug_a_snapshot_that_is_resumed_with_no_sign_loses_a_shown_slot() {
+fn limit_a_snapshot_that_is_resumed_with_no_sign_loses_a_shown_slot() {
     let mut script = Script::new(3, None);
     restore_beside_a_pause(&mut script);
     script.propose(2, 9);

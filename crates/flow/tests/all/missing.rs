@@ -301,7 +301,7 @@ fn an_ipfix_clock_that_stays_wrong_is_no_queue_once_it_has_stood_level_for_a_qua
 
 #[test]
 #[should_panic(expected = "at 56000 ms")]
-fn known_bug_an_ipfix_clock_that_is_slewed_to_a_wrong_time_is_no_queue() {
+fn limit_an_ipfix_clock_that_is_slewed_to_a_wrong_time_is_taken_for_a_queue() {
     for ahead_ms in [0, 1000, 60_000, -5000] {
         let lost = |ms: u64| (ms.saturating_sub(10_000) / 12).min(2500);
         play_ahead(ipfix_until(90_000, lost), |_| ahead_ms).assert_status(56_000..90_000, Ok(()));
@@ -312,7 +312,7 @@ fn known_bug_an_ipfix_clock_that_is_slewed_to_a_wrong_time_is_no_queue() {
 
 #[test]
 #[should_panic(expected = "at 37000 ms")]
-fn known_bug_a_queue_that_slowly_fills_to_just_what_the_clock_is_ahead_is_seen() {
+fn limit_a_queue_that_slowly_fills_to_just_what_the_clock_is_ahead_is_not_seen() {
     let queue = |ms: u64| (ms.saturating_sub(4000) / 12).min(2500);
     play_ahead(delayed(ipfix_at_once(|_| 0), queue), |_| 2500).assert_status(37_000..42_000, Err(NoSamples));
 }

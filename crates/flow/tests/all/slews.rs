@@ -23,7 +23,7 @@ fn slewed(agent: &Agent, end_ms: u64, lost_ms: impl Fn(u64) -> u64) -> Vec<Arriv
 
 #[test]
 #[should_panic(expected = "at 86000 ms")]
-fn known_bug_an_uptime_that_was_slewed_back_is_no_queue() {
+fn limit_an_uptime_that_was_slewed_back_is_taken_for_a_queue() {
     for (seed, uptime_grain_ms) in (0..6).zip([1, 10, 1000].into_iter().cycle()) {
         for (one_in, most_ms) in [(12, 3000), (10, 1500), (12, 20_000), (30, 5000)] {
             println!("{seed} {one_in} {most_ms}");
@@ -47,7 +47,7 @@ fn an_uptime_that_was_slewed_back_is_no_queue_once_it_has_stood_level_for_a_quar
 
 #[test]
 #[should_panic(expected = "at 50000 ms")]
-fn known_bug_a_router_is_not_late_while_its_clock_is_being_slewed() {
+fn limit_a_router_is_late_while_its_clock_is_being_slewed() {
     play(slewed(&Agent::default(), 60_000, ramp(12, 3000))).assert_status(50_000..60_000, Ok(()));
 }
 

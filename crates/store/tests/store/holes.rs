@@ -208,7 +208,7 @@ fn a_search_goes_past_a_slot_that_was_lost_after_it_was_indexed_and_says_so() {
 
 #[test]
 #[should_panic(expected = "left: Damaged")]
-fn known_bug_a_lost_slot_that_no_checkpoint_covers_stops_a_start_until_a_recovery() {
+fn limit_a_lost_slot_that_no_checkpoint_covers_stops_a_start_until_a_recovery() {
     let dir = tempdir().unwrap();
     stop(Server::with(dir.path(), 4));
     lose(dir.path(), 3);

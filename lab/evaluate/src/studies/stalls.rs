@@ -231,14 +231,14 @@ mod tests {
 
 #[test]
 #[should_panic(expected = "a harmless crowd")]
-fn known_bug_a_crowd_of_nearly_three_times_raises_an_alarm() {
+fn limit_a_crowd_of_nearly_three_times_raises_an_alarm() {
     let trial = Trial { trouble: Trouble::None, clock: Clock::Sampled, crowd: 2.9, seed: 0 };
     assert!(!trial.alarms(), "a harmless crowd raised an alarm");
 }
 
 #[test]
 #[should_panic(expected = "late exports")]
-fn known_bug_a_backlog_that_no_clock_shows_raises_an_alarm() {
+fn limit_a_backlog_that_no_clock_shows_raises_an_alarm() {
     let trial = |seed| Trial { trouble: Trouble::Crawl, clock: Clock::Sent, crowd: 2.0, seed };
     assert!(!(0..40).any(|seed| trial(seed).alarms()), "late exports raised an alarm");
 }

@@ -303,7 +303,7 @@ fn the_last_clear_of_a_server_that_is_cut_off_ends_no_hold() {
 
 #[test]
 #[should_panic(expected = "the flood is let through")]
-fn known_bug_a_flood_that_its_route_hides_is_let_through_when_its_hold_ends() {
+fn limit_a_flood_that_its_route_hides_is_let_through_when_its_hold_ends() {
     let mut rig = Rig::new("");
     let attack = rig.begin("10.0.1.7");
     // It goes on, but is no longer sampled.
@@ -314,7 +314,7 @@ fn known_bug_a_flood_that_its_route_hides_is_let_through_when_its_hold_ends() {
 
 #[test]
 #[should_panic(expected = "its route goes after the alarm")]
-fn known_bug_a_release_crosses_an_alarm_that_begins_just_after_the_hold() {
+fn limit_a_release_crosses_an_alarm_that_begins_just_after_the_hold() {
     let mut rig = Rig::new("");
     let attack = rig.begin("10.0.1.7");
     rig.end(&attack);
