@@ -112,6 +112,13 @@ impl CoverageHistory {
         (until - from - missed_ms.round() as Ms).max(0)
     }
 
+    /// For how much of `span` nothing at all came.
+    pub fn silent_ms(&self, span: Range<Ms>) -> Ms {
+        let gaps = self.gaps_after(span.start).take_while(|gap| gap.span.start < span.end);
+        let silences = gaps.filter(|gap| gap.missed_share() >= 1.0);
+        silences.map(|gap| gap.span.end.min(span.end) - gap.span.start.max(span.start)).sum()
+    }
+
     /// As much of that as shows that no flood was there. A lost record may have held a flood for some of it.
     pub fn vouched_ms(&self, span: Range<Ms>) -> Ms {
         (self.heard_ms(span) - self.longest_hole_ms).max(0)

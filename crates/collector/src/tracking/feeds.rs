@@ -187,9 +187,12 @@ impl Feeds {
         if self.stall.is_catching_up(now) || now < self.next_tick {
             return;
         }
+        // A stall may hold several stretches of one router.
+        let stretches = 1 + now.since(self.next_tick).div_duration_f32(TICK) as usize;
         self.next_tick = now + TICK;
         for (router, exporter) in self.exporters.iter_mut().enumerate() {
-            exporter.poll_coverage(now).into_iter().for_each(|it| self.queue.push_coverage(router, it));
+            let complete = std::iter::from_fn(|| exporter.poll_coverage(now)).take(stretches);
+            complete.for_each(|it| self.queue.push_coverage(router, it));
         }
         self.notices.push(Notice::Tick(now));
     }

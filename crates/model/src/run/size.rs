@@ -139,6 +139,15 @@ impl Curve {
         self.changes().next_back().filter(|_| self.latest().sure.pps == 0)
     }
 
+    pub fn has_pause_at(&self, time: UnixMs) -> bool {
+        self.peak.sure.pps > 0 && self.at(time).sure.pps == 0
+    }
+
+    /// When its last pause began.
+    pub fn paused_at(&self) -> Option<UnixMs> {
+        self.steps.iter().rev().skip(1).find(|step| step.sure_pps == 0).map(|step| step.from)
+    }
+
     /// The times at which the size changed, oldest first.
     pub fn changes(&self) -> impl DoubleEndedIterator<Item = UnixMs> {
         self.steps.iter().skip(1).map(|step| step.from)

@@ -1,5 +1,7 @@
 //! A track's account of its flood: the run, and what has been reported of it. Only changes are reported.
 
+use std::ops::Range;
+
 use floodwatch_model::run::{MAX_WITNESSES, Period, Run, RunState, Size, SizeNow};
 use floodwatch_model::time::UnixMs;
 
@@ -73,6 +75,14 @@ impl Account {
             self.raise_peak(measured.from, measured.lower_bound(OPEN_DEVIATIONS));
             self.unclosed = self.unclosed.and(Some(measured));
         }
+    }
+
+    /// A pause is no part of any size. The flood may have been in another cell then, and must not count in both.
+    pub fn leave_out(&mut self, pause: Range<Ms>) {
+        let before = self.run.sizes.latest();
+        self.run.sizes.record(self.date(pause.start), Size::default());
+        self.run.sizes.record(self.date(pause.end), before);
+        self.sizer = Sizer::starting_at(pause.end);
     }
 
     /// Caches take a timeout to complete a flood's first second. What they have exported of it so far is a lower bound.

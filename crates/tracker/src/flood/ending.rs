@@ -57,6 +57,7 @@ pub struct EndTest {
 #[derive(Clone, Copy, Debug)]
 pub struct Lull {
     pub samples: Trimmed,
+    /// Without any silence.
     pub length_ms: Ms,
     /// For how much of it the witnesses were heard.
     pub heard_ms: Ms,
@@ -87,6 +88,15 @@ impl EndTest {
     /// The parts of an attack mostly stop together, so it then takes less to believe that this one has.
     pub fn on_sibling_stopped(&mut self, at: Ms) {
         self.sibling_stopped_at = Some(at);
+    }
+
+    pub fn pps(&self) -> f32 {
+        self.pps
+    }
+
+    /// Whether it cannot be chance or the dating of datagrams if the flood is missing for that long.
+    pub fn would_show_in(&self, length_ms: Ms) -> bool {
+        length_ms > EDGE_MS && self.pps / self.weight * seconds(length_ms) >= END_NATS
     }
 
     /// The rate that calm must rule out: half of the flood's, or enough to begin it again.

@@ -13,7 +13,7 @@ use super::sizes::{Measurement, size_of_entrances};
 use super::stretch::{Edge, Stretch, find_edge};
 use super::tallies::{Tallies, Tally, last_bin_end};
 use super::witnesses::{GRACE_MS, SILENCE_HOLDS_MS, Witness, Witnesses};
-use super::{Onset, Scope};
+use super::{KEEN_MS, Onset, Scope};
 use crate::onset::timing::BURST_MS;
 use crate::report::{Report, Reporter};
 use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, seconds};
@@ -77,8 +77,12 @@ impl Track {
 
     /// Whether the flood has lately been missing, so that the track may end at any time.
     pub fn is_fading(&self) -> bool {
-        matches!(self.state, State::Active(_) | State::Adopted(_))
-            && self.tested_until - self.last_seen > LEAST_CALM_MS / 2
+        let missing_since = match self.state {
+            State::Quiet => return false,
+            State::Active(_) | State::Adopted(_) => self.last_seen,
+            State::Unheard { heard_from, .. } => heard_from.max(self.last_seen),
+        };
+        self.tested_until - missing_since > LEAST_CALM_MS / 2
     }
 
     pub fn adopt(&mut self, scope: &Scope, handover: &Handover, witnesses: Vec<Witness>) {
@@ -93,10 +97,10 @@ impl Track {
         let marks =
             onset.entrances.iter().map(|&(router, _)| scope.routers[router].coverage.complete_until());
         let until = self.first_sight(scope, &onset).min(honest_most(marks, scope.liars).unwrap_or(LONG_AGO));
-        match self.try_to_begin(scope, until - LEAST_CALM_MS, reporter) {
-            true => self.advance(scope, true, reporter),
-            false => self.begin(scope, onset, reporter),
+        if !self.try_to_begin(scope, until - LEAST_CALM_MS, reporter) {
+            self.begin(scope, onset, reporter);
         }
+        self.advance(scope, true, reporter);
     }
 
     /// It lies after all that the track has said before.
@@ -131,7 +135,8 @@ impl Track {
     pub fn advance(&mut self, scope: &Scope, may_begin: bool, reporter: &mut Reporter) {
         while !self.is_quiet() || may_begin && self.try_to_begin(scope, scope.now, reporter) {
             let complete_until = self.witnesses.complete_until(scope).min(scope.facts.followed_until);
-            let until = last_bin_end(complete_until.min(self.tested_until + STEP_MS));
+            let step_ms = if self.is_fading() { KEEN_MS } else { STEP_MS };
+            let until = last_bin_end(complete_until.min(self.tested_until + step_ms));
             if until <= self.tested_until {
                 break;
             }
@@ -173,7 +178,7 @@ impl Track {
         let trimmed = stretch.trimmed(loudest, seconds(hearing.heard_ms));
         let lull = Lull {
             samples: trimmed,
-            length_ms: span.end - self.last_seen,
+            length_ms: hearing.unbroken_ms,
             heard_ms: hearing.heard_ms,
             reach_ms: stretch.latest(loudest).map_or(0, |at| at - self.last_seen),
             witnesses_weight: self.witnesses.typical_weight(scope),
@@ -200,9 +205,11 @@ impl Track {
                     loudest,
                 );
                 self.witnesses.renew(scope, &self.tallies, span.start, self.kept_from);
+                let pause = self.pause_in(scope, lull, span.start..seen_at, loudest);
                 let State::Active(account) = &mut self.state else {
                     return self.begin(scope, Onset::of(&stretch, trimmed, seen_at), reporter);
                 };
+                pause.into_iter().for_each(|pause| account.leave_out(pause));
                 self.test.on_seen(lull, span.start..seen_at, hearing.covered_ms);
                 self.last_seen = seen_at;
                 account.measure(scope, &self.tallies, seen_at);
@@ -215,6 +222,27 @@ impl Track {
             Decision::Calm => self.close(scope, self.last_seen..span.end, reporter),
             Decision::Undecided => self.notice_silence(scope, reporter),
         }
+    }
+
+    /// The first part of `seen`, if the flood was gone in that and then came back in its old strength.
+    fn pause_in(&self, scope: &Scope, lull: Lull, seen: Range<Ms>, loudest: usize) -> Option<Range<Ms>> {
+        let (pps, mean_pps) = (
+            self.test.pps(),
+            lull.samples.excess_pps * lull.heard_ms as f32 / (seen.end - seen.start) as f32,
+        );
+        if mean_pps >= 0.75 * pps {
+            return None;
+        }
+        let resumed_at =
+            find_edge(Edge::First, scope, seen.clone(), self.tallies.within(seen.clone()), pps, loudest);
+        let pps_in = |span: Range<Ms>| {
+            let stretch = Stretch::new(scope, span.clone(), self.tallies.within(span.clone()));
+            stretch.trimmed(loudest, seconds(span.end - span.start)).excess_pps
+        };
+        let is_pause = self.test.would_show_in(resumed_at - seen.start)
+            && pps_in(seen.start..resumed_at) < pps / 4.0
+            && pps_in(resumed_at..seen.end) > pps / 2.0;
+        is_pause.then_some(seen.start..resumed_at)
     }
 
     /// When all but f of the group's caches will have exported enough of the flood to size it.

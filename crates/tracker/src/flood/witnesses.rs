@@ -51,6 +51,8 @@ pub struct Hearing {
     pub heard_ms: Ms,
     /// And for this long, if no lost record is taken to have held the flood.
     pub covered_ms: Ms,
+    /// And for this long none of those was wholly silent.
+    pub unbroken_ms: Ms,
     /// Those of the other f that have hardly been heard, sorted. They may carry the flood as before.
     pub silent: Vec<RouterIndex>,
     /// How many others have yet to tell of the stretch, as a cache with a long timeout has.
@@ -159,6 +161,10 @@ impl Witnesses {
         let mut each: Vec<_> = routers.iter().map(heard_ms_of).collect();
         let heard_ms = without_lowest(&mut each, scope.liars).unwrap_or(span.end - span.start);
         let covered_ms = self.covered_ms(scope, span.clone()).unwrap_or(heard_ms);
+        let unbroken =
+            |it: &Witness| span.end - span.start - scope.routers[it.router].coverage.silent_ms(span.clone());
+        let unbroken_ms = without_lowest(&mut Vec::from_iter(routers.iter().map(unbroken)), scope.liars)
+            .unwrap_or(heard_ms);
         let is_silent = |it: &Witness| {
             let Router { is_slow, coverage, .. } = &scope.routers[it.router];
             2 * if *is_slow { coverage.most_heard_ms(readable(it)) } else { heard_ms_of(it) } <= heard_ms
@@ -168,7 +174,7 @@ impl Witnesses {
         let mut silent: Vec<_> = routers.into_iter().filter(is_silent).map(|it| it.router).collect();
         silent.truncate(scope.liars);
         silent.sort_unstable();
-        Hearing { heard_ms, covered_ms, silent, behind }
+        Hearing { heard_ms, covered_ms, unbroken_ms, silent, behind }
     }
 
     /// What a sample of the median witness stands for now.

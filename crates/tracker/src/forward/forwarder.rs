@@ -13,9 +13,10 @@ use super::line::Line;
 use super::loss::Loss;
 use super::page::{Amount, Excerpt, Item, Judgment, Progress, Question, SamplesPage, WeighedPage};
 use super::thinning::Held;
-use crate::chance::{Dice, Digest};
+use crate::chance::{Dice, Digest, Digester};
 use crate::classes::ClassSet;
 use crate::flood::selector::Selector;
+use crate::prefix::Prefix;
 use crate::routers::RouterIndex;
 use crate::shard::tap::{RETEST_MS, Tapped};
 use crate::shard::{Context, Shard};
@@ -71,6 +72,9 @@ pub struct Forwarder {
     loss: Loss,
     /// As of the last sweep, when few answers were on their way.
     is_lossy: bool,
+    /// Where its counts of missed time start. After a restart they then seem to have leapt, so no judge takes the
+    /// time in between for heard.
+    missed_from_ms: u32,
     dice: Dice,
 }
 
@@ -130,6 +134,7 @@ impl Forwarder {
             news_at: LONG_AGO,
             loss: Loss::default(),
             is_lossy: false,
+            missed_from_ms: Digester { seed }.of(Prefix::default()) as u32,
             dice: Dice { state: seed },
         }
     }
@@ -343,7 +348,7 @@ impl Forwarder {
                 vantage: router.vantage,
                 excerpts: self.lines[usize::from(index)].len() as u32,
                 lag_ms,
-                missed_ms: router.coverage.missed_ms() as u32,
+                missed_ms: self.missed_from_ms.wrapping_add(router.coverage.missed_ms() as u32),
                 longest_hole_ms: router.coverage.longest_hole_ms as u32,
                 inactive_timeout_ms: router.coverage.inactive_timeout_ms as u32,
                 unread_age_ms: (router.coverage.is_impaired(now))
