@@ -6,7 +6,7 @@ use std::sync::Arc;
 use floodwatch_model::groups::{Guard, Prefix};
 use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::names::{RegionName, VantageId};
-use floodwatch_model::run::Run;
+use floodwatch_model::run::{JudgeId, Owner, Run};
 use floodwatch_model::topology::{Cell, Collector, Topology};
 use floodwatch_record::folded::Victim;
 use ipnet::IpNet;
@@ -65,6 +65,12 @@ impl Roster {
             }
         }
         next
+    }
+
+    /// Whether it is a judge on a server that is not listed. A collector that is not may still be emptying its outbox.
+    pub(crate) fn has_lost(&self, owner: Owner) -> bool {
+        let mut servers = self.topology.servers().iter();
+        matches!(owner, Owner::Judge(judge) if servers.all(|server| JudgeId::of(&server.name) != judge))
     }
 
     /// Whether this version has every key that the collector had in an earlier one.

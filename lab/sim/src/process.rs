@@ -171,11 +171,12 @@ impl Process {
         }
     }
 
-    pub fn poll_judges(&mut self, own: Now) -> Vec<Output> {
+    /// Only the checks are told the `true_time`.
+    pub fn poll_judges(&mut self, own: Now, true_time: UnixMs) -> Vec<Output> {
         let (now, mut outputs) = (self.judges_clock(own), Vec::new());
         if let (Detection::Real(judges), Pipeline::Runs) = (&mut self.detection, self.pipeline) {
             for news in judges.regions().iter_mut().filter_map(|judge| judge.poll_trackers(now)) {
-                let date = |seen| now.wall - TrackerNews::clock().date(now.mono).since(seen);
+                let date = |seen| true_time - TrackerNews::clock().date(now.mono).since(seen);
                 self.sights.extend(sights(&news.region, &news.runs, date));
                 self.node.on_tracked(own, news);
             }

@@ -100,7 +100,7 @@ pub fn fold(context: &Context, inbox: &Inbox) -> Option<Fold> {
     for arrival in batches {
         news.add(arrival, context.time, fold.position, &mut senders);
     }
-    senders.expire(fold.position);
+    senders.expire(fold.position, |owner| !context.is_roster_behind() && context.roster.has_lost(owner));
     for (_, victim) in due(fold.position).take(1 + room_bytes / REVIEW_BYTES) {
         news.runs.entry(victim).or_default();
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use floodwatch_model::attack::{Basis, SILENCE_HOLDS};
 use floodwatch_model::ids::GroupId;
 use floodwatch_model::run::{Period, RunId, RunState};
-use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK, UnixMs};
 use floodwatch_record::folded::{Admission, HeldRun, Position, Progress, Victim};
 use floodwatch_record::{Begin, Profile};
 use serde::Serialize;
@@ -18,12 +18,16 @@ use super::nesting::Recorded;
 use super::profile::Parts;
 use super::senders::Senders;
 use super::timeline::{Cover, FOR_EVER, Stretch, Timeline};
+use crate::outbox::REPEAT_AFTER;
 use crate::{DATING_ERROR, HEARTBEAT, LIVE_FOR};
 
 /// Word that is older than this comes from an outage or a backlog. If it is younger, no owner can have heard an end since.
 const FRESH_FOR: Duration = CALM_BEFORE_CLEAR;
-/// How long late word of an end waits for that of the other owners, who come back at about the same time.
-const GATHER_FOR: Duration = Duration::from_secs(1);
+/// How long late word of an end waits for that of the other owners, who come back at about the same time. Each
+/// has then repeated all of its batches twice.
+const GATHER_FOR: Duration = REPEAT_AFTER.saturating_mul(2);
+/// How long a flood on whole links waits for a victim that may explain it.
+const EXPLAINED_WITHIN: Duration = Duration::from_secs(1);
 /// How long late word of a flood that goes on waits for theirs, which may show that it began earlier.
 const GATHER_ONSETS_FOR: Duration = Duration::from_millis(200);
 /// An owner that can be heard follows stale word with fresh word within this.
@@ -207,8 +211,7 @@ impl<'a> Review<'a> {
             return;
         }
         if is_under_open_attack {
-            // That attack may yet turn out to have ended before this flood did. Late word has waited by then.
-            self.is_waiting |= extent.standing == Standing::Unowned;
+            // That attack may yet turn out to have ended before this flood did.
             if extent.flooded.until + 2 * LONGEST_CALM > self.now.at || self.outcome.keeps[place] {
                 self.outcome.keeps[place] = true;
                 self.review_in(if self.victim.is_none() { REVIEW_EVERY } else { UNOWNED_REVIEW_EVERY });
@@ -300,7 +303,9 @@ impl<'a> Review<'a> {
         let has_others =
             || self.recorded.draft.open_count() > 0 || folds.victims().keys().any(Option::is_some);
         let is_late = !self.runs.iter().any(|held| self.senders.follows(held));
-        self.victim.is_some() || !has_others() || self.wait_for(GATHER_FOR * if is_late { 2 } else { 1 })
+        self.victim.is_some()
+            || !has_others()
+            || self.wait_for(EXPLAINED_WITHIN * if is_late { 2 } else { 1 })
     }
 
     fn is_time_known(&mut self) -> bool {
@@ -312,7 +317,10 @@ impl<'a> Review<'a> {
     }
 
     fn has_heard_all(&mut self, ended: &Stretch) -> bool {
-        ended.extent.joins_until + GATHER_FOR >= self.now.at || self.wait_for(GATHER_FOR)
+        let runs = ended.runs.iter().map(|&place| &self.runs[place].run);
+        let due_at =
+            runs.map(|run| run.last_seen_at + run.end_delay()).fold(ended.extent.joins_until, UnixMs::max);
+        due_at + LEASE >= self.now.at || self.wait_for(GATHER_FOR)
     }
 
     fn open(&mut self, stretch: &Stretch) {

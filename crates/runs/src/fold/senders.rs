@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwatch_model::run::{Incarnation, Marks};
+use floodwatch_model::run::{Incarnation, Marks, Owner};
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::folded::{FoldState, HeldRun, Position, SenderState, Uptime};
 
@@ -46,11 +46,11 @@ impl<'a> Senders<'a> {
         }
     }
 
-    /// Call it once the batches have been taken.
-    pub(super) fn expire(&mut self, now: Position) {
+    /// Call it once the batches have been taken. Nothing waits for an owner that `has_left` the configuration.
+    pub(super) fn expire(&mut self, now: Position, has_left: impl Fn(Owner) -> bool) {
         self.retire_earlier_boots();
         for (&sender, state) in self.state.senders() {
-            if lapses_at(self.state, sender).is_some_and(|at| at <= now.uptime) {
+            if lapses_at(self.state, sender).is_some_and(|at| at <= now.uptime || has_left(sender.owner)) {
                 self.edits.entry(sender).or_insert(Some(SenderState { is_live: false, ..*state }));
             } else if state.current_at + FORGET_AFTER < now.at
                 && self.state.active_runs_of(sender).next().is_none()

@@ -102,7 +102,8 @@ impl Timeline {
             } else if until < period.from && from + DATING_ERROR < period.from {
                 break;
             } else {
-                if from + start_error < period.from {
+                let is_pause = run.sizes.has_pause_at(from + period.from.since(from) / 2);
+                if from + start_error < period.from && !is_pause {
                     self.push(
                         place,
                         Extent::over(Period { from, until: period.from }, period.from, UnixMs(0)),

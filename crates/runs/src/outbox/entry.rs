@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use floodwatch_model::run::{Lane, Owner, Run, RunState, Size, VectorSet};
-use floodwatch_model::time::Mono;
+use floodwatch_model::time::{Mono, UnixMs};
 
-use crate::Priority;
+use crate::{DATING_ERROR, Priority};
 
 /// Growth by a quarter is sent this long after the last version.
 const GROWTH_EVERY: Duration = Duration::from_secs(1);
@@ -43,7 +43,9 @@ struct Sent {
     nature: Nature,
     peak: Size,
     latest: Size,
+    paused_at: Option<UnixMs>,
     routers: u32,
+    end_delay: Duration,
 }
 
 /// The parts of a run in which any change is sent at once.
@@ -73,7 +75,20 @@ impl Sent {
             is_cold: run.is_cold(),
             judged_by_config: matches!(run.id.by.owner, Owner::Judge(_)).then_some(run.judged_under.config),
         };
-        Self { at, nature, peak: run.sizes.peak(), latest: run.sizes.latest(), routers: run.routers }
+        Self {
+            at,
+            nature,
+            peak: run.sizes.peak(),
+            latest: run.sizes.latest(),
+            paused_at: run.sizes.paused_at(),
+            routers: run.routers,
+            end_delay: run.end_delay(),
+        }
+    }
+
+    /// The ledger takes a flood to have lasted until its end's delay before each heartbeat. That delay grows in a silence.
+    fn is_outlasted_by(&self, run: &Run) -> bool {
+        run.end_delay() > self.end_delay + DATING_ERROR
     }
 
     fn change_to(&self, run: &Run) -> Option<Change> {
@@ -83,11 +98,14 @@ impl Sent {
         if new.nature != self.nature || sure(new.peak).exceeds(sure(self.peak), 100) {
             Some(Change::Urgent)
         } else if new.peak.exceeds(self.peak, 25)
+            || self.is_outlasted_by(run)
             || new.routers.saturating_sub(self.routers) > self.routers / 4
         {
             Some(Change::Growth)
         } else {
-            let has_moved = new.latest.exceeds(self.latest, 25) || self.latest.exceeds(new.latest, 25);
+            let has_moved = new.latest.exceeds(self.latest, 25)
+                || self.latest.exceeds(new.latest, 25)
+                || new.paused_at > self.paused_at;
             (has_moved || new.peak.exceeds(self.peak, 5) || new.routers > self.routers)
                 .then_some(Change::Minor)
         }
@@ -117,8 +135,14 @@ impl Entry {
         }
     }
 
+    /// In size, or in the time that it is sure to have lasted.
     fn has_shrunk(&self) -> bool {
-        self.sent.is_some_and(|sent| sent.latest.exceeds(self.run.sizes.latest(), 25))
+        let sizes = &self.run.sizes;
+        self.sent.is_some_and(|sent| {
+            sent.latest.exceeds(sizes.latest(), 25)
+                || sizes.paused_at() > sent.paused_at
+                || sent.is_outlasted_by(&self.run)
+        })
     }
 
     /// Where it belongs now. No change is sent before the run itself is acknowledged, since it could overtake the

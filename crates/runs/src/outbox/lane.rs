@@ -15,7 +15,7 @@ pub(crate) const MAX_IN_FLIGHT: usize = 2 * WINDOW;
 /// So many of the oldest batches are repeated in each tick, since an alarm may be among them.
 const EAGER_BATCHES: usize = 4;
 /// The others are repeated when a commit across a continent would have acknowledged them.
-const REPEAT_AFTER: Duration = Duration::from_millis(400);
+pub(crate) const REPEAT_AFTER: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct InFlight {

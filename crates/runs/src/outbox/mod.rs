@@ -4,8 +4,8 @@
 //! counts the batches of one lane, round and boot, and the fold takes those in order, so it never passes a batch that
 //! was not folded. If the ledger is replaced or forgets the sender, a new round sends every held run again.
 //!
-//! Why nothing stays open: a heartbeat speaks only for the time before the oldest end that is not acknowledged, and an
-//! end that may have been folded before an older version is sent once more.
+//! Why nothing stays open: a heartbeat speaks only for the time before the oldest end that is not acknowledged, and not
+//! for a stall that its owner has yet to catch up on. An end that may have been folded before an older version is sent once more.
 
 mod clock;
 mod disk;
@@ -13,6 +13,7 @@ mod entry;
 mod lane;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use floodwatch_model::ids::CellId;
 use floodwatch_model::run::{
@@ -28,7 +29,7 @@ use self::disk::Disk;
 pub use self::disk::{BadOutbox, Write};
 use self::entry::{Entry, Queued};
 use self::lane::InFlight;
-pub(crate) use self::lane::MAX_IN_FLIGHT;
+pub(crate) use self::lane::{MAX_IN_FLIGHT, REPEAT_AFTER};
 use crate::{DATING_ERROR, HEARTBEAT, IDLE_HEARTBEAT, Priority};
 
 /// How many unacknowledged runs on its victim a new run takes along.
@@ -47,6 +48,9 @@ pub struct Outbox {
     last_receipt: Option<(Receipt, Mono)>,
     /// None while a heartbeat is due at once.
     last_heartbeat: Option<LastHeartbeat>,
+    used_at: Option<Mono>,
+    /// The owner's last stall, until it has had the time to look at each of its floods again.
+    stall: Option<Range<Mono>>,
     /// The watched times that are in no batch yet.
     untold_watch: WatchLog,
     watched_until: BTreeMap<CellId, UnixMs>,
@@ -81,6 +85,8 @@ impl Outbox {
             lanes: Default::default(),
             last_receipt: None,
             last_heartbeat: None,
+            used_at: None,
+            stall: None,
             untold_watch: WatchLog::default(),
             watched_until: BTreeMap::new(),
             disk: Disk::default(),
@@ -103,6 +109,8 @@ impl Outbox {
 
     /// Takes a run's newest version. It may be called for any change, however small.
     pub fn put(&mut self, now: Mono, run: Run) {
+        // A stall is noticed before this run counts among the floods that were there.
+        self.is_waking(now);
         let (id, run) = (run.id, run.into_well_formed());
         match self.entries.get(&id) {
             Some(entry) => {
@@ -140,6 +148,9 @@ impl Outbox {
     /// For a sender that has a budget of datagrams. No batch is numbered before it can be sent, so a larger flood can
     /// still overtake its runs.
     pub fn poll_at_most(&mut self, now: Mono, most: usize) -> Vec<Batch> {
+        if self.is_waking(now) {
+            return self.poll_lane(now, Lane::New, most);
+        }
         // The changes have a part of the budget, so that no campaign starves the heartbeats.
         let mut batches = self.poll_lane(
             now,
@@ -149,6 +160,18 @@ impl Outbox {
         batches.splice(..0, self.poll_lane(now, Lane::New, most - batches.len()));
         batches.extend(self.poll_lane(now, Lane::Changes, most - batches.len()));
         batches
+    }
+
+    /// Whether the owner has stood still, and may not have looked at each of its floods since. A version from before
+    /// that would pass for the present one, so only new runs are sent.
+    fn is_waking(&mut self, now: Mono) -> bool {
+        self.stall.take_if(|stall| stall.end <= now);
+        if let Some(before) = self.used_at.replace(now).filter(|&before| now.since(before) > HEARTBEAT) {
+            let has_floods = self.runs().any(Run::is_active);
+            let since = self.stall.as_ref().map_or(before, |stall| stall.start);
+            self.stall = has_floods.then_some(since..now + HEARTBEAT);
+        }
+        self.stall.as_ref().is_some_and(|stall| now + LEASE < stall.end)
     }
 
     /// A lost batch holds up all after it, so the repeats come first.
@@ -179,7 +202,7 @@ impl Outbox {
     }
 
     pub fn on_receipt(&mut self, now: Mono, receipt: Receipt) {
-        if receipt.to != self.me {
+        if receipt.to != self.me || (receipt.marks.round > self.round && self.is_waking(now)) {
             return;
         }
         let last = self.last_receipt.map_or(receipt, |(last, _)| last);
@@ -282,7 +305,8 @@ impl Outbox {
     }
 
     fn current_at(&self, now: Mono) -> Mono {
-        self.queues.overstated_by_time.first().map_or(now, |&(overstated_since, _)| overstated_since)
+        let overstated_since = self.queues.overstated_by_time.first().map(|&(since, _)| since);
+        overstated_since.into_iter().chain(self.stall.as_ref().map(|stall| stall.start)).fold(now, Mono::min)
     }
 
     fn is_heartbeat_due(&self, now: Mono) -> bool {

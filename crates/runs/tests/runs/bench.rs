@@ -32,7 +32,8 @@ pub struct Bench {
 
 impl Bench {
     pub fn new() -> Self {
-        let judge = Incarnation { owner: Owner::Judge(JudgeId(0)), ..collector(0, 1) };
+        let judge =
+            Incarnation { owner: Owner::Judge(JudgeId::of(&"s".parse().unwrap())), ..collector(0, 1) };
         let clock = OwnerClock::new(Now { wall: date(0), mono: mono(0) });
         let sender =
             |me| Sender { me, ids: RunIds::new(me), outbox: Outbox::new(me, clock), is_cut_off: false };

@@ -17,7 +17,7 @@ use crate::fault::Harm;
 use crate::machine::{Input, Own};
 use crate::process::Detection;
 use crate::readers::Request;
-use crate::time::ms;
+use crate::time::{ms, unix_ms};
 
 /// How many inputs wait for a paused server before its sockets drop reports.
 const SOCKET_BUFFER: usize = 200;
@@ -124,7 +124,8 @@ impl Cluster {
         {
             judges.take_silence_for_calm(now);
         }
-        let (mut outputs, is_ready) = (process.poll_judges(now), process.node.is_ready(now));
+        let (mut outputs, is_ready) =
+            (process.poll_judges(now, unix_ms(self.now)), process.node.is_ready(now));
         if is_ready && let Some((_, Output::Victims(mut news))) = process.saved.pop_first() {
             news.floods.iter_mut().for_each(|flood| (flood.since, flood.seen) = (now.wall, now.wall));
             outputs.push(Output::Victims(news));

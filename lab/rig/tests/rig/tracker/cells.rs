@@ -84,3 +84,10 @@ fn a_quiet_cell_keeps_its_place_among_the_entrances_of_a_loud_one() {
     let quiet = entrances.iter().filter(|it| guard(32..36).contains(it)).count();
     assert!(entrances.len() == 32 && quiet >= 2, "{entrances:?}");
 }
+
+#[test]
+fn a_flood_that_moves_between_cells_and_back_is_not_added_to_itself() {
+    let visits = [(0..4, WARM..32.0), (4..8, 32.0..33.0), (0..4, 33.0..36.0)];
+    let floods = visits.map(|(routers, seconds)| syn(1e6, seconds).through(routers));
+    assert_peak(run(two_cells(40.0).with_all(floods)).assert_one(HOST, WARM..30.15, 38.0..39.0), 1e6, 0.25);
+}

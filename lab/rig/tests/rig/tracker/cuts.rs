@@ -70,3 +70,9 @@ fn a_flood_that_no_server_has_answered_keeps_its_date() {
     let attack = outcome.assert_one(HOST, 36.0..36.1, 42.0..42.5);
     assert!((29.95..=30.05).contains(&attack.dated.start), "{attack}");
 }
+
+#[test]
+fn a_restarted_server_ends_an_attack_once_its_collector_has_heard_calm() {
+    let scene = scene(60.0).with(syn(2e6, WARM..33.0)).fault(33.5..50.0, Fault::Silence(0..8));
+    run(scene.fault(34.9..35.0, Fault::Kill(Servers(0..1)))).assert_one(HOST, WARM..30.15, 50.0..53.0);
+}

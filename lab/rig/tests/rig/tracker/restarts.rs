@@ -138,3 +138,43 @@ fn a_service_that_is_spread_thinly_over_the_routers_that_move_keeps_its_baseline
     let scene = scene.with(gre_hub(HOST, 2e5).through(0..48));
     run(scene.change(70.0, Change::Recell { routers: 0..48, cell: "other" })).assert_victims([]);
 }
+
+#[test]
+fn a_twin_that_wakes_long_after_a_flood_has_ended_opens_nothing() {
+    let scene =
+        Scene::new(85.0).servers(1).with(flood(Vector::Ntp, "10.18.128.0/20", 7e5).during(WARM..45.0));
+    run(scene.fault(35.0..80.0, Fault::Pause(Collectors(1..2)))).assert_victims(["10.18.128.0/20"]);
+}
+
+#[test]
+fn a_collector_that_gains_the_routers_in_a_pulse_joins_it_to_no_other() {
+    for moved_s in [38.0, 38.4, 38.7, 38.9, 39.0] {
+        let pulses = flood(Vector::Dns, HOST, 5e5).during(WARM..45.0).pulsed(2.8, 3.5);
+        let scene = Scene::new(50.0).servers(1).sampling(0..8, 4096).with(pulses);
+        run(scene.change(moved_s, Change::Move { routers: 0..8, collectors: vec![1, 2] }))
+            .assert_victims([HOST; 3]);
+    }
+}
+
+#[test]
+fn a_twin_that_goes_deaf_just_after_a_flood_joins_no_later_one_to_it() {
+    for (deaf_s, next_s) in [(33.3, 37.6), (33.9, 37.6), (34.3, 38.6)] {
+        let floods = [syn(5e5, WARM..33.0).through(0..4), ntp(2e6, next_s..42.0).through(4..8)];
+        let scene = Scene::new(48.0).servers(1).sampling(0..8, 4096).with_all(floods);
+        let outcome = run(scene.fault(deaf_s..48.0, Fault::Lossy(Collectors(1..2), 1.0)));
+        assert_eq!(outcome.assert_victims([HOST; 2]).attacks()[0].vectors, [Vector::Syn], "{outcome}");
+    }
+}
+
+#[test]
+fn a_twin_that_wakes_makes_no_attack_of_the_gaps_between_pulses() {
+    for off_s in [2.2, 2.4, 2.6, 2.9] {
+        let pulses = flood(Vector::Syn, "10.9.0.0/26", 1e6)
+            .during(WARM..WARM + 3.0 * (1.4 + off_s))
+            .pulsed(1.4, off_s);
+        let scene = Scene::new(50.0).servers(1).sampling(0..8, 4096).with(pulses);
+        let outcome = run(scene.fault(30.7..44.0, Fault::Pause(Collectors(1..2))));
+        let attacks = outcome.attacks();
+        assert!(attacks.len() <= 3 && attacks.iter().all(|attack| attack.peak.pps > 700_000), "{outcome}");
+    }
+}
