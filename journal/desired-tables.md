@@ -29,7 +29,7 @@ And conflicts were settled twice, in the plan and in the relay. An independent t
 - An alert fired for a week after its controller died or its `url` changed.
 - A threshold never fired for a flood that entered unevenly or through two regions, and a second victim in a region never paged.
 
-What remains is in [the known issues](../docs/known-issues.md).
+What was left is in [the next entry](controller-follows-changes.md).
 
 ## Checks
 

@@ -1,0 +1,57 @@
+# The controller's work follows changes
+
+## The problem
+
+After [the new planner](desired-tables.md), two things still grew with what was open. The controller read every open attack each second, for its size. And at each change it sent each server its whole list, which was cut near
+25,000 rows, so the preview of a release was blind beyond that. In a storm on 3,000 hosts, the slowest hundredth of the routes reached a webhook 310 ms after their verdicts. The target is 100.
+
+## Sizes
+
+| option | finding |
+|---|---|
+| Sizes on the stream | Not built. A reader has two streams, so each size would come twice, and the cursor would have to cover telemetry |
+| Read only while a policy has a threshold | Not built. Budgets and alerts need sizes too |
+| `GET /v1/growth`: what has grown since a mark | Chosen. A steady flood is listed a few times, since its peak seldom rises |
+
+The sum over regions moved to the server with it. A controller that hears only of peaks would add one region's old size to another's new one, and count a flood that moved twice.
+
+## Reports
+
+Rows have numbers, and a report has those that changed, 2,000 at most. A server that has lost its place gets the list again in parts, and shows the old list until the last.
+
+The report also became a copy of the state that outlasts the folder, which cured two bugs. A start reads it first, and withdraws from webhooks what only former rules gave. And a held route is announced again after both folders are lost,
+if the report has it and the ledger shows that its hold cannot be over. My first form took any reported route for that prefix. The reference model failed 4 of its seeds: an order's route came back for an attack that nobody had acted on.
+
+## Two controllers and one budget
+
+A review by a model proposed that the choice follow from the ledger's order. It cannot: an attack yields only to one of twice its size, and sizes between doublings are not in the ledger.
+Instead the younger controller reads the older one's report while its budget is full, and exchanges like for like. A starting one reads it before it acts. Between two reports they can still differ, which is [a limit](../docs/limits.md#the-controller):
+to close that gap, a route would have to wait for a controller that may be dead.
+
+## A campaign at a webhook
+
+Each event is one TCP connection, which costs the controller about 110 µs. Planning costs 60 and saving 30. The storm brings 1,500 attacks in two ticks. These are single runs of the dev build, with the controller on two cores.
+
+| change | p99 from verdict to route, ms |
+|---|---|
+| Before (release build, a larger rig) | 333 |
+| Sizes and reports by difference, and requests on one thread of their own | 278 to 557, in four runs |
+| Also: plan 12 attacks at a time between deliveries, oldest first among like sizes, and hash maps | 181 |
+| The same with two threads for requests | 174 |
+
+The three changes of the third row were not measured apart. **The target is missed.** What is left is mostly the connections. Keeping them open would help with real receivers, but not with the storm's, which closes each.
+It would also let one connection hold up a receiver that serves one at a time, so it was not built.
+
+I had blamed the polling and the reports. They were not the cause: the planner and the deliveries took turns, since only 16 requests are ever out, and none was replaced while a verdict was planned.
+One thread for requests cut the CPU of a start on 1,000 routes from 1.58 to 1.08 s, but on eight cores it slowed 10,000 routes from 0.98 to 1.58 s. Two threads take 0.89 and 1.20 s, where 0.5.0's release build takes 0.85 and 0.77.
+
+## Growth
+
+`verdict_to_route` with a played speaker, dev build, on eight cores of a busy VM. Ranges are over two or three runs.
+
+| open attacks | one new route, median ms | 10,000 new routes, s | CPU of a start, s | the plan's thread when idle, % of a core |
+|---|---|---|---|---|
+| 10,000 | 1.0 to 1.3 | 0.32 to 0.42 | 1.4 to 1.9 | 0.3 to 0.4 |
+| 100,000 | 1.1 | 0.49 to 0.55 | 14.6 to 18.6 | 0.3 to 0.5 |
+
+Ten times the attacks cost 10.1, 10.4 and 12.4 times the CPU. No step scans. I take the excess for cache misses and deeper trees, but this VM counts no instructions.
