@@ -74,6 +74,10 @@ pub struct World {
     pub report_token: Option<&'static str>,
     /// Those of the attacks to come. With none, they are SYN floods.
     pub vectors: Vec<&'static str>,
+    /// Theirs too. With none, it has a name that would clear a terminal.
+    pub customer: Option<&'static str>,
+    /// The answer to `GET /v1/unconfirmed`.
+    pub past_unconfirmed: Vec<Value>,
     pub orders: Vec<Value>,
     /// The last list of routes that a controller has sent.
     pub diversions: BTreeMap<u64, Value>,
@@ -142,7 +146,7 @@ impl World {
         let vectors = if self.vectors.is_empty() { &["syn"] } else { &self.vectors[..] };
         let began = new.zip(1..).map(|(victim, place)| {
             json!({
-                "id": format!("{region}-{seq}-{place}"), "victim": victim, "customer": "acme\u{1b}[2J", "vectors": vectors,
+                "id": format!("{region}-{seq}-{place}"), "victim": victim, "customer": self.customer.unwrap_or("acme\u{1b}[2J"), "vectors": vectors,
                 "source_ports": [], "basis": "cell", "routers": 2, "entrances": [2, 1], "began_ms": epoch.start(),
                 "pps": evidence.pps, "bps": 500_000_000, "slow": false,
             })
@@ -217,6 +221,9 @@ fn api(server: Server) -> Router {
         async |State((_, world)): State<Server>, Path(cell)| world.lock().unwrap().relearned.push(cell);
     let orders =
         async |State((_, world)): State<Server>| Json(json!({"orders": world.lock().unwrap().orders}));
+    let unconfirmed = async |State((_, world)): State<Server>| {
+        Json(json!({"unconfirmed": world.lock().unwrap().past_unconfirmed}))
+    };
     let vantage = |number, name: Option<&str>| json!({"vantage": number, "name": name, "region": "r1", "cell": "ams", "state": "silent"});
     Router::new()
         .route("/v1/regions", get(statuses))
@@ -227,7 +234,7 @@ fn api(server: Server) -> Router {
             "/v1/vantages",
             get(async move || Json(json!({"vantages": [vantage(1, Some("edge1")), vantage(2, None)]}))),
         )
-        .route("/v1/unconfirmed", get(async || Json(json!({"unconfirmed": []}))))
+        .route("/v1/unconfirmed", get(unconfirmed))
         .route("/v1/orders", get(orders))
         .route("/v1/controllers/{name}", put(report).get(async || StatusCode::NOT_FOUND))
         .route("/v1/stream", get(events))

@@ -10,6 +10,7 @@ mod fake_cluster;
 mod files;
 mod harness;
 mod mitigation;
+mod notify;
 mod relay;
 #[path = "../support/mod.rs"]
 mod support;

@@ -12,9 +12,9 @@ use floodwatch_model::mitigation::is_controller_name;
 use tokio::runtime::Builder;
 
 use crate::daemon::{self, Mode, Settings};
-use crate::exabgp;
 use crate::output::host_name;
 use crate::rules::{self, Rules};
+use crate::{exabgp, notify};
 
 /// The plan has a thread to itself. These parse the cluster's answers and make all deliveries but those to webhooks.
 const WORKERS: usize = 3;
@@ -46,6 +46,20 @@ Example:
         /// Serve /metrics, /healthz and /readyz here, with no token
         #[arg(long, value_name = "ADDRESS:PORT", env = "FLOODWATCH_METRICS")]
         metrics: Option<SocketAddr>,
+    },
+    /// Send a made-up attack and its end to Slack, Teams, PagerDuty, email or whatever else the rules notify
+    #[command(after_help = "\
+It needs no cluster. PagerDuty gets a real, critical alert, which is resolved a second later.
+
+Example:
+  floodwatch notify-test --rules controller.toml noc")]
+    NotifyTest {
+        /// The controller's rules
+        #[arg(long, value_name = "FILE", env = "FLOODWATCH_RULES")]
+        rules: PathBuf,
+        /// The names of the [notify.NAME] tables to try [default: all]
+        #[arg(value_name = "NAME")]
+        names: Vec<String>,
     },
     /// Pass a controller's routes to ExaBGP, which must be the one to run this
     #[command(after_help = "\
@@ -94,7 +108,7 @@ pub struct Args {
 pub fn run(command: Command) -> Result<ExitCode> {
     let runtime = match command {
         Command::Controller(_) => Builder::new_multi_thread().worker_threads(WORKERS).enable_all().build()?,
-        Command::Bgp { .. } | Command::ExabgpRelay { .. } => {
+        Command::Bgp { .. } | Command::NotifyTest { .. } | Command::ExabgpRelay { .. } => {
             Builder::new_current_thread().enable_all().build()?
         }
     };
@@ -105,12 +119,14 @@ pub fn run(command: Command) -> Result<ExitCode> {
                 let peers = Rules::load(&rules).and_then(|rules| rules.peers()).map_err(bad_configuration)?;
                 floodwatch_bgp::run(floodwatch_bgp::Settings { state_dir, peers, metrics }).await
             }
+            Command::NotifyTest { rules, names } => return notify::send_test(&rules, &names).await,
             Command::ExabgpRelay { socket } => exabgp::run(&socket).await,
         }
+        .map(|()| ExitCode::SUCCESS)
     });
     // A blocked read of standard input, or a name lookup, must not hold up the exit.
     runtime.shutdown_background();
-    outcome.map(|()| ExitCode::SUCCESS)
+    outcome
 }
 
 impl Args {

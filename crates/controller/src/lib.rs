@@ -2,7 +2,7 @@
 //!
 //! The `planner` decides, within the `rules`, what each output should hold, and `delivery` works out what to tell it.
 //! Both are pure, and so is the `plan` that joins them. `daemon` feeds that from the cluster, keeps its `state`, and
-//! hands its events to each `output` and its tables to each BGP speaker.
+//! hands its events to each `output` and its tables to each BGP speaker. Apart from all that, `notify` tells people.
 
 pub mod cli;
 mod daemon;
@@ -12,8 +12,11 @@ mod event;
 mod exabgp;
 mod flowspec;
 mod listing;
+mod notify;
 mod output;
 mod plan;
 mod planner;
 mod rules;
+mod sizes;
 mod state;
+mod threads;

@@ -20,10 +20,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::bulk::Bulk;
 use super::reported::{Identity, last_routes, senior_routes};
-use super::sizes::Sizes;
 use crate::listing::ReportedRoute;
 use crate::plan::Plan;
 use crate::planner::{Clocks, is_watched};
+use crate::sizes::Sizes;
 
 const SENIORS_EVERY: Duration = Duration::from_secs(1);
 /// A start waits this long to hear what other controllers have chosen.
@@ -49,6 +49,14 @@ pub enum Input {
     Access(Result<Option<Client>>),
     /// A client from files that have changed, if the cluster answers it.
     Files(Option<Client>),
+}
+
+/// What must start anew after an input.
+pub enum Renewal {
+    /// The last run's report has been read, and may be replaced.
+    Reports,
+    /// All that uses `client`, which has changed.
+    Client,
 }
 
 pub struct Intake {
@@ -133,8 +141,7 @@ impl Intake {
         }
     }
 
-    /// Returns whether the reports must start anew.
-    pub fn take(&mut self, input: Input, plan: &mut Plan) -> Result<bool> {
+    pub fn take(&mut self, input: Input, plan: &mut Plan) -> Result<Option<Renewal>> {
         match input {
             Input::Feed(AttackUpdate::Verdict { verdict, age }) if !self.is_behind => {
                 self.verdict = Some(Bulk::new(verdict, age));
@@ -178,7 +185,7 @@ impl Intake {
                 self.is_reading_last_routes = false;
                 if let Some(routes) = routes {
                     plan.on_last_report(routes);
-                    return Ok(true);
+                    return Ok(Some(Renewal::Reports));
                 }
             }
             Input::SeniorRoutes(routes) => {
@@ -219,18 +226,18 @@ impl Intake {
             Input::Files(Some(client)) => {
                 tracing::info!("its files have changed, and the cluster answers by the new ones");
                 *self = Self::new(self.args.clone(), self.me.clone(), client, plan);
-                return Ok(true);
+                return Ok(Some(Renewal::Client));
             }
             Input::Access(client) => {
                 self.is_refused = false;
                 if let Some(client) = client.context("the cluster no longer takes this controller's token")? {
                     tracing::info!("the cluster takes the new token");
                     *self = Self::new(self.args.clone(), self.me.clone(), client, plan);
-                    return Ok(true);
+                    return Ok(Some(Renewal::Client));
                 }
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// Call it after each input, and several times a second. Returns whether it has more to do at once.

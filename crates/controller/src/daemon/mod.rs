@@ -7,7 +7,6 @@ mod metrics;
 mod outputs;
 mod reported;
 mod shared_list;
-mod sizes;
 mod speakers;
 mod status;
 
@@ -31,13 +30,14 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use self::dry_run::Tally;
-use self::intake::Intake;
+use self::intake::{Intake, Renewal};
 use self::outputs::{Built, Outputs};
 use self::reported::Identity;
 use self::shared_list::SharedList;
 use self::speakers::Speakers;
 use self::status::{Reporter, Status};
 use crate::event::News;
+use crate::notify::{self, Channels, Notifications};
 use crate::plan::{Outgoing, Plan};
 use crate::rules::Rules;
 use crate::state::{Fact, Journal, Progress, State, StateDir};
@@ -83,6 +83,8 @@ struct Controller {
     intake: Intake,
     outputs: Outputs,
     speakers: Speakers,
+    /// None in a dry run.
+    notifications: Option<Notifications>,
     memory: Memory,
     status: watch::Sender<Status>,
     list: Arc<Mutex<SharedList>>,
@@ -118,7 +120,7 @@ pub async fn run(settings: Settings) -> Result<()> {
     };
     // A standby may have waited for months.
     let client = settings.cluster.client()?;
-    let (rules, built) = settings.load(&outputs, &client)?;
+    let (rules, built, channels) = settings.load(&outputs, &client)?;
     // A dry run has left nothing behind, so it has no past order to look into.
     let blank = State { last_order: Some(u64::MAX), ..State::default() };
     let state = dir.as_ref().map_or(Ok(blank), |dir| dir.load(&rules))?;
@@ -140,15 +142,21 @@ pub async fn run(settings: Settings) -> Result<()> {
         }
     };
     plan.outputs().iter().for_each(|output| tracing::info!("output {} is starting", output.name));
+    channels.keys().for_each(|name| tracing::info!("notify.{name} is starting"));
     let me = Identity { name: settings.name.as_str().into(), started_ms: clock::now().wall };
     status.send_modify(|status| status.report.started_ms = me.started_ms);
     let intake = Intake::new(settings.cluster.clone(), me, client, &plan);
+    let notifications = match &settings.mode {
+        Mode::Act { state_dir } => Some(Notifications::start(state_dir, intake.client.clone(), channels)?),
+        Mode::DryRun { .. } => None,
+    };
     let mut controller = Controller {
         settings,
         plan,
         intake,
         outputs,
         speakers,
+        notifications,
         memory,
         status,
         list: Arc::default(),
@@ -160,18 +168,22 @@ pub async fn run(settings: Settings) -> Result<()> {
 }
 
 impl Settings {
-    fn load(&self, outputs: &Outputs, client: &Client) -> Result<(Rules, Built)> {
+    fn load(&self, outputs: &Outputs, client: &Client) -> Result<(Rules, Built, Channels)> {
         let mut rules = self.rules.as_deref().map_or_else(|| Ok(Rules::allowing_all()), Rules::load)?;
         if let Mode::DryRun { hold, .. } = self.mode {
             rules = dry_run::printing(Rules { hold: hold.unwrap_or(rules.hold), ..rules });
         }
         ensure!(
-            !rules.profiles.is_empty(),
+            !rules.profiles.is_empty() || !rules.notify.is_empty(),
             "the rules have no [output.NAME] table: add one, or use --dry-run"
         );
         let path = self.rules.as_deref().unwrap_or(Path::new(""));
-        let built = outputs.build(&rules, client).with_context(|| format!("in {}", path.display()))?;
-        Ok((rules, built))
+        let server = client.servers().first().map_or("", String::as_str);
+        let build = || {
+            anyhow::Ok((outputs.build(&rules, server)?, notify::channels(&rules, &outputs.folder, server)?))
+        };
+        let (built, channels) = build().with_context(|| format!("in {}", path.display()))?;
+        Ok((rules, built, channels))
     }
 }
 
@@ -198,8 +210,13 @@ impl Controller {
                 Some(Signal::Reload) => self.reload(),
                 None => {}
             }
-            if input.map(|input| self.intake.take(input, &mut self.plan)).transpose()? == Some(true) {
-                self.start_reports();
+            match input.map(|input| self.intake.take(input, &mut self.plan)).transpose()?.flatten() {
+                Some(Renewal::Client) => {
+                    self.notifications.iter().for_each(|own| own.renew(self.intake.client.clone(), None));
+                    self.start_reports();
+                }
+                Some(Renewal::Reports) => self.start_reports(),
+                None => {}
             }
             for (delivery, outcome) in self.outputs.ended(outcome) {
                 self.plan.on_outcome(&delivery, outcome);
@@ -253,9 +270,12 @@ impl Controller {
     fn reload(&mut self) {
         let mut reload = || {
             let intake = self.intake.renewed(&self.plan)?;
-            let (rules, built) = self.settings.load(&self.outputs, &intake.client)?;
+            let (rules, built, channels) = self.settings.load(&self.outputs, &intake.client)?;
             self.plan.set_rules(rules);
             self.outputs.install(built, &self.plan);
+            self.notifications
+                .iter()
+                .for_each(|own| own.renew(intake.client.clone(), Some(channels.clone())));
             self.intake = intake;
             anyhow::Ok(())
         };
@@ -298,6 +318,7 @@ impl Controller {
             let misconfigured = || self.bad_rules.clone().or_else(|| self.intake.misnamed.clone());
             report.trouble = self.intake.trouble().or(unsaved).or_else(misconfigured);
             (report.outputs, report.receivers) = (self.plan.outputs(), self.plan.receivers());
+            report.outputs.extend(self.notifications.iter().flat_map(Notifications::statuses));
             (*at, *published) = (Some(Instant::now()), counts);
             deliveries.clone_from(&self.outputs.counts);
         });

@@ -6,9 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use floodwatch_client::Client;
 use smol_str::SmolStr;
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 use crate::delivery::{Delivery, Failure};
@@ -16,10 +15,12 @@ use crate::event::News;
 use crate::output::Output;
 use crate::plan::Plan;
 use crate::rules::Rules;
+use crate::threads;
 
 /// Batches of lines for syslog that may be on their way. It is told of what other outputs did, as well as it can be.
 const MAX_MENTIONS: usize = 1_000;
-/// Each makes some 9,000 requests a second.
+/// Each makes some 9,000 requests a second. In a pool whose threads share their work, a request spends a third of its
+/// time waking them.
 const WEBHOOK_THREADS: usize = 2;
 
 type Outcome = (Delivery, Result<(), Failure>);
@@ -27,7 +28,7 @@ pub type Built = BTreeMap<SmolStr, Arc<Output>>;
 
 pub struct Outputs {
     /// Where relative paths start.
-    folder: PathBuf,
+    pub folder: PathBuf,
     /// In a dry run, whether to print JSON.
     prints: Option<bool>,
     built: Built,
@@ -45,15 +46,16 @@ impl Outputs {
             prints,
             built: Built::new(),
             flights: JoinSet::new(),
-            webhook_threads: (0..WEBHOOK_THREADS).map(|_| webhook_thread()).collect::<Result<_>>()?,
+            webhook_threads: (0..WEBHOOK_THREADS)
+                .map(|_| threads::dedicated("webhooks"))
+                .collect::<Result<_>>()?,
             mentions: JoinSet::new(),
             counts: BTreeMap::new(),
         })
     }
 
     /// Checks every output, even in a dry run. Nothing changes until `install`.
-    pub fn build(&self, rules: &Rules, client: &Client) -> Result<Built> {
-        let server = client.servers().first().map_or("", String::as_str);
+    pub fn build(&self, rules: &Rules, server: &str) -> Result<Built> {
         let mut built = Built::new();
         for (name, destination) in &rules.destinations {
             let output = Output::new(destination, &self.folder, server)
@@ -156,14 +158,4 @@ impl Outputs {
     pub async fn stop(&mut self) {
         self.flights.shutdown().await;
     }
-}
-
-/// In a pool whose threads share their work, a request spends a third of its time waking them.
-fn webhook_thread() -> Result<Handle> {
-    let runtime = Builder::new_current_thread().enable_all().build()?;
-    let handle = runtime.handle().clone();
-    std::thread::Builder::new()
-        .name("webhooks".into())
-        .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
-    Ok(handle)
 }

@@ -14,9 +14,8 @@ use floodwatch_client::{clock, table};
 
 use self::alertmanager::Alertmanager;
 use self::command::Command;
-use self::syslog::Syslog;
-pub use self::syslog::host_name;
-use self::webhook::{Busy, Webhook};
+pub use self::syslog::{Syslog, host_name};
+pub use self::webhook::{Busy, Webhook};
 use crate::delivery::Failure;
 use crate::event::{Event, News};
 use crate::rules::Destination;
@@ -54,10 +53,7 @@ impl Output {
                 Self::Alertmanager(Alertmanager::new(hook, folder, page_url)?)
             }
             Destination::Peer(_) => return Ok(None),
-            Destination::SyslogSocket(socket) => {
-                Self::Syslog(Syslog::Local(folder.join(socket), Default::default()))
-            }
-            Destination::SyslogServer(address) => Self::Syslog(Syslog::Remote(address.clone())),
+            Destination::Syslog { target, is_json } => Self::Syslog(Syslog::new(target, *is_json, folder)),
         }))
     }
 

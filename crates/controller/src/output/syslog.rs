@@ -1,48 +1,83 @@
 //! A syslog line for each attack that begins, changes or ends, and for each thing that another output has done.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use floodwatch_client::{clock, table, words};
 use floodwatch_config::Address;
 use floodwatch_daemon::dns;
+use floodwatch_model::verdict::{Ruling, Verdict};
+use serde::Serialize;
+use serde_json::{Value, json};
 use tokio::net::{UdpSocket, UnixDatagram};
 use tokio::sync::Mutex;
 
-use crate::event::News;
+use crate::event::{News, Route};
+use crate::rules::SyslogTarget;
 
 /// The facility `daemon`, with each severity.
 const WARNING: u8 = 3 * 8 + 4;
 const NOTICE: u8 = 3 * 8 + 5;
 /// What every receiver should take (RFC 5426, section 3.2).
 const MAX_BYTES: usize = 2_048;
+const ATTACKS_IN_LINE: usize = 8;
 
-pub enum Syslog {
+pub struct Syslog {
+    target: Target,
+    is_json: bool,
+}
+
+enum Target {
     /// Lines take turns, so that a daemon which has stopped reading ties up one socket.
     Local(PathBuf, Mutex<()>),
     Remote(Address),
 }
 
 impl Syslog {
+    /// What is sure to fit a line beside its header.
+    pub const MAX_TEXT_BYTES: usize = MAX_BYTES - 150;
+
+    pub fn new(target: &SyslogTarget, is_json: bool, folder: &Path) -> Self {
+        let target = match target {
+            SyslogTarget::Socket(socket) => Target::Local(folder.join(socket), Mutex::default()),
+            SyslogTarget::Server(address) => Target::Remote(address.clone()),
+        };
+        Self { target, is_json }
+    }
+
     pub async fn deliver(&self, news: &News) -> Result<()> {
         let News::Verdict(verdict) = news else { return Ok(()) };
-        for line in table::verdict_lines(verdict) {
-            self.send(if line.contains(" ATTACK ") { WARNING } else { NOTICE }, "verdict", &line).await?;
+        let in_words =
+            || table::verdict_lines(verdict).into_iter().map(|line| (line.contains(" ATTACK "), line));
+        for (is_warning, line) in if self.is_json { json_lines(verdict) } else { in_words().collect() } {
+            self.send(is_warning, "verdict", &line).await?;
         }
         Ok(())
     }
 
     pub async fn mention(&self, output: &str, news: &News) -> Result<()> {
-        self.send(NOTICE, news.name(), &format!("{news} at {output}")).await
+        let line = match news.route().filter(|_| self.is_json) {
+            Some(route) => {
+                // Only the newest attacks, so that the line is not cut.
+                let attacks = route.attacks[route.attacks.len().saturating_sub(ATTACKS_IN_LINE)..].to_vec();
+                json_line(
+                    &Route { attacks, ..route.clone() },
+                    [("event", json!(news.name())), ("output", json!(output))],
+                )
+            }
+            None => format!("{news} at {output}"),
+        };
+        self.send(false, news.name(), &line).await
     }
 
-    async fn send(&self, priority: u8, id: &str, text: &str) -> Result<()> {
+    pub async fn send(&self, is_warning: bool, id: &str, text: &str) -> Result<()> {
+        let priority = if is_warning { WARNING } else { NOTICE };
         let (pid, text) = (std::process::id(), words::printable(text));
         let cut = |line: &String| line.floor_char_boundary(MAX_BYTES);
-        match self {
+        match &self.target {
             // What listens on /dev/log adds the time and the host, and journald reads no other form.
-            Self::Local(path, turn) => {
+            Target::Local(path, turn) => {
                 let line = format!("<{priority}>floodwatch[{pid}]: {text}");
                 let (_turn, socket) = (turn.lock().await, UnixDatagram::unbound()?);
                 // Only a connected socket can wait for room. Any other always seems to have some.
@@ -50,7 +85,7 @@ impl Syslog {
                 socket.send(&line.as_bytes()[..cut(&line)]).await?;
             }
             // RFC 5424.
-            Self::Remote(address) => {
+            Target::Remote(address) => {
                 let (time, host) = (words::timestamp(clock::now().wall), host_name());
                 let line = format!("<{priority}>1 {time:.3} {host} floodwatch {pid} {id} - {text}");
                 let to = *dns::lookup(address).await?.first().context("the name has no address")?;
@@ -66,6 +101,23 @@ impl Syslog {
     }
 }
 
+/// Each with whether it is a warning.
+fn json_lines(verdict: &Verdict) -> Vec<(bool, String)> {
+    let about =
+        |event| [("event", json!(event)), ("region", json!(verdict.region)), ("seq", json!(verdict.seq))];
+    let began = verdict.began.iter().map(|attack| (true, json_line(attack, about("began"))));
+    let changed = verdict.changed.iter().map(|attack| (false, json_line(attack, about("changed"))));
+    let ended = verdict.ended.iter().map(|attack| (false, json_line(attack, about("ended"))));
+    let clear = (verdict.status == Ruling::Clear).then(|| (false, json_line(&json!({}), about("clear"))));
+    began.chain(changed).chain(ended).chain(clear).collect()
+}
+
+fn json_line<const N: usize>(fields: &impl Serialize, more: [(&str, Value); N]) -> String {
+    let mut line = json!(fields);
+    more.into_iter().for_each(|(key, value)| line[key] = value);
+    line.to_string()
+}
+
 pub fn host_name() -> String {
     let name = nix::unistd::gethostname().unwrap_or_default().to_string_lossy().into_owned();
     if floodwatch_model::mitigation::is_controller_name(&name) { name } else { "localhost".into() }
@@ -77,9 +129,9 @@ async fn a_daemon_that_does_not_read_ties_up_one_socket() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("log");
     let _daemon = UnixDatagram::bind(&path).unwrap();
-    let syslog = Syslog::Local(path, Mutex::default());
+    let syslog = Syslog::new(&SyslogTarget::Socket(path), false, folder.path());
     let files = || std::fs::read_dir("/proc/self/fd").unwrap().count();
-    let mut lines = Vec::from_iter((0..900).map(|_| Box::pin(syslog.send(NOTICE, "id", "text"))));
+    let mut lines = Vec::from_iter((0..900).map(|_| Box::pin(syslog.send(false, "id", "text"))));
     let before = files();
     for line in &mut lines {
         _ = futures_util::FutureExt::now_or_never(line);

@@ -5,8 +5,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, anyhow, bail};
 use floodwatch_config::{Url, read_text};
-use reqwest::StatusCode;
 use reqwest::header::{CONNECTION, HeaderMap, RETRY_AFTER};
+use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::Serialize;
 
 use super::Refused;
@@ -27,6 +27,13 @@ pub struct Busy {
     pub retry_after: Duration,
 }
 
+impl Busy {
+    pub fn of(response: &Response) -> Option<Self> {
+        let status = Some(response.status()).filter(|status| !status.is_success())?;
+        Some(Self { status, retry_after: retry_after(response.headers(), SystemTime::now())? })
+    }
+}
+
 impl Webhook {
     pub fn new(Hook { url, token_file, ca_file }: &Hook, folder: &Path) -> Result<Self> {
         let read =
@@ -37,18 +44,21 @@ impl Webhook {
         Ok(Self { http, url: url.clone() })
     }
 
+    pub fn request(&self) -> RequestBuilder {
+        // Nothing tells a connection that a firewall has forgotten from a slow receiver, so none is used twice.
+        self.http.post(self.url.clone()).header(CONNECTION, "close")
+    }
+
     /// Anything but a 2xx is a failure. A 4xx may come from a bad deployment, and must not lose an event.
     pub async fn post(&self, body: &impl Serialize, key: &str) -> Result<()> {
-        // Nothing tells a connection that a firewall has forgotten from a slow receiver, so none is used twice.
-        let request = self.http.post(self.url.clone()).header(CONNECTION, "close");
         // Many services put the secret in the URL, so it stays out of the log.
-        let response = match request.header("Idempotency-Key", key).json(body).send().await {
+        let response = match self.request().header("Idempotency-Key", key).json(body).send().await {
             Err(error) if error.is_connect() => bail!(Refused(format!("{:#}", anyhow!(error.without_url())))),
             outcome => outcome.map_err(reqwest::Error::without_url)?,
         };
-        match (response.status(), retry_after(response.headers(), SystemTime::now())) {
+        match (response.status(), Busy::of(&response)) {
             (status, _) if status.is_success() => Ok(()),
-            (status, Some(retry_after)) => Err(Busy { status, retry_after }.into()),
+            (_, Some(busy)) => Err(busy.into()),
             // A conflict may mean that it has the route already.
             (status, None) if status.is_client_error() && status != StatusCode::CONFLICT => {
                 bail!(Refused(format!("the answer was {status}")))

@@ -1,6 +1,7 @@
 //! The controller's file: what it may touch, its policies and its outputs.
 
 mod bounds;
+pub mod notify;
 mod outputs;
 mod peering;
 mod policy;
@@ -21,11 +22,12 @@ use serde::Deserialize;
 use smol_str::SmolStr;
 
 pub use self::bounds::{Bounds, Lengths};
+use self::notify::NotifySettings;
 use self::outputs::OutputEntry;
 pub use self::peering::{EVERY_NEIGHBOR, Peering, Speaker};
 pub use self::policy::{Customers, Policies, Policy, Size, Zone};
 pub use self::prefix_map::{PrefixMap, halves, overlaps};
-pub use self::profile::{Budgets, Destination, Hook, Profile, Verdicts};
+pub use self::profile::{Budgets, Destination, Hook, Profile, SyslogTarget, Verdicts};
 pub use self::values::hold;
 use self::values::{MONTH_S, check_prefixes, seconds};
 
@@ -47,6 +49,7 @@ struct RulesFile {
     give_up: Vec<String>,
     policy: Vec<Policy>,
     output: BTreeMap<SmolStr, OutputEntry>,
+    notify: BTreeMap<SmolStr, toml::Table>,
 }
 
 impl Default for RulesFile {
@@ -66,6 +69,7 @@ impl Default for RulesFile {
             give_up: Vec::new(),
             policy: Vec::new(),
             output: BTreeMap::new(),
+            notify: BTreeMap::new(),
         }
     }
 }
@@ -85,6 +89,7 @@ pub struct Rules {
     pub give_up: Vec<String>,
     pub profiles: BTreeMap<SmolStr, Profile>,
     pub destinations: BTreeMap<SmolStr, Destination>,
+    pub notify: BTreeMap<SmolStr, NotifySettings>,
     /// Of an output with the file's own budgets.
     pub plain: Profile,
     /// The file, without what may be secret. It gives the same routes.
@@ -147,15 +152,18 @@ impl RulesFile {
         let plain = Profile::plain(self.max_routes, self.max_rules);
         let (mut profiles, mut destinations) = (BTreeMap::new(), BTreeMap::new());
         for (name, entry) in self.output {
-            let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
-            ensure!(
-                is_plain && (1..=48).contains(&name.len()),
-                "output {name:?} needs a name of 1 to 48 ASCII letters, digits, '-' or '_'"
-            );
+            check_name("output", &name)?;
             let (profile, destination) =
                 entry.settle(plain.clone(), &bounds).with_context(|| format!("in output.{name}"))?;
             profiles.insert(name.clone(), profile);
             destinations.insert(name, destination);
+        }
+        let mut notify = BTreeMap::new();
+        for (name, table) in self.notify {
+            check_name("notify", &name)?;
+            ensure!(!profiles.contains_key(&name), "output.{name} and notify.{name} need different names");
+            let settings = NotifySettings::parse(table).with_context(|| format!("in notify.{name}"))?;
+            notify.insert(name, settings);
         }
         let policies = Policies::new(self.policy)?;
         for (policy, number) in policies.written().iter().zip(1..) {
@@ -178,14 +186,25 @@ impl RulesFile {
             give_up: self.give_up,
             profiles,
             destinations,
+            notify,
             plain,
             text: Arc::default(),
         })
     }
 }
 
+fn check_name(table: &str, name: &str) -> Result<()> {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+    ensure!(
+        is_plain && (1..=48).contains(&name.len()),
+        "{table} {name:?} needs a name of 1 to 48 ASCII letters, digits, '-' or '_'"
+    );
+    Ok(())
+}
+
 fn without_secrets(text: &str) -> Result<String> {
     let mut file: toml::Table = parse_toml(text)?;
+    file.remove("notify");
     let outputs = file.get_mut("output").and_then(toml::Value::as_table_mut).into_iter().flatten();
     for output in outputs.filter_map(|(_, output)| output.as_table_mut()) {
         output.remove("args");
@@ -204,7 +223,8 @@ mod tests {
     fn the_text_that_is_saved_has_no_secret_and_gives_the_same_rules() {
         let text = "allow = ['10.0.0.0/8']\n[[policy]]\nfrom_bps = 5e9
             [output.a]\nkind = 'webhook'\nurl = 'https://a.test/s3cret'\ndivert.length_v4 = 22
-            [output.b]\nkind = 'command'\nprogram = 'x'\nargs = ['s3cret']";
+            [output.b]\nkind = 'command'\nprogram = 'x'\nargs = ['s3cret']
+            [notify.c]\nkind = 'slack'\nurl = 'https://c.test/s3cret'";
         let rules = Rules::parse(text).unwrap();
         let saved = Rules::parse(&rules.text).unwrap();
         assert!(!rules.text.contains("s3cret") && saved.text == rules.text);

@@ -13,13 +13,15 @@ use serde::Deserialize;
 
 use super::bounds::{Bounds, Lengths};
 use super::peering::{EVERY_NEIGHBOR, Endpoint, Peering, Speaker};
-use super::profile::{ACTIONS, Destination, Hook, MAX_PACE, Profile, Verdicts, default_lengths};
+use super::profile::{
+    ACTIONS, Destination, Hook, MAX_PACE, Profile, SyslogTarget, Verdicts, default_lengths,
+};
 
 const EXABGP_PACE: u32 = 200;
 /// So many large communities leave room for a rule in an UPDATE of 4,096 bytes.
 const MAX_COMMUNITIES: usize = 200;
 /// A flood of this size fills the commonest customer's port.
-const CRITICAL_BPS: f64 = 1e9;
+pub const CRITICAL_BPS: f64 = 1e9;
 
 /// Every key of every kind. `settle` refuses those that are not the kind's.
 #[derive(Clone, Debug, Deserialize)]
@@ -42,6 +44,7 @@ pub struct OutputEntry {
     ca_file: Option<PathBuf>,
     address: Option<Address>,
     socket: Option<PathBuf>,
+    format: Option<Format>,
     neighbor: Option<IpAddr>,
     next_hop_v4: Option<Ipv4Addr>,
     next_hop_v6: Option<Ipv6Addr>,
@@ -63,7 +66,7 @@ pub struct OutputEntry {
 }
 
 /// The library's own error quotes the URL, which may hold a secret.
-fn unquoted_url<'de, D: serde::Deserializer<'de>>(text: D) -> Result<Option<Url>, D::Error> {
+pub fn unquoted_url<'de, D: serde::Deserializer<'de>>(text: D) -> Result<Option<Url>, D::Error> {
     String::deserialize(text)?.parse().map(Some).map_err(serde::de::Error::custom)
 }
 
@@ -76,6 +79,13 @@ enum Kind {
     Bgp,
     Exabgp,
     Syslog,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Format {
+    Text,
+    Json,
 }
 
 impl Kind {
@@ -156,10 +166,8 @@ impl OutputEntry {
             Kind::Syslog => {
                 profile.kind = "syslog";
                 profile.actions.clear();
-                match self.address.take() {
-                    Some(address) => Destination::SyslogServer(address),
-                    None => Destination::SyslogSocket(self.socket.take().unwrap_or("/dev/log".into())),
-                }
+                let target = SyslogTarget::new(self.address.take(), self.socket.take())?;
+                Destination::Syslog { target, is_json: self.format.take() == Some(Format::Json) }
             }
         };
         if let Some(key) = self.left_over() {
@@ -318,7 +326,7 @@ impl OutputEntry {
             ($($key:ident)*) => { None$(.or(self.$key.as_ref().map(|_| stringify!($key))))* };
         }
         first_set!(actions max_routes max_rules pace max_parallel divert blackhole flowspec program args url
-            token_file ca_file address socket neighbor next_hop_v4 next_hop_v6 communities local_preference
+            token_file ca_file address socket format neighbor next_hop_v4 next_hop_v6 communities local_preference
             sync critical_bps page_url port local_address local_as peer_as router_id md5_password_file
             ttl_security_hops hold_time_s graceful_restart_s)
     }

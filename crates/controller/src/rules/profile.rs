@@ -38,8 +38,27 @@ pub enum Destination {
         page_url: Option<Url>,
     },
     Peer(Endpoint),
-    SyslogSocket(PathBuf),
-    SyslogServer(Address),
+    Syslog {
+        target: SyslogTarget,
+        is_json: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum SyslogTarget {
+    Socket(PathBuf),
+    Server(Address),
+}
+
+impl SyslogTarget {
+    pub fn new(address: Option<Address>, socket: Option<PathBuf>) -> anyhow::Result<Self> {
+        anyhow::ensure!(
+            address.is_none() || socket.is_none(),
+            "socket is not a key of a syslog that has an address"
+        );
+        Ok(address.map_or_else(|| Self::Socket(socket.unwrap_or("/dev/log".into())), Self::Server))
+    }
 }
 
 impl Destination {
@@ -55,7 +74,7 @@ impl Destination {
                 json!(["exabgp", socket, (*peer != EVERY_NEIGHBOR).then(|| peer.ip())])
             }
             Self::Alertmanager { .. } => json!(["alertmanager"]),
-            Self::SyslogSocket(_) | Self::SyslogServer(_) => json!(["syslog"]),
+            Self::Syslog { .. } => json!(["syslog"]),
         };
         blake3::hash(words.to_string().as_bytes()).to_hex()[..16].into()
     }

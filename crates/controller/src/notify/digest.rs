@@ -1,0 +1,297 @@
+//! Turns floods into few notices. It is handed the time, and does no I/O.
+//!
+//! A flood is an incident of its own, unless it comes among many. Those share a campaign, which hides none for long:
+//! one that is twice as large as any before it is told of at once, and the other newcomers every ten minutes.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use floodwatch_model::time::{Mono, UnixMs};
+use serde::{Deserialize, Serialize};
+use smol_str::{SmolStr, format_smolstr};
+
+use super::notice::{Flood, Notice, Severity, Step};
+
+/// A first notice waits this long, in which most of a campaign is recorded.
+const GATHER_FOR: Duration = Duration::from_secs(2);
+/// With their ends, so many incidents in `RECENT` are about the 100 messages an hour that Teams takes.
+const MAX_RECENT: usize = 8;
+const RECENT: Duration = Duration::from_mins(10);
+/// A campaign takes new floods until none has come for this long.
+const CLOSES_AFTER: Duration = Duration::from_mins(1);
+const GROWTH_WORTH_TELLING: u64 = 10;
+const FLOODS_LISTED: usize = 5;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Digest {
+    /// By the flood's key.
+    singles: BTreeMap<SmolStr, Single>,
+    campaigns: Vec<Campaign>,
+    #[serde(skip)]
+    gathered: BTreeMap<SmolStr, Flood>,
+    #[serde(skip)]
+    gathers_until: Option<Mono>,
+    /// When each recent single began.
+    #[serde(skip)]
+    recent: VecDeque<Mono>,
+    notices: Vec<Notice>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Single {
+    flood: Flood,
+    told_bps: u64,
+    severity: Severity,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Campaign {
+    incident: SmolStr,
+    severity: Severity,
+    count: usize,
+    customers: BTreeSet<SmolStr>,
+    largest: Vec<Flood>,
+    /// The largest of those that have joined since the last notice.
+    untold: Vec<Flood>,
+    /// A flood of over twice this stands out.
+    told_bps: u64,
+    /// Its members are not saved. After a restart, they are the other open floods that had begun by then.
+    last_began_ms: UnixMs,
+    #[serde(skip)]
+    members: HashSet<SmolStr>,
+    /// Both are None after a restart.
+    #[serde(skip)]
+    joined_at: Option<Mono>,
+    #[serde(skip)]
+    told_at: Option<Mono>,
+}
+
+/// From which size a flood is critical.
+#[derive(Clone, Copy, Debug)]
+pub struct Scale {
+    pub critical_bps: u64,
+}
+
+impl Scale {
+    /// One router can make up an unconfirmed flood of any size.
+    fn severity(self, flood: &Flood) -> Severity {
+        let is_large = flood.victim.is_none() || flood.peak_bps >= self.critical_bps;
+        if is_large && flood.id.is_some() { Severity::Critical } else { Severity::Warning }
+    }
+}
+
+impl Digest {
+    pub fn knows(&self, key: &str) -> bool {
+        self.singles.contains_key(key)
+            || self.gathered.contains_key(key)
+            || self.campaigns.iter().any(|campaign| campaign.members.contains(key))
+    }
+
+    /// Takes a flood that is new, has grown or has ended.
+    pub fn set(&mut self, key: &SmolStr, flood: &Flood, scale: Scale, now: Mono) {
+        // A restored ledger may use an id again.
+        if self.singles.get(key).is_some_and(|own| flood.id.is_some() && own.flood.began_ms != flood.began_ms)
+        {
+            self.end_single(key);
+        }
+        if let Some(single) = self.singles.get_mut(key) {
+            single.flood = flood.clone();
+            if flood.ended_ms.is_some() {
+                self.end_single(key);
+            } else if scale.severity(flood) > single.severity
+                || flood.peak_bps / GROWTH_WORTH_TELLING > single.told_bps
+            {
+                (single.told_bps, single.severity) = (flood.peak_bps, scale.severity(flood));
+                self.notices.push(single.notice(Step::Grew));
+            }
+        } else if let Some(campaign) = self.campaigns.iter_mut().find(|own| own.members.contains(key)) {
+            campaign.update(key, flood);
+            if campaign.stands_out(flood, scale) {
+                campaign.members.remove(key);
+                self.begin_single(key.clone(), flood.clone(), scale);
+            }
+        } else {
+            self.gathered.insert(key.clone(), flood.clone());
+            self.gathers_until.get_or_insert(now + GATHER_FOR);
+        }
+    }
+
+    /// These are all the open floods. Call it before `set` is given any of them.
+    pub fn keep_only(&mut self, open: &HashMap<SmolStr, Flood>, is_wanted: impl Fn(&Flood) -> bool) {
+        for key in Vec::from_iter(self.singles.keys().filter(|key| !open.contains_key(*key)).cloned()) {
+            self.end_single(&key);
+        }
+        self.gathered.retain(|key, flood| flood.ended_ms.is_some() || open.contains_key(key));
+        for campaign in &mut self.campaigns {
+            campaign.members.retain(|key| open.contains_key(key));
+        }
+        for (key, flood) in open.iter().filter(|(_, flood)| is_wanted(flood)) {
+            let had_it = |own: &Campaign| own.told_at.is_none() && flood.began_ms <= own.last_began_ms;
+            if let Some(place) = self.campaigns.iter().position(had_it).filter(|_| !self.knows(key)) {
+                self.campaigns[place].members.insert(key.clone());
+            }
+        }
+    }
+
+    /// Call it several times a second, and not before `keep_only`.
+    pub fn poll(&mut self, scale: Scale, now: Mono) -> Vec<Notice> {
+        if self.gathers_until.take_if(|until| now >= *until).is_some() {
+            self.take_gathered(scale, now);
+        }
+        self.campaigns.retain_mut(|campaign| {
+            let is_over = campaign.members.is_empty() && !campaign.is_open(now);
+            let is_due = now.since(*campaign.told_at.get_or_insert(now)) >= RECENT || !campaign.is_open(now);
+            if is_over {
+                self.notices.push(campaign.notice(Step::Ended, campaign.largest.clone()));
+            } else if is_due && !campaign.untold.is_empty() {
+                self.notices.push(campaign.tell(Step::Grew, scale, now));
+            }
+            !is_over
+        });
+        mem::take(&mut self.notices)
+    }
+
+    fn take_gathered(&mut self, scale: Scale, now: Mono) {
+        let mut floods = Vec::from_iter(mem::take(&mut self.gathered));
+        floods.sort_by_key(|(_, flood)| Reverse(flood.peak_bps));
+        self.recent.retain(|began| now.since(*began) < RECENT);
+        if let Some(place) = self.campaigns.iter().position(|own| own.is_open(now)) {
+            for (key, flood) in floods {
+                match self.campaigns[place].stands_out(&flood, scale) {
+                    true => self.begin_single(key, flood, scale),
+                    false => self.campaigns[place].join(key, &flood, now),
+                }
+            }
+        } else if self.recent.len() + floods.len() <= MAX_RECENT || floods.len() == 1 && self.is_calm(now) {
+            self.recent.extend(floods.iter().map(|_| now));
+            floods.into_iter().for_each(|(key, flood)| self.begin_single(key, flood, scale));
+        } else if let Some((key, first)) = floods.iter().min_by_key(|(key, flood)| (flood.began_ms, key)) {
+            let mut campaign = Campaign::new(format_smolstr!("campaign-{key}-{}", first.began_ms.0));
+            floods.into_iter().for_each(|(key, flood)| campaign.join(key, &flood, now));
+            self.notices.push(campaign.tell(Step::Began, scale, now));
+            self.campaigns.push(campaign);
+        }
+    }
+
+    /// A campaign that began now would soon have closed with one flood, and be no fewer messages.
+    fn is_calm(&self, now: Mono) -> bool {
+        self.recent.back().is_none_or(|last| now.since(*last) >= CLOSES_AFTER)
+    }
+
+    fn begin_single(&mut self, key: SmolStr, flood: Flood, scale: Scale) {
+        let single = Single { told_bps: flood.peak_bps, severity: scale.severity(&flood), flood };
+        if single.flood.ended_ms.is_some() {
+            self.notices.push(single.notice(Step::Ended));
+        } else {
+            self.notices.push(single.notice(Step::Began));
+            self.singles.insert(key, single);
+        }
+    }
+
+    fn end_single(&mut self, key: &str) {
+        self.notices.extend(self.singles.remove(key).map(|single| single.notice(Step::Ended)));
+    }
+}
+
+impl Single {
+    fn notice(&self, event: Step) -> Notice {
+        let Flood { id, customer, began_ms, .. } = &self.flood;
+        let key = self.flood.key();
+        Notice {
+            event,
+            // Servers date an unconfirmed flood differently.
+            incident: if id.is_some() { format_smolstr!("{key}-{}", began_ms.0) } else { key },
+            severity: self.severity,
+            campaign: false,
+            confirmed: id.is_some(),
+            count: 1,
+            customers: customer.iter().len(),
+            floods: vec![self.flood.clone()],
+        }
+    }
+}
+
+impl Campaign {
+    fn new(incident: SmolStr) -> Self {
+        let (count, customers, largest, untold, told_bps, last_began_ms, members) = Default::default();
+        let (severity, joined_at, told_at) = (Severity::Warning, None, None);
+        Self {
+            incident,
+            severity,
+            count,
+            customers,
+            largest,
+            untold,
+            told_bps,
+            last_began_ms,
+            members,
+            joined_at,
+            told_at,
+        }
+    }
+
+    fn is_open(&self, now: Mono) -> bool {
+        self.joined_at.is_some_and(|joined_at| now.since(joined_at) < CLOSES_AFTER)
+    }
+
+    fn join(&mut self, key: SmolStr, flood: &Flood, now: Mono) {
+        (self.count, self.joined_at) = (self.count + 1, Some(now));
+        self.last_began_ms = self.last_began_ms.max(flood.began_ms);
+        self.customers.extend(flood.customer.clone());
+        rank(&mut self.untold, flood);
+        self.members.insert(key.clone());
+        self.update(&key, flood);
+    }
+
+    fn update(&mut self, key: &str, flood: &Flood) {
+        rank(&mut self.largest, flood);
+        if flood.ended_ms.is_some() {
+            self.members.remove(key);
+        }
+    }
+
+    /// Each such flood doubles the mark, or is the first to be critical. So they are few.
+    fn stands_out(&mut self, flood: &Flood, scale: Scale) -> bool {
+        let is_graver = scale.severity(flood) == Severity::Critical && self.told_bps < scale.critical_bps;
+        let stands_out = flood.ended_ms.is_none() && (flood.peak_bps / 2 > self.told_bps || is_graver);
+        if stands_out {
+            self.told_bps = flood.peak_bps;
+        }
+        stands_out
+    }
+
+    fn tell(&mut self, event: Step, scale: Scale, now: Mono) -> Notice {
+        let floods = mem::take(&mut self.untold);
+        for flood in &floods {
+            self.severity = self.severity.max(scale.severity(flood));
+            self.told_bps = self.told_bps.max(flood.peak_bps);
+        }
+        self.told_at = Some(now);
+        self.notice(event, floods)
+    }
+
+    fn notice(&self, event: Step, floods: Vec<Flood>) -> Notice {
+        Notice {
+            event,
+            incident: self.incident.clone(),
+            severity: self.severity,
+            campaign: true,
+            confirmed: self.largest[0].id.is_some(),
+            count: self.count,
+            customers: self.customers.len(),
+            floods,
+        }
+    }
+}
+
+/// Keeps the largest few.
+fn rank(largest: &mut Vec<Flood>, flood: &Flood) {
+    largest.retain(|own| (&own.id, own.victim) != (&flood.id, flood.victim));
+    let place = largest.partition_point(|own| own.peak_bps >= flood.peak_bps);
+    if place < FLOODS_LISTED {
+        largest.insert(place, flood.clone());
+        largest.truncate(FLOODS_LISTED);
+    }
+}

@@ -1,0 +1,68 @@
+//! Tells people of floods, by Slack, Teams, PagerDuty, email, syslog or any webhook.
+//!
+//! It follows the cluster by itself and shares nothing with the plan, so no service can delay a route. For each
+//! `notifier`, a `digest` makes notices of the `floods`, and one of the `services` sends them.
+
+mod digest;
+mod floods;
+mod notice;
+mod notifier;
+mod services;
+mod task;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use floodwatch_client::clock;
+use smol_str::SmolStr;
+
+use self::notice::{Message, Step};
+pub use self::services::Channel;
+pub use self::task::Notifications;
+use crate::rules::Rules;
+use crate::rules::notify::NotifySettings;
+
+pub type Channels = BTreeMap<SmolStr, Arc<Channel>>;
+
+/// Checks and reads the files that the rules name, relative to `folder`. It contacts no one. Messages link to `server`
+/// unless their settings name another page.
+pub fn channels(rules: &Rules, folder: &Path, server: &str) -> Result<Channels> {
+    let build = |(name, settings): (&SmolStr, &NotifySettings)| {
+        let channel = Channel::new(settings, folder, server, rules.timeout);
+        Ok((name.clone(), Arc::new(channel.with_context(|| format!("in notify.{name}"))?)))
+    };
+    rules.notify.iter().map(build).collect()
+}
+
+/// Sends the beginning and the end of a made-up attack to each of `names`, or to all.
+pub async fn send_test(rules: &Path, names: &[String]) -> Result<ExitCode> {
+    let channels =
+        channels(&Rules::load(rules)?, floodwatch_config::folder_of(rules), "https://floodwatch.invalid")?;
+    ensure!(!channels.is_empty(), "{} has no [notify.NAME] table", rules.display());
+    for name in names {
+        ensure!(channels.contains_key(name.as_str()), "{} has no [notify.{name}]", rules.display());
+    }
+    let (now, mut code) = (clock::now().wall, ExitCode::SUCCESS);
+    for (name, channel) in
+        channels.iter().filter(|(name, _)| names.is_empty() || names.contains(&name.to_string()))
+    {
+        let both = async {
+            channel.send(&Message::sample(Step::Began, now, &channel.page_url)).await?;
+            tokio::time::sleep(notifier::PAUSE).await;
+            channel.send(&Message::sample(Step::Ended, now, &channel.page_url)).await
+        };
+        match both.await {
+            Ok(()) => println!("{name}: sent"),
+            Err(failure) => {
+                println!("{name}: FAILED: {}", failure.why);
+                code = ExitCode::FAILURE;
+            }
+        }
+    }
+    Ok(code)
+}

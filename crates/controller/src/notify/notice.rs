@@ -1,0 +1,149 @@
+//! What people are told. A template and syslog get this as it is.
+
+use floodwatch_client::words;
+use floodwatch_model::attack::{AttackId, Vector};
+use floodwatch_model::names::RegionName;
+use floodwatch_model::time::UnixMs;
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use smol_str::{SmolStr, format_smolstr};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Flood {
+    /// None for an unconfirmed flood.
+    pub id: Option<AttackId>,
+    pub region: RegionName,
+    /// None for a flood on whole links, whose size is not known either.
+    pub victim: Option<IpNet>,
+    pub customer: Option<SmolStr>,
+    pub vectors: Vec<Vector>,
+    pub began_ms: UnixMs,
+    pub ended_ms: Option<UnixMs>,
+    /// The reported peak.
+    pub peak_pps: u64,
+    pub peak_bps: u64,
+}
+
+impl Flood {
+    /// No two open floods share it, and every controller gives the same.
+    pub fn key(&self) -> SmolStr {
+        match &self.id {
+            Some(id) => format_smolstr!("{id}"),
+            None => format_smolstr!("unconfirmed-{}-{}", self.region, words::victim(self.victim)),
+        }
+    }
+
+    pub fn words(&self) -> String {
+        let flood = words::flood(&self.vectors, self.victim, self.customer.as_deref());
+        format!("{flood} in {}, {}", self.region, words::size(self.peak_pps, self.peak_bps))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Step {
+    Began,
+    Grew,
+    Ended,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Severity {
+    Warning,
+    Critical,
+}
+
+/// News of one incident: a flood, or a campaign.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    pub event: Step,
+    /// The same in each notice of the incident.
+    pub incident: SmolStr,
+    pub severity: Severity,
+    pub campaign: bool,
+    pub confirmed: bool,
+    /// How many floods the incident has had, and on how many customers.
+    pub count: usize,
+    pub customers: usize,
+    /// The largest of those that are news, the largest first. Never empty.
+    pub floods: Vec<Flood>,
+}
+
+/// A notice with its words.
+#[derive(Clone, Debug, Serialize)]
+pub struct Message {
+    #[serde(flatten)]
+    pub notice: Notice,
+    /// One line.
+    pub title: String,
+    pub lines: Vec<String>,
+    pub link: String,
+}
+
+impl Message {
+    /// `page_url` has no slash at its end.
+    pub fn new(notice: Notice, page_url: &str) -> Self {
+        let Notice { event, campaign, confirmed, count, customers, floods, .. } = &notice;
+        let subject = match (campaign, confirmed) {
+            (false, true) => "Attack",
+            (false, false) => "Unconfirmed flood",
+            (true, true) => "Campaign",
+            (true, false) => "Unconfirmed campaign",
+        };
+        let verb = match event {
+            Step::Began => "",
+            Step::Grew => " has grown",
+            Step::Ended => " has ended",
+        };
+        let first = &floods[0];
+        let (summary, lines) = if *campaign {
+            let whose = (*customers > 0).then(|| format!(" on {}", words::count(*customers, "customer")));
+            let heading = if *event == Step::Grew { "The largest of the new ones:" } else { "The largest:" };
+            let lines = std::iter::once(heading.into()).chain(floods.iter().map(Flood::words));
+            (format!("{}{}", words::count(*count, "flood"), whose.unwrap_or_default()), lines.collect())
+        } else {
+            let lasted = first
+                .ended_ms
+                .map(|ended| format!(", and lasted {}", words::age(ended.since(first.began_ms))));
+            let began =
+                format!("It began at {:.0}{}.", words::timestamp(first.began_ms), lasted.unwrap_or_default());
+            (first.words(), vec![began])
+        };
+        let link = match &first.id {
+            Some(id) if !campaign => format!("{page_url}/#/attack/{id}"),
+            _ => format!("{page_url}/#{}", first.region),
+        };
+        Self { title: format!("{subject}{verb}: {summary}"), lines, link, notice }
+    }
+
+    /// Of a made-up flood on an address for documentation.
+    pub fn sample(event: Step, now: UnixMs, page_url: &str) -> Self {
+        let id: AttackId = "test-1-1".parse().expect("it is an id");
+        let flood = Flood {
+            region: id.region.clone(),
+            id: Some(id),
+            victim: "192.0.2.1/32".parse().ok(),
+            customer: Some("Example".into()),
+            vectors: vec![Vector::Ntp],
+            began_ms: now,
+            ended_ms: (event == Step::Ended).then_some(now),
+            peak_pps: 2_500_000,
+            peak_bps: 10_000_000_000,
+        };
+        let incident = format_smolstr!("test-{}", now.0);
+        let (severity, floods) = (Severity::Critical, vec![flood]);
+        let notice = Notice {
+            event,
+            incident,
+            severity,
+            campaign: false,
+            confirmed: true,
+            count: 1,
+            customers: 1,
+            floods,
+        };
+        let message = Self::new(notice, page_url);
+        Self { title: format!("[TEST] {}", message.title), link: page_url.into(), ..message }
+    }
+}

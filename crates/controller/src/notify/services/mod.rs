@@ -1,0 +1,125 @@
+//! The ways to reach people. Each sends one message, and says whether it was taken.
+
+mod chat;
+mod email;
+mod pagerduty;
+mod template;
+mod web;
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use floodwatch_client::words::printable;
+use floodwatch_config::read_text;
+
+use self::email::Email;
+use self::pagerduty::PagerDuty;
+use self::template::Template;
+use self::web::Web;
+use super::notice::{Message, Step};
+use crate::output::{Busy, Syslog};
+use crate::rules::SyslogTarget;
+use crate::rules::notify::{Common, NotifySettings, ServiceKeys};
+
+#[derive(Clone, Debug, Default)]
+pub struct Failure {
+    pub why: String,
+    pub retry_after: Option<Duration>,
+    /// Whether the service will never take this message.
+    pub is_final: bool,
+}
+
+/// Marks an error that trying again cannot mend.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Rejected(String);
+
+pub struct Channel {
+    pub kind: &'static str,
+    pub keys: Common,
+    /// With no slash at its end.
+    pub page_url: String,
+    service: Service,
+    timeout: Duration,
+}
+
+enum Service {
+    Slack(Web),
+    Teams(Web),
+    PagerDuty(PagerDuty),
+    Webhook(Box<Template>),
+    Email(Box<Email>),
+    Syslog(Syslog),
+}
+
+impl Channel {
+    pub fn new(
+        NotifySettings { common, service }: &NotifySettings,
+        folder: &Path,
+        server: &str,
+        timeout: Duration,
+    ) -> Result<Self> {
+        let (kind, service) = match service.clone() {
+            ServiceKeys::Slack(keys) => {
+                ("slack", Service::Slack(Web::new(keys.url, None, keys.ca_file, folder)?))
+            }
+            ServiceKeys::Teams(keys) => {
+                ("teams", Service::Teams(Web::new(keys.url, None, keys.ca_file, folder)?))
+            }
+            ServiceKeys::PagerDuty { key_file, url, ca_file } => {
+                ("pagerduty", Service::PagerDuty(PagerDuty::new(&key_file, url, ca_file, folder)?))
+            }
+            ServiceKeys::Webhook(keys) => ("webhook", Service::Webhook(Template::new(keys, folder)?.into())),
+            ServiceKeys::Email(keys) => ("email", Service::Email(Email::new(keys, folder)?.into())),
+            ServiceKeys::Syslog { address, socket } => {
+                ("syslog", Service::Syslog(Syslog::new(&SyslogTarget::new(address, socket)?, true, folder)))
+            }
+        };
+        let page_url =
+            common.page_url.as_ref().map_or(server, |url| url.as_str()).trim_end_matches('/').into();
+        Ok(Self { kind, keys: common.clone(), page_url, service, timeout })
+    }
+
+    pub async fn send(&self, message: &Message) -> Result<(), Failure> {
+        let sending = async {
+            match &self.service {
+                Service::Slack(web) => web.post_json(&chat::slack(message)).await.map(drop),
+                Service::Teams(web) => chat::check_teams_answer(&web.post_json(&chat::teams(message)).await?),
+                Service::PagerDuty(pagerduty) => pagerduty.send(message).await,
+                Service::Webhook(template) => template.send(message).await,
+                Service::Email(email) => email.send(message).await,
+                Service::Syslog(syslog) => {
+                    syslog.send(message.notice.event != Step::Ended, "notice", &for_syslog(message)).await
+                }
+            }
+        };
+        let outcome = tokio::time::timeout(self.timeout, sending).await;
+        let outcome =
+            outcome.unwrap_or_else(|_| Err(anyhow!("no answer in {} s", self.timeout.as_secs_f64())));
+        outcome.map_err(|error| Failure {
+            why: printable(&format!("{error:#}")),
+            retry_after: error.downcast_ref::<Busy>().map(|busy| busy.retry_after),
+            is_final: error.is::<Rejected>(),
+        })
+    }
+}
+
+/// A line that syslog cut would be no JSON, so it lists only as many floods as fit.
+fn for_syslog(message: &Message) -> String {
+    let mut message = Message { lines: Vec::new(), ..message.clone() };
+    loop {
+        let json = serde_json::to_string(&message).expect("it is plain data");
+        if json.len() <= Syslog::MAX_TEXT_BYTES || message.notice.floods.pop().is_none() {
+            return json;
+        }
+    }
+}
+
+/// As read from a file, it may come with a byte-order mark and a line ending.
+fn read_secret(path: &Path) -> Result<String> {
+    let text = read_text(path)?;
+    let secret = text.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n']);
+    ensure!(!secret.is_empty() && !secret.contains('\n'), "{} must hold one line", path.display());
+    Ok(secret.into())
+}

@@ -1,0 +1,199 @@
+//! One notifier in virtual time.
+
+use std::time::Duration;
+
+use floodwatch_model::time::{Mono, UnixMs};
+
+use super::floods::{Change, Lane, Open};
+use super::notice::{Flood, Message, Notice, Severity, Step};
+use super::notifier::Notifier;
+use super::services::Failure;
+use crate::rules::notify::Common;
+
+const GIGA: u64 = 1_000_000_000;
+
+#[derive(Default)]
+struct Rig {
+    notifier: Notifier,
+    keys: Common,
+    open: [Open; 2],
+    now: Mono,
+    failure: Option<Failure>,
+    tries: usize,
+    told: Vec<Notice>,
+}
+
+impl Rig {
+    fn new(keys: &str) -> Self {
+        Self { keys: toml::from_str(keys).unwrap(), ..Self::default() }
+    }
+
+    /// An attack on the host with that number, of one of ten customers.
+    fn flood(&self, host: u32, peak_bps: u64) -> Flood {
+        Flood {
+            id: format!("r0-{}-1", host + 1).parse().ok(),
+            victim: Some(std::net::IpAddr::from(std::net::Ipv4Addr::from_bits((10 << 24) + host)).into()),
+            customer: Some(format!("c{}", host % 10).into()),
+            began_ms: UnixMs(self.now.0.as_millis() as u64),
+            peak_bps,
+            ..Message::sample(Step::Began, UnixMs(0), "").notice.floods.remove(0)
+        }
+    }
+
+    fn set(&mut self, flood: &Flood) {
+        let lane = if flood.id.is_some() { Lane::Attacks } else { Lane::Unconfirmed };
+        let open = &mut self.open[lane as usize];
+        open.remove(&flood.key());
+        open.extend(flood.ended_ms.is_none().then(|| (flood.key(), flood.clone())));
+        let change = Change { lane, floods: vec![(flood.key(), flood.clone())], is_replaced: false };
+        self.notifier.on_change(&change, open, &self.keys, self.now);
+    }
+
+    fn begin(&mut self, host: u32, peak_bps: u64) -> Flood {
+        let flood = self.flood(host, peak_bps);
+        self.set(&flood);
+        flood
+    }
+
+    fn end(&mut self, flood: &Flood) {
+        self.set(&Flood { ended_ms: Some(flood.began_ms), ..flood.clone() });
+    }
+
+    fn restart(&mut self) {
+        self.notifier = serde_json::from_str(&serde_json::to_string(&self.notifier).unwrap()).unwrap();
+        let change = Change { lane: Lane::Attacks, floods: Vec::new(), is_replaced: true };
+        self.notifier.on_change(&change, &self.open[0], &self.keys, self.now);
+    }
+
+    /// Returns the titles of what was told meanwhile, up to their colons.
+    fn wait(&mut self, seconds: u32) -> Vec<String> {
+        let before = self.told.len();
+        for _ in 0..2 * seconds {
+            self.now = self.now + Duration::from_millis(500);
+            for lane in [Lane::Attacks, Lane::Unconfirmed] {
+                self.notifier.poll(lane, &self.keys, self.now);
+            }
+            if let Some(notice) = self.notifier.start(self.now) {
+                self.tries += 1;
+                self.told.extend(self.failure.is_none().then_some(notice));
+                self.notifier.on_outcome(self.failure.clone().map_or(Ok(()), Err), self.now);
+            }
+        }
+        let titles = self.told[before..].iter().map(|notice| Message::new(notice.clone(), "").title);
+        titles.map(|title| title.split(':').next().unwrap().into()).collect()
+    }
+}
+
+#[test]
+fn an_attack_is_told_when_it_begins_turns_critical_grows_tenfold_and_ends() {
+    let mut rig = Rig::new("");
+    let flood = rig.begin(1, GIGA / 2);
+    assert_eq!(rig.wait(2), ["Attack"]);
+    for (peak_bps, messages) in [(GIGA - 1, 0), (GIGA, 1), (9 * GIGA, 0), (11 * GIGA, 1)] {
+        rig.set(&Flood { peak_bps, ..flood.clone() });
+        assert_eq!(rig.wait(2), vec!["Attack has grown"; messages]);
+    }
+    rig.end(&flood);
+    assert_eq!(rig.wait(100), ["Attack has ended"]);
+    assert!(rig.told.iter().all(|notice| notice.incident == rig.told[0].incident));
+    assert_eq!([rig.told[0].severity, rig.told[3].severity], [Severity::Warning, Severity::Critical]);
+}
+
+#[test]
+fn only_the_named_customers_floods_are_told_and_only_once_they_are_large_enough() {
+    let mut rig = Rig::new("customers = ['C1']\nfrom_bps = 100");
+    let [small, _] = [(1, 99), (2, GIGA)].map(|(host, bps)| rig.begin(host, bps));
+    rig.set(&Flood { id: None, ..rig.flood(11, GIGA) });
+    rig.set(&Flood { victim: None, customer: None, ..rig.flood(21, 0) });
+    assert!(rig.wait(10).is_empty());
+    rig.set(&Flood { peak_bps: 100, ..small });
+    assert_eq!(rig.wait(10), ["Attack"]);
+}
+
+#[test]
+fn a_campaign_is_one_message_and_its_end_another_but_hides_no_larger_attack() {
+    let mut rig = Rig::new("");
+    let floods = Vec::from_iter((0..3_000).map(|host| rig.begin(host, GIGA + u64::from(host))));
+    assert_eq!(rig.wait(10), ["Campaign"]);
+    let Message { title, notice, .. } = Message::new(rig.told[0].clone(), "");
+    assert_eq!(
+        (title.as_str(), &notice.floods[0]),
+        ("Campaign: 3000 floods on 10 customers", &floods[2_999])
+    );
+
+    let large = rig.begin(5_000, 3 * GIGA);
+    assert_eq!(rig.wait(3), ["Attack"]);
+    rig.set(&Flood { peak_bps: 7 * GIGA, ..floods[7].clone() });
+    assert_eq!(rig.wait(3), ["Attack"]);
+    floods.iter().chain([&large]).for_each(|flood| rig.end(flood));
+    assert_eq!(rig.wait(600), ["Attack has ended", "Attack has ended", "Campaign has ended"]);
+    rig.begin(6_000, 1);
+    assert_eq!(rig.wait(3), ["Attack"]);
+}
+
+#[test]
+fn a_flood_that_hops_for_an_hour_makes_few_messages_and_each_hop_is_counted() {
+    let mut rig = Rig::new("");
+    for host in 0..240 {
+        let flood = rig.begin(host, GIGA);
+        rig.wait(15);
+        rig.end(&flood);
+    }
+    rig.wait(100);
+    let ends = rig.told.iter().filter(|notice| notice.event == Step::Ended);
+    assert_eq!((rig.told.len(), ends.map(|notice| notice.count).sum::<usize>()), (23, 240));
+}
+
+#[test]
+fn a_small_attack_that_joins_a_campaign_is_told_when_that_closes() {
+    let mut rig = Rig::new("");
+    (0..20).for_each(|host| _ = rig.begin(host, GIGA));
+    rig.wait(30);
+    let small = rig.begin(99, 1);
+    assert_eq!(rig.wait(63), ["Campaign has grown"]);
+    assert_eq!(rig.told[1].floods, [small]);
+}
+
+#[test]
+fn a_liars_floods_are_never_critical_and_hide_no_attack() {
+    let mut rig = Rig::new("unconfirmed = true");
+    (0..100).for_each(|host| rig.set(&Flood { id: None, ..rig.flood(host, 1_000 * GIGA) }));
+    rig.begin(200, 1);
+    assert_eq!(rig.wait(10), ["Attack", "Unconfirmed campaign"]);
+    assert_eq!(rig.told[1].severity, Severity::Warning);
+}
+
+#[test]
+fn a_restart_repeats_nothing_and_ends_what_ended_meanwhile() {
+    let mut rig = Rig::new("");
+    let [_, ending] = [1, 2].map(|host| rig.begin(host, GIGA));
+    rig.wait(10);
+    let members = Vec::from_iter((10..30).map(|host| rig.begin(host, GIGA)));
+    rig.wait(10);
+    rig.open[0].remove(&ending.key());
+    let new = rig.flood(50, 1);
+    rig.open[0].insert(new.key(), new);
+    rig.restart();
+    assert_eq!(rig.wait(100), ["Attack has ended", "Attack"]);
+    members.iter().for_each(|flood| rig.end(flood));
+    assert_eq!(rig.wait(2), ["Campaign has ended"]);
+}
+
+#[test]
+fn messages_wait_in_order_for_a_service_that_is_down_unless_it_rejects_them() {
+    let retry_after = Some(Duration::from_secs(200));
+    for (failure, tries, expected) in [
+        (Failure::default(), 10, &["Attack", "Attack has ended"][..]),
+        (Failure { retry_after, ..Failure::default() }, 2, &["Attack", "Attack has ended"]),
+        (Failure { is_final: true, ..Failure::default() }, 1, &["Attack has ended"]),
+    ] {
+        let mut rig = Rig { failure: Some(failure), ..Rig::default() };
+        let flood = rig.begin(1, GIGA);
+        rig.wait(300);
+        assert_eq!((rig.tries, rig.notifier.error.is_some()), (tries, true));
+        rig.failure = None;
+        rig.end(&flood);
+        rig.restart();
+        assert_eq!(rig.wait(5), expected);
+    }
+}
