@@ -38,6 +38,7 @@ Each event is one TCP connection, which costs the controller about 110 µs. Plan
 | Sizes and reports by difference, and requests on one thread of their own | 278 to 557, in four runs |
 | Also: plan 12 attacks at a time between deliveries, oldest first among like sizes, and hash maps | 181 |
 | The same with two threads for requests | 174 |
+| The same in a release build, on the full rig and an idle machine (before: 389 to 400) | 179 |
 
 The three changes of the third row were not measured apart. **The target is missed.** What is left is mostly the connections. Keeping them open would help with real receivers, but not with the storm's, which closes each.
 It would also let one connection hold up a receiver that serves one at a time, so it was not built.
@@ -54,4 +55,4 @@ One thread for requests cut the CPU of a start on 1,000 routes from 1.58 to 1.08
 | 10,000 | 1.0 to 1.3 | 0.32 to 0.42 | 1.4 to 1.9 | 0.3 to 0.4 |
 | 100,000 | 1.1 | 0.49 to 0.55 | 14.6 to 18.6 | 0.3 to 0.5 |
 
-Ten times the attacks cost 10.1, 10.4 and 12.4 times the CPU. No step scans. I take the excess for cache misses and deeper trees, but this VM counts no instructions.
+Once the reports have gone out, the whole idle process takes 0.7% of a core with 10,000 attacks, and 0.6% with 100,000. Ten times the attacks cost 10.1, 10.4, 10.9 and 12.4 times the CPU. No step scans. I take the excess for cache misses and deeper trees, but this VM counts no instructions.
