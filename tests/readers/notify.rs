@@ -227,7 +227,7 @@ fn mail_and_its_password_go_only_over_tls_to_a_server_that_is_trusted() {
         &format!("[notify.stranger]\n{keys}\n[notify.trusted]\n{keys}\nca_file = 'ca.pem'"),
     );
     let key = PrivateKeyDer::Pkcs8(own.signing_key.serialize_der().into());
-    let tls = rustls::ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
+    let tls = rustls::ServerConfig::builder_with_provider(floodwatch_daemon::certificate::provider())
         .with_safe_default_protocol_versions()
         .unwrap()
         .with_no_client_auth()
