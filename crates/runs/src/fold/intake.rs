@@ -20,6 +20,7 @@ pub(super) const VICTIM_BYTES: usize = 48;
 const BEGIN_BYTES: usize = 72;
 const USUAL_RUN_BYTES: usize = 10;
 /// The lane of changes has this part of the room whatever else waits, so that a campaign starves no heartbeat or end.
+/// It has no more, since a large new flood waits for the fold that is under way, and a campaign's sizes change in waves.
 const CHANGES_PART: usize = 4;
 
 /// Which batches to fold, in the order of their numbers in each lane.
@@ -28,12 +29,11 @@ pub(super) fn choose<'a>(context: &Context<'a>, inbox: &'a Inbox, room_bytes: us
         |lane| -> Vec<Vec<&Arrival>> { foldable(context, inbox, lane).map(Vec::from_iter).collect() };
     let (new, changes) = (queues(Lane::New), queues(Lane::Changes));
     let changes = in_turn(context, changes);
-    let (_, changes_bytes) = fitting(&changes, room_bytes / CHANGES_PART);
+    let (changes, changes_bytes) = fitting(&changes, room_bytes / CHANGES_PART);
     let overtaking =
         inbox.overtaking(context.folds()).filter(|arrival| true_send_time(context.time, arrival).is_some());
     let new = largest_first(new, overtaking);
-    let (new, new_bytes) = fitting(&new, room_bytes.saturating_sub(changes_bytes));
-    [new, fitting(&changes, room_bytes.saturating_sub(new_bytes)).0].concat()
+    [fitting(&new, room_bytes.saturating_sub(changes_bytes)).0, changes].concat()
 }
 
 /// For each sender, the batches that could be folded now.
