@@ -140,16 +140,15 @@ impl Roster {
         }
     }
 
-    /// The cell that the run's witnesses are in now, if most have left its own.
-    pub(crate) fn new_cell_of(&self, run: &Run) -> Option<CellId> {
+    /// The cell of the region that the run's witnesses are in now, if most have left its own.
+    pub(crate) fn new_cell_of(&self, region: &RegionName, run: &Run) -> Option<CellId> {
         let GroupId::Cell(own) = run.group else { return None };
-        let own = *self.cells.get(&own)?;
+        let own = self.cells.get(&own);
         let places =
             run.witnesses.iter().filter_map(|witness| Some(self.topology.place_of(witness.vantage)?.0));
-        let elsewhere = places.filter(|&place| place != own);
+        let elsewhere = places.filter(|place| Some(place) != own);
         let cell = &self.topology.cells()[elsewhere.clone().next()?];
-        let is_in_region = self.topology.cells()[own].region == cell.region;
-        (is_in_region && 2 * elsewhere.count() > run.witnesses.len())
+        (cell.region == *region && 2 * elsewhere.count() > run.witnesses.len())
             .then(|| self.topology.cell_id(&cell.name))
     }
 

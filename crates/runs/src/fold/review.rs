@@ -172,7 +172,9 @@ impl<'a> Review<'a> {
         let (context, run) = (self.recorded.context, &held.run);
         let extent = Extent::of(held, self.runs, self.senders, self.now.at, context.may_be_listed(run));
         let is_left = !self.senders.follows(held) && context.roster.protects(run.victim);
-        let Some(cell) = is_left.then(|| context.roster.new_cell_of(run)).flatten() else { return extent };
+        let Some(cell) = is_left.then(|| context.roster.new_cell_of(context.region, run)).flatten() else {
+            return extent;
+        };
         let watched = context.folds().watched().first_after(cell, extent.flooded.until, run.end_delay());
         if watched.is_none() {
             self.await_evidence();
@@ -383,7 +385,7 @@ impl<'a> Review<'a> {
             let (held, Extent { standing, flooded, .. }) = (&self.runs[place], self.extent(place));
             if standing != Standing::Over
                 && needs_handover(held, self.runs, self.senders)
-                && self.recorded.context.roster.new_cell_of(&held.run).is_none()
+                && self.recorded.context.roster.new_cell_of(self.recorded.context.region, &held.run).is_none()
             {
                 self.outcome.progress.handovers.push(held.run.id);
             }
