@@ -65,6 +65,8 @@ pub struct Pace {
     covered: Micros,
     /// The start of the coarse clock's tick that late datagrams are filling.
     filling: Option<Micros>,
+    /// The samples that they have put into it.
+    filled: f32,
     /// When its first datagram arrived.
     began: Option<Micros>,
     /// When the first datagram after its latest outage was sent.
@@ -152,13 +154,27 @@ impl Pace {
         let (last, before) = (std::mem::replace(&mut self.last, at), self.lump.samples);
         self.lump.samples += samples;
         self.lump.datagrams = self.lump.datagrams.saturating_add(1);
-        let tick = if let Departure::Within(tick) = departure { Some(tick) } else { None };
-        self.filling = tick.as_ref().map(|tick| tick.start);
+        let tick = match departure {
+            Departure::Within(tick) => Some(self.fill_tick(tick, now, last, samples)),
+            _ => {
+                self.filling = None;
+                None
+            }
+        };
         if self.lump.gap.is_empty() {
             return tick;
         }
         self.covered += at - last.max(self.lump.gap.start);
         tick.or_else(|| Some(self.span(last..at, before)))
+    }
+
+    /// A tick that is not over yet is filled in order, at the usual rate. If each datagram reached back to its start,
+    /// they would all pile up there.
+    fn fill_tick(&mut self, tick: Range<Micros>, now: Micros, last: Micros, samples: f32) -> Range<Micros> {
+        let before = if self.filling.replace(tick.start) == Some(tick.start) { self.filled } else { 0.0 };
+        self.filled = before + samples;
+        let taken = self.rate().filter(|_| tick.end == now).map_or(0, |rate| (before / rate * 1e6) as Micros);
+        tick.start + taken.min(last.min(tick.end).saturating_sub(tick.start))..tick.end
     }
 
     /// Nothing was lost in the pause, so the sender or its path held the samples back, or it has too few
