@@ -20,7 +20,7 @@ use crate::prefetch::prefetch;
 use crate::quality::Quality;
 use crate::scratch::Scratch;
 use crate::settings::Settings;
-use crate::timing::{Dating, Micros, Pace, micros, mono};
+use crate::timing::{Micros, Pace, micros, mono};
 use crate::watermark::{MAJOR_SHARE, Sender, Watermark};
 use crate::{netflow, sflow};
 
@@ -59,7 +59,7 @@ impl Router {
     pub fn new(tunnels: Arc<TunnelEnds>) -> Self {
         let (quality, background, evenness, netflow, sflow, counters) = Default::default();
         Self {
-            settings: Settings { tunnels, roster: ExportSettings::default(), dating: Dating::default() },
+            settings: Settings { tunnels, roster: ExportSettings::default() },
             now: 0,
             quality,
             background,
@@ -70,11 +70,6 @@ impl Router {
             watermark: Watermark::default(),
             rescaling: Rescaling::None,
         }
-    }
-
-    pub fn with_dating(mut self, dating: Dating) -> Self {
-        self.settings.dating = dating;
-        self
     }
 
     /// What the roster says of it. Whatever the exports state themselves comes first.

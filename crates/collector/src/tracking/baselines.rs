@@ -22,7 +22,7 @@ pub struct Baselines {
     pub cell: CellId,
     /// Each of its routers, and how new that which it knows of the router is.
     pub routers: Vec<(VantageId, UnixMs)>,
-    normals: Normals,
+    pub(crate) normals: Normals,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ use crate::health::{Counters, Refused};
 use crate::quality::MOST_LOST;
 use crate::scratch::Scratch;
 use crate::settings::Settings;
-use crate::timing::{Arrival, Came, Dating, Departure, MAX_GAP, Micros, Pace};
+use crate::timing::{Arrival, Came, MAX_GAP, Micros, Pace};
 use crate::watermark::Sender;
 
 #[derive(Default)]
@@ -66,11 +66,8 @@ impl Feed {
             Arrival::Late => None,
             Arrival::Next(lost) => Some(lost),
         };
-        let recently = stream.uptime.sent(now, datagram.uptime_ms);
-        let departure = match settings.dating {
-            Dating::Recent => Departure::At(recently),
-            Dating::Exact => stream.clock.departure(now, datagram.uptime_ms),
-        };
+        stream.uptime.observe(now, datagram.uptime_ms);
+        let departure = stream.clock.departure(now, datagram.uptime_ms);
         let rate = stream.pace.weight().max(1.0);
         let listed_rate = settings.roster.sampling_rate.map_or(0, u32::from);
         let decoded = read_samples(&datagram, &settings.tunnels, listed_rate, scratch, batch, &mut |count| {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use floodwatch_flow::Format::{Ipfix, Netflow5, Netflow9};
 use floodwatch_flow::Router;
-use floodwatch_model::claim::Class;
 use floodwatch_model::link::Abstention::{NoRate, NoSamples, Slow};
 use floodwatch_model::sample::Sample;
+use floodwatch_model::shape::Class;
 
 use crate::agent::Agent;
 use crate::exporter::*;

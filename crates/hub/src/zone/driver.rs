@@ -67,7 +67,7 @@ impl Driver {
                 Some(event) = self.from_disk.recv() => match event {
                     DiskEvent::Synced => self.replica.on_synced(),
                     DiskEvent::Failed(error) => return error.context(format!("in zone {}", self.zone.entry.name)),
-                    DiskEvent::Damaged(_) | DiskEvent::Kept(_) | DiskEvent::Loaded(..) => {}
+                    DiskEvent::Damaged(_) | DiskEvent::Loaded(..) => {}
                 },
                 Some(input) = self.inbox.recv(), if self.replica.has_room() => self.take(input),
                 () = sleep(rest) => {}

@@ -16,9 +16,8 @@ use floodwatch_model::topology::Cell;
 use floodwatch_record::{Begin, Key, RegionState};
 use floodwatch_runs::Roster;
 
-use crate::kept::Peak;
+use crate::kept::{Episode, Peak};
 use crate::links::attacks_of_format_1;
-use crate::region::Episode;
 
 /// Takes over the attacks that are open in the ledger, but that the fold did not begin.
 #[derive(Clone, Debug, Default)]
@@ -68,11 +67,11 @@ pub(super) fn runs_of_kept(roster: &Roster, region: &RegionName, flood: &Episode
     let mut runs = runs_of(
         roster,
         region,
-        &flood.to_begin(),
+        &flood.begin,
         flood.seen,
         Versions { config: u64::MAX, maintenance: flood.schedule },
     );
-    if flood.is_calm() {
+    if flood.is_calm {
         for run in &mut runs {
             run.state =
                 RunState::Closed { calm: Period { from: flood.seen, until: flood.seen + CALM_BEFORE_CLEAR } };

@@ -1,6 +1,6 @@
 //! When a shape's samples began and were last seen, and so their rate. The loudest routers can stretch none of it.
 
-use floodwatch_model::claim::Size;
+use floodwatch_model::shape::Size;
 use floodwatch_rule::poisson::by_chance;
 use floodwatch_rule::tiers;
 use floodwatch_rule::trim::trimmed;

@@ -3,8 +3,8 @@
 //! All of their formats begin with the same means. Of what follows those, it matters only whether some keys had no
 //! room. They kept no peaks, so each mean is taken to have stood for days.
 
-use floodwatch_model::claim::Class;
 use floodwatch_model::names::VantageId;
+use floodwatch_model::shape::Class;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::Deserialize;

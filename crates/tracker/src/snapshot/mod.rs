@@ -6,8 +6,8 @@
 mod former;
 mod restore;
 
-use floodwatch_model::claim::Class;
 use floodwatch_model::names::VantageId;
+use floodwatch_model::shape::Class;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
