@@ -3,6 +3,9 @@
 //! Both streams start at the cursor, and neither has a gap, so a verdict is new exactly if its `seq` is its
 //! region's highest yet. What a stream replays is held back until it has caught up with that region, so that a
 //! flood which is long over never shows as open. A replay that takes longer than a snapshot would is given up for one.
+//!
+//! A hub replays what it has copied of a zone that it no longer reaches, and then confirms none of that zone's regions.
+//! Those verdicts count once the replay is over, or one such zone would keep the attacks of all from being current.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,6 +28,8 @@ use crate::{Arrival, Board, Client, Error, Event, Seen, Subscription};
 const MAX_HELD: usize = 1_000;
 /// How long a replay may take, beyond twice what the last snapshot took.
 const REPLAY_PATIENCE: Duration = Duration::from_secs(1);
+/// A replay that brings nothing for this long is over, if its server vouches for other regions.
+const REPLAY_OVER_AFTER: Duration = Duration::from_millis(500);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 pub type OpenAttacks = BTreeMap<AttackId, Attack>;
@@ -74,6 +79,9 @@ struct Stream {
     stamp: UnixMs,
     /// Its news of the other regions.
     held: Vec<Verdict>,
+    /// The cluster's time in the first statuses after the last of those.
+    quiet_since: Option<UnixMs>,
+    server: usize,
 }
 
 impl AttackFeed {
@@ -180,7 +188,7 @@ impl AttackFeed {
         }
     }
 
-    fn on_arrival(&mut self, Arrival { lane, at, event, .. }: Arrival) -> Option<AttackUpdate> {
+    fn on_arrival(&mut self, Arrival { server, lane, at, event }: Arrival) -> Option<AttackUpdate> {
         let is_fetching = !self.snapshot.is_empty();
         match event {
             Event::Restored(gone) => {
@@ -206,8 +214,11 @@ impl AttackFeed {
                 self.streams[lane].stamp = statuses.now_ms;
                 let live: BTreeSet<_> =
                     statuses.regions.into_iter().filter(is_confirmed).map(|s| s.region).collect();
+                let quiet =
+                    statuses.now_ms.since(*self.streams[lane].quiet_since.get_or_insert(statuses.now_ms));
+                let is_over = quiet >= REPLAY_OVER_AFTER && !live.is_empty();
                 let due: Vec<_> =
-                    self.streams[lane].held.extract_if(.., |v| live.contains(&v.region)).collect();
+                    self.streams[lane].held.extract_if(.., |v| is_over || live.contains(&v.region)).collect();
                 (self.streams[lane].live, self.streams[lane].heard) = (live, at.mono);
                 let age = |verdict: &Verdict| statuses.now_ms.since(verdict.epoch.start());
                 let news = due.iter().filter(|verdict| self.apply(verdict, age(verdict))).count();
@@ -226,6 +237,7 @@ impl AttackFeed {
                     self.apply(&verdict, age).then_some(AttackUpdate::Verdict { verdict, age })
                 } else {
                     stream.held.push(verdict);
+                    (stream.quiet_since, stream.server) = (None, server);
                     None
                 };
                 self.review_replays();
@@ -242,6 +254,9 @@ impl AttackFeed {
         let held = self.streams[0].held.len().max(self.streams[1].held.len());
         self.behind_since = (held > 0).then(|| self.behind_since.unwrap_or_else(Instant::now));
         if held > MAX_HELD || self.behind_since.is_some_and(|since| since.elapsed() > self.patience) {
+            // Another hub's copy may be so much shorter that its snapshot would lead to the same replay.
+            let furthest = self.streams.iter().max_by_key(|stream| stream.held.len());
+            furthest.into_iter().for_each(|stream| self.client.prefer(stream.server));
             self.fetch_snapshot(Duration::ZERO);
         }
     }

@@ -301,6 +301,15 @@ impl Client {
         Ok(self.in_turn())
     }
 
+    /// That server is asked first, until another answers in its place.
+    pub(crate) fn prefer(&self, server: usize) {
+        self.preferred.store(server, Ordering::Relaxed);
+    }
+
+    pub(crate) fn has_missed_a_zone(&self) -> bool {
+        self.missed.lock().expect("nothing panics under this lock").is_some()
+    }
+
     fn in_turn(&self) -> impl Iterator<Item = usize> + use<> {
         let (first, count) = (self.preferred.load(Ordering::Relaxed), self.servers.len());
         (first..first + count).map(move |server| server % count)
