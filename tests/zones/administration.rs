@@ -13,9 +13,7 @@ fn routes(fleet: &Fleet) -> String {
     column(&fleet.get(HUBS[1], "/v1/diversions").1["diversions"], "prefix")
 }
 
-#[test]
-fn an_order_that_misses_a_zone_says_so_and_never_arrives_late() {
-    let mut fleet = Fleet::start();
+fn start_controller(fleet: &mut Fleet) {
     fleet.write("obey.sh", "#!/bin/sh\ncat >/dev/null\n");
     fs::set_permissions(fleet.path("obey.sh"), fs::Permissions::from_mode(0o755)).unwrap();
     let output = "[output.log]\nkind = 'command'\nprogram = 'obey.sh'\n";
@@ -24,8 +22,39 @@ fn an_order_that_misses_a_zone_says_so_and_never_arrives_late() {
         &format!("allow = ['203.0.113.0/24', '198.51.100.0/24']\nhold_s = 0.2\n{output}"),
     );
     fleet.spawn("controller", "controller --config reader.toml --rules rules.toml --state-dir state");
+}
+
+#[test]
+fn a_controller_goes_on_while_the_hubs_have_unequal_copies_of_a_zone_that_is_cut_off() {
+    let mut fleet = Fleet::start();
+    fleet.kill("h0");
+    fleet.flood("nyc", "203.0.113.1");
+    fleet.until_reading(HUBS[1], "clear clear attack");
+    fleet.cut_us(true);
+    fleet.start_hub(0);
+    HUBS.iter().for_each(|hub| fleet.until_reading(hub, "clear clear unknown"));
+    start_controller(&mut fleet);
+    fleet.flood("ams", "198.51.100.1");
+    wait_for("both routes", || routes(&fleet) == "198.51.100.0/24 203.0.113.0/24");
+    fleet.calm();
+    wait_for("the release in the zone in reach", || routes(&fleet) == "203.0.113.0/24");
+}
+
+#[test]
+fn an_order_that_misses_a_zone_says_so_and_never_arrives_late() {
+    let mut fleet = Fleet::start();
+    start_controller(&mut fleet);
     fleet.flood("nyc", "203.0.113.1");
     wait_for("the diversion", || routes(&fleet) == "203.0.113.0/24");
+
+    let name = fleet.list(HUBS[0], "/v1/controllers")["controllers"]
+        .as_object()
+        .unwrap()
+        .keys()
+        .next()
+        .cloned()
+        .unwrap();
+    assert!(fleet.list(HUBS[0], &format!("/v1/controllers/{name}"))["rows"].is_array());
 
     // The hub has yet to notice the cut, so the order is on its way when the link stands still.
     fleet.cut_us(true);

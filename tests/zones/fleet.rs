@@ -154,6 +154,10 @@ impl Fleet {
             .map_or((0, Value::Null), |answer| (answer.status().as_u16(), answer.json().unwrap_or_default()))
     }
 
+    pub fn metrics(&self, base: &str) -> String {
+        self.http.get(format!("{base}/metrics")).send().unwrap().text().unwrap()
+    }
+
     /// The first answer that is whole.
     #[track_caller]
     pub fn list(&self, base: &str, path: &str) -> Value {

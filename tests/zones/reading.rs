@@ -1,6 +1,8 @@
 //! What readers get from the hubs, through a cut, a lost hub and a lost zone.
 
-use std::fs;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::time::SystemTime;
 
 use serde_json::{Value, json};
 
@@ -33,6 +35,8 @@ fn a_zone_that_is_cut_off_goes_on_and_a_reader_that_moves_misses_nothing() {
     wait_for("its size", || {
         fleet.list(HUBS[1], "/v1/attacks?open=true")["attacks"][0]["pps"].as_u64() > Some(0)
     });
+
+    assert_eq!(column(&fleet.list(HUBS[1], "/v1/growth")["attacks"], "victim"), "203.0.113.1/32");
 
     fleet.cut_us(true);
     fleet.flood("ams", "203.0.113.2");
@@ -94,8 +98,66 @@ fn a_zone_that_is_cut_off_goes_on_and_a_reader_that_moves_misses_nothing() {
     for path in ["/v1/coverage", "/v1/regions/nyc", "/openapi.json", &format!("/v1/attacks/{id}/sizes")] {
         assert!(fleet.list(HUBS[0], path).is_object(), "{path}");
     }
-    let metrics = || fleet.http.get(format!("{}/metrics", HUBS[0])).send().unwrap().text().unwrap();
-    wait_for("the metrics", || metrics().contains("floodwatch_zone_up{zone=\"us\"} 1"));
+    wait_for("the metrics", || fleet.metrics(HUBS[0]).contains("floodwatch_zone_up{zone=\"us\"} 1"));
+}
+
+#[test]
+fn an_empty_hub_copies_past_a_slot_that_every_server_has_lost() {
+    let mut fleet = Fleet::start();
+    let index = fleet.path("us/data/s0/log/index");
+    for (region, victim) in [("nyc", "203.0.113.1"), ("ams", "203.0.113.2"), ("nyc", "203.0.113.3")] {
+        fleet.flood(region, victim);
+        wait_for(victim, || {
+            column(&fleet.list(HUBS[0], "/v1/attacks")["attacks"], "victim").contains(victim)
+        });
+        // Once the index is saved, the next write lets the journal forget the first verdict.
+        let shown = SystemTime::now();
+        wait_for("the upkeep", || {
+            region != "ams" || fs::metadata(&index).is_ok_and(|it| it.modified().unwrap() > shown)
+        });
+    }
+    fleet.kill("h");
+    fleet.calm();
+    fleet.until_reading(US, "clear");
+    let verdicts = fleet.history(US, "nyc").len();
+    fleet.kill("us-s");
+    let path = fleet.path("us/data/s0/log/slots");
+    // A record begins with its region, its `seq`, and an epoch of several bytes.
+    let is_record = |start: &[u8]| start[..5] == *b"\x03nyc\x02" && start[5] >= 0x80;
+    let record = fs::read(&path).unwrap().windows(6).position(is_record).unwrap();
+    File::options().write(true).open(path).unwrap().write_all_at(b"gone", record as u64).unwrap();
+    for gone in ["us/data/s1", "us/data/s2", "data"] {
+        fs::remove_dir_all(fleet.path(gone)).unwrap();
+    }
+    fleet.run("ledger recover --config us/server-s0.toml --accept-risk", 0);
+    fleet.start_servers("us");
+    for hub in [1, 1] {
+        fleet.start_hub(hub);
+        fleet.until_reading(HUBS[hub], "clear clear clear");
+    }
+    let page = fleet.list(HUBS[1], "/v1/regions/nyc/verdicts?after=1");
+    assert!(page["lost"] == 1 && page["verdicts"].as_array().unwrap().len() >= verdicts - 1, "{page}");
+    let search = |query: &str| {
+        let is_answered = |(status, page): &(u16, Value)| *status == 200 && page["missed"].is_null();
+        eventually("a search", || {
+            Some(fleet.get(HUBS[1], &format!("/v1/attacks{query}"))).filter(is_answered)
+        })
+        .1
+    };
+    let page = search("");
+    assert_eq!(
+        (column(&page["attacks"], "victim"), &page["incomplete"]),
+        ("203.0.113.3/32 203.0.113.2/32".into(), &json!(true))
+    );
+    assert_eq!(
+        search(&format!("?before={}", page["attacks"][1]["id"].as_str().unwrap()))["attacks"],
+        json!([])
+    );
+    assert_eq!(
+        fleet.history(HUBS[0], "nyc")[1]["began"][0]["victim"],
+        "203.0.113.1/32",
+        "the older copy has lost it too"
+    );
 }
 
 #[test]
@@ -128,6 +190,11 @@ fn a_destroyed_zone_is_rebuilt_from_the_longer_copy() {
     assert_eq!(column(&fleet.list(US, "/v1/prefixes")["prefixes"], "customer"), "new shop acme");
     fleet.calm();
     fleet.until_reading(HUBS[0], "clear clear clear");
+    let slots = File::options().write(true).open(fleet.path("data/h1/us/log/slots")).unwrap();
+    slots.write_all_at(b"damage", 200).unwrap();
+    let is_whole = || fleet.attempt(&format!("backup --zone us --server {} whole.backup", HUBS[1])).0 == 0;
+    wait_for("the hub to mend its copy", is_whole);
+    wait_for("the repair to be counted", || !fleet.metrics(HUBS[1]).contains("disk_damage_repaired_total 0"));
     let ledger = |hub| {
         eventually("an identity", || Some(fleet.get(hub, "/v1/regions").1["ledger"].as_str()?.to_owned()))
     };

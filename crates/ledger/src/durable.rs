@@ -127,15 +127,18 @@ impl Write {
 }
 
 impl Write {
-    /// For a copy of a ledger, which never votes. It has every slot up to `head`, once it has these.
-    pub fn of_copy(ledger: LedgerId, head: Link, slots: Vec<Slot>, state: Option<(Link, Bytes)>) -> Self {
+    /// For a copy of a ledger, which never votes. With these slots it has all up to `head`, but for the `holes`.
+    pub fn of_copy(
+        ledger: LedgerId,
+        (head, holes): (Link, &[Gap]),
+        slots: Vec<Slot>,
+        state: Option<(Link, Bytes)>,
+    ) -> Self {
         let members = Members { ledger, founded: 0, voters: BTreeSet::new(), fenced: BTreeSet::new() };
         let checkpoint = state.map(|(link, state)| Checkpoint { link, members: members.clone(), state });
-        Self {
-            meta: Meta { members: Some(members), tip: Tip::at(head), ..Meta::default() },
-            checkpoint,
-            slots,
-        }
+        let mut meta = Meta { members: Some(members), tip: Tip::at(head), ..Meta::default() };
+        holes.iter().for_each(|hole| meta.gaps.add(*hole));
+        Self { meta, checkpoint, slots }
     }
 }
 

@@ -18,7 +18,7 @@ const PART: &str = "v2~";
 pub struct Cursors {
     /// Of different ledgers.
     pub parts: Vec<Cursor>,
-    /// The reader needs all verdicts of a ledger that has no part. Otherwise it starts at that ledger's end.
+    /// The reader needs all verdicts of a zone that has no part. Otherwise a hub starts it at that zone's end.
     pub reads_others_whole: bool,
 }
 
@@ -29,11 +29,10 @@ impl Cursors {
 
     /// Takes the part for the server of one ledger. A lone part is that server's to judge, whichever ledger it names.
     pub fn take_own(&mut self, ledger: Option<LedgerId>) -> Option<Cursor> {
-        if self.parts.len() == 1 && !self.reads_others_whole {
-            return self.parts.pop();
+        match self.parts.len() == 1 && !self.reads_others_whole {
+            true => self.parts.pop(),
+            false => self.take(ledger?),
         }
-        let ledger = ledger?;
-        self.take(ledger).or(self.reads_others_whole.then(|| Cursor::at_start(ledger)))
     }
 
     /// None if that is no position at all.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use floodwatch_ledger::{Checkpoint, LedgerId, Link, Slot};
+use floodwatch_ledger::{LedgerId, Link, Slot};
 use floodwatch_model::attack::Unwatched;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, Statuses};
@@ -28,10 +28,11 @@ pub struct Mirror {
 }
 
 impl Mirror {
-    pub fn at(checkpoint: &Checkpoint) -> Result<Self, BadBytes> {
-        let (state, mut publisher) = (State::restore(&checkpoint.state)?, Publisher::default());
-        *publisher.tail() = Tail::at(checkpoint.link, &state);
-        Ok(Self { ledger: Some(checkpoint.members.ledger), head: checkpoint.link, state, publisher })
+    /// Goes on from the state after that slot. After an error nothing has changed.
+    pub fn restore(&mut self, link: Link, state: &[u8]) -> Result<(), BadBytes> {
+        (self.state, self.head) = (State::restore(state)?, link);
+        *self.publisher.tail() = Tail::at(link, &self.state);
+        Ok(())
     }
 
     pub fn head(&self) -> Link {

@@ -7,6 +7,7 @@ pub use crate::api::callers::Callers;
 pub use crate::api::connection::Connection;
 pub use crate::api::error::{Answer, Refusal};
 pub use crate::api::events::EventWriter;
+pub use crate::api::growth::{GrowthLog, Selection as GrowthSelection};
 pub use crate::api::maintenance::{MaintenanceChange, MaintenancePage, page as maintenance_page};
 pub use crate::api::orders::read_order;
 pub use crate::api::prefixes::Selection as PrefixSelection;
@@ -14,9 +15,9 @@ pub use crate::api::provision::{
     MAX_BODY_BYTES as MAX_EDIT_BYTES, read_body as read_edit, request as edit_request,
 };
 pub use crate::api::regions::{Range, page_of_verdicts};
-pub use crate::api::replica::{self, Head};
+pub use crate::api::replica::{self, Head, Skip};
 pub use crate::api::serve::listen;
-pub use crate::api::stream::{Asked, REPLAY_BYTES, Selection as StreamSelection, event_stream};
+pub use crate::api::stream::{Asked, REPLAY_BYTES, Selection as StreamSelection, event_stream, lost_cursor};
 pub use crate::api::unconfirmed::{page_len as unconfirmed_page_len, rank_text};
 pub use crate::api::vantages::count_coverage;
 pub use crate::api::{no_parameters, with_common_routes};

@@ -98,7 +98,7 @@ impl Store {
     }
 
     /// The last that was written.
-    pub(crate) fn checkpoint(&self) -> Option<Checkpoint> {
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
         let unsettled = self.0.unsettled.lock().checkpoint.clone();
         unsettled.map(|(_, checkpoint)| checkpoint).or_else(|| self.0.folder.load(CHECKPOINT))
     }

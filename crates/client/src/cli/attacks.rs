@@ -84,7 +84,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         None => args.list(&client).await?,
     };
-    if page.incomplete {
+    // The client has named any zone that a hub cannot reach.
+    if page.incomplete && !client.has_missed_a_zone() {
         eprintln!("warning: every server has lost a part of the history, so this list may lack attacks");
     }
     for gap in &page.unwatched {

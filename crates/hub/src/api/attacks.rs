@@ -1,30 +1,24 @@
 //! Attacks. The copies say which there are, so that a list matches its cursor. Only their sizes now come from the zones.
 
-use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
 use axum::http::request::Parts;
-use axum::http::{Method, StatusCode};
 use axum::response::Response;
 use floodwatch_model::attack::{Attack, AttackId, AttackPage};
-use floodwatch_model::run::Size;
 use floodwatch_node::OpenAttacks;
 use floodwatch_server::shared::{
-    Answer, AttackSelection, DatedAttack, Refusal, as_of, newest_gaps, replica, search_open,
+    Answer, AttackSelection, DatedAttack, Refusal, as_of, newest_gaps, search_open,
 };
 use floodwatch_store::Found;
 use futures_util::future::join_all;
 
 use super::{Hub, listed, search};
-use crate::merge::Reading;
-use crate::zone::{Reply, Request};
-
-/// With the read before it, that leaves time to send the answer within the page's 1.5 s.
-const SIZES_WITHIN: Duration = Duration::from_millis(800);
+use crate::merge::{Reading, View};
+use crate::zone::{Reply, Request, Sizes};
 
 pub async fn list(
     State(hub): State<Arc<Hub>>,
@@ -33,7 +27,7 @@ pub async fn list(
     let Query(selection) = query?;
     let (search, limit) = (selection.search()?, selection.page_len());
     let zones = hub.zones_of(search.region.as_ref())?;
-    let mut reading = hub.read(&zones).await;
+    let (reading, sizes) = hub.read_with_sizes(&zones).await;
     let before = match &selection.before {
         Some(id) => Some(hub.attack(&reading, id).await?),
         None => None,
@@ -41,7 +35,7 @@ pub async fn list(
     let gaps = zones.iter().flat_map(|&zone| reading.view.zones[zone].unwatched.iter().cloned());
     let unwatched =
         if selection.open || before.is_some() { Vec::new() } else { newest_gaps(gaps.collect(), &search) };
-    let Found { mut attacks, next, is_incomplete } = match selection.open {
+    let Found { attacks, next, is_incomplete } = match selection.open {
         true => {
             let open: Vec<_> =
                 zones.iter().filter_map(|&zone| reading.view.zones[zone].open.clone()).collect();
@@ -57,10 +51,12 @@ pub async fn list(
         }
         false => search::recorded(&hub, &reading.view, &zones, search, before.map(|it| it.id), limit).await?,
     };
-    hub.add_sizes(&mut reading, &mut attacks).await;
     let (cursor, missed) = (reading.view.cursors().to_string(), reading.missed(zones));
     hub.compute(move || {
-        let attacks = attacks.into_iter().map(DatedAttack::from).collect();
+        let attacks = attacks
+            .into_iter()
+            .map(|attack| DatedAttack::from(sized(attack, &reading.view, &sizes)))
+            .collect();
         listed(AttackPage { attacks, cursor, next, incomplete: is_incomplete, unwatched }, &missed)
     })
     .await
@@ -69,10 +65,8 @@ pub async fn list(
 pub async fn one(State(hub): State<Arc<Hub>>, id: Result<Path<AttackId>, PathRejection>) -> Answer<Response> {
     let Path(id) = id?;
     let zone = hub.zone_of(&id.region)?;
-    let mut reading = hub.read(&[zone]).await;
-    let mut attack = [hub.attack(&reading, &id).await?];
-    hub.add_sizes(&mut reading, &mut attack).await;
-    let [attack] = attack;
+    let (reading, sizes) = hub.read_with_sizes(&[zone]).await;
+    let attack = sized(hub.attack(&reading, &id).await?, &reading.view, &sizes);
     Ok(listed(DatedAttack::from(attack), &reading.missed([zone])))
 }
 
@@ -106,30 +100,43 @@ impl Hub {
         as_of(open, stored.map_err(Refusal::unavailable)?.ok_or_else(missing)?)
     }
 
-    /// A size of zero means that a flood has stopped. So a zone that gives no sizes no longer counts as fresh.
-    pub(super) async fn add_sizes(&self, reading: &mut Reading, attacks: &mut [Attack]) {
-        let ask = async |zone: usize| {
-            let is_asked =
-                |it: &&Attack| it.ended_ms.is_none() && reading.view.zones[zone].feed.head(&it.region) > 0;
-            let ids: Vec<_> = attacks.iter().filter(is_asked).map(|attack| &attack.id).collect();
-            if ids.is_empty() || !reading.is_fresh[zone] {
-                return Some(Vec::new());
-            }
-            let body = serde_json::to_vec(&ids).expect("ids are text");
-            let request = self.zones[zone].own_request(Method::POST, replica::SIZES, body.into());
-            let reply = self.zones[zone].ask_any(&request, SIZES_WITHIN).await?;
-            self.compute(move || reply.json::<Vec<Attack>>()).await.ok()?
+    /// As [`Self::read`], with the sizes of each zone that has open attacks. A size of zero means that a flood has stopped,
+    /// so a zone that gives no sizes does not count as fresh.
+    async fn read_with_sizes(&self, zones: &[usize]) -> (Reading, Vec<Option<Arc<Sizes>>>) {
+        let has_open = |view: &View, zone: usize| {
+            let mut statuses = view.zones[zone].feed.statuses().regions.iter();
+            zones.contains(&zone)
+                && view.zones[zone].trouble.is_none()
+                && statuses.any(|it| it.alarm_open == Some(true))
         };
-        let answers = join_all(self.all_zones().into_iter().map(ask)).await;
-        reading.is_fresh.iter_mut().zip(&answers).for_each(|(fresh, answer)| *fresh &= answer.is_some());
-        let mut sized: HashMap<_, _> =
-            answers.into_iter().flatten().flatten().map(|it| (it.id.clone(), it)).collect();
-        for attack in attacks.iter_mut().filter(|attack| attack.ended_ms.is_none()) {
-            let Some(live) = sized.remove(&attack.id) else { continue };
-            // No size above the recorded peak is shown, and the copy may be a moment behind.
-            let Size { sure, reported } = live.size().zip(attack.peak(), u64::min);
-            (attack.pps, attack.bps, attack.entrance_rates) = (sure.pps, sure.bps, live.entrance_rates);
-            (attack.reported_pps, attack.reported_bps) = (reported.pps, reported.bps);
+        let had_open = Vec::from_iter(self.all_zones().into_iter().map(|zone| has_open(&self.view(), zone)));
+        let ask = async |zone: usize| if had_open[zone] { self.zones[zone].sizes().await } else { None };
+        let (mut reading, mut sizes) =
+            tokio::join!(self.read(zones), join_all(self.all_zones().into_iter().map(ask)));
+        for zone in Vec::from_iter(self.all_zones().into_iter().filter(|&zone| has_open(&reading.view, zone)))
+        {
+            // An alarm that has opened during the read has only attacks that are new.
+            sizes[zone] = sizes[zone].take().or((!had_open[zone]).then(Arc::default));
+            reading.is_fresh[zone] &= sizes[zone].is_some();
         }
+        (reading, sizes)
     }
+
+    /// Those of all zones, with their sizes.
+    pub(super) async fn open_attacks(&self) -> Answer<(Reading, Vec<Attack>)> {
+        let (reading, sizes) = self.read_with_sizes(&self.all_zones()).await;
+        self.compute(move || {
+            let open = reading.view.zones.iter().filter_map(|zone| zone.open.as_ref());
+            let open = open.flat_map(|open| open.newest(None, usize::MAX));
+            let open = open.map(|attack| sized(attack, &reading.view, &sizes)).collect();
+            (reading, open)
+        })
+        .await
+    }
+}
+
+fn sized(mut attack: Attack, view: &View, sizes: &[Option<Arc<Sizes>>]) -> Attack {
+    let zone = view.zone_of(&attack.region).filter(|_| attack.ended_ms.is_none());
+    zone.and_then(|zone| sizes[zone].as_ref()).into_iter().for_each(|sizes| sizes.add_to(&mut attack));
+    attack
 }

@@ -1,31 +1,23 @@
-//! What the controllers of all zones have done. A controller that follows the hubs reports to every zone, through them.
+//! What the controllers of all zones have done.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
 
-use axum::body::{Body, Bytes};
+use axum::body::Bytes;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::{clock, take_newer};
 use floodwatch_model::attack::AttackId;
-use floodwatch_model::controller_report::MAX_REPORT_BYTES;
 use floodwatch_model::mitigation::{Diversion, DiversionPage, ReleasePreview};
-use floodwatch_server::shared::{Answer, Refusal, large_body};
-use futures_util::future::join_all;
+use floodwatch_server::shared::Answer;
 use parking_lot::Mutex;
 use serde::Deserialize;
 
 use super::lists::Gathered;
 use super::{Hub, listed};
-use crate::zone::{Reply, Request};
-
-/// A controller counts as down after 5 s, so no hung server may hold up its reports for that long.
-const REPORT_WITHIN: Duration = Duration::from_millis(1_500);
-const FORGET_WITHIN: Duration = Duration::from_secs(4);
+use crate::zone::Request;
 
 /// Each zone's last answer. Its routes stay in force while it is out of reach, so they stay listed.
 #[derive(Default)]
@@ -48,7 +40,7 @@ pub async fn list(
     let Query(Selection { attack, past, orders }) = query?;
     let mut request = Request::of_caller(&parts, Bytes::new());
     if let Some(attack) = attack {
-        return of_attack(&hub, hub.zone_of(&attack.region)?, &request).await;
+        return of_attack(&hub, &attack, &request).await;
     }
     request.path = format!("{}?past={past}&orders=false", parts.uri.path());
     let ordered = if orders == Some(false) { Vec::new() } else { hub.all_zones() };
@@ -84,8 +76,15 @@ impl LastLists {
 }
 
 /// Only the attack's own zone can say what was done for it.
-async fn of_attack(hub: &Hub, zone: usize, request: &Request) -> Answer<Response> {
-    let reply = hub.ask(zone, request).await.ok_or_else(|| hub.out_of_reach(zone))?;
+async fn of_attack(hub: &Hub, attack: &AttackId, request: &Request) -> Answer<Response> {
+    let zone = hub.zone_of(&attack.region)?;
+    let Some(reply) = hub.ask(zone, request).await else {
+        let mut page = hub.last_diversions.note(zone, None);
+        for list in [&mut page.diversions, &mut page.waiting] {
+            list.retain(|done| done.attacks.contains(attack));
+        }
+        return Ok(listed(page, &[hub.zones[zone].entry.name.clone()]));
+    };
     let Some(mut page) = reply.json::<DiversionPage>() else { return Ok(reply.into_response()) };
     let view = hub.view();
     page.orders = page.orders.iter().filter_map(|order| view.orders.find(zone, order.id)).cloned().collect();
@@ -105,32 +104,4 @@ pub async fn release_preview(State(hub): State<Arc<Hub>>, parts: Parts) -> Resul
         unprotected.extend(preview.unprotected.into_iter().map(|attack| (attack.id.clone(), attack)));
     }
     Ok(listed(ReleasePreview { withdrawn, unprotected: unprotected.into_values().rev().collect() }, &missed))
-}
-
-/// One server's refusal is the answer, so that the controller sends its whole list if any lacks it.
-pub async fn report(State(hub): State<Arc<Hub>>, parts: Parts, body: Body) -> Answer<Reply> {
-    let request = Request::of_caller(&parts, large_body(body, MAX_REPORT_BYTES).await?);
-    let heard = hub.zones.iter().filter(|zone| zone.is_answering());
-    let replies = join_all(heard.map(|zone| zone.ask_each(&request, REPORT_WITHIN))).await;
-    let replies = replies.into_iter().flatten().flatten().filter(|reply| !reply.status.is_server_error());
-    let worst =
-        replies.max_by_key(|reply| (reply.status == StatusCode::CONFLICT, reply.status.is_client_error()));
-    worst.ok_or_else(|| Refusal::unavailable("this hub reaches no zone: ask another"))
-}
-
-/// Any server that still lists the controller would bring it back.
-pub async fn forget(State(hub): State<Arc<Hub>>, parts: Parts) -> Answer<Response> {
-    let request = Request::of_caller(&parts, Bytes::new());
-    let replies = join_all(hub.zones.iter().map(|zone| zone.ask_each(&request, FORGET_WITHIN))).await;
-    for (zone, replies) in hub.zones.iter().zip(replies) {
-        for reply in replies {
-            let silent =
-                || Refusal::unavailable(format!("a server of zone {} does not answer", zone.entry.name));
-            let reply = reply.ok_or_else(silent)?;
-            if !reply.status.is_success() {
-                return Ok(reply.into_response());
-            }
-        }
-    }
-    Ok(StatusCode::NO_CONTENT.into_response())
 }

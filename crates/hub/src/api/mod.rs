@@ -2,6 +2,7 @@
 
 mod attacks;
 mod changes;
+mod controllers;
 mod diversions;
 mod lists;
 mod one_zone;
@@ -51,6 +52,7 @@ pub struct Hub {
     others: state::OtherHubs,
     prefixes: Arc<prefixes::Joined>,
     last_diversions: diversions::LastLists,
+    growth: controllers::Growth,
     computing: Arc<Semaphore>,
 }
 
@@ -66,6 +68,7 @@ impl Hub {
             others: state::OtherHubs::watch(&file)?,
             prefixes: Arc::default(),
             last_diversions: Default::default(),
+            growth: Default::default(),
             computing: Semaphore::new(crate::WORKERS).into(),
             file,
             metrics,
@@ -91,6 +94,7 @@ impl Hub {
             .route("/v1/regions/{region}/verdicts", get(regions::verdicts))
             .route("/v1/stream", get(stream::stream))
             .route("/v1/attacks", get(attacks::list))
+            .route("/v1/growth", get(controllers::growth))
             .route("/v1/unconfirmed", get(lists::unconfirmed))
             .route("/v1/vantages", get(lists::vantages))
             .route("/v1/diversions", get(diversions::list))
@@ -100,12 +104,13 @@ impl Hub {
             .route("/metrics", get(state::metrics))
             .route_layer(only(Role::Read));
         let report = Router::new()
-            .route("/v1/controllers/{name}", put(diversions::report))
+            .route("/v1/controllers", get(controllers::list))
+            .route("/v1/controllers/{name}", put(controllers::report).get(controllers::routes))
             .route_layer(only(Role::Controller));
         let operate = Router::new()
             .route("/v1/admin/orders", post(orders::give))
             .route("/v1/admin/maintenance", post(changes::maintenance))
-            .route("/v1/admin/controllers/{name}", delete(diversions::forget))
+            .route("/v1/admin/controllers/{name}", delete(controllers::forget))
             .route_layer(map_request(no_parameters))
             .route("/v1/admin/cells/{cell}/relearn", post(changes::relearn))
             .route_layer(only(Role::Operator));

@@ -52,7 +52,8 @@ pub async fn give(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes) -> Ans
         Ok(given) => given,
         Err(refusal) => return Ok(refusal),
     };
-    let (reading, (zone, first)) = (hub.read(&zones).await, &given[0]);
-    let order = reading.view.orders.find(*zone, first.id).ok_or_else(|| hub.out_of_reach(*zone))?;
+    let view = hub.read(&zones).await.view;
+    // A hub that is still copying a long history can only give a zone's own id.
+    let order = given.iter().find_map(|(zone, own)| view.orders.find(*zone, own.id)).unwrap_or(&given[0].1);
     Ok(Json(Order { missed: Vec::new(), ..order.clone() }).into_response())
 }

@@ -23,6 +23,8 @@ struct Share {
     attacks: Vec<(Rank, Attack)>,
     /// It may have further matches below this.
     horizon: Option<Rank>,
+    /// The zone has lost a slot, in which an attack may have begun or ended.
+    has_lost: bool,
 }
 
 /// `before` must be in the view.
@@ -54,8 +56,9 @@ pub async fn recorded(
                 hub.zones[zone].archive.read(move |store| share(store, region, head, search, before, limit));
             let mut share = share.await.map_err(Refusal::unavailable)?;
             let in_view = share.attacks.into_iter().filter(|(_, stored)| open.knows(&stored.id));
+            let told = in_view.map(|(rank, stored)| Ok((rank, as_of(open, stored)?)));
             share.attacks =
-                in_view.map(|(rank, stored)| Ok((rank, as_of(open, stored)?))).collect::<Answer<_>>()?;
+                told.filter(|it: &Answer<_>| it.is_ok() || !share.has_lost).collect::<Answer<_>>()?;
             shares.push(share);
         }
     }
@@ -64,12 +67,13 @@ pub async fn recorded(
 
 fn page(shares: Vec<Share>, limit: usize) -> Found {
     let horizon = shares.iter().filter_map(|share| share.horizon.clone()).max();
+    let is_incomplete = shares.iter().any(|share| share.has_lost);
     let mut ranked: Vec<_> = shares.into_iter().flat_map(|share| share.attacks).collect();
     ranked.retain(|(rank, _)| horizon.as_ref().is_none_or(|horizon| rank >= horizon));
     ranked.sort_unstable_by_key(|(rank, _)| Reverse(rank.clone()));
     let next = if ranked.len() > limit { Some(ranked[limit - 1].0.clone()) } else { horizon };
     let attacks = ranked.into_iter().take(limit).map(|(_, attack)| attack).collect();
-    Found { attacks, next: next.map(|(_, id)| id), is_incomplete: false }
+    Found { attacks, next: next.map(|(_, id)| id), is_incomplete }
 }
 
 fn share(
@@ -80,6 +84,7 @@ fn share(
     before: Option<Rank>,
     limit: usize,
 ) -> Result<Share, StoreError> {
+    let has_lost = !store.lost().is_empty();
     let mut from = Some(start(store, &region, head, before)?);
     let (all, mut epochs) = (Search { region: Some(region.clone()), ..Search::default() }, HashMap::new());
     let search = Search { region: Some(region.clone()), ..search };
@@ -100,11 +105,11 @@ fn share(
             let matches = found.attacks.into_iter().filter(|attack| search.matches(attack));
             let attacks =
                 matches.map(|attack| Ok((rank(&attack)?, attack))).collect::<Result<_, StoreError>>()?;
-            return Ok(Share { attacks, horizon });
+            return Ok(Share { attacks, horizon, has_lost });
         }
         from = found.next;
     }
-    Ok(Share::default())
+    Ok(Share { has_lost, ..Share::default() })
 }
 
 /// The region's attacks that rank below `before` are those that were recorded before this id, which need not exist.
@@ -114,19 +119,23 @@ fn start(
     head: u64,
     before: Option<Rank>,
 ) -> Result<AttackId, StoreError> {
-    let (mut below, mut above) = (0, head + 1);
-    match before {
+    let at = |seq| AttackId { region: region.clone(), seq, place: 1 };
+    let (epoch, id) = match before {
         Some((_, id)) if id.region == *region => return Ok(id),
-        Some((epoch, id)) => {
-            while below + 1 < above {
-                let middle = below.midpoint(above);
-                let is_below = (epoch_of(store, region, middle)?, region) < (epoch, &id.region);
-                *(if is_below { &mut below } else { &mut above }) = middle;
-            }
+        Some(rank) => rank,
+        None => return Ok(at(head + 1)),
+    };
+    let (mut below, mut bound, mut first_above) = (0, head + 1, head + 1);
+    while below + 1 < bound {
+        let middle = below.midpoint(bound);
+        let seq = middle + store.lost_verdicts(region, middle - 1, (head, 0))?;
+        match seq < bound {
+            true if (epoch_of(store, region, seq)?, region) < (epoch, &id.region) => below = seq,
+            true => (bound, first_above) = (middle, seq),
+            false => bound = middle,
         }
-        None => {}
     }
-    Ok(AttackId { region: region.clone(), seq: above, place: 1 })
+    Ok(at(first_above))
 }
 
 fn epoch_of(store: &Store, region: &RegionName, seq: u64) -> Result<Epoch, StoreError> {

@@ -82,12 +82,8 @@ pub async fn cluster(State(hub): State<Arc<Hub>>) -> Json<ClusterView> {
 }
 
 pub async fn metrics(State(hub): State<Arc<Hub>>) -> Answer<impl IntoResponse> {
-    let mut reading = hub.read(&hub.all_zones()).await;
-    let open: Vec<_> = reading.view.zones.iter().filter_map(|zone| zone.open.clone()).collect();
-    let mut open: Vec<_> =
-        hub.compute(move || open.iter().flat_map(|it| it.newest(None, usize::MAX)).collect()).await?;
+    let (reading, mut open) = hub.open_attacks().await?;
     let statuses = reading.statuses(clock::now());
-    hub.add_sizes(&mut reading, &mut open).await;
     let is_sized = |region: &_| reading.view.zone_of(region).is_some_and(|zone| reading.is_fresh[zone]);
     let regions: Vec<_> =
         statuses.regions.iter().map(|status| status.region.clone()).filter(is_sized).collect();

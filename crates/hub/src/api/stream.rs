@@ -9,7 +9,7 @@ use axum::extract::{Query, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use floodwatch_server::shared::{
-    Answer, Asked, EventWriter, REPLAY_BYTES, Refusal, StreamSelection, event_stream,
+    Answer, Asked, EventWriter, REPLAY_BYTES, Refusal, StreamSelection, event_stream, lost_cursor,
 };
 use tokio::sync::watch;
 
@@ -28,6 +28,13 @@ pub async fn stream(
             Refused::Cursor(error) => error.into(),
             Refused::Undecided => Refusal::unavailable(why),
         })?;
+    if subscriber
+        .slots()
+        .zip(&hub.zones)
+        .any(|(slot, zone)| slot.is_some_and(|slot| zone.archive.is_lost(slot)))
+    {
+        return Err(lost_cursor());
+    }
     hub.metrics.subscribers.inc();
     let follower = Follower { views: hub.views.clone(), hub, subscriber, writer, wants_orders };
     let chunks = futures_util::stream::unfold(follower, async |mut follower| {

@@ -11,6 +11,7 @@
 //! - Zones share no queue and no lock that is held for long, and a stream takes their verdicts in turn.
 
 mod chain;
+mod copy;
 mod orders;
 mod replica;
 mod subscriber;

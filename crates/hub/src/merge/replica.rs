@@ -1,31 +1,24 @@
 //! A hub's copy of one zone. It takes shipments from all of the zone's members at once, so that losing one costs no time.
 //!
-//! A slot is checked, written, synced and only then applied. Statuses wait for the slots that they are about. The copy
+//! Statuses wait for the slots that they are about. The copy
 //! never gives up a slot: a zone whose history contradicts it reads unknown, until an operator says which one counts.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use floodwatch_client::Board;
-use floodwatch_ledger::{LedgerId, Link, Slot, Stored, Write};
+use floodwatch_ledger::{Gap, Link, Slot, Stored, Write};
 use floodwatch_model::names::{RegionName, ZoneName};
 use floodwatch_model::status::{RegionStatus, Statuses};
 use floodwatch_model::time::{LEASE, Mono, Now};
 use floodwatch_model::topology::Topology;
-use floodwatch_node::{Feed, Mirror, Shipment};
-use floodwatch_record::BadBytes;
-use floodwatch_server::shared::Head;
+use floodwatch_node::{Feed, Shipment};
+use floodwatch_server::shared::{Head, Skip};
 
-use super::chain::{Chain, Fit};
+use super::chain::Fit;
+use super::copy::Copy;
 use super::orders::ZoneOrders;
 use super::view::ZoneView;
-
-/// The weight of slots after which a checkpoint is due, unless the state itself weighs more. It bounds what a start replays.
-const CHECKPOINT_WEIGHT: usize = 2 << 20;
-/// What a slot takes in memory besides its bytes.
-const SLOT_WEIGHT: usize = 512;
-/// How much may wait for the disk. Beyond it the streams wait.
-const MOST_UNWRITTEN: usize = 4 << 20;
 
 /// Why a server's stream is of no use for now.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -63,23 +56,15 @@ pub struct Replica {
     /// The last that the zone has listed.
     regions: BTreeSet<RegionName>,
     topology: Option<Arc<Topology>>,
-    /// What has been received, and the ledger that it is of.
-    chain: Chain,
-    ledger: Option<LedgerId>,
-    unwritten: Vec<Slot>,
-    unwritten_weight: usize,
-    writing: Option<(LedgerId, Vec<Slot>)>,
-    /// What has been synced.
-    mirror: Mirror,
-    /// It is None while the disk has no checkpoint.
-    weight_to_checkpoint: Option<usize>,
+    copy: Copy,
     told: VecDeque<Told>,
     board: Board,
+    /// The time at the last read: this machine's, as far as the reads have allowed that.
+    clock: Option<Now>,
     /// When a server was last heard, and the number of its newest slot.
     heard: Option<(Mono, u64)>,
     /// What stands in the way, if that is more than silence.
     obstacle: Option<String>,
-    is_unreadable: bool,
     /// Reads that wait for a slot: when each began, and that slot's number.
     reads: Vec<(Mono, u64)>,
     fresh_as_of: Option<Mono>,
@@ -87,48 +72,31 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// The slots after the last that can be read are copied again.
-    pub fn open(zone: ZoneName, regions: &[RegionName], stored: &Stored) -> Result<Self, BadBytes> {
-        let mut mirror = stored.checkpoint.as_ref().map_or_else(|| Ok(Mirror::default()), Mirror::at)?;
-        let tail = stored.tail.iter();
-        let is_unreadable = tail
-            .map_while(|slot| (slot.prev() == mirror.head()).then(|| mirror.apply(slot)))
-            .any(|it| it.is_err());
-        let ledger = stored.meta.as_ref().and_then(|meta| Some(meta.members()?.ledger));
-        mirror.ledger = mirror.ledger.and(ledger).or(mirror.ledger);
-        let weight_to_checkpoint = stored.checkpoint.as_ref().map(|checkpoint| {
-            CHECKPOINT_WEIGHT.max(checkpoint.state.len()).saturating_sub(stored.tail.iter().map(weight).sum())
-        });
-        Ok(Self {
+    pub fn open(zone: ZoneName, regions: &[RegionName], stored: &Stored) -> Self {
+        Self {
             zone,
             regions: regions.iter().cloned().collect(),
             topology: None,
-            chain: Chain::at(mirror.head()),
-            ledger: mirror.ledger,
-            unwritten: Vec::new(),
-            unwritten_weight: 0,
-            writing: None,
-            mirror,
-            weight_to_checkpoint,
+            copy: Copy::open(stored),
             told: VecDeque::new(),
             board: Board::default(),
+            clock: None,
             heard: None,
             obstacle: None,
-            is_unreadable,
             reads: Vec::new(),
             fresh_as_of: None,
             view: None,
-        })
+        }
     }
 
     /// The number of the slot after which a new stream should begin.
     pub fn received(&self) -> u64 {
-        self.chain.head().number
+        self.copy.chain.head().number
     }
 
     /// Whether it takes more shipments now.
     pub fn has_room(&self) -> bool {
-        self.unwritten_weight < MOST_UNWRITTEN
+        self.copy.has_room()
     }
 
     pub fn on_topology(&mut self, topology: Arc<Topology>) {
@@ -149,30 +117,27 @@ impl Replica {
 
     pub fn on_shipment(&mut self, arrived: Now, server: usize, shipment: Shipment) -> Result<(), HangUp> {
         let Shipment { ledger, is_confirmed, head, slots, statuses } = shipment;
-        if self.is_unreadable {
+        if self.copy.is_unreadable {
             return Err(HangUp::LaterRelease);
         }
         // Another ledger takes over only with a quorum, from one without, and only if it goes on from this copy.
-        let is_own = Some(ledger) == self.ledger;
+        let is_own = Some(ledger) == self.copy.ledger;
         if !is_own && (!is_confirmed || self.board.is_in_touch(arrived)) {
             self.heard = Some((arrived.mono, 0)).filter(|_| !self.is_talking(arrived.mono)).or(self.heard);
             return Err(HangUp::OtherLedger);
         }
         let mut links = slots.iter().flat_map(|slot| [slot.prev(), slot.link()]).chain([head]);
-        let is_shorter = !is_own && head.number <= self.received() && self.ledger.is_some();
-        if is_shorter || links.any(|link| self.chain.fit(link) == Fit::Contradicts) {
+        let is_shorter = !is_own && head.number <= self.received() && self.copy.ledger.is_some();
+        if is_shorter || links.any(|link| self.copy.chain.fit(link) == Fit::Contradicts) {
             self.obstacle = is_confirmed.then(|| HangUp::Contradicts.to_string()).or(self.obstacle.take());
             return Err(HangUp::Contradicts);
         }
         let before = self.received();
-        for slot in slots.into_iter().filter(|slot| self.chain.push(slot)) {
-            self.unwritten_weight += weight(&slot);
-            self.unwritten.push(slot);
-            self.ledger = Some(ledger);
-        }
+        slots.into_iter().for_each(|slot| self.copy.push(ledger, slot));
         let farthest = self.heard.filter(|_| self.is_talking(arrived.mono)).map_or(0, |(_, head)| head);
         self.heard = Some((arrived.mono, head.number.max(farthest)));
-        match statuses.filter(|_| self.chain.fit(head) == Fit::Held && Some(ledger) == self.ledger) {
+        match statuses.filter(|_| self.copy.chain.fit(head) == Fit::Held && Some(ledger) == self.copy.ledger)
+        {
             Some(statuses) => self.told.push_back(Told { server, arrived, head, statuses }),
             // A long history crosses the link only once.
             None if self.received() == before => return Err(HangUp::Behind),
@@ -182,42 +147,42 @@ impl Replica {
         Ok(())
     }
 
+    /// A server with a quorum has said how to get past the next slot, which every server has lost.
+    pub fn on_skip(&mut self, now: Now, skip: Skip) {
+        if Some(skip.checkpoint.members.ledger) == self.copy.ledger || !self.board.is_in_touch(now) {
+            self.copy.skip(skip);
+        }
+    }
+
+    pub fn holes(&self) -> &[Gap] {
+        &self.copy.holes
+    }
+
+    pub fn on_mended(&mut self, slots: Vec<Slot>) {
+        self.copy.mend(slots);
+    }
+
     /// Call [`Self::on_synced`] once it is durable. There is one write at a time.
     pub fn take_write(&mut self) -> Option<Write> {
-        let ledger = self.ledger.filter(|_| self.writing.is_none() && !self.unwritten.is_empty())?;
-        let slots = std::mem::take(&mut self.unwritten);
-        let state = self
-            .weight_to_checkpoint
-            .is_none_or(|weight| weight == 0)
-            .then(|| self.mirror.state().checkpoint());
-        let allowed =
-            state.as_ref().map(|state| CHECKPOINT_WEIGHT.max(state.len())).or(self.weight_to_checkpoint);
-        self.weight_to_checkpoint = allowed.map(|weight| weight.saturating_sub(self.unwritten_weight));
-        (self.unwritten_weight, self.writing) = (0, Some((ledger, slots.clone())));
-        Some(Write::of_copy(
-            ledger,
-            self.chain.head(),
-            slots,
-            state.map(|state| (self.mirror.head(), state.into())),
-        ))
+        self.copy.take_write()
     }
 
     pub fn on_synced(&mut self) {
-        let (ledger, slots) = self.writing.take().expect("a write was under way");
-        if self.mirror.ledger.replace(ledger).is_some_and(|earlier| earlier != ledger) {
+        let earlier = self.copy.mirror.ledger;
+        self.copy.on_synced();
+        if earlier.is_some() && earlier != self.copy.mirror.ledger {
             (self.board, self.reads, self.fresh_as_of) = Default::default();
-        }
-        for slot in slots {
-            self.is_unreadable = self.is_unreadable || self.mirror.apply(&slot).is_err();
         }
     }
 
     /// A server with a quorum has answered a read.
-    pub fn on_read(&mut self, ticket: Ticket, Head { ledger, link }: Head) {
-        if Some(ledger) != self.mirror.ledger {
+    pub fn on_read(&mut self, arrived: Now, ticket: Ticket, Head { ledger, link, now_ms }: Head) {
+        let latest = now_ms + arrived.mono.since(ticket.began);
+        self.clock = Some(Now { wall: self.in_zone(arrived).wall.clamp(now_ms, latest), ..arrived });
+        if Some(ledger) != self.copy.mirror.ledger {
             return;
         }
-        if link.number < ticket.copied || self.chain.fit(link) == Fit::Contradicts {
+        if link.number < ticket.copied || self.copy.chain.fit(link) == Fit::Contradicts {
             self.obstacle = Some(HangUp::Contradicts.to_string());
             return;
         }
@@ -232,34 +197,44 @@ impl Replica {
 
     /// When to call [`Self::poll_view`], if that is before the next tick.
     pub fn due(&self) -> Option<Mono> {
-        self.mirror.due()
+        self.copy.mirror.due()
     }
 
     /// Call it after the other calls, and at each tick. The first call always gives a view.
     pub fn poll_view(&mut self, now: Now) -> Option<ZoneView> {
-        let (synced, ledger) = (self.mirror.head().number, self.mirror.ledger.map(|id| id.to_string()));
+        let (synced, ledger) =
+            (self.copy.mirror.head().number, self.copy.mirror.ledger.map(|id| id.to_string()));
         let (due, waiting) =
             std::mem::take(&mut self.told).into_iter().partition(|told| told.head.number <= synced);
         self.told = waiting;
         for Told { server, arrived, statuses, .. } in VecDeque::into_iter(due) {
             if statuses.ledger == ledger {
-                self.board.on_statuses(arrived, server, &statuses);
+                self.board.on_statuses(self.in_zone(arrived), server, &statuses);
             }
         }
+        let now = self.in_zone(now);
         let trouble = self.trouble(now);
         let statuses = match &trouble {
-            Some(why) => self.regions.iter().map(|region| self.mirror.unvouched(region, why)).collect(),
+            Some(why) => self.regions.iter().map(|region| self.copy.mirror.unvouched(region, why)).collect(),
             None => self.vouched_statuses(now),
         };
         let now_ms = self.board.time(now).unwrap_or(now.wall);
-        let feed = self.mirror.publish(now.mono, statuses, now_ms, trouble.is_none());
+        let feed = self.copy.mirror.publish(now.mono, statuses, now_ms, trouble.is_none());
         let shown = feed.as_ref().or(self.view.as_ref().map(|view| &view.feed));
-        if let Some(shown) = shown.filter(|feed| feed.is_confirmed() && feed.ledger() == self.mirror.ledger) {
+        if let Some(shown) =
+            shown.filter(|feed| feed.is_confirmed() && feed.ledger() == self.copy.mirror.ledger)
+        {
             let done = self.reads.extract_if(.., |&mut (_, slot)| slot <= shown.last_slot());
             self.fresh_as_of = done.map(|(began, _)| began).max().max(self.fresh_as_of);
         }
         self.view = Some(self.next_view(feed?, trouble));
         self.view.clone()
+    }
+
+    /// A new stream's first statuses may come late, and the board would then let this machine's clock end every lease.
+    fn in_zone(&self, now: Now) -> Now {
+        let Some(then) = self.clock else { return now };
+        Now { wall: then.wall + now.mono.since(then.mono) - then.mono.since(now.mono), ..now }
     }
 
     fn is_talking(&self, now: Mono) -> bool {
@@ -269,7 +244,7 @@ impl Replica {
     /// Why the zone's statuses cannot be shown.
     fn trouble(&mut self, now: Now) -> Option<String> {
         let zone = &self.zone;
-        if self.is_unreadable {
+        if self.copy.is_unreadable {
             return Some(format!("zone {zone}: {}", HangUp::LaterRelease));
         }
         if self.board.is_in_touch(now) {
@@ -277,7 +252,7 @@ impl Replica {
             return None;
         }
         Some(match (self.heard.filter(|_| self.is_talking(now.mono)), &self.obstacle) {
-            (Some((_, head)), _) if head > self.mirror.head().number => self.catching_up(),
+            (Some((_, head)), _) if head > self.copy.mirror.head().number => self.catching_up(),
             (_, Some(obstacle)) => format!("zone {zone}: {obstacle}"),
             (Some(_), None) => format!("the servers of zone {zone} that this hub reaches have no quorum"),
             (None, None) => format!("zone {zone} is out of this hub's reach"),
@@ -292,10 +267,10 @@ impl Replica {
         let statuses = self.board.statuses(now);
         self.regions = statuses.iter().map(|status| status.region.clone()).collect();
         let checked = |status: RegionStatus| {
-            let seq = self.mirror.state().region(&status.region).head().map(|head| head.seq);
+            let seq = self.copy.mirror.state().region(&status.region).head().map(|head| head.seq);
             match status.seq == seq && status.alarm_open.is_some() {
                 true => status,
-                false => self.mirror.unvouched(&status.region, &self.catching_up()),
+                false => self.copy.mirror.unvouched(&status.region, &self.catching_up()),
             }
         };
         statuses.into_iter().map(checked).collect()
@@ -303,17 +278,17 @@ impl Replica {
 
     /// It shares with the last view all that has not changed.
     fn next_view(&self, feed: Arc<Feed>, trouble: Option<String>) -> ZoneView {
-        let (state, last) = (self.mirror.state(), self.view.as_ref());
+        let (state, last) = (self.copy.mirror.state(), self.view.as_ref());
         let open = match last.filter(|last| last.feed.cursor() == feed.cursor()) {
             Some(unchanged) => unchanged.open.clone(),
-            None => self.mirror.open_attacks().map(Arc::new),
+            None => self.copy.mirror.open_attacks().map(Arc::new),
         };
         let orders = last.map(|last| &last.orders).filter(|orders| orders.are_those_of(state));
         let maintenance = last.map(|last| &last.maintenance).filter(|own| ***own == *state.maintenance());
         // Only a zone that is heard can be known not to watch.
         let topology = self.topology.as_ref().filter(|_| trouble.is_none());
         let unwatched =
-            topology.map(|topology| self.mirror.unwatched(topology, feed.statuses().now_ms).into());
+            topology.map(|topology| self.copy.mirror.unwatched(topology, feed.statuses().now_ms).into());
         ZoneView {
             name: self.zone.clone(),
             was_in_touch: trouble.is_none() || last.is_some_and(|last| last.was_in_touch),
@@ -327,8 +302,4 @@ impl Replica {
             feed,
         }
     }
-}
-
-fn weight(slot: &Slot) -> usize {
-    SLOT_WEIGHT + slot.bytes().len()
 }

@@ -117,6 +117,11 @@ impl Subscriber {
         }
     }
 
+    /// The slot with which each zone goes on, if it has a place.
+    pub fn slots(&self) -> impl Iterator<Item = Option<u64>> {
+        self.lanes.iter().map(|lane| Some(lane.subscriber.cursor()?.slot()))
+    }
+
     /// Answers a [`Step::Load`].
     pub fn on_page(&mut self, zone: usize, page: Vec<Slot>) {
         self.lanes[zone].subscriber.on_page(page);

@@ -1,21 +1,24 @@
 //! The thread that drives one zone's [`Replica`]. No other zone waits for it.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Error, Result, bail};
-use floodwatch_client::{Client, Contents, Follower, RawEvent, clock};
+use floodwatch_client::{Client, Error as ClientError, Follower, RawEvent, clock};
 use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::topology::Topology;
 use floodwatch_node::Shipment;
-use floodwatch_server::shared::{Disk, DiskEvent, Head};
+use floodwatch_server::shared::{Disk, DiskEvent, Head, Skip};
+use reqwest::StatusCode;
 use tokio::runtime::Builder;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tracing::{error, info, warn};
 
-use super::Zone;
+use super::{Zone, mending};
 use crate::merge::{HangUp, Replica, Ticket, View, ZoneView};
 
 /// Before a server is tried again.
@@ -27,7 +30,8 @@ pub enum Input {
     Connected(usize, Mono),
     Shipment(usize, Now, Box<Shipment>, oneshot::Sender<Result<(), HangUp>>),
     Refused(String),
-    Read(Ticket, Head),
+    Skip(Skip),
+    Read(Now, Ticket, Head),
     Topology(Arc<Topology>),
 }
 
@@ -60,6 +64,7 @@ impl Driver {
         for server in 0..self.client.servers().len() {
             tokio::spawn(follow(self.zone.clone(), self.client.clone(), server, received.subscribe()));
         }
+        let mut mending = JoinSet::new();
         loop {
             let rest = self.replica.due().map_or(TICK, |due| due.since(clock::now().mono).min(TICK));
             tokio::select! {
@@ -67,12 +72,19 @@ impl Driver {
                 Some(event) = self.from_disk.recv() => match event {
                     DiskEvent::Synced => self.replica.on_synced(),
                     DiskEvent::Failed(error) => return error.context(format!("in zone {}", self.zone.entry.name)),
+                    DiskEvent::Damaged(gap) if mending.is_empty() => {
+                        mending.spawn(mending::fetch(self.zone.clone(), self.client.clone(), gap));
+                    }
                     DiskEvent::Damaged(_) | DiskEvent::Loaded(..) => {}
                 },
+                Some(slots) = mending.join_next() => {
+                    self.replica.on_mended(slots.expect("a panic aborts").unwrap_or_default());
+                }
                 Some(input) = self.inbox.recv(), if self.replica.has_room() => self.take(input),
                 () = sleep(rest) => {}
             }
             self.replica.take_write().into_iter().for_each(|write| self.disk.write(write));
+            self.disk.store().on_lost(self.replica.holes());
             received.send_replace(self.replica.received());
             if let Some(view) = self.replica.poll_view(clock::now()) {
                 self.publish(&views, view);
@@ -89,7 +101,8 @@ impl Driver {
                 _ = reply.send(self.replica.on_shipment(arrived, server, *shipment));
             }
             Input::Refused(why) => self.replica.on_refused(why),
-            Input::Read(ticket, head) => self.replica.on_read(ticket, head),
+            Input::Skip(skip) => self.replica.on_skip(clock::now(), skip),
+            Input::Read(arrived, ticket, head) => self.replica.on_read(arrived, ticket, head),
             Input::Topology(topology) => self.replica.on_topology(topology),
         }
     }
@@ -114,11 +127,17 @@ impl Driver {
 async fn follow(zone: Arc<Zone>, client: Client, server: usize, received: watch::Receiver<u64>) {
     let (name, url, mut last_complaint) = (&zone.entry.name, &client.servers()[server], String::new());
     loop {
-        let place = format!("{}~{}", zone.entry.cluster, *received.borrow());
-        let follower = Follower::new(client.clone(), server).carrying(Contents::Slots).resuming(Some(&place));
+        let follower = zone.follower(&client, server, *received.borrow());
         let Err(why) = deliver(&zone, follower, &mut last_complaint).await;
-        let is_refused = why.downcast_ref::<floodwatch_client::Error>().is_some_and(|it| !it.is_transient());
-        if is_refused {
+        let refusal = match why.downcast_ref() {
+            Some(&ClientError::Refused { status, .. }) => Some(status),
+            _ => None,
+        };
+        if refusal == Some(StatusCode::GONE)
+            && let Some(skip) = mending::skip(&zone).await
+        {
+            _ = zone.inputs.send(Input::Skip(skip)).await;
+        } else if refusal.is_some() {
             _ = zone.inputs.send(Input::Refused(why.to_string())).await;
         }
         let (complaint, hang_up) = (why.to_string(), why.downcast_ref::<HangUp>());
@@ -129,15 +148,11 @@ async fn follow(zone: Arc<Zone>, client: Client, server: usize, received: watch:
             None => warn!("zone {name}: {complaint}"),
         }
         last_complaint = complaint;
-        sleep(if is_refused || hang_up.is_some() { LONG_PAUSE } else { PAUSE }).await;
+        sleep(if refusal.is_some() || hang_up.is_some() { LONG_PAUSE } else { PAUSE }).await;
     }
 }
 
-async fn deliver(
-    zone: &Zone,
-    mut follower: Follower,
-    last_complaint: &mut String,
-) -> Result<std::convert::Infallible> {
+async fn deliver(zone: &Zone, mut follower: Follower, last_complaint: &mut String) -> Result<Infallible> {
     let server = follower.server();
     loop {
         match follower.next().await? {

@@ -2,13 +2,15 @@
 
 mod configuration;
 mod driver;
+mod mending;
 mod reads;
 mod requests;
+mod sizes;
 
 use std::sync::Arc;
 
 use anyhow::Result;
-use floodwatch_client::Client;
+use floodwatch_client::{Client, Contents, Follower};
 use floodwatch_config::{HubFile, ZoneEntry};
 use floodwatch_daemon::systemd::bad_configuration;
 use floodwatch_model::time::Mono;
@@ -22,6 +24,7 @@ pub use self::configuration::Known;
 use self::driver::{Driver, Input};
 use self::reads::Contact;
 pub use self::requests::{Reply, Request};
+pub use self::sizes::Sizes;
 use crate::merge::{Replica, View};
 
 const QUEUE: usize = 64;
@@ -39,6 +42,8 @@ pub struct Zone {
     saved: Mutex<SavedVersions>,
     contact: Mutex<Contact>,
     is_read_wanted: Notify,
+    are_sizes_wanted: Notify,
+    sizes: watch::Sender<Option<Arc<Sizes>>>,
     fresh_as_of: watch::Receiver<Option<Mono>>,
 }
 
@@ -58,7 +63,7 @@ impl Zone {
         keep_measuring(dir, metrics.clone())?;
         let saved = SavedVersions::open(disk.store());
         let known = saved.in_force().map(|saved| Known::of(saved.clone(), None)).transpose()?;
-        let mut replica = Replica::open(entry.name.clone(), &entry.regions, &stored)?;
+        let mut replica = Replica::open(entry.name.clone(), &entry.regions, &stored);
         known.iter().for_each(|known| replica.on_topology(known.topology.clone()));
 
         let ((inputs, inbox), (fresh, fresh_as_of)) = (mpsc::channel(QUEUE), watch::channel(None));
@@ -71,15 +76,24 @@ impl Zone {
             saved: saved.into(),
             contact: Contact::new(servers.len()).into(),
             is_read_wanted: Notify::new(),
+            are_sizes_wanted: Notify::new(),
+            sizes: watch::Sender::new(None),
             fresh_as_of,
             entry,
         });
         Ok((zone.clone(), Driver { zone, client: own_client, replica, disk, inbox, from_disk, fresh }))
     }
 
+    /// A stream of the slots after that one. `client` must have the hub's token.
+    fn follower(&self, client: &Client, server: usize, after: u64) -> Follower {
+        let place = format!("{}~{after}", self.entry.cluster);
+        Follower::new(client.clone(), server).carrying(Contents::Slots).resuming(Some(&place))
+    }
+
     /// Starts its tasks on the API's runtime, whose connections they keep open.
     pub fn start(self: &Arc<Self>, views: watch::Receiver<Arc<View>>) {
         tokio::spawn(self.clone().keep_reading(views.clone()));
+        tokio::spawn(self.clone().keep_sampling());
         tokio::spawn(self.clone().keep_configuration(views));
     }
 }

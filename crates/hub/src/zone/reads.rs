@@ -98,7 +98,7 @@ impl Zone {
             contact.round_trips[server] = now.since(ticket.began);
         }
         if let Ok(head) = answer {
-            _ = self.inputs.send(Input::Read(ticket, head)).await;
+            _ = self.inputs.send(Input::Read(clock::now(), ticket, head)).await;
         }
     }
 }

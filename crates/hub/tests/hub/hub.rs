@@ -64,7 +64,7 @@ impl Hub {
 
     pub fn start(&mut self, now: Now, zones: &[Zone]) {
         let copy = |(zone, disk): (&Zone, &MemoryStore)| Copy {
-            replica: Replica::open(zone.name.clone(), &zone.regions, &disk.stored()).unwrap(),
+            replica: Replica::open(zone.name.clone(), &zone.regions, &disk.stored()),
             streams: std::array::from_fn(|_| Stream::Closed { until: now.mono }),
             writing: None,
             reads: Vec::new(),
@@ -106,7 +106,7 @@ impl Hub {
         let Some(Process { copies, view, .. }) = &mut self.process else { return };
         for (index, copy) in copies.iter_mut().enumerate() {
             (0..SERVERS).for_each(|server| copy.carry(own, &zones[index], server, self.links[index]));
-            copy.read(own.mono, &zones[index], self.links[index]);
+            copy.read(own, now.wall, &zones[index], self.links[index]);
             copy.writing = copy.writing.take().or_else(|| Some((own.mono, copy.replica.take_write()?)));
             if let Some((_, write)) =
                 copy.writing.take_if(|(began, _)| own.mono.since(*began) >= self.sync_takes)
@@ -148,16 +148,16 @@ impl Copy {
         }
     }
 
-    fn read(&mut self, now: Mono, zone: &Zone, link: Link) {
-        let arrived: Vec<_> = self.reads.extract_if(.., |(due, ..)| *due <= now).collect();
+    fn read(&mut self, now: Now, now_ms: UnixMs, zone: &Zone, link: Link) {
+        let arrived: Vec<_> = self.reads.extract_if(.., |(due, ..)| *due <= now.mono).collect();
         for (_, ticket, answer) in arrived.into_iter().filter(|_| !link.is_cut) {
             match answer {
-                Some(head) => self.replica.on_read(ticket, head),
+                Some(head) => self.replica.on_read(now, ticket, head),
                 None if zone.has_quorum => {
                     self.reads.push((
-                        now + link.delay,
+                        now.mono + link.delay,
                         ticket,
-                        Some(Head { ledger: zone.ledger, link: zone.head() }),
+                        Some(Head { ledger: zone.ledger, link: zone.head(), now_ms }),
                     ));
                 }
                 None => {}

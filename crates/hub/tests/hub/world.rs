@@ -73,6 +73,8 @@ impl World {
     }
 
     fn work(&mut self) {
+        // A read that the last step began must be earlier than what follows.
+        self.now.mono = self.now.mono + Duration::from_nanos(1);
         for zone in (0..ZONES).filter(|&zone| self.zones[zone].has_quorum).collect::<Vec<_>>() {
             if self.every(150) {
                 let regions = [&[][..], &[0], &[1], &[0, 1]][self.random.random_range(0..4)];

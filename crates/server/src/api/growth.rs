@@ -77,7 +77,7 @@ impl GrowthLog {
         self.numbers.insert(attack.id.clone(), number);
     }
 
-    fn page(&self, mark: &str) -> GrowthPage {
+    pub fn page(&self, mark: &str) -> GrowthPage {
         let tag = format!("{:x}-", self.tag);
         let after = mark.strip_prefix(&tag).and_then(|number| number.parse().ok()).unwrap_or(0_u64);
         let mut rows = self.rows.range(after.saturating_add(1)..);
@@ -94,7 +94,7 @@ impl GrowthLog {
 pub struct Selection {
     /// The `mark` of the last answer. Without it, or with another server's, every open attack is listed.
     #[serde(default)]
-    after: String,
+    pub after: String,
 }
 
 /// The open attacks whose peaks or routers have grown

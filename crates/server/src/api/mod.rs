@@ -13,7 +13,7 @@ mod distant;
 mod diversions;
 pub mod error;
 pub mod events;
-mod growth;
+pub mod growth;
 pub mod maintenance;
 mod metered;
 mod openapi;
@@ -195,7 +195,8 @@ fn router(api: Arc<Api>) -> Router {
         .route(replica::STREAM, get(replica::stream))
         .route(replica::HEAD, get(replica::head))
         .route(replica::CONFIGURATION, post(replica::configuration))
-        .route(replica::SIZES, post(replica::sizes))
+        .route(replica::SKIP, get(replica::skip))
+        .route(replica::SIZES, get(replica::sizes))
         .route_layer(only(Role::Hub));
     let routes = Router::new()
         .route("/healthz", get(state::healthz))

@@ -9,8 +9,10 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use floodwatch_config::Inventory;
-use floodwatch_ledger::{LedgerId, Link};
-use floodwatch_model::attack::{Attack, AttackId};
+use floodwatch_ledger::{Checkpoint, Gap, LedgerId, Link};
+use floodwatch_model::attack::{Attack, AttackId, Entrance};
+use floodwatch_model::run::Size;
+use floodwatch_model::time::UnixMs;
 use floodwatch_node::{Feed, Shipment, Shipper, ShipperStep};
 use floodwatch_tables::Blob;
 use serde::{Deserialize, Serialize};
@@ -25,8 +27,9 @@ pub const PREFIX: &str = "/v1/replica/";
 pub const STREAM: &str = "/v1/replica/stream";
 pub const HEAD: &str = "/v1/replica/head";
 pub const CONFIGURATION: &str = "/v1/replica/configuration";
+pub const SKIP: &str = "/v1/replica/skip";
 pub const SIZES: &str = "/v1/replica/sizes";
-/// Room for the ids of a page of open attacks, and for the inventory of the largest configuration.
+/// Room for the inventory of the largest configuration.
 const MAX_BODY_BYTES: usize = 8 << 20;
 
 /// Where the ledger ended at some moment after the request began.
@@ -34,12 +37,32 @@ const MAX_BODY_BYTES: usize = 8 << 20;
 pub struct Head {
     pub ledger: LedgerId,
     pub link: Link,
+    /// The zone's time at that moment.
+    pub now_ms: UnixMs,
+}
+
+/// What takes a hub past the slots that every server has lost. Only a checkpoint knows what those held.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Skip {
+    pub holes: Vec<Gap>,
+    /// It is after all of them.
+    pub checkpoint: Checkpoint,
+}
+
+/// The answer is a [`Skip`], as a blob. A hub asks for it when the stream answers 410.
+pub(super) async fn skip(State(api): State<Arc<Api>>) -> Answer<Bytes> {
+    api.confirmed_read().await?;
+    let (holes, checkpoint) = api.stored(|store| Ok((store.lost(), store.checkpoint()))).await?;
+    let checkpoint = checkpoint.filter(|own| holes.iter().all(|hole| hole.last.number <= own.link.number));
+    let checkpoint =
+        checkpoint.ok_or_else(|| Refusal::unavailable("this server has no checkpoint after them yet"))?;
+    api.compute(move || Blob::encode(&Skip { holes, checkpoint }).bytes().clone()).await
 }
 
 pub(super) async fn head(State(api): State<Arc<Api>>) -> Answer<Json<Head>> {
     let feed = api.confirmed_read().await?;
     let ledger = feed.ledger().ok_or_else(|| Refusal::unavailable("this server holds no ledger yet"))?;
-    Ok(Json(Head { ledger, link: feed.link() }))
+    Ok(Json(Head { ledger, link: feed.link(), now_ms: feed.statuses().now_ms }))
 }
 
 /// Each `update` event is a [`Shipment`]. `Last-Event-ID` is `CLUSTER~SLOT`: the stream goes on after that slot.
@@ -54,7 +77,7 @@ pub(super) async fn stream(State(api): State<Arc<Api>>, headers: HeaderMap) -> A
     }
     let next = after.saturating_add(1);
     if api.archive.is_lost(next) {
-        return Err(Refusal::new(StatusCode::CONFLICT, format!("every server has lost slot {next}")));
+        return Err(Refusal::new(StatusCode::GONE, format!("every server has lost slot {next}")));
     }
     let start = (api.node.feeds.clone(), Shipper::after(after), api);
     let events = futures_util::stream::unfold(start, async |(mut feeds, mut shipper, api)| {
@@ -94,14 +117,19 @@ pub(super) async fn configuration(State(api): State<Arc<Api>>, body: Body) -> An
     api.compute(move || Blob::encode(&configuration.parcel().without(&known)).bytes().clone()).await
 }
 
-/// Those of the named attacks that are open, with their sizes now. Sizes decide nothing, so this needs no quorum.
-pub(super) async fn sizes(State(api): State<Arc<Api>>, body: Body) -> Answer<Vec<u8>> {
-    let ids: Vec<AttackId> =
-        serde_json::from_slice(&large_body(body, MAX_BODY_BYTES).await?).map_err(Refusal::bad_parameter)?;
+/// One open attack's size now.
+#[derive(Serialize, Deserialize)]
+pub struct LiveSize {
+    pub id: AttackId,
+    pub size: Size,
+    pub entrances: Vec<Entrance>,
+}
+
+/// The answer is a list of [`LiveSize`], as a blob. Sizes decide nothing, so this needs no quorum.
+pub(super) async fn sizes(State(api): State<Arc<Api>>) -> Answer<Bytes> {
     let open = api.open_attacks_as_of(0).await?;
-    api.compute(move || {
-        let attacks: Vec<Attack> = ids.iter().filter_map(|id| open.get(id)).collect();
-        serde_json::to_vec(&attacks).expect("the model's types are plain data")
-    })
-    .await
+    let row =
+        |attack: Attack| LiveSize { size: attack.size(), id: attack.id, entrances: attack.entrance_rates };
+    let encode = move || Blob::encode(&Vec::from_iter(open.newest(None, usize::MAX).into_iter().map(row)));
+    Ok(api.compute(encode).await?.bytes().clone())
 }

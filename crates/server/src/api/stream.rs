@@ -80,8 +80,7 @@ pub async fn stream(
     }
     let mut subscriber = Subscriber::new(cursor, answer)?;
     if cursor.is_some_and(|cursor| api.archive.is_lost(cursor.slot())) {
-        let why = "every server has lost what follows the cursor: start again without it";
-        return Err(Refusal::new(StatusCode::BAD_REQUEST, why).with_code("bad-cursor"));
+        return Err(lost_cursor());
     }
     only.into_iter().for_each(|regions| subscriber.only(regions));
     api.metrics.subscribers.inc();
@@ -114,6 +113,11 @@ impl Asked {
             wants_orders: orders,
         })
     }
+}
+
+pub fn lost_cursor() -> Refusal {
+    let why = "every server has lost what follows the cursor: start again without it";
+    Refusal::new(StatusCode::BAD_REQUEST, why).with_code("bad-cursor")
 }
 
 pub fn event_stream(events: Body) -> Response {

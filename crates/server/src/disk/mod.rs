@@ -2,6 +2,7 @@
 
 mod archive;
 
+use std::mem::replace;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
@@ -126,9 +127,11 @@ fn worker<Job: Send + 'static>(
 
 /// Starts the thread that settles, indexes and scrubs. Unpark it after a write.
 fn keep_up(store: Store, metrics: DiskMetrics, tell: impl Fn(DiskEvent) + Send + 'static) -> Result<Thread> {
-    let raise = |counter: &Counter, to: u64| counter.inc_by(to - counter.get());
+    // A hub's stores share their counters.
+    let raise = |counter: &Counter, counted: &mut u64, to: u64| counter.inc_by(to - replace(counted, to));
     let thread = thread::Builder::new().name("disk-upkeep".into()).spawn(move || {
         let (mut upkeep, mut report_at) = (Upkeep::new(store.clone(), Instant::now()), Instant::now());
+        let (mut found, mut repaired) = (0, 0);
         loop {
             let next = match until_there_is_space(None, || upkeep.step(Instant::now())) {
                 Ok(next) => next,
@@ -136,8 +139,8 @@ fn keep_up(store: Store, metrics: DiskMetrics, tell: impl Fn(DiskEvent) + Send +
             };
             if Instant::now() >= report_at {
                 store.damaged().into_iter().map(DiskEvent::Damaged).for_each(&tell);
-                raise(&metrics.damage_found, store.damage().found());
-                raise(&metrics.damage_repaired, store.damage().repaired());
+                raise(&metrics.damage_found, &mut found, store.damage().found());
+                raise(&metrics.damage_repaired, &mut repaired, store.damage().repaired());
                 report_at = Instant::now() + LONGEST_REST;
             }
             thread::park_timeout(next.min(report_at).saturating_duration_since(Instant::now()));
