@@ -146,6 +146,9 @@ interface Order {
   note: string | null;
   given_ms: number;
   expires_ms: number | null;
+  ended_by?: number | null;
+  /** At a hub: the zones in which it does not stand. */
+  missed?: string[];
 }
 
 interface Diversion {
@@ -216,6 +219,8 @@ interface ClusterView {
   cluster: string;
   server: string;
   servers: ServerView[];
+  /** Only a hub has them. */
+  zones?: { name: string; regions: string[]; trouble: string | null }[];
 }
 
 /** What the page shows for a region. */

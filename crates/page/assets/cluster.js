@@ -30,6 +30,9 @@ export class Refusal extends Error {
   }
 }
 
+/** A hub's word that an order has not reached every zone. Another hub may reach the rest. */
+export class ZonesMissed extends Error {}
+
 /** @typedef {{token: string, body: string, cancelled: AbortSignal}} Post one that is cancelled goes to no further server */
 
 export class Cluster {
@@ -79,7 +82,7 @@ export class Cluster {
       try {
         return await this.#json(base, path, post);
       } catch (error) {
-        if (!(failure instanceof Refusal)) failure = error;
+        if (!(failure instanceof Refusal || failure instanceof ZonesMissed)) failure = error;
         // A token may be changing, one server at a time.
         if (error instanceof Refusal && error.status !== 401) break;
       }
@@ -238,6 +241,8 @@ export class Cluster {
     if (response.status === 401 && !post && token === this.token && !this.#live.size) this.#onRefused();
     // What a proxy refuses is no JSON, and so no `Refusal`.
     if (response.status >= 400 && response.status < 500) throw new Refusal(response.status, (await response.json()).error);
+    const { code, error } = response.status === 503 && post ? await response.json() : {};
+    if (code === "zones-missed") throw new ZonesMissed(error);
     if (!response.ok) throw new Error(`${path}: ${response.status}`);
     return response;
   }

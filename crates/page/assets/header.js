@@ -7,6 +7,7 @@ import * as words from "./words.js";
 
 /** While a region is unknown the page keeps trading one stream for another, which is no fault. */
 const TRADE_MS = 2000;
+const UNEVEN_SHOWN = 3;
 let bothLiveAt = -Infinity;
 
 /**
@@ -38,8 +39,17 @@ export function showCluster(view, followed) {
   show(byId("servers"), warning && el("li", { class: "down" }, warning), ...(chips ?? []));
 }
 
-/** @param {Floor} floor */
-export function showAlerts({ mitigation }) {
+/** @param {Order} order one that stands in only some zones */
+function unevenly(order) {
+  const zones = order.missed?.join(", ");
+  return `${words.order(order)} ${order.ended_by ? `has ended only in zone ${zones}. End it again.` : `does not stand in zone ${zones}.`}`;
+}
+
+/**
+ * @param {Floor} floor
+ * @param {ClusterView | undefined} view
+ */
+export function showAlerts({ mitigation }, view) {
   const { page, pause, orders, isFresh, isKnown, lacksOrders } = mitigation;
   const troubles = page?.controllers.flatMap(({ name, up, heard_ms, trouble, outputs }) => {
     if (!up) return `Controller ${name} is down since ${words.date(heard_ms)} UTC. It sends and withdraws nothing.`;
@@ -49,7 +59,11 @@ export function showAlerts({ mitigation }) {
     return [trouble, ...failing].flatMap((text) => (text ? `Controller ${name}: ${text}` : []));
   });
   const proposed = new Set(page?.waiting.filter(({ state }) => state === "proposed").map(({ prefix }) => prefix));
+  const uneven = orders?.filter(({ missed }) => missed?.length) ?? [];
   const alerts = [
+    ...(view?.zones ?? []).map(({ name, trouble }) => trouble && `The attacks and routes of zone ${name} are as last known: ${trouble}.`),
+    ...uneven.slice(-UNEVEN_SHOWN).map(unevenly),
+    uneven.length > UNEVEN_SHOWN && `${words.count(uneven.length, "order")} stand in only some zones.`,
     ...(troubles ?? []),
     page && !isKnown && orders?.some(({ kind }) => kind !== "acknowledge") && "No controller has reported, so what came of the orders is not known.",
     page && lacksOrders && "No server can vouch for the orders, so it is not known whether mitigation is paused.",

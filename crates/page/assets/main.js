@@ -93,7 +93,7 @@ function draw() {
 
 function drawLists() {
   wasInContact = isInContact();
-  showAlerts(floor);
+  showAlerts(floor, cluster.view);
   showNotices(floor);
   if (!floor.view) return showAttackList(floor, panel?.region ?? "");
   const body = floor.view.draw();

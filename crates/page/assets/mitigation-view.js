@@ -25,7 +25,7 @@ export class MitigationView {
     if (state.every((part, k) => part === this.#drawn[k])) return undefined;
     this.#drawn = state;
     const orders = all?.filter(({ attack }) => !attack).toReversed() ?? [];
-    const orderRows = orders.map((order) => [words.date(order.given_ms), words.order(order), order.by, order.expires_ms ? words.date(order.expires_ms) : "released"]);
+    const orderRows = orders.map((order) => [words.date(order.given_ms), `${words.order(order)}${order.missed ? `, but not in zone ${order.missed.join(", ")}` : ""}`, order.by, order.expires_ms ? words.date(order.expires_ms) : "released"]);
     /** @param {string} title @param {number} count @param {boolean} isSure @param {() => Node} body */
     const section = (title, count, isSure, body) =>
       el("section", {}, el("h3", {}, `${title} (${isSure ? words.number(count) : "not known"})`), count > 0 && body());

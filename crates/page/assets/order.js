@@ -1,6 +1,6 @@
 // The dialog that gives an order. Nothing is sent until a person has read what it will do.
 
-import { Refusal } from "./cluster.js";
+import { Refusal, ZonesMissed } from "./cluster.js";
 import { byId, el, show } from "./dom.js";
 import { notify } from "./notices.js";
 import * as words from "./words.js";
@@ -170,7 +170,8 @@ export function takeOrders(cluster, { mitigation }) {
     } catch (error) {
       if (closed.signal.aborted) return;
       const isToken = error instanceof Refusal && [401, 403].includes(error.status);
-      const doubt = "No server has confirmed the order, though it may have been given. Sending it again is safe.";
+      const known = error instanceof ZonesMissed ? `Not every zone has it: ${error.message}.` : "No server has confirmed the order, though it may have been given.";
+      const doubt = `${known} Sending it again is safe.`;
       if (error instanceof Refusal && !wasInDoubt) doubts.delete(id);
       show(byId("order-error"), isToken ? "That token may not give orders." : error instanceof Refusal ? error.message : doubt);
       if (isToken) field("token").select();

@@ -41,7 +41,8 @@ export class SearchView {
   pager = new Pager();
   #error = "";
   #isRefused = false;
-  #isIncomplete = false;
+  /** Why some attacks may be missing. */
+  #lack = "";
   /** @type {Unwatched[]} */
   #unwatched = [];
   #query = new URLSearchParams();
@@ -82,11 +83,11 @@ export class SearchView {
       this.#query.set("limit", String(this.#wanted - this.#found.length));
       if (this.#next) this.#query.set("before", this.#next);
       try {
-        /** @type {{attacks: Attack[], next: string | null, incomplete?: boolean, unwatched?: Unwatched[]}} */
+        /** @type {{attacks: Attack[], next: string | null, incomplete?: boolean, missed?: string[], unwatched?: Unwatched[]}} */
         const page = await cluster.ask(`/v1/attacks?${this.#query}`);
         [this.#next, this.#error] = [page.next, ""];
         this.#found.push(...page.attacks);
-        this.#isIncomplete ||= page.incomplete === true;
+        if (page.incomplete) this.#lack = page.missed ? `Zone ${page.missed.join(", ")} is out of reach` : "Every server has lost a part of the history";
         this.#unwatched.push(...(page.unwatched ?? []));
       } catch (error) {
         this.#isRefused = error instanceof Refusal && error.status === 400;
@@ -107,7 +108,7 @@ export class SearchView {
     const found = `${this.#next === null ? "" : "The newest "}${words.count(this.#found.length, "attack")}.${this.pager.first ? ` These are from number ${words.number(this.pager.first + 1)} on.` : ""}`;
     const none = this.#unwatched.length ? "No recorded attack matches." : "No attack matches.";
     const status = this.#error || (this.#isSearching ? "Searching…" : this.#found.length ? found : none);
-    const caveat = this.#isIncomplete ? " Every server has lost a part of the history, so some attacks may be missing." : "";
+    const caveat = this.#lack && ` ${this.#lack}, so some attacks may be missing.`;
     const rows = rowsOf(this.pager.rows(this.#found)).map((parts) => this.#row(parts));
     return [
       el("p", { role: "status", class: this.#error || caveat ? "advisory" : "quiet" }, status + caveat),
