@@ -1,0 +1,77 @@
+# Zones and hubs
+
+The code is `crates/hub`, `crates/setup/src/zones`, `crates/node/src/{mirror,shipment,cursors}.rs` and `crates/server/src/api/replica.rs`.
+
+## The problem
+
+A commit takes one to two round trips between the members. In virtual time, with members 80, 160 and 220 ms apart and one dead, that was 460 ms at p99 from detection to a reader. With members 8 to 15 ms apart it was 46.
+Pipelining the log would give 310 at best. And a continent whose long links are cut, or filled by the very flood, has no quorum, so it records and mitigates nothing.
+
+`seq` counts by region, so nothing needs an order across regions. A zone can therefore be an unchanged cluster. What is hard is to show all zones as one, under the same five promises.
+
+## How a hub gets a zone's history
+
+None of the rejected options was built. The reasons are from reading the code.
+
+| option | for | against |
+|---|---|---|
+| A learner of each zone's ledger | Catching up, damage and lost slots are solved | A learner is a peer. It needs the fleet secret to start, and a certificate with which it could speak as a server. It must be listed in each zone's configuration. Its statuses need every judge's news over the long link, and its lease runs 900 ms from the start of its own read, of which 220 ms are gone on arrival. It shows a slot before its own sync |
+| A client of the public API | No new protocol | Verdicts are not the ledger. A rebuilt zone also needs the folds' marks, the orders' nonces, maintenance, and the configuration. Without the marks, collectors' runs would be folded into a state that lacks their legs |
+| **The slots as stored, on the API's port** | The copy is an ordinary store, so `backup` and `ledger restore` rebuild a zone with no new code. TLS, tokens, revocation and [copies in datagrams](across-sites.md#readers) come with the port. Statuses are the zone's own leases | Four paths between daemons. The hub must mend its own disk. It copies from the first slot forwards, so an empty hub is slow on a long history |
+
+The hub follows **all** of a zone's members, where a reader follows two and trades them. That costs three times the bytes, and needs no rule for when to leave a server. A stream that brings only what another has brought, while far from the end, is hung up, so a long history crosses once.
+
+The design first gave each zone a thread that answers calls, as a server's node does. A view is now one immutable value with the open attacks and the orders in it, so no request waits for a flooded zone's thread.
+
+A zone's feed and subscriber are the server's own, made by a `Mirror` from slots. Three servers' statuses are merged by the client's `Board`, so a hub with a wrong clock ends leases as any reader does. The hub adds one rule: a status must name the `seq` that the copy has.
+
+## Never behind
+
+A hub's stream from a zone is half a round trip old, and up to a second old just after a cut. So a request counts a zone only once the copy has the slot that the zone named in a round which began after the request. It waits 500 ms at most, and not at all for a zone that is known to be out of reach.
+
+A new TLS connection takes three round trips, which is 660 ms on the longest link. So rounds go on twice a second while nobody asks, and keep the connections open. With one round at a time a request could wait two round trips, so a busy hub starts eight in each.
+
+## The cursor
+
+| option | |
+|---|---|
+| The hub numbers the merged stream | The number would mean nothing at the other hub, or after a lost disk. Hubs would need consensus, across the links that zones exist to avoid |
+| Each region's `seq` | [Given up before](one-cursor.md), for its size and because it starved regions |
+| Each zone's cursor, under the zone's name | A zone's server does not know its name, and its own cursors have none |
+| **Each zone's cursor, found by its ledger's identity** | About 45 bytes for each zone. A zone's server takes its part, and puts the others back into every `id`. So a reader can go from a hub to a zone and back with no gap in any zone |
+
+Three cases needed a rule:
+
+- **A part that no copy has** is of a ledger that is gone, or of a zone that an empty hub has yet to reach. The hub counts: more such parts than zones that it cannot vouch for is a 409. If it cannot tell, it answers 503.
+- **A list of attacks from a hub that lacks a zone** has no part for it. A stream resumed from it would start at that zone's end, and the client would never learn of the attacks that are open there. So such a cursor says "read the others whole".
+- **A new stream during a cut** could start at the copy's end, and then replays as news what the zone showed before the stream began. Or it could start when the zone returns, and then skips what was decided meanwhile. It starts at the copy's end, and drops verdicts whose epoch is before its own start.
+
+## Searches
+
+A page's `next` is an attack's id, and clients parse it, so it cannot carry a place in each zone. Within one log, epochs are only nearly in order, so a binary search by time would now and then skip or repeat an attack. Within one region they rise strictly. So the hub searches each region by itself, and orders by epoch and id.
+A sparse search then reads a zone's index once for each of its regions.
+
+## Tokens
+
+| option | |
+|---|---|
+| Ask a zone about each token | Nobody could read the copy of a zone that is gone, and each request would cross an ocean |
+| Any zone's word admits | A revocation would wait for the last zone, and one zone's administrator could read all others |
+| **Every known zone must admit** | A new token does not work at the hubs while a zone is out of reach. Digests cannot tell "not yet added" from "removed" |
+
+The hub checks digests from the configurations that it copies anyway. It forwards a change with the caller's own token, so the zone checks the role again and records the name. A hub that is captured can read everything and see callers' tokens, but holds nothing that can change a zone or forge a report.
+
+## Orders
+
+An order that misses a zone answers 503, and not 200 with a list. Clients of 0.5.0 take a 503 to mean "it may have been given: send it again with the same key", which is exactly right. They would take a 200 for done.
+
+Storing no order is not enough to keep a blackhole from arriving after its release. A request that is written just before a cut waits in the kernel, and is delivered when the link heals. So each carries the time after which the hub stops waiting, and the zone refuses it later.
+
+The controller compares ids to tell whether a release came after a diversion, and each zone counts its own. Listing each zone's copy as an order of its own was simplest, and wrong: a blackhole that one zone had not released would be taken up again when the release expired, after an hour.
+Copies are joined by their nonce, an order that any zone has ended is marked as ended, and ids come from dates.
+
+## A zone that contradicts the copy
+
+The first design moved the copy aside and followed the zone, as clients do after a restore. But the likeliest cause is an operator who has rebuilt from the shorter copy, and the longer one is then the only place where some shown verdicts exist. So the hub keeps its copy, reads unknown, and says what the two choices are.
+
+No design can both show verdicts while cut off and keep them if that side is then destroyed: the other side cannot tell a zone that decided something from one that did not.
