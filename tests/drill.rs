@@ -363,6 +363,19 @@ fn the_demo_tells_a_flood_from_a_vpn_and_a_lie_and_leaves_nothing_at_ctrl_c() {
     assert_eq!(fs::read_dir(folder.path(".")).unwrap().count(), 2, "only this test's files are left");
 }
 
+#[test]
+fn the_demo_with_zones_shows_a_flood_that_began_while_its_zone_was_cut_off() {
+    let folder = Folder::with_scenario("");
+    let output = fs::File::create(folder.path("output")).unwrap();
+    let mut demo = Process::start(folder.command("demo --zones 3").stdout(output));
+    let output = || fs::read_to_string(folder.path("output")).unwrap();
+    for expected in ["would divert 10.8.113.0/24", "r1      UNKNOWN", "would divert 10.4.7.0/24"] {
+        eventually(expected, || output().contains(expected).then_some(()));
+    }
+    signal(demo.0.id().into(), Signal::SIGINT);
+    assert!(demo.0.wait().unwrap().success() && folder.processes().is_empty());
+}
+
 /// The parts, told nothing but a folder and t0, as on separate hosts.
 #[test]
 fn parts_run_apart_and_are_judged_together() {

@@ -3,6 +3,8 @@
 //!
 //! Children die with the thread that started them, so all of this runs on the main thread.
 
+mod zoned;
+
 use std::fs::File;
 use std::net::SocketAddr;
 use std::path::Path;
@@ -64,7 +66,7 @@ pub struct Cluster {
     pub client: Client,
     pub servers: Vec<Daemon>,
     pub collectors: Vec<Daemon>,
-    /// Or routers.
+    /// Or routers, and any hubs.
     vantages: Vec<Child>,
     plan: Arc<OnceLock<Plan>>,
     collectors_plan: Plan,
@@ -154,7 +156,8 @@ impl Cluster {
             (self.stage.topology().regions().len(), self.warm.max(clock::now()) + WARM_UP_PATIENCE);
         loop {
             let answers =
-                join_all((0..self.servers.len()).map(|server| self.client.statuses_of(server))).await;
+                join_all((0..self.client.servers().len()).map(|server| self.client.statuses_of(server)))
+                    .await;
             let clear = answers.iter().map(|answer| match answer {
                 Ok(statuses) => {
                     statuses.regions.iter().filter(|region| region.status == Status::Clear).count()

@@ -79,7 +79,7 @@ impl Daemon {
         Self::start(format!("collector {number}"), number, command, log, data_dir)
     }
 
-    fn start(
+    pub fn start(
         name: String,
         number: usize,
         command: Box<dyn Fn() -> Command>,

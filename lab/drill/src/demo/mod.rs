@@ -22,6 +22,7 @@ use crate::stage::{LOGS, Stage};
 use crate::{clock, vantages};
 
 const SCENARIO: &str = include_str!("scenario.toml");
+const A_ZONE_IS_CUT_OFF: &str = include_str!("zones.toml");
 const FRAME: Duration = Duration::from_millis(100);
 const LOG_LINES: usize = 10;
 
@@ -33,16 +34,27 @@ pub struct Options {
     /// How many routers. Two cores play about 1,000
     #[arg(long, value_name = "N", default_value_t = 160, value_parser = clap::value_parser!(u32).range(48..=60_000))]
     vantages: u32,
+    /// Split the regions among this many zones, with three servers each, under two hubs
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(2..=4))]
+    zones: Option<u8>,
 }
 
 pub fn run(options: &Options) -> Result<ExitCode> {
     let dir = tempfile::Builder::new().prefix("floodwatch-demo-").tempdir()?;
-    let text = SCENARIO.replace("VANTAGES", &options.vantages.to_string());
+    let mut text = SCENARIO.replace("VANTAGES", &options.vantages.to_string());
+    if let Some(zones) = options.zones {
+        text = text.replace("[fleet]\n", &format!("[fleet]\nservers = {}\n", 3 * zones));
+        text = text.replace("[routers]\n", &format!("[routers]\ncollectors = {}\n", 2 * zones))
+            + A_ZONE_IS_CUT_OFF;
+    }
     let scenario = Scenario::parse(&text)?;
     let limit = options.for_s.unwrap_or(Duration::from_secs_f64(scenario.duration_s));
     until_interrupted(async {
-        let mut cluster = Cluster::start(dir.path(), &text, &scenario, vantages::A_PROCESS.get()).await?;
-        tokio::time::timeout(limit, play(&mut cluster)).await.unwrap_or(Ok(()))
+        let mut cluster = match options.zones {
+            Some(_) => Cluster::start_in_zones(dir.path(), &text, &scenario).await?,
+            None => Cluster::start(dir.path(), &text, &scenario, vantages::A_PROCESS.get()).await?,
+        };
+        tokio::time::timeout(limit, play(&mut cluster, options.zones)).await.unwrap_or(Ok(()))
     })?;
     _ = say("\nThe demo has stopped, and left nothing behind.\n");
     Ok(ExitCode::SUCCESS)
@@ -53,17 +65,18 @@ fn say(text: &str) -> io::Result<()> {
     out.write_all(text.as_bytes()).and_then(|()| out.flush())
 }
 
-async fn play(cluster: &mut Cluster) -> Result<()> {
+async fn play(cluster: &mut Cluster, zones: Option<u8>) -> Result<()> {
     let fleet = cluster.stage.scenario().fleet.clone();
+    let zones = zones.map_or(String::new(), |zones| format!(" in {zones} zones, under 2 hubs"));
     let heading = format!(
-        "Floodwatch: {} routers in {} regions send sFlow to {} collectors, which report to {} servers.\n\
+        "Floodwatch: {} routers in {} regions send sFlow to {} collectors, which report to {} servers{zones}.\n\
          One router in each region lies.\n\
          The operators' page is at {}/    Ctrl-C stops everything.\n",
         fleet.vantages,
         fleet.regions,
         cluster.collectors.len(),
         fleet.servers,
-        cluster.stage.apis()[0]
+        cluster.client.servers()[0]
     );
     say(&heading)?;
     let (live, started, mut said) = (io::stdout().is_terminal(), clock::now(), None);
@@ -78,7 +91,7 @@ async fn play(cluster: &mut Cluster) -> Result<()> {
         }
     });
     let t0 = warming.await?;
-    let (_controller, actions) = start_controller(&cluster.stage)?;
+    let (_controller, actions) = start_controller(cluster)?;
     let story = Story::new(cluster.stage.script().context("the demo has no routers")?, t0);
     let mut screen = Screen {
         heading,
@@ -118,9 +131,9 @@ async fn play(cluster: &mut Cluster) -> Result<()> {
 }
 
 /// A controller that only says what it would do, and the lines in which it says so.
-fn start_controller(stage: &Stage) -> Result<(Child, mpsc::Receiver<String>)> {
+fn start_controller(Cluster { stage, client, .. }: &Cluster) -> Result<(Child, mpsc::Receiver<String>)> {
     let mut command = children::floodwatch(["controller", "--dry-run", "--hold-s=3"]);
-    command.args(stage.apis().iter().map(|api| format!("--server={api}")));
+    command.args(client.servers().iter().map(|api| format!("--server={api}")));
     command.stdout(Stdio::piped()).stderr(children::log(&stage.dir.join(LOGS).join("controller.log"))?);
     let mut controller = Child::start("the controller".into(), &mut command)?;
     let output = BufReader::new(controller.stdout().context("the controller has no output")?);

@@ -9,6 +9,7 @@ use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::status::RegionStatus;
 use floodwatch_model::verdict::{Began, Verdict};
 use floodwatch_routers::{Event, EventKind, Script};
+use floodwatch_synth::scenario::Action;
 use floodwatch_synth::{Scenario, World, fits};
 use ipnet::IpNet;
 
@@ -65,10 +66,11 @@ impl Story {
         let mut parts: Vec<_> = self.going_on(now).map(describe).collect();
         for fault in &scenario.faults {
             if fault.schedule(scenario.duration_s).is_on(now.seconds_from(self.t0)) {
-                parts.push(format!(
-                    "a {} is dead",
-                    if fault.servers.is_some() { "server" } else { "collector" }
-                ));
+                parts.push(match (fault.action, &fault.servers) {
+                    (Action::Isolate, _) => "a zone is cut off from the hubs, and goes on by itself".into(),
+                    (_, Some(_)) => "a server is dead".into(),
+                    (_, None) => "a collector is dead".into(),
+                });
             }
         }
         if parts.is_empty() { "calm".into() } else { parts.join("; ") }
