@@ -17,7 +17,7 @@ None of the rejected options was built. The reasons are from reading the code.
 |---|---|---|
 | A learner of each zone's ledger | Catching up, damage and lost slots are solved | A learner is a peer. It needs the fleet secret to start, and a certificate with which it could speak as a server. It must be listed in each zone's configuration. Its statuses need every judge's news over the long link, and its lease runs 900 ms from the start of its own read, of which 220 ms are gone on arrival. It shows a slot before its own sync |
 | A client of the public API | No new protocol | Verdicts are not the ledger. A rebuilt zone also needs the folds' marks, the orders' nonces, maintenance, and the configuration. Without the marks, collectors' runs would be folded into a state that lacks their legs |
-| **The slots as stored, on the API's port** | The copy is an ordinary store, so `backup` and `ledger restore` rebuild a zone with no new code. TLS, tokens, revocation and [copies in datagrams](across-sites.md#readers) come with the port. Statuses are the zone's own leases | Four paths between daemons. The hub must mend its own disk. It copies from the first slot forwards, so an empty hub is slow on a long history |
+| **The slots as stored, on the API's port** | The copy is an ordinary store, so `backup` and `ledger restore` rebuild a zone with no new code. TLS, tokens, revocation and [copies in datagrams](across-sites.md#readers) come with the port. Statuses are the zone's own leases | Five paths between daemons. The hub must mend its own disk. It copies from the first slot forwards, so an empty hub is slow on a long history |
 
 The hub follows **all** of a zone's members, where a reader follows two and trades them. That costs three times the bytes, and needs no rule for when to leave a server. A stream that brings only what another has brought, while far from the end, is hung up, so a long history crosses once.
 
@@ -75,3 +75,24 @@ Copies are joined by their nonce, an order that any zone has ended is marked as 
 The first design moved the copy aside and followed the zone, as clients do after a restore. But the likeliest cause is an operator who has rebuilt from the shorter copy, and the longer one is then the only place where some shown verdicts exist. So the hub keeps its copy, reads unknown, and says what the two choices are.
 
 No design can both show verdicts while cut off and keep them if that side is then destroyed: the other side cannot tell a zone that decided something from one that did not.
+
+## What a hub asks the zones for
+
+Sizes are not in the ledger. The first design asked a zone for the sizes of each page's attacks, so every list and every controller's poll crossed an ocean.
+Now one sampler for each zone reads them all while anybody asks, and `/v1/growth` is the server's own log, fed from those samples.
+
+A slot that every server of a zone has lost would stop an empty hub for good. The zone answers 410 there, and the hub fetches the holes and a checkpoint. It mends damage on its own disk from the zone, by the chain of hashes.
+
+## What the checks found
+
+| check | found |
+|---|---|
+| Random faults in virtual time | A status with a `seq` and no `alarm_open`. A zone's server that replayed a whole rebuilt ledger to a hub's reader. A hub with a fast clock whose leases all ran out, after a new stream's first statuses came late: it now takes the zone's time from its reads |
+| Real processes | Damage on a hub's disk made it panic, since the zones share counters |
+| Reading | With unequal copies of a cut-off zone at the two hubs, a controller fetched snapshots for ever, and had no zone's attacks current |
+
+After those, 1,000 seeds held, with 2.4 million verdicts read and 927 zones rebuilt. The model's zones use the real feeds and shipments, but their logs are scripted, and it has no HTTP and no real disk.
+
+## Moving a region
+
+It is not built. A region's `seq` and its open attacks live in one ledger. A way that needs no new entry: restore a backup of the old zone as the new zone, and remove from each the other's regions. The hub would then need a rule for which copy owns a region's history, and today reads unknown for a region that two zones list.
