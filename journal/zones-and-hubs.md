@@ -93,6 +93,21 @@ A slot that every server of a zone has lost would stop an empty hub for good. Th
 
 After those, 1,000 seeds held, with 2.4 million verdicts read and 927 zones rebuilt. The model's zones use the real feeds and shipments, but their logs are scripted, and it has no HTTP and no real disk.
 
+## Across continents
+
+`lab.blackbox.continents` put sites 8 to 15 ms apart on continents 80, 160 and 220 ms apart, and killed a member at each onset. The table has milliseconds from onset to a reader, for 40 floods on each continent.
+
+| reader | median | slowest |
+|---|---|---|
+| Of a zone, with no delay at all | 104 to 110 | 174 |
+| Of a zone | 140 | 217 |
+| Of the hubs, in Europe: floods in Europe, America and Asia | 141, 179, 217 | 190, 249, 300 |
+| The same, with 10% of the packets between continents lost | 135, 166, 213 | 222, 243, 261 |
+| Of one ledger with a member on each continent | 396 to 444 | 763 |
+
+So a zone costs about 35 ms, and a hub adds the way there and nothing that shows. No reader missed or repeated a verdict.
+This was a test build with 24 routers and no liar, and the four runs had two cores each at the same time. It is too few floods for a p99, and the slowest were above 160 ms even with no delay.
+
 ## Moving a region
 
 It is not built. A region's `seq` and its open attacks live in one ledger. A way that needs no new entry: restore a backup of the old zone as the new zone, and remove from each the other's regions. The hub would then need a rule for which copy owns a region's history, and today reads unknown for a region that two zones list.
