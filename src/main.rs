@@ -12,10 +12,16 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 /// Tells network operators which regions are under flood attack.
 #[derive(Parser)]
-#[command(name = "floodwatch", version, after_help = "To see it work:\n  floodwatch demo")]
+#[command(
+    name = "floodwatch",
+    version,
+    after_help = "To see it work:\n  floodwatch demo\n\nTo try it on your own routers:\n  floodwatch trial"
+)]
 enum Command {
     #[command(flatten)]
     Drill(floodwatch_drill::cli::Command),
+    #[command(flatten)]
+    Trial(floodwatch_trial::cli::Command),
     #[command(flatten)]
     Setup(floodwatch_setup::cli::Command),
     #[command(flatten)]
@@ -76,6 +82,7 @@ fn exit_if_pipe_closed(failure: &str) {
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Drill(command) => floodwatch_drill::cli::run(command),
+        Command::Trial(command) => floodwatch_trial::cli::run(command),
         Command::Setup(command) => floodwatch_setup::cli::run(command),
         Command::Server(command) => floodwatch_server::cli::run(command),
         Command::Hub(command) => floodwatch_hub::cli::run(command),

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use floodwatch_config::{ClusterFile, MISSED_HEADER};
+use floodwatch_config::{ClientFile, ClusterFile, MISSED_HEADER, Secret};
 use floodwatch_model::attack::{Attack, AttackPage};
 use floodwatch_model::names::{RegionName, ZoneName};
 use floodwatch_model::status::{Status, Statuses, VerdictPage};
@@ -68,6 +68,11 @@ impl Client {
             settings,
             missed: Arc::default(),
         })
+    }
+
+    pub fn of_file(ClientFile { servers, token, ca, .. }: &ClientFile) -> Result<Self, Error> {
+        let servers: Vec<_> = servers.iter().map(ToString::to_string).collect();
+        Self::new(&servers, token.as_ref().map(Secret::expose), ca.as_deref().map(str::as_bytes))
     }
 
     /// Whether both were made from the same servers, token and authority.
@@ -162,6 +167,11 @@ impl Client {
             }
         }
         Ok(board)
+    }
+
+    /// Asks its first server, and no other.
+    pub async fn post(&self, path: &str, body: &impl serde::Serialize) -> Result<(), Error> {
+        self.send(0, self.request(0, Method::POST, path).json(body)).await.map(drop)
     }
 
     /// From a server that has a quorum in `ledger`.

@@ -66,7 +66,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
             let state = state
                 .map_or_else(|| CollectorFile::load(&config).map(|file| file.state), Ok)
                 .map_err(bad_configuration)?;
-            daemon::run(&config, Local { role: Role::Collector { listen }, state, forwarding })?;
+            daemon::run(&config, Local { role: Role::Collector { listen }, state, forwarding }, None)?;
         }
         Command::Vantage(Vantage { config, sflow, exporter, agent, interface, state }) => {
             let source = interface.map_or(Source::Port(sflow), Source::Interface);
@@ -78,6 +78,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
                     state,
                     forwarding: Forwarding::default(),
                 },
+                None,
             )?;
         }
     }

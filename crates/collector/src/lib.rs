@@ -14,4 +14,5 @@ mod links;
 mod proof;
 pub mod tracking;
 
+pub use daemon::{Heard, Tap, Templates, now, run_with_tap};
 pub use tracking::Arrival;

@@ -223,6 +223,26 @@ interface ClusterView {
   zones?: { name: string; regions: string[]; trouble: string | null }[];
 }
 
+interface TrialExporter {
+  vantage: number | null;
+  name: string | null;
+  exporter: string;
+  agent: string | null;
+  format: "sflow" | "ipfix" | "netflow5" | "netflow9" | null;
+  sampling_rate: number | null;
+  samples_per_s: number | null;
+  pps: number;
+  bps: number;
+  problems: { code: string; text: string }[];
+}
+
+interface Trial {
+  listen: string;
+  exporters: TrialExporter[];
+  ignored_datagrams: number;
+  traffic: { from_ms: number; step_ms: number; pps: number[]; bps: number[] };
+}
+
 /** What the page shows for a region. */
 interface Reading {
   region: string;

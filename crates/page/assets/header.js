@@ -34,7 +34,7 @@ export function showCluster(view, followed) {
     const title = `${name}: ${state}${member ? ", ledger member" : ""}${followed.includes(name) ? ", followed by this page" : ""}`;
     return el("li", { class: state === "up" ? "up" : "down", title }, `${sign} ${name}`, state !== "up" && ` ${state}`);
   });
-  if (followed.length > 1) bothLiveAt = now().mono;
+  if (followed.length > 1 || view?.servers.length === 1) bothLiveAt = now().mono;
   const warning = followed.length && isInContact() ? now().mono - bothLiveAt > TRADE_MS && "One live stream" : "No live stream";
   show(byId("servers"), warning && el("li", { class: "down" }, warning), ...(chips ?? []));
 }

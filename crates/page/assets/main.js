@@ -17,6 +17,7 @@ import { RegionPanel } from "./region.js";
 import { RoutersView } from "./routers-view.js";
 import { Routers } from "./routers.js";
 import { SearchView } from "./search-view.js";
+import { offerRoster, pollTrial } from "./trial.js";
 import { UnconfirmedList } from "./unconfirmed-list.js";
 import { showWall } from "./wall.js";
 
@@ -132,11 +133,13 @@ document.addEventListener("visibilitychange", draw);
 byId("floor").addEventListener("focusin", ({ target }) => (place = /** @type {HTMLElement} */ (target)));
 addEventListener("hashchange", () => turn(true));
 takeOrders(cluster, floor);
+offerRoster(cluster);
 setInterval(draw, DRAW_MS);
 setInterval(drawLists, 250);
 turn(true);
 
 every(1000, () => cluster.refreshView());
+every(1000, () => pollTrial(cluster));
 every(2000, () => cluster.checkLedger());
 every(100, () => attacks.poll(cluster));
 every(1000, () => attacks.pollLargest(cluster));

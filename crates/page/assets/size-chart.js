@@ -8,7 +8,7 @@ const TICKS_S = [1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 
 const TICK_WIDTH = 90;
 
 /**
- * @param {Sizes} sizes
+ * @param {Pick<Sizes, "from_ms" | "step_ms" | "pps" | "bps">} sizes
  * @param {"bps" | "pps"} key
  * @param {number[]} marks when routes and rules were sent
  * @param {number} width in pixels, so that its text is never scaled

@@ -67,6 +67,11 @@ use crate::wakes::Wakes;
 /// Serves until SIGTERM or SIGINT, until the disk fails, or until a revision removes this server. The process must
 /// then exit: nothing is wound down, because a stop has to be as safe as a crash anyway.
 pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
+    run_with_routes(config, host, axum::Router::new())
+}
+
+/// As [`run`]. Whoever may read the API may also ask for these paths.
+pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Router) -> Result<()> {
     let (host, metrics) = (Arc::new(host), Arc::new(Metrics::new()));
     let mut signals = Signals::listen()?;
     let (clock, cluster_clock) = (Clock::of(host.clone()), ClusterClock::default());
@@ -140,7 +145,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
         ingest.clone(),
         disk.archive(),
         metrics.clone(),
-        (unconfirmed, controllers),
+        (unconfirmed, controllers, routes),
     )?;
     let (name, listen) = (config.name.clone(), &config.listen);
     info!(reports = %listen.reports, peers = %listen.peer, api = %listen.api, "server {name} is listening");

@@ -157,6 +157,11 @@ fn read_authorities(path: &Path) -> Result<String> {
     Ok(text)
 }
 
+/// For a deployment that has no routers yet.
+pub fn import_prefixes(path: &Path) -> Result<PrefixList> {
+    import(path, |text| prefixes::import(text, |_| false))
+}
+
 /// Reads a CSV file, and warns of the columns that were not read.
 pub fn import<T>(path: &Path, read: impl Fn(&str) -> Result<(T, Vec<String>)>) -> Result<T> {
     let (imported, ignored) = read(&read_text(path)?).with_context(|| format!("in {}", path.display()))?;

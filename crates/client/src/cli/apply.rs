@@ -65,7 +65,7 @@ pub async fn run(Args { dir, dry_run, replace, cluster }: Args) -> Result<()> {
     cluster.in_folders(&dir, async |dir, client| apply(dir, client, dry_run, replace).await).await
 }
 
-async fn apply(dir: &Path, client: Client, dry_run: bool, replace: bool) -> Result<()> {
+pub async fn apply(dir: &Path, client: Client, dry_run: bool, replace: bool) -> Result<()> {
     let (folder, mut out) = (Folder::read(dir, replace)?, io::stdout());
     let contents = folder.contents(&folder.outline(dir))?;
     let (checker, plan) =

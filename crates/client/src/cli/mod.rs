@@ -22,6 +22,7 @@ use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+pub use apply::apply;
 pub use cluster::{ClusterArgs, TOKEN_VARIABLE};
 use floodwatch_model::names::CellName;
 

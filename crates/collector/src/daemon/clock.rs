@@ -19,7 +19,8 @@ pub(super) fn read() -> Reading {
     Reading { wall, now: Now { wall: wall.into(), mono: Mono(mono.into()) } }
 }
 
-pub(super) fn now() -> Now {
+/// By the clocks that time a collector's traffic.
+pub fn now() -> Now {
     read().now
 }
 

@@ -19,10 +19,12 @@ mod revision;
 mod shared;
 mod state;
 mod survey;
+mod tap;
 mod uplink;
 mod weighers;
 
-use std::path::Path;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -35,6 +37,7 @@ use floodwatch_daemon::{dns, probes};
 use tokio::task::JoinSet;
 use tracing::{error, info, warn};
 
+pub use self::clock::now;
 use self::follow::Follower;
 pub(crate) use self::forward::Forwarding;
 use self::kept::Kept;
@@ -44,6 +47,7 @@ pub(crate) use self::plan::{Local, Role, Source};
 use self::revision::Revision;
 use self::shared::Shared;
 use self::state::State;
+pub use self::tap::{Heard, Tap, Templates};
 use crate::capture::Capture;
 use crate::tracking::Collector;
 
@@ -52,8 +56,17 @@ const SAVE_EVERY: Duration = Duration::from_secs(5);
 /// More threads than this only lengthen each sweep of the lanes. They read some 20 million samples a second.
 const MOST_THREADS: usize = 8;
 
+/// As `floodwatch collector` with these options.
+pub fn run_with_tap(config: &Path, listen: SocketAddr, state: PathBuf, tap: Arc<dyn Tap>) -> Result<()> {
+    run(
+        config,
+        Local { role: Role::Collector { listen: Some(listen) }, state, forwarding: Forwarding::default() },
+        Some(tap),
+    )
+}
+
 /// Runs until SIGTERM or SIGINT.
-pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
+pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Result<()> {
     let mut signals = Signals::listen()?;
     let plan = |text: String| local.role.plan(&text).with_context(|| format!("in {}", config.display()));
     let issued = Arc::new(read_text(config).and_then(plan).map_err(bad_configuration)?);
@@ -70,7 +83,7 @@ pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     let revision = Revision::first(plan, threads);
     let mut collector = Collector::new(&revision.tracking, clock::now(), rand::random());
     let outboxes = Outboxes::restore(&local.state, &mut collector)?;
-    let shared = Arc::new(Shared::new(revision, collector, local.forwarding.start()?));
+    let shared = Arc::new(Shared::new(revision, collector, local.forwarding.start()?, tap));
     *shared.unrestored.lock() = state;
     shared.restore_into(&shared.revision.read());
     let (saving, path) = (shared.clone(), local.state.clone());

@@ -12,6 +12,7 @@ use floodwatch_udp::{Datagram, Port, Rhythm};
 
 use super::clock;
 use super::shared::{Cells, Shared};
+use super::tap::Heard;
 use crate::Arrival;
 use crate::directory::Place;
 
@@ -88,6 +89,15 @@ impl floodwatch_udp::Reader for Reader {
         }
         sorted.sort_unstable_by_key(|&(place, index)| (place.cell, index));
         let (clock, mut to_forward) = (clock::read(), Vec::new());
+        if let Some(tap) = &shared.tap {
+            let mut heard = datagrams.iter().map(|&Datagram { bytes, origin, arrived }| Heard {
+                exporter: origin.ip(),
+                port: origin.port(),
+                at: clock.arrival(arrived),
+                bytes,
+            });
+            tap.on_datagrams(clock.now, &mut heard);
+        }
         let arrival = |&(place, index): &(Place, usize)| {
             let Datagram { bytes, arrived, origin, .. } = datagrams[index];
             Arrival { router: place.router as usize, at: clock.arrival(arrived), port: origin.port(), bytes }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::SyncSender;
@@ -17,6 +18,7 @@ use super::forward::Batch;
 use super::plan::Plan;
 use super::revision::Revision;
 use super::state::State;
+use super::tap::Tap;
 use super::weighers::Weighers;
 use crate::tracking::Collector;
 
@@ -44,6 +46,7 @@ pub(super) struct Shared {
     pub(super) forwarder: Option<SyncSender<Batch>>,
     /// Datagrams that found the forwarder behind.
     pub(super) unforwarded: AtomicU64,
+    pub(super) tap: Option<Arc<dyn Tap>>,
 }
 
 /// The revision in use, and its cells. No other takes its place meanwhile.
@@ -72,6 +75,7 @@ impl Shared {
         revision: Revision,
         collector: Collector,
         forwarder: Option<SyncSender<Batch>>,
+        tap: Option<Arc<dyn Tap>>,
     ) -> Self {
         Self {
             long_work: RwLock::default(),
@@ -85,6 +89,7 @@ impl Shared {
             strange_datagrams: 0.into(),
             overflowed: 0.into(),
             forwarder,
+            tap,
             unforwarded: 0.into(),
         }
     }
@@ -138,6 +143,11 @@ impl Shared {
     /// Call it before that revision has had any traffic.
     pub(super) fn restore_into(&self, revision: &Revision) {
         let state = self.unrestored.lock().take_if(|_| revision.plan.has_routers());
+        if let Some(tap) = self.tap.as_ref().filter(|_| revision.plan.has_routers()) {
+            let routers: Vec<_> = revision.plan.cells.iter().flat_map(|cell| &cell.routers).collect();
+            let saved = state.as_ref().map(State::templates).unwrap_or_default();
+            self.collector.read().restore_templates(&tap.on_roster(clock::now().mono, &routers, saved));
+        }
         state.into_iter().for_each(|state| state.restore(&self.collector.read()));
     }
 
@@ -146,7 +156,7 @@ impl Shared {
         if let Some((_, Answer::Invitation(server))) = Answer::open(datagram, &plan.key) {
             return *self.inviter.lock() = server.parse().ok();
         }
-        if !plan.has_routers() {
+        if !plan.has_routers() || self.tap.is_some() {
             return;
         }
         self.strange_datagrams.fetch_add(1, Relaxed);

@@ -44,6 +44,10 @@ impl State {
         Self(collector.save(clock::now().mono))
     }
 
+    pub(super) fn templates(&self) -> &[(VantageId, Vec<u8>)] {
+        &self.0.templates
+    }
+
     /// Before any traffic.
     pub(super) fn restore(self, collector: &Collector) {
         collector.restore(clock::now().mono, &self.0);

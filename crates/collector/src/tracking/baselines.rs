@@ -86,10 +86,14 @@ impl Collector {
     /// Call it before any traffic.
     pub fn restore(&self, now: Mono, saved: &Saved) {
         self.offer(now, &saved.baselines);
-        if self.clock.date(now).since(saved.at) > Baseline::SHELF_LIFE {
-            return;
+        if self.clock.date(now).since(saved.at) <= Baseline::SHELF_LIFE {
+            self.restore_templates(&saved.templates);
         }
-        for (vantage, templates) in &saved.templates {
+    }
+
+    /// Call it before those routers have had any traffic.
+    pub fn restore_templates(&self, saved: &[(VantageId, Vec<u8>)]) {
+        for (vantage, templates) in saved {
             if let Some((cell, router)) = self.place_of(*vantage) {
                 // A decoder that cannot read them waits for its router to send them again.
                 _ = self.cells[cell].feeds.lock().exporters[router].decoder.restore(templates);

@@ -104,7 +104,7 @@ pub fn start(
     ingest: Arc<Ingest>,
     archive: Archive,
     metrics: Arc<Metrics>,
-    (unconfirmed, controllers): (Keeper, Arc<Controllers>),
+    (unconfirmed, controllers, more_routes): (Keeper, Arc<Controllers>, Router),
 ) -> Result<Runtime> {
     let config = &*revisions.config();
     let runtime =
@@ -139,11 +139,11 @@ pub fn start(
     runtime.spawn(controllers::drop_revoked(api.clone()));
     runtime.spawn(sizes::sample(api.clone()));
     runtime.spawn(sizes::keep_saving(api.clone(), chart_file));
-    serve(router(api));
+    serve(router(api, more_routes));
     Ok(runtime)
 }
 
-fn router(api: Arc<Api>) -> Router {
+fn router(api: Arc<Api>, more_routes: Router) -> Router {
     let admission = Admission { callers: api.callers.clone(), refused: api.metrics.access_refused.clone() };
     let only = |role| from_fn_with_state((admission.clone(), role), access::guard);
     let read = Router::new()
@@ -155,6 +155,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/v1/coverage", get(vantages::coverage))
         .route("/v1/cluster", get(state::cluster))
         .route("/v1/maintenance", get(maintenance::list))
+        .merge(more_routes.with_state(()))
         .route_layer(map_request(no_parameters))
         .route("/v1/regions/{region}/verdicts", get(regions::verdicts))
         .route("/v1/stream", get(stream::stream))
