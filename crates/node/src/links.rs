@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwatch_model::attack::{Basis, Rate, Vector};
+use floodwatch_model::attack::Vector;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::link::Alarm;
@@ -11,7 +11,7 @@ use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
-use floodwatch_record::{Begin, Head, Profile, RegionState};
+use floodwatch_record::RegionState;
 
 use crate::clock::Time;
 
@@ -172,28 +172,4 @@ pub(crate) fn vector_of(kind: FloodKind) -> Vector {
         FloodKind::Amplification => Vector::Reflection,
         FloodKind::Volume => Vector::Volume,
     }
-}
-
-/// Each target of an alarm that format 1 left open becomes an attack, which its judges can then end.
-pub(crate) fn attacks_of_format_1(head: &Head, now: UnixMs) -> Vec<Begin> {
-    let evidence = Evidence::from(head.summary.clone());
-    let parts = evidence.targets.len().max(1) as u64;
-    let profile = Profile {
-        vectors: evidence.kind.map(vector_of).into_iter().collect(),
-        routers: evidence.witnesses,
-        peak: Rate { pps: evidence.pps / parts, bps: evidence.bps / parts },
-        ..Profile::default()
-    };
-    let begin = |victim: Option<_>| Begin {
-        victim,
-        customer: None,
-        basis: if victim.is_some() { Basis::Cell } else { Basis::Links },
-        is_slow: false,
-        began: head.epoch.start().min(now),
-        profile: profile.clone(),
-        within: None,
-    };
-    let victims =
-        evidence.targets.iter().copied().map(Some).chain(evidence.targets.is_empty().then_some(None));
-    victims.map(begin).collect()
 }

@@ -82,7 +82,8 @@ impl Exporter {
         };
         decoder.set_clock(now);
         let result = decoder.on_datagram(datagram.at, datagram.port, datagram.bytes, scratch, add);
-        let is_export = matches!(result, Ok(()) | Err(Refused::NoTemplate | Refused::BadTemplate | Refused::Duplicate));
+        let is_export =
+            matches!(result, Ok(()) | Err(Refused::NoTemplate | Refused::BadTemplate | Refused::Duplicate));
         self.exports += u64::from(is_export);
         self.last_heard_at = now.mono;
     }

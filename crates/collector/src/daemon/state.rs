@@ -8,16 +8,13 @@ use std::io::{ErrorKind, Read};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use floodwatch_migrate::baselines as migrate;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::time::UnixMs;
-use floodwatch_model::wire::CellTag;
-use floodwatch_score::format1;
-use serde::{Deserialize, Serialize};
 use tracing::error;
 
 use super::clock;
-use crate::tracking::{Baselines, Collector, Normals, Saved};
+use crate::tracking::{Collector, Saved};
 
 const MAGIC: [u8; 3] = *b"FWB";
 const VERSION: u8 = 3;
@@ -25,14 +22,6 @@ const MAX_FILE_BYTES: u64 = 1 << 30;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct State(Saved);
-
-/// What the releases 0.4.0 and 0.5.0 saved.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-struct Format2 {
-    at: UnixMs,
-    normals: Vec<(CellTag, Normals)>,
-    templates: Vec<(VantageId, Vec<u8>)>,
-}
 
 /// To be held while the process runs. None if another has it.
 pub(super) fn lock(state: &Path) -> Option<File> {
@@ -90,44 +79,25 @@ impl State {
         let (hash, body) = rest.split_first_chunk::<{ blake3::OUT_LEN }>()?;
         let decoded = match *version {
             _ if blake3::hash(body) != *hash => return None,
-            1 => postcard::from_bytes(body)
-                .map(|(id, it)| (Sender::Vantage(id), Format2::of_format1(id, it).migrate())),
-            2 => postcard::from_bytes(body).map(|(sender, saved)| (sender, Format2::migrate(saved))),
-            VERSION => postcard::from_bytes(body),
-            _ => return None,
+            VERSION => postcard::from_bytes(body).ok(),
+            earlier => migrate::read(earlier, body).map(|state| (state.sender, state.into())),
         };
-        decoded.ok().map(|(sender, saved)| (sender, Self(saved)))
-    }
-}
-
-impl Format2 {
-    fn of_format1(vantage: VantageId, baseline: Option<format1::Baseline>) -> Self {
-        let links = baseline.iter().map(|baseline| (vantage, baseline.migrate())).collect();
-        Self {
-            at: baseline.map(|baseline| baseline.measured).unwrap_or_default(),
-            normals: vec![(CellTag::default(), Normals { links, destinations: None })],
-            templates: Vec::new(),
-        }
-    }
-
-    fn migrate(self) -> Saved {
-        let baselines = self.normals.into_iter().map(|(_, normals)| Baselines::migrated(normals, self.at));
-        Saved { at: self.at, baselines: baselines.collect(), templates: self.templates }
+        decoded.map(|(sender, saved)| (sender, Self(saved)))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use floodwatch_model::keys::CollectorId;
+    use floodwatch_model::time::UnixMs;
 
     use super::*;
+    use crate::tracking::Normals;
 
     const SENDER: Sender = Sender::Collector(CollectorId(3));
 
     fn saved() -> State {
-        let normals =
-            vec![(CellTag::default(), Normals { links: Vec::new(), destinations: Some(vec![1, 2, 3]) })];
-        State(Format2 { at: UnixMs(5), templates: Vec::new(), normals }.migrate())
+        State(Saved { at: UnixMs(5), baselines: Vec::new(), templates: vec![(VantageId(1), vec![1, 2, 3])] })
     }
 
     #[test]
@@ -143,11 +113,6 @@ mod tests {
     #[test]
     fn a_state_of_format_2_opens_whole() {
         let file = include_bytes!("../../tests/fixtures/v2.state");
-        let body = &file[MAGIC.len() + 1 + blake3::OUT_LEN..];
-        assert_eq!(
-            postcard::to_stdvec(&postcard::from_bytes::<(Sender, Format2)>(body).unwrap()).unwrap(),
-            body
-        );
         let (_, State(saved)) = State::decode(file).unwrap();
         let Normals { links, destinations } = &saved.baselines[0].normals;
         let routers: Vec<_> = links.iter().map(|(vantage, _)| *vantage).collect();

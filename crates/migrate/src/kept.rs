@@ -8,15 +8,47 @@ use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::wire::CellTag;
 use floodwatch_record::{Begin, Key};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 /// So much calm after a flood's last sight ended it.
 const CALM_NEEDED: Duration = Duration::from_millis(1500);
 /// By how much two cells can differ in dating one moment.
 const DATING_ERROR: Duration = Duration::from_millis(100);
 
+type ByRegion<T> = Vec<(RegionName, T)>;
+
+#[derive(Default)]
+pub struct Kept {
+    pub floods: ByRegion<Episode>,
+    pub peaks: ByRegion<Vec<Peak>>,
+}
+
+/// The first byte of the file gives its variant.
+#[derive(Deserialize)]
+enum KeptFile {
+    V1(ByRegion<EpisodeV1>),
+    V2(ByRegion<EpisodeV2>, ByRegion<Vec<Peak>>),
+    V3(ByRegion<EpisodeV3>, ByRegion<Vec<Peak>>),
+    V4(ByRegion<EpisodeV4>, ByRegion<Vec<Peak>>),
+}
+
+/// None if the file is damaged, or of no earlier release.
+pub fn read(bytes: &[u8]) -> Option<Kept> {
+    let (floods, peaks) = match postcard::from_bytes(bytes).ok()? {
+        KeptFile::V1(floods) => (parted(migrated(floods)), Vec::new()),
+        KeptFile::V2(floods, peaks) => (migrated(floods), peaks),
+        KeptFile::V3(floods, peaks) => (migrated(floods), peaks),
+        KeptFile::V4(floods, peaks) => (migrated(floods), peaks),
+    };
+    Some(Kept { floods, peaks })
+}
+
+fn migrated(floods: ByRegion<impl Into<Episode>>) -> ByRegion<Episode> {
+    floods.into_iter().map(|(region, flood)| (region, flood.into())).collect()
+}
+
 /// One flood on one victim, which the ledger may lack.
-pub(crate) struct Episode {
+pub struct Episode {
     pub begin: Begin,
     /// The end of its newest evidence.
     pub seen: UnixMs,
@@ -27,32 +59,32 @@ pub(crate) struct Episode {
 }
 
 /// An open attack's peak that was shown, but is in no verdict.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Peak {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Peak {
     pub key: Key,
     /// After a recovery, a key can name another attack.
     pub began: UnixMs,
     pub rate: Rate,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct EpisodeV1 {
+#[derive(Deserialize)]
+struct EpisodeV1 {
     begin: Begin,
     seen: UnixMs,
     _told_at: UnixMs,
     _is_unexplained: bool,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct EpisodeV2 {
+#[derive(Deserialize)]
+struct EpisodeV2 {
     older: EpisodeV1,
     calm_until: UnixMs,
     schedule: u64,
     _ends_checked: Option<u64>,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct EpisodeV3 {
+#[derive(Deserialize)]
+struct EpisodeV3 {
     older: EpisodeV2,
     _last_verdict_at: UnixMs,
     _cells_heard_calm: Vec<(CellTag, Option<(UnixMs, UnixMs)>)>,
@@ -60,14 +92,14 @@ pub(crate) struct EpisodeV3 {
     parts: Vec<CellSize>,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct EpisodeV4 {
+#[derive(Deserialize)]
+struct EpisodeV4 {
     older: EpisodeV3,
     _confirmed_at: UnixMs,
 }
 
 /// What entered through one cell.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct CellSize {
     _cell: VantageId,
     /// A hash of how the region's routers were divided into cells. Only the cells of one division share no packet.
@@ -121,7 +153,7 @@ impl CellSize {
 }
 
 /// The first format has no calm. It lists each victim's floods in order, and those that it keeps apart stay so.
-pub(super) fn parted(mut floods: Vec<(RegionName, Episode)>) -> Vec<(RegionName, Episode)> {
+fn parted(mut floods: Vec<(RegionName, Episode)>) -> Vec<(RegionName, Episode)> {
     for same in floods.chunk_by_mut(|a, b| a.0 == b.0 && a.1.begin.victim == b.1.begin.victim) {
         same.iter_mut().rev().skip(1).for_each(|(_, flood)| flood.is_calm = true);
     }

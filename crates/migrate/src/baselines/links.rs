@@ -1,4 +1,4 @@
-//! The baseline as versions 0.1 to 0.3 saved it. Only the order and types of the fields matter.
+//! A link's baseline as versions 0.1 to 0.3 saved it. Only the order and types of the fields matter.
 
 use floodwatch_model::link::{AXES, Axis};
 use floodwatch_model::time::UnixMs;
@@ -24,7 +24,7 @@ pub struct Baseline {
 impl Baseline {
     /// Where format 1 counted a wider class, that is the normal: too high is the safe side.
     /// It did not count SYN-ACKs or RSTs, which start at zero.
-    pub fn migrate(&self) -> crate::Baseline {
+    pub fn normal_pps(&self) -> [f32; AXES] {
         let [in_a_slot, _bytes, syn, reflected, udp, icmp, ..] = self.normal[0];
         let shares: [f32; AXES] = Axis::ALL.map(|axis| match axis {
             Axis::Packets => 1.0,
@@ -34,6 +34,6 @@ impl Baseline {
             Axis::Icmp => icmp,
             Axis::SmallUdp => udp,
         });
-        crate::Baseline { pps: shares.map(|share| share * in_a_slot * SLOTS_A_SECOND) }
+        shares.map(|share| share * in_a_slot * SLOTS_A_SECOND)
     }
 }
