@@ -73,12 +73,12 @@ impl Process {
     }
 
     /// Whether it keeps a link to that server. One with a newer revision is let in, and one that the log has.
-    pub fn has_link(&self, peer: &ServerName, theirs: &Topology) -> bool {
-        self.node.topology().servers().iter().any(|server| server.name == *peer)
+    pub fn has_link(&self, own: &Topology, peer: &ServerName, theirs: &Topology) -> bool {
+        own.servers().iter().any(|server| server.name == *peer)
             || self.node.members().is_none_or(|members| members.all().any(|member| member == peer))
-            || theirs.revision() > self.node.topology().revision()
+            || theirs.revision() > own.revision()
             || self.node.revision().is_some_and(|logged| {
-                let is_stray = logged.number < self.node.topology().revision();
+                let is_stray = logged.number < own.revision();
                 logged.members.contains(peer) || (is_stray && logged.number == theirs.revision())
             })
     }

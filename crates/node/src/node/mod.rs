@@ -76,7 +76,6 @@ pub struct Node {
     wanted_version: Option<ConfigVersion>,
     /// The revisions that were replaced lately, and until when each may still be run.
     grace: Vec<(Option<u64>, Mono)>,
-    is_newcomer: bool,
     wanted_orders: Vec<Given>,
     wanted_maintenance: floodwatch_record::Schedule,
     /// The number of the schedule before the one in force, and when that changed here.
@@ -122,7 +121,6 @@ impl Node {
             held: Arc::default(),
             wanted_version: None,
             grace: Vec::new(),
-            is_newcomer: false,
             wanted_orders: Vec::new(),
             wanted_maintenance: Default::default(),
             last_schedule: (0, now.mono),

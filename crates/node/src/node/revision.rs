@@ -58,14 +58,9 @@ impl Node {
         self.grace.iter().find(is_own).map(|&(_, until)| REVISION_GRACE.saturating_sub(until.since(now.mono)))
     }
 
-    /// The revision in force has no place for this server, which was started for a later one and may run that.
-    pub fn run_ahead(&mut self) {
-        self.is_newcomer = true;
-    }
-
     /// The revision that the log names, if this server should be running it and is not.
     pub fn lacked_revision(&self, now: Mono) -> Option<u64> {
-        let is_current = self.is_current(now, self.topology.version(), self.is_newcomer);
+        let is_current = self.is_current(now, self.topology.version(), false);
         self.version().filter(|_| !is_current)
     }
 

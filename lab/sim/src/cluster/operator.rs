@@ -109,7 +109,8 @@ impl Cluster {
             machine.config = topology.clone();
             process.reconfigure(now, topology.clone(), &machine.name);
         } else if !is_listed && topology.revision() < machine.config.revision() {
-            process.node.run_ahead();
+            // A guest judges by the revision in force, and meets its peers by its own file.
+            process.reconfigure(now, topology.clone(), &machine.name);
         }
     }
 

@@ -67,7 +67,9 @@ impl Cluster {
             }
             Input::Message { message, .. } => {
                 let (from, theirs) = sender?;
-                process.has_link(&from, &theirs).then(|| process.node.on_message(now, &from, message))?;
+                process
+                    .has_link(&machine.config, &from, &theirs)
+                    .then(|| process.node.on_message(now, &from, message))?;
             }
             Input::Request(request) => {
                 let ticket = process.node.read(now);
