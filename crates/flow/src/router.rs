@@ -20,9 +20,12 @@ use crate::prefetch::prefetch;
 use crate::quality::Quality;
 use crate::scratch::Scratch;
 use crate::settings::Settings;
-use crate::timing::{Micros, Pace, micros, mono};
+use crate::timing::{Micros, Pace, SECOND, micros, mono};
 use crate::watermark::{MAJOR_SHARE, Sender, Watermark};
 use crate::{netflow, sflow};
+
+/// Twice the longest timeout of a flow cache. A tunnel that has not shown by then carries no standing traffic.
+const TUNNELS_SHOW_WITHIN: Micros = 120 * SECOND;
 
 /// The agent's address in an sFlow datagram, which tells routers apart behind a replicator or NAT.
 pub fn agent_of(datagram: &[u8]) -> Option<IpAddr> {
@@ -43,6 +46,10 @@ pub struct Router {
     counters: Counters,
     watermark: Watermark,
     rescaling: Rescaling,
+    /// Since when it has been read by tunnel ends that are new.
+    retunnelled_at: Option<Micros>,
+    /// Whether its latest datagram was the first in which those gave a packet another victim.
+    has_new_tunnel: bool,
 }
 
 /// A change of the roster's sampling rate makes all that was learned wrong, if the exports state no rate themselves.
@@ -69,6 +76,8 @@ impl Router {
             counters,
             watermark: Watermark::default(),
             rescaling: Rescaling::None,
+            retunnelled_at: None,
+            has_new_tunnel: false,
         }
     }
 
@@ -85,8 +94,10 @@ impl Router {
         self.settings.roster
     }
 
-    pub fn set_tunnel_ends(&mut self, tunnels: Arc<TunnelEnds>) {
-        self.settings.tunnels = tunnels;
+    /// If they open or close a tunnel that the router carries, it [has grown](Self::has_grown) once that shows.
+    pub fn set_tunnel_ends(&mut self, tunnels: &TunnelEnds) {
+        (self.settings.tunnels, self.retunnelled_at) =
+            (self.settings.tunnels.followed_by(tunnels).into(), None);
     }
 
     /// A recent reading of our own clocks, by which an exporter's clock that has been corrected is told from a queue.
@@ -165,6 +176,13 @@ impl Router {
             self.sflow.on_datagram(now, bytes, settings, scratch, counters, &mut batch)
         };
         self.quality.on_batch(&batch);
+        let has_differed = self.settings.tunnels.has_differed();
+        self.has_new_tunnel = has_differed == Some(true);
+        if has_differed
+            .is_some_and(|it| it || now - *self.retunnelled_at.get_or_insert(now) > TUNNELS_SHOW_WITHIN)
+        {
+            self.settings.tunnels = self.settings.tunnels.settled().into();
+        }
         self.rescaling = match self.rescaling {
             Rescaling::Pending if batch.lacks_rate => Rescaling::Now,
             Rescaling::Pending => Rescaling::Pending,
@@ -259,7 +277,9 @@ impl Router {
     /// Whether some of what was missing may count from its latest datagram on.
     #[inline]
     pub fn has_grown(&self) -> bool {
-        self.rescaling == Rescaling::Now || self.netflow.as_ref().is_some_and(|feed| feed.coverage.has_grown)
+        self.has_new_tunnel
+            || self.rescaling == Rescaling::Now
+            || self.netflow.as_ref().is_some_and(|feed| feed.coverage.has_grown)
     }
 
     /// Whether a flood could now go on without showing in its deliveries, for want of a template or a rate.

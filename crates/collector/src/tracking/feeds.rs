@@ -87,11 +87,7 @@ impl Feeds {
         let export = own.decoder.export();
         own.succeed(&mut home.exporters[from]);
         own.decoder.set_export(export);
-        // What the tunnels have always held would otherwise be new traffic to its hosts.
-        if home.tunnel_ends != self.tunnel_ends {
-            self.queue.push_grown(place);
-        }
-        own.decoder.set_tunnel_ends(self.tunnel_ends.clone());
+        own.decoder.set_tunnel_ends(&self.tunnel_ends);
     }
 
     pub fn on_datagrams(

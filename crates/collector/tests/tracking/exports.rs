@@ -143,6 +143,33 @@ fn new_tunnel_ends_make_no_flood_of_what_the_tunnels_always_held() {
     }
 }
 
+/// Each router that joins the roster adds its address to the tunnel ends.
+#[test]
+fn new_ends_of_tunnels_that_a_router_does_not_carry_cost_it_no_baseline() {
+    // UDP of one length, to scattered hosts or all to 10.1.4.9.
+    let udp = |sequence: u32, is_flooded: bool| {
+        let packet = |k: u16| {
+            let (port, host) = (
+                40_000 + (sequence as u16 + k) % 9973,
+                if is_flooded { 0x0409 } else { (sequence as u16).wrapping_mul(977) ^ k },
+            );
+            words(&[0x4500, 1400, 0, 0, 0x4011, 0, 0xc612, port, 0x0a01, host, port, 4500, 1380, 0, 1000])
+        };
+        let data = [words(&[258, 4 + 30 * 4]), (0..4).flat_map(packet).collect()].concat();
+        message(sequence, words(&[2, 16, 258, 2, 313, 28, 34, 2]), data)
+    };
+    let mut bench = Bench::new(2, 2, Budget::MOST);
+    for turn in 0..240 {
+        if turn == 200 {
+            bench.plan.tunnel_ends = Arc::new(TunnelEnds::new(["192.0.2.7/32".parse().unwrap()]));
+            bench.collector.revise(bench.now.mono, &bench.plan);
+        }
+        (0..2).for_each(|router| assert!(read_late(&bench, router, &udp(4 * turn, turn > 200))));
+        (0..25).for_each(|_| bench.step());
+    }
+    assert!(bench.flood().is_some());
+}
+
 #[test]
 fn no_part_of_a_silence_counts_as_watched() {
     let (mut bench, mut sequence) = (Bench::new(1, 1, Budget::MOST), 0);

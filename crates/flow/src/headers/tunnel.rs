@@ -2,6 +2,10 @@
 //!
 //! Both ends must be the network's own. Otherwise whoever floods a router with GRE could write any victim inside.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use floodwatch_model::sample::Sample;
 use ipnet::IpNet;
 
@@ -32,10 +36,21 @@ const GENEVE: u16 = 6081;
 const MPLS_IN_UDP: u16 = 6635;
 
 /// The addresses at which the network's own tunnels begin and end: loopbacks, VTEPs and SRv6 locators.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default)]
 pub struct TunnelEnds {
-    /// First and last addresses, sorted and disjoint.
-    ranges: Vec<(u128, u128)>,
+    ranges: Ranges,
+    /// For a while after a change, at one router.
+    former: Option<Arc<Former>>,
+}
+
+/// First and last addresses, sorted and disjoint.
+type Ranges = Arc<[(u128, u128)]>;
+
+#[derive(Debug)]
+struct Former {
+    ranges: Ranges,
+    /// Whether they would have given some packet another victim.
+    has_differed: AtomicBool,
 }
 
 impl TunnelEnds {
@@ -51,26 +66,39 @@ impl TunnelEnds {
             }
             overlaps
         });
-        Self { ranges }
+        Self { ranges: ranges.into(), former: None }
     }
 
+    /// `next`, which notes whether it reads any packet differently from these, or from those that these have just replaced.
+    pub(crate) fn followed_by(&self, next: &Self) -> Self {
+        let ranges = self.former.as_ref().map_or(&self.ranges, |former| &former.ranges).clone();
+        let former = (ranges != next.ranges).then(|| Former { ranges, has_differed: false.into() }.into());
+        Self { ranges: next.ranges.clone(), former }
+    }
+
+    /// None unless they have just replaced others.
     #[inline]
-    fn is_empty(&self) -> bool {
-        self.ranges.is_empty()
+    pub(crate) fn has_differed(&self) -> Option<bool> {
+        Some(self.former.as_ref()?.has_differed.load(Relaxed))
     }
 
-    fn contains(&self, address: u128) -> bool {
-        let after = self.ranges.partition_point(|range| range.0 <= address);
-        self.ranges[..after].last().is_some_and(|range| address <= range.1)
+    pub(crate) fn settled(&self) -> Self {
+        Self { ranges: self.ranges.clone(), former: None }
     }
 
     /// Whether a flow that we know only by these fields is one of the network's own tunnels.
     #[inline(always)]
     pub(crate) fn joins(&self, source: u128, destination: u128, protocol: u8, destination_port: u16) -> bool {
-        !self.is_empty()
-            && is_tunnel(protocol, destination_port)
-            && self.contains(destination)
-            && self.contains(source)
+        is_tunnel(protocol, destination_port) && self.has_both(source, destination)
+    }
+
+    fn has_both(&self, source: u128, destination: u128) -> bool {
+        let are_in = |ranges: &Ranges| contains(ranges, destination) && contains(ranges, source);
+        let is_own = are_in(&self.ranges);
+        if let Some(former) = self.former.as_ref().filter(|former| are_in(&former.ranges) != is_own) {
+            former.has_differed.store(true, Relaxed);
+        }
+        is_own
     }
 
     /// The innermost packet that own tunnels carry. One whose inside was cut off has no destination.
@@ -100,6 +128,11 @@ impl TunnelEnds {
         }
         None
     }
+}
+
+fn contains(ranges: &Ranges, address: u128) -> bool {
+    let after = ranges.partition_point(|range| range.0 <= address);
+    ranges[..after].last().is_some_and(|range| address <= range.1)
 }
 
 #[inline(always)]
