@@ -62,7 +62,7 @@ Now a server notes every list that it runs. It may still skip one, so a collecto
 A collector left its old judges at once, but a new judge has 2 s to take the revision. Collectors now report to both for 2 s, and none of 40 runs failed in that way.
 Under that load 13 still fail, against 15 before. Either a server's main thread gets no time for 950 ms, or a region reads "not recorded yet" once, as its attacks end.
 
-**That the node's way to run ahead of the ledger was dead code.** No server uses it, but the simulator's newcomers do. Two attempts to model them as real servers left one unready in seed 409, so it stays.
+**That the node's way to run ahead of the ledger was dead code.** No server uses it, but the simulator's newcomers do. Two attempts to model them as real servers left one unready in seed 409, so it stayed. The simulator's links went by the topology that a server judges by, where a real guest's go by its own file. With that mended, it could go.
 
 ## Bugs that went
 
@@ -75,7 +75,7 @@ Under that load 13 still fail, against 15 before. Either a server's main thread 
 
 ## The last open parts
 
-All figures here are with runs, on eight cores, from the same script.
+All figures here are with runs, on eight cores, from the same script. The unknown readings of an attacked region went with the old pipeline.
 
 | | before | after |
 |---|---|---|

@@ -20,4 +20,5 @@ The browser test's IPFIX router sends its template only once, and so also shows 
 
 **A wrong guess.** A decoder calls every IPFIX export a flow cache for its first moment, and the trial passed that on as advice. It now waits 3 s.
 
-**Left open.** A router's address counts as a tunnel end, and new tunnel ends make every router's destinations cold. So for some 16 s after any router joins, only floods of a hostile shape are named.
+**A bug that it showed.** A router's address counts as a tunnel end, and new tunnel ends made every router learn its destinations anew. So each router that joined blinded the whole fleet to floods that look like services, in a deployment too.
+A router now starts anew only once the new ends have given one of its own packets another victim.
