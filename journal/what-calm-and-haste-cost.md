@@ -72,5 +72,7 @@ a flood that is found in a backlog must be ended in the same poll, or it is show
 `rig gate work` had given 15 times the work for ten times the attacks, on a busy machine. On an idle one it gives 9.5 and 9.6. No instructions were counted, since these machines have no counters.
 
 **An idle tick is not the same:** 160 µs for all servers with 300 open attacks, and 320 to 340 with 3,000. Each open attack's size now comes to each server every second, from both collectors.
-With only 300 of those sent, the ratio fell from 2.0 to 1.3 and 1.8, in two noisy runs. So sizes are a part of it, and the rest is not traced.
+With only 300 of those sent, the ratio fell from 2.0 to 1.3 and 1.8, in two noisy runs. So sizes are a part of it.
+To trace the rest, callgrind counted the node's instructions in 4 s with one size in each round, heartbeats included: 57 million with 300 open attacks, and 70 million with 3,000.
+That leaves out two things that do grow. The test's stand-in tracker repeated every run, which a real one does not. And a judge that owns runs, as in a split cell, writes its outbox whole: 24 and 162 million.
 A bound on sizes would meet the property by showing stale ones, to save 0.1% of a core on each server. We did not take it.
