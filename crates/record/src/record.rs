@@ -260,15 +260,6 @@ impl Profile {
     pub fn raise(&mut self, rate: Rate) {
         self.peak = Rate { pps: self.peak.pps.max(rate.pps), bps: self.peak.bps.max(rate.bps) };
     }
-
-    /// Whether it is worth a record after `recorded`: a new vector or port, or twice the peak.
-    pub fn outgrows(&self, recorded: &Self) -> bool {
-        let doubled = |now: u64, then: u64| now / 2 >= then.max(1);
-        self.vectors.len() > recorded.vectors.len()
-            || self.source_ports.len() > recorded.source_ports.len()
-            || doubled(self.peak.pps, recorded.peak.pps)
-            || doubled(self.peak.bps, recorded.peak.bps)
-    }
 }
 
 fn add_sorted<T: Copy + Ord>(to: &mut Vec<T>, items: &[T], most: usize) {

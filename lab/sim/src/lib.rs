@@ -31,7 +31,7 @@ pub use crate::plan::{is_outage, is_siege};
 pub enum Detector {
     /// Collectors and judges, on generated packets.
     Real,
-    /// The judge of whole links on scripted reports, and a stand-in for the judge of victims. It leaves time for
+    /// The judge of whole links on scripted reports, and scripted runs. It leaves time for
     /// more floods, and more kinds of fault.
     Scripted,
 }

@@ -138,7 +138,6 @@ impl Feed {
         lacks.on_templates(now, message.domain, |id| self.decoder.templates.has((admitted.id, id)));
         let (lost, lag) =
             (stream.lost_before(now, &decoded), stream.lag(now, self.clock, &message, &decoded));
-        batch.lost_datagrams = if decoded.step.follows_loss { decoded.step.lost_datagrams.max(1) } else { 0 };
         let follows_loss = stream.has_skipped || decoded.step.follows_loss;
         (stream.heard, stream.has_skipped) = (now, follows_loss && batch.read == 0);
         if at_once > 0 {
@@ -181,11 +180,6 @@ impl Feed {
             cache.on_lost(decoded.step.skipped_datagrams + f32::from(batch.unread > 0));
         }
         decoded.records.map(drop)
-    }
-
-    pub fn is_prompt(&self, now: Micros, port: u16) -> bool {
-        let has_port = |it: &Stream| it.port == port;
-        self.streams.iter().any(has_port) && self.streams.iter().all(|it| !has_port(it) || it.is_prompt(now))
     }
 
     /// Whether its cache's records are being lost, so that they may not show a flood.
