@@ -1,7 +1,6 @@
 # Runs, an outbox and one fold
 
-The code is in `crates/runs` and `crates/node/src/folding`. The daemons use it only with `FLOODWATCH_PIPELINE=runs`,
-since the gate in [one-rig.md](one-rig.md) has not been passed.
+The code is in `crates/runs` and `crates/node/src/folding`. The figures here are from before [the switch](the-switch.md).
 
 ## The problem
 

@@ -52,7 +52,7 @@ That is one of about 12,000 real seeds. Why they do not confirm is not known.
 
 ## A million seeds
 
-At `bcb4e3b`, 58 of 1,007,000 seeds failed. [Testing](../docs/testing.md#the-last-large-sweep) counts them by promise. These concern the log.
+At `bcb4e3b`, 58 of 1,007,000 seeds failed. These concern the log.
 
 ### A pause hides a restore
 

@@ -12,4 +12,4 @@
 
 **Cost.** One attack that was out of sight held others through the same routers, until [a later fix](fault-near-a-floods-end.md). An attack whose flood ended during a restart ends up to 62 s late if caches carried it.
 
-**Test.** `lab/replay/tests/traps/faults.rs`, and `a_router_is_impaired_by_unread_records_or_by_losing_most_datagrams` in `crates/flow/tests/all/missing.rs`.
+**Test.** `lab/rig/tests/rig/tracker/unreadable.rs`.
