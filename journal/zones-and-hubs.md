@@ -108,6 +108,9 @@ After those, 1,000 seeds held, with 2.4 million verdicts read and 927 zones rebu
 So a zone costs about 35 ms, and a hub adds the way there and nothing that shows. No reader missed or repeated a verdict.
 This was a test build with 24 routers and no liar, and the four runs had two cores each at the same time. It is too few floods for a p99, and the slowest were above 160 ms even with no delay.
 
+**Those figures are from before runs replaced the claims.** The same four runs afterwards were all bad, with or without delay: zones read unknown for a third of the time or more, medians were 0.3 to 10 s, and readers missed the last four floods.
+One ledger was slow too. The machine was busy, and the cause was not found. A single run of six rounds, with no delay and its data in memory, then had medians of 92 to 107 ms and no fault. So the table must be measured again.
+
 ## Moving a region
 
 It is not built. A region's `seq` and its open attacks live in one ledger. A way that needs no new entry: restore a backup of the old zone as the new zone, and remove from each the other's regions. The hub would then need a rule for which copy owns a region's history, and today reads unknown for a region that two zones list.
