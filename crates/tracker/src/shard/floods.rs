@@ -19,6 +19,7 @@ use crate::listings::Terms;
 use crate::onset::Weighing;
 use crate::onset::finding::{Finding, Kind, Role};
 use crate::onset::parts::Attack;
+use crate::onset::window::RECENT_MS;
 use crate::prefix::Prefix;
 use crate::report::Reporter;
 use crate::routers::RouterIndex;
@@ -57,11 +58,14 @@ impl Shard {
         if are_counted {
             finding.age_ms = 0;
         }
-        let has_backlog = key.log.late().iter().any(|entry| selector.selects(entry));
+        let backlog_from = key.log.late().iter().filter(|it| selector.selects(it)).map(|it| it.at).min();
         let carpet = open_carpet(context, key, terms, &flood, &finding);
         // How much more the log holds depends on when the key last learned, which must not date a ramp.
-        let is_prompt = !has_backlog && context.routers.senders.is_none();
-        let from = if is_prompt { context.now - LONGEST_WINDOW_MS } else { LONG_AGO };
+        let from = match (context.routers.senders, backlog_from) {
+            (Some(_), _) => LONG_AGO,
+            (None, None) => context.now - LONGEST_WINDOW_MS,
+            (None, Some(at)) => Ms::min(context.now - LONGEST_WINDOW_MS, at - RECENT_MS),
+        };
         key.log.take(&mut self.room, |entry| {
             let is_own = selector.selects(entry);
             if is_own
@@ -74,7 +78,7 @@ impl Shard {
             is_own && role == Role::Shaped
         });
         flood.set_carriers(self.carriers(context, id, terms));
-        flood.begin(context.now, finding, has_backlog, context.routers, reporter);
+        flood.begin(context.now, finding, backlog_from.is_some(), context.routers, reporter);
         self.install(context, id, flood, carpet);
     }
 

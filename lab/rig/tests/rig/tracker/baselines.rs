@@ -163,8 +163,10 @@ fn a_slow_ramp_has_one_date_whatever_its_collectors_have_learned_of_it() {
         let away = 40.0 + doubling_s / 2.0..40.0 + doubling_s * 1.3;
         let faults = [Fault::Kill, Fault::Wipe].map(|fault| fault(Collectors(0..1)));
         let date = |scene: Scene| run(scene).assert_victims([HOST]).attacks()[0].dated.start;
-        let dates = faults.map(|fault| date(scene.clone().fault(away.clone(), fault)));
-        let usual = date(scene);
+        let usual = date(scene.clone());
+        let stall = (usual + 4.0..usual + 7.0, Fault::Pause(Collectors(0..2)));
+        let faults = faults.map(|fault| (away.clone(), fault)).into_iter().chain([stall]);
+        let dates = Vec::from_iter(faults.map(|(seconds, fault)| date(scene.clone().fault(seconds, fault))));
         assert!(dates.iter().all(|it| (it - usual).abs() < 0.1), "{dates:?}, and not {usual}");
     }
 }
