@@ -62,6 +62,7 @@ impl Feed {
         let stream = self.streams.of(now, &datagram)?;
         let lost = match stream.numbers.admit(datagram.sequence, datagram.fingerprint()) {
             Arrival::Duplicate => return Err(Refused::Duplicate),
+            Arrival::WrittenOff => return Ok(()),
             Arrival::Late => None,
             Arrival::Next(lost) => Some(lost),
         };

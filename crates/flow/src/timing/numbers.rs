@@ -12,6 +12,8 @@ pub struct Numbers {
     highest: u32,
     /// Datagrams that are missing, but may only have been overtaken.
     awaited: u32,
+    /// Datagrams that were taken for lost, and could still turn up.
+    written_off: u32,
     /// The furthest that one has been overtaken.
     disorder: u32,
     /// Datagrams in a row that came in order.
@@ -23,6 +25,8 @@ pub enum Arrival {
     Duplicate,
     /// Its number is below one that has come.
     Late,
+    /// It is late, and was taken for lost. Others' weights or the coverage have made up for it.
+    WrittenOff,
     /// With how many datagrams are now taken for lost.
     Next(u32),
 }
@@ -30,7 +34,14 @@ pub enum Arrival {
 impl Numbers {
     /// Ready for the datagram with this number.
     pub fn new(first: u32) -> Self {
-        Self { highest: first.wrapping_sub(1), awaited: 0, disorder: 0, orderly: 0, fingerprints: [0; _] }
+        Self {
+            highest: first.wrapping_sub(1),
+            awaited: 0,
+            written_off: 0,
+            disorder: 0,
+            orderly: 0,
+            fingerprints: [0; _],
+        }
     }
 
     /// How far the number is from the next, if the same process can have sent it.
@@ -49,8 +60,12 @@ impl Numbers {
             return Arrival::Duplicate;
         }
         if step < 0 {
-            self.awaited = self.awaited.saturating_sub(1);
             (self.disorder, self.orderly) = (self.disorder.max(step.unsigned_abs()), 0);
+            if self.awaited == 0 && self.written_off > 0 {
+                self.written_off -= 1;
+                return Arrival::WrittenOff;
+            }
+            self.awaited = self.awaited.saturating_sub(1);
             return Arrival::Late;
         }
         self.highest = number;
@@ -61,6 +76,7 @@ impl Numbers {
         self.awaited += step.unsigned_abs().saturating_sub(1);
         let lost = self.awaited.saturating_sub(self.disorder);
         self.awaited -= lost;
+        self.written_off = (self.written_off + lost).min(MAX_BEHIND as u32);
         Arrival::Next(lost)
     }
 }

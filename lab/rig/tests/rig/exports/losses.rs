@@ -72,3 +72,22 @@ fn datagrams_that_overtake_each_other_are_no_loss() {
         assert_true_to(outcome.assert_one(HOST, 35.0..41.5, 52.0..66.0), 2e6, 35.0..50.0);
     }
 }
+
+/// The routers' sFlow is late by so much until the path recovers at once, and new datagrams overtake the old.
+fn assert_counted_once_when_overtaken(delay_s: f64) {
+    let delay = Fault::Exports { routers: 0..8, loss: 0.0, delay_s };
+    let scene = scene(50.0).carrier(|routers| routers.flush_ms = 100.0).fault(34.0..40.0, delay);
+    let outcome = scene.with(forged(1e5, WARM..46.0)).run();
+    assert!(outcome.assert_victims([HOST]).attacks()[0].peak.pps < 118_000, "it counts twice: {outcome}");
+}
+
+#[test]
+fn sflow_that_was_made_up_for_does_not_count_again_when_it_turns_up() {
+    assert_counted_once_when_overtaken(0.9);
+}
+
+#[test]
+#[should_panic(expected = "it counts twice")]
+fn known_bug_sflow_that_is_overtaken_by_seconds_passes_for_another_senders() {
+    assert_counted_once_when_overtaken(3.8);
+}
