@@ -14,7 +14,7 @@ Each router's rate of each class keeps its recent mean, and that mean's peak on 
 | At most the peak from before yesterday, plus the floor | SYN, RST, odd flags and amplifiers' answers | Nothing that we found, since other traffic may explain more. |
 | The same, plus the ceiling | the other hostile shapes | A service of such a shape is named if it grows to three times that within two days. |
 
-With a GRE hub of 100,000 packets a second away, a flood of 300,000 was named after 1.2 s, at its whole size. A SYN flood that doubles every three minutes is named at about 80,000 packets a second. The scenarios of the evaluation are too short to have peaks, so they do not measure the first cost.
+With a GRE hub of 100,000 packets a second away, a flood of 300,000 was named after 1.2 s, at its whole size. A SYN flood that doubles every three minutes was named at about 80,000 packets a second. The allowance has since [fallen to a quarter of the floor](dating-an-onset.md). The scenarios of the evaluation are too short to have peaks, so they do not measure the first cost.
 
 ## Wrong guesses
 

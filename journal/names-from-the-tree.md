@@ -57,5 +57,4 @@ Storms through 64 routers and one collector, from datagram to verdict. Time is v
 ## Still open
 
 - A carpet on a /12 that is under the floor of each /16 has no name. No key is wider than a /16.
-- A carpet of bare ACKs at 280,000 packets a second is thinned away.
 - A busy neighbour still hides a carpet in the same sixteenth of a block, and a crowd hides one of a shape that services have.

@@ -30,7 +30,7 @@ The claims weigh only the last seconds, and would miss a flood that is dated fur
 
 Each step has several changes, which were not measured apart. The last also changed the check. It used to take any 15 samples for a proof, but 15 samples in a second at 1 in 1,024 are under the floor. It now asks for twice the floor in one second too.
 
-On eight fresh seeds, 661 of 663 floods were named within 200 ms of their proof, and the other two within 1 s. All had one attack, with the right vectors and a size within a factor of two. One end was dated 1.05 s late. After all the changes below, six more seeds gave 494 of 497 in time, and nothing wrong. The late ones took up to 1.04 s, and have not been traced.
+On eight fresh seeds, 661 of 663 floods were named within 200 ms of their proof, and the other two within 1 s. All had one attack, with the right vectors and a size within a factor of two. One end was dated 1.05 s late. After all the changes below, six more seeds gave 494 of 497 in time, and nothing wrong. The late ones took up to 1.04 s. Two such were [traced later](dating-an-onset.md), to clocks with whole seconds.
 
 **A short flood waits for the caches.** In a cell with sFlow and caches, a flood of 7 s was named and ended by the sFlow routers alone. Its size read as little as a seventh, since an ended attack never changes.
 
