@@ -18,9 +18,11 @@ export function showSummary(readings, view) {
   const counts = /** @type {const} */ (["attack", "unknown", "unconfirmed", "clear"])
     .map((status) => ({ status, count: readings.filter((reading) => words.look(reading) === status).length }))
     .filter(({ count }) => count > 0);
-  const summary = counts.map(({ status, count }) => el("span", { class: `badge ${status}` }, `${count} ${status}`));
+  // "3 attack" would read as a count of attacks.
+  const texts = counts.map(({ status, count }) => (status === "attack" ? `${words.count(count, "region")} under attack` : `${count} ${status}`));
+  const summary = counts.map(({ status }, k) => el("span", { class: `badge ${status}` }, texts[k]));
   show(byId("summary"), ...summary, !counts.length && "Connecting…");
-  document.title = `${counts[0] ? `${counts[0].count} ${counts[0].status} · ` : ""}${view ? `${view} · ` : ""}Floodwatch`;
+  document.title = `${texts[0] ? `${texts[0]} · ` : ""}${view ? `${view} · ` : ""}Floodwatch`;
 }
 
 /**

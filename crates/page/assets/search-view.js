@@ -10,7 +10,7 @@ import { UnconfirmedList } from "./unconfirmed-list.js";
 import * as words from "./words.js";
 
 const FIELDS = ["prefix", "customer", "since", "until"];
-const HEADINGS = ["victim", "customer", "vectors", "peak", "began (UTC)", "for", "region", "entrances"];
+const HEADINGS = ["victim", "customer", "vectors", "peak", "began (UTC)", "ended (UTC)", "for", "region", "entrances"];
 
 /** @param {string} name */
 const field = (name) => /** @type {HTMLInputElement} */ (byId(`search-${name}`));
@@ -136,6 +136,7 @@ export class SearchView {
       words.vectors(vectorsOf(parts)),
       parts[0].victim && words.bothSizes(totalPeak(parts)),
       el("time", {}, words.date(began)),
+      ended < Infinity && el("time", {}, words.date(ended)),
       isOpen ? el("span", { class: "badge attack" }, "▲ open") : ended === Infinity ? "?" : words.age(ended - began, true),
       regions(parts),
       entrances(this.#floor, parts),

@@ -71,7 +71,7 @@ export function unwatched({ region, cells, from_ms, until_ms }) {
 
 /** @param {number} ms */
 export function age(ms, withSeconds = false) {
-  const s = Math.max(0, Math.floor(ms / 1000));
+  const s = Math.max(0, (withSeconds ? Math.round : Math.floor)(ms / 1000));
   const [hours, minutes] = [Math.floor(s / 3600), Math.floor(s / 60) % 60];
   const parts = [hours && `${hours} h`, minutes && `${minutes} min`, (s < 60 || (withSeconds && !hours)) && `${s % 60} s`];
   return parts.filter(Boolean).join(" ");
