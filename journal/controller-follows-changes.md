@@ -40,7 +40,7 @@ Each event is one TCP connection, which costs the controller about 110 µs. Plan
 | The same with two threads for requests | 174 |
 | The same in a release build, on the full rig and an idle machine (before: 389 to 400) | 179 |
 
-The three changes of the third row were not measured apart. **The target is missed.** What is left is mostly the connections. Keeping them open would help with real receivers, but not with the storm's, which closes each.
+The three changes of the third row were not measured apart. **The target is missed.** A profile of the burst gives requests half of the CPU, two thirds of that in the kernel; the plan a quarter; and saving a sixth. Keeping connections open would help with real receivers, but not with the storm's, which closes each.
 It would also let one connection hold up a receiver that serves one at a time, so it was not built.
 
 I had blamed the polling and the reports. They were not the cause: the planner and the deliveries took turns, since only 16 requests are ever out, and none was replaced while a verdict was planned.

@@ -9,7 +9,7 @@ A carrier's engineer, played by a model, could reach Slack or PagerDuty only thr
 **It shares nothing with the plan.** The first design made each service an output, beside Alertmanager. That would have reused the retries, but put a campaign's sorting and the services' state on the thread that decides routes.
 So notifications have their own thread, their own streams and their own file. The price is a second pair of streams, which was not measured. A test has a service that never answers, and the route and all other messages still arrive.
 
-**A first message waits 2 s.** Without that, the first eight victims of a campaign each get a message before anyone knows of the rest. In a storm of 3,000 hosts all are recorded within 0.9 s.
+**A first message waits 2 s.** Without that, the first eight victims of a campaign each get a message before anyone knows of the rest. In a storm of 3,000 hosts all are recorded in about a second, and a real controller sent one message for them.
 
 **A campaign must hide nothing.** Alertmanager's groups had taught that: a group that was already firing hid a far larger flood. So a flood of twice the size of any before it leaves the campaign, and smaller newcomers are reported when it closes.
 Unconfirmed floods are summed up apart, or one liar could keep a campaign open and put every real attack into it.

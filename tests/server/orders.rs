@@ -281,3 +281,14 @@ fn a_release_is_previewed_against_every_route_of_a_list_that_came_in_parts() {
     });
     assert_eq!(preview["withdrawn"].as_array().unwrap().len(), 40_000);
 }
+
+#[test]
+fn a_notification_for_a_customer_that_does_not_exist_is_listed_as_trouble() {
+    let cluster = Cluster::write("http").started();
+    let _one =
+        controller(&cluster, "one", "[notify.n]\nkind = 'syslog'\nsocket = 'log'\ncustomers = ['a & b']");
+    wait_for("the trouble", || {
+        let outputs = page(&cluster, 2, "").controllers.remove(0).outputs;
+        outputs.iter().any(|own| own.error.as_deref() == Some("the prefix list has no customer \"a & b\""))
+    });
+}

@@ -3,6 +3,7 @@
 //! It follows the cluster by itself and shares nothing with the plan, so no service can delay a route. For each
 //! `notifier`, a `digest` makes notices of the `floods`, and one of the `services` sends them.
 
+mod customers;
 mod digest;
 mod floods;
 mod notice;

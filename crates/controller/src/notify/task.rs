@@ -14,11 +14,11 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::Channels;
 use super::floods::{Change, Floods, Lane};
 use super::notice::Message;
 use super::notifier::Notifier;
 use super::services::Failure;
+use super::{Channels, customers};
 
 const FILE: &str = "notifications";
 const VERSION: u32 = 1;
@@ -61,6 +61,9 @@ struct Task {
     /// None while there is nobody to tell.
     floods: Option<Floods>,
     sending: JoinSet<(SmolStr, Result<(), Failure>)>,
+    /// By notifier: that one of its customers is unknown.
+    misnamed: BTreeMap<SmolStr, watch::Receiver<Option<String>>>,
+    lookups: JoinSet<()>,
     is_unsaved: bool,
 }
 
@@ -74,8 +77,15 @@ async fn run(
         BTreeMap::new()
     });
     let saved = Saved { version: VERSION, notifiers };
-    let mut task =
-        Task { saved, channels: Channels::new(), floods: None, sending: JoinSet::new(), is_unsaved: false };
+    let mut task = Task {
+        saved,
+        channels: Channels::new(),
+        floods: None,
+        sending: JoinSet::new(),
+        misnamed: BTreeMap::new(),
+        lookups: JoinSet::new(),
+        is_unsaved: false,
+    };
     let (mut ticks, mut saving) = (interval(TICK), JoinSet::new());
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     settings.mark_changed();
@@ -112,7 +122,12 @@ impl Task {
     fn configure(&mut self, (client, channels): (Client, Channels)) {
         let notifiers = &mut self.saved.notifiers;
         self.is_unsaved |= notifiers.extract_if(.., |name, _| !channels.contains_key(name)).count() > 0;
-        for name in channels.keys() {
+        (self.misnamed, self.lookups) = Default::default();
+        for (name, channel) in &channels {
+            let (trouble, customers) =
+                (watch::Sender::new(None), channel.keys.customers.clone().unwrap_or_default());
+            self.misnamed.insert(name.clone(), trouble.subscribe());
+            self.lookups.spawn(customers::look_for(client.clone(), customers, trouble));
             notifiers.entry(name.clone()).or_default().retry_now();
         }
         let with_unconfirmed = channels.values().any(|channel| channel.keys.unconfirmed);
@@ -168,7 +183,7 @@ impl Task {
             rules: 0,
             max_rules: 0,
             queued: 0,
-            error: notifier.error.clone(),
+            error: notifier.error.clone().or_else(|| self.misnamed[name].borrow().clone()),
             session: None,
         };
         self.saved.notifiers.iter().map(status).collect()
