@@ -106,6 +106,10 @@ pub async fn list(
     State(api): State<Arc<Api>>,
     query: Result<Query<Selection>, QueryRejection>,
 ) -> Answer<Json<GrowthPage>> {
+    // The server may have become ready since the last sample.
+    if !api.growth.lock().await.is_current {
+        super::sizes::sample_once(&api).await;
+    }
     let (Query(Selection { after }), log) = (query?, api.growth.lock().await);
     let page = log.is_current.then(|| Json(log.page(&after)));
     page.ok_or_else(|| Refusal::unavailable("this server has no quorum, or is catching up: ask another"))

@@ -287,7 +287,7 @@ pub async fn sample(api: Arc<Api>) {
     }
 }
 
-async fn sample_once(api: &Arc<Api>) -> Option<()> {
+pub(super) async fn sample_once(api: &Arc<Api>) -> Option<()> {
     // A server that is behind, or cut off, would note attacks that are over.
     let known =
         api.call(|node, now| node.is_ready(now).then(|| (node.time(now).best, node.topology().clone())));
