@@ -20,6 +20,7 @@ use crate::support::{Process, enter_private_network, eventually, floodwatch, wai
 
 /// As `init` lays them out.
 pub const HUBS: [&str; 2] = ["http://127.0.0.1:7451", "http://127.0.0.1:7461"];
+pub const EU: &str = "http://127.0.0.1:7401";
 pub const US: &str = "http://127.0.0.1:7501";
 /// Each with its zone and its collector's port. The k-th has the routers 4k + 1 to 4k + 4.
 const REGIONS: [(&str, &str, u16); 3] = [("ams", "eu", 6343), ("fra", "eu", 6343), ("nyc", "us", 6344)];

@@ -3,6 +3,7 @@
 mod administration;
 mod fleet;
 mod folders;
+mod likeness;
 mod reading;
 mod relay;
 #[path = "../support/mod.rs"]
