@@ -8,7 +8,7 @@ use floodwatch_model::finding::Finding;
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::link::{Alarm, LinkReport};
 use floodwatch_model::names::{RegionName, ServerName};
-use floodwatch_model::run::{Run, RunId};
+use floodwatch_model::run::{Run, RunId, TrackerNews};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::verdict::Ruling;
@@ -172,7 +172,9 @@ impl Rig {
         for (server, judges) in self.servers.iter_mut().enumerate() {
             for news in judges.regions().iter_mut().filter_map(|it| it.poll_trackers(true_clocks(self.time)))
             {
-                runs.extend(news.runs.into_iter().map(|run| (Some(server), news.region.clone(), run)));
+                let now = TrackerNews::clock().date(true_clocks(self.time).mono);
+                let dated = |run: Run| Run { last_seen_at: self.time - now.since(run.last_seen_at), ..run };
+                runs.extend(news.runs.into_iter().map(|run| (Some(server), news.region.clone(), dated(run))));
             }
             judges.poll(true_clocks(self.time), |output| outputs.push((server, output)));
         }
