@@ -19,8 +19,12 @@ const PACK: usize = 4500;
 const HALVED_ABOVE: usize = 2000;
 /// A huge fleet's samples are so thin that whole links show a flood first, which leaves less time to spare.
 const HALVED_ABOVE_IF_HUGE: usize = 1250;
-/// A lone vantage costs as much as this many behind a collector.
-const LONE_COST: usize = 12;
+/// What a vantage costs to play, as `--per-process` counts: behind a collector that hears its whole cell,
+const WHOLE_COST: usize = 2;
+/// behind one that must forward its samples,
+const SPLIT_COST: usize = 6;
+/// and alone.
+const LONE_COST: usize = 24;
 /// And one that sends 1,200 datagrams a second.
 const SPAMMER_COST: usize = 60;
 
@@ -80,7 +84,10 @@ impl World {
             let script = self.script(site);
             for sender in senders(site, &script) {
                 *all.entry(site.vantages.start + sender.first(&script)).or_default() += match &sender {
-                    Seats::Pack { seats, .. } => seats.len(),
+                    Seats::Pack { seats, .. } if seats.len() == site.vantages.len() => {
+                        WHOLE_COST * seats.len()
+                    }
+                    Seats::Pack { seats, .. } => SPLIT_COST * seats.len(),
                     Seats::Lone(seat) if script.ever_spams(*seat) => SPAMMER_COST,
                     Seats::Lone(_) => LONE_COST,
                 };
