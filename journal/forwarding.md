@@ -66,6 +66,35 @@ That table is from before faults 4 to 7 below were mended. Two more seeds of its
 
 We had also guessed that withholding each router's own calm would be enough. But six calm routers of eight are a quorum, and the other two confirm a flood.
 
+## What real processes and the drills showed
+
+All of that was measured with a large budget, mature baselines and small cells. The drills have none of those, and ports of older tests to these layouts found more.
+
+| symptom | cause | change, and what it gained by itself |
+|---|---|---|
+| A guard of four read three quarters of a flood that one of its routers hid | The judge could not tell that router from a standby | The judge asks each silent router whether it carries the victim. A digest of the prefixes in every page was set aside, since it saturates on a router that guards many |
+| With 95% lost, 24 calm lone vantages read unknown for 36% of the time, and a split cell for 14%. The tables had 25% and 10% | A judge needs all of a sender's excerpts from after its latest rise, but only the newest was repeated quickly | A small sender repeats them all: 16% and 0.5% (two seeds of 100 s; other changes landed between the runs) |
+| Twelve calm split cells read unknown nearly all the time, where one alone was clear | One collector of 45 routers kept 2,000 excerpts, four times its budget. See below | 200 to 800 excerpts, and 99.5% known |
+| Slow ramps were learned | A sender trimmed its own routers' growth away | It holds each router to a part of the allowance, which only makes it forward. The judge gets the settled level, and caps the whole. Capping for good at the sender would name a tunnel that grows through two of a hundred routers |
+| Usual traffic above a new ceiling became three to five attacks | The next excerpt gave the flood back the baseline that the ceiling had voided | Its limits are set anew with each baseline |
+| After a judge's restart, the links' flood was recorded beside its victim's | A handover came before the first excerpt, and an adopted flood takes a second to be seen | A new judge adopts nothing for 450 ms |
+| A forgery of 1 s by 100 routers was never listed, in any layout | The first search for it came too early, and then rested for a second | The search rests no longer than the rise has lasted |
+
+**The 2,000 excerpts.** Our first guess was the state of loss, which lasted a minute after one unanswered question and made repeats five times as frequent. It now follows the share of answers.
+But the count of excerpts had three other causes, which we found by printing the risen keys of one collector:
+
+| change | excerpts, 10 s after the keys turned warm |
+|---|---|
+| none | 1,900 |
+| A rise from before the key was warm no longer stops its learning, and a pool no longer fades while its routers are distrusted | 1,100 |
+| Two deviations of doubt on each baseline (dropped: most of those baselines were zero) | 900 |
+| In place of that, a block's rise must outweigh a lull, as in the rule, and areas that are quiet by chance get a test of their own | 200 |
+
+Among twelve such cells, another collector still kept 700 to 800, and its watermarks lagged by 0.3 to 0.5 s. An excerpt for each router of a busy block is the cost of this design.
+
+**Real processes.** 256 routers, each region spread over all eight collectors, 80 floods, one fresh seed, before the last two rows above: 0.5.0 caught 91.4% and sized 88%, and forwarding 94.0% and 100%. Neither had a wrong verdict.
+The medians were 929 and 999 ms. In calm, collectors took 0.43 and 1.48 cores, and servers 0.11 and 0.50.
+
 ## Bugs that it removes
 
 - The tables of many liars could fill a victim's page.

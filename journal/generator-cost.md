@@ -79,3 +79,22 @@ The first 12 s of the 100,000, in turn, with the VM 95% idle before each run. Th
 
 With the VM busy, the same work took 10.8 to 13.1 cores. Over two fifths of what is left is the kernel making and delivering
 a buffer for each datagram on loopback.
+
+## One tracker for a pair
+
+With runs, the generator took four times the CPU, and 26 of 41 drills failed on its lag. A run belongs to its owner, so it played both collectors of a pair in full.
+
+| option | result |
+|---|---|
+| Play one collector only | Half the load on the servers, and no second owner in the fold: an easier drill |
+| Give the twin an outbox of its own, fed from the first one's batches | Its heartbeats would vouch for runs whose ends still wait in the other outbox |
+| **The twin repeats each page as another owner.** The first collector gets a receipt for the lower of their marks | Chosen. The servers get the same pages, and a batch is repeated until both copies are held |
+
+Side by side on busy cores, the generator then took 1.1 to 1.5 times the CPU of 0.5.0's: 3.3 s against 2.2 for `laptop.toml`, and 32 against 23 for 10,000 vantages.
+The twins now never disagree, as with 0.5.0. Drills with `[routers]` run two real collectors.
+
+Senders that forward are still three or four times as dear. Their 20 s of past, which no judge hears, went on repeating excerpts at the full budget, so it is now played with the least budget.
+A process also takes fewer of them.
+
+Eleven drills at once on 8 cores, and then seven, told us little: a drill takes most of a core. The same scenarios in virtual time showed in minutes what the drills had hidden behind lag, which was
+[split cells that read unknown](forwarding.md#what-real-processes-and-the-drills-showed).
