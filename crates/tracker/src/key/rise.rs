@@ -14,6 +14,7 @@ use crate::time::{LONG_AGO, Ms, WINDOWS_MS};
 const OVER_MS: Ms = WINDOWS_MS[2];
 /// How often a key can be weighed. It is the most that waiting adds to an abrupt flood's delay.
 const SOONEST_MS: Ms = 2;
+const RIPENING_REST_MS: Ms = 2 * SOONEST_MS;
 /// Fewer samples than this are cheap to weigh, so that is done whenever they have grown by an eighth.
 const FEW_SAMPLES: u32 = 48;
 /// A block whose rise has this many is not weighed again for each of its victims, but only as its samples grow.
@@ -224,6 +225,8 @@ impl Rise {
         self.has_late_news = false;
         self.weighed_at[..windows].fill(now);
         self.is_ripening = unripe_ms.is_some();
+        // However much work it is, a new flood that lacks only time must not wait for more than that time.
+        let rest_ms = if self.ripe_at(now).is_some() { rest_ms.min(RIPENING_REST_MS) } else { rest_ms };
         self.rests_until = now + rest_ms.max(unripe_ms.unwrap_or(0)).max(SOONEST_MS);
     }
 }

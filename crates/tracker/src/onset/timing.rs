@@ -122,21 +122,35 @@ fn lowest(
     [calm, with_trickle]: [usize; 2],
     value_of: impl Fn(&Entry) -> Ms,
 ) -> Option<Ms> {
-    // Each is its value and then its router's place, since plain numbers sort several times faster than pairs.
-    let mut samples = Vec::new();
+    // Each is its value and then its place among `facts`, since plain numbers sort several times faster than pairs.
+    let (mut samples, mut facts) = (Vec::new(), Vec::new());
     for (place, router) in evidence.routers.iter().enumerate() {
-        samples.extend(evidence.own(router).map(|entry| value_of(entry) << u16::BITS | place as Ms));
+        for entry in evidence.own(router) {
+            samples.push(value_of(entry) << u32::BITS | facts.len() as Ms);
+            facts.push((place, entry.weight));
+        }
     }
     samples.sort_unstable();
-    // A router's n-th sample outlasts the trimming if more than `loudest` routers have an n-th.
-    let (mut counts, mut routers_with) = (vec![0; evidence.routers.len()], vec![0; samples.len() + 1]);
-    let mut kept = samples.into_iter().filter(|&sample| {
-        let place = usize::from(sample as u16);
+    // A router's n-th sample outlasts the trimming if more than `loudest` routers have an n-th. It counts as the lightest
+    // of those.
+    let (mut counts, mut nths) = (vec![0; evidence.routers.len()], vec![(0, f32::MAX); samples.len() + 1]);
+    let mut kept = samples.into_iter().filter_map(|sample| {
+        let (place, weight) = facts[sample as u32 as usize];
         counts[place] += 1;
-        routers_with[counts[place]] += 1;
-        routers_with[counts[place]] > loudest
+        let (routers, lightest) = &mut nths[counts[place]];
+        (*routers, *lightest) = (*routers + 1, weight.min(*lightest));
+        (*routers > loudest).then_some((sample >> u32::BITS, *lightest))
     });
-    let outer = kept.nth(calm)? >> u16::BITS;
-    let inner = if with_trickle > calm { kept.nth(with_trickle - calm - 1)? >> u16::BITS } else { outer };
+    let outer = kept.nth(calm)?.0;
+    // Routers that back off send few samples of a flood that goes on, so a trickle must be small in packets too.
+    let (mut inner, mut trickle_packets) =
+        (outer, TRICKLE_SHARE * evidence.sum(loudest, |router| router.packets));
+    for _ in calm..with_trickle {
+        let (value, weight) = kept.next()?;
+        (inner, trickle_packets) = (value, trickle_packets - weight);
+        if trickle_packets < 0.0 {
+            break;
+        }
+    }
     Some(if inner - outer <= DENSE_MS { outer } else { inner })
 }
