@@ -1,6 +1,7 @@
 # Runs, an outbox and one fold
 
 The code is in `crates/runs` and `crates/node/src/folding`. The figures here are from before [the switch](the-switch.md).
+[The fold under test](the-fold-under-test.md) tells what the older tests, a real upgrade and paused daemons found later.
 
 ## The problem
 
@@ -29,9 +30,16 @@ that adds its size to its carpet.
 
 The fold departs from the plan in one way. It reads two things that are not replicated: whether the proposer's judges
 find the links calm, for a region's first verdict, and whether they find them flooded now. Both only decide when
-something is recorded.
+something is recorded, and the log stores the output, so the members cannot differ. Three ways to do without them were
+weighed, and none was built:
 
-## How it was checked
+| option | why not |
+|---|---|
+| Put each judge's heartbeat in the ledger twice a second | An idle region would cost up to six slots a second. |
+| Let the last attack end without asking about the links | The region reads clear for a moment in the middle of a flood. |
+| Let the last attack wait for the run on whole links | Ends come late, as under "Wrong guesses". |
+
+## How it was first checked
 
 All figures are from the development build, on three cores of a busy machine. The code changed between the rows.
 
@@ -41,7 +49,7 @@ All figures are from the development build, on three cores of a busy machine. Th
 | The simulator, scripted trackers, midway | 8,000 fresh seeds | 6 |
 | The simulator, real trackers, midway | 2,500 fresh seeds | 15 |
 | The simulator, both, before the last change | 4,400 fresh seeds | 6 |
-| The simulator, both, as the code stands | 7,000 fresh seeds, one in 20 with real trackers | 7 |
+| The simulator, both, after it | 7,000 fresh seeds, one in 20 with real trackers | 7 |
 | Campaigns of floods and faults on the real daemons, an independent test, early | 8 of 90 s | 1 |
 | The same, before the last change | 30 of 60 s | 8 |
 
@@ -50,11 +58,7 @@ The aim was a million seeds. The simulator plays about 13 a second on a core, so
 No campaign lost a flood or a verdict. The early failure was a flood split by an outage, and one of the later eight
 joined two floods. Both have a fix below, made from the traces and not confirmed on the daemons. Four had peaks under
 half while other tests starved the machine; three of those were played again alone, and passed. Three had a peak of over
-double while a collector was paused or killed, one of them with a false vector too. That has not been traced.
-
-Five of the last seven seeds date an end late. In the one such seed that was traced, a judge started just after a flood,
-and its tracker took the samples that were still being forwarded for new ones. The other two date an attack to a time
-with no flood, in storms of 15 and 26 faults, and have not been traced.
+double while a collector was paused or killed, one of them with a false vector too.
 
 ## What the checks found
 
@@ -95,8 +99,6 @@ Rarer faults, each with a test in `crates/runs/tests/runs/outages.rs` or in the 
 
 ## The bugs that it removes
 
-These hold with the switch on. The default build still has them.
-
 - A flood that only collectors saw was lost, and an outage joined floods on one victim.
 - Without a quorum, a host's second flood went unrecorded, and two floods just over 2 s apart became one.
 - A flood that outlasted its carpet, or came just before one, was lost when all servers died.
@@ -110,25 +112,9 @@ These hold with the switch on. The default build still has them.
 
 ## What it costs
 
-- A twin or a judge that falls silent holds its attacks open for up to 5 s. Their dates are right.
-- A flood that is over is recorded a second after the quorum returns, not at once.
-- If its owner restarts during an outage and nobody hears its routers, a flood is opened after 7 s, not after one. The
-  region reads unknown meanwhile.
+- A twin or a judge that falls silent holds its attacks open for up to 6 s. Their dates are right.
+- A flood that is over is recorded 0.8 s after the quorum returns, not at once.
 - Late word of an earlier onset, from an owner that no server had heard, makes a second attack that ends where the first begins.
 - While most members' clocks are wrong, floods are recorded under that wrong time. 0.5.0 refused the reports, and kept
   what it had until the clocks were right again.
 - A server writes its judges' outboxes whole, on the ledger's disk, at up to 1 MB a second.
-
-## The node's tests that do not run on the fold
-
-The target `folding` plays 158 of the 197 older tests of the node, with a stand-in tracker. `unless_folding!` marks the other 39.
-
-| they assume | instead |
-|---|---|
-| A carpet swallows the hosts in it, with their vectors and sizes | Rule 4, in `rules.rs` |
-| An attack on whole links waits for cells that never showed it, or counts in a cell that is not configured | Each cell has its own leg |
-| The old news of judges, or a peak that is in no verdict | Peaks are recorded as they grow; `rules.rs` adds cells up |
-| The old budget, order and number of verdicts and messages | `folding.rs`, with 20,000 victims |
-| A flood is on disk within a tick of an outage, and none is at other times | The outbox is always written 200 ms behind |
-| A kept flood waits for wrong clocks, is never opened while it is held, or a dead judge holds nothing | The costs above |
-| A server judges by a file that was never applied | The ledger keeps the configuration |

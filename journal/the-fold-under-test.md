@@ -1,0 +1,93 @@
+# The fold under test
+
+[The fold](runs-and-one-fold.md) had passed 40,000 histories and all but 7 of 7,000 simulated runs. But the simulator
+excused one breach, 39 older tests of the node were skipped, and nobody had upgraded a real deployment to it. Each of
+those hid bugs. All figures are from the development build, on three cores of a busy machine.
+
+## The 39 skipped tests
+
+They had been put down as tests of rules that the design changes. Most did assume such a rule somewhere. Porting them
+one by one **still found seven bugs**, among them these:
+
+- A flood that a fast clock had dated was recorded twice, and a clock that had been set back kept an alarm from opening.
+- A kept flood whose routers nobody heard was opened after 7 s, not one. Now it is opened at once if no owner listens.
+- An attack on whole links was recorded with the wrong evidence, and did not end after its 2 s of calm.
+- A kept flood was not held by silent witnesses, as an open attack is.
+
+Five of the tests that did run gave their late news through a call that a folding node ignored, and so tested nothing of it.
+
+Four ports are looser than their originals:
+
+| situation | 0.5.0 | now |
+|---|---|---|
+| Most members' clocks are wrong | waits for right clocks | records the flood once, with its true length, under the wrong time |
+| One datagram from a slow clock | records it | waits until its owner has been told the time, since a long delay gives the same bytes |
+| A size rises by 13% | shown in 0.3 s | 1.1 s, since only changes travel |
+| A flood reaches a second cell | added in 1 s | up to 4 s, since a heartbeat must show that it did not just move |
+
+## Peaks after a pause
+
+An independent test, run by a model, pauses and kills real collectors. Peaks then read up to 15 times their size.
+
+A waking collector moved its routers' watermarks to the present while their datagrams still waited in its sockets. One
+stretch of time then seemed to have been heard for 0.2% of its length, and its samples were scaled up to match. The rig
+had never shown this, because it handed over a whole backlog at once. It now reads one in sweeps, as the daemon does.
+
+| change | wrong details in the test's two seeds, of 90 s each |
+|---|---|
+| None | 7 and 17 |
+| Hold each watermark at the time of the last datagram read | not run: in the rig it lost pulses, and made a false attack |
+| Conclude nothing until the backlog has been read, and date a silence from its start | 3 and 2 |
+
+The five that remained had two causes. A deaf twin's heartbeats lengthened its last flood, which then joined the next.
+And the gaps between the sweeps of a backlog became attacks of their own. Both now have tests in the rig.
+
+## The upgrade
+
+Real daemons of 0.5.0, with open attacks and a kept flood, were upgraded under load.
+
+| order | result |
+|---|---|
+| The servers first | Floods are unseen from the servers' stop until the collectors' restart. |
+| One collector of each pair, the servers, the other collectors | All 14 floods had their dates, but two were recorded twice. |
+
+The new collectors had kept runs of floods that the old servers had recorded from their twins. The fold now reads the
+spans of 0.5.0's attacks too. Its test opens a stored disk of 0.5.0, so that it outlives the old code.
+
+## The simulator
+
+Its checks had excused any late end while some twin was silent, and any date while some clock was wrong. They now do so
+only where that fault touches the flood. Three allowances remain that 0.5.0 did not need: the wait for a silent twin,
+the second attack that late word of an earlier onset makes, and a cell whose only judge is not a member.
+
+| causes that the stricter checks found |
+|---|
+| A judge's tracker dated nothing before its own start, so forwarded samples of a flood that was over seemed new. |
+| A peer's wrong clock dated a flood on whole links. |
+| A judge passed on the stamp of the last page that it took, so a liar could renew an alarm's lease. |
+| A sender's restart counted as time in which it had been heard, and silence counted toward the 2 s of calm. |
+| A flood on whole links just after a victim's end was taken for that victim's. |
+| The judge on a removed server held an attack open. |
+
+Two more were faults of the simulator itself: its scripted owner never went idle, and a checker read a wrong clock.
+
+| fresh seeds | failed |
+|---|---|
+| 3,000, with the stricter checks | 4 |
+| 12,000, midway | 3 |
+| 16,000, later | 4 |
+
+Each row follows the fixes for the row above. A core plays about 25 seeds a second, so the
+aim of a million takes 11 core-hours, and has not been met.
+
+## Wrong guesses
+
+- **The late end came from forwarding.** A test had been written around that reading. The cause was the tracker's clock.
+- **A run on whole links that nobody owns should keep its waiting time.** It mended one test and broke others.
+- **The old tests that the fold failed were out of date.** See above.
+
+## Still on the consensus thread
+
+Entries are applied there, and checkpoints are encoded there. With 16,000 open attacks a checkpoint takes 33 ms on
+average, and took 156 ms at worst. The ledger expects a checkpoint of its head before its next step, so moving the work
+means that it must accept one of an older slot.
