@@ -96,9 +96,10 @@ fn true_send_time(time: FoldTime, arrival: &Arrival) -> Option<UnixMs> {
     let SenderClock { sent_at, not_before } = arrival.batch.clock;
     let Some(latest) = time.latest else { return Some(sent_at) };
     let arrived_by = latest - time.mono.since(arrival.at);
-    let not_before = not_before.or((sent_at + LEASE >= arrived_by).then_some(sent_at))?;
     // If other servers have told the sender a later time, this one may have stood still without knowing it yet.
-    (not_before <= arrived_by + LEASE / 4).then(|| sent_at.max(not_before).min(arrived_by))
+    let at_most = not_before.map_or(arrived_by, |told| told.max(arrived_by));
+    let not_before = not_before.or((sent_at + LEASE >= arrived_by).then_some(sent_at))?;
+    (not_before <= arrived_by + LEASE / 4).then(|| sent_at.max(not_before).min(at_most))
 }
 
 /// The date of a fold of these batches. A slow clock can hide in the width of the members' time, so the senders have a
