@@ -62,6 +62,8 @@ once_failed! {
     a_judge_dates_samples_from_before_its_start: 341, 100018, 100253, 100347, 100829, 101341, 101365;
     no_end_waits_for_the_judge_on_a_removed_server: 8005241, 8006532;
     a_silence_is_no_part_of_the_calm_that_an_end_needs: 3101018;
+    a_server_that_stood_still_dates_nothing_before_the_time_that_its_sender_was_told: 9001372;
+    a_judge_that_stood_still_takes_its_backlog_for_no_new_flood: 9003435;
     a_peers_wrong_clock_dates_no_flood_on_whole_links: 5000577, 5002684;
     no_liars_stamp_renews_an_alarms_lease: 7000412;
     kept_floods_that_are_just_over_two_seconds_apart_are_two: 63032138;

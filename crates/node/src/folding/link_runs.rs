@@ -139,7 +139,11 @@ impl LinkRuns {
 
     pub(crate) fn on_finding(&mut self, time: Time, cell: CellId, finding: &Finding, versions: Versions) {
         self.keep_time(time, Some(finding));
-        // A finding is dated by its senders' stamps. No judge uses a report that is older than a lease.
+        // A finding is dated by its senders' stamps. No judge uses a report that is older than a lease, unless its machine
+        // has stood still and takes a backlog for news.
+        if time.is_known() && finding.seen + LEASE < time.earliest {
+            return;
+        }
         let date = self.clock.date(time.mono);
         let until = date - if time.is_known() { time.best } else { date }.since(finding.seen).min(LEASE);
         let period = Period { from: until - finding.seen.since(finding.since), until };
