@@ -59,9 +59,12 @@ pub(super) struct Extent {
 pub(crate) fn likely_last_sight(run: &Run, active_at: UnixMs) -> UnixMs {
     let (sure, likely) =
         (active_at - run.end_delay(), active_at - run.end_delay().saturating_sub(DATING_ERROR));
-    // After an older stop than that, the flood must have come back.
-    let stopped_at = run.sizes.stopped_at().filter(|&at| at >= sure);
-    run.last_seen_at.max(stopped_at.unwrap_or(likely).min(active_at))
+    run.last_seen_at.max(stop_since(run, sure).unwrap_or(likely).min(active_at))
+}
+
+/// When the run's size fell to nothing. After a stop before `sure`, the flood must have come back.
+fn stop_since(run: &Run, sure: UnixMs) -> Option<UnixMs> {
+    run.sizes.stopped_at().filter(|&at| at >= sure)
 }
 
 /// The time until which the run's flood is known to have lasted.
@@ -111,7 +114,11 @@ impl Extent {
                 let is_behind = senders.get(run.id.by).is_some_and(|sender| sender.is_behind);
                 let presumed =
                     if is_behind || standing.is_overdue(now) { sure_until } else { active_at + JOIN_WITHIN };
-                let presumed = calm.map_or(presumed, |calm| calm.until.min(presumed));
+                // One that has stopped is presumed to be closed in time.
+                let closes_at =
+                    stop_since(run, active_at - run.end_delay()).map(|_| sure_until + run.end_delay());
+                let presumed =
+                    calm.map(|calm| calm.until).into_iter().chain(closes_at).fold(presumed, UnixMs::min);
                 unfinished(sure_until, presumed.max(sure_until + JOIN_WITHIN), standing)
             }
             (None, Some(calm)) => over(

@@ -1,7 +1,7 @@
 //! What restarts, backlogs and wrong clocks once did to the record.
 
 use floodwatch_model::attack::Vector;
-use floodwatch_model::run::{Batch, Lane, OwnerClock, Period, Run, RunState};
+use floodwatch_model::run::{Batch, Lane, OwnerClock, Period, Run, RunState, Size};
 use floodwatch_model::time::Now;
 use floodwatch_runs::Outbox;
 
@@ -85,6 +85,30 @@ fn a_flood_whose_vector_an_attack_has_gained_stays_a_part_of_it() {
     bench.put(Run { last_seen_at: calm.from, state: RunState::Closed { calm }, ..first });
     bench.until(8000);
     assert_eq!(bench.dates(HOST), [(0, None)]);
+}
+
+#[test]
+fn an_attack_whose_close_is_late_gains_nothing_from_the_next_flood() {
+    let mut bench = Bench::new();
+    let mut first = bench.begin(0, 0, HOST, 1000);
+    bench.until(3500);
+    first.last_seen_at = date(3000);
+    first.sizes.record(date(3000), Size::default());
+    bench.put(first.clone());
+    bench.until(4900);
+    bench.senders[0].is_cut_off = true;
+    bench.until(5300);
+    let second = Run { vectors: Vector::Dns.into(), ..bench.draft(2, 1, HOST, 1000) };
+    bench.put(second);
+    bench.until(5500);
+    bench.senders[0].is_cut_off = false;
+    bench.put(Run {
+        state: RunState::Closed { calm: Period { from: date(3000), until: date(5000) } },
+        ..first
+    });
+    bench.until(8000);
+    assert_eq!(bench.dates(HOST), [(0, Some(3000)), (5300, None)]);
+    assert_eq!(bench.attacks_on(HOST)[0].vectors, [Vector::Syn]);
 }
 
 #[test]
