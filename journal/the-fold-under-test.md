@@ -42,6 +42,13 @@ had never shown this, because it handed over a whole backlog at once. It now rea
 The five that remained had two causes. A deaf twin's heartbeats lengthened its last flood, which then joined the next.
 And the gaps between the sweeps of a backlog became attacks of their own. Both now have tests in the rig.
 
+A later campaign, with no fault at all, gave an attack the entrances of the next flood on its victim. That flood began in
+another cell 2.16 s after the first had stopped, and before its run was closed. The fold presumed that the open run went
+on, and recorded the two as one until the close parted them. A run that has stopped is no longer presumed to go on.
+
+Six campaigns with five members then read peaks under half, on cores that also built the code. The test's own routers had
+stalled for up to 21 of its 45 s, and send nothing for a stall. The one that was played again on quiet cores passed.
+
 ## The upgrade
 
 Real daemons of 0.5.0, with open attacks and a kept flood, were upgraded under load.
@@ -50,6 +57,7 @@ Real daemons of 0.5.0, with open attacks and a kept flood, were upgraded under l
 |---|---|
 | The servers first | Floods are unseen from the servers' stop until the collectors' restart. |
 | One collector of each pair, the servers, the other collectors | All 14 floods had their dates, but two were recorded twice. |
+| The same, after the fix below | All 14 were recorded once, with their dates. |
 
 The new collectors had kept runs of floods that the old servers had recorded from their twins. The fold now reads the
 spans of 0.5.0's attacks too. Its test opens a stored disk of 0.5.0, so that it outlives the old code.
@@ -68,6 +76,8 @@ the second attack that late word of an earlier onset makes, and a cell whose onl
 | A sender's restart counted as time in which it had been heard, and silence counted toward the 2 s of calm. |
 | A flood on whole links just after a victim's end was taken for that victim's. |
 | The judge on a removed server held an attack open. |
+| A judge whose machine had stood still took its backlog for a new flood on whole links. |
+| A server that had stood still without knowing it took a collector's clock for fast, and dated a flood 0.3 s early. |
 
 Two more were faults of the simulator itself: its scripted owner never went idle, and a checker read a wrong clock.
 
@@ -76,6 +86,7 @@ Two more were faults of the simulator itself: its scripted owner never went idle
 | 3,000, with the stricter checks | 4 |
 | 12,000, midway | 3 |
 | 16,000, later | 4 |
+| 4,000, before the last two fixes | 2 |
 
 Each row follows the fixes for the row above. A core plays about 25 seeds a second, so the
 aim of a million takes 11 core-hours, and has not been met.
