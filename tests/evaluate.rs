@@ -73,6 +73,22 @@ fn a_flood_that_returns_just_after_its_end_is_named_again() {
 }
 
 #[test]
+fn the_few_heavy_samples_of_routers_at_their_limit_do_not_pass_for_a_bursts_trickle() {
+    let took_ms = |seed| {
+        let (_, printed) = play(&format!(
+            "seed = {seed}
+            duration_s = 2
+            fleet = {{regions = 1, vantages = 12}}
+            liars = [{{regions = 'all', fraction = 0.25, strategy = 'suppress'}}]
+            flood = [{{regions = 'all', targets = ['203.0.113.7/32'], kind = 'udp', intensity = 10, at_s = 1, for_s = 0.6}}]"
+        ));
+        printed.split(" ms").next().unwrap().rsplit(' ').next().unwrap().parse::<u32>().expect(&printed)
+    };
+    let times_ms: Vec<_> = (1..=6).map(took_ms).collect();
+    assert!(times_ms.iter().sum::<u32>() <= 6 * 92, "{times_ms:?}");
+}
+
+#[test]
 fn a_carpet_on_part_of_a_large_cell_is_named() {
     let text = "duration_s = 2
         fleet = {regions = 1, vantages = 1000}
