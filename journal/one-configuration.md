@@ -84,6 +84,7 @@ All figures here are with runs, on eight cores, from the same script. The unknow
 | `token add`, and its `apply` | 3.6 s and 1.7 s | 0.2 s and 0.2 s |
 
 Nothing in that work touched the path of a small change, so the first row shows only how runs differ. In the slower one, durability itself took up to 1.4 s, while other jobs were building on the same disk.
+Two later runs shared their cores with other jobs, at a load of 110 on 32 cores. Their p99 was 1.6 s, and the slowest change took 2,003 and 2,054 ms, which misses the target. No reading was unknown, and a probe beside the second saw no sync over 18 ms.
 
 **Senders' files hold only seeds.** The routers had stayed as a first cached copy, so that a collector could learn before any server answered. But that copy needed a test of whether it "did the work" of the ledger's part.
 Now the work always comes from a server, and the file adds only addresses. The price is that a collector with an empty disk hears nothing until a server answers. One that has baselines and no routers must not overwrite them, so it saves what it read.
