@@ -32,6 +32,8 @@ Two traps for liars got through the first version:
 - **A silent witness takes one of the f places of the loudest,** since it may still carry the flood. But its samples went on counting. So a liar could lose most of its own datagrams, forge the rest, and not be trimmed. We found this by reading.
 - **A poisoned baseline stopped the search for the flood's last sight,** which subtracted every kept router's baseline. The flood was then seen for ever. A search with random lies found this on one of 24 seeds.
 
+A cell that tolerates eight liars saw a flood of 14 Gbit/s through ten routers as 3.6 samples a second. That track held the attack for 11 s after its guard's had ended, in 2 of 320 floods of an outside generator. The guard was in another cell, so it was no sibling. Now the stop of the routers that are left out counts as a sibling's, if they had eight times the rest. Liars can stage that, and so cut the calm that ends a very thin flood from 15 s to 5.6. A flood of one sample a second has such a gap once in 270 tries.
+
 ## Backlogs
 
 A collector that was paused gets several pulses at once. The search for a flood's beginning bridged the pauses, so two pulses 5.4 s apart became one attack. It now stops at any pause that would have ended the flood, and the track starts with the earliest pulse that lies in complete time.

@@ -25,6 +25,8 @@ const END_NATS: f32 = 16.0;
 const JOINT_END_NATS: f32 = 6.0;
 /// Floods that stop together are last seen up to this far apart, since routers hold their samples for a second.
 pub const JOINT_END_MS: Ms = 1000;
+/// The bulk of a flood is this many times the rest.
+const BULK_FACTOR: f32 = 8.0;
 /// Calm passes for the flood once in e^SIGHT_NATS stretches: 8,000. That only delays an end.
 const SIGHT_NATS: f32 = 9.0;
 /// No flood with fewer samples a second is ever named. So a few strays hold nothing for long.
@@ -97,6 +99,13 @@ impl EndTest {
     /// Whether it cannot be chance or the dating of datagrams if the flood is missing for that long.
     pub fn would_show_in(&self, length_ms: Ms) -> bool {
         length_ms > EDGE_MS && self.pps / self.weight * seconds(length_ms) >= END_NATS
+    }
+
+    /// Whether the routers that are left out had nearly all of the flood, and have stopped. Both rates include them.
+    ///
+    /// That counts like the end of a sibling. Liars can stage it, but then only hasten a test that still needs calm.
+    pub fn has_lost_its_bulk(&self, lull: Lull, before_pps: f32, pps: f32) -> bool {
+        lull.heard_ms >= LEAST_CALM_MS && BULK_FACTOR * self.pps.max(pps) < before_pps
     }
 
     /// The rate that calm must rule out: half of the flood's, or enough to begin it again.

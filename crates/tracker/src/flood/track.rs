@@ -183,6 +183,10 @@ impl Track {
             reach_ms: stretch.latest(loudest).map_or(0, |at| at - self.last_seen),
             witnesses_weight: self.witnesses.typical_weight(scope),
         };
+        let all_pps = stretch.trimmed(0, seconds(hearing.heard_ms)).excess_pps;
+        if self.test.has_lost_its_bulk(lull, self.witnesses.total_pps(), all_pps) {
+            self.test.on_sibling_stopped(self.last_seen);
+        }
         let is_calm_without = |loudest| {
             let samples = stretch.trimmed(loudest, seconds(hearing.heard_ms));
             self.test.decide(Lull { samples, ..lull }, scope.facts.thresholds()) == Decision::Calm

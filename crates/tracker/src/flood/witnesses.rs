@@ -177,6 +177,11 @@ impl Witnesses {
         Hearing { heard_ms, covered_ms, unbroken_ms, silent, behind }
     }
 
+    /// With the loudest.
+    pub fn total_pps(&self) -> f32 {
+        self.list.iter().map(|witness| witness.pps).sum()
+    }
+
     /// What a sample of the median witness stands for now.
     pub fn typical_weight(&self, scope: &Scope) -> f32 {
         let weights = self.list.iter().map(|witness| scope.weight_of(witness.router).to_bits());

@@ -183,3 +183,12 @@ fn a_crowd_does_not_end_a_flood_that_is_larger_than_its_own_handshakes() {
     let crowd = web(HOST, 5e5).during(35.0..120.0);
     run(scene(110.0).with(syn(2.5e5, WARM..100.0)).with(crowd)).assert_one(HOST, WARM..30.3, 102.0..104.0);
 }
+
+#[test]
+fn a_large_flood_that_is_a_trickle_beyond_its_loudest_routers_ends_soon_after_they_stop() {
+    for scene in layouts(70.0) {
+        let floods = [ntp(2e6, WARM..50.0).through(0..4), ntp(1.6e4, WARM..50.0).through(4..6)];
+        let scene = scene.routers(16).tolerating(4).sampling(0..16, 4096).checked_every(199);
+        run(scene.with_all(floods)).assert_one(HOST, WARM..40.0, 51.0..57.0);
+    }
+}
