@@ -15,6 +15,12 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [bgp-speaker](bgp-speaker.md) | A BGP speaker of our own |
 | [collector-threads](collector-threads.md) | A collector's threads, and a tracker that keeps up |
 | [ending-a-flood](ending-a-flood.md) | A flood ends by a test of its own |
+| [controller-follows-changes](controller-follows-changes.md) | The controller's work follows changes |
+| [dating-an-onset](dating-an-onset.md) | The same samples give the same onset |
+| [notifications](notifications.md) | Telling people |
+| [trial](trial.md) | A trial that writes its own roster |
+| [what-calm-and-haste-cost](what-calm-and-haste-cost.md) | What the tracker cost in time and work, and what was won back |
+| [zones-and-hubs](zones-and-hubs.md) | Zones and hubs |
 | [forwarding](forwarding.md) | Victims behind lone vantages and split cells |
 | [limits-challenged](limits-challenged.md) | Which proposed limits are bugs |
 | [names-from-the-tree](names-from-the-tree.md) | Names from the address tree |

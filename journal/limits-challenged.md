@@ -17,4 +17,15 @@ Those that it could not cure are in [the page of limits](../docs/limits.md). The
 | An overdue sampling rate ends in a large flood | An end of sampling would multiply every destination, and the known ones stay level |
 | A thin flood is named 2 s after its last samples | The count was for one sample a second. The failing test has 107, where 0.15 s of silence decides |
 
+A second review, also by a model, refuted six of seven more. None of these cures has been built.
+
+| proposed as a limit | why it is none |
+|---|---|
+| A flood that only a removed server judged | Its senders saw it too, and could keep it until a receipt comes |
+| A lone vantage's flood rests on a revoked key | The vantage could send it again under its new key |
+| A stalled server reads unknown at a revision | The ledger could hold a digest of each region's roster, so that untouched regions keep answering |
+| A lone vantage knows no surviving server | Servers could invite it on its sFlow port, as they do collectors |
+| Two controllers differ for 2 s | The ledger could record the sizes that decide, so that both choose alike |
+| A removed webhook's address is lost with the folder | The controller could report it encrypted |
+
 The usual mistake was to compare what one process knows at one moment, when another process or an earlier run knew more.

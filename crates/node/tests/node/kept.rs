@@ -329,7 +329,7 @@ fn a_flood_that_release_0_5_kept_in_its_first_format_is_recorded() {
 /// A server that is cut off for good, as a removed one is, was the only one to hear the flood.
 #[test]
 #[should_panic(expected = "it is lost")]
-fn limit_a_flood_that_only_a_removed_server_kept_is_lost() {
+fn known_bug_a_flood_that_only_a_removed_server_kept_is_lost() {
     let mut cluster = Cluster::calm();
     cluster.cut_off(&[3]);
     cluster.pulse(3, A, 500);
