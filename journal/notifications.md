@@ -23,6 +23,17 @@ Unconfirmed floods are summed up apart, or one liar could keep a campaign open a
 
 **No client libraries for the services.** Each is one POST of a few fields. Mail is `lettre`, and templates are `minijinja`, which escapes values as JSON.
 
+## What a review found
+
+An independent review, run by a model, found four bugs.
+
+| bug | fix, and the option not taken |
+|---|---|
+| An error page echoed the secret URL into the log and `/v1/diversions`. | Only a few known reasons are quoted. Redacting would have kept more, but an echo can be cut or encoded in any way. The webhook and Alertmanager outputs never read an answer's text. |
+| One refused recipient lost the mail for all. | A refused mail is sent again to those whom the server accepts. `lettre`'s partial mode alone would have hidden a misspelt address for ever. |
+| A customer's name could add a field to a form. | Values are percent-encoded, once. |
+| A flood on whole links ranked as 0 bit/s, so a campaign of nine small attacks hid it. | It ranks first. Giving it the largest size would have kept every later flood from standing out. |
+
 ## What the services' documents asked for
 
 No real service was tried. The mocks hold the messages to these.

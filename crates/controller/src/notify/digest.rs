@@ -57,6 +57,9 @@ struct Campaign {
     untold: Vec<Flood>,
     /// A flood of over twice this stands out.
     told_bps: u64,
+    /// Whether a flood on whole links has been told of. It has no size, so `told_bps` cannot show that.
+    #[serde(default)]
+    has_told_links: bool,
     /// Its members are not saved. After a restart, they are the other open floods that had begun by then.
     last_began_ms: UnixMs,
     #[serde(skip)]
@@ -155,7 +158,7 @@ impl Digest {
 
     fn take_gathered(&mut self, scale: Scale, now: Mono) {
         let mut floods = Vec::from_iter(mem::take(&mut self.gathered));
-        floods.sort_by_key(|(_, flood)| Reverse(flood.peak_bps));
+        floods.sort_by_key(|(_, flood)| Reverse(size(flood)));
         self.recent.retain(|began| now.since(*began) < RECENT);
         if let Some(place) = self.campaigns.iter().position(|own| own.is_open(now)) {
             for (key, flood) in floods {
@@ -225,6 +228,7 @@ impl Campaign {
             largest,
             untold,
             told_bps,
+            has_told_links: false,
             last_began_ms,
             members,
             joined_at,
@@ -252,21 +256,29 @@ impl Campaign {
         }
     }
 
-    /// Each such flood doubles the mark, or is the first to be critical. So they are few.
+    /// Each such flood doubles the mark, or is the first to be critical or on whole links. So they are few.
     fn stands_out(&mut self, flood: &Flood, scale: Scale) -> bool {
-        let is_graver = scale.severity(flood) == Severity::Critical && self.told_bps < scale.critical_bps;
+        let is_graver = match flood.victim {
+            None => !self.has_told_links,
+            Some(_) => scale.severity(flood) == Severity::Critical && self.told_bps < scale.critical_bps,
+        };
         let stands_out = flood.ended_ms.is_none() && (flood.peak_bps / 2 > self.told_bps || is_graver);
         if stands_out {
-            self.told_bps = flood.peak_bps;
+            self.raise_marks(flood);
         }
         stands_out
+    }
+
+    fn raise_marks(&mut self, told: &Flood) {
+        self.told_bps = self.told_bps.max(told.peak_bps);
+        self.has_told_links |= told.victim.is_none();
     }
 
     fn tell(&mut self, event: Step, scale: Scale, now: Mono) -> Notice {
         let floods = mem::take(&mut self.untold);
         for flood in &floods {
             self.severity = self.severity.max(scale.severity(flood));
-            self.told_bps = self.told_bps.max(flood.peak_bps);
+            self.raise_marks(flood);
         }
         self.told_at = Some(now);
         self.notice(event, floods)
@@ -286,10 +298,15 @@ impl Campaign {
     }
 }
 
+/// A flood on whole links has no size, and counts as larger than any other.
+fn size(flood: &Flood) -> (bool, u64) {
+    (flood.victim.is_none(), flood.peak_bps)
+}
+
 /// Keeps the largest few.
 fn rank(largest: &mut Vec<Flood>, flood: &Flood) {
     largest.retain(|own| (&own.id, own.victim) != (&flood.id, flood.victim));
-    let place = largest.partition_point(|own| own.peak_bps >= flood.peak_bps);
+    let place = largest.partition_point(|own| size(own) >= size(flood));
     if place < FLOODS_LISTED {
         largest.insert(place, flood.clone());
         largest.truncate(FLOODS_LISTED);

@@ -155,6 +155,32 @@ fn a_small_attack_that_joins_a_campaign_is_told_when_that_closes() {
 }
 
 #[test]
+fn a_flood_on_whole_links_leads_its_campaign_and_makes_it_critical() {
+    let mut rig = Rig::new("");
+    (0..9).for_each(|host| _ = rig.begin(host, 1_000));
+    let links = Flood { victim: None, ..rig.flood(99, 0) };
+    rig.set(&links);
+    assert_eq!(rig.wait(3), ["Campaign"]);
+    assert_eq!((rig.told[0].severity, &rig.told[0].floods[0]), (Severity::Critical, &links));
+    rig.restart();
+    assert!(rig.wait(100).is_empty());
+}
+
+#[test]
+fn a_campaigns_first_flood_on_whole_links_is_told_at_once_and_lowers_no_mark() {
+    for peak_bps in [1_000, 10 * GIGA] {
+        let mut rig = Rig::new("");
+        (0..9).for_each(|host| _ = rig.begin(host, peak_bps));
+        rig.wait(3);
+        rig.set(&Flood { victim: None, ..rig.flood(99, 0) });
+        assert_eq!(rig.wait(3), ["Attack"]);
+        assert_eq!(rig.told[1].severity, Severity::Critical);
+        rig.begin(10, peak_bps);
+        assert!(rig.wait(3).is_empty());
+    }
+}
+
+#[test]
 fn a_liars_floods_are_never_critical_and_hide_no_attack() {
     let mut rig = Rig::new("unconfirmed = true");
     (0..100).for_each(|host| rig.set(&Flood { id: None, ..rig.flood(host, 1_000 * GIGA) }));

@@ -16,7 +16,9 @@ use crate::notify::notice::Message;
 use crate::rules::notify::{EmailKeys, Encryption};
 
 pub struct Email {
-    transport: AsyncSmtpTransport<Tokio1Executor>,
+    to_all: AsyncSmtpTransport<Tokio1Executor>,
+    /// It skips the recipients that are refused, but does not say so. So it is only the second try.
+    to_any: AsyncSmtpTransport<Tokio1Executor>,
     /// With the sender and the recipients.
     addressed: MessageBuilder,
 }
@@ -58,7 +60,8 @@ impl Email {
         for recipient in &keys.to {
             addressed = addressed.to(mailbox(recipient)?);
         }
-        Ok(Self { transport: transport.build(), addressed })
+        let to_any = transport.clone().allow_partial_recipients(true).build();
+        Ok(Self { to_all: transport.build(), to_any, addressed })
     }
 
     pub async fn send(&self, Message { title, lines, link, .. }: &Message) -> Result<()> {
@@ -72,16 +75,23 @@ impl Email {
             .message_id(None)
             .raw_header(automatic)
             .header(ContentType::TEXT_PLAIN);
-        match self.transport.send(mail.body(format!("{title}\n\n{}\n\n{link}\n", lines.join("\n")))?).await {
-            Ok(_) => Ok(()),
-            // 55x refuses the mail or a recipient. A refused password is 53x, and can be mended.
-            Err(error)
-                if error.is_permanent()
-                    && matches!(error.status(), Some(Code { category: Category::MailSystem, .. })) =>
-            {
+        let mail = mail.body(format!("{title}\n\n{}\n\n{link}\n", lines.join("\n")))?;
+        let Err(first) = self.to_all.send(mail.clone()).await else { return Ok(()) };
+        ensure!(is_refusal(&first), "{first}");
+        match self.to_any.send(mail).await {
+            // To send it again would repeat it for those who have it, and hold up their next.
+            Ok(_) => {
+                bail!(Rejected(format!("it went only to the recipients that the server accepts: {first}")))
+            }
+            Err(error) if is_refusal(&error) && first.is_permanent() && error.is_permanent() => {
                 bail!(Rejected(error.to_string()))
             }
             Err(error) => bail!("{error}"),
         }
     }
+}
+
+/// 45x and 55x refuse the mail or a recipient. A refused password is 53x, and can be mended.
+fn is_refusal(error: &lettre::transport::smtp::Error) -> bool {
+    matches!(error.status(), Some(Code { category: Category::MailSystem, .. }))
 }

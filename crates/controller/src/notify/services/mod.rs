@@ -4,6 +4,8 @@ mod chat;
 mod email;
 mod pagerduty;
 mod template;
+#[cfg(test)]
+mod tests;
 mod web;
 
 use std::path::Path;

@@ -5,7 +5,8 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow};
 use floodwatch_config::read_text;
 use floodwatch_model::time::UnixMs;
-use minijinja::{AutoEscape, Environment, UndefinedBehavior};
+use minijinja::filters::urlencode;
+use minijinja::{AutoEscape, Environment, UndefinedBehavior, Value};
 use reqwest::header::{CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue};
 
 use super::Rejected;
@@ -14,6 +15,7 @@ use crate::notify::notice::{Message, Step};
 use crate::rules::notify::TemplateKeys;
 
 const NAME: &str = "template_file";
+const FORM: AutoEscape = AutoEscape::Custom("form");
 
 pub struct Template {
     web: Web,
@@ -40,6 +42,7 @@ impl Template {
         let escape = match content_type {
             _ if content_type.contains("json") => AutoEscape::Json,
             _ if content_type.contains("html") || content_type.contains("xml") => AutoEscape::Html,
+            _ if content_type.contains("x-www-form-urlencoded") => FORM,
             _ => AutoEscape::None,
         };
         let is_json = escape == AutoEscape::Json;
@@ -78,6 +81,14 @@ fn compile(path: &Path, escape: AutoEscape) -> Result<Environment<'static>> {
     let mut environment = Environment::new();
     environment.set_undefined_behavior(UndefinedBehavior::Strict);
     environment.set_auto_escape_callback(move |_| escape);
+    if escape == FORM {
+        // What a template encodes itself is not encoded again.
+        environment.add_filter("urlencode", |value: &Value| urlencode(value).map(Value::from_safe_string));
+        environment.set_formatter(|out, _, value| {
+            let text = value.to_string();
+            Ok(out.write_str(&if value.is_safe() { text } else { urlencode(&text.into())? })?)
+        });
+    }
     environment.add_template_owned(NAME, read_text(path)?.trim_start_matches('\u{feff}').to_owned())?;
     Ok(environment)
 }

@@ -12,7 +12,18 @@ use super::Rejected;
 use crate::output::{Busy, Webhook};
 use crate::rules::Hook;
 
-const MAX_ANSWER_CHARS: usize = 300;
+/// Slack's and PagerDuty's. No other answer is quoted, since it may echo the URL, a header or a key.
+const KNOWN_REASONS: [&str; 9] = [
+    "action_prohibited",
+    "channel_is_archived",
+    "channel_not_found",
+    "invalid_blocks",
+    "invalid_payload",
+    "invalid_token",
+    "no_service",
+    "no_team",
+    "Invalid routing key",
+];
 
 pub struct Web(Webhook);
 
@@ -32,7 +43,7 @@ impl Web {
         Ok(())
     }
 
-    /// Returns the start of the answer.
+    /// Returns the start of the answer, which must not be quoted.
     pub async fn post_json(&self, body: &Value) -> Result<String> {
         answer_to(self.0.request().json(body)).await
     }
@@ -49,8 +60,9 @@ async fn answer_to(request: RequestBuilder) -> Result<String> {
         bail!(busy);
     }
     let start = response.chunk().await.ok().flatten().unwrap_or_default();
-    let text = String::from_iter(String::from_utf8_lossy(&start).trim().chars().take(MAX_ANSWER_CHARS));
-    let why = |status| format!("the answer was {status}{}{text}", if text.is_empty() { "" } else { ": " });
+    let text = String::from_utf8_lossy(&start).trim().to_owned();
+    let reason = if KNOWN_REASONS.contains(&text.as_str()) { format!(": {text}") } else { String::new() };
+    let why = |status| format!("the answer was {status}{reason}");
     match response.status() {
         status if status.is_success() => Ok(text),
         status @ (StatusCode::BAD_REQUEST

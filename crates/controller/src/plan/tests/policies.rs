@@ -89,6 +89,20 @@ fn flowspec_spares_ordinary_traffic_unless_it_is_told_otherwise() {
 }
 
 #[test]
+fn an_ssdp_flood_that_comes_mostly_from_other_ports_than_1900_is_also_diverted() {
+    const SSDP: &str = "10.0.1.7/32 discard udp from port 1900";
+    // Detection counts the answers from other ports as plain UDP.
+    for (vectors, expected) in [
+        (vec![Vector::Ssdp], &[SSDP, FRAGMENTS][..]),
+        (vec![Vector::Udp, Vector::Ssdp], &[A, SSDP, FRAGMENTS]),
+    ] {
+        let mut rig = Rig::new("[[policy]]\naction = 'flowspec'\notherwise = 'divert'");
+        rig.begin_with("r0", "10.0.1.7", |began| began.vectors.clone_from(&vectors));
+        rig.has(expected);
+    }
+}
+
+#[test]
 fn a_held_rule_is_not_listed_for_a_flood_that_it_does_not_match() {
     for (vector, is_for_it) in [(Vector::Syn, false), (Vector::Ssdp, false), (Vector::Ntp, true)] {
         let mut rig = Rig::new("[[policy]]\naction = 'flowspec'\nfrom_bps = 10e9");
