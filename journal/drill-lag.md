@@ -52,15 +52,17 @@ Its victims were named late or never, until [collectors confirmed floods togethe
 In virtual time, about a third of 35 scenarios were 5 to 19 ms slower than with 0.5.0, all in cells of under 100. We first suspected the generator. Printing each weighing of one victim showed two causes in the rule.
 
 - **A key rested for its work, also when its flood lacked only 4 ms.** Four shapes of 2,400 samples earned the longest rest, 25 ms. A new flood that lacks only time now rests for 4 ms at most.
-- **The trickle after a burst was a thirty-second of the samples.** A router at its limit sends hundreds in the first 60 ms, and then a few heavy ones, so the flood's latest 30 ms passed for that trickle. It must now be small in packets too.
-  Each sample counts as the lightest among the f + 1 routers that back it, so no liar can add weight.
+- **The trickle around a burst was a thirty-second of all samples,** taken off at each end. That cost some 5 ms, and up to 30 where routers at their limit sent hundreds of samples and then a few heavy ones.
 
-| median / slowest, ms | 0.5.0 | before | with both |
-|---|---|---|---|
-| `lossy-links`, 42 floods | 76 / 76 | 84 / 102 | 80 / 81 |
-| `pile-up`, 8 | 86 / 86 | 94 / 96 | 89 / 90 |
-| `flood-meets-clear`, 48 | 106 / 110 | 110 / 122 | 108 / 114 |
-| `many-regions`, 240 | 76 / 83 | 79 / 91 | 79 / 86 |
-| a flood of 11 times on 12 routers, six seeds | 78 / 79 | 100 / 113 | 88 / 93 |
+We first required the trickle to be small in packets too, which left 2 to 7 ms. It is now counted for each router, as in 0.5.0: a router backs a time with all of its samples once it is past its own thirty-second.
+Calm samples are still counted over all routers, which 0.5.0 did not do.
 
-The two were not timed apart. **The tracker is still 2 to 10 ms slower there.** In the one case that we traced, the rest is the trickle at the flood's start. Crediting a fixed 3 ms at each end would remove most of that, but a burst of 50 ms with stragglers would then pass (argued).
+| median / slowest, ms | 0.5.0 | before | short rests, trickle by packets | short rests, trickle by router |
+|---|---|---|---|---|
+| `lossy-links`, 42 floods | 76 / 76 | 84 / 102 | 80 / 81 | 76 / 79 |
+| `pile-up`, 8 | 86 / 86 | 94 / 96 | 89 / 90 | 86 / 87 |
+| `flood-meets-clear`, 48 | 106 / 110 | 110 / 122 | 108 / 114 | 106 / 110 |
+| `many-regions`, 240 | 76 / 83 | 79 / 91 | 79 / 86 | 78 / 83 |
+| a flood of 11 times on 12 routers at their limit, six seeds | 78 / 79 | 100 / 113 | 88 / 93 | 88 / 95 |
+
+The short rests were not timed alone. The last row is still 10 ms slower, and that is not traced.

@@ -39,20 +39,27 @@ fn a_miss_exits_1_and_a_bad_file_2() {
     assert!(code == 2 && printed.contains("line 3: liars.fraction is 1.5"), "{printed}");
 }
 
+/// The flood ends at 2 s, which its sender knows 2 s later. The first page that gets through takes 0.9 s.
+fn opens_an_attack(lost_for_s: f64) -> bool {
+    let (_, printed) = play(&format!(
+        "duration_s = 7
+        fleet = {{regions = 1, vantages = 200}}
+        flood = [{{regions = 'all', at_s = 1, for_s = 1, kind = 'udp', intensity = 5}}]
+        drowning = [{{regions = 'all', at_s = 0.9, for_s = {lost_for_s}, fraction = 1, loss = 1}},
+                    {{regions = 'all', at_s = 2, for_s = 4, fraction = 1, delay_ms = [900, 950]}}]"
+    ));
+    printed.contains("/32")
+}
+
 #[test]
 fn late_pages_open_no_attack_for_a_flood_that_their_sender_has_heard_end() {
-    // The flood ends at 2 s, which its sender knows 2 s later. The first page that gets through takes 0.9 s.
-    for (lost_for_s, is_named) in [(1.5, true), (3.5, false)] {
-        let text = format!(
-            "duration_s = 7
-            fleet = {{regions = 1, vantages = 200}}
-            flood = [{{regions = 'all', at_s = 1, for_s = 1, kind = 'udp', intensity = 5}}]
-            drowning = [{{regions = 'all', at_s = 0.9, for_s = {lost_for_s}, fraction = 1, loss = 1}},
-                        {{regions = 'all', at_s = 2, for_s = 4, fraction = 1, delay_ms = [900, 950]}}]"
-        );
-        let (_, printed) = play(&text);
-        assert_eq!(printed.contains("/32"), is_named, "{printed}");
-    }
+    assert_eq!([1.5, 3.5].map(opens_an_attack), [true, false]);
+}
+
+#[test]
+#[should_panic(expected = "it is opened")]
+fn known_bug_a_late_page_opens_an_attack_almost_three_seconds_after_its_flood() {
+    assert!(!opens_an_attack(3.0), "it is opened");
 }
 
 #[test]

@@ -1,5 +1,8 @@
 //! When a shape's samples began and were last seen, and so their rate. The loudest routers can stretch none of it.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
 use floodwatch_model::shape::Size;
 use floodwatch_rule::poisson::by_chance;
 use floodwatch_rule::tiers;
@@ -17,8 +20,6 @@ pub const BURST_MS: Ms = 54;
 const SPARSE_SAMPLES: f32 = 6.0;
 /// This share of a flood's samples may be a trickle before or after it.
 const TRICKLE_SHARE: f32 = 1.0 / 32.0;
-/// A trickle is far sparser than its flood. If that share of a burst takes no longer than this, it is the flood's own.
-const DENSE_MS: Ms = (2.0 * TRICKLE_SHARE * BURST_MS as f32) as Ms;
 
 /// Ages behind the end of the window.
 #[derive(Clone, Copy, Debug)]
@@ -114,7 +115,7 @@ impl Timing {
     }
 }
 
-/// The lowest value up to which there are more samples than strays, without the routers that have most of those.
+/// The lowest value that is neither calm traffic's nor a trickle's, without the routers that are loudest there.
 /// The strays are counted without a trickle, and with one.
 fn lowest(
     evidence: &Evidence,
@@ -122,35 +123,30 @@ fn lowest(
     [calm, with_trickle]: [usize; 2],
     value_of: impl Fn(&Entry) -> Ms,
 ) -> Option<Ms> {
-    // Each is its value and then its place among `facts`, since plain numbers sort several times faster than pairs.
-    let (mut samples, mut facts) = (Vec::new(), Vec::new());
+    // Each is its value and then its router's place, since plain numbers sort several times faster than pairs.
+    let (mut samples, mut totals) = (Vec::new(), Vec::new());
     for (place, router) in evidence.routers.iter().enumerate() {
-        for entry in evidence.own(router) {
-            samples.push(value_of(entry) << u32::BITS | facts.len() as Ms);
-            facts.push((place, entry.weight));
-        }
+        let before = samples.len();
+        samples.extend(evidence.own(router).map(|entry| value_of(entry) << u16::BITS | place as Ms));
+        totals.push(samples.len() - before);
     }
     samples.sort_unstable();
-    // A router's n-th sample outlasts the trimming if more than `loudest` routers have an n-th. It counts as the lightest
-    // of those.
-    let (mut counts, mut nths) = (vec![0; evidence.routers.len()], vec![(0, f32::MAX); samples.len() + 1]);
-    let mut kept = samples.into_iter().filter_map(|sample| {
-        let (place, weight) = facts[sample as u32 as usize];
+    let (mut counts, mut routers_with) = (vec![0; totals.len()], vec![0; samples.len() + 1]);
+    let (mut kept, mut left_out, mut backing) = (0, BinaryHeap::new(), 0);
+    let found = samples.into_iter().find(|&sample| {
+        let place = usize::from(sample as u16);
+        // A router's n-th sample outlasts the trimming if more than `loudest` routers have an n-th.
         counts[place] += 1;
-        let (routers, lightest) = &mut nths[counts[place]];
-        (*routers, *lightest) = (*routers + 1, weight.min(*lightest));
-        (*routers > loudest).then_some((sample >> u32::BITS, *lightest))
-    });
-    let outer = kept.nth(calm)?.0;
-    // Routers that back off send few samples of a flood that goes on, so a trickle must be small in packets too.
-    let (mut inner, mut trickle_packets) =
-        (outer, TRICKLE_SHARE * evidence.sum(loudest, |router| router.packets));
-    for _ in calm..with_trickle {
-        let (value, weight) = kept.next()?;
-        (inner, trickle_packets) = (value, trickle_packets - weight);
-        if trickle_packets < 0.0 {
-            break;
+        routers_with[counts[place]] += 1;
+        kept += usize::from(routers_with[counts[place]] > loudest);
+        // Once a router is past its own trickle, it backs the value with all of its samples.
+        if counts[place] == 1 + (totals[place] as f32 * TRICKLE_SHARE) as usize {
+            left_out.push(Reverse(totals[place]));
+            if left_out.len() > loudest {
+                backing += left_out.pop().map_or(0, |Reverse(least)| least);
+            }
         }
-    }
-    Some(if inner - outer <= DENSE_MS { outer } else { inner })
+        kept > calm && backing > with_trickle
+    });
+    found.map(|sample| sample >> u16::BITS)
 }

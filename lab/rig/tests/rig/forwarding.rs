@@ -58,7 +58,7 @@ fn calm_links_do_not_read_clear_while_the_judges_lack_a_rise() {
     let errors_s: Vec<_> =
         (1..=4).flat_map(|seed| outcomes(scene.clone().seed(seed))).map(date_error_s).collect();
     let mean_s = errors_s.iter().sum::<f64>() / errors_s.len() as f64;
-    assert!(mean_s < 0.5 && errors_s.iter().all(|&error_s| error_s < 1.0), "{errors_s:?}");
+    assert!(mean_s < 0.5 && errors_s.iter().all(|&error_s| error_s < 0.7), "{errors_s:?}");
 }
 
 #[test]
