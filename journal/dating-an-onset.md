@@ -46,6 +46,12 @@ Forty-one /24s that are each under their floor took 4.5 s to be covered, under f
 | A host that outlasted a carpet in a backlog prolonged it, and gave it a vector. | A carpet that is loud all over beat its pieces in the tree, and the host with them. | Loud hosts are taken out first, and a backlog is reviewed before it is counted. |
 | A tunnel that had just returned was named. | A late path recovered. Its last datagrams were made up for as lost, and then counted too. | Those are dropped, up to 32. Beyond that they pass for another sender, which is still a bug. |
 
+After those changes, two hours of fresh stories moved the intervals of two addresses in 459, both under slow ramps. One onset differed by 1.5 s, which is not traced. The other ramp was named at four samples a second, ended, and began again. All 490 cached floods were named within 200 ms of their proof.
+
+On ten fresh seeds of an outside generator's population, the tracker caught 95.6% and the old detector 93.9%. Of the 787 floods with 15 samples it caught 770. Eleven of the 17 misses have a service's shape and were near or under its ceiling.
+
+There was one false attack in 11.7 region-days of `calm-trusting`: a VPN surged, and 61 of its 62 samples had one size. The tracker named it before these changes too, and the old detector did not. We did not move a threshold for one case.
+
 ## Carpets of acknowledgements
 
 Blocks thin TCP sixteenfold, so a carpet of bare ACKs needed 300,000 packets a second to give its 192 samples. Thinning all blocks less would nearly double their work in calm (estimated). Instead, a block whose rise is mostly unexplained logs what a host would, for 4 s at a time. It does so for every class, since coarse requests beside fine ACKs would explain too little by chance. A carpet of 100,000 is now named at 1 in 1,024.
