@@ -49,6 +49,9 @@ on, and recorded the two as one until the close parted them. A run that has stop
 Six campaigns with five members then read peaks under half, on cores that also built the code. The test's own routers had
 stalled for up to 21 of its 45 s, and send nothing for a stall. The one that was played again on quiet cores passed.
 
+After these fixes, 25 of 30 fresh campaigns of 45 s passed, with 2,746 floods in all. None lost a flood. Three peaks read
+just over double, and two under half. One carpet's attack ended 1.2 s before its smaller vector did. These are still open.
+
 ## The upgrade
 
 Real daemons of 0.5.0, with open attacks and a kept flood, were upgraded under load.
@@ -61,6 +64,10 @@ Real daemons of 0.5.0, with open attacks and a kept flood, were upgraded under l
 
 The new collectors had kept runs of floods that the old servers had recorded from their twins. The fold now reads the
 spans of 0.5.0's attacks too. Its test opens a stored disk of 0.5.0, so that it outlives the old code.
+
+An attack through two cells also came out at 1.5 times its size. 0.5.0 knew only its total, which was put in one cell, and
+the other cell's new run was added to that. The test above showed this and passed, since it allowed double. An independent
+test, run by a model, caught it. Nothing adds to such a total now.
 
 ## The simulator
 
@@ -87,6 +94,7 @@ Two more were faults of the simulator itself: its scripted owner never went idle
 | 12,000, midway | 3 |
 | 16,000, later | 4 |
 | 4,000, before the last two fixes | 2 |
+| 8,000, after them | 2, which are now tests of known bugs |
 
 Each row follows the fixes for the row above. A core plays about 25 seeds a second, so the
 aim of a million takes 11 core-hours, and has not been met.

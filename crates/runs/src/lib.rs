@@ -17,7 +17,7 @@ mod roster;
 
 use std::time::Duration;
 
-pub use fold::{Context, FoldTime, VERDICT_BYTES, add_up, fold, next_fold_at};
+pub use fold::{Context, FoldTime, VERDICT_BYTES, add_up, fold, former_release, next_fold_at};
 pub use inbox::Inbox;
 pub use outbox::{BadOutbox, Outbox, Write};
 pub use priority::Priority;

@@ -11,12 +11,12 @@ use floodwatch_model::attack::{Basis, Rate};
 use floodwatch_model::ids::GroupId;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::run::{
-    Boot, Curve, Incarnation, JudgeId, Owner, Period, Run, RunId, RunState, Size, Versions, Witness,
+    Boot, Curve, Incarnation, Period, Run, RunId, RunState, Size, Versions, Witness,
 };
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, UnixMs};
 use floodwatch_model::topology::Cell;
 use floodwatch_record::{Begin, Key, RegionState};
-use floodwatch_runs::Roster;
+use floodwatch_runs::{Roster, former_release};
 
 use crate::links::vector_of;
 
@@ -135,5 +135,5 @@ fn id_of(begin: &Begin, group: GroupId) -> RunId {
     // Servers may have kept different accounts of one flood. As those of twins, the largest counts, and none add up.
     let boot =
         Boot(begin.began.0 ^ begin.profile.peak.bps.rotate_left(20) ^ begin.profile.peak.pps.rotate_left(42));
-    RunId { by: Incarnation { owner: Owner::Judge(JudgeId::default()), boot }, number }
+    RunId { by: Incarnation { owner: former_release(), boot }, number }
 }

@@ -35,7 +35,7 @@ use floodwatch_record::folded::{EndedAttack, EndedAttacks, Fold, Position};
 pub use self::context::{Context, FoldTime, VERDICT_BYTES};
 use self::intake::News;
 pub(crate) use self::leg::likely_last_sight;
-pub use self::profile::add_up;
+pub use self::profile::{add_up, former_release};
 use self::senders::{Senders, lapses_at};
 use self::victims::Victims;
 use crate::Inbox;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use floodwatch_model::attack::MAX_ENTRANCES;
 use floodwatch_model::ids::GroupId;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::{MAX_SOURCE_PORTS, Period, Run, Size, VectorSet};
+use floodwatch_model::run::{JudgeId, MAX_SOURCE_PORTS, Owner, Period, Run, Size, VectorSet};
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::Profile;
 
@@ -20,6 +20,15 @@ use super::leg::{Extent, Standing};
 const SKEW: Duration = Duration::from_millis(100);
 /// A peak gets a verdict when it has risen by more than this. The outbox limits how often that can be.
 const RECORDED_GROWTH_PERCENT: u64 = 5;
+
+/// The owner of the floods that releases up to 0.5.0 left. Its figures are totals over all cells, so nothing adds to them.
+pub fn former_release() -> Owner {
+    Owner::Judge(JudgeId::default())
+}
+
+fn is_total(run: &Run) -> bool {
+    run.id.by.owner == former_release()
+}
 
 /// The runs of one attack, sorted by group and owner.
 pub(super) struct Parts<'a> {
@@ -52,11 +61,14 @@ impl<'a> Parts<'a> {
             }
         }
         let peak = self.peak(|extent| extent.sure_until).max(recorded.peaks());
-        let routers = |group: &[(&Run, Extent)]| group.iter().map(|(run, _)| run.routers).max().unwrap_or(0);
+        let routers = |group: &[(&Run, Extent)]| {
+            group.iter().filter(|(run, _)| !is_total(run)).map(|(run, _)| run.routers).max().unwrap_or(0)
+        };
+        let routers = over_groups(&self.runs, routers, u32::saturating_add, u32::max).max(recorded.routers);
         Profile {
             vectors: self.runs().fold(known, |all, run| all | run.vectors).iter().collect(),
             source_ports: source_ports.into_iter().collect(),
-            routers: over_groups(&self.runs, routers, u32::saturating_add, u32::max).max(recorded.routers),
+            routers: self.runs().map(|run| run.routers).fold(routers, u32::max),
             entrances: self.entrances(&recorded.entrances),
             peak: peak.sure,
             reported_peak: Some(peak.max(Size { reported: peak.sure, ..peak }).reported),
@@ -105,10 +117,9 @@ impl<'a> Parts<'a> {
         let is_flooded = |extent: &Extent| {
             extent.flooded.from <= at && (at <= extent.flooded.from + SKEW || at + SKEW < until(extent))
         };
-        let sum = add_up(
-            &self.runs,
-            |(run, extent)| if is_flooded(extent) { run.sizes.at(at) } else { Size::default() },
-        );
+        let sum = add_up(&self.runs, |(run, extent)| {
+            if is_flooded(extent) && !is_total(run) { run.sizes.at(at) } else { Size::default() }
+        });
         let lasting =
             self.runs.iter().filter(|(_, extent)| extent.flooded.overlaps(Period { from: at, until: at }));
         lasting.map(|(run, _)| run.sizes.at(at)).fold(sum, Size::max)

@@ -1,11 +1,11 @@
 //! What restarts, backlogs and wrong clocks once did to the record.
 
 use floodwatch_model::attack::Vector;
-use floodwatch_model::run::{Batch, Lane, OwnerClock, Period, Run, RunState, Size};
+use floodwatch_model::run::{Batch, Incarnation, Lane, OwnerClock, Period, Run, RunIds, RunState, Size};
 use floodwatch_model::time::Now;
-use floodwatch_runs::Outbox;
+use floodwatch_runs::{Outbox, former_release};
 
-use crate::bench::Bench;
+use crate::bench::{Bench, JUDGE, Sender};
 use crate::parts::{collector, date, mono};
 
 const HOST: &str = "10.0.0.7/32";
@@ -109,6 +109,23 @@ fn an_attack_whose_close_is_late_gains_nothing_from_the_next_flood() {
     bench.until(8000);
     assert_eq!(bench.dates(HOST), [(0, Some(3000)), (5300, None)]);
     assert_eq!(bench.attacks_on(HOST)[0].vectors, [Vector::Syn]);
+}
+
+#[test]
+fn no_cell_adds_to_the_total_that_a_former_release_left() {
+    let mut bench = Bench::new();
+    let me = Incarnation { owner: former_release(), ..collector(0, 1) };
+    let outbox = Outbox::new(me, OwnerClock::new(Now { wall: date(0), mono: mono(0) }));
+    bench.senders[JUDGE] = Sender { me, ids: RunIds::new(me), outbox, is_cut_off: false };
+    bench.until(3000);
+    let total = bench.draft(JUDGE, 0, HOST, 2000);
+    bench.put(Run { first_seen_at: date(0), state: RunState::Unheard, ..total });
+    for (sender, cell) in [(0, 0), (2, 1)] {
+        let part = bench.draft(sender, cell, HOST, 1000);
+        bench.put(Run { first_seen_at: date(1000), ..part });
+    }
+    bench.until(8000);
+    assert_eq!(Vec::from_iter(bench.attacks_on(HOST).iter().map(|attack| attack.peak_pps)), [2000]);
 }
 
 #[test]
