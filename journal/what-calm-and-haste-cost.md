@@ -61,7 +61,7 @@ We logged when each such flood was named, sent, received, folded and applied, an
 |---|---|---|---|
 | Advancing a flood was charged as 64 samples, and cost as much as 1,000 | Charge for its tallies | turns of up to 908 ms; named after 388 | 56 to 162 ms; named after 172 |
 | An urgent flood was folded in one round with the bulk of seven other regions, and lost its slot twice | Bulk joins another region's slot only up to 96 KiB | 214 ms from receipt to commit | 63 to 120 ms |
-| A campaign's sizes change in waves, which filled whole folds | Changes get a quarter of a fold at most | folds of up to 167 ms | see below |
+| A campaign's sizes change in waves, which filled whole folds | Changes get a quarter of a fold at most | new floods in eight campaigns: 259 and 192 ms | 183 and 178 ms, on a later commit |
 
 What is left: a fold costs 24 µs a victim with a flat profile, and cannot be interrupted. A checkpoint of 16,000 open attacks holds the node's thread for 30 to 80 ms.
 A new run leaves only after its turn has advanced other floods, which takes some 8 ms. We wrote a poll that returns early, and dropped it:
@@ -76,3 +76,32 @@ With only 300 of those sent, the ratio fell from 2.0 to 1.3 and 1.8, in two nois
 To trace the rest, callgrind counted the node's instructions in 4 s with one size in each round, heartbeats included: 57 million with 300 open attacks, and 70 million with 3,000.
 That leaves out two things that do grow. The test's stand-in tracker repeated every run, which a real one does not. And a judge that owns runs, as in a split cell, writes its outbox whole: 24 and 162 million.
 A bound on sizes would meet the property by showing stale ones, to save 0.1% of a core on each server. We did not take it.
+
+## The gate, on real processes
+
+An outside generator played each workload to both releases. All but the carrier and two of the runs across sites ran side by side, on cores of their own, and not in turn.
+Each figure is one run. The first table is of `c0f1f3d1`, just before the old pipeline was deleted, and the second of `185775dc`.
+
+| workload | 0.5.0 | tracker |
+|---|---|---|
+| A kill at each onset, two seeds: median; p99 | 68, 68; 78, 104 ms | 67, 69; 79, 82 ms |
+| The population of attacks: caught; median; wrong | 97.4%; 1,276 ms; 0 | 97.4%; 1,268 ms; 0 |
+| The same behind lone vantages | 95.7%; 1,327 ms; 0 | 97.4%; 1,346 ms; **3** |
+| The same with each cell split over all collectors | 95.7%; 1,265 ms; 0 | void |
+| Harmless events behind lone vantages: false attacks | void | 0 |
+| Five drills from counters: medians | 70, 73, 72, 71, 78 ms | **74, 75, 77, 71, 80 ms** |
+| Their p99 | 73, 76, 75, 74, 80 ms | **76, 90, 84, 81, 88 ms** |
+| A drill across sites, with a deaf server | passes; 126 ms | **fails;** 164 ms |
+
+| workload | 0.5.0 | tracker |
+|---|---|---|
+| The carrier, 88 floods: median; p99 | 82; 119 ms | 84; 115 ms |
+| Its cores and memory in calm | 4.2; 1.6 GB | **6.9; 3.4 GB** |
+| Harmless events: false attacks | void | 0 |
+| The drill across sites: median; availability | passes; 126 ms; 99.99% | **fails twice;** 134 ms; 98.4% |
+| 2,000 hosts in each of eight regions | not run | passes twice |
+| 3,000 hosts | not run | named in 0.84 s; **routes take 296 ms,** and 179 in an earlier run, against 100 |
+
+Of the three wrong records we kept only one: a carpet that was not ended in time. In the drill, servers still said attack 5 s after a flood on whole links. Neither is traced.
+A run is void if its generator falls 0.5 s behind. The host stalled the machine in most of those, but the tracker's four runs with split cells were all void, so that layout is not measured.
+The storms with failures, with outages and beside a calm region passed once each, on an earlier commit. In one overloaded run of the eight regions, an innocent /24 was named for GRE.
