@@ -25,3 +25,4 @@ pub use health::{Counters, Description, Format, Refused};
 pub use prefetch::prefetch;
 pub use router::{Router, agent_of};
 pub use scratch::Scratch;
+pub use timing::Dating;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use floodwatch_config::{Address, RouterEntry};
 use floodwatch_flow::TunnelEnds;
 
+use super::claims::{self, Claims};
 use super::plan::{CellPlan, Plan};
 use super::uplink::Uplink;
 use crate::directory::{Directory, Place};
@@ -16,6 +17,7 @@ pub(super) struct Revision {
     pub(super) uplinks: Vec<Arc<Uplink>>,
     /// The collector's plan. It names judges by their places among the uplinks.
     pub(super) tracking: tracking::Plan,
+    pub(super) claims: Claims,
 }
 
 /// What a revision passes on to the next.
@@ -23,6 +25,7 @@ pub(super) struct Revision {
 pub(super) struct Legacy {
     reading_threads: usize,
     uplinks: Vec<Arc<Uplink>>,
+    claims: Option<claims::List>,
 }
 
 impl Revision {
@@ -62,11 +65,16 @@ impl Revision {
         };
         // Seeds give only the uplinks.
         tracking.cells.retain(|cell| !cell.routers.is_empty());
-        Self { directory: directory_of(&plan), plan: plan.into(), uplinks, tracking }
+        let claims = Claims::take_from(&mut tracking, legacy.claims);
+        Self { directory: directory_of(&plan), plan: plan.into(), uplinks, tracking, claims }
     }
 
     pub(super) fn legacy(&self) -> Legacy {
-        Legacy { reading_threads: self.tracking.reading_threads, uplinks: self.uplinks.clone() }
+        Legacy {
+            reading_threads: self.tracking.reading_threads,
+            uplinks: self.uplinks.clone(),
+            claims: self.claims.list.clone(),
+        }
     }
 
     /// `judges` are places among the uplinks.

@@ -32,6 +32,7 @@ const LONGEST_REST: Duration = Duration::from_millis(250);
 
 pub enum DiskEvent {
     Synced,
+    Kept(Bytes),
     Loaded(ServerName, RangeInclusive<u64>, Vec<Slot>),
     Damaged(Gap),
     /// The server must stop.
@@ -81,9 +82,8 @@ impl Disk {
         let waiting = unkept.clone();
         let keeps = worker("disk-keep", 1, move |()| {
             let Some(bytes) = waiting.lock().take() else { return };
-            if let Err(error) = until_there_is_space(None, || own.keep(&bytes)) {
-                tell(failure(error));
-            }
+            let kept = until_there_is_space(None, || own.keep(&bytes));
+            tell(kept.map_or_else(failure, |()| DiskEvent::Kept(bytes)));
         })?;
         Ok((Self { store, writes, loads, unkept: (unkept, keeps) }, stored))
     }
