@@ -11,7 +11,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 |---|---|
 | [a-full-tracker](a-full-tracker.md) | When a tracker's room is full |
 | [baselines-that-remember](baselines-that-remember.md) | Baselines that remember |
-| [the-switch](the-switch.md) | The switch from claims to runs |
+| [the-switch](the-switch.md) | The switch from claims to runs, and why it was taken back |
 | [bgp-speaker](bgp-speaker.md) | A BGP speaker of our own |
 | [collector-threads](collector-threads.md) | A collector's threads, and a tracker that keeps up |
 | [ending-a-flood](ending-a-flood.md) | A flood ends by a test of its own |

@@ -10,8 +10,8 @@ about to replace most of that code, and nothing could give both designs the same
 ## The decision
 
 `lab/rig` runs the real decoders, collectors, judges, nodes and ledger from datagram to verdict, in virtual time. Faults
-are options of a scene, and a scorer holds the record against a truth that the cluster never sees. Until
-[the switch](the-switch.md) the daemons could run either pipeline, so that every check of real processes could be made on both.
+are options of a scene, and a scorer holds the record against a truth that the cluster never sees. The daemons
+can run either pipeline, so that every check of real processes can be made on both. [The switch](the-switch.md) has later figures than this entry.
 
 Runs replace claims only when they pass **the gate:**
 

@@ -1,8 +1,39 @@
-# The switch from claims to runs
+# The switch from claims to runs, and why it was taken back
 
-For a while the daemons had two pipelines. Then runs became the only one, and some 23,000 lines went: the collector's claims, `crates/victims`, the judges of
-victims, the node's recorder of claims, `lab/replay` and `routers evaluate`. Older entries of this journal still name those. They are all there at commit `502af7ef`.
-The replay's tests of behaviour are now in `lab/rig/tests/rig`, mostly under the same names.
+The daemons have two pipelines. Claims are the default, and `FLOODWATCH_PIPELINE=runs` selects trackers, outboxes and the fold. Runs were made the only one, and 23,000 lines were deleted,
+while the last checks of [the gate](one-rig.md) were still running. Those failed, so one commit put the claims back: "Keep claims as the default, since runs have not passed their gate".
+**Reverting that commit makes the switch again,** with its manual and its list of known issues. At `1b9f81b9` it is all there. Scripts that clear `FLOODWATCH_*` variables need a wrapper to test runs.
+
+## Where the gate stands
+
+The figures are from several commits, and most are single runs. [What calm and haste cost](what-calm-and-haste-cost.md), [dating an onset](dating-an-onset.md), [forwarding](forwarding.md)
+and [the fold under test](the-fold-under-test.md) have their methods.
+
+| what holds | runs | claims or 0.5.0 |
+|---|---|---|
+| A population of floods, ten seeds in the rig: caught | 95.6% | 93.9% |
+| A kill at each onset, two seeds: median; p99 | 67, 69; 79, 82 ms | 68, 68; 78, 104 ms |
+| Cached floods named within 200 ms of their proof | 490 of 490 | 114 of 127 |
+| Ten times the open attacks | 9.5 times the work | 19 times |
+| An independent test of the daemons, run by a model: 5,687 floods and 115 faults | none lost, none false | |
+
+| what fails | figures | cause |
+|---|---|---|
+| `wan.toml` | 3 of 3, and 0.5.0 passes. A server says attack 5 s after a flood on whole links | not traced |
+| `relay-race` and `pulse-waves`, which have split cells | Attacks end over 5 s late, and availability is 92 to 94% | Forwarded samples probably use up the budget |
+| Other drills are no slower | In virtual time, 4 of 26 medians are 2 to 5 ms slower | partly the rule against bursts |
+| No more false attacks | One surge of a VPN in 11.7 calm region-days, and none with claims on that seed | not traced |
+| A population behind lone vantages, on real processes | 3 wrong records against none. One likely cause is fixed, and it was not run again | |
+| The same intervals within 1 s | 2 slow ramps of 459 addresses, and a move that joins two pulses | see the entries above |
+| An idle tick costs the same | 1.4 to 2.1 times as much with ten times the attacks | mostly the sizes that arrive |
+| A flood's peak | Over twice the truth if its first samples arrive together | The first estimate counts as a peak |
+
+A calm carrier also takes 6.9 cores and 3.4 GB, against 4.2 and 1.6.
+
+**The wrong guess** was that the gate's last rows would follow the first. The rig had shown runs to be right more often than claims, so the deletion went ahead beside the checks.
+But the drills with split cells and distant servers could not run until their generator was cheap enough, and those were the ones that failed. Make the dearest check runnable first.
+
+One cost of going back remains: the node's tests and the simulator were ported, and play only the fold. Claims are still tested in the collector, the judge, the replay and on real processes.
 
 ## Porting found bugs that the new tests had not
 
@@ -19,7 +50,8 @@ Five of the node's tests still passed with their floods ignored, since they told
 
 ## Ports that are looser than their originals
 
-These were the bounds when each was ported.
+These were the bounds when each was ported. Since then the DNS answers, the scattered networks, the large split cell, the ten minutes, the kept flood and the forging liars have met their originals',
+and a listed part ends within 18 s. A lossy cache's end has 26 s, where the original had 25.
 
 | test | original | port |
 |---|---|---|

@@ -103,5 +103,5 @@ Each figure is one run. The first table is of `c0f1f3d1`, just before the old pi
 | 3,000 hosts | not run | named in 0.84 s; **routes take 296 ms,** and 179 in an earlier run, against 100 |
 
 Of the three wrong records we kept only one: a carpet that was not ended in time. In the drill, servers still said attack 5 s after a flood on whole links. Neither is traced.
-A run is void if its generator falls 0.5 s behind. The host stalled the machine in most of those, but the tracker's four runs with split cells were all void, so that layout is not measured.
+A run is void if its generator falls 0.5 s behind. The host stalled the machine in most of those, but the tracker's runs with split cells were all void, so that layout is not measured.
 The storms with failures, with outages and beside a calm region passed once each, on an earlier commit. In one overloaded run of the eight regions, an innocent /24 was named for GRE.
