@@ -11,6 +11,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 |---|---|
 | [a-full-tracker](a-full-tracker.md) | When a tracker's room is full |
 | [baselines-that-remember](baselines-that-remember.md) | Baselines that remember |
+| [the-fold-under-test](the-fold-under-test.md) | What older tests, an upgrade and paused daemons found in the fold |
 | [the-switch](the-switch.md) | The switch from claims to runs, and why it was taken back |
 | [bgp-speaker](bgp-speaker.md) | A BGP speaker of our own |
 | [collector-threads](collector-threads.md) | A collector's threads, and a tracker that keeps up |
