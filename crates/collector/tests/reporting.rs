@@ -899,8 +899,7 @@ fn known_bug_nor_does_one_more_lost_datagram_on_such_a_path() {
 }
 
 #[test]
-#[should_panic(expected = "was named")]
-fn known_bug_new_tunnel_ends_make_no_flood_of_what_the_tunnels_always_held() {
+fn new_tunnel_ends_make_no_flood_of_what_the_tunnels_always_held() {
     // UDP of one length to 10.1.4.9, inside IP to 192.0.2.2.
     let tunnelled = |sequence: u32| {
         let outer = [0x4500, 1420, 0, 0, 0x4004, 0, 0xc000, 0x0201, 0xc000, 0x0202];
