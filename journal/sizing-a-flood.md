@@ -22,6 +22,22 @@ Fixed bins of one second were the plan. We did not build them, since a flood wit
 
 For the last, spreading every sample over its datagram's span is simpler. But that also lowers the rate behind routers that only fill their datagrams slowly. So only the weight that makes up for lost samples is spread.
 
+## A batch at the onset
+
+An independent test, run by a model, sent a flood's first 0.15 s of samples together. The first size is taken over as little as 54 ms, so it was over twice the truth, and it stayed the peak.
+The table has the worst peak in three layouts, for 1.5 million packets a second.
+
+| change | batch of 0.15 s | of 0.25 s |
+|---|---|---|
+| None | 2.45 times the truth | 3.52 |
+| The first size is at most the rate in the emptiest third of its time | 2.04 | 1.95 |
+| **And the first stretch counts as 0.75 s long while the flood goes on** | 1.30 | 1.34 |
+
+What is left is the batch's share of a closed stretch, and sampling. A smooth flood of that size now begins at a median of 71% of the truth, where it had 74%. The lowest of 60 fell from 51% to 23%.
+We did not spread the first size itself over 0.75 s, since a first notice would then give a tenth of the flood.
+
+Spreading every young stretch failed: pulses of 0.4 s read 37% of their size. So a batch in a later young stretch can still raise the peak, as can one in a flood that ends within 0.75 s.
+
 ## Short NTP packets
 
 Each long NTP answer ends in a short packet. The filter for `ntp` spares short packets, so a flood with many of them also needs the vector `udp`, and one with few must not get it.

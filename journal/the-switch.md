@@ -14,6 +14,7 @@ and [the fold under test](the-fold-under-test.md) have their methods.
 | A population of floods, ten seeds in the rig: caught | 95.6% | 93.9% |
 | A kill at each onset, two seeds: median; p99 | 67, 69; 79, 82 ms | 68, 68; 78, 104 ms |
 | Cached floods named within 200 ms of their proof | 490 of 490 | 114 of 127 |
+| A flood's peak, if its first 0.15 s of samples arrive together ([sizing a flood](sizing-a-flood.md)) | at most 1.3 times the truth in the rig; it was 2.5 | not measured |
 | Ten times the open attacks | 9.5 times the work | 19 times |
 | An independent test of the daemons, run by a model: 5,687 floods and 115 faults | none lost, none false | |
 
@@ -22,13 +23,17 @@ and [the fold under test](the-fold-under-test.md) have their methods.
 | `wan.toml` | 3 of 3, and 0.5.0 passes. A server says attack 5 s after a flood on whole links | not traced |
 | `relay-race` and `pulse-waves`, which have split cells | Attacks end over 5 s late, and availability is 92 to 94% | Forwarded samples probably use up the budget |
 | Other drills are no slower | In virtual time, 4 of 26 medians are 2 to 5 ms slower | partly the rule against bursts |
-| No more false attacks | One surge of a VPN in 11.7 calm region-days, and none with claims on that seed | not traced |
+| No more false attacks | One surge of a VPN in 11.7 calm region-days, and none with claims on that seed | Chance, at the threshold. The tracker takes such chances twice as often: see below |
 | A population behind lone vantages, on real processes | 3 wrong records against none. One likely cause is fixed, and it was not run again | |
 | The same intervals within 1 s | 2 slow ramps of 459 addresses, and a move that joins two pulses | see the entries above |
 | An idle tick costs the same | 1.4 to 2.1 times as much with ten times the attacks | mostly the sizes that arrive |
-| A flood's peak | Over twice the truth if its first samples arrive together | The first estimate counts as a peak |
 
 A calm carrier also takes 6.9 cores and 3.4 GB, against 4.2 and 1.6.
+
+**The VPN** passed in the window of 9.6 s, with 61 samples of one size. Its baseline and its other traffic accounted for 22, and the rest just reached the 40 that the rule needs.
+Both pipelines have that rule, and it allows for a VPN with 70% of full packets. To compare them, we started 600 fuller VPNs of 150,000 packets a second, on the same datagrams and with f = 0.
+With 80% of full packets runs named 9 and claims 4, and with 84% they named 147 and 78. So the difference is no accident of one seed. The likely cause is that the tracker weighs
+a sliding window more often, and so meets more lucky ones. That is not proved, and not fixed: asking for more samples would also delay real floods of one size, which needs a population to judge.
 
 **The wrong guess** was that the gate's last rows would follow the first. The rig had shown runs to be right more often than claims, so the deletion went ahead beside the checks.
 But the drills with split cells and distant servers could not run until their generator was cheap enough, and those were the ones that failed. Make the dearest check runnable first.

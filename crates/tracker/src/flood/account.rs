@@ -6,7 +6,7 @@ use floodwatch_model::run::{MAX_WITNESSES, Period, Run, RunState, Size, SizeNow}
 use floodwatch_model::time::UnixMs;
 
 use super::Scope;
-use super::sizes::{Measurement, Sizer};
+use super::sizes::{Measurement, Sizer, share_of};
 use super::tallies::Tallies;
 use super::track::Progress;
 use super::witnesses::{GRACE_MS, Witnesses};
@@ -72,7 +72,7 @@ impl Account {
             self.run.sizes.record(self.date(measured.from), measured.lower_bound(CLOSED_DEVIATIONS));
             self.unclosed = None;
         } else {
-            self.raise_peak(measured.from, measured.lower_bound(OPEN_DEVIATIONS));
+            self.raise_peak_so_far(measured);
             self.unclosed = self.unclosed.and(Some(measured));
         }
     }
@@ -105,7 +105,7 @@ impl Account {
             self.late_sizer = self.sizer;
         } else if let Some(measured) = self.late_sizer.measure(scope, tallies, last_seen.min(complete_until))
         {
-            self.raise_peak(measured.from, measured.lower_bound(OPEN_DEVIATIONS));
+            self.raise_peak_so_far(measured);
         }
         self.sizer.from.min(self.late_sizer.from).min(last_seen)
     }
@@ -124,6 +124,14 @@ impl Account {
 
     pub fn peak(&self) -> Size {
         self.run.sizes.peak()
+    }
+
+    /// The onset's batch can fill the first stretch while that is young, so its packets are spread over a whole one.
+    /// A later stretch may be all there is of a short pulse.
+    fn raise_peak_so_far(&mut self, open: Measurement) {
+        let is_first = open.from == Sizer::starting_at(self.first_seen).from;
+        let share = if is_first { open.grown_share() } else { 1.0 };
+        self.raise_peak(open.from, share_of(open.lower_bound(OPEN_DEVIATIONS), share));
     }
 
     fn raise_peak(&mut self, from: Ms, size: Size) {

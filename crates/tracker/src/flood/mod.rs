@@ -117,6 +117,8 @@ impl<'a> Scope<'a> {
 struct Onset {
     seen_at: Ms,
     pps: f32,
+    /// How much of the entrances' sizes can be a peak.
+    steady_share: f32,
     samples: f32,
     weight: f32,
     entrances: Vec<(RouterIndex, Size)>,
@@ -125,7 +127,14 @@ struct Onset {
 impl Onset {
     fn of(stretch: &Stretch, trimmed: Trimmed, seen_at: Ms) -> Self {
         let (pps, samples) = (trimmed.excess_pps, trimmed.excess_samples);
-        Self { seen_at, pps, samples, weight: stretch.median_weight(), entrances: stretch.entrances() }
+        Self {
+            seen_at,
+            pps,
+            steady_share: 1.0,
+            samples,
+            weight: stretch.median_weight(),
+            entrances: stretch.entrances(),
+        }
     }
 }
 
@@ -399,7 +408,7 @@ impl Flood {
         routers: &Routers,
         reporter: &mut Reporter,
     ) {
-        let Finding { group, age_ms, mut rate, samples, weight, mut entrances, .. } = finding;
+        let Finding { group, age_ms, mut rate, steady_share, samples, weight, mut entrances, .. } = finding;
         // The rule holds all of a host's traffic against its ceiling, but the flood is only the rise.
         if self.facts.shape == Shape::Volume {
             let baseline = &self.facts.baseline;
@@ -412,7 +421,7 @@ impl Flood {
             });
         }
         let Some(place) = self.facts.groups.iter().position(|own| *own == group) else { return };
-        let onset = Onset { seen_at: now - age_ms, pps: rate.pps, samples, weight, entrances };
+        let onset = Onset { seen_at: now - age_ms, pps: rate.pps, steady_share, samples, weight, entrances };
         let begin = if has_backlog { Track::begin_in_backlog } else { Track::begin };
         begin(&mut self.tracks[place], &Scope::new(now, routers, &self.facts, place), onset, reporter);
     }

@@ -12,12 +12,10 @@ use super::tallies::{Tallies, end_of_bin, last_bin_end};
 use super::{NOISE_DEVIATIONS, Scope};
 use crate::report::rate_of;
 use crate::routers::RouterIndex;
-use crate::time::{Ms, seconds};
+use crate::time::{Ms, SHORTEST_STRETCH_MS, seconds};
 
 /// So many samples make a size good to 6%.
 const GOOD_SAMPLES: f32 = 256.0;
-/// A stretch lasts at least so long that the dating of single datagrams hardly matters.
-const SHORTEST_MS: Ms = 750;
 const LONGEST_MS: Ms = 20_000;
 /// A router's figure is faint if it is under this share of an honest one, and within the noise of nothing.
 const FAINT_SHARE: f32 = 0.25;
@@ -25,6 +23,7 @@ const FAINT_SHARE: f32 = 0.25;
 #[derive(Clone, Copy, Debug)]
 pub struct Measurement {
     pub from: Ms,
+    pub until: Ms,
     pub size: Size,
     /// Without the loudest routers.
     pub samples: f32,
@@ -35,8 +34,17 @@ impl Measurement {
     /// The size, less so many deviations of sampling. With a good number of samples, the first deviation is free.
     pub fn lower_bound(&self, deviations: f32) -> Size {
         let slack = (deviations / self.samples.max(1.0).sqrt() - GOOD_SAMPLES.sqrt().recip()).max(0.0);
-        self.size.zip(self.size, |figure, _| (figure as f32 * (-slack).exp()) as u64)
+        share_of(self.size, (-slack).exp())
     }
+
+    /// How much it has of the time that a stretch needs.
+    pub fn grown_share(&self) -> f32 {
+        ((self.until - self.from) as f32 / SHORTEST_STRETCH_MS as f32).min(1.0)
+    }
+}
+
+pub fn share_of(size: Size, share: f32) -> Size {
+    size.zip(size, |figure, _| (figure as f32 * share) as u64)
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -67,12 +75,14 @@ impl Sizer {
         });
         let loudest = scope.liars.min(stretch.sums.len() / 2);
         let samples = trimmed(stretch.sums.iter().map(|sum| sum.tally.samples), loudest);
-        let is_closed = samples >= GOOD_SAMPLES && until - from >= SHORTEST_MS || until - from >= LONGEST_MS;
+        let is_closed =
+            samples >= GOOD_SAMPLES && until - from >= SHORTEST_STRETCH_MS || until - from >= LONGEST_MS;
         if is_closed {
             self.from = until;
         }
         Some(Measurement {
             from,
+            until,
             size: size_of_entrances(scope, stretch.entrances(), until - from)?,
             samples,
             is_closed,

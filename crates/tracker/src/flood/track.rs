@@ -9,7 +9,7 @@ use floodwatch_rule::trim::honest_most;
 
 use super::account::Account;
 use super::ending::{Decision, EndTest, JOINT_END_MS, LEAST_CALM_MS, Lull};
-use super::sizes::{Measurement, size_of_entrances};
+use super::sizes::{Measurement, share_of, size_of_entrances};
 use super::stretch::{Edge, Stretch, find_edge};
 use super::tallies::{Tallies, Tally, last_bin_end};
 use super::witnesses::{GRACE_MS, SILENCE_HOLDS_MS, Witness, Witnesses};
@@ -126,7 +126,14 @@ impl Track {
         self.witnesses.add(scope, shown.collect(), onset.seen_at);
 
         let size = size_of_entrances(scope, onset.entrances, onset.seen_at - first_seen).unwrap_or_default();
-        let first = Measurement { from: first_seen, size, samples: onset.samples, is_closed: false };
+        let size = share_of(size, onset.steady_share);
+        let first = Measurement {
+            from: first_seen,
+            until: onset.seen_at,
+            size,
+            samples: onset.samples,
+            is_closed: false,
+        };
         self.state = State::Active(Account::open(scope, first, reporter));
         self.report(scope, reporter);
     }

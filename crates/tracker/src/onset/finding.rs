@@ -58,6 +58,8 @@ pub struct Finding {
     pub age_ms: Ms,
     /// Without the loudest routers.
     pub rate: Size,
+    /// As [`Timing::steady_share`].
+    pub steady_share: f32,
     pub samples: f32,
     /// What one of those samples stands for.
     pub weight: f32,
@@ -77,6 +79,7 @@ impl Evidence<'_> {
             group: self.window.group.clone(),
             age_ms: timing.latest_ms,
             rate: timing.rate(self, loudest),
+            steady_share: timing.steady_share(self, loudest),
             samples,
             weight: self.sum(loudest, |router| router.packets) / samples,
             entrances: entrances.filter(|(_, size)| size.pps > 0.0).collect(),

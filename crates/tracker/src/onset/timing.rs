@@ -12,7 +12,7 @@ use super::evidence::{Evidence, RouterEvidence};
 use super::window::RECENT_MS;
 use crate::intake::Entry;
 use crate::key::baselines::RISE;
-use crate::time::{Ms, seconds};
+use crate::time::{Ms, SHORTEST_STRETCH_MS, seconds};
 
 /// Traffic that spans no more than this is one burst: 50 ms, and a little for jitter in its delivery.
 pub const BURST_MS: Ms = 54;
@@ -106,6 +106,20 @@ impl Timing {
             pps: trimmed(each.iter().map(|it| it.pps), loudest),
             bps: trimmed(each.iter().map(|it| it.bps), loudest),
         }
+    }
+
+    /// How much of its rate stands even if some of its samples were held up and came together.
+    ///
+    /// That is the rate in the emptiest third of its time, as one or two batches leave a third free. However the
+    /// samples came, their mean over a whole stretch stands too.
+    pub fn steady_share(&self, evidence: &Evidence, loudest: usize) -> f32 {
+        let (from, length_ms) = (evidence.window.of.now - self.first_ms, self.first_ms - self.latest_ms + 1);
+        let third_of = |entry: &Entry| (3 * (entry.at - from)).div_euclid(length_ms.max(1));
+        let thirds = [0, 1, 2].map(|third| evidence.count(loudest, |entry| third_of(entry) == third));
+        // The emptiest is low by chance too.
+        let fewest = thirds.into_iter().fold(f32::INFINITY, f32::min) + 1.0;
+        let even_share = 3.0 * (fewest + fewest.sqrt()) / thirds.iter().sum::<f32>();
+        even_share.max(self.lasted_ms as f32 / SHORTEST_STRETCH_MS as f32).min(1.0)
     }
 
     /// How much of its rate counts against a limit. What has lasted under a second needs a higher rate, by the root

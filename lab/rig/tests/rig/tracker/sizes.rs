@@ -114,3 +114,33 @@ fn a_flood_that_begins_while_its_exports_are_lost_has_its_true_peak() {
         assert_peak(outcome.assert_one(HOST, 30.86..31.2, 38.0..39.0), 1.5e6, 0.15);
     }
 }
+
+/// The samples of the flood's first 0.15 s come in one batch. That falls before the first stretch, or in it.
+/// There it adds a fifth to 0.75 s of samples, and sampling adds its own error.
+#[test]
+fn a_flood_whose_first_samples_arrive_together_has_its_true_peak() {
+    for scene in in_each_layout() {
+        for (seed, start_s) in (0..4).flat_map(|seed| [30.02, 30.06, 30.1].map(|start_s| (seed, start_s))) {
+            let traffic = [syn(15.0 * 1.5e6, start_s..start_s + 0.01), syn(1.5e6, start_s..32.0)];
+            let outcome = run(scene(35.0).seed(seed).with_all(traffic));
+            let attack = outcome.assert_one(HOST, start_s..start_s + 0.2, 33.9..35.0);
+            assert_peak(attack, 1.5e6, 0.35);
+            assert!(attack.first.pps > 750_000, "{attack} began with {:?}", attack.first);
+        }
+    }
+}
+
+#[test]
+fn a_flood_that_is_shorter_than_a_stretch_has_its_true_peak() {
+    for length_s in [0.1, 0.3, 0.6] {
+        let outcome = run(scene(35.0).with(syn(8e6, WARM..WARM + length_s)));
+        assert_peak(outcome.assert_one(HOST, WARM..30.2, 32.0..34.0), 8e6, 0.25);
+    }
+}
+
+#[test]
+fn so_have_short_pulses_while_they_go_on() {
+    let pulses = syn(8e6, 31.5..40.0).pulsed(0.4, 1.1);
+    let outcome = run(scene(39.0).with(syn(2e6, WARM..30.4)).with(pulses));
+    assert_peak(outcome.attacks()[0], 8e6, 0.25);
+}
