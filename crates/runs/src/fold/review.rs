@@ -362,10 +362,13 @@ impl<'a> Review<'a> {
         let Some(mut attack) = self.outcome.progress.attack else { return };
         let mut active_until = attack.until;
         for &place in &stretch.runs {
-            let Extent { flooded, sure_until, .. } = self.extent(place);
+            let Extent { flooded, sure_until, joins_until, standing, .. } = self.extent(place);
             if flooded.from <= active_until {
                 attack.until = attack.until.max(flooded.from);
                 active_until = active_until.max(sure_until + self.runs[place].run.end_delay());
+                if matches!(standing, Standing::Followed { .. }) {
+                    active_until = active_until.max(joins_until);
+                }
             }
         }
         self.outcome.progress.attack = Some(attack);

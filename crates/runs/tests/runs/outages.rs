@@ -88,6 +88,20 @@ fn a_flood_whose_vector_an_attack_has_gained_stays_a_part_of_it() {
 }
 
 #[test]
+fn so_does_one_in_another_cell_that_begins_between_two_heartbeats() {
+    let mut bench = Bench::new();
+    let first = bench.begin(0, 0, HOST, 1000);
+    bench.until(5100);
+    let second = Run { vectors: Vector::Dns.into(), ..bench.draft(2, 1, HOST, 1000) };
+    bench.put(second);
+    bench.until(5300);
+    let calm = Period { from: date(3000), until: date(5000) };
+    bench.put(Run { last_seen_at: calm.from, state: RunState::Closed { calm }, ..first });
+    bench.until(8000);
+    assert_eq!(bench.dates(HOST), [(0, None)]);
+}
+
+#[test]
 fn an_attack_whose_close_is_late_gains_nothing_from_the_next_flood() {
     let mut bench = Bench::new();
     let mut first = bench.begin(0, 0, HOST, 1000);
