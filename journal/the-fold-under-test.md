@@ -44,12 +44,14 @@ And the gaps between the sweeps of a backlog became attacks of their own. Both n
 
 A later campaign, with no fault at all, gave an attack the entrances of the next flood on its victim. That flood began in
 another cell 2.16 s after the first had stopped, and before its run was closed. The fold presumed that the open run went
-on, and recorded the two as one until the close parted them. A run that has stopped is no longer presumed to go on.
+on, and recorded the two as one until the close parted them. The first fix let no run be presumed to go on once its
+size had fallen to nothing. Its test passed, but a tracker's run says no such thing before its close. So now whatever a
+verdict has joined on that presumption stays one attack. The gap can then be 4 s if the close is delayed on its way.
 
 Six campaigns with five members then read peaks under half, on cores that also built the code. The test's own routers had
 stalled for up to 21 of its 45 s, and send nothing for a stall. The one that was played again on quiet cores passed.
 
-After these fixes, 25 of 30 fresh campaigns of 45 s passed, with 2,746 floods in all. None lost a flood. Three peaks read
+Before that last change, 25 of 30 fresh campaigns of 45 s passed, with 2,746 floods in all. None lost a flood. Three peaks read
 just over double, and two under half. One carpet's attack ended 1.2 s before its smaller vector did. These are still open.
 
 ## The upgrade
@@ -68,6 +70,24 @@ spans of 0.5.0's attacks too. Its test opens a stored disk of 0.5.0, so that it 
 An attack through two cells also came out at 1.5 times its size. 0.5.0 knew only its total, which was put in one cell, and
 the other cell's new run was added to that. The test above showed this and passed, since it allowed double. An independent
 test, run by a model, caught it. Nothing adds to such a total now.
+
+## A deaf judge held an attack
+
+The drill `wan.toml` makes a server deaf 2.5 s after a flood behind lone vantages, and servers then still said attack 5 s
+after it. It looked like a flood on whole links, but a victim's attack was open. With a tenth of the routers the drill
+passed, until the deafness was moved to 1.8 s after the flood, just before that judge would have closed its run.
+
+An attack ends only when each live owner has closed its run, or has said that it cannot hear. A deaf judge's watermarks
+stood still for 2.4 s, in case pages were only late, and its tracker then waited for 2 s of silence.
+
+| option | outcome |
+|---|---|
+| End the attack on the other judges' calm | It is the planted bug "one close ends a leg". |
+| Give a run up after less silence | The 2.4 s alone take too long. |
+| Give a run up when its watermark is 2 s behind | Caches and queues are that far behind all day. |
+| A judge that has had no page for 1.2 s gives up its runs | Chosen. A judge of whole links does the same. |
+
+A judge that goes deaf to only some of a cell's senders still takes the long way.
 
 ## The simulator
 

@@ -20,7 +20,7 @@ and [the fold under test](the-fold-under-test.md) have their methods.
 
 | what fails | figures | cause |
 |---|---|---|
-| `wan.toml` | 3 of 3, and 0.5.0 passes. A server says attack 5 s after a flood on whole links | not traced |
+| `wan.toml` | 3 of 3, and 0.5.0 passes. A server says attack 5 s after a flood | [A deaf judge held the attack](the-fold-under-test.md#a-deaf-judge-held-an-attack). That is fixed, but the whole drill was not run again |
 | `relay-race` and `pulse-waves`, which have split cells | Attacks end over 5 s late, and availability is 92 to 94% | Forwarded samples probably use up the budget |
 | Other drills are no slower | In virtual time, 4 of 26 medians are 2 to 5 ms slower | partly the rule against bursts |
 | No more false attacks | One surge of a VPN in 11.7 calm region-days, and none with claims on that seed | Chance, at the threshold. The tracker takes such chances twice as often: see below |

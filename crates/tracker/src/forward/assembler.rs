@@ -34,6 +34,8 @@ const TWINS_DIFFER_MS: Ms = 10;
 /// A sender's two clocks differ by more than this from one page to the next only if it has restarted.
 const RESTART_MS: Ms = 1000;
 const UPKEEP_MS: Ms = 100;
+/// Each sender says something every second, so a judge that has heard none for this long is deaf.
+const DEAF_MS: Ms = 1200;
 /// A router's excerpts beyond this are refused, and its watermark then stands still.
 const MOST_EXCERPTS: usize = 1 << 16;
 /// So many of them are looked at in a millisecond, at most.
@@ -50,6 +52,7 @@ pub struct Assembler {
     revised: FxHashSet<Digest>,
     questions: Questions,
     next_upkeep_at: Ms,
+    is_deaf: bool,
 }
 
 /// The newest excerpt of one key and router.
@@ -122,7 +125,15 @@ impl Assembler {
     /// The tracker must have a judge's [duty](crate::Duty).
     pub fn new(tracker: Tracker) -> Self {
         let (keys, revised, questions) = Default::default();
-        Self { tracker, keys, routers: Vec::new(), revised, questions, next_upkeep_at: LONG_AGO }
+        Self {
+            tracker,
+            keys,
+            routers: Vec::new(),
+            revised,
+            questions,
+            next_upkeep_at: LONG_AGO,
+            is_deaf: false,
+        }
     }
 
     /// The page was `written` at that time, by the judge's clock. Copies and overtaken pages change nothing.
@@ -248,10 +259,14 @@ impl Assembler {
 
     /// In place of [`Tracker::poll`].
     pub fn poll(&mut self, now: Mono, ids: &mut RunIds, mut emit: impl FnMut(Report)) {
+        let mut reports = Vec::new();
         if millis(now) >= self.next_upkeep_at {
             self.next_upkeep_at = millis(now) + UPKEEP_MS;
             self.pass_silence(now);
             self.forget_old_excerpts();
+            if self.has_gone_deaf(millis(now)) {
+                self.tracker.abandon(now, ids, |report| reports.push(report));
+            }
         }
         let (context, shard) = self.tracker.parts();
         for digest in self.revised.drain() {
@@ -260,7 +275,6 @@ impl Assembler {
             let baselines = self.keys.get(&digest).map(|received| add_up(received, context.routers, policy));
             shard.set_baselines(context, id, baselines);
         }
-        let mut reports = Vec::new();
         self.tracker.poll(now, ids, |report| reports.push(report));
         let (context, shard) = self.tracker.parts();
         for report in reports {
@@ -269,6 +283,14 @@ impl Assembler {
             }
             emit(report);
         }
+    }
+
+    /// Its watermarks would show that only seconds later, and meanwhile its runs would hold attacks that the other
+    /// judges have heard end.
+    fn has_gone_deaf(&mut self, now: Ms) -> bool {
+        let mut followers = self.routers.iter().flat_map(|state| state.senders.values());
+        let is_deaf = followers.all(|follower| follower.heard_at + DEAF_MS < now);
+        !std::mem::replace(&mut self.is_deaf, is_deaf) && is_deaf
     }
 
     fn pass_silence(&mut self, now: Mono) {

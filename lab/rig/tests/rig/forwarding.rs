@@ -92,6 +92,15 @@ fn lost_samples_end_no_attack() {
 }
 
 #[test]
+fn a_judge_that_goes_deaf_before_an_end_delays_it_little() {
+    for deaf_at in [35.5, 36.0, 36.5, 37.0] {
+        let scene = Scene::new(42.0).with(flood(Vector::Ntp, HOST, 4e6).during(WARM..35.0));
+        let scene = scene.fault(deaf_at..42.0, Fault::Lossy(Servers(0..1), 1.0)).layout(Layout::Lone);
+        scene.run(Pipeline::Runs).assert_right().assert_one(HOST, WARM..30.15, 37.0..39.5);
+    }
+}
+
+#[test]
 fn no_sender_learns_a_long_flood_even_while_no_judge_answers() {
     let scene =
         Scene::new(150.0).servers(1).with(flood(Vector::Gre, HOST, 2e5).through(0..4).during(WARM..140.0));
