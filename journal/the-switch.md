@@ -2,7 +2,7 @@
 
 The daemons have two pipelines. Claims are the default, and `FLOODWATCH_PIPELINE=runs` selects trackers, outboxes and the fold. Runs were made the only one, and 23,000 lines were deleted,
 while the last checks of [the gate](one-rig.md) were still running. Those failed, so one commit put the claims back: "Keep claims as the default, since runs have not passed their gate".
-**Reverting that commit makes the switch again,** with its manual and its list of known issues. At `1b9f81b9` it is all there. Scripts that clear `FLOODWATCH_*` variables need a wrapper to test runs.
+**Reverting that commit makes the switch again,** with its manual and its list of known issues. At `1b9f81b9` it is all there. The revert conflicts in `tests/evaluate.rs`, and in files that later commits changed. Scripts that clear `FLOODWATCH_*` variables need a wrapper to test runs.
 
 ## Where the gate stands
 
@@ -16,7 +16,7 @@ and [the fold under test](the-fold-under-test.md) have their methods.
 | Cached floods named within 200 ms of their proof | 490 of 490 | 114 of 127 |
 | A flood's peak, if its first 0.15 s of samples arrive together ([sizing a flood](sizing-a-flood.md)) | at most 1.3 times the truth in the rig; it was 2.5 | not measured |
 | Ten times the open attacks | 9.5 times the work | 19 times |
-| An independent test of the daemons, run by a model: 5,687 floods and 115 faults | none lost, none false | |
+| An independent test of the daemons, run by a model: random faults | none lost of 5,349 floods, in 115 faults | 22 lost of 2,932, in 61 faults; 21 while their servers were down |
 
 | what fails | figures | cause |
 |---|---|---|
