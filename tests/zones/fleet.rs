@@ -16,7 +16,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::relay;
-use crate::support::{Process, enter_private_network, eventually, floodwatch, use_runs, wait_for};
+use crate::support::{Process, enter_private_network, eventually, floodwatch, wait_for};
 
 /// As `init` lays them out.
 pub const HUBS: [&str; 2] = ["http://127.0.0.1:7451", "http://127.0.0.1:7461"];
@@ -41,7 +41,6 @@ impl Fleet {
     /// Every region reads clear at both hubs.
     pub fn start() -> Self {
         enter_private_network();
-        use_runs();
         let mut fleet = Self {
             running: BTreeMap::new(),
             floods: Arc::default(),

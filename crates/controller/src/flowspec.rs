@@ -89,8 +89,8 @@ fn udp_fragments() -> Match {
 #[cfg(test)]
 mod tests {
     use Vector::*;
-    use floodwatch_model::claim::Class;
     use floodwatch_model::sample::Sample;
+    use floodwatch_model::shape::Class;
 
     use super::*;
 

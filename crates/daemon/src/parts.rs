@@ -144,8 +144,7 @@ fn cipher(key: &SenderKey) -> LessSafeKey {
 
 fn seal(kind: Kind, key: &SenderKey, sequence: u32, body: &[u8]) -> Vec<u8> {
     let (cell, stamp) = Default::default();
-    let header =
-        Header { kind, cell, stamp, sequence, is_urgent: false, asks_for_note: false, is_claiming: false };
+    let header = Header { kind, cell, stamp, sequence, is_urgent: false, asks_for_note: false };
     let write = |room: &mut [u8]| {
         room[..body.len()].copy_from_slice(body);
         body.len()

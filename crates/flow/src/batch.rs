@@ -22,6 +22,4 @@ pub struct Batch {
     pub unread: u32,
     /// Samples that were lost or dropped, and that the weights make up for.
     pub made_up: f32,
-    /// Datagrams that its numbers show to have been lost just before it.
-    pub lost_datagrams: u32,
 }

@@ -25,4 +25,3 @@ pub use health::{Counters, Description, Format, Refused};
 pub use prefetch::prefetch;
 pub use router::{Router, agent_of};
 pub use scratch::Scratch;
-pub use timing::Dating;

@@ -20,7 +20,7 @@ use crate::prefetch::prefetch;
 use crate::quality::Quality;
 use crate::scratch::Scratch;
 use crate::settings::Settings;
-use crate::timing::{Dating, Micros, Pace, SECOND, micros, mono};
+use crate::timing::{Micros, Pace, SECOND, micros, mono};
 use crate::watermark::{MAJOR_SHARE, Sender, Watermark};
 use crate::{netflow, sflow};
 
@@ -66,7 +66,7 @@ impl Router {
     pub fn new(tunnels: Arc<TunnelEnds>) -> Self {
         let (quality, background, evenness, netflow, sflow, counters) = Default::default();
         Self {
-            settings: Settings { tunnels, roster: ExportSettings::default(), dating: Dating::default() },
+            settings: Settings { tunnels, roster: ExportSettings::default() },
             now: 0,
             quality,
             background,
@@ -79,11 +79,6 @@ impl Router {
             retunnelled_at: None,
             has_new_tunnel: false,
         }
-    }
-
-    pub fn with_dating(mut self, dating: Dating) -> Self {
-        self.settings.dating = dating;
-        self
     }
 
     /// What the roster says of it. Whatever the exports state themselves comes first.
@@ -265,13 +260,6 @@ impl Router {
             .chain(self.netflow.iter().flat_map(|it| it.paces()))
     }
 
-    /// Whether the flow records from this UDP port have been coming at once. A cache that shows itself now then holds
-    /// no backlog.
-    #[inline]
-    pub fn is_prompt(&self, now: Mono, port: u16) -> bool {
-        self.netflow.as_ref().is_some_and(|feed| feed.is_prompt(micros(now), port))
-    }
-
     /// Whether much of its traffic has lately been missing from its deliveries, for want of a template or a rate.
     /// What was learned from them would then make a flood of the whole.
     #[inline]
@@ -285,24 +273,6 @@ impl Router {
         self.has_new_tunnel
             || self.rescaling == Rescaling::Now
             || self.netflow.as_ref().is_some_and(|feed| feed.coverage.has_grown)
-    }
-
-    /// Whether a flood could now go on without showing in its deliveries, for want of a template or a rate.
-    #[inline]
-    pub fn is_impaired(&self) -> bool {
-        self.quality.is_impaired
-    }
-
-    /// While most of its datagrams are lost: the share that comes, or zero unless their weights make up for the rest.
-    #[inline]
-    pub fn kept_in_loss(&self) -> Option<f32> {
-        self.quality.kept_in_loss()
-    }
-
-    /// How many datagrams were lost just before its latest.
-    #[inline]
-    pub fn just_lost(&self) -> u32 {
-        self.quality.just_lost
     }
 
     pub fn counters(&self) -> &Counters {

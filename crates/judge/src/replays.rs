@@ -45,15 +45,7 @@ mod tests {
 
     fn admit(window: &mut Window, stamp: u64, sequence: u32) -> Result<(), DropReason> {
         let (kind, cell, stamp) = (Kind::Links, Default::default(), UnixMs(stamp));
-        let header = Header {
-            kind,
-            cell,
-            stamp,
-            sequence,
-            is_urgent: false,
-            asks_for_note: false,
-            is_claiming: false,
-        };
+        let header = Header { kind, cell, stamp, sequence, is_urgent: false, asks_for_note: false };
         window.admit(Mono::default(), &header, 6)
     }
 

@@ -2,7 +2,6 @@
 
 pub mod attack;
 mod calendar;
-pub mod claim;
 pub mod controller_report;
 pub mod export;
 pub mod finding;
@@ -16,6 +15,7 @@ pub mod mitigation;
 pub mod names;
 pub mod run;
 pub mod sample;
+pub mod shape;
 pub mod status;
 pub mod time;
 pub mod topology;

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use floodwatch_model::attack::{Attack, AttackId, Flood, Rate};
+use floodwatch_model::attack::{Attack, AttackId, Entrance};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::run::Size;
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::folded::VictimState;
-use floodwatch_record::{Begin, Key, Profile, RegionState, State};
+use floodwatch_record::{Begin, Key, RegionState, State};
 
 use crate::cursor::Cursor;
 use crate::folding::{RunSizes, SizeOfAttack};
@@ -18,13 +18,9 @@ use crate::folding::{RunSizes, SizeOfAttack};
 pub(crate) struct Open {
     pub key: Key,
     pub begin: Arc<Begin>,
-    /// With what has not been worth a verdict yet.
-    pub profile: Option<Arc<Profile>>,
-    /// As far as it is on a disk. No size above it is shown.
-    pub peak: Rate,
-    /// The newest word on it, if a judge still sees it.
-    pub flood: Option<Arc<Flood>>,
-    /// In a node that folds: its runs, and the sizes of all runs now.
+    /// Whether it has begun since the sizes were taken.
+    pub is_new: bool,
+    /// Its runs, and the sizes of all runs now.
     pub runs: Option<(Arc<VictimState>, Arc<RunSizes>)>,
 }
 
@@ -48,7 +44,7 @@ pub enum Sort {
 impl Open {
     /// With only what the ledger holds.
     fn recorded(key: Key, begin: &Arc<Begin>) -> Self {
-        Self { key, begin: begin.clone(), profile: None, peak: begin.profile.peak, flood: None, runs: None }
+        Self { key, begin: begin.clone(), is_new: false, runs: None }
     }
 
     pub(crate) fn all(state: &RegionState, sizes: RunSizes) -> Vec<Self> {
@@ -61,25 +57,26 @@ impl Open {
     }
 
     fn to_attack(&self, region: &RegionName) -> Attack {
-        let profile = self.profile.as_deref().unwrap_or(&self.begin.profile).clone();
-        let attack = self.begin.to_attack(self.key.id(region), Profile { peak: self.peak, ..profile }, None);
-        if let Some(SizeOfAttack { size, entrances }) =
-            self.runs.as_ref().and_then(|(runs, sizes)| sizes.of(runs))
-        {
+        let profile = &self.begin.profile;
+        let attack = self.begin.to_attack(self.key.id(region), profile.clone(), None);
+        let (size, entrance_rates) = match self.runs.as_ref().and_then(|(runs, sizes)| sizes.of(runs)) {
             // No size above the recorded peak is shown, so that no restart lowers one.
-            let Size { sure, reported } = size.zip(self.begin.profile.peaks(), u64::min);
-            return Attack {
-                pps: sure.pps,
-                bps: sure.bps,
-                reported_pps: reported.pps,
-                reported_bps: reported.bps,
-                entrance_rates: entrances,
-                ..attack
-            };
+            Some(SizeOfAttack { size, entrances }) => (size.zip(profile.peaks(), u64::min), entrances),
+            None if self.is_new => {
+                let unrated = profile.entrances.iter().map(|&vantage| Entrance { vantage, pps: 0, bps: 0 });
+                (profile.peaks(), unrated.collect())
+            }
+            None => return attack,
+        };
+        let Size { sure, reported } = size;
+        Attack {
+            pps: sure.pps,
+            bps: sure.bps,
+            reported_pps: reported.pps,
+            reported_bps: reported.bps,
+            entrance_rates,
+            ..attack
         }
-        let Some(flood) = &self.flood else { return attack };
-        let (pps, bps) = (flood.rate.pps.min(self.peak.pps), flood.rate.bps.min(self.peak.bps));
-        Attack { pps, bps, entrance_rates: flood.entrances.clone(), ..attack }
     }
 }
 
@@ -102,13 +99,9 @@ impl OpenAttacks {
         for (region, (_, all)) in &mut self.regions {
             for open in all {
                 match sized.find(region, open.key) {
-                    Some(known) if known.begin == open.begin => *open = known.clone(),
-                    // A later verdict has changed it, so that has its vectors.
-                    Some(known) => {
-                        let (begin, peak) = (open.begin.clone(), known.peak.at_least(open.peak));
-                        *open = Open { begin, profile: None, peak, ..known.clone() };
-                    }
-                    None => open.flood = Some(open.begin.to_flood().into()),
+                    // A later verdict may have changed it, so the ledger's own account stays.
+                    Some(known) => open.runs.clone_from(&known.runs),
+                    None => open.is_new = true,
                 }
             }
         }
@@ -162,9 +155,7 @@ impl OpenAttacks {
         };
         let before =
             before.map(|it| (figure(it.began_ms, it.peak().reported.bps), &it.region, Key::of(&it.id)));
-        let figure = |open: &Open| {
-            figure(open.begin.began, open.begin.profile.peaks().reported.bps.max(open.peak.bps))
-        };
+        let figure = |open: &Open| figure(open.begin.began, open.begin.profile.peaks().reported.bps);
         let all = lists
             .into_iter()
             .flat_map(|list| &list.regions)

@@ -65,16 +65,6 @@ impl Time {
         self.earliest > UnixMs(0)
     }
 
-    /// Whether the time is known, and a right clock can have made `stamp`.
-    pub(crate) fn allows(self, stamp: UnixMs) -> bool {
-        self.is_known() && !self.is_future(stamp)
-    }
-
-    /// Whether either a wrong clock made `stamp`, or this machine stood still, which only a known time can tell.
-    pub(crate) fn is_ahead_of_carried(self, stamp: UnixMs) -> bool {
-        !self.is_known() && self.carried.is_some_and(|carried| stamp > carried + MAX_AHEAD)
-    }
-
     /// The latest that it can be, if no member remembers a known time.
     pub(crate) fn at_most(self) -> UnixMs {
         if self.carried.is_some() || self.latest.0 == i64::MAX as u64 { self.best } else { self.latest }

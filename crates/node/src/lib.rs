@@ -26,12 +26,10 @@ mod planted;
 mod publisher;
 mod quorum;
 mod recorder;
-mod region;
 mod shipment;
 mod standing_orders;
 mod status;
 mod subscriber;
-mod trust;
 mod unwatched;
 mod views;
 

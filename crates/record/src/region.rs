@@ -131,11 +131,6 @@ impl RegionState {
         self.victims.inside(victim)
     }
 
-    /// The remembered attacks on `victim`, or on a prefix that holds it.
-    pub fn spans_around(&self, victim: IpNet) -> impl Iterator<Item = Span> {
-        self.spans.around(victim)
-    }
-
     /// The attacks on exactly this victim that ended before the region's first fold.
     pub fn spans_on(&self, victim: Option<IpNet>) -> impl Iterator<Item = Span> {
         let of_links =
@@ -146,21 +141,6 @@ impl RegionState {
     /// All the remembered attacks, the last to end first.
     pub fn spans(&self) -> impl Iterator<Item = Span> {
         self.core.spans.iter().rev().copied()
-    }
-
-    /// Nothing can tell whether a flood from before this was recorded.
-    pub fn horizon(&self) -> UnixMs {
-        self.core.horizon
-    }
-
-    /// How many attacks have ended, from some start that is the same on every server.
-    pub fn ends(&self) -> u64 {
-        self.core.ends
-    }
-
-    /// Whether it remembers every attack that has ended since there were so many `ends`.
-    pub fn remembers_since(&self, ends: u64) -> bool {
-        self.core.ends.saturating_sub(ends) <= MAX_SPANS as u64
     }
 
     pub(crate) fn to_ends(&self) -> Ends {

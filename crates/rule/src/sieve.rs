@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use floodwatch_model::claim::Class::{self, *};
-use floodwatch_model::claim::{CLASSES, Shape};
+use floodwatch_model::shape::Class::{self, *};
+use floodwatch_model::shape::{CLASSES, Shape};
 use rustc_hash::FxHashMap;
 
 use crate::survey::{Header, Recurrence, Survey};

@@ -5,9 +5,9 @@
 //! looks like some service, the more samples it needs: that is the price of telling them apart.
 
 use floodwatch_model::attack::Vector;
-use floodwatch_model::claim::Class::{self, *};
-use floodwatch_model::claim::{FULL_SEGMENT, Shape, Size};
 use floodwatch_model::groups::Limits;
+use floodwatch_model::shape::Class::{self, *};
+use floodwatch_model::shape::{FULL_SEGMENT, Shape, Size};
 use ipnet::IpNet;
 
 /// A hostile shape is an attack from here.

@@ -1,6 +1,6 @@
 //! Sums that f liars cannot raise.
 
-use floodwatch_model::claim::Size;
+use floodwatch_model::shape::Size;
 
 /// Where too few routers carry a flood for a sure size, one may carry this many times as much as the honest ones.
 const UNEVEN: f32 = 4.0;

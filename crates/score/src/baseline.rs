@@ -24,6 +24,12 @@ pub struct Baseline {
     pub(crate) pps: [f32; AXES],
 }
 
+impl From<[f32; AXES]> for Baseline {
+    fn from(pps: [f32; AXES]) -> Self {
+        Self { pps }
+    }
+}
+
 impl Baseline {
     /// The daily curve has moved on from a baseline that was saved longer ago: do not load it.
     pub const SHELF_LIFE: Duration = Duration::from_secs(2 * 3600);

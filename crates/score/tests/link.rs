@@ -7,7 +7,7 @@ use floodwatch_model::link::{
 };
 use floodwatch_model::sample::Sample;
 use floodwatch_model::time::Mono;
-use floodwatch_score::{Baseline, Counts, Link, format1};
+use floodwatch_score::{Baseline, Counts, Link};
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -368,10 +368,9 @@ fn a_link_with_no_baseline_waits_for_a_judges_word() {
 
 #[test]
 fn a_baseline_of_format_1_opens_and_sees_a_flood() {
-    // The magic and a hash come first, and then the vantage's number.
-    let body = &include_bytes!("fixtures/v1.baseline")[36..];
-    let (_, saved): (u32, Option<format1::Baseline>) = postcard::from_bytes(body).unwrap();
-    let baseline = saved.unwrap().migrate();
+    // The magic, the version and a hash come first.
+    let body = &include_bytes!("../../collector/tests/fixtures/v1.baseline")[36..];
+    let baseline = Baseline::from(floodwatch_migrate::baselines::read(1, body).unwrap().cells[0].links[0].1);
     assert_eq!([Axis::Packets, Axis::Syn].map(|axis| baseline.pps(axis).round()), [200_000.0, 4000.0]);
     let mut player = Player::cold(1.0, 10);
     player.restart(Some(baseline));

@@ -155,7 +155,7 @@ impl Driver {
         let now = self.clock.now();
         match input {
             Input::Finding(finding) => self.node.on_finding(now, finding),
-            Input::Victims(news) => self.node.on_victims(now, news),
+            Input::Unconfirmed(region, list) => self.node.on_unconfirmed(now, region, list),
             Input::Tracked(news) => self.node.on_tracked(now, news),
             Input::Runs(stamp, page) => self.node.on_runs(now, stamp, page),
             Input::View(view) => {
@@ -173,7 +173,6 @@ impl Driver {
             }
             Input::Outcome(outcome) => self.node.on_outcome(now, *outcome),
             Input::Disk(DiskEvent::Synced) => self.node.on_synced(),
-            Input::Disk(DiskEvent::Kept(bytes)) => self.node.on_kept(&bytes),
             Input::Disk(DiskEvent::Loaded(to, range, slots)) => self.node.on_loaded(&to, range, slots),
             Input::Disk(DiskEvent::Damaged(gap)) => self.node.on_damaged(gap),
             Input::Disk(DiskEvent::Failed(error)) => return Err(error),
@@ -210,7 +209,6 @@ impl Driver {
                 info!("an operator has told cell {cell} to relearn");
                 self.ingest.relearn(&cell, order);
             }
-            Action::Recorded(region, recorded) => self.ingest.on_recorded(&region, recorded),
             Action::Alarm(region, alarm) => self.ingest.set_alarm(&region, alarm),
             Action::Revision(revision) => {
                 self.ingest.expect_revision(revision.number);

@@ -43,9 +43,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use floodwatch_config::ServerConfig;
+use floodwatch_daemon::dns;
 use floodwatch_daemon::signals::{Signal, Signals};
 use floodwatch_daemon::systemd::{Pulse, bad_configuration};
-use floodwatch_daemon::{Pipeline, dns, pipeline};
 use floodwatch_ledger::LedgerId;
 use floodwatch_node::{Node, Start};
 use tokio::sync::{mpsc, watch};
@@ -175,11 +175,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
             token: token.filter(|_| upgrade.is_blank()),
             nonce: rand::random(),
         };
-        let new_node = match pipeline() {
-            Pipeline::Claims => Node::new,
-            Pipeline::Runs => Node::folding,
-        };
-        let mut node = new_node(Arc::new(config.topology.clone()), name, start, clock.now());
+        let mut node = Node::new(Arc::new(config.topology.clone()), name, start, clock.now());
         node.learn_also_from(links.peers.keys().cloned());
         let (unspent, reads, feeds) = (token.map(|_| config), VecDeque::new(), publish);
         recorder_thread.start(node.detach_recorder().expect("the node is new"), ingest.clone())?;

@@ -3,8 +3,8 @@
 //! It keeps nothing about any destination, so each reading thread can have its own. What it gives out is sharded by
 //! [`Observation::shard_block`], so that all routers' samples of a victim meet and the trimming stays exact.
 
-use floodwatch_model::claim::{Class, FULL_SEGMENT};
 use floodwatch_model::sample::{Delivery, Sample};
+use floodwatch_model::shape::{Class, FULL_SEGMENT};
 use floodwatch_rule::survey::Header;
 use rustc_hash::FxHashMap;
 

@@ -31,7 +31,6 @@ pub fn floodwatch(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Com
     {
         command.env_remove(name);
     }
-    command.envs(std::env::vars_os().filter(|(name, _)| name == "FLOODWATCH_PIPELINE"));
     command
 }
 

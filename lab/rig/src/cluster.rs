@@ -14,8 +14,8 @@ use rand::{RngCore, SeedableRng};
 
 use self::network::{Letter, Network};
 use crate::history::Reader;
-use crate::program::{Config, Disk, Machine, Program, Shell};
-use crate::{Change, Deployment, Fault, History, Pipeline, Plot};
+use crate::program::{Collector, Config, Disk, Machine, Program, Server, Shell};
+use crate::{Change, Deployment, Fault, History, Plot};
 
 /// The true time at the start of the warm-up. The generator's routers keep the same time.
 const START: UnixMs = UnixMs(1_800_000_000_000);
@@ -27,7 +27,6 @@ const SWEEP: usize = 64;
 const SOCKET_ROOM: usize = 28_000;
 
 pub struct Cluster {
-    pipeline: Pipeline,
     deployment: Deployment,
     config: Config,
     plot: Plot,
@@ -74,13 +73,7 @@ struct Host {
 }
 
 impl Cluster {
-    pub fn new(
-        pipeline: Pipeline,
-        mut deployment: Deployment,
-        mut plot: Plot,
-        warm_up_s: f64,
-        seed: u64,
-    ) -> Self {
+    pub fn new(mut deployment: Deployment, mut plot: Plot, warm_up_s: f64, seed: u64) -> Self {
         plot.changes.sort_by(|a, b| b.0.total_cmp(&a.0));
         for (_, change) in &plot.changes {
             if let Change::Move { collectors, .. } = change {
@@ -93,7 +86,6 @@ impl Cluster {
         let machines = (0..deployment.servers).map(Machine::Server).chain((0..senders).map(Machine::Sender));
         let mut rng = SmallRng::seed_from_u64(seed);
         Self {
-            pipeline,
             config: config(&deployment, 1),
             plot,
             hosts: machines.map(|machine| Host::new(machine, &mut rng)).collect(),
@@ -204,13 +196,15 @@ impl Cluster {
     }
 
     fn start(&mut self, host: usize) {
-        let (pipeline, seed) = (self.pipeline, self.rng.next_u64());
+        let seed = self.rng.next_u64();
         self.hosts[host].revision = self.config.topology.revision();
         self.hosts[host].program = match self.hosts[host].machine {
-            Machine::Server(_) => Some(self.in_shell(host, |shell| pipeline.start_server(shell, seed))),
+            Machine::Server(_) => Some(self.in_shell(host, |shell| Box::new(Server::start(shell, seed)))),
             Machine::Sender(place) => {
                 let sender = self.deployment.sender(place);
-                sender.map(|sender| self.in_shell(host, |shell| pipeline.start_sender(sender, shell, seed)))
+                sender.map(|sender| {
+                    self.in_shell(host, |shell| Box::new(Collector::start(sender, shell, seed))) as _
+                })
             }
         };
     }

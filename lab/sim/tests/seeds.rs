@@ -1,12 +1,12 @@
 //! The promises hold over a sweep of seeds, and on each seed that once broke one.
 
-use floodwatch_sim::{Detector, Outcome, Pipeline};
+use floodwatch_sim::{Detector, Outcome};
 use rayon::prelude::*;
 
 const SWEEP: u64 = 2000;
 
 fn run(seed: u64) -> Outcome {
-    floodwatch_sim::run(seed, Pipeline::Runs, Detector::of(seed), None)
+    floodwatch_sim::run(seed, Detector::of(seed), None)
 }
 
 #[test]
@@ -68,7 +68,7 @@ macro_rules! once_failed {
         #[test]
         fn $name() {
             for detector in [Detector::Real, Detector::Scripted] {
-                $(assert_eq!(floodwatch_sim::run($seed, Pipeline::Runs, detector, None).breaches, [], "seed {}", $seed);)+
+                $(assert_eq!(floodwatch_sim::run($seed, detector, None).breaches, [], "seed {}", $seed);)+
             }
         }
     )*};

@@ -3,7 +3,6 @@
 //! Traffic has threads of its own, which never wait for a disk, a name server or a reader of the metrics. Those that
 //! read never wait for those that weigh, either.
 
-mod claims;
 mod clock;
 mod deposits;
 mod fetch;
@@ -91,7 +90,7 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
     let save = move || {
         let sender = saving.revision.read().plan.key.sender;
         let unrestored = saving.unrestored.lock().clone();
-        unrestored.unwrap_or_else(|| State::of(&saving.cells_for_long())).save(&path, sender)
+        unrestored.unwrap_or_else(|| State::of(&saving.cells_for_long().collector)).save(&path, sender)
     };
     save().context("the baseline needs a writable place: set one with --state")?;
     let stop = outboxes.start(shared.clone())?;

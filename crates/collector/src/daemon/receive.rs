@@ -10,9 +10,9 @@ use std::time::Duration;
 use floodwatch_flow::Scratch;
 use floodwatch_udp::{Datagram, Port, Rhythm};
 
+use super::clock;
 use super::shared::{Cells, Shared};
 use super::tap::Heard;
-use super::{claims, clock};
 use crate::Arrival;
 use crate::directory::Place;
 
@@ -37,13 +37,11 @@ pub(super) fn start(
         step: Duration::from_millis(5),
         longest: u16::MAX.into(),
     };
-    let reader = |rank| Reader {
-        is_lead: rank == 0,
+    let reader = |_| Reader {
         shared: shared.clone(),
         port: port.clone(),
         overflowed: 0,
         steps: 0,
-        claims: claims::Poller::default(),
         scratch: Scratch::default(),
         sorted: Vec::new(),
         touched: BTreeSet::new(),
@@ -53,13 +51,11 @@ pub(super) fn start(
 }
 
 struct Reader {
-    is_lead: bool,
     shared: Arc<Shared>,
     port: Arc<Port>,
     /// The kernel's wrapping count, as last read.
     overflowed: u32,
     steps: u8,
-    claims: claims::Poller,
     scratch: Scratch,
     /// Each datagram's router, and its place in the batch.
     sorted: Vec<(Place, usize)>,
@@ -70,12 +66,6 @@ struct Reader {
 impl Reader {
     fn pass_on(&mut self, is_step: bool) {
         let cells = self.shared.cells();
-        if cells.revision.claims.is_in_use() {
-            if self.is_lead {
-                self.claims.poll(&cells, is_step, &mut self.touched);
-            }
-            return;
-        }
         if is_step {
             cells.step();
             self.touched.extend(0..cells.collector.cell_count());
@@ -108,7 +98,6 @@ impl floodwatch_udp::Reader for Reader {
             });
             tap.on_datagrams(clock.now, &mut heard);
         }
-        self.claims.pacer.on_read(clock.now.mono, clock.arrival(datagrams[0].arrived));
         let arrival = |&(place, index): &(Place, usize)| {
             let Datagram { bytes, arrived, origin, .. } = datagrams[index];
             Arrival { router: place.router as usize, at: clock.arrival(arrived), port: origin.port(), bytes }
@@ -123,10 +112,7 @@ impl floodwatch_udp::Reader for Reader {
                 let Datagram { bytes, origin, .. } = &datagrams[run[turn].1];
                 to_forward.extend(shared.forwarder.is_some().then(|| (origin.ip(), bytes.to_vec())));
             };
-            match revision.claims.cells.get(cell) {
-                Some(claims) => claims.state.lock().on_datagrams(clock.now.mono, &arrivals, scratch, on_new),
-                None => collector.on_datagrams(clock.now, cell, &arrivals, scratch, on_new),
-            }
+            collector.on_datagrams(clock.now, cell, &arrivals, scratch, on_new);
             touched.insert(cell);
         }
         let count = to_forward.len() as u64;
@@ -140,7 +126,7 @@ impl floodwatch_udp::Reader for Reader {
     }
 
     fn is_hurried(&self) -> bool {
-        self.claims.is_hurried || !self.touched.is_empty()
+        !self.touched.is_empty()
     }
 
     fn step(&mut self) {

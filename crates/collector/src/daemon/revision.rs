@@ -5,7 +5,6 @@ use std::sync::Arc;
 use floodwatch_config::{Address, RouterEntry};
 use floodwatch_flow::TunnelEnds;
 
-use super::claims::{self, Claims};
 use super::plan::{CellPlan, Plan};
 use super::uplink::Uplink;
 use crate::directory::{Directory, Place};
@@ -17,7 +16,6 @@ pub(super) struct Revision {
     pub(super) uplinks: Vec<Arc<Uplink>>,
     /// The collector's plan. It names judges by their places among the uplinks.
     pub(super) tracking: tracking::Plan,
-    pub(super) claims: Claims,
 }
 
 /// What a revision passes on to the next.
@@ -25,7 +23,6 @@ pub(super) struct Revision {
 pub(super) struct Legacy {
     reading_threads: usize,
     uplinks: Vec<Arc<Uplink>>,
-    claims: Option<claims::List>,
 }
 
 impl Revision {
@@ -65,16 +62,11 @@ impl Revision {
         };
         // Seeds give only the uplinks.
         tracking.cells.retain(|cell| !cell.routers.is_empty());
-        let claims = Claims::take_from(&mut tracking, legacy.claims);
-        Self { directory: directory_of(&plan), plan: plan.into(), uplinks, tracking, claims }
+        Self { directory: directory_of(&plan), plan: plan.into(), uplinks, tracking }
     }
 
     pub(super) fn legacy(&self) -> Legacy {
-        Legacy {
-            reading_threads: self.tracking.reading_threads,
-            uplinks: self.uplinks.clone(),
-            claims: self.claims.list.clone(),
-        }
+        Legacy { reading_threads: self.tracking.reading_threads, uplinks: self.uplinks.clone() }
     }
 
     /// `judges` are places among the uplinks.

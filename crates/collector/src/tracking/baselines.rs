@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use floodwatch_migrate::baselines as migrate;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
@@ -22,7 +23,7 @@ pub struct Baselines {
     pub cell: CellId,
     /// Each of its routers, and how new that which it knows of the router is.
     pub routers: Vec<(VantageId, UnixMs)>,
-    normals: Normals,
+    pub(crate) normals: Normals,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,16 +33,18 @@ pub struct Normals {
     pub(crate) destinations: Option<Vec<u8>>,
 }
 
-impl Baselines {
-    /// From a file of a release up to 0.5.0, which had one date for all routers.
-    pub(crate) fn migrated(normals: Normals, saved_at: UnixMs) -> Self {
-        let mut routers: BTreeSet<_> = normals.links.iter().map(|&(vantage, _)| vantage).collect();
-        routers.extend(normals.snapshot().iter().flat_map(Snapshot::routers));
-        Self {
-            cell: CellId::default(),
-            routers: routers.into_iter().map(|it| (it, saved_at)).collect(),
-            normals,
-        }
+impl From<migrate::State> for Saved {
+    fn from(migrate::State { at, cells, templates, .. }: migrate::State) -> Self {
+        let baselines = |migrate::Cell { links, destinations }| {
+            let snapshot = destinations.and_then(Snapshot::of_means);
+            let links: Vec<_> = links.into_iter().map(|(vantage, pps)| (vantage, pps.into())).collect();
+            let routers =
+                links.iter().map(|&(vantage, _)| vantage).chain(snapshot.iter().flat_map(Snapshot::routers));
+            let routers = BTreeSet::from_iter(routers).into_iter().map(|vantage| (vantage, at)).collect();
+            let normals = Normals { links, destinations: snapshot.as_ref().map(Snapshot::to_bytes) };
+            Baselines { cell: CellId::default(), routers, normals }
+        };
+        Self { at, baselines: cells.into_iter().map(baselines).collect(), templates }
     }
 }
 

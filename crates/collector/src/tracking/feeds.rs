@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_flow::{Dating, Refused, Router, Scratch, TunnelEnds, prefetch};
+use floodwatch_flow::{Refused, Router, Scratch, TunnelEnds, prefetch};
 use floodwatch_model::link::{Axis, LinkReport};
 use floodwatch_model::run::BatchId;
 use floodwatch_model::sample::Delivery;
@@ -53,7 +53,7 @@ impl Feeds {
     pub fn new(plan: &Plan, cell: &CellPlan, seed: u64) -> Self {
         let share_per_s = plan.router_share_per_s(cell);
         let exporter = |&export| {
-            let mut decoder = Router::new(plan.tunnel_ends.clone()).with_dating(Dating::Exact);
+            let mut decoder = Router::new(plan.tunnel_ends.clone());
             decoder.set_export(export);
             Exporter::new(decoder, share_per_s)
         };

@@ -134,7 +134,7 @@ impl Ledger {
     ) -> Result<Vec<Vec<u8>>, DropReason> {
         let ((page, judge), mut answers) = (judges.open(datagram)?, Vec::new());
         let is_held = |id: BatchId| self.marks.get(&id.sender).is_some_and(|it| it.of(id.lane) >= id.number);
-        let runs = judge.on_tracked_page(now, &page, is_held, |note| answers.push(note.to_vec()))?;
+        let runs = judge.on_page(now, &page, is_held, |note| answers.push(note.to_vec()))?;
         if let Some((to, RunsPage { region, news: news @ (News::Batch(_) | News::Idle(_)) })) =
             runs.map(|page| (page.sender(), page))
         {

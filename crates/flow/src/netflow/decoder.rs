@@ -15,7 +15,7 @@ use super::template::{FIRST_ID, Template, V5};
 use super::templates::Templates;
 use crate::headers::TunnelEnds;
 use crate::health::{Format, Refused};
-use crate::timing::{Dating, Micros};
+use crate::timing::Micros;
 
 /// A jumbo datagram of the smallest useful records holds fewer.
 const MAX_RECORDS: u32 = 2048;
@@ -27,7 +27,6 @@ pub struct Decoder {
     pub(super) templates: Templates,
     pub(super) sessions: Sessions,
     pub(crate) roster: ExportSettings,
-    pub(super) dating: Dating,
     /// How long the datagram in hand has been on its way. Its flows' ages count from its export.
     pub(super) transit: Micros,
     /// Changes with anything that a record's rate depends on.
@@ -85,7 +84,7 @@ impl Decoder {
         tunnels: &TunnelEnds,
         mut each: impl FnMut(Part<'a>),
     ) -> Decoded {
-        let export = self.sessions.all[place].clock.on_message(now - self.transit, message, self.dating);
+        let export = self.sessions.all[place].clock.on_message(now - self.transit, message);
         let mut reading = Reading { now, message, place, export, tunnels, records: 0 };
         let (format, mut rest, mut result) = (message.domain.format, message.body, Ok(()));
         while !is_padding(rest) {

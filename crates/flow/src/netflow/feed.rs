@@ -20,7 +20,7 @@ use crate::entrances::Entrances;
 use crate::health::{Counters, Description, Format, Refused};
 use crate::scratch::Scratch;
 use crate::settings::Settings;
-use crate::timing::{Came, Dating, Departure, MAX_GAP, Micros, Pace};
+use crate::timing::{Came, MAX_GAP, Micros, Pace};
 use crate::watermark::{Sender, without_replaced};
 
 /// A usual length of a record, for sets that cannot be read.
@@ -75,12 +75,9 @@ impl Feed {
         stream.port = port;
         let (mut cached, mut at_once, mut rate) = (Window::default(), 0, 0);
         let mut prompt_ages_ms = None::<[u32; 2]>;
-        let departure = match settings.dating {
-            Dating::Recent => Departure::JustNow,
-            Dating::Exact => stream.departure(now, &message),
-        };
+        let departure = stream.departure(now, &message);
         let (sent, roster) = (departure.at_latest(now), settings.roster);
-        (self.decoder.roster, self.decoder.dating) = (roster, settings.dating);
+        self.decoder.roster = roster;
         self.decoder.transit = now - sent;
         let decoded = self.decoder.decode(
             now,
@@ -127,10 +124,10 @@ impl Feed {
                     counters.seen_twice += 1;
                 } else if is_cached || flow.rate.is_none() {
                     cached.add(&flow, weight);
-                    spread(sent, &flow, weight, settings.dating, scratch);
+                    spread(sent, &flow, weight, scratch);
                 } else {
                     rate = weight;
-                    if let Some([start, end]) = flow.ages_ms.filter(|_| settings.dating == Dating::Exact) {
+                    if let Some([start, end]) = flow.ages_ms {
                         let [oldest, newest] = prompt_ages_ms.unwrap_or([start, end]);
                         prompt_ages_ms = Some([oldest.max(start), newest.min(end)]);
                     }
@@ -141,7 +138,6 @@ impl Feed {
         lacks.on_templates(now, message.domain, |id| self.decoder.templates.has((admitted.id, id)));
         let (lost, lag) =
             (stream.lost_before(now, &decoded), stream.lag(now, self.clock, &message, &decoded));
-        batch.lost_datagrams = if decoded.step.follows_loss { decoded.step.lost_datagrams.max(1) } else { 0 };
         let follows_loss = stream.has_skipped || decoded.step.follows_loss;
         (stream.heard, stream.has_skipped) = (now, follows_loss && batch.read == 0);
         if at_once > 0 {
@@ -184,11 +180,6 @@ impl Feed {
             cache.on_lost(decoded.step.skipped_datagrams + f32::from(batch.unread > 0));
         }
         decoded.records.map(drop)
-    }
-
-    pub fn is_prompt(&self, now: Micros, port: u16) -> bool {
-        let has_port = |it: &Stream| it.port == port;
-        self.streams.iter().any(has_port) && self.streams.iter().all(|it| !has_port(it) || it.is_prompt(now))
     }
 
     /// Whether its cache's records are being lost, so that they may not show a flood.

@@ -27,8 +27,6 @@ pub struct Numbering {
 pub struct Step {
     /// Whether datagrams were lost in between.
     pub follows_loss: bool,
-    /// About how many, if so.
-    pub lost_datagrams: u32,
     pub is_overtaken: bool,
     /// By how many full datagrams its number is ahead of what was due. It is negative for one that was overtaken, so
     /// that only losses are left in a sum.
@@ -89,8 +87,6 @@ impl Numbering {
         Step {
             skipped_datagrams: if is_proven && !follows && skipped > -MOST_OVERTAKEN { skipped } else { 0.0 },
             follows_loss: is_proven && !follows && step.cast_signed() > 0,
-            lost_datagrams: (step / if counts_records { before.max(records.unwrap_or(0)).max(1) } else { 1 })
-                .saturating_sub(1),
             is_overtaken,
             skipped_records: Some(step.wrapping_sub(before)),
         }

@@ -110,11 +110,6 @@ impl Stream {
         now < self.cached_until || (1..=SINGLES).contains(&self.singles)
     }
 
-    /// Whether it has just been heard, and sends a flow record for each packet as that passes.
-    pub fn is_prompt(&self, now: Micros) -> bool {
-        self.singles > SINGLES && !self.has_cache(now) && now <= self.heard + MAX_GAP
-    }
-
     /// How late the datagram is. `clock` is ours.
     #[inline]
     pub fn lag(&mut self, now: Micros, clock: Now, message: &Message, decoded: &Decoded) -> Micros {

@@ -13,10 +13,9 @@ use crate::batch::Batch;
 use crate::entrances::Entrances;
 use crate::headers::TunnelEnds;
 use crate::health::{Counters, Refused};
-use crate::quality::MOST_LOST;
 use crate::scratch::Scratch;
 use crate::settings::Settings;
-use crate::timing::{Arrival, Came, Dating, Departure, MAX_GAP, Micros, Pace};
+use crate::timing::{Arrival, Came, MAX_GAP, Micros, Pace};
 use crate::watermark::Sender;
 
 #[derive(Default)]
@@ -67,11 +66,8 @@ impl Feed {
             Arrival::Late => None,
             Arrival::Next(lost) => Some(lost),
         };
-        let recently = stream.uptime.sent(now, datagram.uptime_ms);
-        let departure = match settings.dating {
-            Dating::Recent => Departure::At(recently),
-            Dating::Exact => stream.clock.departure(now, datagram.uptime_ms),
-        };
+        stream.uptime.observe(now, datagram.uptime_ms);
+        let departure = stream.clock.departure(now, datagram.uptime_ms);
         let rate = stream.pace.weight().max(1.0);
         let listed_rate = settings.roster.sampling_rate.map_or(0, u32::from);
         let decoded = read_samples(&datagram, &settings.tunnels, listed_rate, scratch, batch, &mut |count| {
@@ -108,10 +104,6 @@ impl Feed {
         stream.has_skipped |= lost > Some(0);
         let follows_loss = stream.has_skipped && !self.samplers.are_unbroken(&scratch.samplers);
         stream.clock.on_datagram(now, datagram.uptime_ms, None, follows_loss);
-        // After a long outage the numbers are so far on that they begin a new stream.
-        let is_new =
-            stream.id > 1 && stream.heard == now && stream.pace.fill() == 0.0 && datagram.sequence > 1;
-        batch.lost_datagrams = if is_new { MOST_LOST } else { lost.filter(|_| follows_loss).unwrap_or(0) };
         // Each port notices a loss only at its own next sample, so the bound lingers. After an outage, a few
         // samples would stand for too much.
         let most_lost = 2.0 * lost.unwrap_or(0) as f32 * stream.pace.fill().max(read as f32);

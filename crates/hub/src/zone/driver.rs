@@ -75,7 +75,7 @@ impl Driver {
                     DiskEvent::Damaged(gap) if mending.is_empty() => {
                         mending.spawn(mending::fetch(self.zone.clone(), self.client.clone(), gap));
                     }
-                    DiskEvent::Damaged(_) | DiskEvent::Kept(_) | DiskEvent::Loaded(..) => {}
+                    DiskEvent::Damaged(_) | DiskEvent::Loaded(..) => {}
                 },
                 Some(slots) = mending.join_next() => {
                     self.replica.on_mended(slots.expect("a panic aborts").unwrap_or_default());

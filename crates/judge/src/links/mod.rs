@@ -132,10 +132,6 @@ impl Judge {
         self.vantages.binary_search(&vantage).ok()
     }
 
-    pub(crate) fn hears(&self, now: Now, seat: usize, copy: usize) -> bool {
-        self.seats[seat].is_heard_by(now.wall, copy)
-    }
-
     pub fn on_level(&mut self, vantage: VantageId, level: Level) {
         self.seat_of(vantage).into_iter().for_each(|seat| self.levels[seat] = Some(level));
     }

@@ -105,12 +105,6 @@ impl Seat {
         }
     }
 
-    /// Whether that copy's sender is heard, and can read the router's traffic.
-    pub fn is_heard_by(&self, now: UnixMs, copy: usize) -> bool {
-        let word = &self.0[copy & 1];
-        word.is_fresh(now) && matches!(word.abstention, None | Some(Abstention::Slow | Abstention::Sparse))
-    }
-
     /// Why it has no word, if its senders say so.
     pub fn abstention(&self, now: UnixMs) -> Option<Abstention> {
         let why = self.0.iter().filter(|word| word.is_fresh(now)).find_map(|word| word.abstention);

@@ -1,5 +1,6 @@
 //! The ledger of releases 0.1.0 to 0.3.0: postcard records in redb tables. It is only ever read.
 
+mod alarm;
 mod backup;
 mod marker;
 mod order;
@@ -18,6 +19,7 @@ use redb::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::alarm::attacks_of_alarm;
 pub use self::backup::{ORDERS, Order, read_backup};
 pub use self::marker::{check_not_later, write_marker};
 use self::order::by_time;

@@ -186,10 +186,6 @@ impl Topology {
         self.revision
     }
 
-    pub fn tolerated_liars(&self) -> f64 {
-        self.tolerance.share
-    }
-
     pub fn tolerance(&self) -> Tolerance {
         self.tolerance
     }

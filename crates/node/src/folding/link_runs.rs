@@ -10,12 +10,12 @@ use floodwatch_model::run::{
     Boot, Incarnation, OwnerClock, Period, Run, RunId, RunIds, RunState, Size, SizeNow, TrackerNews, Versions,
 };
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
-use floodwatch_model::verdict::Ruling;
+use floodwatch_model::verdict::{Evidence, Ruling};
 use floodwatch_record::folded::FoldState;
 use floodwatch_runs::Outbox;
 
 use crate::clock::Time;
-use crate::links::flood_from;
+use crate::links::vector_of;
 
 /// The calm that an end needs, and the usual age of a report. If the calm comes later, the run is unheard until then.
 const END_DELAY: Duration = CALM_BEFORE_CLEAR.saturating_add(Duration::from_millis(250));
@@ -168,11 +168,11 @@ impl LinkRuns {
             baseline: Some(Rate::default()),
             ..Run::new(self.ids.next_id(), GroupId::Cell(cell), None, flooded.from)
         });
-        let flood = flood_from(&finding.evidence);
+        let Evidence { kind, pps, bps, witnesses, .. } = finding.evidence;
         run.last_seen_at = run.last_seen_at.max(flooded.until);
-        run.vectors |= flood.vectors.into_iter().collect();
-        run.sizes.record(flooded.until, Size { sure: flood.rate, reported: flood.rate });
-        run.routers = run.routers.max(flood.routers);
+        run.vectors |= kind.map(vector_of).into_iter().collect();
+        run.sizes.record(flooded.until, Size { sure: Rate { pps, bps }, reported: Rate { pps, bps } });
+        run.routers = run.routers.max(witnesses);
         run.judged_under = versions;
         self.outbox.put(now, run.clone());
         self.open.insert(cell, run);

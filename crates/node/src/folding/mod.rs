@@ -27,7 +27,7 @@ use self::pace::URGENT_BYTES;
 pub(crate) use self::region::FoldedRegion;
 pub(crate) use self::sizes::{RunSizes, SizeOfAttack};
 use crate::clock::Time;
-use crate::kept::{Kept, KeptFile};
+use crate::kept::Kept;
 
 /// So many fit the tick for which a greeting may hold the log's messages up.
 const GREETING_BATCHES: usize = 128;
@@ -71,11 +71,11 @@ impl Folding {
             let own = LinkRuns::new(me, folding.clock, now.mono, &file);
             folding.regions.insert(name.clone(), FoldedRegion::new(name, own));
         }
-        for (name, flood) in kept.floods {
+        for (name, flood) in kept.migrated.floods {
             let runs = migration::runs_of_kept(&folding.roster, &name, &flood);
             folding.region(now.mono, &name).own.put_all(now.mono, runs);
         }
-        for (name, peaks) in kept.peaks {
+        for (name, peaks) in kept.migrated.peaks {
             folding.region(now.mono, &name).takeover.keep_peaks(peaks);
         }
         folding
@@ -157,7 +157,7 @@ impl Folding {
                 .regions
                 .iter_mut()
                 .map(|(name, region)| (name.clone(), region.own.outbox.whole_file(now)));
-            let bytes = postcard::to_stdvec(&KeptFile::V5(files.collect())).expect("files are plain data");
+            let bytes = Kept::encode(files.collect());
             self.next_file_at = now + Duration::from_millis((bytes.len() / FILE_BYTES_PER_MS) as u64);
             if has_runs { bytes } else { Vec::new() }
         })

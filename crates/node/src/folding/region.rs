@@ -207,7 +207,7 @@ impl FoldedRegion {
         if context.room_bytes < URGENT_BYTES {
             return None;
         }
-        context.are_links_flooded = self.links.flood(time).is_some();
+        context.are_links_flooded = self.links.is_flooded(time);
         context.cells = self.links.evidence(time);
         fold(&context, &self.inbox).inspect(|fold| self.pace.on_proposed(fold, folds))
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use floodwatch_ledger::{self as log, Checkpoint, ENTRY_OVERHEAD, MAX_BATCH, Proposal, Slot};
-use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_record::{Entry, State};
 
 use super::Node;
@@ -13,7 +13,6 @@ use crate::clock::Time;
 use crate::feed::{Shared, ShownSlot, Tail};
 use crate::held::HeldBatches;
 use crate::recorder::{Input, OfferedEntry};
-use crate::region::Contact;
 use crate::standing_orders::StandingOrders;
 
 /// The chain's hashes vouch for these bytes. Skipping them would fork this server's state.
@@ -37,7 +36,7 @@ impl Node {
         (self.applied, self.held) = (checkpoint.link, HeldBatches::of(&self.state).into());
         *self.publisher.tail() = Tail::at(checkpoint.link, &self.state);
         self.show_orders();
-        self.recording.add(Input::Restored(now.mono, self.state.clone().into()), Need::Vital);
+        self.recording.add(Input::Restored(self.state.clone().into()), Need::Vital);
         self.recording.offers_need_slot = checkpoint.link.number;
         self.grounds.values_mut().for_each(|grounds| grounds.on_doubt(now.mono));
         if self.maintenance().number != old.maintenance().number {
@@ -88,16 +87,7 @@ impl Node {
         if self.version() != last_version {
             self.on_revised(now);
         }
-        (self.proposal_due, self.is_feed_due, self.ballot_since) = (Some(now.mono), true, None);
-    }
-
-    pub(super) fn contact(&self, now: Mono) -> Contact {
-        match self.ballot_since {
-            _ if !self.quorum.is_in_touch(now) => Contact::Lost,
-            // Too short for a flood to return twice, and `Watch` remembers one return.
-            Some(since) if now.since(since) >= LEASE => Contact::Stalled,
-            _ => Contact::Current,
-        }
+        (self.proposal_due, self.is_feed_due) = (Some(now.mono), true);
     }
 
     /// A cold link learns its normal only on the word that no alarm is open, so that needs a quorum.

@@ -13,14 +13,13 @@ use floodwatch_model::topology::Cell;
 use floodwatch_model::view::{ClusterView, RegionView, ServerView, VantageView};
 
 use super::Node;
-use super::recording::{self, Need};
+use super::recording;
 use crate::action::Action;
 use crate::attacks::OpenAttacks;
 use crate::clock::Time;
 use crate::cursor::{Cursor, Place};
 use crate::feed::Feed;
 use crate::quorum::Ticket;
-use crate::recorder::Input;
 use crate::status::{self, Reason};
 use crate::unwatched;
 use crate::views::MAX_UNCONFIRMED;
@@ -110,7 +109,6 @@ impl Node {
     pub(super) fn on_read_done(&mut self, now: Now, id: ReadId) {
         if !self.quorum.is_in_touch(now.mono) {
             (self.proposal_due, self.is_feed_due) = (Some(now.mono), true);
-            self.recording.add(Input::QuorumIsBack, Need::Vital);
         }
         let time = self.time(now);
         self.quorum.on_done(id, time);

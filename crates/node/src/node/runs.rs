@@ -1,4 +1,4 @@
-//! The node's inputs and outputs for runs. They do nothing unless it was made by [`Node::folding`].
+//! The node's inputs and outputs for runs.
 
 use std::sync::Arc;
 

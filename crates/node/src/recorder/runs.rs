@@ -15,7 +15,6 @@ use crate::attacks::Open;
 use crate::clock::Time;
 use crate::folding::Folding;
 use crate::kept::Kept;
-use crate::lease::Debt;
 use crate::message::Item;
 
 /// The rest of a slot is left for orders and revisions.
@@ -49,7 +48,7 @@ impl Runs {
             Input::CalmIsVoid => {
                 self.folding.regions.values_mut().for_each(|region| region.links.forget_calm())
             }
-            Input::PeerIsBack(_, peer) => {
+            Input::PeerIsBack(peer) => {
                 let pages = self.folding.greeting(state).into_iter();
                 outcome.greetings.push((peer, pages.map(|page| Item::Runs(UnixMs(0), page)).collect()));
             }
@@ -77,24 +76,18 @@ impl Runs {
                 region.on_heard(stamp, &page);
                 self.take_or_forward(state, time, (stamp, page), context, outcome);
             }
-            Input::Page { time, items, is_current, .. } => {
-                items.iter().filter(|_| is_current).for_each(|item| self.take_item(state, time, item));
-            }
-            Input::Applied(..)
-            | Input::Restored(..)
-            | Input::QuorumIsBack
-            | Input::Kept(_)
-            | Input::Victims(..) => {}
+            Input::PeersNews(time, items) => items.iter().for_each(|item| self.take_item(state, time, item)),
+            Input::Applied(..) | Input::Restored(..) => {}
         }
     }
 
     pub(super) fn finish(&mut self, state: &State, context: &Context, outcome: &mut Outcome) {
         let time = context.time;
-        if context.tick.is_some() {
+        if context.has_ticked {
             self.tick(state, context, outcome);
         }
         if context.proposing.is_due(std::mem::take(&mut self.is_urgent)) {
-            let folds = context.jury.as_ref().map(|_| self.folding.propose(state, time, FOLDS_BYTES));
+            let folds = context.may_fold.then(|| self.folding.propose(state, time, FOLDS_BYTES));
             outcome.offer = Some(Offer {
                 after_slot: context.slot,
                 next_turn: folds.as_ref().and(self.folding.next_turn(time.mono)),
@@ -102,7 +95,7 @@ impl Runs {
             });
         }
         for (name, region) in &mut self.folding.regions {
-            outcome.debts.insert(name.clone(), Debt { owed_since: region.owed_since, ..Debt::default() });
+            outcome.owed_since.extend(region.owed_since.map(|since| (name.clone(), since)));
             if let Some(ledger) = ledger_tag(context) {
                 outcome.receipts.extend(region.take_receipts(state.region(name).folds(), ledger, time));
             }

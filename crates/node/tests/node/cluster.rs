@@ -118,7 +118,7 @@ impl Cluster {
             let start = Start { stored: store.stored(), token: Some(LEDGER), nonce, ..Start::default() };
             Host {
                 name: server.name.clone(),
-                node: Node::folding(
+                node: Node::new(
                     topology.clone(),
                     server.name.clone(),
                     start,
@@ -169,7 +169,7 @@ impl Cluster {
         let (now, nonce) = (self.now(host), self.elapsed.as_millis() as u64 * 4 + host as u64);
         let Host { name, node, store, kept, tracker, answer, .. } = &mut self.hosts[host];
         let start = Start { stored: store.stored(), kept: kept.clone(), token: None, nonce };
-        *node = Node::folding(self.topology.clone(), name.clone(), start, now);
+        *node = Node::new(self.topology.clone(), name.clone(), start, now);
         (*tracker, *answer) = Default::default();
     }
 
@@ -326,7 +326,7 @@ impl Cluster {
                 Action::Answer { up_to, feed } => host.answer = Some((up_to, feed)),
                 Action::Relearn(_, order) => host.relearned.push(order.at),
                 Action::Alarm(region, alarm) if region == east() => host.judge.alarm = Some(alarm),
-                Action::Alarm(..) | Action::Recorded(..) | Action::Revision(_) => {}
+                Action::Alarm(..) | Action::Revision(_) => {}
             }
         }
         for page in host.node.take_receipts() {

@@ -172,7 +172,7 @@ impl Charts {
         charts
     }
 
-    /// Verdicts that are made from judges' claims hold only the sure size. So the reported one is added up from the
+    /// Verdicts of 0.5.0 and before hold only the sure size. For those the reported one is added up from the
     /// entrances' figures, and its peak is kept with the chart. An attack that has ended gets nothing added, since
     /// every server must give the same history, and each has its own charts.
     pub fn add_reported(&mut self, attack: &mut Attack, prefixes: &PrefixList) {

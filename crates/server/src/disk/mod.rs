@@ -32,7 +32,6 @@ const LONGEST_REST: Duration = Duration::from_millis(250);
 
 pub enum DiskEvent {
     Synced,
-    Kept(Bytes),
     Loaded(ServerName, RangeInclusive<u64>, Vec<Slot>),
     Damaged(Gap),
     /// The server must stop.
@@ -82,8 +81,9 @@ impl Disk {
         let waiting = unkept.clone();
         let keeps = worker("disk-keep", 1, move |()| {
             let Some(bytes) = waiting.lock().take() else { return };
-            let kept = until_there_is_space(None, || own.keep(&bytes));
-            tell(kept.map_or_else(failure, |()| DiskEvent::Kept(bytes)));
+            if let Err(error) = until_there_is_space(None, || own.keep(&bytes)) {
+                tell(failure(error));
+            }
         })?;
         Ok((Self { store, writes, loads, unkept: (unkept, keeps) }, stored))
     }

@@ -19,9 +19,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use floodwatch_config::ServerConfig;
-use floodwatch_daemon::{Pipeline, pipeline};
 use floodwatch_judge::Entrances;
-use floodwatch_model::attack::{Attack, Recorded};
+use floodwatch_model::attack::Attack;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::run::Owner;
@@ -71,7 +70,7 @@ impl Ingest {
             port,
             parts,
             judges,
-            owners: (pipeline() == Pipeline::Runs).then(Owners::default),
+            owners: Owners::default(),
             orders: Mutex::default(),
             clock,
             inputs,
@@ -89,24 +88,20 @@ impl Ingest {
     }
 
     pub fn set_held(&self, held: &Arc<HeldBatches>) {
-        if let Some(owners) = &self.0.owners {
-            owners.held.lock().clone_from(held);
-        }
+        self.0.owners.held.lock().clone_from(held);
     }
 
     /// Tells the judges which routers carry these attacks.
     pub fn set_open_attacks(&self, open: &[Attack]) {
-        if self.0.owners.is_some() {
-            let mut entrances = HashMap::<_, Entrances>::new();
-            for attack in open {
-                entrances.entry(attack.region.clone()).or_default().add(attack);
-            }
-            self.0.orders.lock().push(Order::Entrances(entrances));
+        let mut entrances = HashMap::<_, Entrances>::new();
+        for attack in open {
+            entrances.entry(attack.region.clone()).or_default().add(attack);
         }
+        self.0.orders.lock().push(Order::Entrances(entrances));
     }
 
     pub fn send_receipts(&self, pages: &[ReceiptPage]) {
-        let Shared { owners: Some(owners), port, metrics, .. } = &*self.0 else { return };
+        let Shared { owners, port, metrics, .. } = &*self.0;
         for page in pages.iter().filter(|page| matches!(page.receipt.to.owner, Owner::Judge(_))) {
             self.0.orders.lock().push(Order::Adopt(page.region.clone(), page.handovers.clone()));
         }
@@ -115,11 +110,6 @@ impl Ingest {
 
     pub fn relearn(&self, cell: &CellName, order: Relearn) {
         self.0.orders.lock().push(Order::Relearn(cell.clone(), order));
-    }
-
-    /// For every region, judged here or not, since a new revision may bring it here.
-    pub fn on_recorded(&self, region: &RegionName, recorded: Recorded) {
-        self.0.orders.lock().push(Order::Recorded(region.clone(), recorded));
     }
 
     pub fn set_alarm(&self, region: &RegionName, alarm: Alarm) {

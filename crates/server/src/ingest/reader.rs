@@ -28,8 +28,7 @@ pub struct Shared {
     pub port: Arc<Port>,
     pub judges: RwLock<Judges>,
     pub parts: Arc<Parts>,
-    /// None while senders report claims.
-    pub owners: Option<Owners>,
+    pub owners: Owners,
     /// Emptied at each step.
     pub orders: Mutex<Vec<Order>>,
     pub clock: Clock,
@@ -166,15 +165,14 @@ impl Shared {
         let answer = |note: &[u8]| {
             self.metrics.notes.inc_by(answer_to.is_some_and(|origin| self.port.answer(&origin, note)).into());
         };
-        let Some(owners) = &self.owners else { return judge.on_page(now, page, answer).map(|()| None) };
-        let (region, held) = (judge.assignment().region.clone(), owners.held.lock().clone());
-        let runs = judge.on_tracked_page(now, page, |batch| held.holds(&region, batch), answer)?;
+        let (region, held) = (judge.assignment().region.clone(), self.owners.held.lock().clone());
+        let runs = judge.on_page(now, page, |batch| held.holds(&region, batch), answer)?;
         // A collector that has left a region may empty its outbox there, but none may speak for a strange one.
         if runs.as_ref().is_some_and(|it| it.region != region && !held.knows(&it.region, it.sender().owner)) {
             return Err(DropReason::Malformed);
         }
         if let Some(origin) = answer_to {
-            owners.on_page(runs.as_ref().map_or(&region, |runs| &runs.region), page, origin);
+            self.owners.on_page(runs.as_ref().map_or(&region, |runs| &runs.region), page, origin);
         }
         Ok(runs)
     }
@@ -189,7 +187,7 @@ impl Shared {
         judge.poll(now, |output| {
             _ = self.inputs.blocking_send(match output {
                 Output::Finding(finding) => Input::Finding(finding),
-                Output::Victims(news) => Input::Victims(news),
+                Output::Unconfirmed(region, list) => Input::Unconfirmed(region, list),
             });
         });
         if judge.has_backlog() { instant } else { instant + judge.next_poll().since(now.mono) }

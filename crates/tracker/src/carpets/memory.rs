@@ -1,6 +1,6 @@
 //! What a block remembers of its names from one weighing to the next.
 
-use floodwatch_model::claim::Shape;
+use floodwatch_model::shape::Shape;
 use floodwatch_rule::sieve;
 
 use crate::classes::ClassSet;

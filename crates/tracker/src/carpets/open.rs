@@ -8,7 +8,7 @@
 //! When the samples *surge*, the new ones may be for victims whose addresses have not repeated yet. So they are reviewed
 //! each time that they have grown by half, and the tracks wait until the surge has had its time.
 
-use floodwatch_model::claim::Size;
+use floodwatch_model::shape::Size;
 use floodwatch_rule::trim::trimmed;
 use rustc_hash::FxHashMap;
 

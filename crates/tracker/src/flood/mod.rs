@@ -16,9 +16,9 @@ mod witnesses;
 
 use branches::prefetch_read_data;
 use floodwatch_model::attack::{Rate, Vector};
-use floodwatch_model::claim::{Class, Shape, Size};
 use floodwatch_model::groups::Limits;
 use floodwatch_model::run::{self, Handover, SizeNow};
+use floodwatch_model::shape::{Class, Shape, Size};
 use floodwatch_rule::{sieve, tiers};
 
 use self::baseline::Baseline;

@@ -3,8 +3,8 @@
 //! A stretch is closed once it has enough samples for a good figure. An attack's peak is the highest of many figures
 //! and can never be taken back, so a figure from fewer samples counts only at its lower bound.
 
-use floodwatch_model::claim;
 use floodwatch_model::run::Size;
+use floodwatch_model::shape;
 use floodwatch_rule::trim::{self, honest_most, trimmed};
 
 use super::stretch::{LEAST_HEARD_MS, Stretch};
@@ -93,7 +93,7 @@ impl Sizer {
 /// The entrances' figures are of `length_ms`. None if the liars could be all the routers that show the flood.
 pub fn size_of_entrances(
     scope: &Scope,
-    entrances: Vec<(RouterIndex, claim::Size)>,
+    entrances: Vec<(RouterIndex, shape::Size)>,
     length_ms: Ms,
 ) -> Option<Size> {
     let honest_pps =
@@ -106,7 +106,7 @@ pub fn size_of_entrances(
     });
     let is_guard =
         |router| scope.facts.groups.iter().any(|it| it.is_guard() && it.counts(&scope.routers[router]));
-    let add_up = |entrances: &[(RouterIndex, claim::Size)], liars| {
+    let add_up = |entrances: &[(RouterIndex, shape::Size)], liars| {
         let figures = entrances.iter().map(|&(router, size)| (is_guard(router), size));
         let [sure, reported] = [liars, 0].map(|liars| rate_of(trim::size(figures.clone(), liars)));
         Size { sure, reported }.max(Size { sure, reported: sure })
@@ -114,7 +114,7 @@ pub fn size_of_entrances(
     // A guard's router that carries the prefix and shows no flood may be hiding it. A standby is not.
     for &carrier in scope.facts.carriers.iter().filter(|_| scope.group.is_guard()) {
         if scope.group.counts(&scope.routers[carrier]) && clear.iter().all(|&(router, _)| router != carrier) {
-            clear.push((carrier, claim::Size::default()));
+            clear.push((carrier, shape::Size::default()));
         }
     }
     Some(add_up(&clear, scope.liars) + add_up(&faint, 0))

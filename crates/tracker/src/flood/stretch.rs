@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use floodwatch_model::claim::Size;
+use floodwatch_model::shape::Size;
 use floodwatch_rule::poisson::{self, Count};
 use floodwatch_rule::trim::{excess, honest_most, trimmed};
 

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use floodwatch_model::claim::Size;
 use floodwatch_model::run::{Handover, SizeNow};
+use floodwatch_model::shape::Size;
 use floodwatch_rule::tiers::Demand;
 use floodwatch_rule::trim::honest_most;
 

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use floodwatch_model::claim::Class;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::RunIds;
+use floodwatch_model::shape::Class;
 use floodwatch_model::time::Mono;
 use rustc_hash::{FxHashMap, FxHashSet};
 

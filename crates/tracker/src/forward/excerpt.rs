@@ -1,6 +1,6 @@
 //! What a sender holds of one router's samples of one key, and how it words them.
 
-use floodwatch_model::claim::Class;
+use floodwatch_model::shape::Class;
 
 use super::page::{
     Amount, ClassBaseline, Compact, Excerpt, KeyBaseline, LISTED_LENGTHS, LONGEST_SPAN_MS, LengthLevel, Rough,

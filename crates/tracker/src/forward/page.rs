@@ -1,7 +1,7 @@
 //! The bodies of the datagrams. Each is in postcard's encoding.
 
-use floodwatch_model::claim::Class;
 use floodwatch_model::names::VantageId;
+use floodwatch_model::shape::Class;
 use floodwatch_model::wire::runs::encoded_len;
 use floodwatch_model::wire::{DropReason, MAX_BODY};
 use ipnet::IpNet;

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use floodwatch_model::claim::Class;
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Boot, Incarnation, JudgeId, Owner, OwnerClock, RunIds};
+use floodwatch_model::shape::Class;
 use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_model::wire::MAX_BODY;
 use proptest::collection::vec;

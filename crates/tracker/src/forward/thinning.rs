@@ -6,7 +6,7 @@
 //!
 //! Each flood that a judge has named is thinned apart, like a class. So a loud one leaves a quiet neighbour its samples.
 
-use floodwatch_model::claim::CLASSES;
+use floodwatch_model::shape::CLASSES;
 
 use crate::chance::Dice;
 use crate::intake::Entry;

@@ -3,7 +3,7 @@
 //! Each router has its own rows, so a liar can poison only its own. A busy block is seldom seen by most of a
 //! thousand routers, and those share a pool, to which each can add only a few samples' worth.
 
-use floodwatch_model::claim::{CLASSES, Class, Shape};
+use floodwatch_model::shape::{CLASSES, Class, Shape};
 use floodwatch_rule::tiers::is_service;
 
 use super::areas::Areas;

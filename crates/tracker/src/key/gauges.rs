@@ -4,7 +4,7 @@
 //! poisoned baseline, so each of the f largest baselines drains only its own router's bucket.
 
 use branches::prefetch_read_data;
-use floodwatch_model::claim::{CLASSES, Class, Size};
+use floodwatch_model::shape::{CLASSES, Class, Size};
 
 use super::areas::AreaSet;
 use super::baselines::Baselines;

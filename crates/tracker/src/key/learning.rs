@@ -4,7 +4,7 @@
 //! then, and its track has taken its samples out of the log, so no flood becomes normal. A track takes the calm
 //! traffic of its classes too, so those stand still meanwhile. In the blocks around its victim they fade a little.
 
-use floodwatch_model::claim::{CLASSES, Class, Shape};
+use floodwatch_model::shape::{CLASSES, Class, Shape};
 
 use super::Key;
 use super::areas::area_of;

@@ -13,7 +13,7 @@ mod router_table;
 use std::ops::Range;
 
 use branches::prefetch_read_data;
-use floodwatch_model::claim::Class;
+use floodwatch_model::shape::Class;
 
 use self::baselines::Baselines;
 use self::gauges::Gauges;

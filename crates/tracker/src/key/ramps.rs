@@ -7,8 +7,8 @@
 //! A sender that hears a part of a cell cannot add up its growth. It holds each router to a part of the allowance, which
 //! only makes it forward the key. The judge is given the plain levels, and caps those as a whole.
 
-use floodwatch_model::claim::{Class, Shape};
 use floodwatch_model::groups::Limits;
+use floodwatch_model::shape::{Class, Shape};
 use floodwatch_rule::tiers::{self, Demand};
 use floodwatch_rule::trim::trimmed;
 

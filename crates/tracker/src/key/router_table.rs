@@ -4,7 +4,7 @@
 //! of the search, and the standard tables do not tell where an entry lies. This one probes linearly.
 
 use branches::prefetch_read_data;
-use floodwatch_model::claim::Class;
+use floodwatch_model::shape::Class;
 
 use crate::routers::RouterIndex;
 

@@ -1,6 +1,6 @@
 //! Each router's figures for one shape in one window: its samples, and how many of them are usual or explained.
 
-use floodwatch_model::claim::{Class, Shape, Size};
+use floodwatch_model::shape::{Class, Shape, Size};
 use floodwatch_rule::poisson::{Count, rise_nats};
 use floodwatch_rule::sieve::{self, Sieve, Sorted};
 use floodwatch_rule::tiers::{self, Demand};

@@ -13,7 +13,7 @@ pub mod timing;
 mod trial;
 pub mod window;
 
-use floodwatch_model::claim::{Shape, Size};
+use floodwatch_model::shape::{Shape, Size};
 use floodwatch_rule::tiers::{self, Demand};
 
 use self::anchor::Anchor;

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use floodwatch_model::claim::Size;
+use floodwatch_model::shape::Size;
 use floodwatch_rule::poisson::by_chance;
 use floodwatch_rule::tiers;
 use floodwatch_rule::trim::trimmed;

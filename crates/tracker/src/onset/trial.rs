@@ -3,7 +3,7 @@
 //! Every figure is trimmed by its own size, so a liar gains nothing by being loud in one and quiet in another.
 
 use floodwatch_model::attack::Vector;
-use floodwatch_model::claim::Size;
+use floodwatch_model::shape::Size;
 use floodwatch_rule::poisson::difference_nats;
 use floodwatch_rule::sources::Traffic;
 use floodwatch_rule::tiers::{self, Demand};

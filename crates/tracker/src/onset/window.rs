@@ -1,6 +1,6 @@
 //! Lays a key's log out by router, and cuts it into windows.
 
-use floodwatch_model::claim::{CLASSES, Class};
+use floodwatch_model::shape::{CLASSES, Class};
 use floodwatch_rule::survey::{Header, Survey};
 
 use super::Weighing;

@@ -1,7 +1,7 @@
 //! A sample's way through a shard. It counts for the narrowest flood that claims it. Otherwise it goes to its host and
 //! to each block around that: into the log if the key is followed, and else into the counters that pick keys.
 
-use floodwatch_model::claim::Class;
+use floodwatch_model::shape::Class;
 
 use super::picker::RECENT_S;
 use super::reviews::is_released;

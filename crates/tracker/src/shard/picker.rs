@@ -5,7 +5,7 @@
 //! table, so that the common classes do not blur the rare ones, in which a few samples are a flood.
 
 use branches::prefetch_read_data;
-use floodwatch_model::claim::{CLASSES, Class};
+use floodwatch_model::shape::{CLASSES, Class};
 
 use crate::chance::Digest;
 use crate::routers::MEMORY_MS;

@@ -1,6 +1,6 @@
 //! Finds the keys that a judge must weigh, and copies their samples out for the [forwarder](crate::forward).
 
-use floodwatch_model::claim::{Class, Shape};
+use floodwatch_model::shape::{Class, Shape};
 use floodwatch_rule::poisson::{Count, difference_nats, rise_nats};
 use floodwatch_rule::tiers::Demand;
 use floodwatch_rule::trim::trimmed;

@@ -1,6 +1,6 @@
 //! When each key learns, when it is given up, and what a change of the prefix list does to it.
 
-use floodwatch_model::claim::{CLASSES, Class};
+use floodwatch_model::shape::{CLASSES, Class};
 
 use super::picker::RECENT_S;
 use super::table::KeyId;

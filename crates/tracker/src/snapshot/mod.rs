@@ -3,11 +3,11 @@
 //! Rows are named by their routers, so any tracker can take those that are in its cell. What the routers share is
 //! divided by their number.
 
-mod former;
+mod means;
 mod restore;
 
-use floodwatch_model::claim::Class;
 use floodwatch_model::names::VantageId;
+use floodwatch_model::shape::Class;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -22,7 +22,7 @@ use crate::routers::Routers;
 use crate::shard::unwatched::Extent;
 use crate::shard::{Context, Shard};
 
-/// The first byte. The lower numbers are the formats of [`former`].
+/// The first byte. The lower numbers are those of earlier releases.
 const VERSION: u8 = 4;
 /// So many rows are copied in about a quarter of a millisecond. The rest of a key costs as much as a hundred.
 const SLICE_ROWS: usize = 16_384;
@@ -146,10 +146,9 @@ impl Snapshot {
         postcard::to_extend(self, vec![VERSION]).expect("all of it can be encoded")
     }
 
-    /// It also reads the baselines that earlier releases saved.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Unreadable> {
         let snapshot = match bytes.split_first().ok_or(Unreadable::Damaged)? {
-            (..VERSION, rest) => former::read(rest),
+            (..VERSION, _) => None,
             (&VERSION, rest) => postcard::from_bytes(rest).ok(),
             (&later, _) => return Err(Unreadable::Later(later)),
         };

@@ -1,6 +1,6 @@
 //! Takes a snapshot's baselines into a tracker, which may have its own for other routers.
 
-use floodwatch_model::claim::Class;
+use floodwatch_model::shape::Class;
 use rustc_hash::FxHashSet;
 
 use super::{SavedKey, Snapshot};

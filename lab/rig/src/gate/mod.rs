@@ -1,4 +1,4 @@
-//! The properties that a pipeline must have, each tried on a random story.
+//! The properties that Floodwatch must have, each tried on a random story.
 
 mod exports;
 mod faults;
@@ -10,7 +10,6 @@ mod work;
 use std::fmt;
 
 pub use self::story::Story;
-use crate::Pipeline;
 use crate::score::{Score, Wrong};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -44,20 +43,20 @@ impl Property {
     pub const ALL: [Self; 6] =
         [Self::Right, Self::Liars, Self::Intervals, Self::Faults, Self::Exports, Self::Work];
 
-    pub fn check(self, story: &Story, pipeline: Pipeline) -> Vec<Check> {
+    pub fn check(self, story: &Story) -> Vec<Check> {
         match self {
-            Self::Right => right(story, pipeline),
-            Self::Liars => liars::check(story, pipeline),
-            Self::Intervals => intervals::check(story, pipeline),
-            Self::Faults => faults::check(story, pipeline),
-            Self::Exports => exports::check(story, pipeline),
-            Self::Work => work::check(story, pipeline),
+            Self::Right => right(story),
+            Self::Liars => liars::check(story),
+            Self::Intervals => intervals::check(story),
+            Self::Faults => faults::check(story),
+            Self::Exports => exports::check(story),
+            Self::Work => work::check(story),
         }
     }
 }
 
-fn right(story: &Story, pipeline: Pipeline) -> Vec<Check> {
-    let outcome = story.scene().run(pipeline);
+fn right(story: &Story) -> Vec<Check> {
+    let outcome = story.scene().run();
     let (score, seconds) = (outcome.score(), story.action().start as u32..story.action().end as u32);
     let (count, inexact) = (score.floods.len(), score.floods.iter().filter(|flood| !flood.is_exact));
     let unknown = seconds.clone().map(f64::from).filter_map(|second| {

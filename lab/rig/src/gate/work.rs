@@ -9,7 +9,7 @@ use floodwatch_routers::traffic::flood;
 
 use super::{Check, Story};
 use crate::spans::Span;
-use crate::{Pipeline, WARM, Work};
+use crate::{WARM, Work};
 
 const VICTIMS: [u32; 2] = [300, 3000];
 /// Some 50 samples a second.
@@ -30,8 +30,8 @@ struct Cost {
     idle_tick: Duration,
 }
 
-pub(super) fn check(story: &Story, pipeline: Pipeline) -> Vec<Check> {
-    let [few, many] = VICTIMS.map(|victims| cost(story, pipeline, victims));
+pub(super) fn check(story: &Story) -> Vec<Check> {
+    let [few, many] = VICTIMS.map(|victims| cost(story, victims));
     let check = |name, figure: fn(&Cost) -> Duration, most: f64| {
         let ratio = figure(&many).div_duration_f64(figure(&few));
         let figures = format!(
@@ -50,11 +50,11 @@ pub(super) fn check(story: &Story, pipeline: Pipeline) -> Vec<Check> {
     ]
 }
 
-fn cost(story: &Story, pipeline: Pipeline, victims: u32) -> Cost {
+fn cost(story: &Story, victims: u32) -> Cost {
     let campaign =
         flood(Vector::Memcached, "172.0.0.0/8", VICTIM_PPS * f64::from(victims)).scattered(victims, 32);
     let campaign = campaign.falling(STEADY.end, FALLEN_SHARE).during(WARM..SETTLED.end);
-    let outcome = story.stage(SETTLED.end).with(campaign).run(pipeline);
+    let outcome = story.stage(SETTLED.end).with(campaign).run();
     let ticks = |span: Span| outcome.work[Work::tick_at(span.start)..Work::tick_at(span.end)].iter();
     let mut idle: Vec<_> = ticks(SETTLED).filter(|work| !work.has_logged).map(|work| work.servers).collect();
     idle.sort_unstable();

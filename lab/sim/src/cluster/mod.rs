@@ -95,7 +95,7 @@ impl Cluster {
         readers.loses_cursors = sabotage == Some(Sabotage::LostCursor);
         Self {
             network: Network::new(plan.delay(), plan.links_share_queues),
-            sites: Sites::new(&plan, now, &mut rng),
+            sites: Sites::new(&plan, now),
             owners: Vec::new(),
             insider: Insider::default(),
             faults: Vec::new(),
@@ -161,7 +161,7 @@ impl Cluster {
     }
 
     fn step_sites(&mut self) {
-        for (leaves, server, report) in self.sites.step(&self.plan, self.now, &mut self.rng) {
+        for (leaves, server, report) in self.sites.step(self.now) {
             let arrives = leaves.max(self.now) + self.network.draw_delay(&mut self.rng);
             self.agenda.add(arrives, Event::Input(server, Input::Report(report)));
         }
@@ -241,7 +241,7 @@ mod tests {
             (1, Harm::FailingSync, 3413, 3512),
         ];
         let mut rng = SmallRng::seed_from_u64(60_484_568);
-        let mut plan = Plan::draw(60_484_568, crate::pipeline(), Detector::Real, &mut rng);
+        let mut plan = Plan::draw(60_484_568, Detector::Real, &mut rng);
         let fault =
             |(server, harm, from, to)| plan.fault(server, harm, Span::new(T0 + ms(from), T0 + ms(to)));
         (plan.faults, plan.storm) = (schedule.map(fault).into(), Span::default());

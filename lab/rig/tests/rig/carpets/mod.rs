@@ -35,7 +35,7 @@ fn layouts(until_s: f64) -> impl Iterator<Item = Scene> {
 }
 
 fn run(scene: &Scene, traffic: impl IntoIterator<Item = Traffic>) -> Outcome {
-    scene.clone().with_all(traffic).run(Pipeline::Runs)
+    scene.clone().with_all(traffic).run()
 }
 
 fn syn(victim: &str, pps: f64) -> Traffic {

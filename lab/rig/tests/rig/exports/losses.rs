@@ -9,7 +9,7 @@ fn a_size_is_right_while_a_collector_drops_most_datagrams() {
         for loss in [0.3, 0.7] {
             println!("{loss:?}");
             let scene = scene(80.0).exporting(0..8, format, 5.0).with(forged(2e6, 35.0..50.0));
-            let outcome = scene.fault(34.0..58.0, Fault::Lossy(Collectors(0..1), loss)).run(Pipeline::Runs);
+            let outcome = scene.fault(34.0..58.0, Fault::Lossy(Collectors(0..1), loss)).run();
             assert_true_to(outcome.assert_one(HOST, 35.0..41.5, 52.0..70.0), 2e6, 35.0..50.0);
         }
     }
@@ -20,7 +20,7 @@ fn an_attack_ends_in_time_behind_routers_that_have_backed_off_to_1_in_131_072() 
     for format in [Format::Sflow, Format::IpfixPackets] {
         println!("{format:?}");
         let scene = scene(90.0).exporting(0..8, format, 0.0).with(forged(2e7, WARM..45.0));
-        let outcome = scene.backing_off(0..8, 32.0, 128).run(Pipeline::Runs);
+        let outcome = scene.backing_off(0..8, 32.0, 128).run();
         assert_true_to(outcome.assert_one(HOST, WARM..30.2, 47.0..62.0), 2e7, WARM..45.0);
     }
 }
@@ -36,7 +36,7 @@ fn on_a_path_that_always_loses_some_the_loss_of_all_long_flows_ends_no_attack() 
     for seed in 1..4 {
         // The flood's flows leave together, every 11 s.
         let outages = on_lossy_path(10, seed).fault(60.5..63.0, Fault::Silence(0..2));
-        let outcome = outages.fault(82.5..85.0, Fault::Silence(0..2)).run(Pipeline::Runs);
+        let outcome = outages.fault(82.5..85.0, Fault::Silence(0..2)).run();
         // It takes a timeout for the watermark, one for what may be lost, and the calm that ends a thin flood.
         outcome.assert_one(HOST, 50.0..74.0, 112.0..153.0);
     }
@@ -46,7 +46,7 @@ fn on_a_path_that_always_loses_some_the_loss_of_all_long_flows_ends_no_attack() 
 fn a_flood_that_stops_just_after_a_first_loss_ends_though_losses_go_on() {
     let scene = scene(110.0).exporting(0..8, Format::Netflow9, 10.0).with(long_flows(300, 1e6, 40.0..70.0));
     let losses = Fault::Exports { routers: 0..8, loss: 0.03, delay_s: 0.0 };
-    let outcome = scene.fault(65.0..110.0, losses).run(Pipeline::Runs);
+    let outcome = scene.fault(65.0..110.0, losses).run();
     assert_true_to(outcome.assert_one(HOST, 50.0..52.0, 72.0..100.0), 1e6, 40.0..70.0);
 }
 
@@ -57,7 +57,7 @@ fn the_samples_that_make_up_for_a_hole_make_no_peak() {
             println!("{format:?} from {onset_s} s");
             let scene =
                 scene(44.0).exporting(0..8, format, 0.0).with(forged(1.5e6, onset_s..40.0).through(0..3));
-            let outcome = scene.fault(35.0..35.9, Fault::Silence(0..8)).run(Pipeline::Runs);
+            let outcome = scene.fault(35.0..35.9, Fault::Silence(0..8)).run();
             assert_true_to(outcome.assert_one(HOST, onset_s..36.2, 42.0..43.5), 1.5e6, onset_s..40.0);
         }
     }
@@ -68,8 +68,7 @@ fn datagrams_that_overtake_each_other_are_no_loss() {
     for format in [Format::Ipfix, Format::Netflow9, Format::Netflow5] {
         println!("{format:?}");
         let scene = scene(70.0).exporting(0..8, format, 5.0).with(forged(2e6, 35.0..50.0));
-        let outcome =
-            scene.fault(34.0..70.0, Fault::Shuffled { routers: 0..8, within_s: 0.1 }).run(Pipeline::Runs);
+        let outcome = scene.fault(34.0..70.0, Fault::Shuffled { routers: 0..8, within_s: 0.1 }).run();
         assert_true_to(outcome.assert_one(HOST, 35.0..41.5, 52.0..66.0), 2e6, 35.0..50.0);
     }
 }
@@ -78,7 +77,7 @@ fn datagrams_that_overtake_each_other_are_no_loss() {
 fn assert_counted_once_when_overtaken(delay_s: f64) {
     let delay = Fault::Exports { routers: 0..8, loss: 0.0, delay_s };
     let scene = scene(50.0).carrier(|routers| routers.flush_ms = 100.0).fault(34.0..40.0, delay);
-    let outcome = scene.with(forged(1e5, WARM..46.0)).run(Pipeline::Runs);
+    let outcome = scene.with(forged(1e5, WARM..46.0)).run();
     assert!(outcome.assert_victims([HOST]).attacks()[0].peak.pps < 118_000, "it counts twice: {outcome}");
 }
 

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use floodwatch_routers::trial::SETTLE_S;
+use floodwatch_routers::SETTLE_S;
 use floodwatch_routers::{Event, EventKind, Player, Script};
 use floodwatch_synth::Scenario;
 use serde_json::{Value, json};

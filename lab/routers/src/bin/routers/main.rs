@@ -1,7 +1,6 @@
 //! Works with a scenario's routers without a cluster.
 
 mod dump;
-mod evaluate;
 
 use std::path::{Path, PathBuf};
 
@@ -21,8 +20,6 @@ enum Command {
         #[command(flatten)]
         changes: Changes,
     },
-    /// Play scenarios at the shipping collector and judges in virtual time, and say what they made of them
-    Evaluate(evaluate::Options),
 }
 
 #[derive(clap::Args)]
@@ -43,7 +40,6 @@ fn main() -> Result<()> {
                 Script::new(&scenario).with_context(|| format!("{} has no [routers]", file.display()))?;
             dump::write(&scenario, script.into(), &dir)
         }
-        Command::Evaluate(options) => evaluate::run(&options),
     }
 }
 
