@@ -7,6 +7,7 @@ pub mod export;
 pub mod finding;
 pub mod groups;
 pub mod growth;
+pub mod headers;
 pub mod ids;
 pub mod keys;
 pub mod link;
