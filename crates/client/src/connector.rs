@@ -22,11 +22,29 @@ use crate::Error;
 /// Under the 5 s after which servers close an idle connection, and far under a firewall's memory.
 const KEEP_IDLE: Duration = Duration::from_secs(4);
 
-/// For requests to `urls`. `ca_pem` is an authority, or a server's own certificate, to trust besides the
-/// system's.
+/// What a client shows to its servers, and how it knows them.
+pub struct Credentials {
+    pub headers: HeaderMap,
+    /// None if no URL has `https`.
+    pub tls: Option<ClientConfig>,
+}
+
+impl Credentials {
+    /// For requests to `urls`. `ca_pem` is an authority, or a server's own certificate, to trust besides the
+    /// system's.
+    pub fn new(urls: &[Url], token: Option<&str>, ca_pem: Option<&[u8]>) -> Result<Self> {
+        urls.iter().try_for_each(|url| check(url, token.is_some()))?;
+        let headers = token.map(bearer).transpose()?.unwrap_or_default();
+        let given = ca_pem.map(certificates).transpose().context("in the CA file")?.unwrap_or_default();
+        let tls = urls.iter().any(|url| url.scheme() == "https").then(|| tls(given)).transpose()?;
+        Ok(Self { headers, tls })
+    }
+}
+
+/// The arguments are those of [`Credentials::new`].
 pub fn connector(urls: &[Url], token: Option<&str>, ca_pem: Option<&[u8]>) -> Result<reqwest::Client, Error> {
     let build = || {
-        urls.iter().try_for_each(|url| check(url, token.is_some()))?;
+        let Credentials { headers, tls } = Credentials::new(urls, token, ca_pem)?;
         let addresses =
             urls.iter().filter_map(Address::of_url).map(|address| (address.host.to_string(), address));
         // A proxy from the environment could see the token, and may buffer a stream.
@@ -36,10 +54,9 @@ pub fn connector(urls: &[Url], token: Option<&str>, ca_pem: Option<&[u8]>) -> Re
             .pool_idle_timeout(KEEP_IDLE)
             .dns_resolver(Arc::new(Resolver(addresses.collect())))
             .tls_built_in_root_certs(false)
-            .default_headers(token.map(bearer).transpose()?.unwrap_or_default());
-        let given = ca_pem.map(certificates).transpose().context("in the CA file")?.unwrap_or_default();
-        if urls.iter().any(|url| url.scheme() == "https") {
-            builder = builder.use_preconfigured_tls(tls(given)?);
+            .default_headers(headers);
+        if let Some(tls) = tls {
+            builder = builder.use_preconfigured_tls(tls);
         }
         anyhow::Ok(builder.build()?)
     };

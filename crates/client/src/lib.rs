@@ -29,7 +29,7 @@ pub mod words;
 pub use arrival::{Arrival, Event};
 pub use attack_feed::{AttackFeed, AttackUpdate, OpenAttacks, begun};
 pub use board::{Board, is_confirmed};
-pub use connector::connector;
+pub use connector::{Credentials, connector};
 pub use error::Error;
 pub use feed::{Feed, Update};
 pub use follower::{Contents, Follower, RawEvent};

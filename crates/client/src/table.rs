@@ -162,11 +162,16 @@ pub(crate) fn status_line(at: UnixMs, status: &RegionStatus) -> String {
 
 /// Such as "syn on 203.0.113.0/24, 1.2 Mpps, 610.0 Mbit/s, 902 of 1250 witnesses".
 pub fn summary(evidence: &Evidence, most_targets: usize) -> String {
+    partial_summary(evidence, most_targets, evidence.targets.len())
+}
+
+/// For evidence that lists only the first of its `target_count` targets.
+pub fn partial_summary(evidence: &Evidence, most_targets: usize, target_count: usize) -> String {
     let mut text = evidence.kind.as_ref().map_or("flood".into(), words::word);
     for (k, target) in evidence.targets.iter().take(most_targets).enumerate() {
         _ = write!(text, "{} {target}", if k == 0 { " on" } else { "" });
     }
-    let more = and_more(evidence.targets.len().saturating_sub(most_targets));
+    let more = and_more(target_count.saturating_sub(most_targets));
     let Evidence { pps, bps, witnesses, roster, .. } = *evidence;
     format!("{text}{more}, {}, {witnesses} of {roster} witnesses", size(pps, bps))
 }

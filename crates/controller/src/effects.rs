@@ -41,7 +41,7 @@ impl Effects {
             withdrawn_ms: Some(self.now.wall),
             ..row
         });
-        self.facts.push(Fact::Past(withdrawn.clone()));
+        self.facts.push(Fact::Withdrawn(withdrawn.clone()));
         self.listing.add_past(withdrawn);
     }
 

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use smol_str::SmolStr;
 
 pub const MAX_ATTACKS_LISTED: usize = 32;
+pub const MAX_VICTIMS_NAMED: usize = 8;
 /// An alert that is not renewed ends after this, so none outlasts a dead controller for long.
 pub const ALERT_LIFETIME: Duration = Duration::from_secs(120);
 
@@ -158,13 +159,14 @@ pub struct Event {
     pub news: News,
     /// Whether this only says again what the output has acknowledged, in case it has forgotten.
     pub repeat: bool,
-    /// For an output that tells how things stand: those of the open attacks in the verdict's region.
+    /// For an output that tells how things stand: the first victims of the region's open attacks, and how many there are.
     pub victims: Vec<IpNet>,
+    pub victim_count: usize,
 }
 
 impl Event {
     pub fn new(news: News) -> Self {
-        Self { news, repeat: false, victims: Vec::new() }
+        Self { news, repeat: false, victims: Vec::new(), victim_count: 0 }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The rows that `floodwatch diversions` shows for this controller, and which of them have changed.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use floodwatch_model::controller_report::ListRow;
@@ -8,6 +8,7 @@ use floodwatch_model::mitigation::{Action, Diversion, DiversionState};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
 use floodwatch_routes::Match;
+use foldhash::HashMap;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -72,7 +73,7 @@ pub struct Listing {
     /// By the output's name.
     routes: HashMap<(SmolStr, Target), Row>,
     /// What reaches no output.
-    notes: BTreeMap<Source, Vec<Row>>,
+    notes: HashMap<Source, Vec<Row>>,
     past: VecDeque<Row>,
     /// By number. None for a row that has been removed.
     changed: BTreeMap<u64, Option<Row>>,
@@ -98,7 +99,7 @@ impl Listing {
     pub fn rows(&self) -> Vec<Arc<Diversion>> {
         let all = BTreeMap::from_iter(&self.routes)
             .into_values()
-            .chain(self.notes.values().flatten())
+            .chain(BTreeMap::from_iter(&self.notes).into_values().flatten())
             .chain(&self.past);
         all.map(|row| row.diversion.clone()).collect()
     }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwatch_model::time::{Mono, UnixMs};
+use foldhash::HashMap;
 use ipnet::IpNet;
 use smol_str::SmolStr;
 
@@ -26,7 +27,7 @@ pub struct Alerts {
     pub critical_bps: u64,
     /// Rises whenever an alert begins or ends. Sizes wait for the next repeat.
     pub revision: u64,
-    attacks: BTreeMap<Victim, (AlertKey, Sighting)>,
+    attacks: HashMap<Victim, (AlertKey, Sighting)>,
     /// The attacks of each alert, by size.
     alerts: BTreeMap<AlertKey, BTreeSet<(u64, IpNet)>>,
     /// The alerts that Alertmanager may have, and when each began.

@@ -5,13 +5,14 @@
 //! output never holds more than its budget. Each entry is filed in the indexes that apply to it, so no step scans.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwatch_model::mitigation::Diversion;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_routes::Family;
+use foldhash::HashMap;
 use smol_str::SmolStr;
 
 use super::entry::{Entry, Flight, Receipt, Tenure, Urgency};
@@ -46,17 +47,17 @@ pub struct Register {
     jobs: BTreeMap<Urgency, BTreeSet<Job>>,
     places: Budgets<Places>,
     unsaved: BTreeSet<Target>,
-    queued: BTreeSet<Target>,
-    uncarried: BTreeSet<Target>,
+    queued: usize,
+    uncarried: usize,
 }
 
 #[derive(Debug, Default)]
 struct Places {
     count: usize,
-    used: BTreeSet<Target>,
+    used: usize,
     waiting: BTreeSet<(Rank, Reverse<Target>)>,
-    /// Those that are being withdrawn, unless that has failed.
-    freeing: BTreeSet<Target>,
+    /// How many are being withdrawn, unless that has failed.
+    freeing: usize,
     /// Those that are only held or, with no rank, only tolerated.
     evictable: BTreeSet<(Option<Rank>, Target)>,
     evicted: BTreeSet<Target>,
@@ -99,7 +100,7 @@ impl Register {
         reason: Option<Reason>,
         effects: &mut Effects,
     ) {
-        if desired.queued.is_some() && self.queued.is_empty() {
+        if desired.queued.is_some() && self.queued == 0 {
             let key = if target.filter.is_some() { "max_rules" } else { "max_routes" };
             tracing::error!("{} must wait: output {} is at its {key}", target.prefix, self.output);
         }
@@ -318,16 +319,16 @@ impl Register {
     }
 
     pub fn used(&self) -> Budgets<usize> {
-        Budgets { routes: self.places.routes.used.len(), rules: self.places.rules.used.len() }
+        Budgets { routes: self.places.routes.used, rules: self.places.rules.used }
     }
 
     pub fn queued(&self) -> usize {
-        self.queued.len()
+        self.queued
     }
 
     /// Whether a route lacks a BGP session for its family.
     pub fn has_uncarried(&self) -> bool {
-        !self.uncarried.is_empty()
+        self.uncarried > 0
     }
 
     /// The one way in which an entry changes, so that the indexes, the state file and the listing all follow.
@@ -392,6 +393,7 @@ impl Register {
         change(self);
         for (target, entry) in entries {
             if self.output == old_name {
+                self.file(target, &entry, true);
                 self.entries.insert(target, entry);
                 self.change(target, effects, |_| {});
             } else {
@@ -408,6 +410,9 @@ impl Register {
         fn set<T: Ord>(index: &mut BTreeSet<T>, item: Option<T>, is_in: bool) {
             _ = item.map(|item| if is_in { index.insert(item) } else { index.remove(&item) });
         }
+        let count = |total: &mut usize, applies: bool| {
+            *total = if is_in { *total + usize::from(applies) } else { *total - usize::from(applies) };
+        };
         let rank = entry.desired.wanted.as_ref().map(|wanted| wanted.rank);
         if let Some((urgency, due)) = entry.job(self.stage, self.repeat) {
             let magnitude = Reverse(rank.map(|rank| (rank.class, rank.weight.checked_ilog10())));
@@ -416,18 +421,18 @@ impl Register {
             set(self.jobs.entry(urgency).or_default(), Some(job), is_in);
         }
         set(&mut self.unsaved, entry.waits_for_facts.map(|_| target), is_in);
-        set(&mut self.queued, entry.desired.queued.as_ref().map(|_| target), is_in);
+        count(&mut self.queued, entry.desired.queued.is_some());
         let places = self.places.of_mut(target);
         if entry.sent.is_none() {
             let waiting = entry.announceable(self.stage).map(|wanted| (wanted.rank, Reverse(target)));
             return set(&mut places.waiting, waiting, is_in);
         }
-        set(&mut places.used, Some(target), is_in);
+        count(&mut places.used, true);
         let is_carried = self.repeat.is_some() || self.carried.contains(&target.family());
-        set(&mut self.uncarried, (!is_carried).then_some(target), is_in);
+        count(&mut self.uncarried, !is_carried);
         set(&mut places.evicted, (entry.tenure == Tenure::Evicted).then_some(target), is_in);
         if entry.is_leaving(self.stage) {
-            set(&mut places.freeing, entry.retry.is_none().then_some(target), is_in);
+            count(&mut places.freeing, entry.retry.is_none());
         } else if rank.is_none_or(|rank| rank.class <= Class::Held) {
             set(&mut places.evictable, Some((rank, target)).filter(|_| self.stage != Stage::Starting), is_in);
         }
@@ -461,16 +466,16 @@ impl Places {
     /// failing withdrawals block.
     fn next_step(&self) -> Option<(Target, Step)> {
         let first = self.waiting.last().copied();
-        if let Some((_, Reverse(target))) = first.filter(|_| self.used.len() < self.count) {
+        if let Some((_, Reverse(target))) = first.filter(|_| self.used < self.count) {
             return Some((target, Step::Place));
         }
-        let lacking = (self.used.len() + self.waiting.len()).saturating_sub(self.count);
+        let lacking = (self.used + self.waiting.len()).saturating_sub(self.count);
         if lacking == 0 {
             return self.evicted.first().map(|&target| (target, Step::Spare));
         }
         let &(rank, target) = self.evictable.first()?;
         let is_outranked = rank.is_none() || first.is_some_and(|(first, _)| first.class > Class::Held);
-        (lacking > self.freeing.len() && is_outranked).then_some((target, Step::Evict))
+        (lacking > self.freeing && is_outranked).then_some((target, Step::Evict))
     }
 }
 

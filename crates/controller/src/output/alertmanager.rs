@@ -7,19 +7,16 @@
 use std::path::Path;
 
 use anyhow::{Result, anyhow};
-use floodwatch_client::table::{summary, timestamp};
+use floodwatch_client::table::{partial_summary, timestamp};
 use floodwatch_client::{clock, words};
 use floodwatch_model::names::list;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::verdict::{Evidence, Ruling, Verdict};
-use ipnet::IpNet;
 use serde_json::{Value, json};
 
 use super::webhook::Webhook;
-use crate::event::{ALERT_LIFETIME, Alert, AlertScope, Event, News, Sighting};
+use crate::event::{ALERT_LIFETIME, Alert, AlertScope, Event, MAX_VICTIMS_NAMED, News, Sighting};
 use crate::rules::Hook;
-
-const TARGETS_IN_SUMMARY: usize = 8;
 
 pub struct Alertmanager {
     webhook: Webhook,
@@ -36,24 +33,27 @@ impl Alertmanager {
         Ok(Self { webhook: Webhook::new(&hook, folder)?, page_url: page_url.trim_end_matches('/').into() })
     }
 
-    pub async fn deliver(&self, Event { news, victims, .. }: &Event) -> Result<()> {
+    pub async fn deliver(&self, event @ Event { news, .. }: &Event) -> Result<()> {
         let now = clock::now().wall;
         let alerts = match news {
-            News::Verdict(verdict) => vec![self.of_region(verdict, victims, now)],
+            News::Verdict(verdict) => vec![self.of_region(verdict, event, now)],
             News::Alerts(alerts) => alerts.iter().map(|alert| self.of_victims(alert, now)).collect(),
             _ => return Ok(()),
         };
         self.webhook.post(&alerts, &news.key()).await
     }
 
-    fn of_region(&self, verdict: &Verdict, victims: &[IpNet], now: UnixMs) -> Value {
+    fn of_region(&self, verdict: &Verdict, event: &Event, now: UnixMs) -> Value {
         let (region, decided) = (&verdict.region, verdict.epoch.start());
-        let targets = if victims.is_empty() { &verdict.evidence.targets } else { victims };
-        let evidence = Evidence { targets: targets.to_vec(), ..verdict.evidence };
+        let (targets, count) = match event.victim_count {
+            0 => (&verdict.evidence.targets, verdict.evidence.targets.len()),
+            count => (&event.victims, count),
+        };
+        let evidence = Evidence { targets: targets.clone(), ..verdict.evidence };
         let (ends, text) = match verdict.status {
             Ruling::Attack => (
                 now.max(decided) + ALERT_LIFETIME,
-                format!("{region} is under attack: {}", summary(&evidence, TARGETS_IN_SUMMARY)),
+                format!("{region} is under attack: {}", partial_summary(&evidence, MAX_VICTIMS_NAMED, count)),
             ),
             Ruling::Clear => (decided, format!("{region} is clear")),
         };

@@ -2,6 +2,7 @@
 
 mod alertmanager;
 mod command;
+mod endpoint;
 mod syslog;
 mod webhook;
 
@@ -14,6 +15,7 @@ use floodwatch_client::{clock, table};
 
 use self::alertmanager::Alertmanager;
 use self::command::Command;
+pub use self::endpoint::HttpEndpoint;
 pub use self::syslog::{Syslog, host_name};
 pub use self::webhook::{Busy, Webhook};
 use crate::delivery::Failure;

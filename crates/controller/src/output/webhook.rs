@@ -1,24 +1,21 @@
 //! Posts JSON to a URL.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, anyhow, bail};
-use floodwatch_config::{Url, read_text};
-use reqwest::header::{CONNECTION, HeaderMap, RETRY_AFTER};
-use reqwest::{RequestBuilder, Response, StatusCode};
+use anyhow::{Result, bail};
+use hyper::body::Incoming;
+use hyper::header::{HeaderMap, HeaderName, RETRY_AFTER};
+use hyper::{Response, StatusCode};
 use serde::Serialize;
 
-use super::Refused;
+use super::{HttpEndpoint, Refused};
 use crate::rules::Hook;
 
 /// A receiver that asks for longer is tried then all the same, since floods wait meanwhile.
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(300);
 
-pub struct Webhook {
-    http: reqwest::Client,
-    url: Url,
-}
+pub struct Webhook(HttpEndpoint);
 
 #[derive(Debug, thiserror::Error)]
 #[error("the answer was {status}, and asks for a pause of {} s", retry_after.as_secs())]
@@ -28,34 +25,24 @@ pub struct Busy {
 }
 
 impl Busy {
-    pub fn of(response: &Response) -> Option<Self> {
+    pub fn of(response: &Response<Incoming>) -> Option<Self> {
         let status = Some(response.status()).filter(|status| !status.is_success())?;
         Some(Self { status, retry_after: retry_after(response.headers(), SystemTime::now())? })
     }
 }
 
 impl Webhook {
-    pub fn new(Hook { url, token_file, ca_file }: &Hook, folder: &Path) -> Result<Self> {
-        let read =
-            |file: &Option<PathBuf>| file.as_ref().map(|file| read_text(&folder.join(file))).transpose();
-        let (token, ca) = (read(token_file)?, read(ca_file)?);
-        let urls = std::slice::from_ref(url);
-        let http = floodwatch_client::connector(urls, token.as_deref(), ca.as_deref().map(str::as_bytes))?;
-        Ok(Self { http, url: url.clone() })
+    pub fn new(hook: &Hook, folder: &Path) -> Result<Self> {
+        HttpEndpoint::new(hook, folder).map(Self)
     }
 
-    pub fn request(&self) -> RequestBuilder {
-        // Nothing tells a connection that a firewall has forgotten from a slow receiver, so none is used twice.
-        self.http.post(self.url.clone()).header(CONNECTION, "close")
+    pub async fn post(&self, body: &impl Serialize, key: &str) -> Result<()> {
+        let headers = HeaderMap::from_iter([(HeaderName::from_static("idempotency-key"), key.parse()?)]);
+        self.0.post(headers, serde_json::to_string(body)?, Self::check).await
     }
 
     /// Anything but a 2xx is a failure. A 4xx may come from a bad deployment, and must not lose an event.
-    pub async fn post(&self, body: &impl Serialize, key: &str) -> Result<()> {
-        // Many services put the secret in the URL, so it stays out of the log.
-        let response = match self.request().header("Idempotency-Key", key).json(body).send().await {
-            Err(error) if error.is_connect() => bail!(Refused(format!("{:#}", anyhow!(error.without_url())))),
-            outcome => outcome.map_err(reqwest::Error::without_url)?,
-        };
+    async fn check(response: Response<Incoming>) -> Result<()> {
         match (response.status(), Busy::of(&response)) {
             (status, _) if status.is_success() => Ok(()),
             (_, Some(busy)) => Err(busy.into()),

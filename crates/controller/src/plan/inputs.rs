@@ -51,9 +51,7 @@ impl Plan {
             open.filter_map(|attack| Some((victim_of(&attack.id, attack.victim)?, attack))).collect();
         let is_listed =
             |victim: &Victim| open.get(victim).is_some_and(|own| self.latest(&own.id, own.victim).is_some());
-        for victim in
-            Vec::from_iter(self.planner.victims().attacked().iter().filter(|own| !is_listed(own)).cloned())
-        {
+        for victim in Vec::from_iter(self.planner.victims().attacked().filter(|own| !is_listed(own))) {
             self.planner.end(&victim, None);
         }
         for (victim, listed) in open {
@@ -340,7 +338,7 @@ impl Plan {
         // A missed attack shares only in what is still granted.
         self.settle();
         let victims = self.planner.victims();
-        if victims.iter().len() - victims.attacked().len() >= MAX_ENDED_VICTIMS {
+        if victims.iter().len() - victims.attacked_count() >= MAX_ENDED_VICTIMS {
             self.catch_up();
             return false;
         }

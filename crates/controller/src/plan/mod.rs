@@ -21,7 +21,7 @@ use smol_str::SmolStr;
 use self::recovery::Recovery;
 use crate::delivery::{Delivery, Link, Outlet, Stage, Told, Trail};
 use crate::effects::Effects;
-use crate::event::{Ending, News};
+use crate::event::{Ending, MAX_VICTIMS_NAMED, News};
 use crate::planner::{Change, Planner, Reason, Settled, Source};
 use crate::rules::{Customers, Rules, Speaker, Verdicts};
 use crate::state::{Fact, Phase, Victim};
@@ -141,7 +141,7 @@ impl Plan {
     }
 
     fn alert_all(&mut self) {
-        self.alert(&self.planner.victims().attacked().clone());
+        self.alert(&Vec::from_iter(self.planner.victims().attacked()));
     }
 
     pub fn poll(&mut self) -> Outgoing {
@@ -157,9 +157,9 @@ impl Plan {
                 if let (News::Verdict(verdict), Verdicts::Latest) =
                     (&delivery.event.news, outlet.profile.verdicts)
                 {
-                    let attacked = self.planner.victims().attacked().iter();
-                    let in_region = attacked.filter(|victim| victim.region == verdict.region);
-                    delivery.event.victims = in_region.map(|victim| victim.net).collect();
+                    let attacked = self.planner.victims().attacked_in(&verdict.region);
+                    delivery.event.victim_count = attacked.len();
+                    delivery.event.victims = attacked.take(MAX_VICTIMS_NAMED).collect();
                 }
                 self.tickets += 1;
                 outgoing.deliveries.push(delivery);
@@ -208,7 +208,7 @@ impl Plan {
     pub fn needs_sizes(&self) -> bool {
         let has_alerts = self.outlets.values().any(|outlet| outlet.alerts.is_some());
         let may_act = self.rules().bounds.allowed().next().is_some();
-        (has_alerts || may_act) && !self.planner.victims().attacked().is_empty()
+        (has_alerts || may_act) && self.planner.victims().attacked_count() > 0
     }
 
     /// The rows of the list that have changed since the last call, by their numbers.

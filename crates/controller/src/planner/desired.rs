@@ -3,10 +3,11 @@
 //! [`desired`] builds the tables from nothing. The planner calls it at a start and a reload, and in between replaces
 //! the requests of one source at a time, which gives the same tables: `Planner::check_invariants` asserts that.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use floodwatch_model::mitigation::Action;
+use foldhash::HashMap;
 use ipnet::IpNet;
 use smol_str::SmolStr;
 
@@ -62,7 +63,7 @@ impl Tables {
         let output = |profile: &Profile| Output { profile: profile.clone(), table: Table::new(profile) };
         Self {
             outputs: rules.profiles.iter().map(|(name, profile)| (name.clone(), output(profile))).collect(),
-            requests: HashMap::new(),
+            requests: HashMap::default(),
             ordered: PrefixMap::default(),
             unextended: BTreeSet::new(),
         }
@@ -134,7 +135,7 @@ impl Tables {
         let is_undercut = |blackhole: &&Request| {
             let profile = &self.outputs[&blackhole.output].profile;
             let mut beside = self.outputs.values().filter(|other| other.profile.may_share_router(profile));
-            beside.any(|other| other.table.requests(target).any(diverts))
+            beside.any(|other| other.table.has_request(target, diverts))
         };
         let extend = |blackhole: &Request| {
             let mut extension = blackhole.clone();
@@ -175,8 +176,7 @@ impl Tables {
         self.outputs.get(&grant.output).is_some_and(|output| {
             output
                 .table
-                .requests(grant.target)
-                .any(|request| request.action() == grant.action && test(request))
+                .has_request(grant.target, |request| request.action() == grant.action && test(request))
         })
     }
 
@@ -209,7 +209,7 @@ impl Tables {
         for (output, mut reasons) in reasons {
             for &target in &targets {
                 let (desired, reason) = (self.get(&output, target), reasons.remove(&target));
-                if reason.is_some() || self.outputs[&output].table.requests(target).next().is_some() {
+                if reason.is_some() || self.outputs[&output].table.has_request(target, |_| true) {
                     changes.push(Change {
                         output: output.clone(),
                         target,

@@ -121,20 +121,13 @@ impl<'a> Case<'a> {
     }
 
     /// Takes one step for the parts of the victim that have it.
-    fn earn(
-        self,
-        step: &Step,
-        parts: &Vec<IpNet>,
-        output: &SmolStr,
-        releases: &[&Order],
-        earned: &mut Earned,
-    ) {
+    fn earn(self, step: &Step, parts: &[IpNet], output: &SmolStr, releases: &[&Order], earned: &mut Earned) {
         let Self { victim, attack, rules } = self;
         let action = step.measure.action;
         // Widening may close the gaps between the parts, so they are joined again after it.
         let widened = |is_confirmed| {
             let widen = |part| self.widen(part, step, &rules.profiles[output], is_confirmed);
-            IpNet::aggregate(&IpNet::aggregate(parts).into_iter().flat_map(widen).collect())
+            joined(joined(parts.to_vec()).into_iter().flat_map(widen).collect())
         };
         // A confirmation also lets what was proposed widen over neighbours whose policies ask for one.
         let (unasked, once_confirmed) = (widened(false), LazyCell::new(|| widened(true)));
@@ -293,4 +286,9 @@ impl<'a> Case<'a> {
         }
         prefixes
     }
+}
+
+/// The library takes thousands of instructions even for one prefix, which is nearly all that it would be given.
+fn joined(nets: Vec<IpNet>) -> Vec<IpNet> {
+    if nets.len() > 1 { IpNet::aggregate(&nets) } else { nets }
 }

@@ -4,13 +4,14 @@
 //! a restart neither starts a hold again nor cuts it short. A server that was just cut off still says `clear`, so a
 //! hold ends only once a read has shown that no attack was recorded within it.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_client::is_confirmed;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, Status};
+use foldhash::HashMap;
 
 use super::earned::Case;
 use crate::effects::Effects;
@@ -55,7 +56,7 @@ struct Proof {
 impl Holds {
     pub fn new(calms: BTreeMap<RegionName, Calm>) -> Self {
         let region = |(name, calm)| (name, Region { calm, saved: calm, ..Region::default() });
-        Self { regions: calms.into_iter().map(region).collect(), ends: HashMap::new() }
+        Self { regions: calms.into_iter().map(region).collect(), ends: HashMap::default() }
     }
 
     pub fn clock(&self, region: &RegionName) -> Duration {

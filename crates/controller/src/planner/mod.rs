@@ -11,6 +11,7 @@ mod grants;
 mod holds;
 mod orders;
 mod request;
+mod slot;
 mod table;
 mod victims;
 

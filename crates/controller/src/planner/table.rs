@@ -4,29 +4,25 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_model::mitigation::Action;
+use foldhash::HashMap;
 use ipnet::IpNet;
 
-use super::request::{Class, Desired, Ground, Rank, Reason, Request, Source, Standing, Wanted};
-use crate::event::{MAX_ATTACKS_LISTED, Route, Target};
+use super::request::{Class, Desired, Rank, Reason, Request, Source};
+use super::slot::Slot;
+use crate::event::Target;
 use crate::rules::{Budgets, Profile};
 use crate::state::{Grant, Victim};
 
 #[derive(Debug)]
 pub struct Table {
-    slots: BTreeMap<Target, Slot>,
+    slots: HashMap<Target, Slot>,
+    /// The prefixes of the slots that are for routes.
+    routes: BTreeSet<IpNet>,
     budgets: Budgets<Budget>,
     /// What a senior controller has at the same receiver. It only settles ties that the ranks leave open.
     senior: BTreeSet<Target>,
     /// The targets that may read differently now, each with the reason for any request that it lost.
     pub changed: BTreeMap<Target, Option<Reason>>,
-}
-
-#[derive(Debug, Default)]
-struct Slot {
-    requests: BTreeMap<Source, Vec<Request>>,
-    /// As it is filed in the budget. None if the target is only tolerated.
-    rank: Option<Rank>,
-    is_placed: bool,
 }
 
 #[derive(Debug, Default)]
@@ -67,85 +63,25 @@ pub struct Regrant {
     pub is_granted: bool,
 }
 
-impl Slot {
-    fn counted(&self) -> impl Iterator<Item = &Request> {
-        self.requests.values().flatten().filter(|request| request.counts())
-    }
-
-    /// A person's order goes before any policy, and then the sterner measure.
-    fn winner(&self) -> Option<&Request> {
-        self.counted().max_by_key(|request| {
-            (request.is_ordered(), request.action(), Reverse(request.route.measure.rate_bps), request.rank)
-        })
-    }
-
-    /// The newest of each action.
-    fn suspected(&self, is_earned: bool) -> Vec<Route> {
-        let mut newest = BTreeMap::<Action, &Route>::new();
-        for request in
-            self.requests.values().flatten().filter(|own| own.standing == Standing::Suspects { is_earned })
-        {
-            let known = newest.entry(request.action()).or_insert(&request.route);
-            if request.route.cause > known.cause {
-                *known = &request.route;
-            }
-        }
-        newest.into_values().cloned().collect()
-    }
-
-    fn wanted(&self) -> Option<Wanted> {
-        let winner = self.winner()?;
-        let is_held = |request: &Request| request.standing == Standing::Keeps { is_held: true };
-        let ground = |request: &Request| match (request.standing, request.rank.class) {
-            (Standing::Asks { .. }, Class::Open | Class::Ordered) => Ground::Ledger,
-            (Standing::Asks { .. }, _) => Ground::Present,
-            _ => Ground::Grant,
-        };
-        let alike = || self.counted().filter(|request| request.route.measure == winner.route.measure);
-
-        // If there are too many attacks to list, the open ones stay, and then the newest.
-        let mut listed = BTreeSet::new();
-        for request in self.counted() {
-            listed.extend(request.route.attacks.iter().map(|id| (!is_held(request), id.seq, id)));
-            if listed.len() > MAX_ATTACKS_LISTED {
-                listed.pop_first();
-            }
-        }
-        let mut customers = [winner].into_iter().chain(self.counted());
-        let newest = self.counted().max_by_key(|request| &request.route.cause)?;
-        let mut route = Route {
-            cause: newest.route.cause.clone(),
-            attacks: listed.into_iter().map(|(_, _, id)| id.clone()).collect(),
-            customer: customers.find_map(|request| request.route.customer.clone()),
-            ..winner.route.clone()
-        };
-        route.sort_attacks();
-        Some(Wanted {
-            route,
-            rank: self.rank?,
-            ground: alike().map(ground).max()?,
-            is_only_ordered: alike().all(Request::is_ordered),
-            held_until: newest.held_until,
-            is_held: self.counted().all(is_held),
-            unmatched: self.counted().filter_map(|request| request.unmatched.clone()).collect(),
-        })
-    }
-}
-
 impl Table {
     pub fn new(profile: &Profile) -> Self {
         let budgets = profile.budgets().map(|places| Budget { places, ..Budget::default() });
-        Self { slots: BTreeMap::new(), budgets, senior: BTreeSet::new(), changed: BTreeMap::new() }
+        Self {
+            slots: HashMap::default(),
+            routes: BTreeSet::new(),
+            budgets,
+            senior: BTreeSet::new(),
+            changed: BTreeMap::new(),
+        }
     }
 
     /// Replaces what `source` asks for `target`. It takes effect in `admit`.
     pub fn set(&mut self, target: Target, source: &Source, requests: Vec<Request>, reason: Option<&Reason>) {
-        let slot = self.slots.entry(target).or_default();
-        if requests.is_empty() {
-            slot.requests.remove(source);
-        } else {
-            slot.requests.insert(source.clone(), requests);
-        }
+        let slot = self.slots.entry(target).or_insert_with(|| {
+            self.routes.extend(target.filter.is_none().then_some(target.prefix));
+            Slot::default()
+        });
+        slot.set(source, requests);
         let known = self.changed.entry(target).or_default();
         *known = reason.cloned().or(known.take());
     }
@@ -212,15 +148,18 @@ impl Table {
         if let Some(rank) = slot.rank {
             budget.list(slot.is_placed).remove(&Priority::new(rank, target));
         }
-        slot.rank = slot.counted().map(|request| request.rank).max();
+        slot.rank = slot.leaders().rank();
         // Only a grant makes an incumbent, so that a table which is built afresh has the same ones.
-        let is_incumbent = slot.counted().any(Request::is_granted);
+        let is_incumbent = slot.select(Request::is_granted).next().is_some();
         slot.is_placed = is_incumbent;
         if let Some(rank) = slot.rank {
             budget.list(slot.is_placed).insert(Priority::new(rank, target));
         }
-        if slot.requests.is_empty() {
+        if slot.is_empty() {
             self.slots.remove(&target);
+            if target.filter.is_none() {
+                self.routes.remove(&target.prefix);
+            }
         }
     }
 
@@ -231,15 +170,14 @@ impl Table {
     pub fn regrants(&self) -> Vec<Regrant> {
         let mut regrants = Vec::new();
         for slot in self.changed.keys().filter_map(|target| self.slots.get(target)) {
-            let is_blackholed = slot.winner().is_some_and(|winner| winner.action() == Action::Blackhole);
-            for (source, requests) in &slot.requests {
-                let Source::Victim(victim) = source else { continue };
-                for request in requests.iter().filter(|request| request.counts()) {
-                    let is_granted =
-                        slot.is_placed && (is_blackholed || request.action() != Action::Blackhole);
-                    if is_granted != request.is_granted() {
-                        regrants.push(Regrant { victim: victim.clone(), grant: request.grant(), is_granted });
-                    }
+            let is_blackholed = slot.leaders().winner().is_some_and(|own| own.action() == Action::Blackhole);
+            let is_admitted = |request: &Request| {
+                slot.is_placed && (is_blackholed || request.action() != Action::Blackhole)
+            };
+            for (source, request) in slot.select(|own| own.counts() && is_admitted(own) != own.is_granted()) {
+                if let Source::Victim(victim) = source {
+                    let (victim, is_granted) = (victim.clone(), is_admitted(request));
+                    regrants.push(Regrant { victim, grant: request.grant(), is_granted });
                 }
             }
         }
@@ -248,18 +186,20 @@ impl Table {
 
     pub fn get(&self, target: Target) -> Desired {
         let Some(slot) = self.slots.get(&target) else { return Desired::default() };
-        let mut wanted = slot.wanted();
+        let leaders = slot.leaders();
+        let mut wanted = leaders.wanted();
         let queued = wanted.take_if(|_| !slot.is_placed);
         Desired {
             wanted,
             queued: queued.map(|queued| (queued.route, "the output's budget is full")),
-            tolerated: slot.suspected(true),
-            suspected: slot.suspected(false),
+            tolerated: leaders.suspected(true),
+            suspected: leaders.suspected(false),
         }
     }
 
-    pub fn requests(&self, target: Target) -> impl Iterator<Item = &Request> {
-        self.slots.get(&target).into_iter().flat_map(|slot| slot.requests.values().flatten())
+    /// `test` must not look at a request's weight or age.
+    pub fn has_request(&self, target: Target, test: impl Fn(&Request) -> bool) -> bool {
+        self.slots.get(&target).is_some_and(|slot| slot.select(&test).next().is_some())
     }
 
     pub fn is_placed(&self, target: Target) -> bool {
@@ -272,9 +212,7 @@ impl Table {
 
     /// The prefixes of the routes that are asked for inside `wide`, and its own.
     pub fn routes_inside(&self, wide: IpNet) -> impl Iterator<Item = IpNet> {
-        let following = self.slots.range(Target::route(wide)..).map(|(target, _)| target);
-        let inside = following.take_while(move |target| wide.contains(&target.prefix));
-        inside.filter(|target| target.filter.is_none()).map(|target| target.prefix)
+        self.routes.range(wide..).copied().take_while(move |prefix| wide.contains(prefix))
     }
 }
 

@@ -1,10 +1,11 @@
 //! The state of every victim, with the indexes that let an input touch only the victims that it names.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::Mono;
+use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 
 use crate::rules::PrefixMap;
@@ -14,13 +15,15 @@ use crate::state::{Phase, Victim, VictimState};
 pub struct Victims {
     states: HashMap<Victim, Box<VictimState>>,
     by_net: PrefixMap<Vec<Victim>>,
-    /// Those with an open attack, and those with an unconfirmed flood.
-    attacked: BTreeSet<Victim>,
+    /// Those with an open attack.
+    attacked: BTreeMap<RegionName, BTreeSet<IpNet>>,
     unconfirmed: BTreeSet<Victim>,
     /// The attacks whose first verdict has not been read.
     undated: BTreeMap<RegionName, BTreeSet<AttackId>>,
     waits: HashMap<Victim, Wait>,
     waits_by_end: BTreeSet<(Mono, Victim)>,
+    /// Those that wait, and whose attack is undated.
+    dating: HashSet<Victim>,
 }
 
 /// An open attack is not acted on yet. Meanwhile it only keeps what is granted.
@@ -62,8 +65,18 @@ impl Victims {
         self.by_net.overlapping(net).flatten()
     }
 
-    pub fn attacked(&self) -> &BTreeSet<Victim> {
-        &self.attacked
+    pub fn attacked(&self) -> impl Iterator<Item = Victim> {
+        self.attacked.iter().flat_map(|(region, nets)| {
+            nets.iter().map(|&net| Victim { net, region: region.clone(), is_confirmed: true })
+        })
+    }
+
+    pub fn attacked_count(&self) -> usize {
+        self.attacked.values().map(BTreeSet::len).sum()
+    }
+
+    pub fn attacked_in(&self, region: &RegionName) -> impl ExactSizeIterator<Item = IpNet> {
+        self.attacked.get(region).map(BTreeSet::iter).unwrap_or_default().copied()
     }
 
     pub fn unconfirmed(&self) -> &BTreeSet<Victim> {
@@ -84,11 +97,17 @@ impl Victims {
     }
 
     pub fn set(&mut self, victim: &Victim, state: Option<VictimState>) {
-        let open = if victim.is_confirmed { &mut self.attacked } else { &mut self.unconfirmed };
-        if state.as_ref().is_some_and(|state| state.phase == Phase::Open) {
-            open.insert(victim.clone());
-        } else {
-            open.remove(victim);
+        let is_open = state.as_ref().is_some_and(|state| state.phase == Phase::Open);
+        if is_open != self.is_open(victim) {
+            let attacked = self.attacked.entry(victim.region.clone()).or_default();
+            match (victim.is_confirmed, is_open) {
+                (true, true) => attacked.insert(victim.net),
+                (true, false) => attacked.remove(&victim.net),
+                (false, true) => self.unconfirmed.insert(victim.clone()),
+                (false, false) => self.unconfirmed.remove(victim),
+            };
+        }
+        if !is_open {
             self.set_wait(victim, None);
         }
         let old = self.states.remove(victim);
@@ -102,6 +121,15 @@ impl Victims {
         }
         undated.extend(state.latest.id.clone().filter(|_| state.latest.is_undated));
         self.states.insert(victim.clone(), state.into());
+        self.note_dating(victim);
+    }
+
+    fn note_dating(&mut self, victim: &Victim) {
+        if self.waits.contains_key(victim) && self.get(victim).is_some_and(|state| state.latest.is_undated) {
+            self.dating.insert(victim.clone());
+        } else {
+            self.dating.remove(victim);
+        }
     }
 
     pub fn awaited(&self, victim: &Victim) -> Option<Awaited> {
@@ -116,6 +144,7 @@ impl Victims {
             self.waits.insert(victim.clone(), wait);
             self.waits_by_end.insert((wait.until, victim.clone()));
         }
+        self.note_dating(victim);
     }
 
     /// Those that have waited long enough.
@@ -126,7 +155,6 @@ impl Victims {
 
     /// Whether an attack is waiting whose first verdict has not been read.
     pub fn is_dating(&self) -> bool {
-        self.undated().next().is_some()
-            && self.waits.keys().any(|victim| self.get(victim).is_some_and(|state| state.latest.is_undated))
+        !self.dating.is_empty()
     }
 }

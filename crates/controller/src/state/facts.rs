@@ -1,6 +1,7 @@
 //! What the controller remembers through a crash, as facts of which the last word counts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use floodwatch_migrate::controller::Migrated;
 use floodwatch_model::mitigation::{Diversion, Order};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Epoch, UnixMs};
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
@@ -93,7 +95,8 @@ pub enum Fact {
     Orders(Vec<Order>),
     /// The highest `id` of an order that has been read.
     LastOrder(u64),
-    /// It replaces one that differs only in its attacks.
+    Withdrawn(Arc<Diversion>),
+    /// A withdrawn route too, but it replaces any that differs only in its attacks.
     Past(Arc<Diversion>),
     Customers(Customers),
     /// By how many milliseconds the cluster's time is ahead of this machine's.
@@ -107,12 +110,12 @@ pub enum Fact {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct State {
-    pub victims: BTreeMap<Victim, VictimState>,
+    pub victims: HashMap<Victim, VictimState>,
     pub calms: BTreeMap<RegionName, Calm>,
-    pub routes: BTreeMap<(SmolStr, Target), Sent>,
-    pub strays: BTreeMap<(SmolStr, Target), Vec<Sent>>,
+    pub routes: HashMap<(SmolStr, Target), Sent>,
+    pub strays: HashMap<(SmolStr, Target), Vec<Sent>>,
     pub receivers: BTreeMap<SmolStr, SmolStr>,
-    pub marks: BTreeMap<(Option<SmolStr>, RegionName), Mark>,
+    pub marks: HashMap<(Option<SmolStr>, RegionName), Mark>,
     pub orders: Vec<Order>,
     pub last_order: Option<u64>,
     pub customers: Customers,
@@ -146,7 +149,7 @@ impl State {
     }
 
     pub fn apply(&mut self, fact: Fact) {
-        fn set<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) {
+        fn set<K: Eq + Hash, V>(map: &mut HashMap<K, V>, key: K, value: Option<V>) {
             _ = match value {
                 Some(value) => map.insert(key, value),
                 None => map.remove(&key),
@@ -158,7 +161,7 @@ impl State {
                 set(&mut self.strays, (output, target), Some(strays).filter(|strays| !strays.is_empty()));
             }
             Fact::Receivers(receivers) => self.receivers = receivers,
-            Fact::Calm(region, calm) => set(&mut self.calms, region, Some(calm)),
+            Fact::Calm(region, calm) => _ = self.calms.insert(region, calm),
             Fact::Route(output, target, sent) => set(&mut self.routes, (output, target), sent),
             Fact::Mark(reader, region, mark) => set(&mut self.marks, (reader, region), mark),
             Fact::Orders(orders) => self.orders = orders,
@@ -176,8 +179,11 @@ impl State {
                 };
                 match self.past.iter_mut().find(is_same) {
                     Some(known) => *known = diversion,
-                    None => self.past.push_back(diversion),
+                    None => self.apply(Fact::Withdrawn(diversion)),
                 }
+            }
+            Fact::Withdrawn(diversion) => {
+                self.past.push_back(diversion);
                 self.past.drain(..self.past.len().saturating_sub(MOST_PAST));
             }
         }

@@ -5,9 +5,9 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow};
 use floodwatch_config::read_text;
 use floodwatch_model::time::UnixMs;
+use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue};
 use minijinja::filters::urlencode;
 use minijinja::{AutoEscape, Environment, UndefinedBehavior, Value};
-use reqwest::header::{CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue};
 
 use super::Rejected;
 use super::web::Web;

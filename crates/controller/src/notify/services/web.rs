@@ -4,12 +4,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use floodwatch_config::{Address, Url};
-use reqwest::header::HeaderMap;
-use reqwest::{RequestBuilder, StatusCode};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::{HeaderMap, Response, StatusCode};
 use serde_json::Value;
 
 use super::Rejected;
-use crate::output::{Busy, Webhook};
+use crate::output::{Busy, HttpEndpoint};
 use crate::rules::Hook;
 
 /// Slack's and PagerDuty's. No other answer is quoted, since it may echo the URL, a header or a key.
@@ -25,7 +26,7 @@ const KNOWN_REASONS: [&str; 9] = [
     "Invalid routing key",
 ];
 
-pub struct Web(Webhook);
+pub struct Web(HttpEndpoint);
 
 impl Web {
     pub fn new(
@@ -34,7 +35,7 @@ impl Web {
         ca_file: Option<PathBuf>,
         folder: &Path,
     ) -> Result<Self> {
-        Ok(Self(Webhook::new(&Hook { url: url.context("it needs url")?, token_file, ca_file }, folder)?))
+        Ok(Self(HttpEndpoint::new(&Hook { url: url.context("it needs url")?, token_file, ca_file }, folder)?))
     }
 
     pub fn check_is_private(url: &Url, secret: &str) -> Result<()> {
@@ -45,21 +46,19 @@ impl Web {
 
     /// Returns the start of the answer, which must not be quoted.
     pub async fn post_json(&self, body: &Value) -> Result<String> {
-        answer_to(self.0.request().json(body)).await
+        self.post(HeaderMap::new(), body.to_string()).await
     }
 
     pub async fn post(&self, headers: HeaderMap, body: String) -> Result<String> {
-        answer_to(self.0.request().headers(headers).body(body)).await
+        self.0.post(headers, body, read).await
     }
 }
 
-async fn answer_to(request: RequestBuilder) -> Result<String> {
-    // The URL may be the secret.
-    let mut response = request.send().await.map_err(reqwest::Error::without_url)?;
+async fn read(mut response: Response<Incoming>) -> Result<String> {
     if let Some(busy) = Busy::of(&response) {
         bail!(busy);
     }
-    let start = response.chunk().await.ok().flatten().unwrap_or_default();
+    let start = response.frame().await.and_then(|frame| frame.ok()?.into_data().ok()).unwrap_or_default();
     let text = String::from_utf8_lossy(&start).trim().to_owned();
     let reason = if KNOWN_REASONS.contains(&text.as_str()) { format!(": {text}") } else { String::new() };
     let why = |status| format!("the answer was {status}{reason}");
