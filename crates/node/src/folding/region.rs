@@ -164,6 +164,10 @@ impl FoldedRegion {
         if let Some(ledger) = ledger {
             self.own.outbox.on_receipt(time.mono, receipt(state, ledger, time, self.own.me));
         }
+        let is_doubted = state.senders().get(&self.own.me).is_some_and(|me| me.doubted_at.is_some());
+        if is_doubted && state.active_runs_of(self.own.me).next().is_some() {
+            self.own.outbox.hasten_heartbeat(time.mono);
+        }
         if self.own.has_news(state) { self.own.outbox.poll(time.mono) } else { Vec::new() }
     }
 

@@ -112,6 +112,8 @@ pub struct SenderState {
     pub is_behind: bool,
     /// When this or the round changes, the victims of its active runs become due for review.
     pub is_live: bool,
+    /// When another judge heard the end of a flood that this one follows. It must then speak often to stay live.
+    pub doubted_at: Option<Uptime>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

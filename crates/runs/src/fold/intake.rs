@@ -11,7 +11,7 @@ use floodwatch_record::folded::{Admission, HeldRun, Position, SenderState, Victi
 use super::context::{Context, FoldTime};
 use super::senders::Senders;
 use crate::inbox::Arrival;
-use crate::{DATING_ERROR, IDLE_HEARTBEAT, Inbox, Priority};
+use crate::{DATING_ERROR, HEARTBEAT, IDLE_HEARTBEAT, Inbox, Priority};
 
 /// What holding a victim takes beside its runs.
 pub(super) const VICTIM_BYTES: usize = 48;
@@ -140,8 +140,11 @@ impl News {
         }
         let current_at = correct(batch.heartbeat.current_at).max(known.unwrap_or_default().current_at);
         let is_behind = batch.heartbeat.current_at + LEASE / 4 < batch.heartbeat.at;
-        senders
-            .put(sender, SenderState { marks, heard_at: now.uptime, current_at, is_behind, is_live: true });
+        let doubted_at = known.and_then(|state| state.doubted_at).filter(|&at| now.uptime < at + HEARTBEAT);
+        senders.put(
+            sender,
+            SenderState { marks, heard_at: now.uptime, current_at, is_behind, is_live: true, doubted_at },
+        );
 
         let watched = batch.heartbeat.watched.iter();
         self.watched

@@ -101,6 +101,7 @@ pub fn fold(context: &Context, inbox: &Inbox) -> Option<Fold> {
         news.add(arrival, context.time, fold.position, &mut senders);
     }
     senders.expire(fold.position, |owner| !context.is_roster_behind() && context.roster.has_lost(owner));
+    news.runs.values().flatten().for_each(|held| senders.doubt_other_judges(&held.run, fold.position));
     for (_, victim) in due(fold.position).take(1 + room_bytes / REVIEW_BYTES) {
         news.runs.entry(victim).or_default();
     }

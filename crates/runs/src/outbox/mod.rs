@@ -136,6 +136,11 @@ impl Outbox {
         self.untold_watch.add(Watched { cell, period: period.hull(Period { until: period.from, ..period }) });
     }
 
+    /// For an owner that the ledger doubts, and gives only a lease.
+    pub fn hasten_heartbeat(&mut self, now: Mono) {
+        self.last_heartbeat.take_if(|last| now.since(last.at) >= LEASE / 4);
+    }
+
     pub fn has_watched(&self) -> bool {
         !self.watched_until.is_empty()
     }
