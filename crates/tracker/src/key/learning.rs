@@ -187,7 +187,7 @@ impl Key {
     /// Keeps the rows that matter, and moves the others into the pool.
     fn pool_seldom_rows(&mut self, learned: Vec<Learned>, routers: &Routers, groups: &[Group], gain: Gain) {
         let policy = self.policy();
-        let weight_of = |row: &Row| policy.thinned(row.class, routers[row.router].weight);
+        let weight_of = |row: &Row| policy.thinned(row.class, routers[row.router].learned_weight());
         let mut largest = [[0.0f32; ALWAYS_OWN]; CLASSES];
         for Learned { row, .. } in &learned {
             let mut rate = row.level.usual() / weight_of(row);

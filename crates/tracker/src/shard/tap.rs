@@ -16,7 +16,7 @@ use crate::listings::Terms;
 use crate::onset::Weighing;
 use crate::onset::finding::Role;
 use crate::onset::window::{RouterSamples, Window};
-use crate::routers::MEMORY_MS;
+use crate::routers::{MEMORY_MS, Router};
 use crate::sampling::floor_seconds;
 use crate::time::{Ms, WINDOWS_MS, seconds};
 
@@ -129,11 +129,22 @@ fn has_risen(window: &Window, class: Class) -> bool {
     let is_fragment = |class| matches!(class, Class::Amplified | Class::Head | Class::Tail);
     let counts = |other: Class| other == class || is_fragment(other) && is_fragment(class);
     let entries = window.routers.iter().flat_map(|own| own.entries).filter(|entry| counts(entry.class));
+    // A router's latest weight may be that of a moment's overload. One with no sample is taken to have backed off no
+    // further in the window than those that have some.
+    let usual_weight = |router: &Router| policy.thinned(class, router.learned_weight());
+    let backoff =
+        entries.clone().map(|it| it.weight / usual_weight(&window.of.routers[it.router])).sum::<f32>()
+            / entries.clone().count() as f32;
     let floor_s: f32 = entries.map(|entry| floor_seconds(entry.weight, entry.length)).sum();
     let count = |own: &RouterSamples| {
         let weights = own.entries.iter().filter(|entry| counts(entry.class)).map(|entry| entry.weight);
         let samples = weights.clone().count() as f32;
-        let weight = (weights.sum::<f32>() / samples).max(policy.thinned(class, own.router.weight));
+        let weight = match samples > 0.0 {
+            true => weights.sum::<f32>() / samples,
+            false => {
+                policy.thinned(class, own.router.weight).min(usual_weight(own.router) * backoff.max(1.0))
+            }
+        };
         let pps: f32 = own.rows.iter().filter(|row| counts(row.class)).map(|row| row.baseline_pps).sum();
         Count { samples, expected: pps * window.seconds() / weight }
     };
