@@ -62,27 +62,36 @@ impl Draft {
             || !is_flooded && self.unsent.len() >= PAGE_OF_SAMPLES
     }
 
-    /// The window in about `most` samples. The new ones get three quarters of that, or more if the rest need less.
-    pub fn take_samples(
+    /// Brings the window down to about `most` samples, and says how many of those are new. They get three quarters of the
+    /// room, or more if the rest need less.
+    pub fn thin_for_sending(
         &mut self,
         now: Ms,
         key: Prefix,
         most: usize,
         is_lossy: bool,
         dice: &mut Dice,
-    ) -> Vec<Compact> {
+    ) -> usize {
         forget_old(&mut self.sent, now);
         forget_old(&mut self.unsent, now);
         let most = most.min(Excerpt::most_samples(key));
         thin(&mut self.sent, most.saturating_sub(self.unsent.len()).max(most / 4), is_lossy, now, dice);
         thin(&mut self.unsent, most.saturating_sub(self.sent.len()), is_lossy, now, dice);
+        let fresh = self.unsent.len();
         self.sent.extend(self.unsent.drain(..).map(|held| Held { since: now, ..held }));
         self.sent.drain(..self.sent.len().saturating_sub(Excerpt::most_samples(key)));
 
         let kept_share = ((self.sent_at - now) as f32 / RECENT_MS as f32).exp();
         self.recent_packets = self.recent_packets * kept_share + std::mem::take(&mut self.unsent_packets);
         self.sent_at = now;
-        self.sent.iter().map(|held| compact(now, key, held)).collect()
+        fresh
+    }
+
+    pub fn latest(&self, now: Ms, key: Prefix, count: usize) -> Vec<Compact> {
+        self.sent[self.sent.len().saturating_sub(count)..]
+            .iter()
+            .map(|held| compact(now, key, held))
+            .collect()
     }
 }
 

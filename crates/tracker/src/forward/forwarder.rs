@@ -1,17 +1,21 @@
 //! The sender's side: which excerpts there are, and when each is sent.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use floodwatch_model::run::Handover;
 use floodwatch_model::time::Mono;
-use floodwatch_model::wire::MAX_BODY;
 use rustc_hash::FxHashMap;
 
 use super::carriers;
-use super::excerpt::{Draft, baseline_of};
+use super::excerpt::baseline_of;
 use super::line::Line;
 use super::loss::Loss;
-use super::page::{Amount, Excerpt, Item, Judgment, Progress, Question, SamplesPage, WeighedPage};
+use super::page::{Amount, Excerpt, Item, Judgment, Progress, Question, WeighedPage};
+use super::pager::{Outgoing, Pager};
+use super::rise::{
+    ANSWER_LASTS_MS, ASK_MS, Forwarded, REPEAT_MS, Rise, UNANSWERED_REPEAT_MS, next_blind_repeat_at,
+    next_multiple,
+};
 use super::thinning::Held;
 use crate::chance::{Dice, Digest, Digester};
 use crate::classes::ClassSet;
@@ -29,31 +33,18 @@ pub const TAIL_MS: Ms = WINDOWS_MS[2];
 const SWEEP_MS: Ms = 480;
 /// Pages are written no more often than this, so that news shares them.
 const ROUND_MS: Ms = 4;
-/// How often an excerpt with no news is repeated: while no judge has answered its first pages, while pages are being
-/// lost, and otherwise. With 95% lost, one of the first 50 repeats reaches one of three judges 9,995 times in 10,000.
-const FIRST_REPEAT_MS: Ms = 8;
-const FIRST_REPEATS: Ms = 50;
-const UNANSWERED_REPEAT_MS: Ms = 24;
-const REPEAT_MS: Ms = 120;
+/// An excerpt that is sent anyway goes whole after this long, so that its baseline stays fresh. Any goes after the longer
+/// time, before the judges forget it.
+const WHOLE_AFTER_MS: [Ms; 2] = [3000, LONGEST_WINDOW_MS - TAIL_MS];
 /// How often the routers' progress is sent while no key has risen.
 const QUIET_REPEAT_MS: Ms = 960;
 /// The progress of so few routers goes with every round.
 const FEW_ROUTERS: usize = 16;
-/// How often an excerpt asks for an answer, and for how long that counts.
-const ASK_MS: Ms = 500;
-const ANSWER_LASTS_MS: Ms = 2000;
 /// An excerpt has at least so many samples, however many wait for the budget.
 const FEWEST_SAMPLES: usize = 6;
 const SAMPLES_PER_PAGE: usize = 72;
 /// One round takes about this share of the pages in hand.
 const ROUND_SHARE: usize = 4;
-
-/// The body of a datagram for each of the cell's judges.
-pub struct Outgoing<'a> {
-    pub body: &'a [u8],
-    pub is_urgent: bool,
-    pub asks_for_answer: bool,
-}
 
 pub struct Forwarder {
     rises: FxHashMap<Digest, Rise>,
@@ -61,6 +52,8 @@ pub struct Forwarder {
     lines: Vec<Line>,
     next_line: usize,
     questions: BTreeSet<Question>,
+    /// The rises that last longer than the judges have been told.
+    extended: BTreeSet<Digest>,
     polled_at: Ms,
     next_round_at: Ms,
     next_sweep_at: Ms,
@@ -72,50 +65,10 @@ pub struct Forwarder {
     loss: Loss,
     /// As of the last sweep, when few answers were on their way.
     is_lossy: bool,
-    /// Where its counts of missed time start. After a restart they then seem to have leapt, so no judge takes the
-    /// time in between for heard.
-    missed_from_ms: u32,
+    /// Where its serial numbers and its counts of missed time start. After a restart they then seem to have leapt, so no
+    /// judge takes the time in between for heard.
+    counts_from: u32,
     dice: Dice,
-}
-
-/// A key that has risen. It is kept until its samples have left the key's log, or they would be forwarded again.
-struct Rise {
-    classes: ClassSet,
-    since: Ms,
-    live_until: Ms,
-    flooded_until: Ms,
-    /// Whether it has risen above a baseline. With none, every busy key has risen.
-    is_warm: bool,
-    /// The packets of its risen classes since the last sweep, and how many those were when it last made news.
-    packets: f32,
-    most_packets: f32,
-    routers: BTreeMap<RouterIndex, Forwarded>,
-}
-
-impl Rise {
-    fn over() -> Self {
-        Self {
-            classes: ClassSet::default(),
-            since: LONG_AGO,
-            live_until: LONG_AGO,
-            flooded_until: LONG_AGO,
-            is_warm: false,
-            packets: 0.0,
-            most_packets: 0.0,
-            routers: BTreeMap::new(),
-        }
-    }
-}
-
-struct Forwarded {
-    draft: Draft,
-    answered_at: Ms,
-}
-
-impl Default for Forwarded {
-    fn default() -> Self {
-        Self { draft: Draft::default(), answered_at: LONG_AGO }
-    }
 }
 
 impl Forwarder {
@@ -125,6 +78,7 @@ impl Forwarder {
             lines: Vec::new(),
             next_line: 0,
             questions: BTreeSet::new(),
+            extended: BTreeSet::new(),
             polled_at: LONG_AGO,
             next_round_at: LONG_AGO,
             next_sweep_at: LONG_AGO,
@@ -134,7 +88,7 @@ impl Forwarder {
             news_at: LONG_AGO,
             loss: Loss::default(),
             is_lossy: false,
-            missed_from_ms: Digester { seed }.of(Prefix::default()) as u32,
+            counts_from: Digester { seed }.of(Prefix::default()) as u32,
             dice: Dice { state: seed },
         }
     }
@@ -173,6 +127,7 @@ impl Forwarder {
         }
         if now >= self.next_round_at && pages > 0 {
             let mut pager = Pager::new(now, send);
+            self.write_extensions(now, shard, pages, &mut pager);
             self.write_excerpts(context, shard, pages, &mut pager);
             while pager.sent < pages
                 && let Some(question) = self.questions.pop_first()
@@ -197,7 +152,9 @@ impl Forwarder {
         let Some(id) = shard.keys.find_digest(key) else { return };
         let rise = self.rises.entry(key).or_insert_with(Rise::over);
         if now >= rise.live_until {
-            *rise = Rise { since: now, routers: std::mem::take(&mut rise.routers), ..Rise::over() };
+            rise.begin_anew(now, shard.keys[id].is_warm(routers));
+        } else {
+            self.extended.insert(key);
         }
         rise.is_warm |= shard.keys[id].is_warm(routers);
         rise.live_until = rise.live_until.max(next_multiple(now + RETEST_MS + TAIL_MS, SWEEP_MS));
@@ -211,7 +168,10 @@ impl Forwarder {
         for row in shard.keys[id].baselines.rows.iter().filter(|row| classes.has(row.class)) {
             rise.routers.entry(row.router).or_default();
         }
-        rise.routers.keys().for_each(|&router| self.lines[usize::from(router)].join(key, now));
+        for (&router, _) in rise.routers.iter().filter(|(_, it)| it.sent_whole_at == LONG_AGO) {
+            self.lines[usize::from(router)].add_unsent(key, now);
+            self.lines[usize::from(router)].hasten(key, 0.0);
+        }
     }
 
     fn on_sample(&mut self, key: Digest, held: Held) {
@@ -223,7 +183,7 @@ impl Forwarder {
             return;
         }
         let line = &mut self.lines[usize::from(held.entry.router)];
-        line.join(key, now);
+        line.add_unsent(key, now);
         if draft.has_news(now < rise.flooded_until) {
             line.hasten(key, draft.unsent_packets);
         }
@@ -237,8 +197,17 @@ impl Forwarder {
         self.is_lossy = self.loss.is_heavy();
         self.rises.retain(|&key, rise| {
             rise.packets = 0.0;
-            for &router in rise.routers.keys().filter(|_| now >= rise.live_until) {
-                self.lines[usize::from(router)].leave(key);
+            let is_key_warm = shard.keys.find_digest(key).is_some_and(|id| shard.keys[id].is_warm(routers));
+            let has_turned = std::mem::replace(&mut rise.was_key_warm, is_key_warm) != is_key_warm;
+            let is_blind = self.is_lossy || rise.has_asked_in_vain(now);
+            for (&router, forwarded) in &mut rise.routers {
+                let line = &mut self.lines[usize::from(router)];
+                if now >= rise.live_until {
+                    line.leave(key);
+                } else if has_turned || is_blind || now >= forwarded.sent_whole_at + WHOLE_AFTER_MS[1] {
+                    forwarded.sent_whole_at = forwarded.sent_whole_at.min(now - WHOLE_AFTER_MS[1]);
+                    line.repeat_at(key, now);
+                }
             }
             let is_in_log = |(&router, it): (&RouterIndex, &Forwarded)| {
                 it.draft.sent_at > routers[router].learnable_until.max(now - LATEST_MS - LONGEST_WINDOW_MS)
@@ -249,6 +218,25 @@ impl Forwarder {
             }
             is_kept
         });
+    }
+
+    /// They go with the routers' progress.
+    fn write_extensions(
+        &mut self,
+        now: Ms,
+        shard: &Shard,
+        pages: usize,
+        pager: &mut Pager<impl FnMut(Outgoing)>,
+    ) {
+        while now >= next_multiple(self.progress_at, REPEAT_MS)
+            && pager.sent < pages
+            && let Some(digest) = self.extended.pop_first()
+        {
+            if let Some((rise, id)) = self.rises.get(&digest).zip(shard.keys.find_digest(digest)) {
+                let (key, lasts_ms) = (shard.keys[id].prefix.into(), (rise.live_until - now).max(0) as u16);
+                pager.push(&Item::Extension { key, lasts_ms }, false, false);
+            }
+        }
     }
 
     fn write_excerpts(
@@ -262,18 +250,20 @@ impl Forwarder {
             return;
         }
         let room = pages * SAMPLES_PER_PAGE;
-        let ready: usize = self.lines.iter().map(|line| line.ready(context.now, room / FEWEST_SAMPLES)).sum();
+        let (now, gathered_until) = (context.now, next_multiple(context.now, REPEAT_MS) - REPEAT_MS);
+        let ready: usize =
+            self.lines.iter().map(|it| it.ready(now, gathered_until, room / FEWEST_SAMPLES)).sum();
         let samples_each = ((room / ROUND_SHARE).max(SAMPLES_PER_PAGE) / ready.max(1)).max(FEWEST_SAMPLES);
         let mut idle_lines = 0;
         while idle_lines < self.lines.len() && pager.sent < pages {
             self.next_line = (self.next_line + 1) % self.lines.len();
-            let Some((key, is_news)) = self.lines[self.next_line].take(context.now) else {
+            let Some((key, is_news)) = self.lines[self.next_line].take(now, gathered_until) else {
                 idle_lines += 1;
                 continue;
             };
             idle_lines = 0;
             let router = self.next_line as RouterIndex;
-            if let Some((excerpt, asks)) = self.excerpt(context, shard, key, router, samples_each) {
+            if let Some((excerpt, asks)) = self.excerpt(context, shard, key, router, is_news, samples_each) {
                 pager.push(&Item::Excerpt(excerpt), is_news, asks);
             }
         }
@@ -286,27 +276,47 @@ impl Forwarder {
         shard: &mut Shard,
         digest: Digest,
         index: RouterIndex,
+        is_news: bool,
         most_samples: usize,
     ) -> Option<(Excerpt, bool)> {
         let router = &routers[index];
         let rise = self.rises.get_mut(&digest).filter(|it| now < it.live_until && router.is_in_service())?;
         let (id, sharing) = (shard.keys.find_digest(digest)?, rise.routers.len());
-        let (key, forwarded) = (&mut shard.keys[id], rise.routers.get_mut(&index)?);
-        let unanswered_ms = now - forwarded.answered_at;
+        let (key, line) = (&mut shard.keys[id], &mut self.lines[usize::from(index)]);
+        // Only a judge can say that a rise is no flood. A cold key must learn all the same.
+        if rise.has_asked_in_vain(now) && rise.is_warm && key.is_warm(routers) {
+            key.distrust(index, now);
+        }
+        let forwarded = rise.routers.get(&index)?;
+        let (asks, is_blind) = (now >= forwarded.answered_at + ASK_MS, self.is_lossy || !rise.is_heard(now));
+        // A slow answer may be the first sign of loss, and what may yet name a flood must not wait for more.
+        let is_whole = is_blind
+            || is_news
+                && now >= rise.flooded_until
+                && rise.asked_at.is_some_and(|at| now >= at + 2 * REPEAT_MS)
+            || line.is_lacked(forwarded.sent_whole_at)
+            || now >= forwarded.sent_whole_at + WHOLE_AFTER_MS[0];
+        if forwarded.draft.unsent_packets > 0.0 {
+            rise.evidence_at = now;
+        }
+        (rise.asker, rise.asked_at) = (
+            rise.asker.filter(|&it| routers[it].is_in_service()).or(Some(index)),
+            rise.asked_at.or(asks.then_some(now)),
+        );
         // A judge needs all of a sender's excerpts from after its latest news. Those of a few routers share their pages.
         let news_at = if routers.len() <= FEW_ROUTERS { self.news_at } else { rise.since };
-        let repeat_ms = match now - news_at {
-            _ if unanswered_ms < ANSWER_LASTS_MS && !self.is_lossy => REPEAT_MS,
-            age_ms if age_ms < FIRST_REPEATS * FIRST_REPEAT_MS => FIRST_REPEAT_MS,
-            _ => UNANSWERED_REPEAT_MS,
-        };
-        self.lines[usize::from(index)].join(digest, next_multiple(now, repeat_ms));
-        // Only a judge can say that a rise is no flood. A cold key must learn all the same.
-        if unanswered_ms.min(now - rise.since) >= ANSWER_LASTS_MS && rise.is_warm && key.is_warm(routers) {
-            key.distrust(index, now);
+        let repeat_at =
+            if is_blind { next_blind_repeat_at(now, news_at) } else { rise.next_question_at(now, index) };
+
+        let forwarded = rise.routers.get_mut(&index)?;
+        let fresh =
+            forwarded.draft.thin_for_sending(now, key.prefix, most_samples, self.is_lossy, &mut self.dice);
+        if is_whole {
+            forwarded.sent_whole_at = now;
         }
         let excerpt = Excerpt {
             vantage: router.vantage,
+            serial: line.on_sent(digest, repeat_at).wrapping_add(self.counts_from as u16),
             key: key.prefix.into(),
             risen: rise.classes,
             lasts_ms: (rise.live_until - now) as u16,
@@ -314,16 +324,10 @@ impl Forwarder {
             router_load: Amount::of(router.load(now)),
             is_slow: router.is_slow,
             lacks_flags: router.lacks_flags,
-            baseline: baseline_of(key, index, routers, sharing, rise.classes),
-            samples: forwarded.draft.take_samples(
-                now,
-                key.prefix,
-                most_samples,
-                self.is_lossy,
-                &mut self.dice,
-            ),
+            baseline: is_whole.then(|| baseline_of(key, index, routers, sharing, rise.classes)),
+            samples: forwarded.draft.latest(now, key.prefix, if is_whole { usize::MAX } else { fresh }),
         };
-        Some((excerpt, unanswered_ms >= ASK_MS))
+        Some((excerpt, asks))
     }
 
     fn write_progress(&mut self, context: Context, pager: &mut Pager<impl FnMut(Outgoing)>) {
@@ -337,18 +341,21 @@ impl Forwarder {
             false => QUIET_REPEAT_MS,
         };
         let is_needed = !listings.duty.names_floods() || is_recent || now < self.is_needed_until;
-        let rides_along = routers.len() <= FEW_ROUTERS && !pager.body.is_empty();
+        let rides_along = routers.len() <= FEW_ROUTERS && pager.has_begun_a_page();
         if !is_needed || !rides_along && now < next_multiple(self.progress_at, repeat_ms) {
             return;
         }
         self.progress_at = now;
         for (index, router) in routers.iter() {
             let Ok(lag_ms) = (now - router.coverage.complete_until()).max(0).try_into() else { continue };
+            let line = &self.lines[usize::from(index)];
             let progress = Progress {
                 vantage: router.vantage,
-                excerpts: self.lines[usize::from(index)].len() as u32,
+                excerpts: line.announced() as u32,
+                serial: line.serial.wrapping_add(self.counts_from as u16),
+                unsent_ms: line.unsent_since().map_or(0, |since| (now - since) as u32),
                 lag_ms,
-                missed_ms: self.missed_from_ms.wrapping_add(router.coverage.missed_ms() as u32),
+                missed_ms: self.counts_from.wrapping_add(router.coverage.missed_ms() as u32),
                 longest_hole_ms: router.coverage.longest_hole_ms as u32,
                 inactive_timeout_ms: router.coverage.inactive_timeout_ms as u32,
                 unread_age_ms: (router.coverage.is_impaired(now))
@@ -364,6 +371,10 @@ impl Forwarder {
         let now = context.now;
         self.loss.on_answered();
         self.questions.extend(&answer.questions);
+        for router in answer.lacking.iter().filter_map(|&vantage| context.routers.index_of(vantage)) {
+            let line = self.lines.get_mut(usize::from(router));
+            line.into_iter().for_each(|line| line.on_lacked(now, next_multiple(now, REPEAT_MS)));
+        }
         for flood in &answer.floods {
             let selector = Selector { victim: flood.victim.into(), classes: flood.classes, mark: flood.mark };
             shard.keep_from_learning(context, selector);
@@ -375,65 +386,33 @@ impl Forwarder {
             else {
                 continue;
             };
-            rise.routers.entry(router).and_modify(|forwarded| forwarded.answered_at = now);
+            let live_until = rise.live_until;
             match (weighed.judgment, shard.keys.find_digest(key)) {
                 (Judgment::Flooded, _) if now < rise.live_until => {
                     rise.flooded_until = now + ANSWER_LASTS_MS;
                     rise.live_until = rise.live_until.max(next_multiple(rise.flooded_until, SWEEP_MS));
                     self.live_until = self.live_until.max(rise.live_until);
+                    self.extended.extend((rise.live_until > live_until).then_some(key));
                 }
                 (Judgment::Unconfirmed, Some(id)) => shard.keys[id].distrust(router, now),
                 _ => {}
             }
+            rise.routers.entry(router).and_modify(|forwarded| forwarded.answered_at = now);
+            self.on_heard(now, key);
         }
     }
-}
 
-/// Repeats fall due together, so that they share pages.
-fn next_multiple(time: Ms, step_ms: Ms) -> Ms {
-    time - time.rem_euclid(step_ms) + step_ms
-}
-
-/// Fills one page after another.
-struct Pager<F> {
-    now: Ms,
-    body: Vec<u8>,
-    is_urgent: bool,
-    asks_for_answer: bool,
-    sent: usize,
-    /// How many of those asked for an answer.
-    asked: usize,
-    send: F,
-}
-
-impl<F: FnMut(Outgoing)> Pager<F> {
-    fn new(now: Ms, send: F) -> Self {
-        Self { now, body: Vec::new(), is_urgent: false, asks_for_answer: false, sent: 0, asked: 0, send }
-    }
-
-    fn push(&mut self, item: &Item, is_urgent: bool, asks_for_answer: bool) {
-        let buffer = &mut [0; MAX_BODY];
-        let bytes = postcard::to_slice(item, buffer).expect("any item fits a page");
-        if self.body.len() + bytes.len() > MAX_BODY {
-            self.finish();
+    /// Stops the repeats that were only for fear of loss.
+    fn on_heard(&mut self, now: Ms, key: Digest) {
+        let Some(rise) = self.rises.get_mut(&key).filter(|rise| now < rise.live_until) else { return };
+        let was_heard = rise.is_heard(now);
+        (rise.answered_at, rise.asked_at) = (now, None);
+        let routers = rise.asker.filter(|_| was_heard).map_or(0..=RouterIndex::MAX, |asker| asker..=asker);
+        for (&router, forwarded) in rise.routers.range(routers).filter(|_| !self.is_lossy) {
+            let line = &mut self.lines[usize::from(router)];
+            if !line.is_lacked(forwarded.sent_whole_at) {
+                line.repeat_at(key, rise.next_question_at(now, router));
+            }
         }
-        if self.body.is_empty() {
-            self.body = SamplesPage::head(self.now);
-        }
-        self.body.extend_from_slice(bytes);
-        self.is_urgent |= is_urgent;
-        self.asks_for_answer |= asks_for_answer;
-    }
-
-    /// Sends the page that has been begun, and says how many have been sent.
-    fn finish(&mut self) -> usize {
-        if !self.body.is_empty() {
-            let [is_urgent, asks_for_answer] =
-                [&mut self.is_urgent, &mut self.asks_for_answer].map(std::mem::take);
-            (self.send)(Outgoing { body: &std::mem::take(&mut self.body), is_urgent, asks_for_answer });
-            self.sent += 1;
-            self.asked += usize::from(asks_for_answer);
-        }
-        self.sent
     }
 }

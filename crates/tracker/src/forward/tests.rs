@@ -75,6 +75,7 @@ fn excerpt(key: &str, class: Class, samples: usize, mut figure: impl FnMut(u128)
     };
     Excerpt {
         vantage: VantageId(u32::MAX),
+        serial: 0,
         key: prefix.into(),
         risen: ClassSet::ALL,
         lasts_ms: figure(65_535) as u16,
@@ -82,7 +83,7 @@ fn excerpt(key: &str, class: Class, samples: usize, mut figure: impl FnMut(u128)
         router_load: Amount(figure(65_535) as u16),
         is_slow: figure(1) == 1,
         lacks_flags: figure(1) == 1,
-        baseline,
+        baseline: Some(baseline),
         samples,
     }
 }
@@ -159,6 +160,8 @@ fn lie(rng: &mut SmallRng, now: Ms, vantage: VantageId) -> Vec<u8> {
     let progress = Progress {
         vantage,
         excerpts,
+        serial: missed_ms as u16,
+        unsent_ms: longest_hole_ms,
         lag_ms,
         missed_ms,
         longest_hole_ms,
@@ -219,6 +222,8 @@ fn the_luckiest_of_many_lone_vantages_do_not_add_up_to_a_rise() {
                 let progress = Progress {
                     vantage,
                     excerpts: 0,
+                    serial: 0,
+                    unsent_ms: 0,
                     lag_ms: 0,
                     missed_ms: 0,
                     longest_hole_ms,
@@ -249,5 +254,5 @@ fn lucky(vantage: VantageId) -> Excerpt {
     }
     let classes = vec![ClassBaseline { class: Class::Gre, usual, recent: usual, settled: usual }];
     let baseline = KeyBaseline { exposure_s: u8::MAX, classes, ..KeyBaseline::default() };
-    Excerpt { vantage, router_weight: weight, baseline, ..excerpt }
+    Excerpt { vantage, router_weight: weight, baseline: Some(baseline), ..excerpt }
 }
