@@ -60,14 +60,20 @@ impl Feed {
     ) -> Result<(), Refused> {
         let datagram = Datagram::open(bytes)?;
         let stream = self.streams.of(now, &datagram)?;
-        let lost = match stream.numbers.admit(datagram.sequence, datagram.fingerprint()) {
-            Arrival::Duplicate => return Err(Refused::Duplicate),
-            Arrival::WrittenOff => return Ok(()),
-            Arrival::Late => None,
-            Arrival::Next(lost) => Some(lost),
-        };
-        stream.uptime.observe(now, datagram.uptime_ms);
         let departure = stream.clock.departure(now, datagram.uptime_ms);
+        let (lost, own_past) = match stream.numbers.admit(datagram.sequence, datagram.fingerprint()) {
+            Arrival::Duplicate => return Err(Refused::Duplicate),
+            Arrival::Next(lost) => (Some(lost), None),
+            late => match (late, stream.pace.fill_outage(&departure)) {
+                (Arrival::WrittenOff, None) => return Ok(()),
+                (_, own_past) => (None, own_past),
+            },
+        };
+        let mut skipped = 0;
+        if lost.is_some() {
+            skipped = stream.holes.on_next(now, &datagram);
+            stream.uptime.observe(now, datagram.uptime_ms);
+        }
         let rate = stream.pace.weight().max(1.0);
         let listed_rate = settings.roster.sampling_rate.map_or(0, u32::from);
         let decoded = read_samples(&datagram, &settings.tunnels, listed_rate, scratch, batch, &mut |count| {
@@ -103,12 +109,19 @@ impl Feed {
         // Some agents' datagram numbers skip with nothing lost.
         stream.has_skipped |= lost > Some(0);
         let follows_loss = stream.has_skipped && !self.samplers.are_unbroken(&scratch.samplers);
-        stream.clock.on_datagram(now, datagram.uptime_ms, None, follows_loss);
-        // Each port notices a loss only at its own next sample, so the bound lingers. After an outage, a few
-        // samples would stand for too much.
+        let silence = stream.pace.gap(departure.at_latest(now));
+        let has_leapt = skipped > 0 && (silence > MAX_GAP || stream.clock.has_leapt(skipped, silence));
+        if lost.is_some() {
+            stream.clock.on_datagram(now, datagram.uptime_ms, None, follows_loss);
+        }
+        // Each port notices a loss only at its own next sample, so the bound lingers. After an outage or a leap,
+        // a few samples would stand for too much.
         let most_lost = 2.0 * lost.unwrap_or(0) as f32 * stream.pace.fill().max(read as f32);
-        stream.missing =
-            if now > stream.heard + MAX_GAP { 0.0 } else { (0.875 * stream.missing + most_lost).floor() };
+        stream.missing = if has_leapt || now > stream.heard + MAX_GAP {
+            0.0
+        } else {
+            (0.875 * stream.missing + most_lost).floor()
+        };
         let (missed, is_plain) = self.samplers.weigh(now, stream, lost.map(|_| trail), scratch, counters);
         stream.heard = now;
         (batch.read, batch.made_up) = (read as u32, missed);
@@ -123,7 +136,9 @@ impl Feed {
         // Delivering nothing vouches for an idle link, which takes proof.
         let mut is_idle =
             || decoded.is_ok() && self.ports.as_mut().is_some_and(|ports| ports.are_idle(now, rate));
-        if read > 0 || (stream.pace.gap(departure.at_latest(now)) > MAX_GAP / 4 && is_idle()) {
+        if own_past.is_some() {
+            batch.span = own_past.filter(|_| read > 0);
+        } else if read > 0 || (silence > MAX_GAP / 4 && is_idle()) {
             let samples = read as f32 + missed;
             let weight =
                 scratch.samples.last().map_or(rate, |last| last.weight as f32 * read as f32 / samples);

@@ -1,6 +1,7 @@
 //! sFlow version 5: its wire format, and what its running counts say about each sample's weight.
 
 mod feed;
+mod hole;
 mod own_pool;
 mod ports;
 mod run;

@@ -4,6 +4,7 @@ use std::net::IpAddr;
 
 use smallvec::SmallVec;
 
+use super::hole::Holes;
 use super::wire::Datagram;
 use crate::health::Refused;
 use crate::timing::{ExportClock, MAX_GAP, Micros, Numbers, Pace, Uptime};
@@ -27,6 +28,7 @@ pub struct Stream {
     pub has_skipped: bool,
     pub heard: Micros,
     pub numbers: Numbers,
+    pub holes: Holes,
     pub uptime: Uptime,
     pub clock: ExportClock,
     pub pace: Pace,
@@ -59,8 +61,10 @@ impl Streams {
                 stream.numbers.distance(datagram.sequence).filter(|_| stream.is_named_in(datagram))?;
             Some((by_number.saturating_add(stream.uptime.distance(now, datagram.uptime_ms)?), index))
         };
-        match self.all.iter().enumerate().filter_map(distance).min() {
-            Some((_, index)) => Ok(&mut self.all[index]),
+        let nearest = self.all.iter().enumerate().filter_map(distance).min().map(|(_, index)| index);
+        let has_hole = |it: &Stream| it.is_named_in(datagram) && it.holes.explain(now, datagram);
+        match nearest.or_else(|| self.all.iter().position(has_hole)) {
+            Some(index) => Ok(&mut self.all[index]),
             None => self.add(now, datagram),
         }
     }
@@ -86,6 +90,7 @@ impl Streams {
             has_skipped: false,
             heard: now,
             numbers: Numbers::new(datagram.sequence),
+            holes: Holes::new(now, datagram),
             uptime: Uptime::new(now, datagram.uptime_ms),
             clock: ExportClock::by_uptime(now, datagram.uptime_ms),
             pace: Pace::default(),

@@ -87,6 +87,11 @@ impl ExportClock {
         self.lag.latest()
     }
 
+    /// Whether its reading has gone on by more than the time that has `elapsed`: a delay that it never knew of has ended.
+    pub fn has_leapt(&self, step: Micros, elapsed: Micros) -> bool {
+        self.lag.is_steady && step > elapsed + self.lag.tick() + SPARE
+    }
+
     /// When a datagram with this reading left. Ask before [`Self::on_datagram`].
     #[inline]
     pub fn departure(&self, now: Micros, reading_ms: u32) -> Departure {

@@ -21,7 +21,7 @@ const LEAP: Micros = 1100 * MILLISECOND;
 /// With less lag than this, the clock's drift is being measured.
 const IN_STEP: Micros = 12 * MILLISECOND;
 /// No network holds a datagram for longer (RFC 793), so the clock has stood still.
-pub(super) const LONGEST: Micros = 120 * SECOND;
+pub const LONGEST: Micros = 120 * SECOND;
 
 pub struct Lag {
     is_wall_clock: bool,

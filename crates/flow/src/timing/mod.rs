@@ -12,6 +12,7 @@ use std::time::Duration;
 use floodwatch_model::time::Mono;
 
 pub use self::clock::{Departure, ExportClock};
+pub use self::lag::LONGEST;
 pub use self::numbers::{Arrival, Numbers};
 pub use self::pace::{Came, Pace};
 pub use self::uptime::Uptime;

@@ -71,6 +71,8 @@ pub struct Pace {
     began: Option<Micros>,
     /// When the first datagram after its latest outage was sent.
     resumed_at: Micros,
+    /// How far datagrams that were overtaken have filled that outage.
+    refilled_until: Micros,
     /// The longest of its recent pauses that a backlog followed, and when that is forgotten.
     stall: Option<(Micros, Micros)>,
 }
@@ -143,7 +145,9 @@ impl Pace {
         }
         if !self.lump.takes(at, self.last) {
             let before = self.lump.gap.end - self.lump.gap.start;
-            self.next_lump(at, follows_loss);
+            // The datagrams that it has overtaken are still on their way.
+            let has_overtaken = is_cut && self.gap(at) > pause + MAX_GAP / 2;
+            self.next_lump(at, follows_loss, has_overtaken);
             if is_cut {
                 self.leave_out_cut(before, samples);
             }
@@ -166,6 +170,22 @@ impl Pace {
         }
         self.covered += at - last.max(self.lump.gap.start);
         tick.or_else(|| Some(self.span(last..at, before)))
+    }
+
+    /// The span of a datagram that was overtaken, if it left in an outage. No other samples stand for that time.
+    #[cold]
+    pub fn fill_outage(&mut self, departure: &Departure) -> Option<Range<Micros>> {
+        let Range { start, end } = self.refilled_until..self.resumed_at;
+        match *departure {
+            Departure::At(at) if (start..end).contains(&at) => {
+                self.refilled_until = at;
+                Some(start..at)
+            }
+            Departure::Within(ref tick) => {
+                Some(tick.start.max(start)..tick.end.min(end)).filter(|it| !it.is_empty())
+            }
+            _ => None,
+        }
     }
 
     /// A tick that is not over yet is filled in order, at the usual rate. If each datagram reached back to its start,
@@ -220,7 +240,7 @@ impl Pace {
     }
 
     #[inline]
-    fn next_lump(&mut self, at: Micros, follows_loss: bool) {
+    fn next_lump(&mut self, at: Micros, follows_loss: bool, has_overtaken: bool) {
         let (is_first, was_placed) = (self.lump.datagrams == 0, !self.lump.gap.is_empty());
         if was_placed {
             self.learn();
@@ -230,9 +250,9 @@ impl Pace {
         let is_long = silence > MAX_SILENCE;
         // One long silence of a busy sender is an outage. Two in a row, with nothing lost, are its new habit.
         let is_busy = was_placed && expected.is_some_and(|samples| samples > self.surely_full());
-        let is_outage = is_long && (follows_loss || is_busy);
+        let is_outage = has_overtaken || is_long && (follows_loss || is_busy);
         if is_first || is_outage {
-            self.resumed_at = at;
+            (self.refilled_until, self.resumed_at) = (if is_first { at } else { self.last }, at);
             self.lump = Lump { gap: at..at, ..Lump::default() };
             return;
         }

@@ -62,3 +62,29 @@ fn behind_lumpy_routers_a_crowd_reads_clear_and_a_flood_of_the_usual_mix_does_no
     assert_eq!(behind_lumpy_routers(5, 2.0, 0..12).assert_calm().clear_s(40.0..65.0), 25.0);
     assert_eq!(behind_lumpy_routers(8, 3.3, 0..8).clear_s(49.0..65.0), 0.0);
 }
+
+#[test]
+fn probe_sudden_delay() {
+    for format in [Format::Sflow, Format::IpfixPackets] {
+        for delay_s in [1.5, 2.5, 4.0] {
+            for (k, late) in [
+                Fault::Exports { routers: 0..8, loss: 0.0, delay_s },
+                Fault::Lagging(Collectors(0..1), delay_s),
+            ]
+            .into_iter()
+            .enumerate()
+            {
+                for pps in [1.5e5, 3e6] {
+                    for end in [36.3, 37.0, 39.0] {
+                        let scene = scene(55.0).exporting(0..8, format, 0.0).with(forged(pps, WARM..end));
+                        let outcome = scene.fault(36.0..55.0, late.clone()).run();
+                        println!(
+                            "{format:?} {delay_s} {k} {pps} {end} {:.2?}",
+                            outcome.history.attacks.iter().map(|it| it.dated.end - end).collect::<Vec<_>>()
+                        );
+                    }
+                }
+            }
+        }
+    }
+}

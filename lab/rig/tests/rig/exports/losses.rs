@@ -74,20 +74,22 @@ fn datagrams_that_overtake_each_other_are_no_loss() {
 }
 
 /// The routers' sFlow is late by so much until the path recovers at once, and new datagrams overtake the old.
-fn assert_counted_once_when_overtaken(delay_s: f64) {
+fn overtaken(delay_s: f64) -> Scene {
     let delay = Fault::Exports { routers: 0..8, loss: 0.0, delay_s };
-    let scene = scene(50.0).carrier(|routers| routers.flush_ms = 100.0).fault(34.0..40.0, delay);
-    let outcome = scene.with(forged(1e5, WARM..46.0)).run();
-    assert!(outcome.assert_victims([HOST]).attacks()[0].peak.pps < 118_000, "it counts twice: {outcome}");
+    scene(50.0).carrier(|routers| routers.flush_ms = 100.0).fault(34.0..40.0, delay)
 }
 
 #[test]
-fn sflow_that_was_made_up_for_does_not_count_again_when_it_turns_up() {
-    assert_counted_once_when_overtaken(0.9);
+fn sflow_that_was_overtaken_counts_once() {
+    for delay_s in [0.9, 1.5, 2.2, 3.8] {
+        let outcome = overtaken(delay_s).with(forged(1e5, WARM..46.0)).run();
+        let peak = outcome.assert_one(HOST, WARM..31.0, 48.0..50.0).peak;
+        assert!(peak.pps < 118_000, "it counts twice behind {delay_s} s: {outcome}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "it counts twice")]
-fn known_bug_sflow_that_is_overtaken_by_seconds_passes_for_another_senders() {
-    assert_counted_once_when_overtaken(3.8);
+fn a_flood_that_only_overtaken_datagrams_show_is_recorded() {
+    let outcome = overtaken(3.8).with(forged(6e5, 37.0..39.5)).run();
+    assert_true_to(outcome.assert_one(HOST, 40.8..41.5, 41.0..50.0), 6e5, 37.0..39.5);
 }
