@@ -11,7 +11,7 @@ use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
-use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedSighting;
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::{CellView, VantageState, VantageView};
@@ -30,8 +30,8 @@ use crate::{Assignment, Entrances, Verified, links};
 const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
 /// How long notes repeat an order to relearn.
 const ORDER_LASTS: Duration = Duration::from_secs(10);
-/// Senders repeat their samples and runs within this time. Until then a new judge would take a known victim's flood for one on
-/// whole links.
+/// Senders repeat their samples and runs within this time. A new judge that has yet to get them would take a known
+/// victim's flood for one on whole links.
 const VICTIMS_AWAITED: Duration = Duration::from_millis(450);
 
 /// What a judge tells its server's node.
@@ -71,6 +71,8 @@ struct SourceState {
     levels_from: usize,
     vouched: Vouched,
     last_stamp: UnixMs,
+    /// How many of its vantages may see a victim that this judge has yet to hear of. It is kept only while the judge is new.
+    unvouched: usize,
 }
 
 impl RegionJudge {
@@ -86,6 +88,7 @@ impl RegionJudge {
             levels_from: 0,
             vouched: Vouched::default(),
             last_stamp: UnixMs(0),
+            unvouched: 0,
         };
         Self {
             links: cells.iter().map(|cell| links::Judge::new(cell, *tolerance)).collect(),
@@ -141,6 +144,11 @@ impl RegionJudge {
     ) -> Result<(), DropReason> {
         let source = &self.assignment.sources[place];
         let (links, mut span) = (&mut self.links[source.cell], Span::default());
+        if self.acquainted > Some(now.mono) {
+            let is_unvouched =
+                |&&vantage: &&VantageId| calm_until(&self.tracking, vantage) + TICK * 2 < stamp;
+            self.sources[place].unvouched = source.vantages.iter().filter(is_unvouched).count();
+        }
         let level = wire::links::read(body, |vantage, age_ms, report| {
             let seat = span.seat(vantage).or_else(|| {
                 span = source.span_near(vantage);
@@ -187,9 +195,19 @@ impl RegionJudge {
         if let Some(list) = self.unconfirmed.poll(now.mono) {
             each(Output::Unconfirmed(self.assignment.region.clone(), list));
         }
-        let is_acquainted = self.acquainted <= Some(now.mono);
-        let findings = self.links.iter_mut().filter_map(|judge| judge.poll(now));
-        findings.filter(|it| it.ruling == Ruling::Clear || is_acquainted).map(Output::Finding).for_each(each);
+        for cell in 0..self.links.len() {
+            let finding = self.links[cell]
+                .poll(now)
+                .filter(|it| it.ruling == Ruling::Clear || self.knows_victims(now.mono, cell));
+            finding.map(Output::Finding).into_iter().for_each(&mut each);
+        }
+    }
+
+    /// Whether every victim that the cell's senders had found when this judge began has reached it or the ledger.
+    fn knows_victims(&self, now: Mono, cell: usize) -> bool {
+        let own = self.assignment.sources.iter().zip(&self.sources).filter(|(source, _)| source.cell == cell);
+        let liars = self.assignment.tolerance.liars(self.assignment.cells[cell].roster.len());
+        self.acquainted <= Some(now) || own.map(|(_, state)| state.unvouched).sum::<usize>() <= liars
     }
 
     /// When a finding about links is next due. A flood that is held back should not wait for a later call.
