@@ -8,6 +8,7 @@ mod background;
 mod batch;
 mod entrances;
 mod evenness;
+mod habits;
 pub mod headers;
 mod health;
 pub mod netflow;
@@ -20,6 +21,7 @@ pub mod sflow;
 mod timing;
 mod watermark;
 
+pub use habits::Habits;
 pub use headers::TunnelEnds;
 pub use health::{Counters, Description, Format, Refused};
 pub use prefetch::prefetch;

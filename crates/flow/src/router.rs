@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use crate::background::Background;
 use crate::batch::Batch;
-use crate::evenness::Evenness;
+use crate::habits::{Clocks, Habits, OwnClock};
 use crate::headers::TunnelEnds;
 use crate::health::{Counters, Description, Format, Refused};
 use crate::prefetch::prefetch;
@@ -22,7 +22,7 @@ use crate::scratch::Scratch;
 use crate::settings::Settings;
 use crate::timing::{Micros, Pace, SECOND, micros, mono};
 use crate::watermark::{MAJOR_SHARE, Sender, Watermark};
-use crate::{netflow, sflow};
+use crate::{evenness, netflow, sflow};
 
 /// Twice the longest timeout of a flow cache. A tunnel that has not shown by then carries no standing traffic.
 const TUNNELS_SHOW_WITHIN: Micros = 120 * SECOND;
@@ -37,9 +37,14 @@ pub struct Router {
     settings: Settings,
     /// The latest time that it was handed, so that it never sees time run backwards.
     now: Micros,
+    /// A recent reading of our own clocks.
+    clock: Now,
+    checked_clock: Option<Now>,
+    /// Its senders' clocks as of before a restart, for as long as those are needed.
+    former_clocks: Option<Box<Clocks>>,
     quality: Quality,
     background: Background,
-    evenness: Evenness,
+    evenness: (evenness::Quick, evenness::Slow),
     /// Apart, since it is larger than all the rest, and a fleet's state must stay in few pages.
     netflow: Option<Box<netflow::Feed>>,
     sflow: sflow::Feed,
@@ -50,6 +55,7 @@ pub struct Router {
     retunnelled_at: Option<Micros>,
     /// Whether its latest datagram was the first in which those gave a packet another victim.
     has_new_tunnel: bool,
+    has_no_backlog: bool,
 }
 
 /// A change of the roster's sampling rate makes all that was learned wrong, if the exports state no rate themselves.
@@ -68,6 +74,9 @@ impl Router {
         Self {
             settings: Settings { tunnels, roster: ExportSettings::default() },
             now: 0,
+            clock: Now::default(),
+            checked_clock: None,
+            former_clocks: None,
             quality,
             background,
             evenness,
@@ -78,6 +87,7 @@ impl Router {
             rescaling: Rescaling::None,
             retunnelled_at: None,
             has_new_tunnel: false,
+            has_no_backlog: false,
         }
     }
 
@@ -103,9 +113,17 @@ impl Router {
     /// A recent reading of our own clocks, by which an exporter's clock that has been corrected is told from a queue.
     #[inline]
     pub fn set_clock(&mut self, clock: Now) {
+        self.clock = clock;
         if let Some(feed) = &mut self.netflow {
             feed.clock = clock;
         }
+    }
+
+    /// A reading of our own clocks that a server has borne out. Without one, no [habits](Self::habits) show a queue
+    /// at another machine, or after a boot.
+    #[inline]
+    pub fn set_checked_clock(&mut self, clock: Option<Now>) {
+        self.checked_clock = clock;
     }
 
     /// Asks for the state that this datagram will need. Call it a datagram or two ahead.
@@ -175,7 +193,16 @@ impl Router {
         } else {
             self.sflow.on_datagram(now, bytes, settings, scratch, counters, &mut batch)
         };
+        self.former_clocks.take_if(|former| {
+            let netflow = self.netflow.iter_mut().flat_map(|feed| feed.timings());
+            !former.resume(
+                now,
+                OwnClock::new(self.clock, self.checked_clock),
+                self.sflow.timings().chain(netflow),
+            )
+        });
         self.quality.on_batch(&batch);
+        self.has_no_backlog = batch.has_no_backlog;
         let has_differed = self.settings.tunnels.has_differed();
         self.has_new_tunnel = has_differed == Some(true);
         if has_differed
@@ -192,7 +219,8 @@ impl Router {
             feed.coverage.on_batch(now, &batch, self.quality.is_unscaled());
         }
         self.background.on_samples(now, &scratch.samples);
-        self.evenness.on_samples(now, scratch.samples.len(), batch.made_up);
+        self.evenness.0.on_samples(now, scratch.samples.len(), batch.made_up);
+        self.evenness.1.on_samples(now, scratch.samples.len(), batch.made_up);
         counters.datagrams += 1;
         counters.samples += u64::from(batch.read);
         if batch.unreadable + batch.unrated > 0 {
@@ -226,8 +254,8 @@ impl Router {
         if known != Err(Abstention::NoSamples) {
             self.quality.check()?;
         }
-        let is_short =
-            || self.background.is_crowded_out || self.evenness.is_capped || self.sflow.is_outrun(now);
+        let is_capped = self.evenness.0.is_capped || self.evenness.1.is_capped;
+        let is_short = || self.background.is_crowded_out || is_capped || self.sflow.is_outrun(now);
         if known.is_ok() && is_short() { Err(Abstention::NoRate) } else { known.map(mono) }
     }
 
@@ -275,6 +303,12 @@ impl Router {
             || self.netflow.as_ref().is_some_and(|feed| feed.coverage.has_grown)
     }
 
+    /// Whether its latest datagram ended a silence that no backlog can follow.
+    #[inline]
+    pub fn has_no_backlog(&self) -> bool {
+        self.has_no_backlog
+    }
+
     pub fn counters(&self) -> &Counters {
         &self.counters
     }
@@ -295,6 +329,28 @@ impl Router {
             });
         let cache = self.describe_cache(now);
         at_once.filter(|_| cache.is_none() || MAJOR_SHARE * volume(at_once) > volume(cache)).or(cache)
+    }
+
+    /// `None` for a router that has never been heard.
+    pub fn habits(&self) -> Option<Habits> {
+        let own = OwnClock::new(self.clock, self.checked_clock);
+        let marks = self.sflow.marks().chain(self.netflow.iter().flat_map(|feed| feed.marks()));
+        let heard = || (self.counters.datagrams > 0).then(|| Clocks::new(own, marks.collect()));
+        Some(Habits {
+            clocks: self.former_clocks.as_deref().cloned().or_else(heard)?,
+            background: self.background.usual,
+            rhythms: [self.evenness.0.usual, self.evenness.1.usual],
+            sides: self.sflow.samplers.known_sides(),
+        })
+    }
+
+    /// Takes back what [`Self::habits`] gave, here or at another collector.
+    pub fn restore_habits(&mut self, habits: &Habits) {
+        // The first offer is the collector's own, which needs no checked clock.
+        self.former_clocks.get_or_insert_with(|| habits.clocks.clone().into());
+        self.background.usual = habits.background;
+        [self.evenness.0.usual, self.evenness.1.usual] = habits.rhythms;
+        self.sflow.samplers.recall_sides(&habits.sides);
     }
 
     /// Its templates and sampling rates, which a router may take half an hour to repeat. `None` if it has none.

@@ -114,7 +114,7 @@ mod tests {
     fn a_state_of_format_2_opens_whole() {
         let file = include_bytes!("../../tests/fixtures/v2.state");
         let (_, State(saved)) = State::decode(file).unwrap();
-        let Normals { links, destinations } = &saved.baselines[0].normals;
+        let Normals { links, destinations, .. } = &saved.baselines[0].normals;
         let routers: Vec<_> = links.iter().map(|(vantage, _)| *vantage).collect();
         assert_eq!(routers, (1..=50).map(VantageId).collect::<Vec<_>>());
         let pps = links[0].1.pps(floodwatch_model::link::Axis::Packets);

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use floodwatch_flow::Habits;
 use floodwatch_migrate::baselines as migrate;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
@@ -29,6 +30,7 @@ pub struct Baselines {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Normals {
     pub(crate) links: Vec<(VantageId, Baseline)>,
+    pub(crate) habits: Vec<(VantageId, Habits)>,
     /// The bytes of a tracker's [`Snapshot`].
     pub(crate) destinations: Option<Vec<u8>>,
 }
@@ -41,7 +43,11 @@ impl From<migrate::State> for Saved {
             let routers =
                 links.iter().map(|&(vantage, _)| vantage).chain(snapshot.iter().flat_map(Snapshot::routers));
             let routers = BTreeSet::from_iter(routers).into_iter().map(|vantage| (vantage, at)).collect();
-            let normals = Normals { links, destinations: snapshot.as_ref().map(Snapshot::to_bytes) };
+            let normals = Normals {
+                links,
+                habits: Vec::new(),
+                destinations: snapshot.as_ref().map(Snapshot::to_bytes),
+            };
             Baselines { cell: CellId::default(), routers, normals }
         };
         Self { at, baselines: cells.into_iter().map(baselines).collect(), templates }
@@ -148,7 +154,9 @@ impl TrackedCell {
         let routers = dated.collect();
         drop(weigher);
         let links = self.feeds.lock().links.baselines();
-        let normals = Normals { links, destinations: snapshot.as_ref().map(Snapshot::to_bytes) };
+        let habits_of = |(place, &vantage)| Some((vantage, self.feeds.lock().habits(place)?));
+        let habits = self.plan.routers.iter().enumerate().filter_map(habits_of).collect();
+        let normals = Normals { links, habits, destinations: snapshot.as_ref().map(Snapshot::to_bytes) };
         Baselines { cell: self.plan.id, routers, normals }
     }
 
@@ -169,7 +177,12 @@ impl TrackedCell {
         let links = offered.normals.links.iter().filter(|(vantage, _)| taken.contains(vantage));
         let links: Vec<_> = links.copied().collect();
         match weigher.clock.date(now).since(newest) <= Baseline::SHELF_LIFE {
-            true => self.feeds.lock().links.restore(&links),
+            true => {
+                let mut feeds = self.feeds.lock();
+                feeds.links.restore(&links);
+                let habits = offered.normals.habits.iter().filter(|(vantage, _)| taken.contains(vantage));
+                habits.for_each(|(vantage, habits)| feeds.restore_habits(*vantage, habits));
+            }
             false => self.feeds.lock().links.recall(&links),
         }
         if let Some((tracker, snapshot)) = weigher.tracker.as_mut().zip(offered.normals.snapshot()) {

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_flow::{Refused, Router, Scratch, TunnelEnds, prefetch};
+use floodwatch_flow::{Habits, Refused, Router, Scratch, TunnelEnds, prefetch};
 use floodwatch_model::link::{Axis, LinkReport};
+use floodwatch_model::names::VantageId;
 use floodwatch_model::run::BatchId;
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now, TICK};
@@ -44,6 +45,8 @@ pub(super) struct Feeds {
     pub thinned: u64,
     next_tick: Mono,
     pub stall: Stall,
+    /// Our clocks when a judge last answered. It does so only if they agree with its own.
+    pub checked_clock: Option<Now>,
     /// What the weigher's last turn found, and when that began.
     haste: Haste,
     handed_over_at: Mono,
@@ -69,6 +72,7 @@ impl Feeds {
             thinned: 0,
             next_tick: Mono::default(),
             stall: Stall::default(),
+            checked_clock: None,
             haste: Haste::default(),
             handed_over_at: Mono::default(),
         }
@@ -88,6 +92,16 @@ impl Feeds {
         own.succeed(&mut home.exporters[from]);
         own.decoder.set_export(export);
         own.decoder.set_tunnel_ends(&self.tunnel_ends);
+    }
+
+    pub fn habits(&self, router: usize) -> Option<Habits> {
+        self.exporters[router].decoder.habits()
+    }
+
+    pub fn restore_habits(&mut self, vantage: VantageId, habits: &Habits) {
+        if let Ok(router) = self.links.routers.binary_search(&vantage) {
+            self.exporters[router].decoder.restore_habits(habits);
+        }
     }
 
     pub fn on_datagrams(
@@ -126,12 +140,16 @@ impl Feeds {
             links.on_delivery(router, &delivery);
         };
         exporter.decoder.set_clock(now);
+        exporter.decoder.set_checked_clock(self.checked_clock);
         let records_before = exporter.decoder.counters().samples;
         let result = exporter.decoder.on_datagram(at, port, bytes, scratch, deliver);
         let records = exporter.decoder.counters().samples - records_before;
         exporter.charge(arrival, records, links.vantages[router].is_cached);
         if exporter.decoder.is_partial() {
             links.on_partial(router);
+        }
+        if exporter.decoder.has_no_backlog() {
+            links.vantages[router].link.forget_backlog();
         }
         if exporter.decoder.has_grown() {
             queue.push_grown(router);

@@ -134,6 +134,7 @@ impl Collector {
         } else {
             let note = Note::read(open(Kind::Note)?)?;
             let mut feeds = cell.feeds.lock();
+            feeds.checked_clock = Some(now);
             if feeds.links.on_note(now.mono, &note) {
                 feeds.notices.push(Notice::Maintenance(note.maintenance));
             }

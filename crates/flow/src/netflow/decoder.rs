@@ -79,7 +79,7 @@ impl Decoder {
     pub fn decode<'a>(
         &mut self,
         now: Micros,
-        Admitted { place, .. }: Admitted,
+        Admitted { place, is_overtaken, .. }: Admitted,
         message: &Message<'a>,
         tunnels: &TunnelEnds,
         mut each: impl FnMut(Part<'a>),
@@ -111,7 +111,10 @@ impl Decoder {
             result = result.and(read);
         }
         let (session, records) = (&mut self.sessions.all[place], result.map(|()| reading.records));
-        let step = session.numbering.on_read(message, records.ok());
+        let step = match is_overtaken {
+            true => session.numbering.on_overtaken(message, records.ok()),
+            false => session.numbering.on_read(message, records.ok()),
+        };
         session.rates.has_lost |= step.follows_loss;
         Decoded { records, step }
     }
@@ -189,7 +192,7 @@ impl Decoder {
             flow.rate =
                 if fields.has_any(RATE_FIELDS) { rates::stated(fields, &values) } else { message.rate };
             if flow.rate.is_none() {
-                sessions[place].rates.on_packets(flow.sample.destination, flow.packets);
+                sessions[place].rates.on_packets(&flow.sample, flow.packets);
                 let asked = (*revision, flow.origin);
                 flow.rate = match *found {
                     Some((known, rate)) if known == asked => rate,

@@ -64,6 +64,14 @@ impl Numbering {
         })
     }
 
+    /// For a datagram that was taken for lost. The next is still expected to follow the one that overtook it.
+    pub fn on_overtaken(&self, message: &Message, records: Option<u32>) -> Step {
+        let counts_records = message.domain.format != Format::Netflow9;
+        let datagrams =
+            records.filter(|_| counts_records).map_or(1.0, |it| it as f32 / self.fill.max(1) as f32);
+        Step { is_overtaken: true, skipped_datagrams: -datagrams, ..Step::default() }
+    }
+
     #[inline]
     pub fn on_read(&mut self, message: &Message, records: Option<u32>) -> Step {
         let is_next = self.is_next(message);

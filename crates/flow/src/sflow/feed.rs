@@ -11,17 +11,18 @@ use super::ways::Way;
 use super::wire::{Datagram, Origin, PortCount, Record};
 use crate::batch::Batch;
 use crate::entrances::Entrances;
+use crate::habits::{SenderName, Timing};
 use crate::headers::TunnelEnds;
-use crate::health::{Counters, Refused};
+use crate::health::{Counters, Format, Refused};
 use crate::scratch::Scratch;
 use crate::settings::Settings;
-use crate::timing::{Arrival, Came, MAX_GAP, Micros, Pace};
+use crate::timing::{Arrival, Came, ClockMark, MAX_GAP, Micros, Pace};
 use crate::watermark::Sender;
 
 #[derive(Default)]
 pub struct Feed {
     streams: Streams,
-    samplers: Samplers,
+    pub samplers: Samplers,
     entrances: Entrances,
     /// Only by samples that were surely taken on the way in.
     sure_entrances: Entrances,
@@ -35,6 +36,14 @@ impl Feed {
 
     pub fn senders(&mut self, now: Micros) -> impl Iterator<Item = &mut dyn Sender> {
         self.streams.current(now).map(|stream| &mut stream.pace as _)
+    }
+
+    pub fn marks(&self) -> impl Iterator<Item = (SenderName, ClockMark)> {
+        self.streams.iter().filter_map(|it| Some(((Format::Sflow, it.sub_agent), it.clock.mark()?)))
+    }
+
+    pub fn timings(&mut self) -> impl Iterator<Item = Timing<'_>> {
+        self.streams.iter_mut().map(|it| ((Format::Sflow, it.sub_agent), &mut it.clock, &mut it.pace))
     }
 
     #[inline]
@@ -64,16 +73,11 @@ impl Feed {
         let (lost, own_past) = match stream.numbers.admit(datagram.sequence, datagram.fingerprint()) {
             Arrival::Duplicate => return Err(Refused::Duplicate),
             Arrival::Next(lost) => (Some(lost), None),
-            late => match (late, stream.pace.fill_outage(&departure)) {
+            late => match (late, stream.pace.fill_outage(now, &departure)) {
                 (Arrival::WrittenOff, None) => return Ok(()),
                 (_, own_past) => (None, own_past),
             },
         };
-        let mut skipped = 0;
-        if lost.is_some() {
-            skipped = stream.holes.on_next(now, &datagram);
-            stream.uptime.observe(now, datagram.uptime_ms);
-        }
         let rate = stream.pace.weight().max(1.0);
         let listed_rate = settings.roster.sampling_rate.map_or(0, u32::from);
         let decoded = read_samples(&datagram, &settings.tunnels, listed_rate, scratch, batch, &mut |count| {
@@ -109,19 +113,20 @@ impl Feed {
         // Some agents' datagram numbers skip with nothing lost.
         stream.has_skipped |= lost > Some(0);
         let follows_loss = stream.has_skipped && !self.samplers.are_unbroken(&scratch.samplers);
-        let silence = stream.pace.gap(departure.at_latest(now));
-        let has_leapt = skipped > 0 && (silence > MAX_GAP || stream.clock.has_leapt(skipped, silence));
-        if lost.is_some() {
+        let mut is_first_loss = false;
+        if let Some(lost) = lost {
+            is_first_loss = stream.holes.on_next(now, datagram.stamp(), lost > 0);
+            stream.uptime.observe(now, datagram.uptime_ms);
             stream.clock.on_datagram(now, datagram.uptime_ms, None, follows_loss);
         }
-        // Each port notices a loss only at its own next sample, so the bound lingers. After an outage or a leap,
-        // a few samples would stand for too much.
-        let most_lost = 2.0 * lost.unwrap_or(0) as f32 * stream.pace.fill().max(read as f32);
-        stream.missing = if has_leapt || now > stream.heard + MAX_GAP {
-            0.0
-        } else {
-            (0.875 * stream.missing + most_lost).floor()
-        };
+        // Each port notices a loss only at its own next sample, so the bound lingers. After an outage, a few
+        // samples would stand for too much.
+        let (sent, skipped) =
+            (departure.at_latest(now), lost.unwrap_or(0) as f32 * stream.pace.fill().max(read as f32));
+        let is_made_up = now <= stream.heard + MAX_GAP
+            && (skipped == 0.0
+                || stream.pace.has_room(sent..now, stream.clock.lag(), skipped, is_first_loss));
+        stream.missing = if is_made_up { (0.875 * stream.missing + 2.0 * skipped).floor() } else { 0.0 };
         let (missed, is_plain) = self.samplers.weigh(now, stream, lost.map(|_| trail), scratch, counters);
         stream.heard = now;
         (batch.read, batch.made_up) = (read as u32, missed);
@@ -138,11 +143,13 @@ impl Feed {
             || decoded.is_ok() && self.ports.as_mut().is_some_and(|ports| ports.are_idle(now, rate));
         if own_past.is_some() {
             batch.span = own_past.filter(|_| read > 0);
-        } else if read > 0 || (silence > MAX_GAP / 4 && is_idle()) {
+        } else if read > 0 || (stream.pace.gap(sent) > MAX_GAP / 4 && is_idle()) {
             let samples = read as f32 + missed;
             let weight =
                 scratch.samples.last().map_or(rate, |last| last.weight as f32 * read as f32 / samples);
-            let is_cut = most_lost > 0.0 && missed == 0.0;
+            batch.has_no_backlog =
+                stream.pace.is_silence_explained(sent, if follows_loss { skipped } else { 0.0 });
+            let is_cut = skipped > 0.0 && missed == 0.0;
             let came = Came {
                 departure,
                 lag: stream.clock.lag(),

@@ -1,7 +1,6 @@
 //! sFlow version 5: its wire format, and what its running counts say about each sample's weight.
 
 mod feed;
-mod hole;
 mod own_pool;
 mod ports;
 mod run;
@@ -15,4 +14,5 @@ mod wire;
 
 pub(crate) use self::feed::Feed;
 pub(crate) use self::run::Run;
+pub(crate) use self::sides::KnownSides;
 pub use self::wire::{Counts, Datagram, FlowSample, Origin, PortCount, Record};

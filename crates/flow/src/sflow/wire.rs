@@ -6,6 +6,7 @@ use floodwatch_model::sample::Sample;
 
 use crate::headers::{self, Link, Reading, TCP_FLAGS, TunnelEnds};
 use crate::health::Refused;
+use crate::timing::Stamp;
 
 // The upper 20 bits of a format name a vendor, so these match only the standard's own.
 const FLOW_SAMPLE: u32 = 1;
@@ -97,6 +98,11 @@ impl<'a> Datagram<'a> {
         let agent = xdr.address()?;
         let [sub_agent, sequence, uptime_ms, count] = xdr.words()?;
         Some(Self { agent, sub_agent, sequence, uptime_ms, count, samples: xdr.0 })
+    }
+
+    #[inline]
+    pub(super) fn stamp(&self) -> Stamp {
+        Stamp { number: self.sequence, reading_ms: self.uptime_ms }
     }
 
     /// Tells a copy of this datagram from another with the same number, by its first sample's counts.

@@ -1,6 +1,7 @@
 //! When a datagram's samples passed. A sample has no time of its own.
 
 mod clock;
+mod holes;
 mod lag;
 mod level;
 mod numbers;
@@ -12,7 +13,8 @@ use std::time::Duration;
 use floodwatch_model::time::Mono;
 
 pub use self::clock::{Departure, ExportClock};
-pub use self::lag::LONGEST;
+pub use self::holes::{Holes, Stamp};
+pub use self::lag::{ClockMark, LONGEST, SPARE};
 pub use self::numbers::{Arrival, Numbers};
 pub use self::pace::{Came, Pace};
 pub use self::uptime::Uptime;

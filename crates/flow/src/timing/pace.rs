@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use floodwatch_model::link::Abstention;
 
-use super::{Departure, MAX_GAP, MILLISECOND, Micros, SECOND, TICK, seconds};
+use super::{Departure, MAX_GAP, MILLISECOND, Micros, SECOND, SPARE, TICK, seconds};
 use crate::watermark::Sender;
 
 /// The usual rate is that of about this many seconds.
@@ -71,10 +71,18 @@ pub struct Pace {
     began: Option<Micros>,
     /// When the first datagram after its latest outage was sent.
     resumed_at: Micros,
-    /// How far datagrams that were overtaken have filled that outage.
-    refilled_until: Micros,
+    refill: Refill,
     /// The longest of its recent pauses that a backlog followed, and when that is forgotten.
     stall: Option<(Micros, Micros)>,
+}
+
+/// How datagrams that were overtaken fill the latest outage.
+#[derive(Default)]
+struct Refill {
+    filled: Range<Micros>,
+    /// The watermark stays at `complete_until` for as long as more of them are expected.
+    complete_until: Micros,
+    expected_until: Micros,
 }
 
 /// How a datagram came, and what it holds.
@@ -128,6 +136,7 @@ impl Pace {
     pub fn place(&mut self, now: Micros, came: Came) -> Option<Range<Micros>> {
         let Came { departure, lag, count, samples, weight, follows_loss, is_cut } = came;
         self.began.get_or_insert(now);
+        let has_overtaken = is_cut && self.has_overtaken(departure.at_latest(now)..now, lag);
         let (at, pause) =
             (departure.at_latest(now).max(self.last), now - std::mem::replace(&mut self.arrived, now));
         self.lag = lag;
@@ -145,8 +154,6 @@ impl Pace {
         }
         if !self.lump.takes(at, self.last) {
             let before = self.lump.gap.end - self.lump.gap.start;
-            // The datagrams that it has overtaken are still on their way.
-            let has_overtaken = is_cut && self.gap(at) > pause + MAX_GAP / 2;
             self.next_lump(at, follows_loss, has_overtaken);
             if is_cut {
                 self.leave_out_cut(before, samples);
@@ -174,18 +181,48 @@ impl Pace {
 
     /// The span of a datagram that was overtaken, if it left in an outage. No other samples stand for that time.
     #[cold]
-    pub fn fill_outage(&mut self, departure: &Departure) -> Option<Range<Micros>> {
-        let Range { start, end } = self.refilled_until..self.resumed_at;
-        match *departure {
-            Departure::At(at) if (start..end).contains(&at) => {
-                self.refilled_until = at;
-                Some(start..at)
+    pub fn fill_outage(&mut self, now: Micros, departure: &Departure) -> Option<Range<Micros>> {
+        let Refill { filled, complete_until, expected_until } = &mut self.refill;
+        let span = match *departure {
+            Departure::At(at) => Some(filled.end..at).filter(|_| (filled.end..self.resumed_at).contains(&at)),
+            Departure::Within(Range { start, end }) => {
+                Some(start.max(filled.start)..end.min(self.resumed_at))
+                    .filter(|_| filled.start < end && start < self.resumed_at)
             }
-            Departure::Within(ref tick) => {
-                Some(tick.start.max(start)..tick.end.min(end)).filter(|it| !it.is_empty())
-            }
-            _ => None,
+            Departure::JustNow => None,
+        }?;
+        (filled.end, *complete_until) = (filled.end.max(span.end), span.start);
+        if now < *expected_until {
+            *expected_until = now + BRIDGED;
         }
+        Some(span)
+    }
+
+    /// Whether a datagram that has skipped others has shed all their lateness, so that they are still on their way.
+    /// `journey` runs from its departure to its arrival.
+    #[inline]
+    fn has_overtaken(&self, journey: Range<Micros>, lag: Micros) -> bool {
+        lag < SPARE && self.gap(journey.start) > journey.end - self.arrived + SPARE
+    }
+
+    /// Whether the time before a datagram can take the `skipped` samples, if its own are to make up for them. A first
+    /// loss of far more than that time usually holds is the end of a delay which no clock has shown.
+    #[inline]
+    pub fn has_room(&self, journey: Range<Micros>, lag: Micros, skipped: f32, is_first_loss: bool) -> bool {
+        let gap = self.gap(journey.start);
+        let usual =
+            self.rate().unwrap_or(0.0) * seconds(gap.max(self.lump.gap.end - self.lump.gap.start).max(TICK));
+        gap <= MAX_GAP
+            && !self.has_overtaken(journey, lag)
+            && !(is_first_loss && skipped > most(usual) + self.fill)
+    }
+
+    /// Whether the datagram that left `at` ends a silence in which nothing was held back.
+    #[inline]
+    pub fn is_silence_explained(&self, at: Micros, skipped: f32) -> bool {
+        let is_lost = |rate: f32| most(skipped) >= rate * seconds(self.gap(at));
+        self.began.is_none()
+            || skipped > 0.0 && self.gap(at) > BRIDGED / 2 && self.rate().is_some_and(is_lost)
     }
 
     /// A tick that is not over yet is filled in order, at the usual rate. If each datagram reached back to its start,
@@ -252,7 +289,10 @@ impl Pace {
         let is_busy = was_placed && expected.is_some_and(|samples| samples > self.surely_full());
         let is_outage = has_overtaken || is_long && (follows_loss || is_busy);
         if is_first || is_outage {
-            (self.refilled_until, self.resumed_at) = (if is_first { at } else { self.last }, at);
+            let from = if is_first { at } else { self.last };
+            let expected_until = if has_overtaken { self.arrived + BRIDGED } else { 0 };
+            self.refill = Refill { filled: from..from, complete_until: from, expected_until };
+            self.resumed_at = at;
             self.lump = Lump { gap: at..at, ..Lump::default() };
             return;
         }
@@ -358,7 +398,8 @@ impl Sender for Pace {
         }
         let placed =
             if self.lump.takes(self.last + silence, self.last) { self.lump.gap.start } else { self.last };
-        self.filling.map_or(placed, |from| from.min(placed))
+        let refilling = (now < self.refill.expected_until).then_some(self.refill.complete_until);
+        self.filling.into_iter().chain(refilling).fold(placed, Micros::min)
     }
 
     fn resumed_at(&self) -> Micros {
@@ -373,7 +414,11 @@ impl Sender for Pace {
     fn take_share(&mut self, stretch: &Range<Micros>) -> f32 {
         let taken = self.covered.saturating_sub(self.last.saturating_sub(stretch.end));
         self.covered -= taken;
-        (seconds(taken) / seconds(stretch.end - stretch.start)).min(1.0)
+        let refilled = stretch
+            .end
+            .min(self.refill.filled.end)
+            .saturating_sub(stretch.start.max(self.refill.filled.start));
+        (seconds(taken + refilled) / seconds(stretch.end - stretch.start)).min(1.0)
     }
 }
 

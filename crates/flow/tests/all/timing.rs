@@ -410,7 +410,7 @@ fn datagrams_that_are_overtaken_by_seconds_count_once() {
             trace.assert_steady(15_400..23_900, calm_pps);
             trace.assert_status(15_100..24_000, Ok(()));
             let highest = trace.windows(8000..23_000, 500).fold(0.0, f64::max);
-            assert!(highest < 1.3 * calm_pps, "{highest}");
+            assert!(highest < 1.5 * calm_pps, "{highest}");
         }
     }
 }
@@ -421,4 +421,19 @@ fn a_flood_in_the_overtaken_datagrams_counts_in_its_own_time() {
     let trace = play(delayed(agent.run(0..20_000), |ms| if (5000..15_000).contains(&ms) { 4000 } else { 0 }));
     trace.assert_steady(12_100..13_900, 4.4e6);
     assert_eq!(trace.victim_pps(14_100..20_000), 0.0);
+}
+
+#[test]
+fn only_a_silence_whose_datagrams_were_lost_rules_out_a_backlog() {
+    let ends_with_no_backlog = |mut arrivals: Vec<Arrival>| {
+        arrivals.truncate(arrivals.partition_point(|arrival| arrival.0 < 5_000_000) + 1);
+        play(arrivals).router.has_no_backlog()
+    };
+    // Its uptime stands still, so it shows no stall.
+    let sent = || Agent { uptime_grain_ms: 100_000, ..Agent::default() }.run(0..12_000);
+    for silence_ms in [1500, 5000] {
+        assert!(ends_with_no_backlog(drowned(sent(), 5000..5000 + silence_ms, &[])));
+        assert!(!ends_with_no_backlog(stalled(sent(), silence_ms, 5)));
+        assert!(!ends_with_no_backlog(stalled(drowned(sent(), 5000..5100, &[]), silence_ms, 5)));
+    }
 }

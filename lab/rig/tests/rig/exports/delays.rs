@@ -64,27 +64,23 @@ fn behind_lumpy_routers_a_crowd_reads_clear_and_a_flood_of_the_usual_mix_does_no
 }
 
 #[test]
-fn probe_sudden_delay() {
-    for format in [Format::Sflow, Format::IpfixPackets] {
-        for delay_s in [1.5, 2.5, 4.0] {
-            for (k, late) in [
-                Fault::Exports { routers: 0..8, loss: 0.0, delay_s },
-                Fault::Lagging(Collectors(0..1), delay_s),
-            ]
-            .into_iter()
-            .enumerate()
-            {
-                for pps in [1.5e5, 3e6] {
-                    for end in [36.3, 37.0, 39.0] {
-                        let scene = scene(55.0).exporting(0..8, format, 0.0).with(forged(pps, WARM..end));
-                        let outcome = scene.fault(36.0..55.0, late.clone()).run();
-                        println!(
-                            "{format:?} {delay_s} {k} {pps} {end} {:.2?}",
-                            outcome.history.attacks.iter().map(|it| it.dated.end - end).collect::<Vec<_>>()
-                        );
-                    }
-                }
-            }
-        }
+fn a_collector_that_restarts_behind_a_queue_dates_its_flood_and_adds_none_on_whole_links() {
+    for (layout, down) in
+        [(Layout::Single, 37.0..39.0), (Layout::Twins, 39.0..43.5), (Layout::Twins, 33.0..44.8)]
+    {
+        println!("{layout:?}, down during {down:?}");
+        let scene = scene(55.0).layout(layout).with(forged(4e6, 35.0..40.0));
+        let scene = scene.fault(34.0..55.0, Fault::Lagging(Collectors(0..1), 5.0));
+        let outcome = scene.fault(down, Fault::Kill(Collectors(0..1))).run();
+        assert_true_to(outcome.assert_one(HOST, 35.0..40.5, 42.0..54.0), 4e6, 35.0..40.0);
+        assert_eq!(outcome.history.attacks.len(), 1, "{outcome}");
     }
+}
+
+#[test]
+fn a_sudden_delay_is_no_correction_of_a_clock_that_was_ahead_by_as_much() {
+    let scene =
+        scene(45.0).exporting(0..8, Format::IpfixPackets, 0.0).with(forged(3e5, WARM..39.0).through(0..3));
+    let outcome = scene.fault(36.0..45.0, Fault::Lagging(Collectors(0..1), 1.1)).run();
+    assert_true_to(outcome.assert_one(HOST, WARM..31.0, 41.0..45.0), 3e5, WARM..39.0);
 }

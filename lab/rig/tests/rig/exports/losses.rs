@@ -81,10 +81,23 @@ fn overtaken(delay_s: f64) -> Scene {
 
 #[test]
 fn sflow_that_was_overtaken_counts_once() {
-    for delay_s in [0.9, 1.5, 2.2, 3.8] {
-        let outcome = overtaken(delay_s).with(forged(1e5, WARM..46.0)).run();
+    for (delay_s, pps) in [(0.9, 1e5), (1.5, 1e6), (2.2, 1e6), (3.8, 1e5)] {
+        let outcome = overtaken(delay_s).with(forged(pps, WARM..46.0)).run();
         let peak = outcome.assert_one(HOST, WARM..31.0, 48.0..50.0).peak;
-        assert!(peak.pps < 118_000, "it counts twice behind {delay_s} s: {outcome}");
+        assert!((peak.pps as f64) < 1.18 * pps, "it counts twice behind {delay_s} s: {outcome}");
+    }
+}
+
+#[test]
+fn a_backlog_that_was_overtaken_makes_no_flood_of_a_service_in_any_format() {
+    for format in [Format::Sflow, Format::IpfixPackets, Format::Ipfix, Format::Netflow9, Format::Netflow5] {
+        println!("{format:?}");
+        let hub = Blend::new(200.0, vec![(1.0, bare(packet::GRE, [600; 2]))]);
+        let traffic = [service(Role::Tunnel, "10.3.2.3", 2e5).packets(hub), forged(1e6, WARM..52.0)];
+        let scene = scene(70.0).exporting(0..8, format, 5.0).with_all(traffic);
+        // What is sent from 36 s to 46 s arrives just before 48 s.
+        let outcome = scene.fault(36.0..46.0, Fault::Held { routers: 0..8, period_s: 12.0 }).run();
+        assert_true_to(outcome.assert_one(HOST, WARM..36.5, 54.0..70.0), 1e6, WARM..52.0);
     }
 }
 

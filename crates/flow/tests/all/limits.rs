@@ -1,4 +1,4 @@
-//! Open bugs and limits, which the manual lists. Each test asserts what would be best, and is expected to fail.
+//! The limits that the manual lists. Each test asserts what would be best, and is expected to fail.
 
 use floodwatch_model::link::Abstention::{NoRate, NoSamples};
 
@@ -36,12 +36,4 @@ fn limit_a_hidden_cap_that_is_reached_from_the_start_is_not_seen() {
     let capped = Agent { limit: 500.0, drops_ms: None, has_false_pool: true, ..Agent::default() };
     let flooded = Agent { flood: (0..30_000, 25.0 * CALM_PPS), ..capped };
     play(flooded.run(0..30_000)).assert_status(20_000..30_000, Err(NoRate));
-}
-
-#[test]
-#[should_panic(expected = "at 20500 ms")]
-fn known_bug_a_hidden_cap_shows_within_half_a_second_on_a_link_with_few_destinations() {
-    let capped = Agent { limit: 500.0, drops_ms: None, has_false_pool: true, ..Agent::default() };
-    let flooded = Agent { flood: (20_000..30_000, 25.0 * CALM_PPS), ..capped };
-    play(flooded.run(0..30_000)).assert_status(20_500..30_000, Err(NoRate));
 }
