@@ -12,7 +12,7 @@ use std::time::Duration;
 use floodwatch_model::link::{Axis, Level, LinkReport};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Delivery;
-use floodwatch_model::time::{Mono, Now, TICK};
+use floodwatch_model::time::{LEASE, Mono, Now, TICK};
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::{self, Header, Kind, links};
 use floodwatch_score::{Baseline, Counts, Link};
@@ -114,6 +114,10 @@ impl Links {
     /// `counts` are of all the packets in the delivery's time.
     pub fn count(&mut self, router: usize, delivery: &Delivery, counts: &Counts) {
         let (vantage, &Delivery { from, to, .. }) = (&mut self.vantages[router], delivery);
+        // A report has the age of the newest traffic, so samples that were overtaken would pass for a flood that goes on.
+        if to + LEASE < vantage.latest {
+            return;
+        }
         vantage.latest = vantage.latest.max(to);
         if vantage.link.on_counts(from, to, counts) {
             let place = self.pages.partition_point(|page| page.routers.end <= router);

@@ -21,6 +21,8 @@ const MEMORY_S: f32 = 2.0;
 /// A lump holds more than usual beyond this factor, plus this many deviations of sampling noise.
 const USUAL_FACTOR: f32 = 1.25;
 const DEVIATIONS: f32 = 3.0;
+/// Skipped datagrams are taken for full ones, so their samples are sure to be too many only beyond this factor.
+const FAR_MORE: f32 = 3.0;
 
 /// Nothing says how far back the first lump reaches, so what arrives in this time is not counted.
 const FIRST_LUMP: Micros = 25 * MILLISECOND;
@@ -214,7 +216,7 @@ impl Pace {
             self.rate().unwrap_or(0.0) * seconds(gap.max(self.lump.gap.end - self.lump.gap.start).max(TICK));
         gap <= MAX_GAP
             && !self.has_overtaken(journey, lag)
-            && !(is_first_loss && skipped > most(usual) + self.fill)
+            && !(is_first_loss && skipped > FAR_MORE * most(usual) + self.fill)
     }
 
     /// Whether the datagram that left `at` ends a silence in which nothing was held back.
@@ -290,9 +292,7 @@ impl Pace {
         let is_outage = has_overtaken || is_long && (follows_loss || is_busy);
         if is_first || is_outage {
             let from = if is_first { at } else { self.last };
-            let expected_until = if has_overtaken { self.arrived + BRIDGED } else { 0 };
-            self.refill = Refill { filled: from..from, complete_until: from, expected_until };
-            self.resumed_at = at;
+            self.resume(from..at, if has_overtaken { self.arrived + BRIDGED } else { 0 });
             self.lump = Lump { gap: at..at, ..Lump::default() };
             return;
         }
@@ -311,6 +311,16 @@ impl Pace {
         let Range { start, end } = self.lump.gap;
         let length = before.max((samples / rate * 1e6) as Micros).min(end - start);
         (self.lump.gap.start, self.lump.expected) = (end - length, Some(rate * seconds(length)));
+        if end - length > start + SPARE {
+            self.resume(start..end - length, 0);
+        }
+    }
+
+    /// Datagrams that were overtaken in the outage are expected until the given time.
+    fn resume(&mut self, outage: Range<Micros>, expected_until: Micros) {
+        self.refill =
+            Refill { filled: outage.start..outage.start, complete_until: outage.start, expected_until };
+        self.resumed_at = outage.end;
     }
 
     #[inline]

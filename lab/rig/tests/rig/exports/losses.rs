@@ -106,3 +106,10 @@ fn a_flood_that_only_overtaken_datagrams_show_is_recorded() {
     let outcome = overtaken(3.8).with(forged(6e5, 37.0..39.5)).run();
     assert_true_to(outcome.assert_one(HOST, 40.8..41.5, 41.0..50.0), 6e5, 37.0..39.5);
 }
+
+#[test]
+fn overtaken_datagrams_of_a_flood_that_is_over_raise_no_attack_on_whole_links() {
+    let outcome = overtaken(3.8).with(forged(4e6, WARM..38.0)).run();
+    assert_true_to(outcome.assert_one(HOST, WARM..30.2, 40.0..50.0), 4e6, WARM..38.0);
+    assert_eq!(outcome.history.attacks.len(), 1, "{outcome}");
+}
