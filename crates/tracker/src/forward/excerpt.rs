@@ -31,6 +31,8 @@ pub struct Draft {
     pub unsent_packets: f32,
     /// As of `sent_at`.
     recent_packets: f32,
+    /// When the last sample of a risen class came.
+    risen_at: Ms,
     pub sent_at: Ms,
 }
 
@@ -41,6 +43,7 @@ impl Default for Draft {
             unsent: Vec::new(),
             unsent_packets: 0.0,
             recent_packets: 0.0,
+            risen_at: LONG_AGO,
             sent_at: LONG_AGO,
         }
     }
@@ -50,6 +53,10 @@ impl Draft {
     /// Only the packets of classes that `have_risen` make it urgent.
     pub fn add(&mut self, held: Held, has_risen: bool, dice: &mut Dice) {
         self.unsent_packets += if has_risen { held.entry.weight } else { 0.0 };
+        // A flood that is over must not make the next one wait.
+        if has_risen && std::mem::replace(&mut self.risen_at, held.since) < held.since - WINDOWS_MS[1] {
+            self.recent_packets = 0.0;
+        }
         self.unsent.push(held);
         if self.unsent.len() >= MOST_UNSENT {
             forget_old(&mut self.unsent, held.since);

@@ -129,6 +129,18 @@ impl Timing {
     }
 }
 
+/// How many of one router's lowest values may be a trickle's. It goes by their weights, since a router that has reached
+/// its limit tells of the same flood in far fewer samples.
+fn trickle(own: &mut [(Ms, f32)]) -> usize {
+    own.sort_by_key(|&(value, _)| value);
+    let mut room = f64::from(TRICKLE_SHARE) * own.iter().map(|&(_, weight)| f64::from(weight)).sum::<f64>();
+    let fits = |&&(_, weight): &&(Ms, f32)| {
+        room -= f64::from(weight);
+        room >= 0.0
+    };
+    own.iter().take_while(fits).count()
+}
+
 /// The lowest value that is neither calm traffic's nor a trickle's, without the routers that are loudest there.
 /// The strays are counted without a trickle, and with one.
 fn lowest(
@@ -138,11 +150,13 @@ fn lowest(
     value_of: impl Fn(&Entry) -> Ms,
 ) -> Option<Ms> {
     // Each is its value and then its router's place, since plain numbers sort several times faster than pairs.
-    let (mut samples, mut totals) = (Vec::new(), Vec::new());
+    let (mut samples, mut totals, mut trickles, mut own) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     for (place, router) in evidence.routers.iter().enumerate() {
-        let before = samples.len();
-        samples.extend(evidence.own(router).map(|entry| value_of(entry) << u16::BITS | place as Ms));
-        totals.push(samples.len() - before);
+        own.clear();
+        own.extend(evidence.own(router).map(|entry| (value_of(entry), entry.weight)));
+        samples.extend(own.iter().map(|&(value, _)| value << u16::BITS | place as Ms));
+        totals.push(own.len());
+        trickles.push(trickle(&mut own));
     }
     samples.sort_unstable();
     let (mut counts, mut routers_with) = (vec![0; totals.len()], vec![0; samples.len() + 1]);
@@ -154,7 +168,7 @@ fn lowest(
         routers_with[counts[place]] += 1;
         kept += usize::from(routers_with[counts[place]] > loudest);
         // Once a router is past its own trickle, it backs the value with all of its samples.
-        if counts[place] == 1 + (totals[place] as f32 * TRICKLE_SHARE) as usize {
+        if counts[place] == 1 + trickles[place] {
             left_out.push(Reverse(totals[place]));
             if left_out.len() > loudest {
                 backing += left_out.pop().map_or(0, |Reverse(least)| least);

@@ -19,7 +19,7 @@ pub const SURE_DEVIATIONS: f32 = 4.0;
 #[derive(Clone, Copy, Debug)]
 pub enum Verdict {
     Flood(Timing),
-    /// It could still be one burst. In this long, any further datagram can show that it is not.
+    /// It could still be one burst. A sample that surely passed this long from now, or later, can show that it is not.
     Unripe(Ms),
     /// It would pass if its samples grew by this share.
     Short(f32),
@@ -37,7 +37,7 @@ impl Evidence<'_> {
         let stands = self.stands(trust, demand) && self.outweighs_a_lull(trust.loudest, demand);
         let timing = stands.then(|| Timing::of(self, trust.loudest)).flatten();
         match timing {
-            Some(timing) if timing.is_one_burst() => Verdict::Unripe((BURST_MS + 1 - timing.first_ms).max(0)),
+            Some(timing) if timing.is_one_burst() => Verdict::Unripe(BURST_MS + 1 - timing.first_ms),
             Some(timing) => self.judge_size_and_sources(trust, demand, timing),
             None => Verdict::NoFlood,
         }
