@@ -41,7 +41,7 @@ mod tracker;
 
 pub use duty::Duty;
 pub use forward::{Assembler, Forwarder, Outgoing, SamplesPage, WeighedPage};
-pub use intake::Observation;
+pub use intake::{Intake, Kept, Summary};
 pub use prefix::Prefix;
 pub use report::{Report, UnconfirmedFlood};
 pub use shard::haste::Haste;

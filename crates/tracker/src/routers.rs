@@ -1,11 +1,12 @@
 //! What the tracker knows about each router of its cell, apart from any destination.
 
+use branches::prefetch_read_data;
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::sample::{Delivery, Sample};
 use rustc_hash::FxHashMap;
 
 use crate::coverage::{Caches, CoverageHistory};
+use crate::intake::Summary;
 use crate::sampling::FINEST_WEIGHT;
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, millis, seconds};
 
@@ -32,10 +33,11 @@ pub enum Standing {
     Departed,
 }
 
+// What a delivery touches lies in the first cache line.
+#[repr(C, align(64))]
 pub struct Router {
     pub vantage: VantageId,
     pub standing: Standing,
-    pub coverage: CoverageHistory,
     /// The usual weight of its latest samples, or zero before the first.
     pub weight: f32,
     /// Its samples for each packet, as a mean that is as slow as a baseline.
@@ -48,10 +50,11 @@ pub struct Router {
     load_at: Ms,
     /// Its samples up to here are complete and have left the longest window, so they may be learned.
     pub learnable_until: Ms,
-    /// How much heard time lay before that, at each of the last seconds. Only differences count.
-    learnable_ms: [Ms; LEARNING_HISTORY],
     /// How much of its time its baselines cover, in this run and those before.
     pub exposure_ms: Ms,
+    pub coverage: CoverageHistory,
+    /// How much heard time had become learnable, at each of the last seconds. Only differences count.
+    learnable_ms: [Ms; LEARNING_HISTORY],
 }
 
 impl Router {
@@ -107,20 +110,22 @@ impl Router {
         1.0 / self.weight.max(FINEST_WEIGHT)
     }
 
+    /// Asks for what a delivery or a watermark will change.
     #[inline]
-    pub fn on_delivery(&mut self, delivery: &Delivery) {
-        let Some(first) = delivery.samples.first() else { return };
-        let (weight, at) = (first.weight as f32, millis(delivery.to));
+    pub fn prefetch(&self) {
+        prefetch_read_data::<_, 0>(&self.weight);
+        prefetch_read_data::<_, 0>(&self.coverage.unread);
+    }
+
+    #[inline]
+    pub fn on_delivery(&mut self, Summary { at, weight, packets, is_slow, lacks_flags }: Summary) {
         if self.weight == 0.0 {
             self.set_weight(weight);
         }
         self.weight += (weight - self.weight) / 16.0;
-        self.is_slow = delivery.is_slow;
-        if let Some(tcp) = delivery.samples.iter().find(|sample| sample.protocol == Sample::TCP) {
-            self.lacks_flags = tcp.flags & Sample::GUESSED != 0;
-        }
-        if !delivery.is_slow {
-            self.load_packets = self.load(at) + weight * delivery.samples.len() as f32;
+        (self.is_slow, self.lacks_flags) = (is_slow, lacks_flags.unwrap_or(self.lacks_flags));
+        if !is_slow {
+            self.load_packets = self.load(at) + packets;
             self.load_at = self.load_at.max(at);
         }
     }

@@ -11,7 +11,7 @@ use floodwatch_model::sample::{Coverage, Delivery};
 use floodwatch_model::time::{LEASE, Mono};
 
 use crate::duty::Duty;
-use crate::intake::{Intake, Observation};
+use crate::intake::{Intake, Kept, Observation, Summary};
 use crate::list_digest::ListDigest;
 use crate::listings::Listings;
 use crate::prefix::Prefix;
@@ -108,7 +108,7 @@ impl Tracker {
         let list_digest = ListDigest::of(&prefixes);
         let listings = Listings { list: prefixes, duty: Duty::Decide, routers: Arc::default() };
         let mut tracker = Self {
-            intake: Intake::new(listings.clone(), seed),
+            intake: Intake::new(listings.list.clone(), seed),
             cell: Cell {
                 id: cell,
                 now: 0,
@@ -185,19 +185,34 @@ impl Tracker {
         self.cell.versions = versions;
     }
 
-    /// `router` is a place in the roster.
-    #[inline]
+    /// For an owner with no [`Intake`] of its own. `router` is a place in the roster.
     pub fn on_delivery(&mut self, now: Mono, router: usize, delivery: &Delivery) {
+        let mut kept = Vec::with_capacity(delivery.samples.len());
+        self.intake.thin(delivery, &mut kept);
+        Summary::of(delivery).into_iter().for_each(|summary| self.on_thinned(now, router, summary, &kept));
+    }
+
+    /// Takes what an [`Intake`] has kept of a delivery.
+    #[inline]
+    pub fn on_thinned(&mut self, now: Mono, router: usize, summary: Summary, kept: &[Kept]) {
         self.cell.set_time(now);
         let Some(index) = self.indices[router].filter(|&it| self.cell.routers[it].is_in_service()) else {
             return;
         };
         self.polled_at.get_or_insert(Ms::MIN);
-        self.cell.routers[index].on_delivery(delivery);
-        self.intake.observe(self.cell.now, index, delivery, &mut self.batch);
+        self.cell.routers[index].on_delivery(summary);
+        for kept in kept {
+            self.batch.extend(self.intake.observe(self.cell.now, index, kept, summary.is_slow));
+        }
         if self.batch.len() >= BATCH {
             self.flush();
         }
+    }
+
+    /// Asks for a router's state. Call it some deliveries ahead.
+    #[inline]
+    pub fn prefetch(&self, router: usize) {
+        self.indices[router].into_iter().for_each(|index| self.cell.routers[index].prefetch());
     }
 
     /// Moves a router's watermark on. Its samples from that stretch must have been delivered.

@@ -54,7 +54,9 @@ impl Collector {
     /// For a version that changes nothing else. Neither reading nor weighing stops for it.
     pub fn set_prefixes(&self, version: u64, prefixes: &Arc<PrefixList>) {
         for cell in &self.cells {
-            cell.feeds.lock().notices.push(Notice::Prefixes(version, prefixes.clone()));
+            let mut feeds = cell.feeds.lock();
+            feeds.intake.set_prefixes(prefixes.clone());
+            feeds.notices.push(Notice::Prefixes(version, prefixes.clone()));
         }
     }
 
@@ -63,6 +65,7 @@ impl Collector {
         for cell in &self.cells {
             let mut weigher = cell.weigher.lock();
             cell.feeds.lock().notices.retain(|notice| !matches!(notice, Notice::Prefixes(..)));
+            cell.feeds.lock().intake.set_prefixes(prefixes.clone());
             weigher.set_prefixes(now(), version, prefixes.clone());
         }
     }

@@ -11,11 +11,11 @@ use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::wire::calm::{Calm, MAX_HEAD_BYTES};
 use floodwatch_score::Counts;
-use floodwatch_tracker::Haste;
+use floodwatch_tracker::{Haste, Intake};
 
 use super::exporter::{Arrival, Exporter};
 use super::meter::Meter;
-use super::queue::Queue;
+use super::queue::{Event, Queue};
 use super::stall::Stall;
 use super::weigher::{Notice, Weigher};
 use super::{CellPlan, Plan};
@@ -27,12 +27,13 @@ const AHEAD: usize = 4;
 /// In calm, samples gather for this long before they are weighed, or until they are so many. It leaves the larger
 /// part of a burst's length for a flood's first turn.
 const CALM_GATHER: Duration = Duration::from_millis(20);
-const CALM_SAMPLES: usize = 2048;
+const CALM_SAMPLES: usize = 4096;
 
 pub(super) struct Feeds {
     pub exporters: Vec<Exporter>,
     pub links: Links,
     tunnel_ends: Arc<TunnelEnds>,
+    pub intake: Intake,
     queue: Queue,
     /// What else the weigher is told in its next turn.
     pub notices: Vec<Notice>,
@@ -64,7 +65,8 @@ impl Feeds {
             exporters: cell.exports.iter().map(exporter).collect(),
             links: Links::new(cell.routers.clone(), cell.roster, plan.budget, MAX_HEAD_BYTES, seed),
             tunnel_ends: plan.tunnel_ends.clone(),
-            queue: Queue::new(seed),
+            intake: Intake::new(plan.prefixes.clone(), seed),
+            queue: Queue::default(),
             notices: Vec::new(),
             weighing_since: None,
             vouched: None,
@@ -128,7 +130,7 @@ impl Feeds {
 
     /// False for a copy of an earlier datagram, and for one beyond its router's share.
     fn on_datagram(&mut self, now: Now, arrival: &Arrival, scratch: &mut Scratch) -> bool {
-        let Self { links, queue, exporters, .. } = self;
+        let Self { links, queue, exporters, intake, .. } = self;
         let &Arrival { router, at, port, bytes } = arrival;
         let exporter = &mut exporters[router];
         if !exporter.admit(now.mono, at, links.vantages[router].is_cached) {
@@ -136,7 +138,7 @@ impl Feeds {
         }
         let deliver = |delivery: Delivery| {
             let is_link_cold = !(delivery.is_slow || links.vantages[router].link.is_warm());
-            queue.push_delivery(router, at, &delivery, is_link_cold);
+            queue.push_delivery(intake, router, at, &delivery, is_link_cold);
             links.on_delivery(router, &delivery);
         };
         exporter.decoder.set_clock(now);
@@ -152,7 +154,7 @@ impl Feeds {
             links.vantages[router].link.forget_backlog();
         }
         if exporter.decoder.has_grown() {
-            queue.push_grown(router);
+            queue.push(router, Event::Grown);
         }
         result != Err(Refused::Duplicate)
     }
@@ -160,7 +162,7 @@ impl Feeds {
     pub fn on_counted(&mut self, router: usize, delivery: &Delivery, counts: Option<&Counts>) {
         self.exporters[router].meter.get_or_insert(Meter::new(delivery.from)).on_delivery(delivery);
         let vantage = &mut self.links.vantages[router];
-        self.queue.push_delivery(router, delivery.to, delivery, !vantage.link.is_warm());
+        self.queue.push_delivery(&mut self.intake, router, delivery.to, delivery, !vantage.link.is_warm());
         match counts {
             Some(counts) => {
                 vantage.proof.add(delivery.to, || counts.on(Axis::Packets));
@@ -206,7 +208,7 @@ impl Feeds {
         self.next_tick = now + TICK;
         for (router, exporter) in self.exporters.iter_mut().enumerate() {
             let complete = std::iter::from_fn(|| exporter.poll_coverage(now)).take(stretches);
-            complete.for_each(|it| self.queue.push_coverage(router, it));
+            complete.for_each(|it| self.queue.push(router, Event::Coverage(it)));
         }
         self.notices.push(Notice::Tick(now));
     }
