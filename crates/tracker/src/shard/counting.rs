@@ -45,7 +45,6 @@ impl Shard {
     /// The time goes in cache misses. So each part of the work is done for the whole batch before the next, with no
     /// branch that waits on memory, and the misses overlap.
     pub fn count(&mut self, context: Context, batch: &[Observation]) {
-        self.picker.set_second(context.routers.second);
         self.counted += batch.len();
         let mut steps = std::mem::take(&mut self.steps);
         for (place, observation) in (0..).zip(batch) {

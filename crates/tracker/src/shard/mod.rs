@@ -112,6 +112,7 @@ impl Shard {
 
     /// Does what is due, up to a limit. Returns how many samples' worth of work that was.
     pub fn poll(&mut self, context: Context, reporter: &mut Reporter) -> usize {
+        self.picker.set_second(context.routers.second);
         let counted = std::mem::take(&mut self.counted);
         let limit = WORK_PER_POLL + 8 * counted;
         let reviewed = work_up_to(limit, || self.review_next(context));
