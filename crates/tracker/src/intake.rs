@@ -25,7 +25,7 @@ const LONGEST_DATAGRAM_MS: Ms = 2000;
 const CACHED_BLOCKS: usize = 100_000;
 
 /// A sample, as the tracker keeps it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Entry {
     pub destination: u128,
     /// It had surely passed by then,
@@ -66,7 +66,7 @@ impl Entry {
 
 /// A sample that has outlasted the thinning, on its way to its tracker.
 #[derive(Clone, Copy, Debug)]
-pub struct Kept {
+pub struct Survivor {
     /// With its router's weight, and without its router.
     entry: Entry,
     /// One roll of the dice decides all of its thinning, so what a block keeps is a part of what its hosts keep.
@@ -75,7 +75,7 @@ pub struct Kept {
     fineness: f32,
 }
 
-impl Kept {
+impl Survivor {
     /// What it would be if its router sampled so many times more coarsely.
     pub fn coarser(self, factor: f32) -> Option<Self> {
         let entry = Entry { weight: self.entry.weight * factor, ..self.entry };
@@ -124,7 +124,7 @@ impl Summary {
         Some(Self { at: millis(to), weight, packets: weight * samples.len() as f32, is_slow, lacks_flags })
     }
 
-    /// As [`Kept::coarser`].
+    /// As [`Survivor::coarser`].
     pub fn coarser(self, factor: f32) -> Self {
         Self { weight: self.weight * factor, ..self }
     }
@@ -191,7 +191,7 @@ impl Intake {
 
     /// Adds the samples that any key has a use for.
     #[inline]
-    pub fn thin(&mut self, delivery: &Delivery, out: &mut Vec<Kept>) {
+    pub fn thin(&mut self, delivery: &Delivery, out: &mut Vec<Survivor>) {
         let until = millis(delivery.to);
         let span_ms = (until - millis(delivery.from)).max(0);
         let is_spread = delivery.is_slow || span_ms > LONGEST_DATAGRAM_MS;
@@ -212,7 +212,7 @@ impl Intake {
 
     /// None if the sample is thinned out, or is not for a protected address. The rest is not dated yet.
     #[inline]
-    fn keep(&mut self, sample: &Sample, is_slow: bool) -> Option<Kept> {
+    fn keep(&mut self, sample: &Sample, is_slow: bool) -> Option<Survivor> {
         let fineness = self.listed(sample.destination).filter(|_| sample.destination != 0)?.fineness;
         let entry = Entry {
             destination: sample.destination,
@@ -227,7 +227,7 @@ impl Intake {
             source_port: sample.source_port,
             destination_port: sample.destination_port,
         };
-        Some(Kept { entry, roll: self.dice.roll(), fineness }).filter(|kept| kept.packets() > 0.0)
+        Some(Survivor { entry, roll: self.dice.roll(), fineness }).filter(|kept| kept.packets() > 0.0)
     }
 
     /// None if the sample is too old, or its address is no longer protected.
@@ -236,7 +236,7 @@ impl Intake {
         &mut self,
         now: Ms,
         router: RouterIndex,
-        kept: &Kept,
+        kept: &Survivor,
         is_slow: bool,
     ) -> Option<Observation> {
         let listed = self.listed(kept.destination()).filter(|_| kept.entry.at > now - LATEST_MS)?;

@@ -41,7 +41,7 @@ mod tracker;
 
 pub use duty::Duty;
 pub use forward::{Assembler, Forwarder, Outgoing, SamplesPage, WeighedPage};
-pub use intake::{Intake, Kept, Summary};
+pub use intake::{Intake, Summary, Survivor};
 pub use prefix::Prefix;
 pub use report::{Report, UnconfirmedFlood};
 pub use shard::haste::Haste;

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use crate::coverage::{Caches, CoverageHistory};
 use crate::intake::Summary;
 use crate::sampling::FINEST_WEIGHT;
-use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, millis, seconds};
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, seconds};
 
 /// A router's place in [`Routers`]. It stays the same when the roster changes.
 pub type RouterIndex = u16;

@@ -11,7 +11,7 @@ use floodwatch_model::sample::{Coverage, Delivery};
 use floodwatch_model::time::{LEASE, Mono};
 
 use crate::duty::Duty;
-use crate::intake::{Intake, Kept, Observation, Summary};
+use crate::intake::{Intake, Observation, Summary, Survivor};
 use crate::list_digest::ListDigest;
 use crate::listings::Listings;
 use crate::prefix::Prefix;
@@ -194,7 +194,7 @@ impl Tracker {
 
     /// Takes what an [`Intake`] has kept of a delivery.
     #[inline]
-    pub fn on_thinned(&mut self, now: Mono, router: usize, summary: Summary, kept: &[Kept]) {
+    pub fn on_thinned(&mut self, now: Mono, router: usize, summary: Summary, kept: &[Survivor]) {
         self.cell.set_time(now);
         let Some(index) = self.indices[router].filter(|&it| self.cell.routers[it].is_in_service()) else {
             return;

@@ -6,7 +6,7 @@
 
 use floodwatch_model::sample::{Coverage, Delivery};
 use floodwatch_model::time::Mono;
-use floodwatch_tracker::{Intake, Kept, Summary};
+use floodwatch_tracker::{Intake, Summary, Survivor};
 
 /// The most samples of one turn. A new flood waits for two turns at most.
 const TURN_SAMPLES: usize = 1 << 16;
@@ -45,7 +45,7 @@ pub(super) struct Tally {
 pub(super) struct Queue {
     /// Each with its router's place.
     events: Vec<(usize, Event)>,
-    samples: Vec<Kept>,
+    samples: Vec<Survivor>,
     /// When the oldest of the samples arrived.
     pub since: Option<Mono>,
     /// How many samples were thinned out.
@@ -85,7 +85,7 @@ impl Queue {
 
     /// Empties it, and gives one turn's worth at most. Each event comes with its router's place, with its samples, and
     /// with the place of a router that follows soon.
-    pub fn drain(&mut self, mut take: impl FnMut(usize, Event, &[Kept], usize)) {
+    pub fn drain(&mut self, mut take: impl FnMut(usize, Event, &[Survivor], usize)) {
         if self.samples.len() > TURN_SAMPLES {
             self.thin();
         }

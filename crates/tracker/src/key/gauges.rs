@@ -80,12 +80,13 @@ struct QuietAreas {
 }
 
 #[derive(Default)]
+#[repr(C)]
 pub struct Gauges {
-    classes: [ClassGauges; CLASSES],
     loud: RouterTable<LoudRouter>,
     quiet: Vec<QuietAreas>,
     /// All classes, in seconds at a ceiling that the operator has set.
     ceiling: Bucket,
+    classes: [ClassGauges; CLASSES],
 }
 
 /// A sample on its way into a key's gauges.

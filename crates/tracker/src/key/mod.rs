@@ -7,6 +7,7 @@ pub mod learning;
 pub mod level;
 pub mod log;
 pub mod ramps;
+mod ring;
 pub mod rise;
 mod router_table;
 
@@ -82,7 +83,7 @@ pub struct Distrust {
     pub flooded_at: Ms,
 }
 
-// What every sample touches lies in the first two cache lines.
+// What every sample touches lies in the first three cache lines.
 #[repr(C, align(64))]
 pub struct Key {
     pub log: Log,
@@ -131,7 +132,7 @@ impl Key {
     #[inline]
     pub fn prefetch(&self, class: Class) {
         prefetch_read_data::<_, 0>(&self.log);
-        prefetch_read_data::<_, 0>(&self.prefix);
+        prefetch_read_data::<_, 0>(&self.claims);
         self.gauges.prefetch(class);
     }
 

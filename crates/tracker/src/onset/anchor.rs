@@ -107,7 +107,7 @@ impl Weighing<'_> {
     /// add up, although the quickest caches' have been learned before the slowest tell of the same time.
     fn staggered(&self, at: Ms) -> Anchor {
         let mut ends = vec![self.now; self.routers.len()];
-        for entry in self.key.log.late() {
+        for entry in self.key.log.late().iter() {
             let coverage = &self.routers[entry.router].coverage;
             ends[usize::from(entry.router)] = match coverage.inactive_timeout_ms {
                 0 => at,
@@ -171,8 +171,8 @@ impl Weighing<'_> {
 
     fn anchor(&self, at: Ms) -> Anchor {
         let mut ends = vec![self.now; self.routers.len()];
-        let is_near = |entry: &&Entry| self.has_risen(entry) && (entry.at - at).abs() <= RECENT_MS;
-        for entry in self.key.log.since(at - RECENT_MS).filter(is_near).chain(self.key.log.late()) {
+        let is_near = |entry: &Entry| self.has_risen(entry) && (entry.at - at).abs() <= RECENT_MS;
+        for entry in self.key.log.since(at - RECENT_MS).filter(is_near).chain(self.key.log.late().iter()) {
             ends[usize::from(entry.router)] = at;
         }
         Anchor::new(at, ends)

@@ -81,10 +81,10 @@ impl Survey for Window<'_> {
 
 impl<'a> Weighing<'a> {
     /// The samples of the last `length_ms`, each with its age behind the end of its router's windows.
-    fn aged(&self, anchor: &Anchor, length_ms: Ms) -> impl Iterator<Item = (&'a Entry, Ms)> {
+    fn aged(&self, anchor: &Anchor, length_ms: Ms) -> impl Iterator<Item = (Entry, Ms)> {
         let age = move |entry: &Entry| anchor.end_for(entry.router) - entry.at;
         let entries = self.key.log.since(anchor.earliest - length_ms);
-        entries.map(move |entry| (entry, age(entry))).filter(move |(_, age)| (0..=length_ms).contains(age))
+        entries.map(move |entry| (entry, age(&entry))).filter(move |(_, age)| (0..=length_ms).contains(age))
     }
 
     /// For each of the first windows, the risen classes whose plain totals could be a flood. Liars can only add to those.
@@ -126,14 +126,15 @@ impl<'a> Weighing<'a> {
 
     /// The samples of the last `length_ms` by router, newest first. Their times are moved so that all windows end now.
     pub fn gather(&self, anchor: &Anchor, length_ms: Ms) -> Vec<Entry> {
-        let aged = self.aged(anchor, length_ms);
-        let mut order: Vec<_> =
-            aged.map(|(entry, age)| (u32::from(entry.router) << 16 | age as u32, entry)).collect();
-        order.sort_unstable_by_key(|&(order, _)| order);
-        order
-            .into_iter()
-            .map(|(order, entry)| Entry { at: self.now - Ms::from(order as u16), ..*entry })
-            .collect()
+        let entries: Vec<_> =
+            self.aged(anchor, length_ms).map(|(entry, age)| Entry { at: self.now - age, ..entry }).collect();
+        // Plain numbers sort several times faster than entries do.
+        let number = |(place, entry): (u64, &Entry)| {
+            u64::from(entry.router) << 48 | ((self.now - entry.at) as u64) << 32 | place
+        };
+        let mut order: Vec<_> = (0..).zip(&entries).map(number).collect();
+        order.sort_unstable();
+        order.into_iter().map(|number| entries[number as u32 as usize]).collect()
     }
 
     /// `gathered` must reach back at least `length_ms`.

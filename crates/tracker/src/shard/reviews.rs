@@ -42,7 +42,8 @@ pub fn open_carpet(
         let floor = tiers::floor(Prefix::host(selector.victim.first()).into(), &terms.limits);
         let calm_pps = flood.facts.baseline.trimmed_pps(group.liars(routers));
         let review = Review { now, carpet: selector.victim, routers, group, floor, calm_pps: &|_| calm_pps };
-        carpet.review_backlog(&review, key.log.iter().filter(|entry| selector.selects(entry)));
+        let backlog: Vec<_> = key.log.iter().filter(|entry| selector.selects(entry)).collect();
+        carpet.review_backlog(&review, backlog.iter());
     }
     carpet
 }

@@ -67,12 +67,8 @@ impl Shard {
         if !std::mem::replace(&mut key.is_forwarded, true) {
             let prompt = key.log.len() - key.log.late().len();
             let log = key.log.iter().enumerate().filter(|(_, it)| it.at > routers[it.router].learnable_until);
-            let sample = |(place, &entry)| Tapped::Sample {
-                key: digest,
-                entry,
-                is_late: place >= prompt,
-                flood: None,
-            };
+            let sample =
+                |(place, entry)| Tapped::Sample { key: digest, entry, is_late: place >= prompt, flood: None };
             self.tapped.extend(log.map(sample));
         }
         work

@@ -149,7 +149,7 @@ fn usual_counts_per_s(key: &Key, class: Class, context: Context) -> f32 {
 
 fn is_idle(key: &Key, context: Context) -> bool {
     let mut counts = [0.0; CLASSES];
-    let stays_low = |entry: &crate::intake::Entry| {
+    let stays_low = |entry: crate::intake::Entry| {
         counts[entry.class as usize] += key.policy().pick_share(entry.class, entry.weight, entry.length);
         counts[entry.class as usize] < IDLE_RECENT
     };
