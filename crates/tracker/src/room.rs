@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use branches::prefetch_read_data;
+
 use crate::chance::{Dice, Digest, mix};
 use crate::intake::Entry;
 use crate::prefix::Prefix;
@@ -233,6 +235,15 @@ impl Room {
         (own.min(self.total.entries as f32 / self.common.entries as f32) - 1.0).max(0.0)
     }
 
+    /// Asks for what [`Self::admit`] will need.
+    #[inline]
+    pub fn prefetch(&self, key: Digest, entry: &Entry, log_len: usize) {
+        prefetch_read_data::<_, 0>(&self.usage[usize::from(entry.router)]);
+        prefetch_read_data::<_, 0>(
+            &self.counts[usize::from(log_len >= SHORT_LOG) * epoch_counter(key, entry)],
+        );
+    }
+
     /// The weight with which a sample goes into a log of that length, or None if it is thinned out.
     ///
     /// A router's n-th sample of one key and class in an epoch is kept with a chance of some allowance over n. That
@@ -244,8 +255,7 @@ impl Room {
         if overflow == 0.0 && log_len < SHORT_LOG {
             return Some(entry.weight);
         }
-        let place = mix(key ^ u64::from(entry.router) << 8 ^ entry.class as u64, 0x9e37_79b9_7f4a_7c15);
-        let (count, epoch) = (&mut self.counts[place as usize % EPOCH_COUNTERS], (now / EPOCH_MS) as u16);
+        let (count, epoch) = (&mut self.counts[epoch_counter(key, entry)], (now / EPOCH_MS) as u16);
         *count = EpochCount {
             epoch,
             samples: if count.epoch == epoch { count.samples.saturating_add(1) } else { 1 },
@@ -255,4 +265,10 @@ impl Room {
         let factor = f32::from(count.samples) * halvings.exp2() / KEPT_IN_FULL;
         (factor <= 1.0 || self.dice.roll() * factor < 1.0).then(|| entry.weight * factor.max(1.0))
     }
+}
+
+#[inline]
+fn epoch_counter(key: Digest, entry: &Entry) -> usize {
+    mix(key ^ u64::from(entry.router) << 8 ^ entry.class as u64, 0x9e37_79b9_7f4a_7c15) as usize
+        % EPOCH_COUNTERS
 }

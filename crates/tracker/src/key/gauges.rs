@@ -12,7 +12,7 @@ use super::learning::SELDOM_PER_S;
 use super::router_table::RouterTable;
 use crate::intake::Entry;
 use crate::prefix::Prefix;
-use crate::routers::Routers;
+use crate::routers::{RouterIndex, Routers};
 use crate::sampling::{SamplingPolicy, floor_seconds};
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, WINDOWS_MS, seconds};
 
@@ -114,6 +114,13 @@ impl Gauges {
     /// A class's baseline in samples a second, without the part that liars could have poisoned.
     pub fn baseline_per_s(&self, class: Class) -> f32 {
         self.classes[class as usize].baseline_per_s
+    }
+
+    /// None unless the router has one of the f largest baselines of the class.
+    #[inline]
+    pub fn loud_baseline_pps(&self, router: RouterIndex, class: Class) -> Option<f32> {
+        let loud = self.classes[class as usize].has_loud_routers.then(|| self.loud.get((router, class)));
+        loud.flatten().map(|loud| loud.baseline_pps)
     }
 
     pub fn has_loud_routers(&self) -> bool {

@@ -215,6 +215,7 @@ impl Key {
             }
             self.baselines.rows.push(row);
         }
+        self.baselines.rows.shrink_to(self.baselines.rows.len() * 5 / 4);
     }
 }
 

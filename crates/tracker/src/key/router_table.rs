@@ -41,6 +41,11 @@ impl<T> RouterTable<T> {
     }
 
     #[inline]
+    pub fn get(&self, order: Order) -> Option<&T> {
+        self.0.get(self.place(order))?.as_ref().map(|(_, value)| value)
+    }
+
+    #[inline]
     pub fn get_mut(&mut self, order: Order) -> Option<&mut T> {
         let place = self.place(order);
         self.0.get_mut(place)?.as_mut().map(|(_, value)| value)

@@ -6,6 +6,7 @@
 mod anchor;
 pub mod evidence;
 pub mod finding;
+mod loud;
 pub mod parts;
 mod senders;
 mod shapes;

@@ -5,6 +5,7 @@ use floodwatch_rule::survey::{Header, Survey};
 
 use super::Weighing;
 use super::anchor::Anchor;
+use super::loud::LoudSamples;
 use crate::classes::ClassSet;
 use crate::group::Group;
 use crate::intake::Entry;
@@ -90,11 +91,12 @@ impl<'a> Weighing<'a> {
     /// For each of the first windows, the risen classes whose plain totals could be a flood. Liars can only add to those.
     pub fn candidates(&self, anchor: &Anchor, windows: usize) -> Vec<ClassSet> {
         let [mut samples, mut floor_s] = [[[0.0f32; CLASSES]; WINDOWS_MS.len()]; 2];
-        let mut recent = ClassSet::default();
+        let (mut recent, mut loud) = (ClassSet::default(), LoudSamples::default());
         for (entry, age) in self.aged(anchor, WINDOWS_MS[windows - 1]) {
             let band = WINDOWS_MS.iter().filter(|&&length| length < age).count();
             samples[band][entry.class as usize] += 1.0;
             floor_s[band][entry.class as usize] += floor_seconds(entry.weight, entry.length);
+            loud.add(self.key, &entry, band);
             if age <= RECENT_MS {
                 recent |= entry.class.into();
             }
@@ -109,13 +111,15 @@ impl<'a> Weighing<'a> {
             };
             let is_cold_block = self.key.is_cold_block(self.routers);
             let all: f32 = if is_cold_block { samples[..=window].iter().flatten().sum() } else { 0.0 };
+            let usual_of_loud = loud.usual(window);
             let could_be = |&class: &Class| {
                 // Forwarded samples are thinned, so they can be fewer than the baseline's even in a flood.
                 let is_comparable = self.is_warm()
                     && self.routers.senders.is_none()
                     && self.key.gauges.risen_areas(self.now, class).is_none();
                 let baseline_per_s = if is_comparable { self.key.gauges.baseline_per_s(class) } else { 0.0 };
-                let doubled = 2.0 * (baseline_per_s + self.doubt_per_s()) * seconds(WINDOWS_MS[window]);
+                let doubled = 2.0 * (baseline_per_s + self.doubt_per_s()) * seconds(WINDOWS_MS[window])
+                    + f32::from(is_comparable) * usual_of_loud[class as usize];
                 total(&samples, class) >= (policy.least_rise(class) + doubled).max(COLD_BLOCK_SHARE * all)
                     && total(&floor_s, class) >= policy.least_floor_s(class) / 2.0
             };
@@ -150,13 +154,16 @@ impl<'a> Weighing<'a> {
                 router: &self.routers[index],
                 entries: &own[..own.partition_point(|entry| entry.at >= self.now - length_ms)],
                 rows: rows.next_if(|own| own[0].router == index).unwrap_or_default(),
-                is_warm: self.key.baselines.has_learned(index, self.routers),
+                is_warm: false,
             })
         };
         // A cold key's rows are only lower bounds, so they say nothing of a router that has no samples.
         let matters = |own: &RouterSamples| !own.entries.is_empty() || self.is_warm() && !own.rows.is_empty();
-        let routers =
-            std::iter::from_fn(next).filter(|own| group.counts(own.router) && matters(own)).collect();
+        let mut routers: Vec<_> =
+            std::iter::from_fn(next).filter(|own| matters(own) && group.counts(own.router)).collect();
+        routers
+            .iter_mut()
+            .for_each(|own| own.is_warm = self.key.baselines.has_learned(own.index, self.routers));
         Window { of: self, group, liars: group.liars(self.routers), ends_at: self.now, length_ms, routers }
     }
 }

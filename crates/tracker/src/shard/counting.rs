@@ -60,18 +60,18 @@ impl Shard {
                 host.blocks(observation.listed.length).for_each(|block| steps.push(step(block)));
             }
         }
-        for step in &mut steps {
-            step.key = self.keys.find_digest(step.digest);
+        steps.iter_mut().for_each(|step| step.key = self.keys.find_digest(step.digest));
+        for step in &steps {
             let class = batch[step.observation as usize].entry.class;
             match step.key {
                 Some(id) => self.keys[id].prefetch(class),
                 None => self.picker.prefetch(step.digest, class),
             }
         }
-        for step in &steps {
-            step.key
-                .into_iter()
-                .for_each(|id| self.keys[id].prefetch_lists(&batch[step.observation as usize].entry));
+        for (step, key) in steps.iter().filter_map(|step| Some((step, &self.keys[step.key?]))) {
+            let entry = &batch[step.observation as usize].entry;
+            key.prefetch_lists(entry);
+            self.room.prefetch(step.digest, entry, key.log.len());
         }
         self.prefetch_floods(&steps);
         for path in steps.chunk_by(|one, next| one.observation == next.observation) {
