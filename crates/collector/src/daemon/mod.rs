@@ -52,7 +52,6 @@ use crate::capture::Capture;
 use crate::tracking::Collector;
 
 const BIND_AGAIN: Duration = Duration::from_secs(1);
-const SAVE_EVERY: Duration = Duration::from_secs(5);
 /// More threads than this only lengthen each sweep of the lanes. They read some 20 million samples a second.
 const MOST_THREADS: usize = 8;
 
@@ -123,14 +122,18 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
             () = async { while signals.next().await == Signal::Reload {} } => return Ok(()),
         }
         let mut health = std::pin::pin!(health::watch(&shared));
-        let mut saves = tokio::time::interval_at(tokio::time::Instant::now() + SAVE_EVERY, SAVE_EVERY);
+        let started = tokio::time::Instant::now();
+        let mut saves = tokio::time::interval_at(started + state::SHORTEST_PAUSE, state::SHORTEST_PAUSE);
         let mut saver = JoinSet::new();
         loop {
             tokio::select! {
                 () = &mut health => {}
                 Some(ended) = tasks.join_next() => return ended?,
                 _ = saves.tick(), if saver.is_empty() => drop(saver.spawn_blocking(save.clone())),
-                Some(Ok(saved)) = saver.join_next() => saved.unwrap_or_else(|error| warn!("{error:#}")),
+                Some(Ok(saved)) = saver.join_next() => match saved {
+                    Ok(bytes) => saves.reset_after(state::pause_after(bytes, started.elapsed())),
+                    Err(error) => warn!("{error:#}"),
+                },
                 signal = signals.next() => match signal {
                     Signal::Stop => break,
                     Signal::Reload => info!("there is nothing to read again: revisions come from the servers"),

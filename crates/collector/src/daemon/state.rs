@@ -6,6 +6,7 @@
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_migrate::baselines as migrate;
@@ -19,9 +20,19 @@ use crate::tracking::{Collector, Saved};
 const MAGIC: [u8; 3] = *b"FWB";
 const VERSION: u8 = 3;
 const MAX_FILE_BYTES: u64 = 1 << 30;
+pub(super) const SHORTEST_PAUSE: Duration = Duration::from_secs(5);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// That is 17 GB a day.
+const WRITTEN_BYTES_PER_S: f64 = 200_000.0;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct State(Saved);
+
+/// Until the next save. A large file is written less often, except while its baselines are young and change quickly.
+pub(super) fn pause_after(file_bytes: usize, running_for: Duration) -> Duration {
+    let by_size = Duration::from_secs_f64(file_bytes as f64 / WRITTEN_BYTES_PER_S);
+    by_size.min(running_for / 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
+}
 
 /// To be held while the process runs. None if another has it.
 pub(super) fn lock(state: &Path) -> Option<File> {
@@ -67,11 +78,12 @@ impl State {
         Ok(Some(saved))
     }
 
-    /// Atomic, and blocks until it is on the disk.
-    pub(super) fn save(&self, path: &Path, sender: Sender) -> Result<()> {
-        let body = postcard::to_stdvec(&(sender, &self.0))?;
-        let file = [&MAGIC[..], &[VERSION], blake3::hash(&body).as_bytes(), &body].concat();
-        floodwatch_config::replace_durably(path, &file)
+    /// Atomic, and blocks until it is on the disk. Gives the file's length.
+    pub(super) fn save(&self, path: &Path, sender: Sender) -> Result<usize> {
+        let mut file = postcard::to_extend(&(sender, &self.0), vec![0; MAGIC.len() + 1 + blake3::OUT_LEN])?;
+        let (head, body) = file.split_at_mut(MAGIC.len() + 1 + blake3::OUT_LEN);
+        head.copy_from_slice(&[&MAGIC[..], &[VERSION], blake3::hash(body).as_bytes()].concat());
+        floodwatch_config::replace_durably(path, &file).and(Ok(file.len()))
     }
 
     fn decode(bytes: &[u8]) -> Option<(Sender, Self)> {

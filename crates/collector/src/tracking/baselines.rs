@@ -32,6 +32,7 @@ pub struct Normals {
     pub(crate) links: Vec<(VantageId, Baseline)>,
     pub(crate) habits: Vec<(VantageId, Habits)>,
     /// The bytes of a tracker's [`Snapshot`].
+    #[serde(with = "serde_bytes")]
     pub(crate) destinations: Option<Vec<u8>>,
 }
 

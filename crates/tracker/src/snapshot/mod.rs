@@ -3,6 +3,7 @@
 //! Rows are named by their routers, so any tracker can take those that are in its cell. What the routers share is
 //! divided by their number.
 
+mod keys;
 mod means;
 mod restore;
 
@@ -12,6 +13,7 @@ use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use self::keys::SavedKeys;
 use crate::key::Key;
 use crate::key::areas::Areas;
 use crate::key::baselines::LENGTH_LEVELS;
@@ -25,7 +27,7 @@ use crate::shard::{Context, Shard};
 /// The first byte. The lower numbers are those of earlier releases.
 const VERSION: u8 = 4;
 /// So many rows are copied in about a quarter of a millisecond. The rest of a key costs as much as a hundred.
-const SLICE_ROWS: usize = 16_384;
+const SLICE_ROWS: usize = 8192;
 const ROWS_PER_KEY: usize = 100;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -43,7 +45,7 @@ pub struct Snapshot {
     routers: Vec<SavedRouter>,
     /// How many routers shared the pools. It is more than are listed if this is a part of a snapshot.
     sharing_routers: u32,
-    keys: Vec<SavedKey>,
+    keys: SavedKeys,
     /// Any other key that is missing was quiet, unless the list has changed.
     unwatched: Vec<(IpNet, Extent)>,
     list: Option<ListDigest>,
@@ -106,7 +108,7 @@ impl Snapshot {
             taken_at,
             routers: saved.collect(),
             sharing_routers: routers.roster as u32,
-            keys: Vec::new(),
+            keys: SavedKeys::default(),
             unwatched: unwatched.map(|(prefix, extent)| (prefix.into(), extent)).collect(),
             list: Some(list.clone()),
         }
@@ -137,8 +139,11 @@ impl Snapshot {
     /// The part that some of its routers take with them.
     pub fn of_routers(mut self, is_wanted: impl Fn(VantageId) -> bool) -> Self {
         self.routers.retain(|router| is_wanted(router.vantage));
-        self.keys.iter_mut().for_each(|key| key.rows.retain(|row| is_wanted(row.vantage)));
-        self.keys.retain(SavedKey::says_anything);
+        let narrowed = self.keys.iter().map(|mut key| {
+            key.rows.retain(|row| is_wanted(row.vantage));
+            key
+        });
+        self.keys = narrowed.filter(SavedKey::says_anything).collect();
         self
     }
 
@@ -156,7 +161,7 @@ impl Snapshot {
     }
 
     fn is_sane(&self) -> bool {
-        let is_sane = |key: &SavedKey| {
+        let is_sane = |key: SavedKey| {
             let shared = key.shared.iter().flat_map(|shared| [shared.pool, Level::standing(shared.prior)]);
             let lengths = key.lengths.iter().flat_map(|lengths| **lengths);
             key.rows
@@ -167,7 +172,7 @@ impl Snapshot {
                 .chain(key.areas.iter().flat_map(Areas::levels))
                 .all(Level::is_sane)
         };
-        self.keys.iter().all(is_sane)
+        self.keys.decode().all(|key| key.is_some_and(is_sane))
             && self.routers.iter().all(|router| Level::standing(router.weight).is_sane())
     }
 }

@@ -60,12 +60,12 @@ impl Snapshot {
             let quiet_ms = shard.unwatched.exposure_ms(shard.keys[id].prefix, context.routers);
             replaced.forget(&mut shard.keys[id], quiet_ms);
         }
-        for saved in &self.keys {
+        for saved in self.keys.iter() {
             let prefix = Prefix::from(saved.net);
             let Some(listed) = context.listings.listed(prefix) else { continue };
             let id = shard.keys.find(prefix).unwrap_or_else(|| shard.follow(context, prefix, listed));
             let key = &mut shard.keys[id];
-            replaced.bring(saved, key, context);
+            replaced.bring(&saved, key, context);
             // The loudest router pays, so a liar's decoys stay on its own account.
             let loudest = key.baselines.rows.iter().max_by_key(|row| row.level.usual().to_bits());
             if let Some(row) = loudest.filter(|_| key.charged_to.is_none() && key.claims.is_empty()) {
