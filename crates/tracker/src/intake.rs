@@ -3,6 +3,7 @@
 //! It keeps nothing about any destination, so each reading thread has its own. Three in four calm samples end here,
 //! while they are still in that thread's cache. Passing one to another core costs more than all of this.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use floodwatch_model::groups::PrefixList;
@@ -147,13 +148,13 @@ pub struct Observation {
 enum BlockListing {
     Whole(Listed),
     Unprotected,
-    /// Its addresses differ.
-    Divided,
+    /// Its addresses differ. Its parts of this length are looked up next.
+    Divided(u8),
 }
 
 pub struct Intake {
     listings: Listings,
-    /// A /24 is in here only if its /16 is divided, so for most lists it fits the processor's cache.
+    /// A block is in here only if a wider one is divided, so for most lists it fits the processor's cache.
     cache: FxHashMap<Digest, BlockListing>,
     digester: Digester,
     dice: Dice,
@@ -182,9 +183,10 @@ impl Intake {
     }
 
     pub(crate) fn forget(&mut self, prefix: Prefix) {
-        let blocks @ [_, narrow] = cached_blocks(prefix.first());
-        match narrow.contains(prefix) {
-            true => blocks.into_iter().for_each(|block| _ = self.cache.remove(&self.digester.of(block))),
+        let lengths = cached_lengths(prefix.first());
+        match prefix.length() >= *lengths.end() {
+            true => lengths
+                .for_each(|it| _ = self.cache.remove(&self.digester.of(Prefix::new(prefix.first(), it)))),
             false => self.cache = FxHashMap::default(),
         }
     }
@@ -246,19 +248,13 @@ impl Intake {
 
     #[inline(always)]
     pub(crate) fn listed(&mut self, address: u128) -> Option<Listed> {
-        match self.cache.get(&self.digester.of(Prefix::host(address).widest_block())) {
-            Some(&BlockListing::Whole(listed)) => Some(listed),
-            _ => self.search(address),
-        }
-    }
-
-    #[inline(never)]
-    fn search(&mut self, address: u128) -> Option<Listed> {
-        for block in cached_blocks(address) {
+        let mut length = *cached_lengths(address).start();
+        while length < 128 {
+            let block = Prefix::new(address, length);
             match self.cache.get(&self.digester.of(block)).copied().unwrap_or_else(|| self.look_up(block)) {
                 BlockListing::Whole(listed) => return Some(listed),
                 BlockListing::Unprotected => return None,
-                BlockListing::Divided => {}
+                BlockListing::Divided(next) => length = next,
             }
         }
         self.listings.listed(Prefix::host(address))
@@ -266,9 +262,11 @@ impl Intake {
 
     #[cold]
     fn look_up(&mut self, block: Prefix) -> BlockListing {
-        let listing = match self.listings.is_divided(block) {
-            true => BlockListing::Divided,
-            false => self.listings.listed(block).map_or(BlockListing::Unprotected, BlockListing::Whole),
+        let narrowest = *cached_lengths(block.first()).end();
+        let listing = match self.listings.first_within(block) {
+            Some(_) if block.length() == narrowest => BlockListing::Divided(128),
+            Some(part) => BlockListing::Divided(part.length().next_multiple_of(4).min(narrowest)),
+            None => self.listings.listed(block).map_or(BlockListing::Unprotected, BlockListing::Whole),
         };
         if self.cache.len() >= CACHED_BLOCKS {
             self.cache.clear();
@@ -278,11 +276,10 @@ impl Intake {
     }
 }
 
-/// The /16 and the /24, or in IPv6 the /32 and the /48.
+/// From the /16 to the /24, or in IPv6 from the /32 to the /48.
 #[inline]
-fn cached_blocks(address: u128) -> [Prefix; 2] {
-    let host = Prefix::host(address);
-    [host.widest_block(), Prefix::new(address, if host.is_v4() { 120 } else { 48 })]
+fn cached_lengths(address: u128) -> RangeInclusive<u8> {
+    if Prefix::host(address).is_v4() { 112..=120 } else { 32..=48 }
 }
 
 /// One push among a flow's full segments marks its whole record, so there it says nothing.

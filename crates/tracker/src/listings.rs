@@ -104,10 +104,10 @@ impl Listings {
         })
     }
 
-    /// Whether the addresses of `block` have different longest prefixes.
-    pub fn is_divided(&self, block: Prefix) -> bool {
+    /// None if all addresses of `block` have the same longest prefix.
+    pub fn first_within(&self, block: Prefix) -> Option<Prefix> {
         let net = IpNet::from(block);
-        self.list.within(net).any(|row| row.net != net)
+        self.list.within(net).find(|row| row.net != net).map(|row| row.net.into())
     }
 
     /// The prefixes whose rows differ in `next`.

@@ -108,7 +108,9 @@ impl Gauges {
 
     #[inline]
     pub fn prefetch_loud(&self, entry: &Entry) {
-        self.loud.prefetch((entry.router, entry.class));
+        if self.classes[entry.class as usize].has_loud_routers {
+            self.loud.prefetch((entry.router, entry.class));
+        }
     }
 
     /// A class's baseline in samples a second, without the part that liars could have poisoned.

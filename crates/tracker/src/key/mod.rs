@@ -136,12 +136,12 @@ impl Key {
         self.gauges.prefetch(class);
     }
 
-    /// Asks for what those fields point to.
+    /// Asks for what those fields point to. An empty list points to no page, and that would be sought each time.
     #[inline]
     pub fn prefetch_lists(&self, entry: &Entry) {
         self.gauges.prefetch_loud(entry);
         self.log.prefetch();
-        prefetch_read_data::<_, 0>(self.claims.as_ptr());
+        self.claims.first().into_iter().for_each(|claim| prefetch_read_data::<_, 0>(claim));
     }
 
     /// Whether its baselines say anything.

@@ -59,8 +59,9 @@ impl Ring {
     /// Asks for the memory that the next sample will be written to.
     #[inline]
     pub fn prefetch(&self) {
-        let last = self.packed.back().map_or(std::ptr::null(), std::ptr::from_ref);
-        prefetch_read_data::<_, 0>(last.wrapping_add(2).cast::<u8>().wrapping_sub(1));
+        if let Some(last) = self.packed.back().map(std::ptr::from_ref) {
+            prefetch_read_data::<_, 0>(last.wrapping_add(2).cast::<u8>().wrapping_sub(1));
+        }
     }
 
     #[inline]
