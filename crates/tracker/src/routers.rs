@@ -33,7 +33,7 @@ pub enum Standing {
     Departed,
 }
 
-// What a delivery touches lies in the first cache line.
+// What a delivery touches lies in the first cache line, and so does what learning asks of a sample's router.
 #[repr(C, align(64))]
 pub struct Router {
     pub vantage: VantageId,
@@ -53,8 +53,6 @@ pub struct Router {
     /// How much of its time its baselines cover, in this run and those before.
     pub exposure_ms: Ms,
     pub coverage: CoverageHistory,
-    /// How much heard time had become learnable, at each of the last seconds. Only differences count.
-    learnable_ms: [Ms; LEARNING_HISTORY],
 }
 
 impl Router {
@@ -70,7 +68,6 @@ impl Router {
             load_packets: 0.0,
             load_at: 0,
             learnable_until: LONG_AGO,
-            learnable_ms: [0; LEARNING_HISTORY],
             exposure_ms: 0,
         }
     }
@@ -114,7 +111,7 @@ impl Router {
     #[inline]
     pub fn prefetch(&self) {
         prefetch_read_data::<_, 0>(&self.weight);
-        prefetch_read_data::<_, 0>(&self.coverage.unread);
+        prefetch_read_data::<_, 0>(&self.coverage.longest_hole_ms);
     }
 
     #[inline]
@@ -163,6 +160,8 @@ pub struct Routers {
     eldest: usize,
     /// How much time could be learned from some router, at each of the last seconds.
     learnable_ms: [Ms; LEARNING_HISTORY],
+    /// The same for each router. These wrap. A key asks for all its routers at two seconds, so each second lies together.
+    each_learnable_ms: Vec<Vec<u32>>,
     /// The median of the routers' sampling weights.
     pub typical_weight: f32,
     /// How many times more samples the same traffic gives now than while it was learned. It is at least 1.
@@ -188,6 +187,7 @@ impl Routers {
             second: 0,
             eldest: 0,
             learnable_ms: [0; LEARNING_HISTORY],
+            each_learnable_ms: vec![Vec::new(); LEARNING_HISTORY],
             typical_weight: FINEST_WEIGHT,
             refinement: 1.0,
             all_complete_until: LONG_AGO,
@@ -208,13 +208,17 @@ impl Routers {
                         router.standing = Standing::InService;
                     }
                 }
-                Err(_) => *router = Router { standing: Standing::Departed, ..Router::new(router.vantage) },
+                Err(_) => {
+                    *router = Router { standing: Standing::Departed, ..Router::new(router.vantage) };
+                    self.each_learnable_ms.iter_mut().for_each(|second| second[index] = 0);
+                }
             }
         }
         for (index, &vantage) in indices.iter_mut().zip(vantages).filter(|(index, _)| index.is_none()) {
             *index = RouterIndex::try_from(self.all.len()).ok();
             self.all.extend(index.map(|_| Router::new(vantage)));
         }
+        self.each_learnable_ms.iter_mut().for_each(|second| second.resize(self.all.len(), 0));
         self.indices = self.iter().map(|(index, router)| (router.vantage, index)).collect();
         indices
     }
@@ -269,10 +273,16 @@ impl Routers {
     }
 
     /// How much heard time has become learnable since that second: of one router, or of whichever was heard best.
+    #[inline]
     pub fn learnable_since(&self, second: u32, router: Option<RouterIndex>) -> Ms {
-        let history = router.map_or(&self.learnable_ms, |router| &self[router].learnable_ms);
         let second = second.clamp(self.second.saturating_sub(LEARNING_HISTORY as u32 - 1), self.second);
-        history[self.second as usize % LEARNING_HISTORY] - history[second as usize % LEARNING_HISTORY]
+        let [then, now] = [second, self.second].map(|second| second as usize % LEARNING_HISTORY);
+        match router.map(usize::from) {
+            Some(router) => {
+                self.each_learnable_ms[now][router].wrapping_sub(self.each_learnable_ms[then][router]).into()
+            }
+            None => self.learnable_ms[now] - self.learnable_ms[then],
+        }
     }
 
     /// Counts the second that ended `at` that time.
@@ -280,12 +290,13 @@ impl Routers {
         let [last, next] = [0, 1].map(|step| (self.second as usize + step) % LEARNING_HISTORY);
         self.second += 1;
         let mut most_heard_ms = 0;
-        for router in &mut self.all {
+        for (index, router) in self.all.iter_mut().enumerate() {
             let until =
                 router.learnable_until.max(router.coverage.complete_until().min(at) - LONGEST_WINDOW_MS);
             let heard_ms = router.coverage.heard_ms(router.learnable_until..until);
             router.learnable_until = until;
-            router.learnable_ms[next] = router.learnable_ms[last] + heard_ms;
+            self.each_learnable_ms[next][index] =
+                self.each_learnable_ms[last][index].wrapping_add(heard_ms as u32);
             router.exposure_ms += heard_ms;
             let gain = heard_ms as f32 / router.exposure_ms.clamp(1, MEMORY_MS) as f32;
             router.learned_density += (router.density() - router.learned_density) * gain.min(1.0);

@@ -166,6 +166,7 @@ impl Key {
         let order_of =
             |same: &[u64]| ((same[0] >> 40) as RouterIndex, Class::ALL[usize::from((same[0] >> 32) as u8)]);
         let mut additions = additions.chunk_by(|one, next| one >> 32 == next >> 32).peekable();
+        let mut learned = Vec::with_capacity(self.baselines.rows.len() + additions.clone().count());
         let mut rows = self.baselines.rows.drain(..).peekable();
         let next = || {
             let firsts = [rows.peek().map(Row::order), additions.peek().copied().map(order_of)];
@@ -181,7 +182,10 @@ impl Key {
             }
             Some(Learned { row, samples: own.len() })
         };
-        std::iter::from_fn(next).filter(|it| routers[it.row.router].standing != Standing::Departed).collect()
+        learned.extend(
+            std::iter::from_fn(next).filter(|it| routers[it.row.router].standing != Standing::Departed),
+        );
+        learned
     }
 
     /// Keeps the rows that matter, and moves the others into the pool.
