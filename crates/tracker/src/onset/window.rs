@@ -96,7 +96,7 @@ impl<'a> Weighing<'a> {
             let band = WINDOWS_MS.iter().filter(|&&length| length < age).count();
             samples[band][entry.class as usize] += 1.0;
             floor_s[band][entry.class as usize] += floor_seconds(entry.weight, entry.length);
-            loud.add(self.key, &entry, band);
+            loud.add(self, &entry, band);
             if age <= RECENT_MS {
                 recent |= entry.class.into();
             }

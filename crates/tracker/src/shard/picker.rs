@@ -152,7 +152,8 @@ impl Picker {
         let table = &self.tables[class as usize];
         let Counter { recent, lasting } =
             table.counters[table.place(key)].with(table.unit, |count, unit| count / unit);
-        (lasting - recent).max(0.0) / self.watched_s()
+        // Those seconds are much of all that a young tracker has seen.
+        (lasting - recent).max(0.0) / f32::max(self.watched_s() - RECENT_S, self.watched_s() / 2.0)
     }
 
     /// Takes back the baseline of a key that is no longer followed.
