@@ -15,12 +15,15 @@ use super::shared::{Cells, Shared};
 use super::tap::Heard;
 use crate::Arrival;
 use crate::directory::Place;
+use crate::tracking::Haste;
 
 /// Holds some 3,500 datagrams.
 const LANE_BYTES: usize = 4 << 20;
 /// Each sweep costs a wake-up, a system call for each lane, and a cold cache. A flood must outlast a burst, and
 /// its samples are dated by the kernel, so only its last ones are in a hurry.
+const CALM_GATHER: Duration = Duration::from_millis(9);
 const GATHER: Duration = Duration::from_millis(4);
+const HURRIED_GATHER: Duration = Duration::from_millis(1);
 
 /// The kernel keeps each router to one of the lanes.
 pub(super) fn start(
@@ -45,6 +48,7 @@ pub(super) fn start(
         scratch: Scratch::default(),
         sorted: Vec::new(),
         touched: BTreeSet::new(),
+        haste: Haste::default(),
     };
     floodwatch_udp::start(&port, rhythm, (0..threads).map(reader).collect())?;
     Ok(port.address())
@@ -59,8 +63,10 @@ struct Reader {
     scratch: Scratch,
     /// Each datagram's router, and its place in the batch.
     sorted: Vec<(Place, usize)>,
-    /// The cells that have had datagrams in this sweep, or were hurried in the last.
+    /// The cells that have had datagrams in this sweep, or were not calm in the last.
     touched: BTreeSet<usize>,
+    /// The most that any cell has.
+    haste: Haste,
 }
 
 impl Reader {
@@ -71,7 +77,13 @@ impl Reader {
             self.touched.extend(0..cells.collector.cell_count());
         }
         // A revision may have taken a cell away since the sweep.
-        self.touched.retain(|&cell| cell < cells.collector.cell_count() && self.shared.attend(&cells, cell));
+        self.touched.retain(|&cell| cell < cells.collector.cell_count());
+        self.haste = Haste::Calm;
+        self.touched.retain(|&cell| {
+            let haste = self.shared.attend(&cells, cell);
+            self.haste = self.haste.max(haste);
+            haste > Haste::Calm
+        });
     }
 }
 
@@ -125,8 +137,12 @@ impl floodwatch_udp::Reader for Reader {
         self.pass_on(false);
     }
 
-    fn is_hurried(&self) -> bool {
-        !self.touched.is_empty()
+    fn patience(&self) -> Option<Duration> {
+        Some(match self.haste {
+            Haste::Calm => CALM_GATHER,
+            Haste::Keen => GATHER,
+            Haste::Hurried => HURRIED_GATHER,
+        })
     }
 
     fn step(&mut self) {

@@ -24,9 +24,9 @@ use crate::links::{Contents, Links, Vantage};
 
 /// A router's state is fetched from memory while this many datagrams before its own are read.
 const AHEAD: usize = 4;
-/// In calm, samples gather for this long before they are weighed, or until they are so many. It leaves the larger
-/// part of a burst's length for a flood's first turn.
-const CALM_GATHER: Duration = Duration::from_millis(20);
+/// In calm, samples gather for this long before they are weighed, or until they are so many. That is every second sweep
+/// of the sockets, and leaves the larger part of a burst's length for a flood's first turn.
+const CALM_GATHER: Duration = Duration::from_millis(17);
 const CALM_SAMPLES: usize = 4096;
 
 pub(super) struct Feeds {

@@ -54,6 +54,8 @@ pub struct Rise {
     /// How many samples have found their gauge full, in all and as of the last weighing.
     samples: u32,
     weighed_samples: u32,
+    /// How many of them have followed each other closely.
+    pub streak: u8,
     /// At how many each window is weighed at the latest, since something in it was close to a name.
     awaited_samples: [u32; WINDOWS_MS.len()],
     /// A bit for each router that they came from, by its index's low bits.
@@ -92,6 +94,7 @@ impl Default for Rise {
             latest_at: LONG_AGO,
             samples: 0,
             weighed_samples: 0,
+            streak: 0,
             awaited_samples: [u32::MAX; _],
             router_bits: 0,
             floor_s: 0.0,

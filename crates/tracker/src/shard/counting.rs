@@ -165,7 +165,7 @@ impl Shard {
         key.log.push(entry, is_late, &mut self.room);
         if has_risen {
             if !key.is_cold_block(routers) {
-                self.signs.on_rise(now, key.rise.latest_at);
+                self.signs.on_rise(now, &mut key.rise);
             }
             key.rise.add(now, &entry).into_iter().for_each(|due| self.to_weigh.add(due, digest));
             key.rise.has_late_news |= is_late;
