@@ -125,6 +125,11 @@ impl Rise {
         (self.router_bits.count_ones() as usize > liars.min(u64::BITS as usize / 2)).then_some(self.floor_s)
     }
 
+    /// Whether some window lacks only more samples for a name.
+    pub fn is_close(&self) -> bool {
+        self.awaited_samples.iter().any(|&awaited| awaited < u32::MAX / 2)
+    }
+
     pub fn wait(&mut self) {
         (self.turn, self.queued_floor_s) = (Turn::Waiting, self.floor_s);
     }
