@@ -125,9 +125,9 @@ impl Rise {
         (self.router_bits.count_ones() as usize > liars.min(u64::BITS as usize / 2)).then_some(self.floor_s)
     }
 
-    /// Whether some window lacks only more samples for a name.
-    pub fn is_close(&self) -> bool {
-        self.awaited_samples.iter().any(|&awaited| awaited < u32::MAX / 2)
+    /// Whether some window may have a name after so many more samples.
+    pub fn lacks_at_most(&self, samples: u32) -> bool {
+        self.awaited_samples.iter().any(|&awaited| awaited.saturating_sub(self.samples) <= samples)
     }
 
     pub fn wait(&mut self) {

@@ -43,7 +43,7 @@ impl Signs {
     #[inline]
     pub fn on_rise(&mut self, now: Ms, rise: &mut Rise) {
         rise.streak = if now < rise.latest_at + LINGER_MS { rise.streak.saturating_add(1) } else { 0 };
-        if rise.streak >= if rise.is_close() { 1 } else { KEEN_STREAK } {
+        if rise.streak >= if rise.lacks_at_most(KEEN_STREAK.into()) { 1 } else { KEEN_STREAK } {
             self.risen_at = now;
         }
     }

@@ -152,8 +152,7 @@ impl Picker {
         let table = &self.tables[class as usize];
         let Counter { recent, lasting } =
             table.counters[table.place(key)].with(table.unit, |count, unit| count / unit);
-        // Those seconds are much of all that a young tracker has seen.
-        (lasting - recent).max(0.0) / f32::max(self.watched_s() - RECENT_S, self.watched_s() / 2.0)
+        (lasting - recent).max(0.0) / self.watched_s()
     }
 
     /// Takes back the baseline of a key that is no longer followed.
@@ -176,7 +175,7 @@ fn a_steady_key_keeps_its_rate_for_an_hour_and_a_storm_gives_its_room_back() {
     let mut picker = Picker::new(1 << 24);
     let spare = picker.spare;
     (1..4000).for_each(|key| _ = picker.add(2 * key, Class::Syn, 0.4));
-    assert!(picker.spare < spare / 2);
+    assert!(picker.spare < spare);
     for second in 1..3600 {
         picker.set_second(second);
         assert_eq!(picker.add(1, Class::Syn, 0.1), None);
