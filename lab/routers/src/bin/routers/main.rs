@@ -17,6 +17,9 @@ enum Command {
         file: PathBuf,
         /// DIR/sflow may be a named pipe. It is written last
         dir: PathBuf,
+        /// Leave out DIR/sflow
+        #[arg(long)]
+        no_datagrams: bool,
         #[command(flatten)]
         changes: Changes,
     },
@@ -34,11 +37,11 @@ struct Changes {
 
 fn main() -> Result<()> {
     match Command::parse() {
-        Command::Dump { file, dir, changes } => {
+        Command::Dump { file, dir, no_datagrams, changes } => {
             let scenario = changes.load(&file)?;
             let script =
                 Script::new(&scenario).with_context(|| format!("{} has no [routers]", file.display()))?;
-            dump::write(&scenario, script.into(), &dir)
+            dump::write(&scenario, script.into(), &dir, !no_datagrams)
         }
     }
 }
