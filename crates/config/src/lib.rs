@@ -23,6 +23,7 @@ mod seeds;
 mod server;
 mod tokens;
 mod vantage;
+mod voucher;
 
 pub use address::Address;
 pub use certificates::{CertificateFiles, Identity, NextSecrets, PeerTls, peer_tls_name};
@@ -43,3 +44,4 @@ pub use server::{FoundingToken, Listen, ServerConfig, ServerFile};
 pub use tokens::{INITIAL_ADMIN, INITIAL_READER, InitialTokens, Role, TokenDigest, TokenEntry, TokenName};
 pub use url::Url;
 pub use vantage::VantageFile;
+pub use voucher::Voucher;

@@ -16,7 +16,7 @@ use crate::credentials::Certificates;
 use crate::folder_of;
 use crate::{
     Address, CertificateFiles, ClusterFile, Configuration, Identity, NextSecrets, PeerTls, Secret, Version,
-    read_text, read_toml,
+    Voucher, read_text, read_toml,
 };
 
 const SHORTEST_TOKEN: usize = 16;
@@ -51,6 +51,8 @@ pub struct ServerFile {
     pub certificate: Option<CertificateFiles>,
     /// For the API alone.
     pub api_certificate: Option<CertificateFiles>,
+    /// Only under a company's authority.
+    pub voucher: Option<Voucher>,
 }
 
 fn is_zero(number: &u32) -> bool {

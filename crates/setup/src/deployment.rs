@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{
     Base, CertificateFiles, ClientFile, ClusterFile, FoundingToken, NextSecrets, Outline, Secret,
-    ServerEntry, ServerFile, Version, make_private_folder, read_text, read_toml, replace, replace_durably,
-    write_toml,
+    ServerEntry, ServerFile, Version, Voucher, make_private_folder, read_text, read_toml, replace,
+    replace_durably, write_toml,
 };
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::ServerName;
@@ -18,7 +18,7 @@ use serde::Deserialize;
 
 use crate::authority::Authority;
 use crate::comments::with_comments_of;
-use crate::secrets::{Generation, Secrets};
+use crate::secrets::{Generation, Secrets, random_token};
 use crate::{cell_ids, judges};
 
 pub(crate) const CLUSTER: &str = "cluster.toml";
@@ -157,7 +157,7 @@ impl Deployment {
             // The number in the file may have been applied through the API, which leaves no note here.
             cluster.revision = (edited.revision + u64::from(cluster != edited)).max(last.revision + 1);
         }
-        let deployment = Self {
+        let mut deployment = Self {
             in_force: Authorities {
                 generations: in_force.secret_generations.clone(),
                 company: in_force.ca.clone(),
@@ -165,6 +165,10 @@ impl Deployment {
             founding_token: token_of_renamed(dir, last, &cluster),
             ..Self::new(dir, cluster, read_toml(&dir.join(SECRETS))?).with_context(in_file)?
         };
+        if deployment.cluster.ca.is_some() && deployment.secrets.voucher_key.is_none() {
+            deployment.secrets.voucher_key = Some(random_token());
+            replace_durably(&dir.join(SECRETS), toml::to_string(&deployment.secrets)?.as_bytes())?;
+        }
         let (cluster, head) = (&deployment.cluster, outline.head_of(&deployment.cluster)?);
         let text = checked_for_size(outline.with_list(head.clone()))?;
         if noted.is_none() {
@@ -269,6 +273,8 @@ impl Deployment {
             next,
             certificate,
             api_certificate: None,
+            voucher: (self.cluster.ca.as_ref().and(self.secrets.voucher_key.as_ref()))
+                .map(|key| Voucher::sign(key, self.cluster.revision, &server.name, &server.peer)),
         })
     }
 
@@ -308,10 +314,20 @@ impl Deployment {
                     tls,
                     next,
                     certificate,
+                    voucher,
                     ..
                 } = file;
                 let own: ServerFile = read_toml(&path)?;
-                file = ServerFile { generation, fleet_secret, read_token, admin_token, tls, next, ..own };
+                file = ServerFile {
+                    generation,
+                    fleet_secret,
+                    read_token,
+                    admin_token,
+                    tls,
+                    next,
+                    voucher,
+                    ..own
+                };
                 file.certificate = file.certificate.or(certificate);
             }
             write_toml(&path, &file)?;

@@ -17,6 +17,8 @@ pub struct Secrets {
     fleet_secret: FleetSecret,
     pub read_token: Secret,
     pub admin_token: Secret,
+    /// Signs the servers' vouchers, once a company's authority issues certificates. No server has it.
+    pub voucher_key: Option<Secret>,
     /// None if only a company's authority issues certificates.
     authority: Option<Authority>,
     /// What the last rotation brought. The generation before stays until the next, so that a step can be undone.
@@ -47,6 +49,7 @@ impl Secrets {
             fleet_secret: FleetSecret(rand::random()),
             read_token: random_token(),
             admin_token: random_token(),
+            voucher_key: cluster.ca.is_some().then(random_token),
             authority: cluster.ca.is_none().then(|| Authority::new(&cluster.name, 0)).transpose()?,
             next: None,
         })
@@ -72,6 +75,7 @@ impl Secrets {
             (number, fleet_secret.clone(), authority.cloned());
         let authority =
             self.authority.as_ref().map(|_| Authority::new(&cluster.name, number + 1)).transpose()?;
+        self.voucher_key = cluster.ca.is_some().then(random_token);
         let next = self.next.insert(Next { fleet_secret: FleetSecret(rand::random()), authority });
         Ok(SecretMark::of(number + 1, &next.fleet_secret))
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use floodwatch_config::{Address, ServerConfig};
+use floodwatch_config::{Address, ServerConfig, Voucher};
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::{ClusterName, ServerName};
 use floodwatch_record::Revision;
@@ -50,9 +50,8 @@ pub struct Hello {
     /// The same of every generation in its file. Servers of one deployment share one, also during a rotation.
     #[serde(default)]
     secrets: BTreeSet<String>,
-    /// Under a company's authority, these tie its certificate to the fleet secret.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub vouchers: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub voucher: Option<Voucher>,
     /// Drawn at each start. It tells two machines with one name apart.
     #[serde(default)]
     pub process: u64,
@@ -109,7 +108,7 @@ impl Hello {
             topology: topology.digest_of_servers(),
             secret: fingerprint(fleet_secret),
             secrets: secrets.map(|secret| hex::encode(fingerprint(secret))).collect(),
-            vouchers: Vec::new(),
+            voucher: None,
             process,
             datagrams: None,
             errand: false,

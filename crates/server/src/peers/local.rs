@@ -82,7 +82,7 @@ impl Local {
 
     pub fn hello(&self) -> Hello {
         let mut hello = self.hello.borrow().clone().with_log(&self.logged.borrow());
-        hello.vouchers.extend(self.tls.lock().iter().flat_map(|tls| tls.vouchers.clone()));
+        hello.voucher = self.tls.lock().as_ref().and_then(|tls| tls.voucher.clone());
         hello
     }
 
@@ -156,8 +156,10 @@ impl Local {
             let ours = self.hello();
             let (wire, theirs) = Wire::greet(stream, &ours, &self.downloads).await?;
             if let Some((tls, credential)) = tls.zip(credential) {
-                let new_address = theirs.address.as_ref().filter(|_| theirs.revision > ours.revision);
-                if !new_address.is_some_and(|at| tls.is_vouched_for(&credential, at, &theirs.vouchers)) {
+                let later = theirs.voucher.as_ref().filter(|voucher| voucher.revision > ours.revision);
+                let is_vouched_for =
+                    |(voucher, at)| tls.is_vouched_for(&credential, &theirs.server, at, voucher);
+                if !later.zip(theirs.address.as_ref()).is_some_and(is_vouched_for) {
                     tls.check_holder(&credential, &theirs.server)?;
                 }
             }

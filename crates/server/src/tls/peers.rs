@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use floodwatch_config::{Address, PeerTls, peer_tls_name};
+use floodwatch_config::{Address, PeerTls, Voucher, peer_tls_name};
 use floodwatch_daemon::certificate::{certificates, check_name, expiry, peer_names, provider, roots};
 use floodwatch_model::names::ServerName;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -28,10 +28,8 @@ pub struct MutualTls {
     connector: TlsConnector,
     names: HashMap<ServerName, Vec<String>>,
     takes_hosts: bool,
-    /// One for each generation in the server's file, under a company's authority.
-    voucher_keys: Vec<[u8; 32]>,
-    /// This server's certificate, under each of those keys.
-    pub vouchers: Vec<String>,
+    /// Its own, under a company's authority.
+    pub voucher: Option<Voucher>,
     /// When the first of its chain ends, or the last of its authorities if that is sooner. In Unix seconds.
     pub expiry: i64,
 }
@@ -49,13 +47,6 @@ impl MutualTls {
             .into_iter()
             .chain(ends(&certificates(ca.as_bytes())?)?.into_iter().max())
             .min();
-        let secrets =
-            config.file.next.iter().map(|next| &next.fleet_secret).chain([&config.file.fleet_secret]);
-        let voucher_keys: Vec<_> = (secrets.filter(|_| config.cluster.ca.is_some()))
-            .map(|secret| blake3::derive_key("floodwatch certificate voucher v1", &secret.0))
-            .collect();
-        let vouchers =
-            voucher_keys.iter().map(|it| blake3::keyed_hash(it, &key.usual.cert[0]).to_string()).collect();
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
         let server = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
@@ -84,8 +75,7 @@ impl MutualTls {
             connector: Arc::new(client).into(),
             names,
             takes_hosts: config.cluster.ca.is_some(),
-            voucher_keys,
-            vouchers,
+            voucher: config.cluster.ca.as_ref().and(config.file.voucher.clone()),
             expiry: expiry.unwrap_or(0),
         }))
     }
@@ -111,15 +101,16 @@ impl MutualTls {
             .with_context(|| format!("its certificate is not that of {server}"))
     }
 
-    /// A company's certificate names a host, and a server that has missed a revision does not know the hosts that it
-    /// added. It takes their word for that if they show the certificate to belong to a holder of the fleet secret.
-    pub fn is_vouched_for(&self, credential: &Credential, at: &Address, vouchers: &[String]) -> bool {
-        let shown = || vouchers.iter().filter_map(|it| blake3::Hash::from_hex(it).ok());
+    /// Whether the administrator has put that server on the host that its certificate names.
+    pub fn is_vouched_for(
+        &self,
+        credential: &Credential,
+        server: &ServerName,
+        at: &Address,
+        shown: &Voucher,
+    ) -> bool {
         check_name(&credential.0, &[at.host.to_string()]).is_ok()
-            && self
-                .voucher_keys
-                .iter()
-                .any(|key| shown().any(|it| it == blake3::keyed_hash(key, &credential.0)))
+            && self.voucher.as_ref().is_some_and(|own| own.confirms(shown, server, at))
     }
 
     fn names_of(&self, server: &ServerName) -> Vec<String> {
