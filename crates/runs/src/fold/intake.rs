@@ -9,6 +9,7 @@ use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_record::folded::{Admission, HeldRun, Position, SenderState, Victim};
 
 use super::context::{Context, FoldTime};
+use super::profile::former_release;
 use super::senders::Senders;
 use crate::inbox::Arrival;
 use crate::{DATING_ERROR, HEARTBEAT, IDLE_HEARTBEAT, Inbox, Priority};
@@ -155,6 +156,9 @@ impl News {
             let mut run = run.clone();
             if run.id.by == sender {
                 run.redate(correct);
+            } else if run.id.by.owner == former_release() {
+                // Its dates come from a ledger, and from no sender's clock.
+                run.redate(|date| date.min(now.at));
             } else {
                 // It is from an earlier boot, whose clock had another error. The outbox has corrected that, if it was
                 // ever told the time. If not, a run from the future is put as late as it can have been.

@@ -21,7 +21,8 @@ const SKEW: Duration = Duration::from_millis(100);
 /// A peak gets a verdict when it has risen by more than this. The outbox limits how often that can be.
 const RECORDED_GROWTH_PERCENT: u64 = 5;
 
-/// The owner of the floods that releases up to 0.5.0 left. Its figures are totals over all cells, so nothing adds to them.
+/// The owner of the floods that releases up to 0.5.0, or another zone, left. Its
+/// figures are totals over all cells, so nothing adds to them.
 pub fn former_release() -> Owner {
     Owner::Judge(JudgeId::default())
 }

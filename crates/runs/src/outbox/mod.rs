@@ -11,6 +11,7 @@ mod clock;
 mod disk;
 mod entry;
 mod lane;
+mod settled;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -30,6 +31,7 @@ pub use self::disk::{BadOutbox, Write};
 use self::entry::{Entry, Queued};
 use self::lane::InFlight;
 pub(crate) use self::lane::{MAX_IN_FLIGHT, REPEAT_AFTER};
+use self::settled::Settled;
 use crate::{DATING_ERROR, HEARTBEAT, IDLE_HEARTBEAT, Priority};
 
 /// How many unacknowledged runs on its victim a new run takes along.
@@ -41,6 +43,7 @@ pub struct Outbox {
     me: Incarnation,
     clock: Clock,
     entries: BTreeMap<RunId, Entry>,
+    settled: Settled,
     queues: Queues,
     round: u32,
     lanes: [InFlight; 2],
@@ -80,6 +83,7 @@ impl Outbox {
             me,
             clock: Clock::new(clock),
             entries: BTreeMap::new(),
+            settled: Settled::default(),
             queues: Queues::default(),
             round: 0,
             lanes: Default::default(),
@@ -222,6 +226,11 @@ impl Outbox {
         // A machine that was restored from a snapshot has sent batches that it does not remember.
         let may_be_restored =
             has_lost_time || marks.iter().any(|&(lane, mark)| mark > self.lane(lane).newest());
+        if last.ledger != receipt.ledger {
+            for run in self.settled.take(now) {
+                self.entries.entry(run.id).or_insert_with(|| Entry::new(run));
+            }
+        }
         if is_forgotten
             || may_be_restored
             || last.ledger != receipt.ledger
@@ -284,7 +293,7 @@ impl Outbox {
             self.disk.on_changed(now, id);
         }
         if entry.is_done() {
-            self.entries.remove(&id);
+            self.entries.remove(&id).into_iter().for_each(|entry| self.settled.push(now, entry.run));
         } else {
             self.queues.insert(entry);
         }
