@@ -135,3 +135,17 @@ An independent test, run by a model, sent "remove P" to a paused server, gave up
 | A key that counts once, as orders have | Helps only clients that send one, and needs the recent keys in every checkpoint. Not built |
 | Drop a request whose connection is closed | Chosen, as it needs nothing of the client. The kernel is asked after the base version is read, and a draft can follow no other version. It fails only if the request arrives and its close does not |
 | `if_version` | Added for clients that want certainty. As the commands' default it would starve a large change behind small ones |
+
+## What a review refused to call limits
+
+**A server that lacks a version** read unknown everywhere after 2 s. The review proposed a digest of each region's roster. Less is enough: such a server already drops its own judges' calm and proposes nothing, so it needs only the right tokens and the right list of cells to pass on its peers' findings.
+Each version now names the regions whose cells it changes. A new prefix or key touches none.
+
+**A new member on a slow link** already filled the link, so only fewer bytes could help. Large errands are now deflated. With 200,000 scattered prefixes of 20,000 customers at 2 Mbit/s, `apply` took 29.2 s and 6.3 MB, and takes 9.5 s and 2.0 MB (one run each).
+
+**A lone vantage** is invited as a collector is, if the roster has its address. Learning that from its reports would put up to two million addresses in each checkpoint, and would miss one that captures an interface and has no port.
+
+**The voucher under a company's CA** was a MAC under the fleet secret. My argument that its holder could already forge every collector was beside the point: it could now also vote, which 0.5.0 did not allow.
+The folder now signs the revision, the server and its host, with a key that no server has. A retired server's voucher is older than the revision that removed it, so it counts for nothing there.
+
+**The members' agreement on an old ledger** is in `crates/migrate` after all, behind a trait for the store and a function that asks a peer.

@@ -57,7 +57,7 @@ A sparse search then reads a zone's index once for each of its regions.
 |---|---|
 | Ask a zone about each token | Nobody could read the copy of a zone that is gone, and each request would cross an ocean |
 | Any zone's word admits | A revocation would wait for the last zone, and one zone's administrator could read all others |
-| **Every known zone must admit** | A new token does not work at the hubs while a zone is out of reach. Digests cannot tell "not yet added" from "removed" |
+| **Every known zone must admit** | A new token needs [help during a cut](#a-token-during-a-cut), since digests cannot tell "not yet added" from "removed" |
 
 The hub checks digests from the configurations that it copies anyway. It forwards a change with the caller's own token, so the zone checks the role again and records the name. A hub that is captured can read everything and see callers' tokens, but holds nothing that can change a zone or forge a report.
 
@@ -108,9 +108,35 @@ After those, 1,000 seeds held, with 2.4 million verdicts read and 927 zones rebu
 So a zone costs about 35 ms, and a hub adds the way there and nothing that shows. No reader missed or repeated a verdict.
 This was a test build with 24 routers and no liar, and the four runs had two cores each at the same time. It is too few floods for a p99, and the slowest were above 160 ms even with no delay.
 
-**Those figures are from before runs replaced the claims.** The same four runs afterwards were all bad, with or without delay: zones read unknown for a third of the time or more, medians were 0.3 to 10 s, and readers missed the last four floods.
-One ledger was slow too. The machine was busy, and the cause was not found. A single run of six rounds, with no delay and its data in memory, then had medians of 92 to 107 ms and no fault. So the table must be measured again.
+Those figures are from before runs replaced the claims. The same four runs afterwards read unknown 30 to 68% of the time, on a machine with a load of 130.
+The same binary, alone on eight quiet cores with its data in memory, read unknown 0.00% of the time in 40 rounds, with medians of 122 to 124 ms and no flood over 152 ms. So the cause was that machine's cores or disk, and not the kills.
 
-## Moving a region
+The script now plays the drill's routers at nine sites, a quarter of them lying. With 400 routers on eight cores:
 
-It is not built. A region's `seq` and its open attacks live in one ledger. A way that needs no new entry: restore a backup of the old zone as the new zone, and remove from each the other's regions. The hub would then need a rule for which copy owns a region's history, and today reads unknown for a region that two zones list.
+| layout | floods | slowest reader of the continent: median, most | slower hub, less half its round trip |
+|---|---|---|---|
+| Zones, with no delay | 36 | 80, 91 ms | 76, 92 |
+| Zones | 36 | 104, 147 | 100, 141 |
+| Zones, with 10% loss between them | 36 | 98, 132 | 96, 129 |
+| One ledger | 12 | 328, 639 | |
+| One ledger, with 10% loss | 12 | 349, 772 | |
+
+## A reader of hubs and of a zone
+
+A hub's `ledger` is a hash, so the clients took a zone's own server for a restored ledger, and forgot what they had seen. A ledger for each region would have added 45 bytes to each status.
+A hub now lists its zones' ledgers once. A reader follows any server whose ledgers are among those that it knows, and a wider set forgets nothing. That also carries a reader through a split, and through a new zone.
+Controllers keep the old rule, because they compare the ids of orders, and those differ.
+
+## Dates after a rebuild
+
+An independent test, run by a model, found a flood dated 16 s late after a rebuild. That was the claims: its script reproduces it on those alone. On runs the same script showed the opposite fault, in two seeds of two.
+A flood that ended during the cut was dated 5 s early, since its collectors had dropped its run once the lost ledger had it. An outbox now keeps its last settled runs in memory, and sends them again to a new ledger.
+The fold needed no new rule, because it already takes a run twice. It also brings back the floods that began and ended in the lost slots.
+
+## A token during a cut
+
+| option | |
+|---|---|
+| Number each token's digests, so that "not yet added" differs from "removed" | One zone's administrator could then let anybody read all zones |
+| Excuse only a zone that is out of reach | The token would stop working when the zone returns |
+| **`apply` leaves the missed zone's tokens with the hubs** | It needs an administrator of every zone, and counts until that zone's next revision |

@@ -4,6 +4,7 @@ mod administration;
 mod fleet;
 mod folders;
 mod likeness;
+mod moving;
 mod reading;
 mod relay;
 #[path = "../support/mod.rs"]

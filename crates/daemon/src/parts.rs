@@ -46,8 +46,8 @@ pub enum Answer {
     Piece(Vec<u8>),
     Labels(Vec<Label>),
     Taken,
-    /// It follows no question. A server that a collector has not asked lately sends it to the collector's port for
-    /// routers, with its own address for reports: the collector may know only servers that are gone.
+    /// It follows no question. A server that a sender has not asked lately sends it to the sender's port for
+    /// routers, with its own address for reports: the sender may know only servers that are gone.
     Invitation(String),
 }
 

@@ -2,7 +2,7 @@
 //!
 //! | module | releases | what |
 //! |---|---|---|
-//! | [`ledger`] | to 0.3.0 | the ledger and its backups |
+//! | [`ledger`] | to 0.3.0 | the ledger, its backups, and how the members agree on converting it |
 //! | [`revision`] | 0.4.0, 0.5.0 | the configuration in force |
 //! | [`kept`] | 0.4.0, 0.5.0 | the floods that a server held for the ledger |
 //! | [`baselines`] | to 0.5.0 | the state of a collector or lone vantage |

@@ -87,11 +87,24 @@ impl OpenAttacks {
         state: &State,
         sized: impl Fn(&RegionName, &RegionState) -> Option<Vec<Open>>,
     ) -> Self {
-        let regions = state.regions().filter_map(|(name, state)| {
+        Self::of_regions(cursor, state.regions().filter(|(_, state)| !state.tenure().is_sealed()), sized)
+    }
+
+    pub(crate) fn of_regions<'a>(
+        cursor: Cursor,
+        regions: impl Iterator<Item = (&'a RegionName, &'a RegionState)>,
+        sized: impl Fn(&RegionName, &RegionState) -> Option<Vec<Open>>,
+    ) -> Self {
+        let regions = regions.filter_map(|(name, state)| {
             let recorded = || state.open().iter().map(|(&key, begin)| Open::recorded(key, begin)).collect();
             Some((name.clone(), (state.head()?.seq, sized(name, state).unwrap_or_else(recorded))))
         });
         Self { cursor, regions: regions.collect() }
+    }
+
+    pub fn only(&self, is_kept: impl Fn(&RegionName) -> bool) -> Self {
+        let regions = self.regions.iter().filter(|(name, _)| is_kept(name));
+        Self { regions: regions.map(|(name, own)| (name.clone(), own.clone())).collect(), ..*self }
     }
 
     /// Takes the sizes from a list that may be of an earlier slot. An attack that has begun since has its first size.

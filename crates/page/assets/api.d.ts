@@ -104,6 +104,7 @@ interface Statuses {
   regions: RegionStatus[];
   now_ms: number;
   ledger?: string | null;
+  zone_ledgers?: string[];
 }
 
 interface OrderChanges {

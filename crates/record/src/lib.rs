@@ -12,6 +12,7 @@ mod record;
 mod region;
 mod state;
 mod targets;
+mod transfer;
 mod version;
 
 pub use entry::{BadBytes, Entry, Revision};
@@ -22,4 +23,5 @@ pub use record::{Begin, Change, End, Key, Profile, Record, Summary, attack};
 pub use region::{Head, MAX_SPANS, RegionState, Span};
 pub use state::{Revised, State};
 pub use targets::target_of;
+pub use transfer::{Arrival, Copied, Delivery, Parting, Tenure, Transfer};
 pub use version::{ConfigChange, ConfigVersion};

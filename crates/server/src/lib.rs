@@ -72,7 +72,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
 
 /// As [`run`]. Whoever may read the API may also ask for these paths.
 pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Router) -> Result<()> {
-    let (host, metrics) = (Arc::new(host), Arc::new(Metrics::new()));
+    let (host, metrics) = (Arc::new(host), Arc::new(Metrics::new(config.topology.cluster().as_str())));
     let mut signals = Signals::listen()?;
     let (clock, cluster_clock) = (Clock::of(host.clone()), ClusterClock::default());
     let (inputs, inbox) = mpsc::channel(QUEUE);
@@ -110,7 +110,6 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
     let (config, desk) = (
         revisions.config(),
         desk::desk(
-            disk.store().clone(),
             revisions.clone(),
             upgrade.clone(),
             feeds.clone(),

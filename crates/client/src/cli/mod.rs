@@ -2,6 +2,7 @@
 
 mod admin;
 mod apply;
+mod apply_zones;
 mod attacks;
 mod cluster;
 mod configuration;

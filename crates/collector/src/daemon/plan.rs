@@ -231,6 +231,7 @@ impl Plan {
 
     fn lone(file: VantageFile, source: Source) -> Self {
         let router = RouterEntry {
+            lone_vantage_at: None,
             vantage: file.key.vantage,
             name: None,
             exporter: file.exporter,

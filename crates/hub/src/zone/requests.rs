@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use super::Zone;
+use super::route::Route;
 
 /// How long one server has to itself, beyond a round trip, before the next is asked as well.
 const HEAD_START: Duration = Duration::from_millis(200);
@@ -84,21 +85,22 @@ impl IntoResponse for Reply {
 impl Zone {
     /// With the hub's own token.
     pub fn own_request(&self, method: Method, path: &str, body: Bytes) -> Request {
-        let token = HeaderValue::try_from(format!("Bearer {}", self.entry.token.expose().trim()));
+        let token = HeaderValue::try_from(format!("Bearer {}", self.route().token()));
         let headers = token.into_iter().map(|token| (header::AUTHORIZATION, token)).collect();
         Request { method, path: path.into(), headers, body }
     }
 
     /// For a request that changes nothing. Servers race until one begins to answer. None if none does in time.
     pub async fn ask_any(&self, request: &Request, within: Duration) -> Option<Reply> {
+        let route = self.route();
         let (servers, round_trip) = {
-            let (contact, now) = (self.contact.lock(), clock::now().mono);
+            let (contact, now) = (route.contact.lock(), clock::now().mono);
             (contact.in_turn(now), contact.round_trip(now))
         };
         let race = async {
             let (mut unasked, mut asked) = (servers.into_iter(), FuturesUnordered::new());
             loop {
-                asked.extend(unasked.next().map(|server| self.send(server, request)));
+                asked.extend(unasked.next().map(|server| route.send(server, request)));
                 match timeout(round_trip.min(HEAD_START) + HEAD_START, asked.next()).await {
                     Ok(Some(Some(response))) if !response.status().is_server_error() => {
                         return whole(response).await;
@@ -113,9 +115,10 @@ impl Zone {
 
     /// For a change. It goes on to the next server only when one has failed, and gives the last failure's reply, if any.
     pub async fn ask_in_turn(&self, request: &Request) -> Option<Reply> {
-        let (servers, mut failure) = (self.contact.lock().in_turn(clock::now().mono), None);
+        let route = self.route();
+        let (servers, mut failure) = (route.contact.lock().in_turn(clock::now().mono), None);
         for server in servers {
-            match self.ask(server, request).await {
+            match route.ask(server, request).await {
                 Some(reply) if !reply.status.is_server_error() => return Some(reply),
                 reply => failure = reply.or(failure),
             }
@@ -125,10 +128,13 @@ impl Zone {
 
     /// For what each server keeps by itself.
     pub async fn ask_each(&self, request: &Request, within: Duration) -> Vec<Option<Reply>> {
-        let ask = async |server| timeout(within, self.ask(server, request)).await.ok().flatten();
-        join_all((0..self.entry.servers.len()).map(ask)).await
+        let route = self.route();
+        let ask = async |server| timeout(within, route.ask(server, request)).await.ok().flatten();
+        join_all((0..route.rooms.len()).map(ask)).await
     }
+}
 
+impl Route {
     async fn ask(&self, server: usize, request: &Request) -> Option<Reply> {
         whole(self.send(server, request).await?).await
     }

@@ -5,6 +5,7 @@ mod backup;
 mod marker;
 mod order;
 mod settle;
+pub mod upgrade;
 mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,7 +24,7 @@ pub use self::alarm::attacks_of_alarm;
 pub use self::backup::{ORDERS, Order, read_backup};
 pub use self::marker::{check_not_later, write_marker};
 use self::order::by_time;
-pub use self::settle::{End, Plan, Unsettled, settle};
+pub use self::settle::{Plan, Unsettled, settle};
 pub use self::verdict::*;
 
 pub const FILE: &str = "ledger.redb";
@@ -118,6 +119,11 @@ impl OldLedger {
             }
         }
         Ok(page)
+    }
+
+    /// The verdicts that this member has voted for. Any may have been shown, so a recovery keeps them.
+    pub fn voted(&self) -> Vec<Verdict> {
+        self.summary.tips.values().flat_map(|tip| &tip.vote).map(|vote| vote.ballot.verdict.clone()).collect()
     }
 
     /// Region by region, oldest first.

@@ -141,7 +141,7 @@ impl FoldedRegion {
         if state.key_of(None).is_none() {
             self.links.forget_hits();
         }
-        if !is_confirmed {
+        if !is_confirmed || !state.is_recorded_here(roster.topology().moves().get(&self.name)) {
             return;
         }
         if time.is_known()
@@ -200,6 +200,9 @@ impl FoldedRegion {
         time: Time,
         most_bytes: usize,
     ) -> Option<Fold> {
+        if !state.region(&self.name).is_recorded_here(roster.topology().moves().get(&self.name)) {
+            return None;
+        }
         let folds = state.region(&self.name).folds();
         let fold_time =
             FoldTime { mono: time.mono, best: time.best, latest: time.is_known().then_some(time.latest) };

@@ -168,7 +168,9 @@ impl Node {
         let revision = self.version().unwrap_or(0);
         if revision > self.topology.version() {
             let is_new = |name| !self.topology.regions().contains(name);
-            let alarmed = self.state.regions().filter(|&(name, state)| state.is_alarm_open() && is_new(name));
+            let alarmed = self.state.regions().filter(|&(name, state)| {
+                state.is_alarm_open() && !state.tenure().is_sealed() && is_new(name)
+            });
             regions.extend(
                 alarmed.map(|(name, _)| status::unconfirmed(name, true, &Reason::Revision(revision))),
             );
@@ -176,19 +178,30 @@ impl Node {
         // Readers end leases by it, so it errs on the late side.
         let now_ms = if time.is_known() { time.latest } else { time.best };
         let ledger = self.log.members().map(|members| members.ledger);
-        let statuses = Statuses { regions, now_ms, ledger: ledger.map(|id| id.to_string()) };
-        let is_confirmed = self.may_answer(now);
+        let moves =
+            self.state.regions().map(|(_, state)| state.tenure().progress()).fold(0, u32::saturating_add);
+        let statuses = Statuses {
+            regions,
+            now_ms,
+            ledger: ledger.map(|id| id.to_string()),
+            moves,
+            ..Statuses::default()
+        };
+        let is_confirmed = self.is_confirmed(now) && self.needed_revision(now.mono, None).is_none();
         self.publisher.feed(now.mono, statuses, ledger, is_confirmed, revision)
     }
 
     fn status(&self, time: Time, name: &RegionName) -> RegionStatus {
         let state = self.state.region(name);
         let status = match self.quorum.vouches_for(time) {
-            Some(_) if let Some(number) = self.lacked_revision(time.mono) => {
+            Some(_) if let Some(number) = self.needed_revision(time.mono, Some(name)) => {
                 status::unconfirmed(name, state.is_alarm_open(), &Reason::Revision(number))
             }
             Some(_) if self.topology.cells().is_empty() => {
                 status::unconfirmed(name, state.is_alarm_open(), &Reason::NoConfiguration)
+            }
+            Some(_) if !state.is_recorded_here(self.topology.moves().get(name)) => {
+                status::unconfirmed(name, state.is_alarm_open(), &Reason::Moving)
             }
             Some(confirmed_for) => {
                 let explain = |cell: &CellName| self.views.explain(time.mono, &self.topology, cell);

@@ -1,9 +1,9 @@
-//! A server vouches only for the revision that the log names.
+//! A server judges only by the revision that the log names. Without that, it answers for the regions that are untouched.
 
 use std::cmp::Ordering;
 use std::time::Duration;
 
-use floodwatch_model::names::ServerName;
+use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::topology::Topology;
 use floodwatch_record::{ConfigVersion, Revision};
@@ -62,6 +62,11 @@ impl Node {
     pub fn lacked_revision(&self, now: Mono) -> Option<u64> {
         let is_current = self.is_current(now, self.topology.version(), false);
         self.version().filter(|_| !is_current)
+    }
+
+    /// The same, unless it can do without: it has the tokens and that region's cells, and its peers' judges find the calm.
+    pub(super) fn needed_revision(&self, now: Mono, region: Option<&RegionName>) -> Option<u64> {
+        self.lacked_revision(now).filter(|_| !self.state.is_untouched_since(self.topology.version(), region))
     }
 
     /// Whether a server that runs this revision knows every router that it should hear, and every token.

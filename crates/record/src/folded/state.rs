@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::{GroupId, Incarnation, Marks, Run, RunId};
+use floodwatch_model::run::{GroupId, Incarnation, Marks, Run, RunId, Watched};
 use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 
@@ -123,11 +123,18 @@ impl FoldState {
         for attack in &fold.ended {
             self.ended.push(attack.clone());
         }
-        for &watched in &fold.watched {
-            self.watched.add(watched);
-        }
+        self.add_watched(&fold.watched);
         self.revoked
             .extend(fold.revoked.iter().map(|&(vantage, version)| (vantage, (version, fold.position.at))));
+    }
+
+    pub(crate) fn add_watched(&mut self, all: &[Watched]) {
+        all.iter().for_each(|&watched| self.watched.add(watched));
+    }
+
+    /// Another ledger has gone on with the region.
+    pub(crate) fn forget_runs(&mut self) {
+        (self.senders, self.victims, self.index) = Default::default();
     }
 
     fn put_sender(&mut self, sender: Incarnation, state: Option<SenderState>) {

@@ -32,6 +32,7 @@ pub mod serve;
 mod sizes;
 mod state;
 pub mod stream;
+pub(crate) mod transfer;
 pub mod unconfirmed;
 pub mod vantages;
 
@@ -191,6 +192,7 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route_layer(map_request(no_parameters))
         .route(apply::PATH, put(apply::apply).post(apply::apply_folder))
         .route("/v1/admin/changes", get(changes::list))
+        .route(transfer::PATH, post(transfer::take))
         .route_layer(only(Role::Admin));
     let copy = Router::new()
         .route(replica::STREAM, get(replica::stream))

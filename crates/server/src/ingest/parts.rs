@@ -119,7 +119,7 @@ impl Parts {
         is_queued.then(|| *queued += 1).ok_or(DropReason::Excess)
     }
 
-    /// After a recovery on other hosts, a collector may know none of the servers.
+    /// After a recovery on other hosts, a sender may know none of the servers.
     fn invite_the_silent(&self, port: &Port) {
         let (catalogue, silent) = (self.catalogue.read().clone(), self.uptake.lock().silent(Instant::now()));
         let ServerConfig { cluster, topology, name, .. } = &catalogue.config;
@@ -127,12 +127,13 @@ impl Parts {
             return;
         };
         let invitation = Answer::Invitation(own.reports.to_string());
-        for collector in topology.collectors().iter().filter(|it| silent.contains(&Sender::Collector(it.id)))
-        {
-            for key in
-                collector.keys.iter().flat_map(|&it| catalogue.keys_of(Sender::Collector(collector.id), it))
-            {
-                port.send_to(collector.address, &invitation.seal(&key, 0));
+        let collectors = topology.collectors().iter().map(|it| (Sender::Collector(it.id), it.address));
+        let lone =
+            cluster.routers.iter().filter_map(|it| Some((Sender::Vantage(it.vantage), it.lone_vantage_at?)));
+        for (sender, address) in collectors.chain(lone).filter(|(sender, _)| silent.contains(sender)) {
+            let generations = catalogue.generations.get(&sender).into_iter().flatten();
+            for key in generations.flat_map(|&generation| catalogue.keys_of(sender, generation)) {
+                port.send_to(address, &invitation.seal(&key, 0));
             }
         }
     }
