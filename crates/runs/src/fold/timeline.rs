@@ -92,7 +92,8 @@ impl Timeline {
     /// `covers` are in the order of their beginnings. A scrap that is only an error of dating is left out.
     fn add_uncovered(&mut self, place: usize, run: &Run, mut extent: Extent, covers: &[Cover]) -> bool {
         // An owner that was only slow to confirm a flood dates it earlier than the one that began the attack.
-        let mut start_error = DATING_ERROR + run.confirmed_at.since(extent.flooded.from).min(LONGEST_WINDOW);
+        let error_at = |from| DATING_ERROR + run.confirmed_at.since(from).min(LONGEST_WINDOW);
+        let mut start_error = error_at(extent.flooded.from);
         for &Cover { period, calm } in covers {
             let Period { from, until } = extent.flooded;
             if period.until < from {
@@ -114,7 +115,7 @@ impl Timeline {
                 }
                 extent.flooded.from = period.until;
                 // A run spans its flood's lulls, so it is no evidence against a short gap between two attacks.
-                start_error = JOIN_WITHIN;
+                start_error = error_at(period.until).max(JOIN_WITHIN);
             }
         }
         self.push(place, extent);

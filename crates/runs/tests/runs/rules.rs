@@ -370,3 +370,20 @@ fn the_record_says_when_nobody_was_watching_and_an_outage_is_no_such_time() {
     assert_eq!(Vec::from_iter(watched.gaps(cell)), [Period { from: date(120_000), until: date(130_000) }]);
     assert!(watched.extent(cell).unwrap().until >= date(340_000));
 }
+
+/// A collector that gains the routers in a pulse's last moments has a few samples of that, and confirms a thin vector
+/// only in the next pulse.
+#[test]
+fn a_run_that_is_dated_back_into_an_earlier_pulse_makes_no_attack_of_the_gap() {
+    let (mut bench, victim) = (Bench::new(), "10.0.0.1/32");
+    let first = bench.begin(0, 0, victim, 1000);
+    bench.until(5000);
+    bench.close(&first);
+    bench.until(6500);
+    bench.begin(0, 0, victim, 1000);
+    bench.until(8500);
+    let thin = bench.draft(1, 0, victim, 10);
+    bench.put(Run { first_seen_at: date(2900), ..thin });
+    bench.until(12_000);
+    assert_eq!(bench.dates(victim), [(0, Some(3000)), (6500, None)]);
+}
