@@ -302,7 +302,8 @@ impl Clock {
     }
 
     /// The interval, and whether the clocks agree as they stand. When they do not, they are asked again without
-    /// their recent steps. That settles a tie between two in favour of the one that ran steadily.
+    /// their recent steps. That settles a tie between two in favour of the one that ran steadily. Nor does a step back count
+    /// if it is outvoted, or it could hand the middle place to another slow clock, and so revive a lease.
     fn interval<'a>(
         &self,
         now: Now,
@@ -311,17 +312,22 @@ impl Clock {
         bounds: impl Fn(&Peer) -> (i64, Option<i64>),
     ) -> ((i64, i64), bool) {
         let wall = now.wall.0 as i64;
-        let interval = |undo: i64| {
+        let interval = |is_undone: &dyn Fn(i64, Option<i64>) -> bool| {
             majority(members.clone().map(|member| {
                 let peer = self.heard(now.mono, member).map(|peer| (bounds(peer), peer.newest.stepped));
                 let own = (member == me).then_some(((wall, Some(wall)), self.stepped));
                 let ((low, high), stepped) = own.or(peer)?;
-                Some((low - undo * stepped, high.map(|high| high - undo * stepped)))
+                let undone = if is_undone(stepped, high) { stepped } else { 0 };
+                Some((low - undone, high.map(|high| high - undone)))
             }))
         };
-        let plain = interval(0);
-        let steady = || Some(interval(1)).filter(is_narrow);
-        (Some(plain).filter(is_narrow).or_else(steady).unwrap_or(plain), is_narrow(&plain))
+        let plain = interval(&|_, _| false);
+        if self.stepped == 0 && self.peers.values().all(|peer| peer.newest.stepped == 0) {
+            return (plain, is_narrow(&plain));
+        }
+        let is_outvoted = |high: Option<i64>| high.is_some_and(|high| high < plain.0);
+        let steady = interval(&|stepped, high| !is_narrow(&plain) || stepped < 0 && is_outvoted(high));
+        (Some(steady).filter(is_narrow).unwrap_or(plain), is_narrow(&plain))
     }
 
     fn heard(&self, now: Mono, member: &ServerName) -> Option<&Peer> {
