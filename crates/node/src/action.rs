@@ -3,12 +3,12 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use floodwatch_ledger::Write;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::wire::note::Relearn;
 use floodwatch_record::Revision;
+pub use floodwatch_runs::Write as KeptWrite;
 
 use crate::feed::Feed;
 use crate::message::Message;
@@ -22,9 +22,8 @@ pub enum Action {
     Write(Write),
     /// Read those slots for a peer, and give them to `on_loaded`. May be dropped.
     Load { to: ServerName, range: RangeInclusive<u64> },
-    /// The runs of this server's judges that are not recorded yet. Store them in place of the last, for the next start.
-    /// One that a later one has overtaken may be skipped.
-    Keep(Bytes),
+    /// For the file with the runs of this server's judges, which the next start reads. Nothing waits for it.
+    Keep(KeptWrite),
     /// Give it to every subscriber, in place of the last one.
     Publish(Arc<Feed>),
     /// Answers every read up to and including `up_to`.

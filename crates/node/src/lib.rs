@@ -33,7 +33,7 @@ mod subscriber;
 mod unwatched;
 mod views;
 
-pub use action::Action;
+pub use action::{Action, KeptWrite};
 pub use attacks::{OpenAttacks, Sort};
 pub use backlog::Backlog;
 pub use clock::Time;

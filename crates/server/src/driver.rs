@@ -198,7 +198,7 @@ impl Driver {
             Action::Send { to, message } => self.peers.send(&to, message),
             Action::Write(write) => self.disk.write(write),
             Action::Load { to, range } => self.disk.load(to, range),
-            Action::Keep(bytes) => self.disk.keep(bytes),
+            Action::Keep(write) => self.disk.keep(write),
             Action::Publish(feed) => self.publish(feed),
             Action::Answer { up_to, feed } => {
                 while let Some((_, reply)) = self.reads.pop_front_if(|(ticket, _)| *ticket <= up_to) {

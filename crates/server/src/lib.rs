@@ -170,7 +170,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
         let token = config.file.founding_token.as_ref().map(|token| LedgerId(token.0));
         let start = Start {
             stored: upgrade.finish(&links, &peers, stored).await?,
-            kept: disk.store().kept().into(),
+            kept: disk.store().kept(),
             token: token.filter(|_| upgrade.is_blank()),
             nonce: rand::random(),
         };

@@ -22,6 +22,7 @@ mod held;
 mod history;
 mod index;
 mod journal;
+mod kept;
 mod keys;
 mod label;
 mod overlay;

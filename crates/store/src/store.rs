@@ -19,11 +19,11 @@ use crate::folder::Folder;
 use crate::held::Held;
 use crate::index::Index;
 use crate::journal::Journal;
+use crate::kept::Sequel;
 use crate::label;
 
 pub(crate) const CHECKPOINT: &str = "checkpoint";
 pub(crate) const LEDGER: &str = "ledger";
-pub(crate) const KEPT: &str = "kept";
 /// Stands for the identity of a disk that has had a ledger, and can no longer say which.
 const UNREADABLE: LedgerId = LedgerId([0; 16]);
 
@@ -39,6 +39,7 @@ pub(crate) struct Opened {
     pub held: Mutex<Held>,
     /// The gaps that every server was last known to have.
     pub lost: Mutex<Vec<Gap>>,
+    pub sequel: Mutex<Sequel>,
     journal: Mutex<Journal>,
     ledger: Mutex<Option<LedgerId>>,
     unsettled: Mutex<Unsettled>,
@@ -78,6 +79,7 @@ impl Store {
             index: Index::open(&folder)?,
             held: Mutex::default(),
             lost: Mutex::default(),
+            sequel: Mutex::default(),
             journal: journal.into(),
             ledger: folder.load(LEDGER).or(folder.path_of(LEDGER).exists().then_some(UNREADABLE)).into(),
             unsettled: unsettled.into(),
@@ -170,15 +172,6 @@ impl Store {
             self.0.settled.store(newest, SeqCst);
         }
         Ok(())
-    }
-
-    /// Durably replaces the bytes that this server keeps for itself, outside the log.
-    pub fn keep(&self, bytes: &[u8]) -> Result<()> {
-        self.0.folder.save(KEPT, bytes)
-    }
-
-    pub fn kept(&self) -> Vec<u8> {
-        self.0.folder.load(KEPT).unwrap_or_default()
     }
 
     pub fn damage(&self) -> &Damage {

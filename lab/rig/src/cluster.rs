@@ -56,6 +56,19 @@ impl Work {
     pub fn tick_at(elapsed_s: f64) -> usize {
         (elapsed_s / TICK.as_secs_f64()).round() as usize
     }
+
+    /// Callgrind knows where a tick ends only by the name of a function that is called there.
+    fn mark_end(&self) {
+        #[inline(never)]
+        fn end_of_idle_tick() {
+            std::hint::black_box("idle");
+        }
+        #[inline(never)]
+        fn end_of_busy_tick() {
+            std::hint::black_box("busy");
+        }
+        if self.has_logged { end_of_busy_tick() } else { end_of_idle_tick() }
+    }
 }
 
 struct Host {
@@ -120,6 +133,7 @@ impl Cluster {
     }
 
     /// What the reader saw, and the work of each tick from the start of the warm-up.
+    #[inline(never)]
     pub fn finish(self) -> (History, Vec<Work>) {
         (self.reader.history, self.work)
     }
@@ -127,27 +141,36 @@ impl Cluster {
     fn step(&mut self) {
         let at_s = self.elapsed.as_secs_f64() - self.warm_up_s;
         self.reader.advance(at_s);
-        self.work.resize(self.elapsed.as_millis() as usize / TICK_MS as usize + 1, Work::default());
+        if self.work.len() <= self.elapsed.as_millis() as usize / TICK_MS as usize {
+            self.work.last().into_iter().for_each(Work::mark_end);
+            self.work.push(Work::default());
+        }
         self.follow_plot(at_s);
         self.deliver();
         let (servers, began) = (self.deployment.servers, cpu_time());
         (servers..self.hosts.len()).for_each(|host| self.run(host));
         let between = cpu_time();
-        self.deliver();
-        (0..servers).for_each(|host| self.run(host));
-        // With no delay between them, servers finish a whole exchange within the step.
-        while self.deliver() {
-            for host in 0..servers {
-                if !self.hosts[host].inbox.is_empty() {
-                    self.run(host);
-                }
-            }
-        }
-        let work = self.work.last_mut().expect("it has just been resized");
+        self.run_servers();
+        let work = self.work.last_mut().expect("each step has its tick");
         work.collectors += between - began;
         work.servers += cpu_time() - between;
         if self.elapsed.as_millis().is_multiple_of((STEP * self.checked_every).as_millis()) {
             self.hosts.iter().flat_map(|host| &host.program).for_each(|program| program.check_invariants());
+        }
+    }
+
+    /// `idle-tick.sh` counts its instructions.
+    #[inline(never)]
+    fn run_servers(&mut self) {
+        self.deliver();
+        (0..self.deployment.servers).for_each(|host| self.run(host));
+        // With no delay between them, servers finish a whole exchange within the step.
+        while self.deliver() {
+            for host in 0..self.deployment.servers {
+                if !self.hosts[host].inbox.is_empty() {
+                    self.run(host);
+                }
+            }
         }
     }
 

@@ -45,22 +45,6 @@ fn known_bug_an_alarm_in_a_small_cell_takes_a_second_and_a_half() {
     assert!(breaches.is_empty(), "{breaches:?}");
 }
 
-/// Its wall clock is set back while it is down, so that it agrees with what it remembers of its peers' clocks.
-#[test]
-#[should_panic(expected = "vouched past the end")]
-fn known_bug_a_server_resumed_from_a_snapshot_shows_an_expired_status_for_a_moment() {
-    let breaches: Vec<_> = run(9_102_300).breaches.iter().map(ToString::to_string).collect();
-    assert!(breaches.is_empty(), "{breaches:?}");
-}
-
-/// Its collector has restarted, and listens for calm only once the ledger has handed the flood back to it.
-#[test]
-#[should_panic(expected = "began after its flood")]
-fn known_bug_a_kept_flood_is_recorded_three_seconds_after_the_servers_return() {
-    let breaches: Vec<_> = run(9_104_375).breaches.iter().map(ToString::to_string).collect();
-    assert!(breaches.is_empty(), "{breaches:?}");
-}
-
 /// A seed fixes the plan, but the course of a run shifts with the code. So each of these bugs also has
 /// a direct test in the crate that had it.
 macro_rules! once_failed {
@@ -75,6 +59,8 @@ macro_rules! once_failed {
 }
 
 once_failed! {
+    a_restored_server_whose_clock_is_set_back_revives_no_lease: 9102300;
+    a_restarted_collector_listens_for_its_kept_floods_at_once: 9104375;
     a_judge_dates_samples_from_before_its_start: 341, 100018, 100253, 100347, 100829, 101341, 101365;
     no_end_waits_for_the_judge_on_a_removed_server: 8005241, 8006532;
     a_silence_is_no_part_of_the_calm_that_an_end_needs: 3101018;

@@ -115,12 +115,7 @@ impl LinkRuns {
         }
     }
 
-    /// Gives back the sizes, with the numbers that their runs have now.
-    pub(crate) fn on_tracked(
-        &mut self,
-        now: Mono,
-        TrackerNews { boot, runs, sizes, .. }: TrackerNews,
-    ) -> Vec<SizeNow> {
+    pub(crate) fn on_tracked(&mut self, now: Mono, TrackerNews { boot, runs, sizes, .. }: TrackerNews) {
         // Each judge's numbers begin at a random place among 2^48, far from those of the links.
         let first = boot.0 >> 16 | 1 << 48;
         for mut run in runs {
@@ -128,7 +123,9 @@ impl LinkRuns {
             run.redate(|date| self.clock.convert(date, TrackerNews::clock()));
             self.outbox.put(now, run);
         }
-        sizes.into_iter().map(|size| SizeNow { number: first + size.number, ..size }).collect()
+        for size in sizes {
+            self.outbox.put_size(now, SizeNow { number: first + size.number, ..size });
+        }
     }
 
     /// The server judges no cell of the region any more, so its trackers are gone.

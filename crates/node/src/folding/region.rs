@@ -29,6 +29,8 @@ pub(crate) struct FoldedRegion {
     pub links: Links,
     pub own: LinkRuns,
     pub is_judged_here: bool,
+    /// The stamp of the last sizes from this server's own trackers.
+    sized_at: UnixMs,
     pub sizes: RunSizes,
     /// The pages of sizes to pass on, each with its stamp.
     pub relayed: Vec<(UnixMs, RunsPage)>,
@@ -51,6 +53,7 @@ impl FoldedRegion {
             links: Links::default(),
             own,
             is_judged_here: false,
+            sized_at: UnixMs(0),
             sizes: RunSizes::default(),
             relayed: Vec::new(),
             inbox: Inbox::default(),
@@ -103,14 +106,17 @@ impl FoldedRegion {
         if !self.is_judged_here {
             return;
         }
-        let (sender, stamp) = (self.own.me, news.stamp);
-        let mut rest = &self.own.on_tracked(time.mono, news)[..];
-        self.sizes.add(time.mono, sender, rest.to_vec());
-        while !rest.is_empty() && self.relayed.len() < RELAYED_PAGES {
-            let sizes = page_of(rest.iter().copied());
-            rest = &rest[sizes.len()..];
-            self.relayed
-                .push((stamp, RunsPage { region: self.name.clone(), news: News::Sizes { sender, sizes } }));
+        if !news.sizes.is_empty() {
+            self.sized_at = news.stamp;
+        }
+        self.own.on_tracked(time.mono, news);
+    }
+
+    fn relay_own_sizes(&mut self, now: Mono) {
+        for sizes in std::iter::from_fn(|| self.own.outbox.next_sizes(now)).take(RELAYED_PAGES) {
+            self.sizes.add(now, self.own.me, sizes.clone());
+            let news = News::Sizes { sender: self.own.me, sizes };
+            self.relayed.push((self.sized_at, RunsPage { region: self.name.clone(), news }));
         }
     }
 
@@ -136,6 +142,7 @@ impl FoldedRegion {
         self.own.keep_time(time, None);
         self.inbox.forget(|sender| sender.owner == self.own.me.owner && sender != self.own.me);
         self.own.tick(time.mono);
+        self.relay_own_sizes(time.mono);
         self.inbox.prune(time.mono, state.folds());
         self.note_owed(time.mono, state.folds());
         if state.key_of(None).is_none() {
@@ -144,9 +151,7 @@ impl FoldedRegion {
         if !is_confirmed || !state.is_recorded_here(roster.topology().moves().get(&self.name)) {
             return;
         }
-        if time.is_known()
-            && (self.takeover.has_peaks() || self.own.outbox.runs().all(|run| run.id.by == self.own.me))
-        {
+        if time.is_known() && (self.takeover.has_peaks() || !self.own.outbox.has_inherited_run()) {
             let runs = self.takeover.take_runs(roster, &self.name, state, self.own.started_at());
             self.own.put_all(time.mono, runs);
         }

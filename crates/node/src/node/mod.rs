@@ -14,7 +14,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use floodwatch_ledger::{Gap, Ledger, LedgerId, Link, Members, Setup, Slot, Standing, Stored};
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
@@ -54,8 +53,8 @@ pub enum RelearnError {
 #[derive(Clone, Debug, Default)]
 pub struct Start {
     pub stored: Stored,
-    /// The last [`Action::Keep`].
-    pub kept: Bytes,
+    /// The file that [`Action::Keep`] writes.
+    pub kept: Vec<u8>,
     /// Founds a ledger if every member's disk is empty.
     pub token: Option<LedgerId>,
     /// Must be drawn at random for each start.

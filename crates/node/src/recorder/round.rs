@@ -101,7 +101,7 @@ impl Outcome {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct TickNews {
     pub for_all: Vec<Item>,
-    pub keep: Option<Bytes>,
+    pub keep: Option<floodwatch_runs::Write>,
 }
 
 /// The verdicts that should follow a slot. It takes the place of the last offer, also if it has none.

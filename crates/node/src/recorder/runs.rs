@@ -115,7 +115,7 @@ impl Runs {
             region.tick(state.region(name), &self.folding.roster, time, context.is_ready);
             news.for_all.extend(region.relayed.drain(..).map(|(stamp, page)| Item::Runs(stamp, page)));
         }
-        news.keep = self.folding.take_file(time.mono).map(Into::into);
+        news.keep = self.folding.take_write(time.mono);
         outcome.tick_news = Some(news);
         for name in Vec::from_iter(self.folding.regions.keys().cloned()) {
             self.send_own_batches(state, time, &name, context, outcome);

@@ -438,7 +438,7 @@ fn upgraded_from_0_5() -> Fleet {
     // It starts a few seconds after that server's death.
     let error_ms = 1_799_399_110_000 - START.0 as i64;
     fleet.hosts.iter_mut().for_each(|host| host.clock_error_ms = error_ms);
-    fleet.hosts[0].kept = disk.kept().into();
+    fleet.hosts[0].kept = disk.kept();
     fleet
 }
 
@@ -456,7 +456,7 @@ fn an_upgrade_keeps_a_shown_peak_and_the_kept_floods_through_restarts_without_a_
     let shown = Rate { pps: 3_000_000, ..begin.profile.peak };
     // The fourth format, with no flood and one peak.
     let file = (3u8, 0u8, vec![(east(), vec![(key, begin.began, shown)])]);
-    fleet.hosts[1].kept = postcard::to_stdvec(&file).unwrap().into();
+    fleet.hosts[1].kept = postcard::to_stdvec(&file).unwrap();
     fleet.cut_off(&[0, 1, 2, 3]);
     for _ in 0..2 {
         fleet.restart_all();

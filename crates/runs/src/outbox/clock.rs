@@ -25,6 +25,10 @@ impl Clock {
         self.own.date(at)
     }
 
+    pub(super) fn started_at(&self) -> UnixMs {
+        self.own.started_at()
+    }
+
     pub(super) fn uptime(&self, now: Mono) -> std::time::Duration {
         self.own.uptime(now)
     }

@@ -12,14 +12,16 @@ mod disk;
 mod entry;
 mod lane;
 mod settled;
+mod sizes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use floodwatch_model::attack::SILENCE_HOLDS;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::run::{
-    Batch, BatchId, Heartbeat, Incarnation, Lane, OwnerClock, Period, Receipt, Run, RunId, RunState,
-    SenderClock, Watched,
+    Batch, BatchId, Handover, Heartbeat, Incarnation, Lane, OwnerClock, Period, Receipt, Run, RunId,
+    RunState, SenderClock, Watched,
 };
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
 use floodwatch_model::wire::runs::{ITEM_BYTES, encoded_len, page_of};
@@ -32,6 +34,7 @@ use self::entry::{Entry, Queued};
 use self::lane::InFlight;
 pub(crate) use self::lane::{MAX_IN_FLIGHT, REPEAT_AFTER};
 use self::settled::Settled;
+use self::sizes::SizeError;
 use crate::{DATING_ERROR, HEARTBEAT, IDLE_HEARTBEAT, Priority};
 
 /// How many unacknowledged runs on its victim a new run takes along.
@@ -57,6 +60,7 @@ pub struct Outbox {
     /// The watched times that are in no batch yet.
     untold_watch: WatchLog,
     watched_until: BTreeMap<CellId, UnixMs>,
+    sizes_due: Mono,
     disk: Disk,
 }
 
@@ -66,6 +70,7 @@ struct Queues {
     new: BTreeSet<(Priority, RunId)>,
     changes: BTreeSet<(Mono, RunId)>,
     overstated_by_time: BTreeSet<(Mono, RunId)>,
+    sizes: BTreeSet<(SizeError, RunId)>,
     /// The runs that the ledger lacks, or believes too much of.
     untold_by_victim: BTreeMap<Victim, BTreeSet<RunId>>,
 }
@@ -93,6 +98,7 @@ impl Outbox {
             stall: None,
             untold_watch: WatchLog::default(),
             watched_until: BTreeMap::new(),
+            sizes_due: Mono::default(),
             disk: Disk::default(),
         }
     }
@@ -261,6 +267,22 @@ impl Outbox {
     /// The newest version of each run that is active, or that the ledger lacks.
     pub fn runs(&self) -> impl ExactSizeIterator<Item = &Run> {
         self.entries.values().map(|entry| &entry.run)
+    }
+
+    /// Whether it holds a run of an earlier boot, or of an earlier release.
+    pub fn has_inherited_run(&self) -> bool {
+        let ends = [self.entries.first_key_value(), self.entries.last_key_value()];
+        ends.into_iter().flatten().any(|(id, _)| id.by != self.me)
+    }
+
+    /// The floods whose ends an earlier boot did not hear. Give them to the trackers at the start. The ledger would hand
+    /// them over too, but after an outage that is too late to part them from their victims' next floods.
+    ///
+    /// Only the ledger knows whether a cold run was overruled, and an old run's baseline may be out of date.
+    pub fn handovers(&self) -> impl Iterator<Item = Handover> {
+        let is_recent = |run: &&Run| self.clock.started_at() < run.last_seen_at + SILENCE_HOLDS;
+        let unheard = self.runs().filter(|run| run.state == RunState::Unheard && !run.is_cold());
+        unheard.filter(is_recent).map(Run::to_handover)
     }
 
     /// Panics if one is broken. It walks all runs, so it is for simulations.
@@ -432,6 +454,7 @@ impl Queues {
         if let Some(overstated_since) = entry.overstated_since {
             self.overstated_by_time.insert((overstated_since, id));
         }
+        self.sizes.extend(entry.unsent_size.map(|(error, _)| (error, id)));
         if entry.overstated_since.is_some() || entry.is_lacked() {
             self.untold_by_victim.entry(entry.run.victim).or_default().insert(id);
         }
@@ -446,6 +469,9 @@ impl Queues {
         }
         if let Some(overstated_since) = entry.overstated_since {
             self.overstated_by_time.remove(&(overstated_since, id));
+        }
+        if let Some((error, _)) = entry.unsent_size {
+            self.sizes.remove(&(error, id));
         }
         if let Some(others) = self.untold_by_victim.get_mut(&entry.run.victim) {
             others.remove(&id);

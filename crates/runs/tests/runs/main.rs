@@ -5,3 +5,4 @@ mod interleavings;
 mod outages;
 mod parts;
 mod rules;
+mod sizes;

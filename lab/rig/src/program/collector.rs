@@ -10,7 +10,6 @@ use floodwatch_flow::Scratch;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::Mono;
-use floodwatch_runs::Write;
 
 use super::{Config, Machine, Message, Program, SECRET, Share, Shell};
 
@@ -130,11 +129,7 @@ impl Program for Collector {
     fn poll(&mut self, shell: &mut Shell) {
         self.core.poll(shell.now, |judges, datagram| shell.report(judges, datagram));
         for (region, write) in self.core.take_writes(shell.now.mono) {
-            let file = shell.disk.files::<Files>().outboxes.entry(region).or_default();
-            match write {
-                Write::Append(bytes) => file.extend(bytes),
-                Write::Replace(bytes) => *file = bytes,
-            }
+            write.apply_to(shell.disk.files::<Files>().outboxes.entry(region).or_default());
         }
         self.keep_baselines(shell);
     }

@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use floodwatch_judge::{Judges, Output, RegionJudge, Reply};
 use floodwatch_ledger::{LedgerId, MemoryStore};
 use floodwatch_model::link::Alarm;
@@ -39,7 +38,7 @@ pub(crate) struct Server {
 #[derive(Default)]
 struct Files {
     store: MemoryStore,
-    kept: Bytes,
+    kept: Vec<u8>,
     shelf: owners::Shelf,
 }
 
@@ -110,7 +109,7 @@ impl Server {
                 self.node.on_synced();
             }
             Action::Load { to, range } => self.node.on_loaded(&to, range.clone(), store.load(range)),
-            Action::Keep(bytes) => *kept = bytes,
+            Action::Keep(write) => write.apply_to(kept),
             Action::Publish(feed) => self.publish(shell, &feed),
             Action::Alarm(region, alarm) => {
                 self.tell_judge(&region, |judge| judge.set_alarm(alarm));

@@ -36,7 +36,7 @@ impl Cluster {
         (machine.life, machine.origin, machine.frozen) = (machine.life + 1, self.now, self.now);
         let start = Start {
             stored: machine.disk.store.stored(),
-            kept: Some(machine.disk.kept.clone())
+            kept: Some(machine.disk.kept.to_vec())
                 .filter(|_| self.sabotage != Some(Sabotage::NothingKept))
                 .unwrap_or_default(),
             token: machine.has_token.then_some(TOKEN),

@@ -85,7 +85,7 @@ impl Cluster {
                 machine.timer.take_if(|due| *due <= self.now);
                 self.poll_judges(server, now);
             }
-            Input::Own(_, Own::Synced | Own::Kept(_)) if sync_fails => self.crash(server),
+            Input::Own(_, Own::Synced | Own::Kept) if sync_fails => self.crash(server),
             Input::Own(_, Own::Synced) => {
                 machine.disk.sync();
                 process.node.on_synced();
@@ -93,9 +93,7 @@ impl Cluster {
                 self.ambush(server);
                 self.strike_at_write(server);
             }
-            Input::Own(_, Own::Kept(bytes)) => {
-                machine.disk.kept = bytes;
-            }
+            Input::Own(_, Own::Kept) => machine.disk.sync_kept(),
             Input::Own(_, Own::Loaded(to, range)) => {
                 process.node.on_loaded(&to, range.clone(), machine.disk.load(range))
             }
@@ -143,7 +141,10 @@ impl Cluster {
             Action::Send { to, message } => self.send(server, self.number(&to), message),
             Action::Load { .. } if self.sabotage == Some(Sabotage::NoCatchUp) => {}
             Action::Load { to, range } => self.after_disk(server, Own::Loaded(to, range)),
-            Action::Keep(bytes) => self.after_disk(server, Own::Kept(bytes)),
+            Action::Keep(write) => {
+                self.machines[server].disk.unkept.push(write);
+                self.after_disk(server, Own::Kept);
+            }
             Action::Write(write) => {
                 trace!(
                     "{} writes {:?}",
