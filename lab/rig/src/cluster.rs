@@ -1,6 +1,7 @@
 //! Collectors and servers, joined in memory, on a clock that jumps from step to step.
 
 mod network;
+mod tape;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
 use self::network::{Letter, Network};
+pub(crate) use self::tape::Tape;
 use crate::history::Reader;
 use crate::program::{Collector, Config, Disk, Machine, Program, Server, Shell};
 use crate::{Change, Deployment, Fault, History, Plot};
@@ -40,6 +42,7 @@ pub struct Cluster {
     elapsed: Duration,
     work: Vec<Work>,
     checked_every: u32,
+    pub(crate) tape: Option<Tape>,
 }
 
 /// The CPU time that the programs took in one tick of virtual time. It alone does not follow from the seed.
@@ -110,6 +113,7 @@ impl Cluster {
             elapsed: Duration::ZERO,
             work: Vec::new(),
             checked_every: 1,
+            tape: None,
         }
     }
 
@@ -147,8 +151,8 @@ impl Cluster {
         }
         self.follow_plot(at_s);
         self.deliver();
-        let (servers, began) = (self.deployment.servers, cpu_time());
-        (servers..self.hosts.len()).for_each(|host| self.run(host));
+        let began = cpu_time();
+        self.run_senders();
         let between = cpu_time();
         self.run_servers();
         let work = self.work.last_mut().expect("each step has its tick");
@@ -159,7 +163,12 @@ impl Cluster {
         }
     }
 
-    /// `idle-tick.sh` counts its instructions.
+    /// `count-work.sh` counts the instructions of this function and the next.
+    #[inline(never)]
+    fn run_senders(&mut self) {
+        (self.deployment.servers..self.hosts.len()).for_each(|host| self.run(host));
+    }
+
     #[inline(never)]
     fn run_servers(&mut self) {
         self.deliver();
@@ -263,7 +272,10 @@ impl Cluster {
             reader: &mut self.reader,
             work: self.work.last_mut().expect("each step has its tick"),
         });
-        sent.drain(..).for_each(|(to, message)| self.network.send(self.elapsed, Some(*machine), to, message));
+        for (to, message) in sent.drain(..) {
+            self.tape.iter_mut().for_each(|tape| tape.record(self.elapsed, to, &message));
+            self.network.send(self.elapsed, Some(*machine), to, message);
+        }
         result
     }
 }

@@ -10,6 +10,7 @@ use floodwatch_routers::{BackOff, Carrier, Player, SETTLE_S, Script};
 use floodwatch_synth::Scenario;
 use floodwatch_synth::scenario::{Format, Routers};
 
+use crate::cluster::Tape;
 use crate::spans::Span;
 use crate::{Change, Cluster, Deployment, Fault, Layout, Outcome, Plot};
 
@@ -191,12 +192,23 @@ impl Scene {
 
     /// Gives the same datagrams to several clusters, each with its own plot in place of the scene's.
     pub fn run_variants(&self, variants: Vec<Plot>) -> Vec<Outcome> {
+        self.play(variants, false).into_iter().map(|(outcome, _)| outcome).collect()
+    }
+
+    /// With no plot. It also gives all that the servers were sent.
+    pub(crate) fn run_taped(&self) -> (Outcome, Tape) {
+        let (outcome, tape) = self.play(vec![Plot::default()], true).remove(0);
+        (outcome, tape.expect("it was taped"))
+    }
+
+    fn play(&self, variants: Vec<Plot>, is_taped: bool) -> Vec<(Outcome, Option<Tape>)> {
         let script = Arc::new(Script::with(&self.scenario, self.build_carrier(), &self.traffic));
         let (deployment, seed) = (self.deployment(&script.carrier), self.scenario.seed);
         let warm_up_s = script.carrier.table.warm_up_s;
         let cluster =
             |plot| Cluster::new(deployment.clone(), plot, warm_up_s, seed).checked_every(self.checked_every);
         let mut clusters: Vec<_> = variants.iter().cloned().map(cluster).collect();
+        clusters[0].tape = is_taped.then(|| Tape::new(deployment, seed));
         let mut player = Player::whole(script.clone());
         while player.clock_s() < warm_up_s + self.until_s {
             player.step(|it| {
@@ -204,10 +216,11 @@ impl Scene {
             });
             clusters.iter_mut().for_each(|cluster| cluster.advance(player.clock_s()));
         }
-        let outcome = |(cluster, plot): (Cluster, _)| {
-            let (history, work) = cluster.finish();
+        let outcome = |(mut cluster, plot): (Cluster, _)| {
+            let (tape, (history, work)) = (cluster.tape.take(), cluster.finish());
             let layout = self.layout.map_or(String::new(), |layout| format!("{layout:?}, "));
-            Outcome { title: format!("{layout}seed {seed}"), script: script.clone(), plot, history, work }
+            let title = format!("{layout}seed {seed}");
+            (Outcome { title, script: script.clone(), plot, history, work }, tape)
         };
         clusters.into_iter().zip(variants).map(outcome).collect()
     }
