@@ -35,6 +35,8 @@ const SURGE: f32 = 20.0;
 const CALL_PPS: f32 = 50.0;
 /// So many calls are ruled out at any rate. It takes 134 samples, so a flood that has begun has some to spare.
 const FEWEST_CALLS: f32 = 500.0;
+/// A tunnel with five full packets in six has so many unexplained ones once in e^NATS tries.
+const BEYOND_A_TUNNEL: f32 = 192.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Demand {
@@ -149,6 +151,11 @@ impl Demand {
         })
     }
 
+    /// For one size that is known to come with others. Its windows are so many tries at a lucky run of full packets.
+    pub fn for_a_tunnel(self) -> Self {
+        Self { samples: BEYOND_A_TUNNEL, samples_if_small: BEYOND_A_TUNNEL, ..self }
+    }
+
     /// How many unexplained samples show that `pps` are no calls, if the shape could be those. Among n samples of N
     /// calls none comes twice with a chance of e^(-n² / 2N), which must be as small as that of a false rise.
     pub fn samples_against_calls(&self, pps: f32) -> f32 {
@@ -259,4 +266,12 @@ pub fn vector(shape: Shape) -> Vector {
         Shape::OnePort(_) => Vector::Reflection,
         Shape::Volume => Vector::Volume,
     }
+}
+
+/// If e^(tilt x) has a mean of at most one over a walk's steps x, the walk reaches h once in e^(tilt h) tries (Wald).
+#[test]
+fn a_full_tunnel_passes_for_one_size_no_more_often_than_calm_does_for_a_rise() {
+    let demand = Demand::of(Shape::OneSize(Udp, 1400)).for_a_tunnel();
+    let (tilt, full) = (NATS / demand.samples, 5.0 / 6.0);
+    assert!(full * tilt.exp() + (1.0 - full) * (-tilt * demand.explained_by(Udp)).exp() <= 1.0);
 }

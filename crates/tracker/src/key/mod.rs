@@ -15,6 +15,7 @@ use std::ops::Range;
 
 use branches::prefetch_read_data;
 use floodwatch_model::shape::Class;
+use floodwatch_rule::sieve;
 
 use self::baselines::Baselines;
 use self::gauges::Gauges;
@@ -159,6 +160,8 @@ impl Key {
     }
 
     pub fn add_claim(&mut self, claim: Claim) {
+        // What passed for a tunnel's other sizes may have been this flood.
+        self.rise.tunnel.take_if(|shape| claim.selector.classes.has(sieve::classes(*shape)[0]));
         self.claims.reserve_exact(1);
         self.claims.push(claim);
         self.claims.sort_by_key(|claim| (!claim.selector.victim.length(), claim.role));

@@ -4,6 +4,8 @@
 //! also wait no longer than a part of each window. Either way a sample is weighed a bounded number of times.
 //! What is close to a name is weighed as soon as it can have one, so that the luck of a schedule does not date it.
 
+use floodwatch_model::shape::Shape;
+
 use crate::carpets::Naming;
 use crate::classes::ClassSet;
 use crate::intake::Entry;
@@ -78,6 +80,8 @@ pub struct Rise {
     weighed_at: [Ms; WINDOWS_MS.len()],
     /// Whether it has held calm back, which it may do once.
     pub was_suspect: bool,
+    /// A size with which other sizes have risen, as they do with a tunnel's full packets.
+    pub tunnel: Option<Shape>,
     pub unconfirmed: Option<Unconfirmed>,
     next_search_at: Ms,
     pub naming: Naming,
@@ -107,6 +111,7 @@ impl Default for Rise {
             has_late_news: false,
             weighed_at: [LONG_AGO; _],
             was_suspect: false,
+            tunnel: None,
             unconfirmed: None,
             next_search_at: LONG_AGO,
             naming: Naming::default(),

@@ -34,7 +34,11 @@ pub struct RouterEvidence<'a> {
 impl RouterEvidence<'_> {
     /// Other traffic that has left a router, as in a failover, is no evidence beyond the noise of one sample.
     pub fn unexplained(&self) -> f32 {
-        self.samples - self.expected - self.explained.max(-1.0)
+        self.excess() - self.explained.max(-1.0)
+    }
+
+    pub fn excess(&self) -> f32 {
+        self.samples - self.expected
     }
 
     pub fn excess_packets(&self) -> f32 {

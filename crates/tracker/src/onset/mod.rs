@@ -12,6 +12,7 @@ mod senders;
 mod shapes;
 pub mod timing;
 mod trial;
+mod tunnels;
 pub mod window;
 
 use floodwatch_model::shape::{Shape, Size};
@@ -74,6 +75,8 @@ pub struct Outcome {
     pub wants_finer_samples: bool,
     /// None if no window of a block has had its carpets named.
     pub undecided: Option<carpets::Undecided>,
+    /// A size that has turned out to be a tunnel's.
+    pub tunnel: Option<Shape>,
     /// How many samples were looked at.
     pub work: usize,
 }
@@ -184,11 +187,16 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
     }
     for shape in window.shapes(risen) {
         outcome.work += window.routers.iter().map(|own| own.entries.len() + own.rows.len()).sum::<usize>();
-        let (sieve, demand) = (window.sieve(shape), Demand::of(shape));
+        let (sieve, mut demand) = (window.sieve(shape), Demand::of(shape));
         let suspicion = demand.for_suspicion().filter(|_| window.length_ms <= SUSPECT_WINDOW_MS);
         let evidence = Evidence::new(window, &sieve, window.of.key.prefix);
         if evidence.is_of_one_host_in_a_block() {
             continue;
+        }
+        if window.of.key.rise.tunnel == Some(shape) {
+            demand = demand.for_a_tunnel();
+        } else if evidence.is_of_a_tunnel() {
+            (outcome.tunnel, demand) = (Some(shape), demand.for_a_tunnel());
         }
         outcome.wants_finer_samples |= evidence.is_worth_finer_samples(&demand);
         let least = suspicion.as_ref().unwrap_or(&demand);
