@@ -50,6 +50,8 @@ pub struct Router {
     load_at: Ms,
     /// Its samples up to here are complete and have left the longest window, so they may be learned.
     pub learnable_until: Ms,
+    /// When that last took in any heard time.
+    learned_at: Ms,
     /// How much of its time its baselines cover, in this run and those before.
     pub exposure_ms: Ms,
     pub coverage: CoverageHistory,
@@ -68,6 +70,7 @@ impl Router {
             load_packets: 0.0,
             load_at: 0,
             learnable_until: LONG_AGO,
+            learned_at: LONG_AGO,
             exposure_ms: 0,
         }
     }
@@ -162,6 +165,10 @@ pub struct Routers {
     learnable_ms: [Ms; LEARNING_HISTORY],
     /// The same for each router. These wrap. A key asks for all its routers at two seconds, so each second lies together.
     each_learnable_ms: Vec<Vec<u32>>,
+    /// Where that time ends. It counts once, in whichever second each router's watermark passes it.
+    learnable_until: Ms,
+    /// The same on average, over the routers that have lately been heard.
+    mean_learnable_ms: [Ms; LEARNING_HISTORY],
     /// The median of the routers' sampling weights.
     pub typical_weight: f32,
     /// How many times more samples the same traffic gives now than while it was learned. It is at least 1.
@@ -188,6 +195,8 @@ impl Routers {
             eldest: 0,
             learnable_ms: [0; LEARNING_HISTORY],
             each_learnable_ms: vec![Vec::new(); LEARNING_HISTORY],
+            learnable_until: LONG_AGO,
+            mean_learnable_ms: [0; LEARNING_HISTORY],
             typical_weight: FINEST_WEIGHT,
             refinement: 1.0,
             all_complete_until: LONG_AGO,
@@ -275,8 +284,7 @@ impl Routers {
     /// How much heard time has become learnable since that second: of one router, or of whichever was heard best.
     #[inline]
     pub fn learnable_since(&self, second: u32, router: Option<RouterIndex>) -> Ms {
-        let second = second.clamp(self.second.saturating_sub(LEARNING_HISTORY as u32 - 1), self.second);
-        let [then, now] = [second, self.second].map(|second| second as usize % LEARNING_HISTORY);
+        let [then, now] = self.places_since(second);
         match router.map(usize::from) {
             Some(router) => {
                 self.each_learnable_ms[now][router].wrapping_sub(self.each_learnable_ms[then][router]).into()
@@ -285,23 +293,45 @@ impl Routers {
         }
     }
 
+    /// The same for the average router.
+    pub fn mean_learnable_since(&self, second: u32) -> Ms {
+        let [then, now] = self.places_since(second);
+        self.mean_learnable_ms[now] - self.mean_learnable_ms[then]
+    }
+
+    #[inline]
+    fn places_since(&self, second: u32) -> [usize; 2] {
+        let second = second.clamp(self.second.saturating_sub(LEARNING_HISTORY as u32 - 1), self.second);
+        [second, self.second].map(|second| second as usize % LEARNING_HISTORY)
+    }
+
     /// Counts the second that ended `at` that time.
     pub fn on_second(&mut self, at: Ms) {
         let [last, next] = [0, 1].map(|step| (self.second as usize + step) % LEARNING_HISTORY);
         self.second += 1;
-        let mut most_heard_ms = 0;
+        let ([mut most_heard_ms, mut all_heard_ms, mut lately_heard], counted_until) =
+            ([0; 3], self.learnable_until);
         for (index, router) in self.all.iter_mut().enumerate() {
             let until =
                 router.learnable_until.max(router.coverage.complete_until().min(at) - LONGEST_WINDOW_MS);
             let heard_ms = router.coverage.heard_ms(router.learnable_until..until);
+            if let new_ms @ 1.. = router.coverage.heard_ms(router.learnable_until.max(counted_until)..until) {
+                (most_heard_ms, self.learnable_until) =
+                    (most_heard_ms.max(new_ms), self.learnable_until.max(until));
+            }
+            if heard_ms > 0 {
+                router.learned_at = at;
+            }
+            all_heard_ms += heard_ms;
+            lately_heard += Ms::from(at < router.learned_at + MEMORY_MS);
             router.learnable_until = until;
             self.each_learnable_ms[next][index] =
                 self.each_learnable_ms[last][index].wrapping_add(heard_ms as u32);
             router.exposure_ms += heard_ms;
             let gain = heard_ms as f32 / router.exposure_ms.clamp(1, MEMORY_MS) as f32;
             router.learned_density += (router.density() - router.learned_density) * gain.min(1.0);
-            most_heard_ms = most_heard_ms.max(heard_ms);
         }
+        self.mean_learnable_ms[next] = self.mean_learnable_ms[last] + all_heard_ms / lately_heard.max(1);
         self.learnable_ms[next] = self.learnable_ms[last] + most_heard_ms;
         let watched_s = seconds(MEMORY_MS) * -(-self.learned_ms() as f32 / MEMORY_MS as f32).exp_m1();
         self.doubt_per_s = 2.0 / watched_s.max(2.0);

@@ -79,11 +79,15 @@ impl Key {
         };
 
         let explained_pps = self.explained_pps_of(growing, routers);
-        let shared_gain = Gain::new(heard_ms, exposure_ms.min(routers.exposure_ms()));
+        let shared_ms = exposure_ms.min(routers.exposure_ms());
+        let shared_gain = Gain::new(heard_ms, shared_ms);
         // A sender that no judge answers distrusts all of a key's routers, and they add nothing to what is shared.
         let trusted =
             if routers.are_forwarded { 1.0 - distrusted.len() as f32 / routers.len() as f32 } else { 1.0 };
-        self.fade_shared(Gain { replaced: shared_gain.replaced * trusted, ..shared_gain }, claimed);
+        // Nor do routers that are silent or behind, so their part of it must not fade meanwhile.
+        let heard =
+            (routers.mean_learnable_since(since) as f32 / shared_ms.clamp(1, MEMORY_MS) as f32).min(1.0);
+        self.fade_shared(shared_gain.replaced * trusted, heard * trusted, claimed);
         let learned = self.learn_rows(now, routers, room, claimed, learnable_until, gain_of);
         self.pool_seldom_rows(learned, routers, &terms.groups, shared_gain);
         let lengths = self.baselines.lengths.iter_mut().flat_map(|lengths| lengths.iter_mut());
@@ -113,19 +117,20 @@ impl Key {
         }
     }
 
-    fn fade_shared(&mut self, gain: Gain, claimed: ClassSet) {
+    /// The shares are of the prior, and of the levels that all routers add to.
+    fn fade_shared(&mut self, prior_share: f32, share: f32, claimed: ClassSet) {
         for class in Class::ALL.into_iter().filter(|&class| !claimed.has(class)) {
             let shared = &mut self.baselines.shared[class as usize];
-            shared.prior *= 1.0 - gain.replaced;
-            shared.pool.recent *= 1.0 - gain.replaced;
+            shared.prior *= 1.0 - prior_share;
+            shared.pool.recent *= 1.0 - share;
         }
         for (_, level) in self.baselines.areas.levels_mut().filter(|&(class, _)| !claimed.has(class)) {
-            level.recent *= 1.0 - gain.replaced;
+            level.recent *= 1.0 - share;
         }
         // The classes share the levels of lengths, so those stand still with any of them.
         let lengths = self.baselines.lengths.iter_mut().filter(|_| !claimed.iter().any(has_lengths));
         for level in lengths.flat_map(|lengths| lengths.iter_mut()) {
-            level.recent *= 1.0 - gain.replaced;
+            level.recent *= 1.0 - share;
         }
     }
 
