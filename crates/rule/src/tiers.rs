@@ -187,6 +187,11 @@ pub fn is_service(shape: Shape) -> bool {
     matches!(shape, Shape::Surge | Shape::Only(Quic | Request | Download | Other) | Shape::Volume)
 }
 
+/// Whether the floor alone decides the shape, however slowly it has grown.
+pub fn is_never_learned(shape: Shape) -> bool {
+    Demand::of(shape).is_certain || shape == Shape::Only(Icmp)
+}
+
 /// The rate up to which `shape` may be a standing service, for all that a router with no normal knows.
 pub fn presumed(shape: Shape, victim: IpNet, limits: &Limits) -> Size {
     match (shape, Demand::of(shape)) {

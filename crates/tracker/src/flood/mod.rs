@@ -75,10 +75,11 @@ impl Facts {
     /// A crowd that comes during a flood brings packets of its kind, which must not hold it open. Only half of what
     /// the crowd explains counts, so that the flood does not end where it could begin.
     fn thresholds(&self) -> Thresholds {
-        let Thresholds { begins_pps, lasts_pps } = self.thresholds;
+        let Thresholds { begins_pps, lasts_pps, harmless_pps } = self.thresholds;
         Thresholds {
             begins_pps: begins_pps.max(self.excused_pps),
             lasts_pps: lasts_pps.max(self.excused_pps / 2.0),
+            harmless_pps: harmless_pps.max(self.excused_pps / 2.0),
         }
     }
 }
@@ -163,7 +164,8 @@ impl Flood {
         let policy = SamplingPolicy { breadth: Breadth::Host, ..key.policy() };
         let weight = policy.thinned(sieve::classes(shape)[0], routers.typical_weight);
         let baseline = Baseline::none(weight);
-        let thresholds = Thresholds { begins_pps: f32::INFINITY, lasts_pps: f32::INFINITY };
+        let thresholds =
+            Thresholds { begins_pps: f32::INFINITY, lasts_pps: f32::INFINITY, harmless_pps: 0.0 };
         let (groups, carriers) = (terms.groups.clone(), Vec::new());
         let facts = Facts {
             kind,
@@ -339,24 +341,24 @@ impl Flood {
         let presumed_pps =
             presumed_pps.filter(|pps| is_cold && pps.is_finite() && facts.baseline.holds_from == LONG_AGO);
         let baseline_pps = facts.baseline.trimmed_pps(routers.liars()).max(presumed_pps.unwrap_or(0.0));
-        facts.thresholds = match facts.shape {
+        let risen_pps = LASTING_SHARE * RISE * (baseline_pps + facts.baseline.paused_pps) - baseline_pps;
+        let (begins_pps, lasts_pps) = match facts.shape {
             // An operator's ceiling is on all traffic. If the usual traffic comes near it, that is the flood.
             Shape::Volume if facts.baseline.sure_pps(routers.liars()) >= lasts_pps => {
                 facts.baseline = Baseline {
                     for_run: facts.baseline.for_run,
                     ..Baseline::none(facts.baseline.shared_weight)
                 };
-                Thresholds { begins_pps: limit_pps, lasts_pps }
+                (limit_pps, lasts_pps)
             }
-            Shape::Volume => {
-                Thresholds { begins_pps: limit_pps - baseline_pps, lasts_pps: lasts_pps - baseline_pps }
-            }
-            _ => Thresholds {
-                begins_pps: limit_pps.max((RISE - 1.0) * baseline_pps + RISE * facts.baseline.paused_pps),
-                lasts_pps: lasts_pps
-                    .max(LASTING_SHARE * RISE * (baseline_pps + facts.baseline.paused_pps) - baseline_pps),
-            },
+            Shape::Volume => (limit_pps - baseline_pps, lasts_pps - baseline_pps),
+            _ => (
+                limit_pps.max((RISE - 1.0) * baseline_pps + RISE * facts.baseline.paused_pps),
+                lasts_pps.max(risen_pps),
+            ),
         };
+        let harmless_pps = if keeps_services_out { lasts_pps } else { risen_pps };
+        facts.thresholds = Thresholds { begins_pps, lasts_pps, harmless_pps };
     }
 
     /// Takes the victim's new terms.
@@ -511,7 +513,7 @@ impl Flood {
     pub fn check_invariants(&self) {
         assert_eq!(self.tracks.len(), self.facts.groups.len(), "each group has one track");
         assert!(self.key.contains(self.victim()), "a flood's key has all its addresses");
-        let Thresholds { begins_pps, lasts_pps } = self.facts.thresholds;
+        let Thresholds { begins_pps, lasts_pps, .. } = self.facts.thresholds;
         assert!(lasts_pps <= begins_pps, "what begins a flood keeps it going");
         self.tracks.iter().for_each(Track::check_invariants);
     }

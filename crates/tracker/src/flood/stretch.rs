@@ -10,12 +10,14 @@ use super::Scope;
 use super::ending::calm_needed_ms;
 use super::tallies::Tally;
 use crate::routers::RouterIndex;
-use crate::time::{LONG_AGO, Ms, seconds};
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, seconds};
 
 /// Less of a router's time than this is too little to divide by.
 pub const LEAST_HEARD_MS: Ms = 100;
 /// A flood's edge lies where it falls under this share of its rate.
 const EDGE_SHARE: f32 = 0.25;
+/// With so many times its limit, a ramp has been named.
+const SURELY_BEGUN: f32 = 1.5;
 /// A router carries a flood if it has this many times its baseline.
 pub const CARRIES_BASELINES: f32 = 1.5;
 
@@ -191,15 +193,21 @@ pub fn find_edge<'a>(
     let weight = stretch.trimmed(loudest, 0.0).weight;
     let pause_packets = EDGE_SHARE * flood_pps * seconds(calm_needed_ms(flood_pps / 2.0, weight));
 
+    // A twin that had no backlog dates a ramp from one longest window before it passed its limit.
+    let surely_begun_pps = SURELY_BEGUN * scope.facts.thresholds().begins_pps - EDGE_SHARE * flood_pps;
+    let is_backlog = edge == Edge::First && kept.iter().all(|sum| !scope.routers[sum.tally.router].is_slow);
+    let early_pps = if is_backlog { surely_begun_pps.clamp(0.0, flood_pps) } else { 0.0 };
+    let drained = |ms: Ms| drain_pps * seconds(ms) + early_pps * seconds((ms - LONGEST_WINDOW_MS).max(0));
+
     outward.sort_unstable_by_key(|tally| tally.at);
     let (mut packets, mut best_surplus, mut reach_ms) = (0.0, f32::MIN, 0);
     for tally in outward.iter().filter(|tally| loud.binary_search(&tally.router).is_err()) {
-        if edge == Edge::First && packets - drain_pps * seconds(tally.at) < best_surplus - pause_packets {
+        if edge == Edge::First && packets - drained(tally.at) < best_surplus - pause_packets {
             break;
         }
         packets += tally.packets;
-        if packets - drain_pps * seconds(tally.at) >= best_surplus {
-            (best_surplus, reach_ms) = (packets - drain_pps * seconds(tally.at), tally.at);
+        if packets - drained(tally.at) >= best_surplus {
+            (best_surplus, reach_ms) = (packets - drained(tally.at), tally.at);
         }
     }
     let reach_ms = reach_ms.min(stretch.latest(loudest).unwrap_or(0)).max(0);

@@ -3,7 +3,7 @@
 use floodwatch_model::shape::{Class, Shape, Size};
 use floodwatch_rule::poisson::{Count, rise_nats};
 use floodwatch_rule::sieve::{self, Sieve, Sorted};
-use floodwatch_rule::tiers::{self, Demand};
+use floodwatch_rule::tiers::{self, Demand, FLOOR};
 use floodwatch_rule::trim::{excess, trimmed};
 
 use super::window::{RouterSamples, Window};
@@ -182,10 +182,13 @@ impl<'a> Evidence<'a> {
                 Sorted::Explains(each) => explained_packets += entry.weight * each,
             }
         }
+        // Handshakes may grow by a part of the floor in packets. Of padded ones, that is all of the floor in bits.
+        let are_padded = self.shape() == Shape::Only(Class::Syn) && bits / FLOOR.bps > packets / FLOOR.pps;
         let [mut baseline_pps, mut usually_explained_pps] = [0.0; 2];
         for row in own.rows.iter().filter(|_| own.is_warm) {
             let share = if self.sieve.draws_on(row.class) { share } else { 0.0 };
-            baseline_pps += row.baseline_pps_for(self.shape()) * share;
+            let most_pps = if are_padded { row.level.settled() } else { f32::INFINITY };
+            baseline_pps += row.baseline_pps_for(self.shape()).min(most_pps) * share;
             // A cold key's rows are only bounds, which must not take away what explains its shape.
             if self.window.of.is_warm() {
                 usually_explained_pps += row.level.recent.min(row.baseline_pps)

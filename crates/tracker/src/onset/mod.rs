@@ -8,6 +8,7 @@ pub mod evidence;
 pub mod finding;
 mod loud;
 pub mod parts;
+mod ramps;
 mod senders;
 mod shapes;
 pub mod timing;

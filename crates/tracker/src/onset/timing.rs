@@ -39,6 +39,15 @@ pub struct Timing {
 impl Timing {
     /// None unless the traffic is recent.
     pub fn of(evidence: &Evidence, loudest: usize) -> Option<Self> {
+        Self::with_sparse(SPARSE_SAMPLES, evidence, loudest)
+    }
+
+    /// For traffic that fills the window. Its baseline is its own past, and no calm traffic that could swing.
+    pub fn of_ramp(evidence: &Evidence, loudest: usize) -> Option<Self> {
+        Some(Self::with_sparse(f32::INFINITY, evidence, loudest)?.over(evidence.window.length_ms))
+    }
+
+    fn with_sparse(sparse_samples: f32, evidence: &Evidence, loudest: usize) -> Option<Self> {
         let (now, length_ms) = (evidence.window.of.now, evidence.window.length_ms);
         let (samples, expected) =
             (evidence.sum(loudest, |router| router.samples), evidence.expected(loudest));
@@ -48,7 +57,7 @@ impl Timing {
         };
         // Only recent samples can be a flood's latest, so only that time's calm is among those, as far as it is sparse.
         let recent_share = (RECENT_MS as f32 / length_ms as f32).min(1.0);
-        let late_strays = strays(f32::max(expected * recent_share, expected - SPARSE_SAMPLES));
+        let late_strays = strays(f32::max(expected * recent_share, expected - sparse_samples));
 
         let first_ms = -lowest(evidence, loudest, strays(expected), |entry| entry.at - now)?;
         let latest_ms = lowest(evidence, loudest, late_strays, |entry| now - entry.at)?;
@@ -60,19 +69,25 @@ impl Timing {
     }
 
     /// None if the traffic has tripled within the window. Otherwise it is a ramp, whose baseline is its own past.
-    ///
-    /// So all of it counts against the floor. It then passes that at the same sample on any tracker, whatever each has
-    /// learned of it.
+    /// So all of it counts against the floor.
     pub fn as_ramp(&self, evidence: &Evidence, loudest: usize) -> Option<Self> {
         let (now, length_ms) = (evidence.window.of.now, evidence.window.length_ms);
         let since = evidence.count(loudest, |entry| entry.at >= now - self.first_ms);
         let before = evidence.sum(loudest, |router| router.samples) - since;
         let is_level = RISE * before * seconds(self.first_ms) >= since * seconds(length_ms - self.first_ms);
-        (is_level && !tiers::is_service(evidence.shape())).then_some(Self {
-            lasted_ms: length_ms,
-            is_gross: true,
-            ..*self
-        })
+        (is_level && !tiers::is_service(evidence.shape())).then_some(self.over(length_ms))
+    }
+
+    fn over(self, length_ms: Ms) -> Self {
+        Self { lasted_ms: length_ms, is_gross: true, ..self }
+    }
+
+    /// The relative deviation of the rate. A few samples of a coarse router can outweigh all those of the fine ones.
+    pub fn noise(&self, evidence: &Evidence, loudest: usize) -> f32 {
+        let counted =
+            |router: &RouterEvidence| if self.is_gross { router.packets } else { router.excess_packets() };
+        let packets = evidence.sum(loudest, counted).max(1.0);
+        evidence.sum(loudest, |router| (counted(router) / packets).powi(2) / router.samples.max(1.0)).sqrt()
     }
 
     pub fn is_one_burst(&self) -> bool {

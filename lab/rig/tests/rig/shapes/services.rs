@@ -85,11 +85,12 @@ fn a_standing_service_does_not_rise_when_its_router_drowns() {
 fn a_vpn_that_has_shown_its_other_sizes_is_not_named_for_a_run_of_full_packets() {
     let vpn = |case, full: f64| {
         let shapes = [(full, [1432; 2]), (1.0 - full, [82, 1382])];
-        traffic(&host(case), 2000.0, &shapes.map(|(share, bytes)| (5e4 * share, udp(Any, Is(1194), bytes))))
+        traffic(&host(case), 2000.0, &shapes.map(|(share, bytes)| (1e5 * share, udp(Any, Is(1194), bytes))))
     };
     let vpns =
-        (0..20).flat_map(|case| [vpn(case, 0.65).during(WARM..32.0), vpn(case, 0.83).during(32.0..45.0)]);
-    let flood = traffic(&host(0), FORGED, &[(3e5, udp(Any, Is(1194), [1432; 2]))]).during(38.0..41.0);
-    let outcome = scene(45.0).tolerating(0).with_all(vpns).with(flood).run();
+        (1..20).flat_map(|case| [vpn(case, 0.65).during(WARM..32.0), vpn(case, 0.86).during(32.0..45.0)]);
+    let flood = traffic(&host(0), FORGED, &[(1e6, udp(Any, Is(1194), [1432; 2]))]).during(38.0..41.0);
+    let outcome =
+        scene(45.0).tolerating(0).with_all(vpns).with_all([vpn(0, 0.65).during(WARM..45.0), flood]).run();
     outcome.assert_one(&host(0), 38.0..39.5, 43.0..44.0);
 }

@@ -1,0 +1,54 @@
+//! Tells a flood that has just begun from traffic that stands near its floor, as a slow ramp does.
+//!
+//! Standing traffic has thousands of short windows, so some lucky one would name it at a third of the floor. Which one
+//! would depend on each tracker's baseline and schedule, and twins would date it a minute apart. So it is named when
+//! the plain count of a whole longest window passes the floor, which every tracker finds at the same sample.
+
+use floodwatch_rule::tiers;
+use floodwatch_rule::trim::trimmed;
+
+use super::evidence::{Evidence, RouterEvidence};
+use super::window::Window;
+use crate::key::baselines::RISE;
+use crate::routers::Router;
+use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
+
+const HALF_MS: Ms = LONGEST_WINDOW_MS / 2;
+
+impl Evidence<'_> {
+    /// Whether it has not been heard to triple within the longest window. A service's shape always needs a sure rate.
+    pub fn is_standing(&self, loudest: usize) -> bool {
+        !tiers::is_service(self.shape()) && (self.lacks_its_past(loudest) || self.is_level(loudest))
+    }
+
+    /// That is so after a start or a silence, and in a backlog whose beginning has been learned.
+    fn lacks_its_past(&self, loudest: usize) -> bool {
+        let span = self.window.ends_at - LONGEST_WINDOW_MS..self.window.ends_at;
+        let is_lacking = |router: &RouterEvidence| {
+            let Router { coverage, learnable_until, .. } = router.own.router;
+            let missing_ms = coverage.silent_ms(span.clone()).max(learnable_until - span.start);
+            !coverage.was_heard_at(span.start) || missing_ms > HALF_MS / 2
+        };
+        // A judge is sent whole windows, however lately it has begun to listen.
+        self.window.of.routers.senders.is_none()
+            && self.sum(loudest, |it| f32::from(is_lacking(it)) * it.samples)
+                > self.sum(loudest, |it| it.samples) / 2.0
+    }
+
+    fn is_level(&self, loudest: usize) -> bool {
+        let Window { of: weighing, group, ends_at, .. } = *self.window;
+        let mut counts = vec![[0.0; 2]; weighing.routers.len()];
+        for entry in weighing.key.log.since(ends_at - LONGEST_WINDOW_MS) {
+            if let age_ms @ 0..LONGEST_WINDOW_MS = ends_at - entry.at
+                && self.sieve.passes(&entry.header())
+                && self.victim.has(entry.destination)
+                && group.counts(&weighing.routers[entry.router])
+            {
+                counts[usize::from(entry.router)][(age_ms / HALF_MS) as usize] += 1.0;
+            }
+        }
+        let expected = self.expected(loudest) * seconds(HALF_MS) / self.window.seconds();
+        let [newer, older] = [0, 1].map(|half| trimmed(counts.iter().map(|it| it[half]), loudest));
+        older > 2.0 * expected && RISE * older >= newer
+    }
+}
