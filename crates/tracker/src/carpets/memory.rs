@@ -59,6 +59,9 @@ pub struct Naming {
     pub carpets: Vec<Selector>,
     /// For a cold key, the baseline of an open carpet around it, as of this weighing.
     pub baseline_around: Option<BaselineAround>,
+    /// For a host that a carpet has released, perhaps only with a louder neighbour: the carpet's classes, and the packets
+    /// a second that each of its other hosts gets.
+    pub share_of_carpet: Option<(ClassSet, f32)>,
     /// The floods that have begun on narrower keys. Each fades as the samples that it took would have aged.
     taken_victims: f32,
     taken_at: Ms,
@@ -74,6 +77,12 @@ impl Naming {
     /// The most that a cold key usually has of a shape, if that is known.
     pub fn most_usual_pps(&self, shape: Shape) -> Option<f32> {
         self.baseline_around?.most_pps(shape)
+    }
+
+    pub fn share_of_carpet_pps(&self, shape: Shape) -> f32 {
+        self.share_of_carpet
+            .filter(|(classes, _)| classes.has(sieve::classes(shape)[0]))
+            .map_or(0.0, |(_, pps)| pps)
     }
 
     pub fn taken_victims(&self, now: Ms) -> f32 {

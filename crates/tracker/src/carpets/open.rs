@@ -37,6 +37,8 @@ pub struct OpenCarpet {
     held: Vec<Observation>,
     reviewed_at: Ms,
     pace: Pace,
+    /// What each of the addresses that it keeps has lately had, without the loudest routers.
+    pub host_pps: f32,
     /// A thin carpet's hits, which are reviewed again when they span the longest window.
     earlier: Reviewed,
     /// Sorted, and none lies in another.
@@ -97,6 +99,7 @@ impl OpenCarpet {
             held: Vec::new(),
             reviewed_at: now,
             pace: Pace::Steady { samples_per_s, excess: 0.0, at: now },
+            host_pps: 0.0,
             earlier: Reviewed::default(),
             released: Vec::new(),
         }
@@ -163,9 +166,26 @@ impl OpenCarpet {
         let own = self.held.iter().filter(|it| !self.has_released(review.now, it.entry.destination)).count();
         self.pace =
             Pace::Steady { samples_per_s: own as f32 / seconds(period_ms), excess: 0.0, at: review.now };
+        self.host_pps = self.pps_of_each_host(review, period_ms);
         self.reviewed_at = review.now;
         let next = Vec::with_capacity(self.held.len());
         std::mem::replace(&mut self.held, next)
+    }
+
+    fn pps_of_each_host(&self, review: &Review, period_ms: Ms) -> f32 {
+        // Only a released host is held against it.
+        if self.released.is_empty() {
+            return self.host_pps;
+        }
+        let entries = self.held.iter().map(|observation| &observation.entry);
+        let kept = entries.filter(|entry| {
+            review.group.counts(&review.routers[entry.router])
+                && !self.has_released(review.now, entry.destination)
+        });
+        let Reviewed { packets, seconds, .. } =
+            Reviewed::of(kept, period_ms, review.group.liars(review.routers));
+        let released: f64 = self.released.iter().map(|release| release.prefix.addresses()).sum();
+        packets / seconds / (review.carpet.addresses() - released).max(1.0) as f32
     }
 
     /// A backlog reaches beyond the window in which the carpet was found, and may hold other floods there.

@@ -212,6 +212,8 @@ impl Flood {
             let none = Baseline::none(baseline.shared_weight);
             *baseline = Baseline { prior_pps: pps, for_run: Some(rate_of(pps)), holds_from: now, ..none };
         }
+        // It takes its host's share of a carpet too, which must neither date it nor hold it open.
+        baseline.prior_pps += key.rise.naming.share_of_carpet_pps(*shape);
         self.set_limits(limits, routers);
     }
 

@@ -15,7 +15,7 @@ use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, seconds};
 /// Less of a router's time than this is too little to divide by.
 pub const LEAST_HEARD_MS: Ms = 100;
 /// A flood's edge lies where it falls under this share of its rate.
-const EDGE_SHARE: f32 = 0.25;
+pub const EDGE_SHARE: f32 = 0.25;
 /// With so many times its limit, a ramp has been named.
 const SURELY_BEGUN: f32 = 1.5;
 /// A router carries a flood if it has this many times its baseline.

@@ -241,6 +241,11 @@ impl<'a> Evidence<'a> {
         self.shared_expected = finer
             * self.window.expected(expected_per_s + self.rare_share() * credit_per_s)
             + weighing.doubt_per_s() * self.window.seconds();
+        let pps = weighing.key.rise.naming.share_of_carpet_pps(self.shape());
+        if pps > 0.0 {
+            let [samples, packets] = [self.sum(liars, |it| it.samples), self.sum(liars, |it| it.packets)];
+            self.shared_expected += pps * self.window.seconds() * samples / packets.max(1.0);
+        }
         // The shared baseline of other traffic can only cancel other traffic that is there.
         let explained = trimmed(self.routers.iter().map(|router| router.explained.max(0.0)), liars);
         self.shared_credit = (finer * self.window.expected(credit_per_s)).min(explained);

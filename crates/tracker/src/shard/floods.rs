@@ -58,7 +58,14 @@ impl Shard {
         if are_counted {
             finding.age_ms = 0;
         }
-        let backlog_from = key.log.late().iter().filter(|it| selector.selects(it)).map(|it| it.at).min();
+        // A backlog that has been weighed and held no flood is one no longer.
+        let is_news = |entry: &Entry| {
+            key.rise.has_late_news
+                || context.routers[entry.router].is_slow
+                || context.routers.senders.is_some()
+        };
+        let backlog_from =
+            key.log.late().iter().filter(|it| selector.selects(it) && is_news(it)).map(|it| it.at).min();
         let carpet = open_carpet(context, key, terms, &flood, &finding);
         // How much more the log holds depends on when the key last learned, which must not date a ramp.
         let from = match (context.routers.senders, backlog_from) {

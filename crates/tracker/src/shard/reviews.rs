@@ -37,6 +37,7 @@ pub fn open_carpet(
     let samples_per_s =
         finding.entrances.iter().map(|&(router, size)| size.pps / routers[router].weight).sum();
     let mut carpet = OpenCarpet::new(now, samples_per_s);
+    carpet.host_pps = finding.rate.pps / selector.victim.addresses() as f32;
     carpet.release(now, finding.apart.clone());
     if !selector.victim.is_host() && !key.log.late().is_empty() {
         let floor = tiers::floor(Prefix::host(selector.victim.first()).into(), &terms.limits);
@@ -66,6 +67,18 @@ impl Shard {
         let known = (!key.is_warm(context.routers)).then(|| around.find_map(BaselineAround::of));
         drop(around);
         self.keys[id].rise.naming.baseline_around = known.flatten();
+    }
+
+    pub(super) fn note_share_of_carpet(&mut self, now: Ms, id: KeyId) {
+        let Key { prefix, listed, .. } = self.keys[id];
+        let blocks =
+            (prefix.is_host() && !self.carpets.is_empty()).then(|| self.keys.around(prefix, listed.length));
+        let share = |flood: FloodId| {
+            let carpet = self.carpets.get(&flood).filter(|it| it.has_released(now, prefix.first()))?;
+            Some((self.floods[flood].facts.kind.selector.classes, carpet.host_pps))
+        };
+        let share = blocks.into_iter().flatten().flat_map(|block| self.keys[block].floods()).find_map(share);
+        self.keys[id].rise.naming.share_of_carpet = share;
     }
 
     pub(super) fn review_next(&mut self, context: Context) -> Option<usize> {

@@ -162,3 +162,15 @@ fn a_flood_inside_a_carpet_that_only_the_judges_sum_confirms_is_not_learned() {
     ];
     assert_eq!(still_open(&run(&scene.layout(Layout::Lone), traffic)), [net("10.1.2.3")]);
 }
+
+#[test]
+fn the_neighbours_of_a_host_that_stands_out_stay_in_their_carpet() {
+    let carpets = Vec::from_iter((1..=12).map(|case| format!("10.{}.2.128/26", 2 * case)));
+    let hosts = Vec::from_iter((1..=12).map(|case| format!("10.{}.2.179", 2 * case)));
+    let loud =
+        (0..).zip(&hosts).map(|(case, host)| ntp(host, 3e5).during(32.0 + f64::from(case) / 12.0..36.0));
+    let traffic = carpets.iter().map(|carpet| ntp(carpet, 1e6)).chain(loud).map(|it| it.bytes(1400..=1400));
+    let outcome = run(&scene(40.0).sampling(0..8, 2048), traffic);
+    outcome.assert_victims(carpets.iter().chain(&hosts).map(String::as_str));
+    assert_eq!(still_open(&outcome).len(), carpets.len(), "{outcome}");
+}
