@@ -8,6 +8,7 @@ use super::page::{
 use super::thinning::{Held, thin};
 use crate::chance::Dice;
 use crate::classes::ClassSet;
+use crate::key::baselines::has_lengths;
 use crate::key::level::Level;
 use crate::key::{Key, ramps};
 use crate::prefix::Prefix;
@@ -149,13 +150,20 @@ pub fn baseline_of(
         })
     };
 
+    // What a key had before it was followed can all have been of any one length.
+    let priors = risen
+        .iter()
+        .filter(|&class| is_warm && has_lengths(class))
+        .map(|class| baselines.shared[class as usize].prior);
+    let prior = priors.fold(0.0, f32::max);
+    let of_length = |per_s: f32| Rough::of(pps_of(Class::Udp, per_s + prior));
     let levels = (0..).zip(baselines.lengths.iter().flat_map(|levels| levels.iter()));
     let mut lengths: Vec<_> = levels
         .filter(|(_, level)| level.usual() > 0.0)
-        .map(|(place, level)| LengthLevel { place, usual: Rough::of(pps_of(Class::Udp, level.usual())) })
+        .map(|(place, level)| LengthLevel { place, usual: of_length(level.usual()) })
         .collect();
     lengths.sort_by_key(|level| std::cmp::Reverse(level.usual));
-    let other_lengths = lengths.get(LISTED_LENGTHS).map(|level| level.usual).unwrap_or_default();
+    let other_lengths = lengths.get(LISTED_LENGTHS).map_or(of_length(0.0), |level| level.usual);
     lengths.truncate(LISTED_LENGTHS);
 
     let uneven = risen.iter().find(|&class| baselines.areas.quiet(class).is_some());

@@ -145,9 +145,8 @@ pub fn add_up(
     for (class, pps) in Class::ALL.into_iter().zip(anywhere).filter(|&(_, pps)| pps > 0.0) {
         sum.areas.of_mut(class).iter_mut().for_each(|level| level.recent += pps);
     }
-    sum.lengths
-        .iter_mut()
-        .flat_map(|levels| levels.iter_mut())
-        .for_each(|level| level.recent += of_any_length);
+    if of_any_length > 0.0 {
+        sum.lengths.get_or_insert_default().iter_mut().for_each(|level| level.recent += of_any_length);
+    }
     sum
 }
