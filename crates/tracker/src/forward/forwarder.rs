@@ -377,7 +377,12 @@ impl Forwarder {
         }
         for flood in &answer.floods {
             let selector = Selector { victim: flood.victim.into(), classes: flood.classes, mark: flood.mark };
-            shard.keep_from_learning(context, selector);
+            if shard.keep_from_learning(context, selector) && !selector.victim.is_host() {
+                shard
+                    .retest_within(selector.victim)
+                    .into_iter()
+                    .for_each(|key| self.withdraw(now, key, flood.classes));
+            }
         }
         for weighed in &answer.excerpts {
             let key = shard.keys.digester.of(weighed.key.into());
@@ -399,6 +404,15 @@ impl Forwarder {
             }
             rise.routers.entry(router).and_modify(|forwarded| forwarded.answered_at = now);
             self.on_heard(now, key);
+        }
+    }
+
+    /// Ends a rise that may only be a part of a carpet of these classes.
+    fn withdraw(&mut self, now: Ms, key: Digest, classes: ClassSet) {
+        let is_part = |rise: &&mut Rise| rise.classes | classes == classes && now >= rise.flooded_until;
+        if let Some(rise) = self.rises.get_mut(&key).filter(is_part) {
+            rise.live_until = now;
+            rise.routers.keys().for_each(|&router| _ = self.lines[usize::from(router)].leave(key));
         }
     }
 

@@ -11,20 +11,24 @@ use crate::chance::Digest;
 use crate::classes::ClassSet;
 use crate::flood::selector::Selector;
 use crate::intake::Entry;
-use crate::key::{Claim, Holder};
+use crate::key::{Claim, Holder, Key};
 use crate::listings::Terms;
 use crate::onset::Weighing;
 use crate::onset::finding::Role;
 use crate::onset::window::{RouterSamples, Window};
+use crate::prefix::Prefix;
 use crate::routers::{MEMORY_MS, Router};
 use crate::sampling::floor_seconds;
-use crate::time::{Ms, WINDOWS_MS, seconds};
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, WINDOWS_MS, seconds};
 
 /// A rise is forwarded if calm traffic gives it once in e^PROMISING_NATS windows at most: 400. Two samples of a rare
 /// class are enough for that.
 const PROMISING_NATS: f32 = 6.0;
 /// How often a key that is forwarded is tested again.
 pub const RETEST_MS: Ms = 1000;
+
+/// So many of a block's latest samples show whether a key stands apart from the carpet on it.
+const TELLING_SAMPLES: usize = 1024;
 
 pub enum Tapped {
     Risen {
@@ -57,7 +61,12 @@ impl Shard {
         let passed = if now < passed_at + RETEST_MS { passed } else { ClassSet::default() };
         let untested: ClassSet = key.rise.classes.iter().filter(|&class| !passed.has(class)).collect();
         let weighing = Weighing { now, routers, key, terms, attacks: &[], seeks_unconfirmed: false };
-        let (classes, work) = promising_classes(&weighing, untested, windows);
+        let (mut classes, mut work) = promising_classes(&weighing, untested, windows, &[]);
+        let carpets = self.carpets_that_explain(now, id, classes);
+        if !carpets.is_empty() {
+            let rest = promising_classes(&weighing, classes, windows, &carpets);
+            (classes, work) = (rest.0, work + rest.1);
+        }
         if classes.is_empty() {
             return work;
         }
@@ -74,20 +83,60 @@ impl Shard {
         work
     }
 
+    /// The named carpets of which the key has no more than its even share. Their own keys forward those samples, and
+    /// thousands of hosts must not send them again.
+    fn carpets_that_explain(&self, now: Ms, id: KeyId, risen: ClassSet) -> Vec<Selector> {
+        let Key { prefix, listed, .. } = self.keys[id];
+        let blocks = || self.keys.around(prefix, listed.length).map(|block| &self.keys[block]);
+        let Some(narrowest) = (!risen.is_empty()).then(|| blocks().next()).flatten() else {
+            return Vec::new();
+        };
+        let stands_apart = |carpet: &Selector| {
+            let (mut all, mut samples) = (0.0, 0.0);
+            let latest = narrowest.log.latest(TELLING_SAMPLES);
+            for entry in latest.filter(|it| carpet.selects(it) && now < it.at + LONGEST_WINDOW_MS) {
+                (all, samples) = (all + 1.0, samples + f32::from(prefix.has(entry.destination)));
+            }
+            let parts =
+                f32::from(prefix.length() - narrowest.prefix.length().max(carpet.victim.length())).exp2();
+            all == 0.0
+                || rise_nats([Count { samples, expected: all / parts }].into_iter(), 0.0, 0, 0)
+                    >= PROMISING_NATS
+        };
+        let carpets = blocks().flat_map(|block| &block.claims).map(|claim| claim.selector);
+        carpets
+            .filter(|it| {
+                it.victim != prefix
+                    && it.victim.contains(prefix)
+                    && !(it.classes & risen).is_empty()
+                    && !stands_apart(it)
+            })
+            .collect()
+    }
+
+    /// Has the keys inside a carpet tested again with their next samples, and gives them.
+    pub fn retest_within(&mut self, carpet: Prefix) -> Vec<Digest> {
+        let ids = Vec::from_iter(self.keys.within(carpet).filter(|&id| self.keys[id].prefix != carpet));
+        ids.iter().for_each(|&id| self.keys[id].rise.forwarded.0 = LONG_AGO);
+        ids.into_iter().map(|id| self.keys.digester.of(self.keys[id].prefix)).collect()
+    }
+
     pub fn stop_tapping(&mut self, key: Digest) {
         if let Some(id) = self.keys.find_digest(key) {
             self.keys[id].is_forwarded = false;
         }
     }
 
-    /// A judge has given some of the samples so far to a flood.
-    pub fn keep_from_learning(&mut self, context: Context, selector: Selector) {
-        let Some(listed) = context.listings.listed(selector.victim) else { return };
-        let Some(prefix) = selector.victim.narrowest_key(listed.length) else { return };
+    /// A judge has given some of the samples so far to a flood. Says whether that flood is new here.
+    pub fn keep_from_learning(&mut self, context: Context, selector: Selector) -> bool {
+        let Some(listed) = context.listings.listed(selector.victim) else { return false };
+        let Some(prefix) = selector.victim.narrowest_key(listed.length) else { return false };
         let id = self.keys.find(prefix).unwrap_or_else(|| self.follow(context, prefix, listed));
         let key = &mut self.keys[id];
         let holder = Holder::Ended { until: context.now };
-        match key.claims.iter_mut().find(|claim| claim.selector == selector && claim.flood().is_none()) {
+        let known = key.claims.iter_mut().find(|claim| claim.selector == selector && claim.flood().is_none());
+        let is_new = known.is_none();
+        match known {
             Some(claim) => claim.holder = holder,
             None => key.add_claim(Claim { selector, role: Role::Shaped, holder }),
         }
@@ -96,17 +145,24 @@ impl Shard {
                 self.keys[id].stale_classes |= selector.classes;
             }
         }
+        is_new
     }
 }
 
-fn promising_classes(weighing: &Weighing, untested: ClassSet, windows: usize) -> (ClassSet, usize) {
+fn promising_classes(
+    weighing: &Weighing,
+    untested: ClassSet,
+    windows: usize,
+    left_out: &[Selector],
+) -> (ClassSet, usize) {
     let (mut found, mut work) = (ClassSet::default(), 1);
     for anchor in weighing.anchors() {
         for &length_ms in &WINDOWS_MS[..windows] {
             if found == untested {
                 return (found, work);
             }
-            let gathered = weighing.gather(&anchor, length_ms);
+            let mut gathered = weighing.gather(&anchor, length_ms);
+            gathered.retain(|entry| !left_out.iter().any(|it| it.selects(entry)));
             for group in &weighing.terms.groups {
                 let window = weighing.window(group, &gathered, length_ms);
                 let is_near_ceiling = is_near_ceiling(&window);
