@@ -163,6 +163,10 @@ impl Forwarder {
             return;
         }
         rise.classes |= classes;
+        // The baselines that were sent say too little of the new class.
+        for forwarded in rise.routers.values_mut() {
+            forwarded.sent_whole_at = forwarded.sent_whole_at.min(now - WHOLE_AFTER_MS[0]);
+        }
         self.news_at = now;
         // A router that has lost its usual traffic counts too, or a failover would look like a rise.
         for row in shard.keys[id].baselines.rows.iter().filter(|row| classes.has(row.class)) {
