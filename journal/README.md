@@ -38,6 +38,8 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [unconfirmed-floods](unconfirmed-floods.md) | Unconfirmed floods leave a trace |
 | [updates-and-orders](updates-and-orders.md) | Verdicts, statuses and orders as one event |
 | [watermark](watermark.md) | Time has a watermark |
+| [overtaken-and-forgotten](overtaken-and-forgotten.md) | Exports keep their order and their history |
+| [what-links-can-tell](what-links-can-tell.md) | Which faults of whole links had a cure |
 
 | routers and collectors | decision | replaced in 0.4 by |
 |---|---|---|

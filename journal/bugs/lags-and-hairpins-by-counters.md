@@ -12,4 +12,4 @@
 
 **Cost.** It takes three polls, so such traffic counts twice for up to a minute and a half after a collector's or the router's start. With no counters, or between two LAGs that carry as much each way to within a quarter, two members of one LAG send the same bytes as one on each side. Those still count twice.
 
-**Test.** The last five tests of `crates/flow/tests/all/weights.rs`, of which two are expected to fail and ask for the second poll, and `crates/flow/tests/all/known_bugs.rs` for what is left.
+**Test.** The last five tests of `crates/flow/tests/all/weights.rs`, of which two are expected to fail and ask for the second poll, and `crates/flow/tests/all/limits.rs` for what is left.

@@ -19,4 +19,4 @@
 
 **Cost.** None.
 
-**Test.** `limit_a_queue_that_is_there_from_the_start_is_not_seen` and the one after it, in `crates/flow/tests/all/known_bugs.rs`.
+**Test.** `limit_a_queue_that_is_there_from_the_start_is_not_seen` and the one after it, in `crates/flow/tests/all/limits.rs`.

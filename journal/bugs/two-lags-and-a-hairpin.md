@@ -12,4 +12,4 @@
 
 **Cost.** Two LAGs whose members send no LAG counters still counted twice, and so did a port that carries nothing but a hairpin, [until their packet counters were used](lags-and-hairpins-by-counters.md).
 
-**Test.** `a_packet_between_exactly_two_lags_counts_once_if_their_members_name_them` and the one after it, in `crates/flow/tests/all/weights.rs`, and `crates/flow/tests/all/known_bugs.rs` for what is left.
+**Test.** `a_packet_between_exactly_two_lags_counts_once_if_their_members_name_them` and the one after it, in `crates/flow/tests/all/weights.rs`, and `crates/flow/tests/all/limits.rs` for what is left.

@@ -12,4 +12,4 @@ another looks just like a flood that crowds it out. A 40-byte TCP packet may car
 
 **Fix.** The argument was wrong for [the queue](delayed-ipfix-read-clear.md), [the cap](hidden-cap-few-destinations.md) and [the flags](flagless-syn-flood-named-ack.md), which are fixed. [LAGs and hairpins](two-lags-and-a-hairpin.md) are fixed where the router gives a sign.
 
-**Test.** `crates/flow/tests/all/known_bugs.rs`, each expected to fail.
+**Test.** `crates/flow/tests/all/limits.rs`, each expected to fail.
