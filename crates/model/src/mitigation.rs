@@ -129,6 +129,11 @@ pub struct OrderPage {
     pub now_ms: Option<UnixMs>,
 }
 
+/// A ledger counts its orders. A hub makes an order's id from its date in milliseconds, which no count reaches.
+pub fn is_hubs_id(id: u64) -> bool {
+    id >= 1 << 40
+}
+
 impl OrderPage {
     /// `standing` has the oldest first.
     pub fn of_standing(standing: Vec<Order>, now: UnixMs) -> Self {

@@ -122,7 +122,7 @@ pub async fn run(settings: Settings) -> Result<()> {
     let client = settings.cluster.client()?;
     let (rules, built, channels) = settings.load(&outputs, &client)?;
     // A dry run has left nothing behind, so it has no past order to look into.
-    let blank = State { last_order: Some(u64::MAX), ..State::default() };
+    let blank = State { last_order: Some(State::EVERY_ORDER), ..State::default() };
     let state = dir.as_ref().map_or(Ok(blank), |dir| dir.load(&rules))?;
     let mut plan = Plan::new(clock::now(), settings.name.as_str().into(), rules, state.clone());
     outputs.install(built, &plan);

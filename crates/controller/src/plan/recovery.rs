@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use floodwatch_model::mitigation::Order;
+use floodwatch_model::mitigation::{Order, is_hubs_id};
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedFlood;
 use smol_str::SmolStr;
@@ -180,12 +180,33 @@ impl Plan {
 
     /// All the recent orders, whether they stand or not.
     pub fn on_past_orders(&mut self, orders: &[Order]) {
+        self.check_numbering(orders);
         let mut missed =
             Vec::from_iter(orders.iter().filter(|order| Some(order.id) > self.recovery.last_order).cloned());
         self.add_strays_of_orders(&missed);
         missed.retain(|order| !self.planner.orders().has(order.id));
         self.recovery.missed_orders = Some(missed);
         self.note_orders(orders);
+    }
+
+    /// A controller may be moved between a zone and the hubs, which give one order different ids.
+    pub(super) fn check_numbering(&mut self, orders: &[Order]) {
+        let last = self.recovery.last_order.filter(|&last| last != State::EVERY_ORDER);
+        if last.zip(orders.first()).is_some_and(|(last, order)| is_hubs_id(last) != is_hubs_id(order.id)) {
+            self.forget_order_ids();
+        }
+    }
+
+    /// Orders are numbered anew, so any release from now on is newer than the confirmations so far.
+    pub(super) fn forget_order_ids(&mut self) {
+        self.recovery.last_order = None;
+        for victim in self.planner.victims().select(|_, _| true) {
+            self.planner.edit(&victim, |state| {
+                for confirmation in state.attacks_mut().filter_map(|attack| attack.confirmation.as_mut()) {
+                    confirmation.order = 0;
+                }
+            });
+        }
     }
 
     pub(super) fn note_orders(&mut self, orders: &[Order]) {

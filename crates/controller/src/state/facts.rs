@@ -133,6 +133,9 @@ pub struct State {
 }
 
 impl State {
+    /// As `last_order`, it leaves no past order to look into.
+    pub const EVERY_ORDER: u64 = u64::MAX;
+
     /// Any route may be missing from the state, so all of the ledger's recent attacks and orders count as unseen.
     pub fn note_loss(&mut self) {
         (self.is_incomplete, self.last_order) = (true, None);

@@ -71,7 +71,7 @@ pub struct Rig {
     pub alerts: Vec<Vec<Alert>>,
     pub syncs: Vec<Sync>,
     /// Every order that has been given.
-    past_orders: Vec<Order>,
+    pub past_orders: Vec<Order>,
     /// The servers' record of unconfirmed floods.
     pub past_unconfirmed: Vec<UnconfirmedFlood>,
     /// What the next start finds in its file.
