@@ -30,7 +30,7 @@ The price is that a hub whose copy lacks the seal, and which cannot reach the ol
 
 ## What the checks found
 
-The simulation in `crates/hub/tests/hub/moves.rs` runs the real state, replicas and subscribers. Moves are called off, revisions come late, deliveries come late, twice or in part, and hubs lose links and disks.
+The simulation in `lab/hubs/tests/hub/moves.rs` runs the real state, replicas and subscribers. Moves are called off, revisions come late, deliveries come late, twice or in part, and hubs lose links and disks.
 It held in 1,000 seeds, with 7,246 completed moves. Each of four planted faults failed it within eight seeds: no wait at the arrival, a seal for another move, a delivery for another move, and a status of a sealed region.
 
 It has no fold, and every zone in it has other regions. The test on real processes found three faults that it could not:

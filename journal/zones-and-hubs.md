@@ -140,3 +140,9 @@ The fold needed no new rule, because it already takes a run twice. It also bring
 | Number each token's digests, so that "not yet added" differs from "removed" | One zone's administrator could then let anybody read all zones |
 | Excuse only a zone that is out of reach | The token would stop working when the zone returns |
 | **`apply` leaves the missed zone's tokens with the hubs** | It needs an administrator of every zone, and counts until that zone's next revision |
+
+## A simulated cluster as a zone
+
+The hubs' own simulation scripts its zones, so it could not show what real servers publish during an election, a clock's jump or a change of members. In one test the first zone is now a whole cluster of the simulator,
+which the hubs only observe. Over 1,000 seeds, readers checked some 13,000 of those clusters' verdicts, and the hubs broke no promise. The two failures were the test's own: it assumed three servers, and regions that no revision changes.
+Three whole clusters would have tripled the cost for nothing, since zones exchange no message.

@@ -24,6 +24,7 @@ use floodwatch_audit::{Promise, Record};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+pub use crate::cluster::sight::Sight;
 pub use crate::plan::{is_outage, is_siege};
 
 /// What finds the floods.
@@ -96,7 +97,16 @@ pub struct Outcome {
 }
 
 pub fn run(seed: u64, detector: Detector, sabotage: Option<Sabotage>) -> Outcome {
+    draw(seed, detector, sabotage).run()
+}
+
+/// `observe` is called before each event.
+pub fn run_observed(seed: u64, observe: &mut dyn FnMut(Sight)) -> Outcome {
+    draw(seed, Detector::of(seed), None).run_observed(observe)
+}
+
+fn draw(seed: u64, detector: Detector, sabotage: Option<Sabotage>) -> cluster::Cluster {
     let mut rng = SmallRng::seed_from_u64(seed);
     let plan = plan::Plan::draw(seed, detector, &mut rng);
-    cluster::Cluster::new(plan, rng, sabotage).run()
+    cluster::Cluster::new(plan, rng, sabotage)
 }

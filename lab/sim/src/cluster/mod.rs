@@ -7,6 +7,7 @@ mod operator;
 mod owners;
 mod serve;
 mod siege;
+pub mod sight;
 mod wakes;
 
 use std::time::Duration;
@@ -113,10 +114,15 @@ impl Cluster {
         }
     }
 
-    pub fn run(mut self) -> Outcome {
+    pub fn run(self) -> Outcome {
+        self.run_observed(|_| {})
+    }
+
+    pub fn run_observed(mut self, mut observe: impl FnMut(sight::Sight)) -> Outcome {
         self.add_owners();
         while let Some((at, event)) = self.agenda.pop() {
             self.now = at;
+            observe(sight::Sight(&self));
             match event {
                 Event::StepSites => self.step_sites(),
                 Event::Look if self.is_over() => break,

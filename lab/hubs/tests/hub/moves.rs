@@ -268,8 +268,8 @@ fn seq_in(statuses: &Statuses, region: &RegionName) -> Option<u64> {
 
 #[test]
 fn a_region_that_roams_has_one_history_and_each_reader_gets_it_once_and_in_order() {
-    let (seeds, mut arrivals) = (std::env::var("SEEDS").map_or(8, |count| count.parse().unwrap()), 0);
-    for seed in 0..seeds {
+    let (seeds, mut arrivals) = (crate::seeds(8), 0);
+    for seed in seeds.clone() {
         println!("seed {seed}");
         let mut world = World::new(seed);
         (0..40).for_each(|_| world.step());
@@ -297,5 +297,47 @@ fn a_region_that_roams_has_one_history_and_each_reader_gets_it_once_and_in_order
             .sum::<u64>();
     }
     println!("{arrivals} moves were completed");
-    assert!(arrivals > 2 * seeds);
+    assert!(arrivals > 2 * seeds.count() as u64);
+}
+
+/// The region goes from zone 0 to zone 1, with a verdict in each. Hub 1 hears nothing of zone 0 meanwhile.
+fn moved_behind_a_hubs_back() -> (World, Cursors) {
+    let mut world = World::new(0);
+    let pause = |world: &mut World| (0..40).for_each(|_| world.step());
+    world.readers[0].move_to(1);
+    pause(&mut world);
+    let before = world.readers[0].cursors.clone().unwrap();
+    world.hubs[1].links[0].is_cut = true;
+    world.try_to_decide(0);
+    world.order_move(1);
+    for zone in 0..2 {
+        world.take_revision(zone);
+        world.seal(zone);
+    }
+    pause(&mut world);
+    world.send_delivery(0);
+    world.deliver(1, usize::MAX);
+    world.try_to_decide(1);
+    world.zones[1].decide(world.now, &[0]);
+    pause(&mut world);
+    assert_eq!((world.readers[0].seq, world.readers[1].seq), (0, 2));
+    (world, before)
+}
+
+#[test]
+#[should_panic(expected = "is held back")]
+fn known_bug_a_hub_that_cannot_copy_a_seal_holds_back_the_new_zones_other_regions() {
+    let (world, _) = moved_behind_a_hubs_back();
+    let slot = world.readers[0].stream.as_ref().unwrap().slots().nth(1).unwrap();
+    assert!(slot > Some(world.zones[1].head().number), "the new zone is held back");
+}
+
+#[test]
+#[should_panic(expected = "it skips")]
+fn known_bug_a_stream_at_the_new_zone_skips_what_its_reader_had_yet_to_get_from_the_old() {
+    let (world, mut cursors) = moved_behind_a_hubs_back();
+    let feed = world.zones[1].feed(0).unwrap();
+    let mut stream = floodwatch_node::Subscriber::new(cursors.take_own(feed.ledger()), feed.clone()).unwrap();
+    let floodwatch_node::Step::Verdict(first) = stream.step(feed) else { panic!("no verdict") };
+    assert_eq!(first.seq, 1, "it skips a verdict");
 }

@@ -17,7 +17,9 @@ const LEASE: Duration = Duration::from_millis(900);
 
 pub struct Zone {
     pub name: ZoneName,
-    pub regions: [RegionName; 2],
+    pub regions: Vec<RegionName>,
+    /// Those of the regions that a revision has added or removed.
+    pub revised: Vec<RegionName>,
     pub ledger: LedgerId,
     pub slots: Vec<Slot>,
     /// Each verdict, with the number of its slot.
@@ -41,10 +43,11 @@ impl Zone {
     pub fn new(index: usize) -> Self {
         Self {
             name: format!("z{index}").parse().unwrap(),
-            regions: ["a", "b"].map(|name| format!("{name}{index}").parse().unwrap()),
+            regions: ["a", "b"].map(|name| format!("{name}{index}").parse().unwrap()).into(),
             ledger: LedgerId([index as u8 + 1; 16]),
             slots: vec![Slot::after(Link::default(), None, &[vec![4].into()])],
             history: BTreeMap::new(),
+            revised: Vec::new(),
             servers: (0..SERVERS).map(|_| Server::default()).collect(),
             has_quorum: true,
             guest: None,
@@ -66,8 +69,13 @@ impl Zone {
 
     pub fn record(&mut self, entries: &[Entry]) {
         let encoded: Vec<_> = entries.iter().map(|entry| entry.encode().into()).collect();
-        self.slots.push(Slot::after(self.head(), None, &encoded));
-        for verdict in entries.iter().filter_map(Entry::verdict).map(Record::to_verdict) {
+        self.push(Slot::after(self.head(), None, &encoded));
+    }
+
+    pub fn push(&mut self, slot: Slot) {
+        self.slots.push(slot.clone());
+        for record in slot.entries().iter().filter_map(|entry| Entry::decode(entry).unwrap().into_verdict()) {
+            let verdict = record.to_verdict();
             self.history.entry(verdict.region.clone()).or_default().push((self.slots.len() as u64, verdict));
         }
     }

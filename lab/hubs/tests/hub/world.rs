@@ -26,6 +26,8 @@ pub struct World {
     /// The zone that is gone, and since when.
     destroyed: Option<(usize, Mono)>,
     rebuilds: u32,
+    /// The zones before this one are played by the simulator.
+    pub first_scripted: usize,
 }
 
 impl World {
@@ -41,6 +43,7 @@ impl World {
             random: SmallRng::seed_from_u64(seed),
             destroyed: None,
             rebuilds: 0,
+            first_scripted: 0,
         };
         world.zones.iter_mut().for_each(|zone| zone.decide(world.now, &[0, 1]));
         world.hubs.iter_mut().for_each(|hub| hub.start(world.now, &world.zones));
@@ -50,7 +53,7 @@ impl World {
 
     pub fn step(&mut self) {
         self.now = self.now + STEP;
-        for zone in &mut self.zones {
+        for zone in &mut self.zones[self.first_scripted..] {
             // The servers learn of a slot at slightly different times.
             let serving = (0..SERVERS).filter(|&server| server == 0 || self.random.random_bool(0.5));
             serving.for_each(|server| zone.serve(self.now, server));
@@ -75,7 +78,9 @@ impl World {
     fn work(&mut self) {
         // A read that the last step began must be earlier than what follows.
         self.now.mono = self.now.mono + Duration::from_nanos(1);
-        for zone in (0..ZONES).filter(|&zone| self.zones[zone].has_quorum).collect::<Vec<_>>() {
+        for zone in
+            (self.first_scripted..ZONES).filter(|&zone| self.zones[zone].has_quorum).collect::<Vec<_>>()
+        {
             if self.every(150) {
                 let regions = [&[][..], &[0], &[1], &[0, 1]][self.random.random_range(0..4)];
                 self.zones[zone].decide(self.now, regions);
@@ -103,7 +108,7 @@ impl World {
     fn fault(&mut self) {
         let (index, zone) = (self.random.random_range(0..2), self.random.random_range(0..ZONES));
         let (hub, is_bad) = (&mut self.hubs[index], self.random.random_bool(0.4));
-        let is_there = self.destroyed.is_none_or(|(gone, _)| gone != zone);
+        let is_there = zone >= self.first_scripted && self.destroyed.is_none_or(|(gone, _)| gone != zone);
         match self.random.random_range(0..12) {
             0..=2 => hub.links[zone].is_cut = is_bad,
             3 => hub.sync_takes = Duration::from_millis(if is_bad { 1_500 } else { 10 }),
@@ -119,9 +124,18 @@ impl World {
                     if is_empty { vec![MemoryStore::default(); ZONES] } else { self.backups[index].clone() };
                 hub.start(self.now, &self.zones);
             }
-            10 if is_bad && self.destroyed.is_none() && self.random.random_bool(0.2) => self.destroy(zone),
+            10 if is_bad && is_there && self.destroyed.is_none() && self.random.random_bool(0.2) => {
+                self.destroy(zone)
+            }
             _ if hub.process.is_none() => hub.start(self.now, &self.zones),
             _ => {}
+        }
+    }
+
+    pub fn forget_copies(&mut self, zone: usize) {
+        for (hub, backup) in self.hubs.iter_mut().zip(&mut self.backups) {
+            (hub.disks[zone], backup[zone]) = Default::default();
+            hub.start(self.now, &self.zones);
         }
     }
 
@@ -147,6 +161,15 @@ impl World {
         self.rebuilds += 1;
     }
 
+    pub fn step_with_faults(&mut self) {
+        self.work();
+        if self.every(200) {
+            self.fault();
+        }
+        self.step();
+        self.rebuild_if_due();
+    }
+
     fn heal(&mut self) {
         for hub in &mut self.hubs {
             hub.links.iter_mut().for_each(|link| link.is_cut = false);
@@ -161,7 +184,7 @@ impl World {
         }
         for zone in &mut self.zones {
             zone.has_quorum = true;
-            zone.decide(self.now, &[0, 1]);
+            zone.decide(self.now, &Vec::from_iter(0..zone.regions.len()));
         }
     }
 }
@@ -169,14 +192,12 @@ impl World {
 /// Gives how many verdicts the readers took, and how many zones were rebuilt.
 fn play(seed: u64) -> (usize, u32) {
     let mut world = World::new(seed, 6);
-    for _ in 0..3_000 {
-        world.work();
-        if world.every(200) {
-            world.fault();
-        }
-        world.step();
-        world.rebuild_if_due();
-    }
+    (0..3_000).for_each(|_| world.step_with_faults());
+    finish(world)
+}
+
+/// Every reader must catch up once the faults are over.
+pub fn finish(mut world: World) -> (usize, u32) {
     world.heal();
     for _ in 0..3 {
         world.run_for(3_000);
@@ -185,7 +206,7 @@ fn play(seed: u64) -> (usize, u32) {
     world.run_for(3_000);
     for reader in &world.readers {
         let heads =
-            world.zones.iter().flat_map(|zone| zone.regions.clone().map(|it| (it.clone(), zone.seq(&it))));
+            world.zones.iter().flat_map(|zone| zone.regions.iter().map(|it| (it.clone(), zone.seq(it))));
         assert_eq!(reader.last, heads.collect(), "a reader has not caught up");
         let statuses = reader.statuses.as_ref().unwrap();
         assert!(statuses.regions.iter().all(|status| status.status != Status::Unknown), "{statuses:?}");
@@ -194,17 +215,15 @@ fn play(seed: u64) -> (usize, u32) {
     (world.readers.iter().map(|reader| reader.verdicts.len()).sum(), world.rebuilds)
 }
 
-/// `SEEDS=FIRST..END` plays others.
 #[test]
 fn the_promises_hold_through_random_cuts_kills_and_lost_disks() {
-    let asked = std::env::var("SEEDS").unwrap_or("0..100".into());
-    let (first, end) = asked.split_once("..").map(|(a, b)| (a.parse().unwrap(), b.parse().unwrap())).unwrap();
+    let seeds = crate::seeds(100);
     let (mut verdicts, mut rebuilds) = (0, 0);
-    for seed in first..end {
+    for seed in seeds.clone() {
         let played =
             std::panic::catch_unwind(|| play(seed)).unwrap_or_else(|_| panic!("seed {seed} has failed"));
         (verdicts, rebuilds) = (verdicts + played.0, rebuilds + played.1);
     }
     println!("{verdicts} verdicts were checked, and {rebuilds} zones rebuilt");
-    assert!(verdicts as u64 > 500 * (end - first));
+    assert!(verdicts as u64 > 500 * seeds.count() as u64);
 }

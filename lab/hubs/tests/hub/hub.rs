@@ -10,7 +10,7 @@ use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_node::{Shipment, Shipper, ShipperStep};
 use floodwatch_server::shared::Head;
 
-use crate::zone::{SERVERS, Zone};
+use crate::zone::Zone;
 
 const READ_WITHIN: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -39,7 +39,7 @@ pub struct Process {
 
 struct Copy {
     replica: Replica,
-    streams: [Stream; SERVERS],
+    streams: Vec<Stream>,
     writing: Option<(Mono, Write)>,
     /// Each with when it next arrives somewhere, and with the answer once it has one.
     reads: Vec<(Mono, Ticket, Option<Head>)>,
@@ -65,7 +65,7 @@ impl Hub {
     pub fn start(&mut self, now: Now, zones: &[Zone]) {
         let copy = |(zone, disk): (&Zone, &MemoryStore)| Copy {
             replica: Replica::open(zone.name.clone(), zone.cluster(), &zone.regions, &disk.stored()),
-            streams: std::array::from_fn(|_| Stream::Closed { until: now.mono }),
+            streams: zone.servers.iter().map(|_| Stream::Closed { until: now.mono }).collect(),
             writing: None,
             reads: Vec::new(),
         };
@@ -105,7 +105,8 @@ impl Hub {
         }
         let Some(Process { copies, view, .. }) = &mut self.process else { return };
         for (index, copy) in copies.iter_mut().enumerate() {
-            (0..SERVERS).for_each(|server| copy.carry(own, &zones[index], server, self.links[index]));
+            (0..copy.streams.len())
+                .for_each(|server| copy.carry(own, &zones[index], server, self.links[index]));
             copy.read(own, now.wall, &zones[index], self.links[index]);
             copy.writing = copy.writing.take().or_else(|| Some((own.mono, copy.replica.take_write()?)));
             if let Some((_, write)) =

@@ -70,10 +70,8 @@ impl Reader {
         hub: usize,
         takes_snapshot: bool,
     ) {
-        self.floor = zones
-            .iter()
-            .flat_map(|zone| zone.regions.clone().map(|it| (it.clone(), zone.seq(&it))))
-            .collect();
+        self.floor =
+            zones.iter().flat_map(|zone| zone.regions.iter().map(|it| (it.clone(), zone.seq(it)))).collect();
         hubs[hub].begin_read(now);
         self.connection = Some(Connection::Asking { hub, began: now.mono, takes_snapshot });
     }
@@ -163,7 +161,7 @@ impl Reader {
         if takes_snapshot {
             let heads = zones.iter().zip(&reading.view.zones);
             self.last = heads
-                .flat_map(|(zone, view)| zone.regions.clone().map(|it| (it.clone(), view.feed.head(&it))))
+                .flat_map(|(zone, view)| zone.regions.iter().map(|it| (it.clone(), view.feed.head(it))))
                 .collect();
             self.cursor = Some(reading.view.cursors().to_string());
             self.go_to_hub(now, zones, hubs, (hub + 1) % hubs.len(), false);
@@ -205,8 +203,10 @@ impl Reader {
 
     fn check_statuses(&self, statuses: &Statuses, zones: &[Zone]) {
         let is_of_a_hub = !self.floor.is_empty();
+        let is_steady = |region: &&RegionName| !zones.iter().any(|zone| zone.revised.contains(region));
+        let listed = statuses.regions.iter().map(|status| &status.region).filter(is_steady);
         assert!(
-            !is_of_a_hub || statuses.regions.len() == self.floor.len(),
+            !is_of_a_hub || listed.eq(self.floor.keys().filter(is_steady)),
             "a region is left out: {statuses:?}"
         );
         for status in &statuses.regions {

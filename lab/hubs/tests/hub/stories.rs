@@ -115,3 +115,14 @@ fn a_restart_replays_only_what_follows_a_checkpoint() {
     world.hubs[0].start(world.now, &world.zones);
     assert_eq!(world.hubs[0].process.as_ref().unwrap().view.zones[0].feed.link(), world.zones[0].head());
 }
+
+#[test]
+#[should_panic(expected = "it vouches")]
+fn known_bug_an_empty_hub_reads_unknown_until_it_has_copied_a_long_history() {
+    let mut world = with_a_reader();
+    (0..20_000).for_each(|_| world.zones[FAR].decide(world.now, &[]));
+    world.forget_copies(FAR);
+    world.connect(0, 0);
+    world.run_for(3_000);
+    assert_eq!(reason(&world, 0, "a2"), None, "it vouches for the zone");
+}
