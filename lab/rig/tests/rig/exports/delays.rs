@@ -93,3 +93,12 @@ fn known_bug_a_flood_whose_only_collector_misses_its_end_is_also_recorded_on_who
     let outcome = scene.fault(38.0..40.1, Fault::Wipe(Collectors(0..1))).run();
     assert_eq!(outcome.history.attacks.len(), 1, "{outcome}");
 }
+
+#[test]
+#[should_panic(expected = "and not")]
+fn known_bug_an_adopted_flood_ignores_samples_that_are_dated_before_its_adoption() {
+    let scene =
+        scene(55.0).with(forged(4e6, WARM..40.0)).fault(32.0..55.0, Fault::Lagging(Collectors(0..1), 3.0));
+    let outcome = scene.fault(38.0..41.0, Fault::Kill(Collectors(0..1))).run();
+    assert_true_to(outcome.attacks()[0], 4e6, WARM..40.0);
+}
