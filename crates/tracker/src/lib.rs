@@ -23,6 +23,7 @@ mod duty;
 mod flood;
 mod forward;
 mod group;
+mod inquiry;
 mod intake;
 mod key;
 mod list_digest;
@@ -41,7 +42,9 @@ mod tracker;
 
 pub use duty::Duty;
 pub use forward::{Assembler, Forwarder, Outgoing, SamplesPage, WeighedPage};
+pub use inquiry::flood_test;
 pub use intake::{Intake, Summary, Survivor};
+pub use key::baselines::RISE;
 pub use prefix::Prefix;
 pub use report::{Report, UnconfirmedFlood};
 pub use shard::haste::Haste;

@@ -11,6 +11,7 @@ use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::wire::calm::{Calm, MAX_HEAD_BYTES};
 use floodwatch_score::Counts;
+use floodwatch_telemetry::publisher::Recorder;
 use floodwatch_tracker::{Haste, Intake};
 
 use super::exporter::{Arrival, Exporter};
@@ -35,6 +36,8 @@ pub(super) struct Feeds {
     tunnel_ends: Arc<TunnelEnds>,
     pub intake: Intake,
     queue: Queue,
+    /// For telemetry, once that has begun.
+    pub recorder: Option<Recorder>,
     /// What else the weigher is told in its next turn.
     pub notices: Vec<Notice>,
     /// When the oldest sample of the weigher's present turn arrived.
@@ -67,6 +70,7 @@ impl Feeds {
             tunnel_ends: plan.tunnel_ends.clone(),
             intake: Intake::new(plan.prefixes.clone(), seed),
             queue: Queue::default(),
+            recorder: None,
             notices: Vec::new(),
             weighing_since: None,
             vouched: None,
@@ -130,7 +134,7 @@ impl Feeds {
 
     /// False for a copy of an earlier datagram, and for one beyond its router's share.
     fn on_datagram(&mut self, now: Now, arrival: &Arrival, scratch: &mut Scratch) -> bool {
-        let Self { links, queue, exporters, intake, .. } = self;
+        let Self { links, queue, exporters, intake, recorder, .. } = self;
         let &Arrival { router, at, port, bytes } = arrival;
         let exporter = &mut exporters[router];
         if !exporter.admit(now.mono, at, links.vantages[router].is_cached) {
@@ -140,6 +144,7 @@ impl Feeds {
             let is_link_cold = !(delivery.is_slow || links.vantages[router].link.is_warm());
             queue.push_delivery(intake, router, at, &delivery, is_link_cold);
             links.on_delivery(router, &delivery);
+            recorder.iter_mut().for_each(|it| it.record(router, &delivery));
         };
         exporter.decoder.set_clock(now);
         exporter.decoder.set_checked_clock(self.checked_clock);
@@ -161,6 +166,7 @@ impl Feeds {
 
     pub fn on_counted(&mut self, router: usize, delivery: &Delivery, counts: Option<&Counts>) {
         self.exporters[router].meter.get_or_insert(Meter::new(delivery.from)).on_delivery(delivery);
+        self.recorder.iter_mut().for_each(|it| it.record(router, delivery));
         let vantage = &mut self.links.vantages[router];
         self.queue.push_delivery(&mut self.intake, router, delivery.to, delivery, !vantage.link.is_warm());
         match counts {

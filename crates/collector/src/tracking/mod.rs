@@ -20,6 +20,7 @@ mod queue;
 mod region;
 mod stall;
 mod survey;
+mod taping;
 mod telemetry;
 mod weigher;
 

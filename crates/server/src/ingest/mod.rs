@@ -14,6 +14,7 @@ mod uptake;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -28,7 +29,7 @@ use floodwatch_model::wire;
 use floodwatch_model::wire::note::Relearn;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_node::HeldBatches;
-use floodwatch_udp::Rhythm;
+use floodwatch_udp::{Port, Rhythm};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
 
@@ -40,6 +41,7 @@ use crate::host::Clock;
 use crate::input::Input;
 use crate::lists::Lists;
 use crate::metrics::IngestMetrics;
+use crate::telemetry::Event;
 use crate::unconfirmed::Sightings;
 
 const RHYTHM: Rhythm = Rhythm {
@@ -59,6 +61,7 @@ impl Ingest {
         metrics: IngestMetrics,
         inputs: mpsc::Sender<Input>,
         unconfirmed: mpsc::Sender<Sightings>,
+        telemetry: SyncSender<Event>,
     ) -> Result<Arc<Self>> {
         let address = config.listen.reports;
         let port = sorter::bind(address, rand::random())
@@ -75,6 +78,7 @@ impl Ingest {
             clock,
             inputs,
             unconfirmed,
+            telemetry,
             metrics,
         });
         // Half the cores stay free for verdicts, and for the kernel's share of the work.
@@ -85,6 +89,10 @@ impl Ingest {
             (0..readers).map(|_| Reader::new(shared.clone())).collect(),
         )?;
         Ok(Arc::new(Self(shared)))
+    }
+
+    pub fn port(&self) -> Arc<Port> {
+        self.0.port.clone()
     }
 
     pub fn set_held(&self, held: &Arc<HeldBatches>) {

@@ -19,6 +19,7 @@ use super::sorter::SINKS;
 use crate::host::Clock;
 use crate::input::Input;
 use crate::metrics::IngestMetrics;
+use crate::telemetry::Event;
 use crate::unconfirmed::Sightings;
 
 const VIEWS_EVERY: Duration = Duration::from_millis(250);
@@ -34,6 +35,7 @@ pub struct Shared {
     pub clock: Clock,
     pub inputs: mpsc::Sender<Input>,
     pub unconfirmed: mpsc::Sender<Sightings>,
+    pub telemetry: std::sync::mpsc::SyncSender<Event>,
     pub metrics: IngestMetrics,
 }
 
@@ -71,7 +73,7 @@ impl Reader {
 impl floodwatch_udp::Reader for Reader {
     fn take(&mut self, datagrams: &[Datagram]) {
         let shared = &*self.shared;
-        let (judges, parts, now) = (shared.judges.read(), &shared.parts, shared.clock.now());
+        let (judges, now) = (shared.judges.read(), shared.clock.now());
         for Datagram { bytes, origin, .. } in datagrams {
             let mut taken = judges.current.open(bytes).and_then(|(page, judge)| {
                 match shared.judge_page(now, &mut judge.lock(), &page, Some(*origin))? {
@@ -94,8 +96,7 @@ impl floodwatch_udp::Reader for Reader {
             match taken {
                 Ok(()) => self.accepted += 1,
                 Err(reason) => {
-                    let question = Envelope::parse(bytes).ok().filter(|it| it.header.kind == Kind::Fetch);
-                    if let Err(reason) = question.map_or(Err(reason), |it| parts.on_question(&it, *origin)) {
+                    if let Err(reason) = shared.take_aside(bytes, *origin).unwrap_or(Err(reason)) {
                         self.dropped[reason as usize] += 1;
                     }
                 }
@@ -154,6 +155,19 @@ impl floodwatch_udp::Reader for Reader {
 }
 
 impl Shared {
+    /// Queues a datagram that is for no judge. None unless it is of such a kind.
+    fn take_aside(&self, bytes: &[u8], origin: Origin) -> Option<Result<(), DropReason>> {
+        let envelope = Envelope::parse(bytes).ok()?;
+        let queue = |key| {
+            self.telemetry.try_send(Event::Datagram(key, origin, bytes.into())).or(Err(DropReason::Excess))
+        };
+        match envelope.header.kind {
+            Kind::Fetch => Some(self.parts.on_question(&envelope, origin)),
+            Kind::Telemetry => Some(self.parts.key_of(&envelope).and_then(queue)),
+            _ => None,
+        }
+    }
+
     /// A page of runs is given back, for the node.
     fn judge_page(
         &self,
