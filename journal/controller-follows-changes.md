@@ -25,7 +25,7 @@ if the report has it and the ledger shows that its hold cannot be over. My first
 ## Two controllers and one budget
 
 A review by a model proposed that the choice follow from the ledger's order. It cannot: an attack yields only to one of twice its size, and sizes between doublings are not in the ledger.
-Instead the younger controller reads the older one's report while its budget is full, and exchanges like for like. A starting one reads it before it acts. Between two reports they can still differ, which is [a limit](../docs/limits.md#the-controller):
+Instead the younger controller reads the older one's report while its budget is full, and exchanges like for like. A starting one reads it before it acts. With a full budget the younger also announces nothing that the older lacks, unless a report shows room for it. They can still give the last places to different attacks, which is [a limit](../docs/limits.md#the-controller):
 to close that gap, a route would have to wait for a controller that may be dead.
 
 ## A campaign at a webhook
@@ -46,6 +46,11 @@ It would also let one connection hold up a receiver that serves one at a time, s
 I had blamed the polling and the reports. They were not the cause: the planner and the deliveries took turns, since only 16 requests are ever out, and none was replaced while a verdict was planned.
 One thread for requests cut the CPU of a start on 1,000 routes from 1.58 to 1.08 s, but on eight cores it slowed 10,000 routes from 0.98 to 1.58 s. Two threads take 0.89 and 1.20 s, where 0.5.0's release build takes 0.85 and 0.77.
 
+Later the pooling client gave way to hyper on a plain socket, and a single prefix no longer went through the library's aggregation, which was 8% of the plan's instructions.
+On a rig cut down to eight cores, the old release build took 167 and 159 ms, and the new dev build 120, 197 and, under the profiler, 149. **The target is still missed.** The storm needs 9,000 routes a second for 0.4 s.
+Each costs about 245 µs on two cores: 105 in the kernel for its connection, and a quarter of all in waking threads. So on two cores there is now one thread for requests, and the list for the servers waits up to 500 ms while routes do.
+STORM
+
 ## Growth
 
 `verdict_to_route` with a played speaker, dev build, on eight cores of a busy VM. Ranges are over two or three runs.
@@ -55,4 +60,18 @@ One thread for requests cut the CPU of a start on 1,000 routes from 1.58 to 1.08
 | 10,000 | 1.0 to 1.3 | 0.32 to 0.42 | 1.4 to 1.9 | 0.3 to 0.4 |
 | 100,000 | 1.1 | 0.49 to 0.55 | 14.6 to 18.6 | 0.3 to 0.5 |
 
-Once the reports have gone out, the whole idle process takes 0.7% of a core with 10,000 attacks, and 0.6% with 100,000. Ten times the attacks cost 10.1, 10.4, 10.9 and 12.4 times the CPU. No step scans. I take the excess for cache misses and deeper trees, but this VM counts no instructions.
+Once the reports have gone out, the whole idle process takes 0.7% of a core with 10,000 attacks, and 0.6% with 100,000. Ten times the attacks cost 10.1, 10.4, 10.9 and 12.4 times the CPU.
+
+I had written that no step scans, and took the excess for cache misses. That was wrong, and only instruction counts showed it. `lab/controller-work.sh` runs the plan under callgrind, with a webhook and Alertmanager.
+These are the ratios from 1,000 to 10,000 victims, before and after:
+
+| phase | a route each | all in one /48 |
+|---|---|---|
+| The campaign | 11.05, 10.18 | 24.06, 10.09 |
+| Its ends and withdrawals | 11.51, 9.63 | 26.60, 9.35 |
+| A restart | 9.68, 9.55 | 9.49, 9.46 |
+| 100 more attacks | 3.69, 1.02 | 8.29, 1.01 |
+| 100 idle ticks | 1.00, 1.00 | 1.00, 1.00 |
+
+There were three scans. Victims that shared a route were all weighed again when one came: now only the heaviest and the newest 32 of each kind of request count. Each region's alert copied all its victims to name eight.
+Each withdrawal searched the last 2,000. Hash maps and counters also replaced seven ordered indexes. What is left over 10 is the depth of the others. The changes were not measured apart, but the second column is the first scan's alone.

@@ -44,3 +44,8 @@ No real service was tried. The mocks hold the messages to these.
 | Microsoft's `msteams-docs`, on incoming webhooks | An Adaptive Card in `attachments`, 28 KB at most, and 100 messages an hour. Connectors report throttling in the body of a 200 |
 | Microsoft's page on text in Adaptive Cards | A `RichTextBlock` reads no Markdown, so a customer's name stays text |
 | Slack's pages on rate limits and text objects | One message a second, and 3,000 characters in a text |
+
+## Two controllers
+
+Each sent every message. A lock in the ledger would have put an order on each message's path. Instead a controller's report has a digest of each `[notify]` table, and how many messages wait.
+The younger of two keeps its messages unsent, and drops one after three further reports of the older with nothing waiting. A failure then repeats a few messages, and loses none.

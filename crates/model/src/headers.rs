@@ -80,6 +80,10 @@ impl Header {
         }
     }
 
+    pub fn has_ports(&self) -> bool {
+        matches!(self.protocol, Sample::TCP | Sample::UDP) && self.fragment != Some(Fragment::Later)
+    }
+
     /// The sample as detection saw it.
     pub fn to_sample(&self) -> Sample {
         let is_guessed = self.protocol == Sample::TCP && self.fragment != Some(Fragment::Later);

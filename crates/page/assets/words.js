@@ -89,8 +89,13 @@ export const length = (prefix) => Number(prefix.split("/")[1]);
 /** @param {Diversion} diversion */
 export const mitigation = ({ action, state }) => (state === "announced" ? DONE[action] : `${action} ${state}`);
 
+/** @param {number} ms until a hold ends, unless it has stood still */
+export const hold = (ms) => (ms > 0 ? `${age(ms, true)} left of its hold` : "its hold is ending, or has stood still");
+
 /** @param {Order} order */
-export function order({ kind, prefix, attack, note }) {
+export function order({ kind, prefix, attack, rule, note }) {
+  const terms = Object.entries({ ...rule?.match, ...rule?.then }).filter(([, value]) => value || value === 0);
+  const detail = terms.map(([name, value]) => `, ${name.replace("_", " ")}${value === true ? "" : ` ${value}`}`).join("");
   const what = kind === "acknowledge" ? "Acknowledged" : kind === "confirm" ? "Confirmed" : `Ordered: ${kind}`;
-  return `${what}${prefix && !attack ? ` ${prefix}` : ""}${note ? ` (“${note}”)` : ""}`;
+  return `${what}${prefix && !attack ? ` ${prefix}` : ""}${detail}${note ? ` (“${note}”)` : ""}`;
 }

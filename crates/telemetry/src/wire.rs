@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::time::Duration;
 
+use floodwatch_model::flowspec::Match;
 use floodwatch_model::headers::Header;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::shape::Class;
@@ -93,6 +94,13 @@ pub struct Watch {
 pub enum Query {
     Top(Measure),
     Address(IpAddr),
+    /// How much of a prefix's traffic a rule matches, outside floods and before `until`.
+    Calm {
+        prefix: IpNet,
+        until: UnixMs,
+        #[serde(with = "floodwatch_model::flowspec::as_json")]
+        filter: Match,
+    },
 }
 
 /// What a row of an answer counts.
@@ -105,6 +113,10 @@ pub enum Subject {
     Class(Class),
     Baseline(Class),
     Router(VantageId),
+    /// These three answer [`Query::Calm`]. The last counts samples in the place of packets a second.
+    Calm,
+    MatchedCalm,
+    CalmSamples,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

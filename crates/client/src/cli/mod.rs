@@ -8,6 +8,7 @@ mod cluster;
 mod configuration;
 mod csv;
 mod diversions;
+mod filter;
 mod history;
 mod maintenance;
 mod orders;

@@ -41,6 +41,7 @@ use super::{
         maintenance::list,
         maintenance::change,
         release::preview,
+        super::matching::preview,
         orders::list,
         orders::give,
         prefixes::list,
