@@ -428,6 +428,12 @@ impl Flood {
         let onset = Onset { seen_at: now - age_ms, pps: rate.pps, steady_share, samples, weight, entrances };
         let begin = if has_backlog { Track::begin_in_backlog } else { Track::begin };
         begin(&mut self.tracks[place], &Scope::new(now, routers, &self.facts, place), onset, reporter);
+        // A date is recorded once, so it must not depend on whether another group's run is there in time.
+        if let Some(first_seen) =
+            self.tracks[place].account().map(|it| it.first_seen).filter(|_| !has_backlog)
+        {
+            self.tracks.iter_mut().filter(|it| it.is_quiet()).for_each(|it| it.forget_until(first_seen - 1));
+        }
     }
 
     /// A group with no track of its own listens to the handover's witnesses, and a cold flood takes its baseline.

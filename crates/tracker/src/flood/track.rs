@@ -142,6 +142,7 @@ impl Track {
             size,
             samples: onset.samples,
             is_closed: false,
+            steady_share: 1.0,
         };
         self.state = State::Active(Account::open(scope, first, reporter));
         self.report(scope, reporter);
@@ -176,7 +177,7 @@ impl Track {
         self.report(scope, reporter);
     }
 
-    fn forget_until(&mut self, time: Ms) {
+    pub fn forget_until(&mut self, time: Ms) {
         self.kept_from = self.kept_from.max(time);
         self.tallies.forget_until(self.kept_from);
     }

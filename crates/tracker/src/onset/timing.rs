@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use floodwatch_model::shape::Size;
-use floodwatch_rule::poisson::by_chance;
+use floodwatch_rule::poisson::{by_chance, even_share};
 use floodwatch_rule::tiers;
 use floodwatch_rule::trim::trimmed;
 
@@ -131,10 +131,7 @@ impl Timing {
         let (from, length_ms) = (evidence.window.of.now - self.first_ms, self.first_ms - self.latest_ms + 1);
         let third_of = |entry: &Entry| (3 * (entry.at - from)).div_euclid(length_ms.max(1));
         let thirds = [0, 1, 2].map(|third| evidence.count(loudest, |entry| third_of(entry) == third));
-        // The emptiest is low by chance too.
-        let fewest = thirds.into_iter().fold(f32::INFINITY, f32::min) + 1.0;
-        let even_share = 3.0 * (fewest + fewest.sqrt()) / thirds.iter().sum::<f32>();
-        even_share.max(self.lasted_ms as f32 / SHORTEST_STRETCH_MS as f32).min(1.0)
+        even_share(&thirds).max(self.lasted_ms as f32 / SHORTEST_STRETCH_MS as f32).min(1.0)
     }
 
     /// How much of its rate counts against a limit. What has lasted under a second needs a higher rate, by the root
