@@ -16,7 +16,7 @@ pub const RISE: f32 = 3.0;
 /// How many levels the lengths of a key's packets share.
 pub const LENGTH_LEVELS: usize = 32;
 /// A mean of less time than this says too little of its router.
-const LEAST_LEARNED_MS: Ms = 2000;
+pub const LEAST_LEARNED_MS: Ms = 2000;
 
 /// One router's baseline for one class, in packets a second.
 #[derive(Clone, Copy, Debug)]

@@ -75,6 +75,8 @@ pub struct Rise {
     has_outlasted: bool,
     /// Whether a long window lacked only a baseline. The doubt lasts only as long as each weighing renews it.
     pub is_doubted: bool,
+    /// Whether such a flood has been seen to begin, so that the first baselines may yet confirm it.
+    pub has_grown: bool,
     /// Whether a late sample has come since then. Any window may have been filled at once.
     pub has_late_news: bool,
     weighed_at: [Ms; WINDOWS_MS.len()],
@@ -108,6 +110,7 @@ impl Default for Rise {
             burst_until: LONG_AGO,
             has_outlasted: false,
             is_doubted: false,
+            has_grown: false,
             has_late_news: false,
             weighed_at: [LONG_AGO; _],
             was_suspect: false,

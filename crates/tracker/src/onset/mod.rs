@@ -30,7 +30,7 @@ use crate::classes::ClassSet;
 use crate::group::Group;
 use crate::intake::Entry;
 use crate::key::Key;
-use crate::key::baselines::RISE;
+use crate::key::baselines::{LEAST_LEARNED_MS, RISE};
 use crate::listings::Terms;
 use crate::prefix::Prefix;
 use crate::routers::{RouterIndex, Routers};
@@ -70,6 +70,8 @@ pub struct Outcome {
     pub lacking: [Option<u32>; WINDOWS_MS.len()],
     /// If only the lack of a baseline keeps a flood from being confirmed, the length of its window.
     pub doubted_ms: Option<Ms>,
+    /// Whether that flood has been seen to begin.
+    pub has_grown: bool,
     /// Whether a large flood lacks only more samples like those that have come.
     pub is_suspect: bool,
     /// Whether a block's thinning may be all that keeps a flood from being named.
@@ -235,7 +237,11 @@ fn weigh_victim(mut plain: Evidence, demand: &Demand, suspicion: Option<&Demand>
         Verdict::Unripe(_) | Verdict::NoFlood => {}
     }
     if presuming.is_some() && outcome.doubted_ms.is_none() && plain.judge(trust, demand).is_flood() {
-        outcome.doubted_ms = Some(length_ms);
+        // What has stood level from the start is becoming its own baseline, so waiting for that tells nothing.
+        let has_grown = if weighing.key.rise.has_grown { Some(true) } else { plain.has_grown(liars) };
+        outcome.has_grown |= has_grown == Some(true);
+        let is_learning = !weighing.routers.is_warm() && weighing.routers.exposure_ms() >= LEAST_LEARNED_MS;
+        outcome.doubted_ms = (has_grown != Some(false) || !is_learning).then_some(length_ms);
     }
     // With no baseline, nearly every busy block would be suspect.
     let suspect = if plain.victim.is_host() { &plain } else { evidence };

@@ -4,6 +4,7 @@
 //! would depend on each tracker's baseline and schedule, and twins would date it a minute apart. So it is named when
 //! the plain count of a whole longest window passes the floor, which every tracker finds at the same sample.
 
+use floodwatch_rule::poisson::difference_nats;
 use floodwatch_rule::tiers;
 use floodwatch_rule::trim::trimmed;
 
@@ -14,6 +15,8 @@ use crate::routers::Router;
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
 const HALF_MS: Ms = LONGEST_WINDOW_MS / 2;
+/// Level traffic seems to have grown in one of e^GROWTH_NATS windows.
+const GROWTH_NATS: f32 = 11.0;
 
 impl Evidence<'_> {
     /// Whether it has not been heard to triple within the longest window. A service's shape always needs a sure rate.
@@ -35,7 +38,22 @@ impl Evidence<'_> {
                 > self.sum(loudest, |it| it.samples) / 2.0
     }
 
+    /// Whether it has grown beyond chance within the longest window. None if that is not known.
+    pub fn has_grown(&self, loudest: usize) -> Option<bool> {
+        (self.window.of.routers.senders.is_none() && !self.lacks_its_past(loudest)).then(|| {
+            let [newer, older] = self.halves(loudest);
+            newer > RISE * older && difference_nats(newer, older, 1.0) >= GROWTH_NATS
+        })
+    }
+
     fn is_level(&self, loudest: usize) -> bool {
+        let [newer, older] = self.halves(loudest);
+        let expected = self.expected(loudest) * seconds(HALF_MS) / self.window.seconds();
+        older > 2.0 * expected && RISE * older >= newer
+    }
+
+    /// Its samples in each half of the longest window, the newer first.
+    fn halves(&self, loudest: usize) -> [f32; 2] {
         let Window { of: weighing, group, ends_at, .. } = *self.window;
         let mut counts = vec![[0.0; 2]; weighing.routers.len()];
         for entry in weighing.key.log.since(ends_at - LONGEST_WINDOW_MS) {
@@ -47,8 +65,6 @@ impl Evidence<'_> {
                 counts[usize::from(entry.router)][(age_ms / HALF_MS) as usize] += 1.0;
             }
         }
-        let expected = self.expected(loudest) * seconds(HALF_MS) / self.window.seconds();
-        let [newer, older] = [0, 1].map(|half| trimmed(counts.iter().map(|it| it[half]), loudest));
-        older > 2.0 * expected && RISE * older >= newer
+        [0, 1].map(|half| trimmed(counts.iter().map(|it| it[half]), loudest))
     }
 }

@@ -193,6 +193,7 @@ impl Shard {
             self.fine_until = now + FINE_MS;
             key.log_finely(now..self.fine_until);
         }
+        key.rise.has_grown |= outcome.has_grown;
         key.rise.tunnel = outcome.tunnel.or(key.rise.tunnel);
         if outcome.is_suspect {
             key.rise.was_suspect = true;
