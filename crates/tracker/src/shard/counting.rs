@@ -107,7 +107,8 @@ impl Shard {
             if let Some(flood) = claim.flood() {
                 self.give_to_flood(context, flood, observation);
             }
-            path = &path[..usize::from(!claim.is_exclusive())];
+            let own_key = || path.iter().position(|step| step.length <= claim.selector.victim.length());
+            path = if claim.is_exclusive() { &[] } else { &path[..=own_key().unwrap_or(0)] };
         }
         for step in path {
             if context.now < self.fine_until
