@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use floodwatch_model::ids::GroupId;
 use floodwatch_model::run::{Period, Run};
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::Key;
@@ -165,5 +166,13 @@ pub(super) fn is_alias(run: &Run, carpet_runs: &[HeldRun]) -> bool {
             && other.first_seen_at <= run.first_seen_at + JOIN_WITHIN
             && run.first_seen_at <= other.first_seen_at + JOIN_WITHIN
     };
-    leg().any(is_same_flood) && leg().all(|other| other.id.by.owner != run.id.by.owner)
+    // A guard sees all of its carpet, and itself names any part that stands out. A cell may see too little to tell.
+    let is_guards = |other: &Run| {
+        matches!((other.group, run.group), (GroupId::Guard(_), GroupId::Cell(_)))
+            && (run.vectors - other.vectors).is_empty()
+            && other.first_seen_at <= run.first_seen_at + JOIN_WITHIN
+            && other.calm().is_none_or(|calm| run.first_seen_at <= calm.from)
+    };
+    carpet_runs.iter().any(|held| is_guards(&held.run))
+        || leg().any(is_same_flood) && leg().all(|other| other.id.by.owner != run.id.by.owner)
 }

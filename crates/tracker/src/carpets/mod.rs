@@ -3,6 +3,7 @@
 mod memory;
 pub mod open;
 
+use floodwatch_model::shape::{Class, Shape};
 use floodwatch_rule::sieve;
 use floodwatch_rule::tiers::{self, Demand};
 
@@ -69,8 +70,10 @@ fn part_of<'a>(whole: &Evidence<'a>, part: Prefix) -> Evidence<'a> {
 /// A shape that no service has is explained only by traffic to the same addresses, as a handshake is by its data. So a
 /// crowd in one place excuses no such flood in another.
 fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
+    let is_local = demand.is_certain
+        || matches!(whole.shape(), Shape::Only(Class::Icmp) | Shape::Fragments | Shape::Spray(_));
     // With no baseline, the handshakes of every busy block would have to be divided.
-    let unexcused = (demand.is_certain && whole.window.of.is_warm()).then(|| whole.clone().unexcused());
+    let unexcused = (is_local && whole.window.of.is_warm()).then(|| whole.clone().unexcused());
     let block = unexcused.as_ref().unwrap_or(whole);
     if !block.could_stand(demand) {
         return Division::default();
@@ -105,7 +108,7 @@ fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
     let mut hosts: Vec<_> = names.victims.iter().copied().filter(|it| it.is_host()).collect();
     hosts.sort_unstable();
     let hosts_in = |name: Prefix| hosts.iter().copied().filter(|&host| name.contains(host)).collect();
-    let own = names.victims.into_iter().filter(is_own).map(|name| match demand.is_certain {
+    let own = names.victims.into_iter().filter(is_own).map(|name| match is_local {
         true => part_of(whole, name).explained_in_place(hosts_in(name)),
         false => part_of(whole, name),
     });

@@ -174,3 +174,31 @@ fn the_neighbours_of_a_host_that_stands_out_stay_in_their_carpet() {
     outcome.assert_victims(carpets.iter().chain(&hosts).map(String::as_str));
     assert_eq!(still_open(&outcome).len(), carpets.len(), "{outcome}");
 }
+
+#[test]
+fn a_crowd_elsewhere_in_its_block_hides_no_carpet_of_pings_fragments_or_sprayed_udp() {
+    let carpet = "10.1.2.192/26";
+    let [pings, fragments] = [Vector::Icmp, Vector::Fragment].map(|vector| flood(vector, carpet, 6e4));
+    for flood in [pings, fragments, spray(carpet, 6e4)] {
+        let crowd = service(Role::Game, "10.1.2.0/26", 6e5).during(WARM..40.0);
+        run(&scene(40.0), [crowd, flood.during(32.0..40.0)]).assert_victims([carpet]);
+    }
+}
+
+#[test]
+#[should_panic = "it read clear"]
+fn known_bug_a_carpet_reads_clear_for_two_seconds_while_nearly_all_exports_are_lost() {
+    let scene = scene(45.0).fault(35.0..45.0, Fault::Exports { routers: 0..8, loss: 0.95, delay_s: 0.0 });
+    for seed in seeds(6) {
+        let outcome = run(&scene.clone().seed(seed), [syn("10.1.2.0/23", 6e5).during(40.0..45.0)]);
+        assert_eq!(outcome.clear_s(41.2..45.0), 0.0, "it read clear");
+    }
+}
+
+#[test]
+fn the_parts_that_a_cell_sees_of_a_guards_carpet_are_no_attacks_of_their_own() {
+    let guarded = Listing { guards: vec![guard(4..8)], ..listing("10.1.0.0/16") };
+    let scene = scene(44.0).listing([guarded]).change(0.0, Change::Recell { routers: 4..8, cell: "edge" });
+    let traffic = [syn("10.1.2.0/24", 1e6).through(4..8), syn("10.1.2.0/25", 1e5).through(0..4)];
+    run(&scene, traffic).assert_one("10.1.2.0/24", WARM..31.0, 42.0..43.5);
+}
