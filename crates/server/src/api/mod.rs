@@ -22,6 +22,7 @@ mod openapi;
 pub mod orders;
 mod page;
 mod parameters;
+pub mod portal;
 pub mod prefixes;
 mod profile;
 pub mod provision;
@@ -226,9 +227,8 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .merge(provision)
         .merge(administer)
         .merge(copy);
-    with_common_routes(routes)
+    portal::with_portal(with_common_routes(routes).with_state(api.clone()), admission)
         .layer(access::cors_for(api.revisions.config().read_token.is_some()))
-        .with_state(api)
 }
 
 /// The page, the API's description, and the rules for every request.

@@ -20,7 +20,7 @@ use floodwatch_model::groups::{Prefix, PrefixList};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::Period;
 use floodwatch_model::shape::Class;
-use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::wire::budget::Budget;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -33,7 +33,7 @@ use self::subscription::{CLOSE_REPORT_EVERY, Subscription};
 use self::victims::Victims;
 use self::watches::{Before, Floods, Watching};
 use crate::load::Load;
-use crate::wire::{Interface, Item, ONSET_MARGIN, Request, RouterSet, Sighting};
+use crate::wire::{Interface, Item, Request, RouterSet, Sighting};
 
 /// How many samples a second are picked for each cell.
 const PICKS_PER_S: f32 = 4096.0;
@@ -203,8 +203,7 @@ fn search_past(
     past.search(&victims, |&place: &usize, found| {
         let (before, own) = &mut due[place];
         before.add(setup, found, rng);
-        if own.searched_at.is_none()
-            && found.header.at_ms > own.watch.held_until.max(own.watch.began - ONSET_MARGIN)
+        if own.searched_at.is_none() && found.header.at_ms > own.watch.held_until.max(own.watch.began - TICK)
         {
             own.add(found, rng);
         }

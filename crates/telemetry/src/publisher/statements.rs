@@ -46,11 +46,12 @@ impl Statements {
     /// Its packets are spread evenly over the period.
     pub fn add(&mut self, setup: &Setup, sighting: &Sighting, Period { from, until }: Period) {
         let Some((row, load)) = setup.protected(sighting) else { return };
-        for step in from.max(until - LATEST).0 / STEP_MS..=until.0 / STEP_MS {
-            let overlap_ms = (until.0 + 1).min((step + 1) * STEP_MS) - from.0.max(step * STEP_MS);
+        let until_ms = until.0.max(from.0 + 1);
+        for step in from.max(until - LATEST).0 / STEP_MS..until_ms.div_ceil(STEP_MS) {
+            let overlap_ms = until_ms.min((step + 1) * STEP_MS) - from.0.max(step * STEP_MS);
             let customers = self.open.entry((step, sighting.set)).or_default();
             *customers.entry(row.and_then(|row| row.customer.clone())).or_default() +=
-                load * (overlap_ms as f32 / (until.0 + 1 - from.0) as f32 * 1000.0 / STEP_MS as f32);
+                load * (overlap_ms as f32 / (until_ms - from.0) as f32 * 1000.0 / STEP_MS as f32);
         }
     }
 

@@ -265,9 +265,12 @@ fn admit<'a>(
 ) -> Option<(&'a mut Gathering, Sighting)> {
     let own = &mut watchlist.watched.get_mut(&watch)?.gathering;
     sighting.header.at_ms = sighting.header.at_ms.min(now.wall);
+    // Another customer's prefix may lie inside a carpet.
+    let customer = |net| topology.prefixes().longest(net).map(|row| &row.customer);
     let is_sound = [sighting.vantage, sighting.set.0].into_iter().all(|it| hears(topology, sender, it))
         && is_in_region(topology, sighting.vantage, &own.attack)
         && own.victim.contains(&sighting.header.destination)
+        && customer(sighting.header.destination.into()) == customer(own.victim)
         && (1.0..=MOST_WEIGHT).contains(&sighting.header.weight);
     is_sound.then_some((own, sighting))
 }
