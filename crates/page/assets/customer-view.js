@@ -92,12 +92,12 @@ export class CustomerView {
     const width = byId("view-body").querySelector("figure")?.clientWidth ?? 600;
     const choices = this.#query.attack ? [this.#link({ attack: "" }, "All attacks")] : Array.from(PERIODS, ([hours, label]) => this.#link({ hours }, label));
     const csv = [HEADINGS, ...rows].map((row) => `${row.map((text) => `"${text.replaceAll('"', '""')}"`).join(",")}\r\n`).join("");
-    const download = el("a", { href: `data:text/csv;charset=utf-8,${encodeURIComponent(csv)}`, download: "attacks.csv" }, "Download as CSV");
+    const download = el("a", { href: `data:text/csv;charset=utf-8,${encodeURIComponent(csv)}`, download: "attacks.csv", "data-key": "csv" }, "Download as CSV");
     const linked = rows.map(([victim = "", ...rest], k) => [this.#link({ attack: this.#floods[k]?.[0]?.id ?? "" }, victim), ...rest]);
     const count = `${words.count(rows.length, "attack")} in the ${PERIODS.get(this.#query.hours)} up to ${words.date(Date.now()).slice(0, 16)} UTC`;
     return [
       el("div", {}, this.#trouble && el("p", { class: "advisory", role: "alert" }, this.#trouble)),
-      el("p", { class: "choices" }, ...choices, download),
+      el("p", { class: "choices" }, ...choices, !this.#trouble && download),
       el("div", { class: "pair" }, ...(series?.pps.length ? [sizeChart(series, "bps", [], width), sizeChart(series, "pps", [], width)] : [])),
       el("section", { id: "report" }, !this.#query.attack && !this.#trouble && el("h3", {}, count), rows.length > 0 && table(HEADINGS, linked)),
       attack && profileSection(attack, this.#profile),

@@ -105,7 +105,6 @@ test("the customer sees that attack on the same page, with no router, and an ope
   await own.getByRole("link", { name: flood.victim }).click();
   await own.locator("[data-key='Source ports']", { hasText: "123100%" }).waitFor();
   assert.doesNotMatch(await own.locator("body").innerText(), /edge\d|scrubber|ams-1\b|Routers/);
-  if (process.env.SHOT) { await own.screenshot({ path: "/tmp/desk-c.png" }); await page.setViewportSize({ width: 1400, height: 1100 }); await sleep(600); await page.screenshot({ path: "/tmp/desk-a.png" }); }
 
   await own.goto("about:blank");
   await own.setContent(floodwatch(`report --customer ${CUSTOMER} --html`));

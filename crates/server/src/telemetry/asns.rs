@@ -94,3 +94,36 @@ impl Telemetry {
         gathered
     }
 }
+
+/// A database of one node, laid out as maxmind.github.io/MaxMind-DB says. Each half of IPv4 has a record.
+#[test]
+fn an_mmdb_file_gives_the_number_in_either_form() {
+    let text = |text: &str| [&[0x40 | text.len() as u8], text.as_bytes()].concat();
+    let low = [vec![0xe1], text("autonomous_system_number"), vec![0xc2, 0xfb, 0xf4]].concat();
+    let high = [vec![0xe1], text("asn"), text("AS64501")].concat();
+    let metadata = [
+        ("node_count", vec![0xc1, 1]),
+        ("record_size", vec![0xa1, 24]),
+        ("ip_version", vec![0xa1, 4]),
+        ("database_type", text("ASN")),
+        ("languages", vec![0, 4]),
+        ("binary_format_major_version", vec![0xa1, 2]),
+        ("binary_format_minor_version", vec![0xa0]),
+        ("build_epoch", vec![1, 2, 1]),
+        ("description", vec![0xe0]),
+    ];
+    let metadata = metadata.map(|(key, value)| [text(key), value].concat()).concat();
+    let (node, dir) = ([0, 0, 17, 0, 0, 17 + low.len() as u8], tempfile::tempdir().unwrap());
+    let (path, file) = (
+        dir.path().join("asn.mmdb"),
+        [&node[..], &[0; 16], &low, &high, b"\xab\xcd\xefMaxMind.com\xe9", &metadata].concat(),
+    );
+    std::fs::write(&path, &file).unwrap();
+    let asns = Asns::load(&path).unwrap();
+    assert_eq!(
+        ["10.0.0.1", "192.0.2.1", "2001:db8::1"].map(|it| asns.of(it.parse().unwrap())),
+        [Some(64_500), Some(64_501), None]
+    );
+    std::fs::write(&path, &file[..60]).unwrap();
+    assert!(Asns::load(&path).is_err());
+}

@@ -174,12 +174,12 @@ impl Gathering {
     /// The recent headers of the flood, with their weights in packets a second.
     pub fn present_flood(&self, now: UnixMs, topology: &Topology) -> Vec<Sighting> {
         let is_flood = self.flood_test();
-        let per_second = |recent: &VecDeque<Sighting>| {
+        let per_second = |own: &Reported, recent: &VecDeque<Sighting>| {
             let mut flood = Vec::from_iter(recent.iter().copied().filter(&is_flood));
-            flood.iter_mut().for_each(|it| it.header.weight /= seconds_of(now, recent));
+            flood.iter_mut().for_each(|it| it.header.weight /= own.seconds_of(now, recent));
             flood
         };
-        self.counted_once(topology, |own| own.recent.values().flat_map(per_second).collect())
+        self.counted_once(topology, |own| own.recent.values().flat_map(|it| per_second(own, it)).collect())
     }
 
     pub fn headers(&self, now: UnixMs, topology: &Topology) -> AttackHeaders {
@@ -194,7 +194,7 @@ impl Gathering {
         let rates = |own: &Reported| {
             let rate = |recent: &VecDeque<Sighting>| {
                 let mut sum = *recent.front()?;
-                sum.header.weight = packets(recent) as f32 / seconds_of(now, recent);
+                sum.header.weight = packets(recent) as f32 / own.seconds_of(now, recent);
                 Some(sum)
             };
             own.recent.values().filter_map(rate).collect()
@@ -244,7 +244,14 @@ impl Gathering {
     }
 }
 
-/// The time that a router's recent headers stand for.
-fn seconds_of(now: UnixMs, recent: &VecDeque<Sighting>) -> f32 {
-    recent.front().map_or(RECENT, |oldest| now.since(oldest.header.at_ms)).max(RECENT / 20).as_secs_f32()
+impl Reported {
+    /// The time that a router's recent headers stand for. It ends with the sender's last report, unless that is overdue.
+    fn seconds_of(&self, now: UnixMs, recent: &VecDeque<Sighting>) -> f32 {
+        let until = self.held_until.max(now - RECENT / 4);
+        recent
+            .front()
+            .map_or(RECENT, |oldest| until.since(oldest.header.at_ms))
+            .max(RECENT / 20)
+            .as_secs_f32()
+    }
 }

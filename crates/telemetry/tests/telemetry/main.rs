@@ -2,5 +2,6 @@
 
 mod archive;
 mod bench;
+mod pcap;
 mod profiles;
 mod traffic;
