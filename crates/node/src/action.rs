@@ -13,6 +13,7 @@ pub use floodwatch_runs::Write as KeptWrite;
 use crate::feed::Feed;
 use crate::message::Message;
 use crate::quorum::Ticket;
+use crate::scribe::ScribeTask;
 
 #[derive(Clone, Debug)]
 pub enum Action {
@@ -24,6 +25,8 @@ pub enum Action {
     Load { to: ServerName, range: RangeInclusive<u64> },
     /// For the file with the runs of this server's judges, which the next start reads. Nothing waits for it.
     Keep(KeptWrite),
+    /// For a scribe that the shell has [detached](crate::Node::detach_scribe).
+    Scribe(ScribeTask),
     /// Give it to every subscriber, in place of the last one.
     Publish(Arc<Feed>),
     /// Answers every read up to and including `up_to`.

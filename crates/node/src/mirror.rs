@@ -88,7 +88,7 @@ impl Mirror {
     /// As the ledger holds them, with no size now. Those of sealed regions are among them.
     pub fn open_attacks(&self) -> Option<OpenAttacks> {
         let cursor = Cursor { ledger: self.ledger?, place: Place::after_slot(self.head.number) };
-        Some(OpenAttacks::of_regions(cursor, self.state.regions(), |_, _| None))
+        Some(OpenAttacks::of_regions(cursor, self.state.regions()))
     }
 
     pub fn unwatched(&self, topology: &Topology, now: UnixMs) -> Vec<Unwatched> {

@@ -64,6 +64,14 @@ impl Entry {
         decode(bytes)
     }
 
+    /// For a state that has [forgotten its runs](crate::State::forget_runs).
+    pub fn decode_without_runs(bytes: &[u8]) -> Result<Self, BadBytes> {
+        match bytes.split_first() {
+            Some((&FOLDED, fold)) => Ok(Self::Folded(Fold::outline_in(fold).ok_or(BadBytes)?.into())),
+            _ => decode(bytes),
+        }
+    }
+
     pub fn into_verdict(self) -> Option<Record> {
         match self {
             Self::Verdict(record) => Some(record),

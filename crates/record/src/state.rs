@@ -162,6 +162,11 @@ impl State {
         self.regions.iter()
     }
 
+    /// Drops the held runs and the ended attacks. What is left serves statuses and orders, but no fold or checkpoint.
+    pub fn forget_runs(&mut self) {
+        self.regions.values_mut().for_each(|region| region.folds.keep_only_outline());
+    }
+
     /// After slots were lost, the held runs and the open attacks may disagree. The next folds then look at every victim.
     pub fn on_slots_lost(&mut self) {
         self.regions.values_mut().for_each(|region| region.folds.make_all_due());

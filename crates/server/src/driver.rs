@@ -8,7 +8,7 @@ use floodwatch_config::{ServerConfig, ServerFile};
 use floodwatch_daemon::systemd::Pulse;
 use floodwatch_model::names::CellName;
 use floodwatch_model::time::{Now, TICK, UnixMs};
-use floodwatch_node::{Action, Feed, Node, Ticket};
+use floodwatch_node::{Action, Feed, Node, Round, Ticket};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
@@ -22,8 +22,8 @@ use crate::ingest::Ingest;
 use crate::input::Input;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
-use crate::recorder::RecorderHandle;
 use crate::revisions::Revisions;
+use crate::scribe::ScribeHandle;
 use crate::wakes::Wakes;
 
 pub const QUEUE: usize = 4096;
@@ -42,7 +42,7 @@ type Call = Box<dyn FnOnce(&mut Node, Now) + Send>;
 #[derive(Clone)]
 pub struct NodeHandle {
     pub requests: mpsc::Sender<Request>,
-    pub recorder: RecorderHandle,
+    pub scribe: ScribeHandle,
     /// Empty only before the node's first tick.
     pub feeds: watch::Receiver<Option<Arc<Feed>>>,
 }
@@ -68,7 +68,8 @@ impl NodeHandle {
 
 pub struct Driver {
     pub node: Node,
-    pub recorder: RecorderHandle,
+    pub recorder: std::sync::mpsc::Sender<Round>,
+    pub scribe: ScribeHandle,
     pub clock: Clock,
     pub cluster_clock: ClusterClock,
     pub wakes: Wakes,
@@ -123,7 +124,7 @@ impl Driver {
                 self.act(action);
             }
             if let Some(round) = self.node.take_round() {
-                self.recorder.run(round);
+                _ = self.recorder.send(round);
             }
             self.ingest.set_held(self.node.held_batches());
             self.revisions.on_logged(&self.node);
@@ -171,6 +172,7 @@ impl Driver {
                 }
                 self.node.on_states(now, &cell, &states);
             }
+            Input::Checkpoint(link, state) => self.node.on_checkpoint(link, state),
             Input::Outcome(outcome) => self.node.on_outcome(now, *outcome),
             Input::Disk(DiskEvent::Synced) => self.node.on_synced(),
             Input::Disk(DiskEvent::Loaded(to, range, slots)) => self.node.on_loaded(&to, range, slots),
@@ -198,6 +200,7 @@ impl Driver {
             Action::Send { to, message } => self.peers.send(&to, message),
             Action::Write(write) => self.disk.write(write),
             Action::Load { to, range } => self.disk.load(to, range),
+            Action::Scribe(task) => self.scribe.run(task),
             Action::Keep(write) => self.disk.keep(write),
             Action::Publish(feed) => self.publish(feed),
             Action::Answer { up_to, feed } => {

@@ -29,6 +29,7 @@ pub enum Input {
     /// With the turn that it waited for, if it did.
     Message(ServerName, Message, Option<OwnedSemaphorePermit>),
     Disk(DiskEvent),
+    Checkpoint(floodwatch_ledger::Link, bytes::Bytes),
     Outcome(Box<Outcome>),
 }
 
@@ -43,6 +44,7 @@ impl Input {
             | Self::Runs(..)
             | Self::View(_)
             | Self::States(..)
+            | Self::Checkpoint(..)
             | Self::Outcome(_) => false,
         }
     }

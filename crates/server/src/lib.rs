@@ -1,14 +1,14 @@
 //! The server daemon: sockets, threads and HTTP around a node.
 //!
 //! ```text
-//!                               recorder
+//!                           recorder, scribe
 //!                                   |
 //! reports -> ingest -- findings --> driver <--> peers
 //!                                   |    \-- feeds --> api -> readers
 //!                                  disk ---- pages ----^
 //! ```
 //!
-//! Ingest, the recorder, the disk and the API each have their own threads, and every queue between them is bounded.
+//! Ingest, the recorder, the scribe, the disk and the API each have their own threads, and every queue between them is bounded.
 
 mod api;
 mod backlog;
@@ -31,6 +31,7 @@ mod priority;
 mod recorder;
 mod revisions;
 mod rota;
+mod scribe;
 pub mod shared;
 mod space;
 mod telemetry;
@@ -79,7 +80,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
     let (clock, cluster_clock) = (Clock::of(host.clone()), ClusterClock::default());
     let (inputs, inbox) = mpsc::channel(QUEUE);
     let (requests, asked) = mpsc::channel(QUEUE);
-    let (recorder, recorder_thread) = recorder::channel(inputs.clone());
+    let ((scribe, scribe_thread), to_node) = (scribe::channel(), inputs.clone());
     let (publish, feeds) = watch::channel(None);
 
     memory::keep_trimming()?;
@@ -142,7 +143,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
         inputs,
     )?;
     priority::wake_promptly();
-    let handle = NodeHandle { requests, recorder: recorder.clone(), feeds };
+    let handle = NodeHandle { requests, scribe: scribe.clone(), feeds };
     let api = api::start(
         revisions.clone(),
         peers.clone(),
@@ -183,10 +184,13 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
         let mut node = Node::new(Arc::new(config.topology.clone()), name, start, clock.now());
         node.learn_also_from(links.peers.keys().cloned());
         let (unspent, reads, feeds) = (token.map(|_| config), VecDeque::new(), publish);
-        recorder_thread.start(node.detach_recorder().expect("the node is new"), ingest.clone())?;
+        scribe_thread.start(node.detach_scribe().expect("the node is new"), to_node.clone())?;
+        let recorder =
+            recorder::start(node.detach_recorder().expect("the node is new"), to_node, ingest.clone())?;
         let driver = Driver {
             node,
             recorder,
+            scribe,
             clock,
             cluster_clock,
             wakes: Wakes::open(),

@@ -33,6 +33,7 @@ mod restore;
 mod revisions;
 mod scrub;
 mod search;
+mod spare;
 mod store;
 mod table;
 mod upkeep;

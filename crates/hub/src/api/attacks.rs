@@ -9,7 +9,6 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::Response;
 use floodwatch_model::attack::{Attack, AttackId, AttackPage};
-use floodwatch_node::OpenAttacks;
 use floodwatch_server::shared::{
     Answer, AttackSelection, DatedAttack, Refusal, as_of, newest_gaps, search_open,
 };
@@ -39,13 +38,8 @@ pub async fn list(
         true => {
             let open: Vec<_> = zones.iter().filter_map(|&zone| reading.view.open_attacks(zone)).collect();
             let sort = selection.sort;
-            let page = move || {
-                search_open(
-                    OpenAttacks::sorted_among(open.iter().map(|own| &**own), sort, before.as_ref()),
-                    &search,
-                    limit,
-                )
-            };
+            let page =
+                move || search_open(open.iter().map(|own| &**own), (sort, before.as_ref()), &search, limit);
             hub.compute(page).await?
         }
         false => search::recorded(&hub, &reading.view, &zones, search, before.map(|it| it.id), limit).await?,

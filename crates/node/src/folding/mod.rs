@@ -8,7 +8,6 @@ mod link_runs;
 mod migration;
 mod pace;
 mod region;
-mod sizes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,7 +23,6 @@ use floodwatch_runs::{Roster, Write};
 use self::link_runs::LinkRuns;
 use self::pace::URGENT_BYTES;
 pub(crate) use self::region::FoldedRegion;
-pub(crate) use self::sizes::{RunSizes, SizeOfAttack};
 use crate::clock::Time;
 use crate::kept::Kept;
 

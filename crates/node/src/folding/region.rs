@@ -15,7 +15,6 @@ use super::handovers::Handovers;
 use super::link_runs::LinkRuns;
 use super::migration::Takeover;
 use super::pace::{Pace, URGENT_BYTES};
-use super::sizes::RunSizes;
 use crate::clock::Time;
 use crate::links::Links;
 
@@ -31,7 +30,6 @@ pub(crate) struct FoldedRegion {
     pub is_judged_here: bool,
     /// The stamp of the last sizes from this server's own trackers.
     sized_at: UnixMs,
-    pub sizes: RunSizes,
     /// The pages of sizes to pass on, each with its stamp.
     pub relayed: Vec<(UnixMs, RunsPage)>,
     pub(super) inbox: Inbox,
@@ -54,7 +52,6 @@ impl FoldedRegion {
             own,
             is_judged_here: false,
             sized_at: UnixMs(0),
-            sizes: RunSizes::default(),
             relayed: Vec::new(),
             inbox: Inbox::default(),
             pace: Pace::default(),
@@ -81,8 +78,7 @@ impl FoldedRegion {
                 }
                 self.inbox.add(now, state, batch);
             }
-            News::Sizes { sender, sizes } => self.sizes.add(now, sender, sizes),
-            News::Idle(_) | News::Unconfirmed { .. } => {}
+            News::Sizes { .. } | News::Idle(_) | News::Unconfirmed { .. } => {}
         }
     }
 
@@ -114,7 +110,6 @@ impl FoldedRegion {
 
     fn relay_own_sizes(&mut self, now: Mono) {
         for sizes in std::iter::from_fn(|| self.own.outbox.next_sizes(now)).take(RELAYED_PAGES) {
-            self.sizes.add(now, self.own.me, sizes.clone());
             let news = News::Sizes { sender: self.own.me, sizes };
             self.relayed.push((self.sized_at, RunsPage { region: self.name.clone(), news }));
         }
@@ -138,7 +133,6 @@ impl FoldedRegion {
     /// `is_confirmed` says that `state` is the newest.
     pub(crate) fn tick(&mut self, state: &RegionState, roster: &Roster, time: Time, is_confirmed: bool) {
         self.links.expire(time);
-        self.sizes.expire(time.mono);
         self.own.keep_time(time, None);
         self.inbox.forget(|sender| sender.owner == self.own.me.owner && sender != self.own.me);
         self.own.tick(time.mono);

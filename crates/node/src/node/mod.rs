@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use floodwatch_ledger::{Gap, Ledger, LedgerId, Link, Members, Setup, Slot, Standing, Stored};
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
@@ -34,6 +35,8 @@ use crate::outbox::Outbox;
 use crate::publisher::Publisher;
 use crate::quorum::Quorum;
 use crate::recorder::{Input, Recorder};
+use crate::scribe::Scribe;
+use crate::sizes::SizesNow;
 use crate::views::Views;
 
 /// Every so many ticks the node renews its lease on the ledger.
@@ -68,7 +71,7 @@ pub struct Node {
     /// What the judges of each region's links were last told.
     alarms: BTreeMap<RegionName, Alarm>,
     log: Ledger,
-    /// What the slots up to `applied` add up to.
+    /// What the slots up to `applied` add up to, without the runs.
     state: State,
     applied: Link,
     held: Arc<HeldBatches>,
@@ -88,6 +91,11 @@ pub struct Node {
     /// Of each region of the configuration.
     grounds: BTreeMap<RegionName, Grounds>,
     recording: Recording,
+    /// None once the shell has it.
+    scribe: Option<Box<Scribe>>,
+    /// From a scribe that is still here. It waits for the next tick, as if it came from another thread.
+    checkpoint: Option<(Link, Bytes)>,
+    sizes: SizesNow,
     /// When the proposal is next worked out, if before the next tick.
     proposal_due: Option<Mono>,
     views: Views,
@@ -131,6 +139,9 @@ impl Node {
             in_touch_since: None,
             grounds: BTreeMap::new(),
             recording: Recording::inline(recorder),
+            scribe: Some(Box::default()),
+            checkpoint: None,
+            sizes: SizesNow::default(),
             proposal_due: None,
             views: Views::default(),
             peers: BTreeMap::new(),
@@ -310,6 +321,10 @@ impl Node {
         }
         (self.proposal_due, self.recording.is_tick_due) = (Some(now.mono), true);
         self.hand_over(now, self.applied == self.log.head());
+        self.sizes.expire(now.mono);
+        if let Some((link, state)) = self.checkpoint.take() {
+            self.on_checkpoint(link, state);
+        }
         self.give_up_on_greetings(now);
         self.time_out_reads(now);
         if self.ticks.is_multiple_of(TICKS_PER_HEARTBEAT) {

@@ -13,13 +13,12 @@ use floodwatch_model::topology::Cell;
 use floodwatch_model::view::{ClusterView, RegionView, ServerView, VantageView};
 
 use super::Node;
-use super::recording;
 use crate::action::Action;
 use crate::attacks::OpenAttacks;
 use crate::clock::Time;
-use crate::cursor::{Cursor, Place};
 use crate::feed::Feed;
 use crate::quorum::Ticket;
+use crate::sizes::SizesNow;
 use crate::status::{self, Reason};
 use crate::unwatched;
 use crate::views::MAX_UNCONFIRMED;
@@ -54,14 +53,14 @@ impl Node {
         self.may_answer(now) && self.topology.version() > 0 && !self.log.is_joining()
     }
 
-    /// None until this server holds a ledger. While the recorder is detached they have no sizes now, which
-    /// [`OpenAttacks::with_sizes_of`] can add.
+    /// None until this server holds a ledger, and once its scribe is detached.
     pub fn open_attacks(&self) -> Option<OpenAttacks> {
-        let cursor =
-            Cursor { ledger: self.log.members()?.ledger, place: Place::after_slot(self.applied.number) };
-        let recorded = OpenAttacks::of(cursor, &self.state, |_, _| None);
-        let recording::Place::Inline(recorder) = &self.recording.place else { return Some(recorded) };
-        Some(recorder.open_attacks().iter().fold(recorded, OpenAttacks::with_sizes_of))
+        Some(self.scribe.as_ref()?.open_attacks()?.with_sizes(self.sizes_now()))
+    }
+
+    /// It shares them, so it takes no time.
+    pub fn sizes_now(&self) -> SizesNow {
+        self.sizes.clone()
     }
 
     /// The times in which nobody watched a cell, region by region.

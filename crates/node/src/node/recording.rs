@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use floodwatch_ledger as log;
 use floodwatch_model::names::ServerName;
+use floodwatch_model::run::Owner;
 use floodwatch_model::time::{Mono, Now, TICK};
-use floodwatch_model::wire::runs::ReceiptPage;
+use floodwatch_model::wire::runs::{News, ReceiptPage, RunsPage};
 
 use super::Node;
-use crate::message::{Body, Source};
+use crate::message::{Body, Item, Source};
 use crate::recorder::{Context, Input, Offer, Outcome, Proposing, Recorder, Round, TickNews};
 
 /// How many findings and runs may wait for a round. The recorder takes about a second for so many. More are dropped,
@@ -188,8 +189,16 @@ impl Node {
 
     /// Its items go out under the `source` of its round, so that a slow round makes them no fresher than they are.
     fn take_outcome(&mut self, now: Now, source: Source, outcome: Outcome) {
-        let Outcome { greetings, urgent_for_all, urgent_for_voters, tick_news, receipts, offer, owed_since } =
-            outcome;
+        let Outcome {
+            greetings,
+            urgent_for_all,
+            urgent_for_voters,
+            tick_news,
+            receipts,
+            offer,
+            owed_since,
+            held,
+        } = outcome;
         for (peer, items) in greetings {
             self.send_urgent(now, source, std::slice::from_ref(&peer), items);
             self.release(now, &peer);
@@ -198,7 +207,9 @@ impl Node {
             self.send_urgent(now, source, &self.servers(), urgent_for_all);
             self.send_urgent(now, source, &self.voters(), urgent_for_voters);
         }
+        self.held = held;
         if let Some(news) = tick_news {
+            self.note_own_sizes(now.mono, &news.for_all);
             self.send_late_news(now);
             self.recording.tick_news = Some((source, news));
         }
@@ -209,6 +220,17 @@ impl Node {
         }
         for (name, grounds) in &mut self.grounds {
             grounds.on_outcome(owed_since.get(name).copied());
+        }
+    }
+
+    /// Only the recorder knows the ids of the runs of this server's judges.
+    fn note_own_sizes(&mut self, now: Mono, items: &[Item]) {
+        for item in items {
+            if let Item::Runs(_, RunsPage { region, news: News::Sizes { sender, sizes } }) = item
+                && matches!(sender.owner, Owner::Judge(_))
+            {
+                self.sizes.add(now, region, *sender, sizes);
+            }
         }
     }
 

@@ -68,7 +68,9 @@ impl Node {
                     grounds.on_doubt(time.mono);
                 }
             }
-            News::Sizes { sizes, .. } if !sizes.is_empty() => {}
+            News::Sizes { sender, sizes } if !sizes.is_empty() => {
+                self.sizes.add(time.mono, &page.region, *sender, sizes)
+            }
             _ => return,
         }
         if time.is_known() {

@@ -15,27 +15,26 @@ use std::sync::Arc;
 
 use floodwatch_model::names::ServerName;
 use floodwatch_model::run::Boot;
-use floodwatch_model::time::Now;
+use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::topology::Topology;
-use floodwatch_record::State;
+use floodwatch_record::{Entry, State};
 
 pub(crate) use self::round::{Context, Input, Offer, OfferedEntry, Proposing, TickNews};
 pub use self::round::{Outcome, Round};
 use self::runs::Runs;
-use crate::attacks::OpenAttacks;
-use crate::cursor::{Cursor, Place};
+use crate::held::HeldBatches;
+use crate::scribe::entries_of;
 
 #[derive(Clone)]
 pub struct Recorder {
     state: State,
-    /// The place in the log that `state` has reached. None until the server holds a ledger.
-    cursor: Option<Cursor>,
+    held: Arc<HeldBatches>,
     runs: Runs,
 }
 
 impl Recorder {
     pub(crate) fn new(topology: Arc<Topology>, me: &ServerName, now: Now, boot: Boot, kept: &[u8]) -> Self {
-        Self { state: State::default(), cursor: None, runs: Runs::new(topology, me, now, boot, kept) }
+        Self { state: State::default(), held: Arc::default(), runs: Runs::new(topology, me, now, boot, kept) }
     }
 
     /// Give it each round of [`crate::Node::take_round`], in order.
@@ -44,22 +43,25 @@ impl Recorder {
         for input in inputs {
             self.take(input, &context, &mut outcome);
         }
-        self.cursor = context.ledger.map(|ledger| Cursor { ledger, place: Place::after_slot(context.slot) });
+        outcome.held = self.held.clone();
         self.runs.finish(&self.state, &context, &mut outcome);
         outcome
     }
 
-    /// As of its last round. None until the server holds a ledger.
-    pub fn open_attacks(&self) -> Option<OpenAttacks> {
-        Some(OpenAttacks::of(self.cursor?, &self.state, |name, state| self.runs.open_attacks(name, state)))
+    fn take(&mut self, input: Input, context: &Context, outcome: &mut Outcome) {
+        match input {
+            Input::Applied(now, slot) => entries_of(&slot).for_each(|entry| self.apply(now, &entry)),
+            Input::Restored(state) => (self.held, self.state) = (HeldBatches::of(&state).into(), *state),
+            other => self.runs.take(&self.state, other, context, outcome),
+        }
     }
 
-    fn take(&mut self, input: Input, context: &Context, outcome: &mut Outcome) {
-        match &input {
-            Input::Applied(_, entry) => self.state.apply(entry),
-            Input::Restored(state) => self.state.clone_from(state),
-            _ => {}
+    fn apply(&mut self, now: Mono, entry: &Entry) {
+        self.state.apply(entry);
+        if let Entry::Folded(fold) = entry {
+            let region = self.state.region(&fold.region);
+            Arc::make_mut(&mut self.held).update(&fold.region, region);
+            self.runs.on_folded(now, region.folds(), fold);
         }
-        self.runs.take(&self.state, input, context, outcome);
     }
 }

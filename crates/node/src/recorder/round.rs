@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use floodwatch_ledger::LedgerId;
+use floodwatch_ledger::{LedgerId, Slot};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::run::TrackerNews;
@@ -14,6 +14,7 @@ use floodwatch_model::wire::runs::{ReceiptPage, RunsPage};
 use floodwatch_record::{Entry, State};
 
 use crate::clock::Time;
+use crate::held::HeldBatches;
 use crate::message::{Item, Source};
 
 /// All that has come for the recorder since its last round.
@@ -26,7 +27,7 @@ pub struct Round {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Input {
-    Applied(Mono, Entry),
+    Applied(Mono, Slot),
     Restored(Box<State>),
     Configured {
         now: Mono,
@@ -86,6 +87,7 @@ pub struct Outcome {
     pub(crate) tick_news: Option<TickNews>,
     pub(crate) receipts: Vec<ReceiptPage>,
     pub(crate) offer: Option<Offer>,
+    pub(crate) held: Arc<HeldBatches>,
     /// For each region with a flood that no verdict has, since when that has been known.
     pub(crate) owed_since: BTreeMap<RegionName, Mono>,
 }

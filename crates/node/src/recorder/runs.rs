@@ -5,13 +5,13 @@ use std::sync::Arc;
 use floodwatch_ledger::MAX_BATCH;
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::run::{Boot, Lane, Versions};
-use floodwatch_model::time::{Now, UnixMs};
+use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::runs::{News, RunsPage};
-use floodwatch_record::{Entry, RegionState, State};
+use floodwatch_record::State;
+use floodwatch_record::folded::{Fold, FoldState};
 
 use super::{Context, Input, Offer, Outcome, TickNews};
-use crate::attacks::Open;
 use crate::clock::Time;
 use crate::folding::Folding;
 use crate::kept::Kept;
@@ -34,16 +34,8 @@ impl Runs {
         Self { folding, is_urgent: false }
     }
 
-    /// `state` already holds what the input brings to it.
     pub(super) fn take(&mut self, state: &State, input: Input, context: &Context, outcome: &mut Outcome) {
         match input {
-            Input::Applied(now, Entry::Folded(fold)) => {
-                self.folding.region(now, &fold.region).on_folded(
-                    now,
-                    state.region(&fold.region).folds(),
-                    &fold,
-                );
-            }
             Input::Configured { now, topology, .. } => self.folding.set_topology(now, topology),
             Input::CalmIsVoid => {
                 self.folding.regions.values_mut().for_each(|region| region.links.forget_calm())
@@ -102,8 +94,8 @@ impl Runs {
         }
     }
 
-    pub(super) fn open_attacks(&self, name: &RegionName, state: &RegionState) -> Option<Vec<Open>> {
-        Some(Open::all(state, self.folding.regions.get(name)?.sizes.clone()))
+    pub(super) fn on_folded(&mut self, now: Mono, after: &FoldState, fold: &Fold) {
+        self.folding.region(now, &fold.region).on_folded(now, after, fold);
     }
 
     fn tick(&mut self, state: &State, context: &Context, outcome: &mut Outcome) {

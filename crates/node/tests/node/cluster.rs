@@ -332,7 +332,7 @@ impl Cluster {
                 Action::Answer { up_to, feed } => host.answer = Some((up_to, feed)),
                 Action::Relearn(_, order) => host.relearned.push(order.at),
                 Action::Alarm(region, alarm) if region == east() => host.judge.alarm = Some(alarm),
-                Action::Alarm(..) | Action::Revision(_) => {}
+                Action::Alarm(..) | Action::Revision(_) | Action::Scribe(_) => {}
             }
         }
         for page in host.node.take_receipts() {

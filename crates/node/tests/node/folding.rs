@@ -256,6 +256,26 @@ fn a_stuck_recorder_costs_no_quorum_and_its_server_reads_no_clear_beside_a_flood
 }
 
 #[test]
+fn stuck_scribes_delay_no_verdict_and_cost_no_lease() {
+    let mut fleet = Fleet::new();
+    for host in &mut fleet.hosts {
+        host.node.detach_scribe().unwrap();
+    }
+    let checkpoint = fleet.hosts[0].store.checkpoint.clone();
+    (0..16_000).for_each(|number| _ = fleet.begin(0, host(number), 100_000));
+    fleet.play(1500);
+    let logged_bytes: usize = fleet.hosts[0].store.slots.values().map(|slot| slot.bytes().len()).sum();
+    assert!(
+        logged_bytes > 2 << 20 && fleet.hosts[0].store.checkpoint == checkpoint,
+        "one is overdue: {logged_bytes}"
+    );
+    fleet.begin(0, net(A), 1_000_000);
+    fleet.exchange();
+    assert_eq!(fleet.history().last().unwrap().began[0].victim, Some(net(A)));
+    assert_eq!([0, 1, 2].map(|server| fleet.status(server)), [Status::Attack; 3]);
+}
+
+#[test]
 fn a_time_in_which_neither_twin_watched_is_named_and_so_is_a_long_silence() {
     let mut fleet = Fleet::new();
     let (cell, start) = (CellId::first_named(&"e1".parse().unwrap()), fleet.time());

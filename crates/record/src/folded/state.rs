@@ -158,6 +158,10 @@ impl FoldState {
         }
     }
 
+    pub(crate) fn keep_only_outline(&mut self) {
+        (self.victims, self.ended, self.index) = Default::default();
+    }
+
     pub(crate) fn make_all_due(&mut self) {
         for victim in Vec::from_iter(self.victims.keys().copied()) {
             self.make_due(victim);

@@ -101,7 +101,6 @@ pub(crate) struct Api {
     unconfirmed: SharedHistory,
     telemetry: Arc<Telemetry>,
     computing: Arc<Semaphore>,
-    joined: tokio::sync::Mutex<Option<attacks::Joined>>,
 }
 
 /// Serves for as long as the runtime that it returns lives.
@@ -136,7 +135,6 @@ pub fn start(
         unconfirmed: unconfirmed.history.clone(),
         telemetry,
         computing: Semaphore::new(WORKERS).into(),
-        joined: Default::default(),
     };
     unconfirmed.start(api.node.clone(), api.peers.clone());
     api.telemetry.start_tasks(Rota::new(api.node.clone(), api.peers.clone()));

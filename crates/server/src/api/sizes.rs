@@ -13,14 +13,14 @@ use axum::extract::{Path, State};
 use floodwatch_model::attack::{Attack, AttackId, Entrance, MAX_ENTRANCES, Rate};
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::traffic::TrafficSeries;
 use floodwatch_model::view::VantageState::{Abstaining, Late, Silent};
 use floodwatch_telemetry::archive::{AttackFile, Part};
 use floodwatch_telemetry::load::LoadSeries;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 use utoipa::ToSchema;
 
 use super::Api;
@@ -29,6 +29,8 @@ use crate::line_file::LineFile;
 
 /// Twice in a chart's first step, so that none is skipped.
 const SAMPLE_GAP: Duration = Duration::from_millis(500);
+/// A sample walks all open attacks. So beyond some 30,000 they come less often, and take one part in so many of a core.
+const SAMPLES_PART: u32 = 3;
 /// The next try writes every chart.
 const PAUSE_AFTER_FAILED_SAVE: Duration = Duration::from_secs(60);
 const FIRST_STEP_MS: u64 = 1000;
@@ -304,11 +306,13 @@ pub async fn sample(api: Arc<Api>) {
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         ticks.tick().await;
+        let began = Instant::now();
         if sample_once(&api).await.is_none() {
             api.ingest.set_open_attacks(&[]);
             api.growth.lock().await.is_current = false;
             api.metrics.attacks.set(&[], Vec::new());
         }
+        sleep_until(began + began.elapsed().min(LEASE) * SAMPLES_PART).await;
     }
 }
 

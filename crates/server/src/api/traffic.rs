@@ -14,7 +14,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use floodwatch_model::run::Period;
 use floodwatch_model::traffic::{Explanation, Measure, Top, TrafficSeries};
-use floodwatch_node::Sort;
+use floodwatch_node::{OpenAttacks, Sort};
 use floodwatch_telemetry::explain::AddressFacts;
 use floodwatch_telemetry::load::Account;
 use floodwatch_telemetry::survey::{MOST_TOP_ROWS, Survey};
@@ -156,9 +156,9 @@ pub async fn explain(
     let mut facts = AddressFacts::new(address, api.revisions.config().topology.prefixes(), survey);
     let (now, history) = (api.telemetry.clock.now().wall, api.unconfirmed.clone());
     api.compute(move || {
-        let own = open
-            .sorted(Sort::Newest, None)
-            .filter(|it| it.victim.is_some_and(|victim| victim.contains(&address)));
+        let own = OpenAttacks::sorted_among([&*open], Sort::Newest, None, |it| {
+            it.victim.is_some_and(|victim| victim.contains(&address))
+        });
         facts.attacks = own.map(|attack| attack.id).collect();
         let is_present =
             |row: &Row| row.victim.contains(&address) && now.since(row.last_seen_at) < OVER_AFTER;

@@ -173,6 +173,7 @@ impl Cluster {
             Action::Answer { up_to, feed } => self.answer(server, up_to, &feed),
             Action::Alarm(region, alarm) => self.machines[server].process.as_mut()?.set_alarm(&region, alarm),
             Action::Revision(revision) => self.on_revision(server, &revision),
+            Action::Scribe(_) => unreachable!("the node keeps its scribe"),
             // Scripted sites have no normals.
             Action::Relearn(..) => {}
         }

@@ -1,13 +1,14 @@
 //! The sizes of the active runs now.
 //!
-//! A campaign sends tens of thousands of them each second. So the node's thread only keeps the pages as they came, and
+//! Tens of thousands can come in a second. So the node's thread only keeps the pages as they came, and
 //! whoever reads a list of attacks looks into them.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use floodwatch_model::attack::{Entrance, MAX_ENTRANCES};
+use floodwatch_model::names::RegionName;
 use floodwatch_model::run::{Incarnation, Run, RunId, Size, SizeNow};
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_record::folded::VictimState;
@@ -19,7 +20,10 @@ const SIZE_LIFE: Duration = Duration::from_millis(1250);
 const MAX_PAGES: usize = 8192;
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct RunSizes {
+pub struct SizesNow(BTreeMap<RegionName, Arc<RunSizes>>);
+
+#[derive(Debug, Default)]
+struct RunSizes {
     /// Oldest first.
     pages: VecDeque<(Mono, Incarnation, Arc<[SizeNow]>)>,
     index: OnceLock<Index>,
@@ -37,19 +41,43 @@ pub(crate) struct SizeOfAttack {
     pub entrances: Vec<Entrance>,
 }
 
-impl RunSizes {
-    pub(super) fn add(&mut self, now: Mono, sender: Incarnation, sizes: Vec<SizeNow>) {
-        if self.pages.len() < MAX_PAGES {
-            self.pages.push_back((now, sender, sizes.into()));
+impl SizesNow {
+    pub(crate) fn add(&mut self, now: Mono, region: &RegionName, sender: Incarnation, sizes: &[SizeNow]) {
+        let own = self.0.entry(region.clone()).or_default();
+        if own.pages.len() < MAX_PAGES {
+            RunSizes::to_change(own).pages.push_back((now, sender, sizes.into()));
         }
     }
 
-    pub(super) fn expire(&mut self, now: Mono) {
-        self.pages.drain(..self.pages.partition_point(|&(at, ..)| now.since(at) >= SIZE_LIFE));
+    pub(crate) fn expire(&mut self, now: Mono) {
+        for own in self.0.values_mut() {
+            if let stale @ 1.. = own.pages.partition_point(|&(at, ..)| now.since(at) >= SIZE_LIFE) {
+                RunSizes::to_change(own).pages.drain(..stale);
+            }
+        }
     }
 
-    /// None if no owner is heard to follow the flood. Call it on a copy, which then never changes.
-    pub(crate) fn of(&self, victim: &VictimState) -> Option<SizeOfAttack> {
+    /// None if no owner is heard to follow the flood.
+    pub(crate) fn of(&self, region: &RegionName, victim: &VictimState) -> Option<SizeOfAttack> {
+        self.0.get(region)?.of(victim)
+    }
+}
+
+/// A copy is made only to be changed, so it has no index.
+impl Clone for RunSizes {
+    fn clone(&self) -> Self {
+        Self { pages: self.pages.clone(), index: OnceLock::new() }
+    }
+}
+
+impl RunSizes {
+    fn to_change(shared: &mut Arc<Self>) -> &mut Self {
+        let own = Arc::make_mut(shared);
+        own.index.take();
+        own
+    }
+
+    fn of(&self, victim: &VictimState) -> Option<SizeOfAttack> {
         let index = self.index.get_or_init(|| self.to_index());
         let runs = victim
             .runs
