@@ -29,6 +29,8 @@ pub(crate) struct LinkRuns {
     clock: OwnerClock,
     /// Whether the members' time has ever borne `clock` out.
     is_clock_checked: bool,
+    /// Since when the members' time has been behind a clock that it had borne out.
+    set_back_at: Option<Mono>,
     ids: RunIds,
     /// Those that are active or unheard.
     open: BTreeMap<CellId, Run>,
@@ -47,6 +49,7 @@ impl LinkRuns {
             outbox,
             clock,
             is_clock_checked: false,
+            set_back_at: None,
             ids: RunIds::new(me),
             open: BTreeMap::new(),
             calms: BTreeMap::new(),
@@ -68,7 +71,10 @@ impl LinkRuns {
             }
             _ => None,
         };
-        if let Some(truth) = truth {
+        let is_set_back = self.is_clock_checked && truth.is_some_and(|truth| truth + LEASE < date);
+        self.set_back_at = is_set_back.then(|| self.set_back_at.unwrap_or(time.mono));
+        let is_patient = self.set_back_at.is_some_and(|at| time.mono.since(at) < SILENCE_HOLDS);
+        if let Some(truth) = truth.filter(|_| !(is_patient && self.outbox.can_wait_for_the_time())) {
             let me = Incarnation { boot: Boot(self.me.boot.0.rotate_left(17) ^ truth.0), ..self.me };
             let clock = OwnerClock::new(Now { wall: truth, mono: time.mono });
             let shift = |run: &mut Run| run.redate(|at| at + truth.since(date) - date.since(truth));

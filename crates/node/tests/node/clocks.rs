@@ -60,7 +60,7 @@ fn a_flood_that_the_first_server_to_boot_has_kept_is_recorded_once_under_the_slo
 }
 
 #[test]
-fn a_kept_flood_is_recorded_once_under_clocks_that_are_set_back_together_as_the_quorum_returns() {
+fn a_kept_flood_waits_for_clocks_that_are_set_back_together_unless_its_owner_restarts_under_them() {
     for restarts in [false, true] {
         let mut cluster = in_outage();
         let onset = cluster.time();
@@ -72,7 +72,11 @@ fn a_kept_flood_is_recorded_once_under_clocks_that_are_set_back_together_as_the_
             (0..4).filter(|_| restarts).for_each(|host| cluster.restart(host));
             cluster.run(10_000);
         }
-        assert_one_pulse(&cluster, onset - ms(60_000), onset - ms(59_950));
+        // Either way it is recorded once, with its true length.
+        match restarts {
+            false => assert_one_pulse(&cluster, onset, onset + ms(50)),
+            true => assert_one_pulse(&cluster, onset - ms(60_000), onset - ms(50_000)),
+        }
     }
 }
 

@@ -225,7 +225,8 @@ impl Outbox {
             return;
         }
         self.last_receipt = Some((receipt, now));
-        let has_lost_time = receipt.time.is_some_and(|time| self.clock.on_time(now, time));
+        let has_lost_time =
+            receipt.time.is_some_and(|time| self.clock.on_time(now, time, || can_wait(&self.entries)));
         let mark = |lane| if receipt.marks.round == self.round { receipt.marks.of(lane) } else { 0 };
         let marks = [Lane::New, Lane::Changes].map(|lane| (lane, mark(lane)));
         let is_forgotten = marks.iter().any(|&(lane, mark)| mark < self.lane(lane).acknowledged);
@@ -267,6 +268,12 @@ impl Outbox {
     /// The newest version of each run that is active, or that the ledger lacks.
     pub fn runs(&self) -> impl ExactSizeIterator<Item = &Run> {
         self.entries.values().map(|entry| &entry.run)
+    }
+
+    /// Whether it holds only floods that have stopped, and that the ledger has not heard of. Nobody can act on those, so
+    /// they wait for clocks that were set back to be put right, rather than take a wrong date for good.
+    pub fn can_wait_for_the_time(&self) -> bool {
+        can_wait(&self.entries)
     }
 
     /// Whether it holds a run of an earlier boot, or of an earlier release.
@@ -425,6 +432,11 @@ impl Outbox {
         }
         taken
     }
+}
+
+fn can_wait(entries: &BTreeMap<RunId, Entry>) -> bool {
+    let is_past = |run: &Run| matches!(run.state, RunState::Unheard | RunState::Closed { .. });
+    !entries.is_empty() && entries.values().all(|entry| entry.is_lacked() && is_past(&entry.run))
 }
 
 /// A copy of the batch with its runs' newest versions, if those fit. So what ends an outage is not news from its start.

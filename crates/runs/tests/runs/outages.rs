@@ -206,3 +206,22 @@ fn a_flood_that_is_taken_over_keeps_its_dates_however_long_its_server_has_run() 
     bench.until(25_000);
     assert_eq!(bench.dates(HOST), [(10_000, Some(20_000))]);
 }
+
+#[test]
+fn a_past_flood_waits_ten_minutes_at_most_for_servers_whose_clocks_were_set_back() {
+    for (wrong_for_ms, shift_ms) in [(30_000, 0), (700_000, -5000)] {
+        let (mut bench, victim) = (Bench::new(), "10.0.0.1/32");
+        bench.until(10_000);
+        bench.cut_all(true);
+        let run = bench.begin(0, 0, victim, 1000);
+        bench.until(15_000);
+        bench.close(&run);
+        bench.until(30_000);
+        bench.server_error_ms = -5000;
+        bench.cut_all(false);
+        bench.until(30_000 + wrong_for_ms);
+        bench.server_error_ms = 0;
+        bench.until(35_000 + wrong_for_ms);
+        assert_eq!(bench.dates(victim), [(10_000 + shift_ms, Some(13_000 + shift_ms))]);
+    }
+}
