@@ -52,6 +52,8 @@ pub struct Time {
     pub best: UnixMs,
     /// The last known time, carried on by the monotonic clock. It is behind if the machine has been paused since.
     pub(crate) carried: Option<UnixMs>,
+    /// Whether this machine is known to have been paused or restored since the process started.
+    pub(crate) has_stood_still: bool,
 }
 
 impl Time {
@@ -138,6 +140,7 @@ pub(crate) struct Clock {
     carried: Option<i64>,
     last_read: Moment,
     doubted_since: Option<i64>,
+    has_stood_still: bool,
     peers: BTreeMap<ServerName, Peer>,
 }
 
@@ -208,6 +211,7 @@ impl Clock {
             carried: None,
             last_read: Moment::default(),
             doubted_since: None,
+            has_stood_still: false,
             peers: BTreeMap::new(),
         }
     }
@@ -288,7 +292,7 @@ impl Clock {
     pub(crate) fn start_again(&mut self, salt: u32) {
         self.life = self.life.wrapping_add(salt | 1);
         self.peers.clear();
-        (self.doubted_since, self.carried) = (None, None);
+        (self.doubted_since, self.carried, self.has_stood_still) = (None, None, true);
     }
 
     /// Whether the next messages may yet show that this machine stood still.
@@ -372,7 +376,14 @@ impl Clock {
         let carried = theirs.chain(self.carried.map(|carried| carried + mono)).max();
         let best = if low > 0 { carried.unwrap_or(low).min(high).max(low) } else { wall };
         let [earliest, latest, best] = [low, high, best].map(|ms| UnixMs(ms.max(0) as u64));
-        Time { mono: now.mono, earliest, latest, best, carried: carried.map(|ms| UnixMs(ms.max(0) as u64)) }
+        Time {
+            mono: now.mono,
+            earliest,
+            latest,
+            best,
+            carried: carried.map(|ms| UnixMs(ms.max(0) as u64)),
+            has_stood_still: self.has_stood_still,
+        }
     }
 }
 

@@ -59,6 +59,7 @@ macro_rules! once_failed {
 }
 
 once_failed! {
+    a_judge_that_is_restored_before_it_knew_the_time_redates_no_flood: 625;
     a_restored_server_whose_clock_is_set_back_revives_no_lease: 9102300;
     a_restarted_collector_listens_for_its_kept_floods_at_once: 9104375;
     a_judge_dates_samples_from_before_its_start: 341, 100018, 100253, 100347, 100829, 101341, 101365;

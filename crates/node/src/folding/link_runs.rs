@@ -79,7 +79,8 @@ impl LinkRuns {
             let clock = OwnerClock::new(Now { wall: truth, mono: time.mono });
             let shift = |run: &mut Run| run.redate(|at| at + truth.since(date) - date.since(truth));
             // A clock that was right, and then stood still, has dated the earlier runs rightly.
-            let mut outbox = self.outbox.rebooted(me, clock, time.mono, |run| match self.is_clock_checked {
+            let was_right = self.is_clock_checked || time.has_stood_still && date < truth;
+            let mut outbox = self.outbox.rebooted(me, clock, time.mono, |run| match was_right {
                 true => run.set_back(truth, date.since(truth)),
                 false => shift(run),
             });
