@@ -41,11 +41,16 @@ impl Checkpoints {
     }
 }
 
+pub(crate) fn follows(new: &Checkpoint, old: &Checkpoint) -> bool {
+    let origin = |checkpoint: &Checkpoint| (checkpoint.members.ledger, checkpoint.members.founded);
+    origin(new) == origin(old) && new.link.number > old.link.number
+}
+
 impl Store {
     pub(crate) fn save_spare_checkpoint(&self) -> Result<()> {
         let spare = self.0.checkpoints.spare.lock().clone();
         let Some((write, checkpoint)) = spare else { return Ok(()) };
-        // An older checkpoint must have left the journal, and the slots that this one covers must be synced.
+        // No checkpoint may be ahead of the synced slots.
         self.settle()?;
         self.save_checkpoint(write, &checkpoint)?;
         self.0.checkpoints.spare.lock().take_if(|(newest, _)| *newest == write);

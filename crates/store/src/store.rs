@@ -21,7 +21,7 @@ use crate::index::Index;
 use crate::journal::Journal;
 use crate::kept::Sequel;
 use crate::label;
-use crate::spare::Checkpoints;
+use crate::spare::{Checkpoints, follows};
 
 pub(crate) const CHECKPOINT: &str = "checkpoint";
 pub(crate) const LEDGER: &str = "ledger";
@@ -75,6 +75,10 @@ impl Store {
             unsettled.checkpoint = record.checkpoint.map(|new| (record.number, new)).or(unsettled.checkpoint);
             (unsettled.newest, settled, meta) = (record.number, record.settled, Some(record.meta));
         }
+        // A spare checkpoint may have been saved after the journal's last write.
+        unsettled
+            .checkpoint
+            .take_if(|(_, old)| folder.load(CHECKPOINT).is_some_and(|saved| follows(&saved, old)));
         let store = Self(Arc::new(Opened {
             cluster: cluster.clone(),
             archive,
