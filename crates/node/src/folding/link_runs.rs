@@ -141,6 +141,13 @@ impl LinkRuns {
         self.put_all(now, active.map(|run| Run { state: RunState::Unheard, ..run.clone() }).collect());
     }
 
+    pub(crate) fn on_watching(&mut self, now: Mono, cell: CellId) {
+        if self.tracked.contains(&cell) {
+            let date = self.clock.date(now);
+            self.outbox.watch(cell, Period { from: date, until: date });
+        }
+    }
+
     pub(crate) fn on_finding(&mut self, time: Time, cell: CellId, finding: &Finding, versions: Versions) {
         self.keep_time(time, Some(finding));
         // A finding is dated by its senders' stamps. No judge uses a report that is older than a lease, unless its machine
