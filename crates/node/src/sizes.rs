@@ -107,20 +107,25 @@ impl RunSizes {
 fn entrances(parts: &[(&Run, Size)]) -> Vec<Entrance> {
     let mut all = Vec::new();
     for own in parts.chunk_by(|(one, _), (other, _)| (one.group, one.id.by) == (other.group, other.id.by)) {
-        let first = all.len();
-        for part in own.iter().flat_map(|&(run, size)| shares(run, size)) {
-            match all[first..].iter_mut().find(|entrance: &&mut Entrance| entrance.vantage == part.vantage) {
-                Some(sum) => {
-                    (sum.pps, sum.bps) = (sum.pps.saturating_add(part.pps), sum.bps.saturating_add(part.bps))
-                }
-                None => all.push(part),
-            }
-        }
+        let shares = own.iter().flat_map(|&(run, size)| shares(run, size));
+        all.extend(by_router(shares.collect(), u64::saturating_add));
     }
-    all.sort_by_key(|entrance| std::cmp::Reverse(entrance.pps));
-    let mut listed = BTreeSet::new();
-    all.retain(|entrance| listed.len() < MAX_ENTRANCES && listed.insert(entrance.vantage));
+    let mut all = by_router(all, u64::max);
+    all.sort_unstable_by_key(|entrance| (std::cmp::Reverse(entrance.pps), entrance.vantage));
+    all.truncate(MAX_ENTRANCES);
     all
+}
+
+fn by_router(mut entrances: Vec<Entrance>, combine: fn(u64, u64) -> u64) -> Vec<Entrance> {
+    entrances.sort_unstable_by_key(|entrance| entrance.vantage);
+    entrances.dedup_by(|next, kept| {
+        let is_same = next.vantage == kept.vantage;
+        if is_same {
+            (kept.pps, kept.bps) = (combine(kept.pps, next.pps), combine(kept.bps, next.bps));
+        }
+        is_same
+    });
+    entrances
 }
 
 /// The routers that the run does not list are taken to be as loud as its quietest witness.

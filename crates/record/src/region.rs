@@ -74,7 +74,7 @@ pub struct RegionState {
     victims: NetIndex<Key>,
     without_victim: Option<Key>,
     spans: NetIndex<Span>,
-    by_target: BTreeMap<IpNet, BTreeSet<Key>>,
+    by_target: BTreeSet<(IpNet, Key)>,
     /// Each target, under its oldest open attack.
     targets: BTreeMap<Key, IpNet>,
     open_index: OpenIndex,
@@ -160,8 +160,7 @@ impl RegionState {
         let opening: Vec<_> = opening.map(target_of).collect();
         let opened = BTreeSet::from_iter(&opening);
         let stays = |target: &IpNet| {
-            self.by_target.get(target).is_some_and(|keys| keys.iter().any(|key| !ending.contains(key)))
-                || opened.contains(target)
+            self.on_target(*target).any(|key| !ending.contains(&key)) || opened.contains(target)
         };
         let listed = self.head().map_or(&[][..], |head| head.summary.targets());
         let mut targets: BTreeSet<_> = listed.iter().copied().filter(stays).collect();
@@ -240,11 +239,16 @@ impl RegionState {
             return;
         };
         self.victims.insert(victim, key);
-        let keys = self.by_target.entry(target_of(victim)).or_default();
-        if keys.is_empty() {
+        if self.on_target(target_of(victim)).next().is_none() {
             self.targets.insert(key, target_of(victim));
         }
-        keys.insert(key);
+        self.by_target.insert((target_of(victim), key));
+    }
+
+    /// The open attacks with this target, oldest first.
+    fn on_target(&self, target: IpNet) -> impl Iterator<Item = Key> {
+        let later = self.by_target.range((target, Key::default())..);
+        later.take_while(move |(own, _)| *own == target).map(|&(_, key)| key)
     }
 
     fn index_span(&mut self, span: Span) {
@@ -286,12 +290,9 @@ impl RegionState {
     fn forget_victim(&mut self, key: Key, victim: IpNet) {
         self.victims.remove(victim, key);
         let target = target_of(victim);
-        let keys = self.by_target.entry(target).or_default();
-        keys.remove(&key);
+        self.by_target.remove(&(target, key));
         self.targets.remove(&key);
-        match keys.first() {
-            Some(&oldest) => _ = self.targets.insert(oldest, target),
-            None => _ = self.by_target.remove(&target),
-        }
+        let oldest = self.on_target(target).next();
+        self.targets.extend(oldest.map(|oldest| (oldest, target)));
     }
 }

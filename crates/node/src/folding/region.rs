@@ -118,6 +118,7 @@ impl FoldedRegion {
     pub(crate) fn on_folded(&mut self, now: Mono, state: &FoldState, fold: &Fold) {
         self.pace.on_applied(now, fold, state);
         self.inbox.prune(now, state);
+        self.pace.follow_author(now, fold, &self.inbox);
         for (sender, _) in fold.senders.iter().filter(|(sender, _)| self.awaiting.contains(sender)) {
             self.unanswered.entry(*sender).or_default();
         }

@@ -143,7 +143,9 @@ impl Node {
             (self.recording.is_offer_wanted, self.recording.is_proposal_stale) = (true, true);
         }
         let Recording { place, is_round_due, is_tick_due, .. } = &self.recording;
-        let is_due = *is_round_due || *is_tick_due || may_propose && self.recording.is_offer_wanted;
+        let is_due = *is_round_due
+            || *is_tick_due
+            || may_propose && self.recording.is_offer_wanted && !self.log.is_deciding();
         if !is_due || matches!(place, Place::Busy { .. }) {
             return;
         }
@@ -166,10 +168,11 @@ impl Node {
     fn context(&mut self, now: Now, may_propose: bool) -> Context {
         let time = self.time(now);
         let has_ticked = std::mem::take(&mut self.recording.is_tick_due);
-        let proposing = match may_propose {
+        // While a slot is being decided, a new fold could only hold up the one after it.
+        let proposing = match may_propose && !self.log.is_deciding() {
             true if std::mem::take(&mut self.recording.is_offer_wanted) => Proposing::Yes,
-            true if !self.log.is_deciding() => Proposing::IfUrgent,
-            _ => Proposing::No,
+            true => Proposing::IfUrgent,
+            false => Proposing::No,
         };
         Context {
             time,
@@ -215,6 +218,9 @@ impl Node {
         }
         self.recording.receipts.extend(receipts);
         if let Some(offer) = offer {
+            // A tick that came during the round must not have the same batches folded again.
+            self.recording.is_offer_wanted &=
+                offer.entries.is_empty() || offer.after_slot < self.recording.offers_need_slot;
             self.proposal_due = self.proposal_due.filter(|&due| due <= now.mono).or(offer.next_turn);
             (self.recording.offer, self.recording.is_proposal_stale) = (Some(offer), true);
         }

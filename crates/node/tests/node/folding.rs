@@ -538,3 +538,17 @@ fn a_real_ledger_of_0_5_carries_on_with_nothing_lost() {
     assert_eq!(ends[1].ended_ms.0 / 1000, 1_799_399_091);
     assert!(ends[4].ended_ms.0.abs_diff(fleet.now(0).wall.0 - 2200) < 150, "{ends:?}");
 }
+
+#[test]
+fn a_campaign_is_recorded_on_though_the_server_that_folds_it_is_cut_off() {
+    for server in 0..3 {
+        let mut fleet = Fleet::new();
+        (0..8000).for_each(|number| _ = fleet.begin(0, host(number), 100_000));
+        fleet.play(110);
+        let other = (server + 1) % 3;
+        assert!((1000..8000).contains(&fleet.open(other).len()));
+        fleet.cut_off(&[server]);
+        fleet.play(500);
+        assert_eq!(fleet.open(other).len(), 8000);
+    }
+}

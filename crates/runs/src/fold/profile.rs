@@ -4,7 +4,7 @@
 //! same routers, so the largest counts. Cells share no packet and add up, but a guard sees the cells' packets again.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use floodwatch_model::attack::MAX_ENTRANCES;
@@ -128,26 +128,24 @@ impl<'a> Parts<'a> {
 
     /// The loudest first. The runs take turns for the places, so that every cell which the flood reaches is listed.
     fn entrances(&self, recorded: &[VantageId]) -> Vec<VantageId> {
-        let mut loudness: BTreeMap<_, _> = recorded.iter().map(|&vantage| (vantage, 0)).collect();
-        for witness in self.runs().flat_map(|run| &run.witnesses) {
-            let pps = loudness.entry(witness.vantage).or_default();
-            *pps = witness.pps.max(*pps);
+        // Each with its best place in any run, and its highest rate.
+        let mut entrances = Vec::with_capacity(recorded.len() + MAX_ENTRANCES * self.runs.len());
+        entrances.extend(recorded.iter().map(|&vantage| (usize::MAX, Reverse(0), vantage)));
+        for run in self.runs() {
+            entrances.extend(
+                run.witnesses.iter().enumerate().map(|(place, it)| (place, Reverse(it.pps), it.vantage)),
+            );
         }
-        let mut entrances = Vec::from_iter(loudness);
+        entrances.sort_unstable_by_key(|&(.., vantage)| vantage);
+        entrances.dedup_by(|next, kept| {
+            (next.2 == kept.2).then(|| *kept = (kept.0.min(next.0), kept.1.min(next.1), kept.2)).is_some()
+        });
         if entrances.len() > MAX_ENTRANCES {
-            let mut ranks = BTreeMap::new();
-            for (rank, witness) in self.runs().flat_map(|run| run.witnesses.iter().enumerate()) {
-                ranks
-                    .entry(witness.vantage)
-                    .and_modify(|best: &mut usize| *best = rank.min(*best))
-                    .or_insert(rank);
-            }
-            let rank = |vantage| ranks.get(&vantage).copied().unwrap_or(usize::MAX);
-            entrances.sort_by_key(|&(vantage, pps)| (rank(vantage), Reverse(pps)));
+            entrances.select_nth_unstable(MAX_ENTRANCES);
             entrances.truncate(MAX_ENTRANCES);
         }
-        entrances.sort_by_key(|&(_, pps)| Reverse(pps));
-        entrances.into_iter().map(|(vantage, _)| vantage).collect()
+        entrances.sort_unstable_by_key(|&(_, pps, vantage)| (pps, vantage));
+        entrances.iter().map(|&(.., vantage)| vantage).collect()
     }
 }
 

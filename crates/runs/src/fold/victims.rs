@@ -92,11 +92,13 @@ impl<'a> Victims<'a> {
         let recorded = Recorded { context: self.context, draft: &self.draft };
         let mut outcome = Review::decide(recorded, &self.senders, self.now, victim, &runs, &before.progress);
         let mut edit = edit_of(before, &runs, &outcome);
-        if stored_bytes(victim, &edit, &outcome.events) > self.room_bytes && !self.edits.is_empty() {
+        let mut bytes = stored_bytes(victim, &edit, &outcome.events);
+        if bytes > self.room_bytes && !self.edits.is_empty() {
             outcome = self.postponed(&runs, &before.progress);
             edit = edit_of(before, &runs, &outcome);
+            bytes = stored_bytes(victim, &edit, &outcome.events);
         }
-        self.room_bytes = self.room_bytes.saturating_sub(stored_bytes(victim, &edit, &outcome.events));
+        self.room_bytes = self.room_bytes.saturating_sub(bytes);
         self.edits.extend(edit.map(|edit| (victim, edit)));
         for (held, _) in
             runs.iter().zip(outcome.keeps).filter(|(held, is_kept)| held.run.is_active() && !is_kept)
