@@ -121,6 +121,9 @@ The script now plays the drill's routers at nine sites, a quarter of them lying.
 | One ledger | 12 | 328, 639 | |
 | One ledger, with 10% loss | 12 | 349, 772 | |
 
+With 2,500 routers on eight cores, and the data in memory, the first three rows were 89 and 157 ms, 130 and 165, and 115 and 198 in the zone, each over 18 floods. That took up to seven cores.
+With 10,000 routers the eight cores were full: alarms took 4 to 12 s, some floods were not named before the run ended, and regions read unknown a third of the time or more.
+
 ## A reader of hubs and of a zone
 
 A hub's `ledger` is a hash, so the clients took a zone's own server for a restored ledger, and forgot what they had seen. A ledger for each region would have added 45 bytes to each status.

@@ -3,7 +3,7 @@
     cargo build --release -p floodwatch -p floodwatch-routers
     python3 -m lab.blackbox.continents target/release/floodwatch
 
-That needs root and 32 idle cores, and takes nine minutes. `--routers 400` fits 8 cores.
+That needs root and 32 idle cores, and takes nine minutes. `--routers 2500` fits 8 cores.
 
 Each continent has three sites. Each site has a region of routers, their two collectors, and a `floodwatch watch`.
 A quarter of the routers hide the floods. The hubs are in Europe and America, each with a reader of its own.
