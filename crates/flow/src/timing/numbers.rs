@@ -5,8 +5,8 @@
 /// A number further behind or ahead than this does not show by itself that the same process sent it.
 const MAX_BEHIND: i32 = 32;
 const MAX_AHEAD: i32 = 4096;
-/// Copies come close together, from a replicator or a second path.
-const REMEMBERED: usize = 8;
+/// A copy comes from a replicator, a second path or a collector that forwards. One that was not remembered would count as late.
+const REMEMBERED: usize = MAX_BEHIND as usize;
 
 pub struct Numbers {
     highest: u32,
@@ -81,5 +81,21 @@ impl Numbers {
         self.awaited -= lost;
         self.written_off = (self.written_off + lost).min(MAX_BEHIND as u32);
         Arrival::Next(lost)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_is_known_for_as_long_as_its_number_fits_the_sender() {
+        let mut numbers = Numbers::new(1);
+        (1..=100).for_each(|number| _ = numbers.admit(number, number));
+        let fitting: Vec<_> = (1..=100).filter(|&number| numbers.distance(number).is_some()).collect();
+        assert_eq!(fitting.len(), 32);
+        for number in fitting {
+            assert!(matches!(numbers.admit(number, number), Arrival::Duplicate), "{number}");
+        }
     }
 }
