@@ -282,9 +282,10 @@ fn under_a_companys_authority_members_with_no_quorum_take_a_member_on_another_ho
 #[test]
 fn under_a_companys_authority_a_servers_file_and_any_certificate_do_not_move_that_server() {
     let (mut site, company, host) = under_a_company();
-    let leaked = fs::read(site.path("server-s2.toml")).unwrap();
+    let mut leaked: ServerFile = read_toml(&site.path("server-s2.toml")).unwrap();
+    leaked.voucher.as_mut().unwrap().revision += 1;
     move_s2(&mut site, &company, &host);
-    fs::write(site.path("server-s2.toml"), leaked).unwrap();
+    write_toml(&site.path("server-s2.toml"), &leaked).unwrap();
     site.start(&[2]);
     site.wait_until_logged(1, "its certificate is not that of s2");
 }
