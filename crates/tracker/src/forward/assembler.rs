@@ -172,6 +172,7 @@ impl Assembler {
 
     /// Adds the questions for the routers whose progress the page gives.
     pub fn ask(&self, page: &SamplesPage, answer: &mut WeighedPage) {
+        answer.written_at = page.written_at;
         for item in &page.items {
             if let Item::Progress(progress) = item {
                 answer.questions.extend(self.questions.for_router(progress.vantage));

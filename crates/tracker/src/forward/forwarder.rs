@@ -1,6 +1,6 @@
 //! The sender's side: which excerpts there are, and when each is sent.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use floodwatch_model::run::Handover;
 use floodwatch_model::time::Mono;
@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::carriers;
 use super::excerpt::baseline_of;
-use super::line::Line;
+use super::line::{Line, Turn};
 use super::loss::Loss;
 use super::page::{Amount, Excerpt, Item, Judgment, Progress, Question, WeighedPage};
 use super::pager::{Outgoing, Pager};
@@ -33,9 +33,8 @@ pub const TAIL_MS: Ms = WINDOWS_MS[2];
 const SWEEP_MS: Ms = 480;
 /// Pages are written no more often than this, so that news shares them.
 const ROUND_MS: Ms = 4;
-/// An excerpt that is sent anyway goes whole after this long, so that its baseline stays fresh. Any goes after the longer
-/// time, before the judges forget it.
-const WHOLE_AFTER_MS: [Ms; 2] = [3000, LONGEST_WINDOW_MS - TAIL_MS];
+/// An excerpt goes whole after this long, so that its baseline stays fresh and no judge forgets it.
+const WHOLE_AFTER_MS: Ms = LONGEST_WINDOW_MS - TAIL_MS;
 /// How often the routers' progress is sent while no key has risen.
 const QUIET_REPEAT_MS: Ms = 960;
 /// The progress of so few routers goes with every round.
@@ -50,7 +49,7 @@ pub struct Forwarder {
     rises: FxHashMap<Digest, Rise>,
     /// By router. Routers take turns, so a liar's decoys crowd out only its own excerpts.
     lines: Vec<Line>,
-    next_line: usize,
+    last_line: usize,
     questions: BTreeSet<Question>,
     /// The rises that last longer than the judges have been told.
     extended: BTreeSet<Digest>,
@@ -76,7 +75,7 @@ impl Forwarder {
         Self {
             rises: FxHashMap::default(),
             lines: Vec::new(),
-            next_line: 0,
+            last_line: 0,
             questions: BTreeSet::new(),
             extended: BTreeSet::new(),
             polled_at: LONG_AGO,
@@ -208,8 +207,8 @@ impl Forwarder {
                 let line = &mut self.lines[usize::from(router)];
                 if now >= rise.live_until {
                     line.leave(key);
-                } else if has_turned || is_blind || now >= forwarded.sent_whole_at + WHOLE_AFTER_MS[1] {
-                    forwarded.sent_whole_at = forwarded.sent_whole_at.min(now - WHOLE_AFTER_MS[1]);
+                } else if has_turned || is_blind || now >= forwarded.sent_whole_at + WHOLE_AFTER_MS {
+                    forwarded.sent_whole_at = forwarded.sent_whole_at.min(now - WHOLE_AFTER_MS);
                     line.repeat_at(key, now);
                 }
             }
@@ -255,32 +254,31 @@ impl Forwarder {
         }
         let room = pages * SAMPLES_PER_PAGE;
         let (now, gathered_until) = (context.now, next_multiple(context.now, REPEAT_MS) - REPEAT_MS);
-        let ready: usize =
-            self.lines.iter().map(|it| it.ready(now, gathered_until, room / FEWEST_SAMPLES)).sum();
+        let ready = self.lines.iter().map(|line| line.ready(now, gathered_until, room / FEWEST_SAMPLES));
+        let mut waiting: VecDeque<_> = ready.enumerate().filter(|&(_, ready)| ready > 0).collect();
+        let ready: usize = waiting.iter().map(|&(_, ready)| ready).sum();
         let samples_each = ((room / ROUND_SHARE).max(SAMPLES_PER_PAGE) / ready.max(1)).max(FEWEST_SAMPLES);
-        let mut idle_lines = 0;
-        while idle_lines < self.lines.len() && pager.sent < pages {
-            self.next_line = (self.next_line + 1) % self.lines.len();
-            let Some((key, is_news)) = self.lines[self.next_line].take(now, gathered_until) else {
-                idle_lines += 1;
-                continue;
-            };
-            idle_lines = 0;
-            let router = self.next_line as RouterIndex;
-            if let Some((excerpt, asks)) = self.excerpt(context, shard, key, router, is_news, samples_each) {
-                pager.push(&Item::Excerpt(excerpt), is_news, asks);
+        waiting.rotate_left(waiting.partition_point(|&(line, _)| line <= self.last_line));
+        while pager.sent < pages
+            && let Some(next @ (line, _)) = waiting.pop_front()
+        {
+            let Some(turn) = self.lines[line].next_turn(now, gathered_until) else { continue };
+            match self.excerpt(context, shard, &turn, line as RouterIndex, samples_each) {
+                Some((excerpt, asks)) => pager.push(&Item::Excerpt(excerpt), turn.is_news, asks),
+                None => self.lines[line].leave(turn.key),
             }
+            self.last_line = line;
+            waiting.push_back(next);
         }
     }
 
-    /// Words an excerpt and puts it back in its line, unless its rise is over. Says whether it asks for an answer.
+    /// Words an excerpt, unless its rise is over. Says whether it asks for an answer.
     fn excerpt(
         &mut self,
         Context { now, routers, .. }: Context,
         shard: &mut Shard,
-        digest: Digest,
+        &Turn { key: digest, is_news, is_repeat, is_lacked }: &Turn,
         index: RouterIndex,
-        is_news: bool,
         most_samples: usize,
     ) -> Option<(Excerpt, bool)> {
         let router = &routers[index];
@@ -293,13 +291,14 @@ impl Forwarder {
         }
         let forwarded = rise.routers.get(&index)?;
         let (asks, is_blind) = (now >= forwarded.answered_at + ASK_MS, self.is_lossy || !rise.is_heard(now));
+        let is_behind = line.unsent_since().is_some_and(|since| now > since + REPEAT_MS);
         // A slow answer may be the first sign of loss, and what may yet name a flood must not wait for more.
         let is_whole = is_blind
             || is_news
                 && now >= rise.flooded_until
                 && rise.asked_at.is_some_and(|at| now >= at + 2 * REPEAT_MS)
-            || line.is_lacked(forwarded.sent_whole_at)
-            || now >= forwarded.sent_whole_at + WHOLE_AFTER_MS[0];
+            || is_lacked && (is_repeat || now < rise.flooded_until || !is_behind)
+            || now >= forwarded.sent_whole_at + WHOLE_AFTER_MS;
         if forwarded.draft.unsent_packets > 0.0 {
             rise.evidence_at = now;
         }
@@ -320,7 +319,7 @@ impl Forwarder {
         }
         let excerpt = Excerpt {
             vantage: router.vantage,
-            serial: line.on_sent(digest, repeat_at).wrapping_add(self.counts_from as u16),
+            serial: line.on_sent(now, digest, is_whole, repeat_at).wrapping_add(self.counts_from as u16),
             key: key.prefix.into(),
             risen: rise.classes,
             lasts_ms: (rise.live_until - now) as u16,
@@ -375,9 +374,10 @@ impl Forwarder {
         let now = context.now;
         self.loss.on_answered();
         self.questions.extend(&answer.questions);
+        let written_at = now - Ms::from((now as u32).wrapping_sub(answer.written_at));
         for router in answer.lacking.iter().filter_map(|&vantage| context.routers.index_of(vantage)) {
             let line = self.lines.get_mut(usize::from(router));
-            line.into_iter().for_each(|line| line.on_lacked(now, next_multiple(now, REPEAT_MS)));
+            line.into_iter().for_each(|line| line.on_lacked(written_at, next_multiple(now, REPEAT_MS)));
         }
         for flood in &answer.floods {
             let selector = Selector { victim: flood.victim.into(), classes: flood.classes, mark: flood.mark };
@@ -416,7 +416,7 @@ impl Forwarder {
         let is_part = |rise: &&mut Rise| rise.classes | classes == classes && now >= rise.flooded_until;
         if let Some(rise) = self.rises.get_mut(&key).filter(is_part) {
             rise.live_until = now;
-            rise.routers.keys().for_each(|&router| _ = self.lines[usize::from(router)].leave(key));
+            rise.routers.keys().for_each(|&router| self.lines[usize::from(router)].leave(key));
         }
     }
 
@@ -426,11 +426,8 @@ impl Forwarder {
         let was_heard = rise.is_heard(now);
         (rise.answered_at, rise.asked_at) = (now, None);
         let routers = rise.asker.filter(|_| was_heard).map_or(0..=RouterIndex::MAX, |asker| asker..=asker);
-        for (&router, forwarded) in rise.routers.range(routers).filter(|_| !self.is_lossy) {
-            let line = &mut self.lines[usize::from(router)];
-            if !line.is_lacked(forwarded.sent_whole_at) {
-                line.repeat_at(key, rise.next_question_at(now, router));
-            }
+        for (&router, _) in rise.routers.range(routers).filter(|_| !self.is_lossy) {
+            self.lines[usize::from(router)].repeat_at(key, rise.next_question_at(now, router));
         }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 
 use crate::chance::Digest;
-use crate::time::{LONG_AGO, Ms};
+use crate::time::Ms;
 
 #[derive(Clone, Copy)]
 enum Lane {
@@ -16,8 +16,20 @@ enum Lane {
     Repeats,
 }
 
-/// The lanes take turns, so none is starved.
-const TURNS: [Lane; 4] = [Lane::News, Lane::Unsent, Lane::News, Lane::Repeats];
+/// The lanes take turns, so none is starved. A repeat is several times as long as the others.
+const TURNS: [Lane; 9] = {
+    use Lane::*;
+    [News, Unsent, News, Unsent, News, Unsent, News, Unsent, Repeats]
+};
+
+/// An excerpt whose turn it is.
+pub struct Turn {
+    pub key: Digest,
+    pub is_news: bool,
+    pub is_repeat: bool,
+    /// Whether a judge waits for the whole of it.
+    pub is_lacked: bool,
+}
 
 #[derive(Default)]
 pub struct Line {
@@ -25,7 +37,9 @@ pub struct Line {
     lanes: [BTreeSet<(Ms, Digest)>; 3],
     turn: usize,
     announced: usize,
-    lacked_at: Option<Ms>,
+    /// How many excerpts a judge waits for, and when one of those was last sent.
+    lacked: usize,
+    repaired_at: Option<Ms>,
     /// How many excerpts it has sent. It wraps.
     pub serial: u16,
 }
@@ -36,6 +50,7 @@ struct Place {
     ranks: [Option<Ms>; 3],
     /// Whether a judge that has lost nothing counts it among the router's excerpts.
     is_announced: bool,
+    is_lacked: bool,
 }
 
 impl Line {
@@ -57,20 +72,21 @@ impl Line {
         self.rank(key, Lane::News, |_| Some(-Ms::from((packets as u64).max(1).ilog2())));
     }
 
+    /// It never puts off one that a judge waits for.
     pub fn repeat_at(&mut self, key: Digest, due: Ms) {
-        self.rank(key, Lane::Repeats, |_| Some(due));
+        let is_lacked = self.places.get(&key).is_some_and(|place| place.is_lacked);
+        self.rank(key, Lane::Repeats, |before| before.filter(|&it| is_lacked && it < due).or(Some(due)));
     }
 
-    /// A judge has lost some of its excerpts. All are repeated whole, by the time that is `due`.
-    pub fn on_lacked(&mut self, now: Ms, due: Ms) {
-        self.lacked_at = Some(now);
-        while let Some(&(_, key)) = self.lanes[Lane::Repeats as usize].last().filter(|(at, _)| *at > due) {
-            self.repeat_at(key, due);
+    /// A judge lacked some excerpts as of the page that was `written_at` that time. All are repeated, unless that was done
+    /// later or is still going on.
+    pub fn on_lacked(&mut self, written_at: Ms, due: Ms) {
+        if self.lacked > 0 || Some(written_at) < self.repaired_at {
+            return;
         }
-    }
-
-    pub fn is_lacked(&self, sent_whole_at: Ms) -> bool {
-        self.lacked_at.unwrap_or(LONG_AGO) >= sent_whole_at
+        self.lacked = self.places.len();
+        self.places.values_mut().for_each(|place| place.is_lacked = true);
+        Vec::from_iter(self.places.keys().copied()).into_iter().for_each(|key| self.repeat_at(key, due));
     }
 
     /// How many are ready to be sent, counting no further than `most` in each lane.
@@ -79,33 +95,38 @@ impl Line {
         count(Lane::News).max(count(Lane::Unsent)).max(count(Lane::Repeats))
     }
 
-    /// Takes the next excerpt out of the line, and says whether it has news. Unsent samples that are no news go once
-    /// they came before `gathered_until`.
-    pub fn take(&mut self, now: Ms, gathered_until: Ms) -> Option<(Digest, bool)> {
+    /// The excerpt must then be sent, or leave. Unsent samples that are no news go once they came before `gathered_until`.
+    pub fn next_turn(&mut self, now: Ms, gathered_until: Ms) -> Option<Turn> {
         let mut turns = (1..=TURNS.len()).map(|step| (self.turn + step) % TURNS.len());
         let (turn, key) =
             turns.find_map(|turn| Some((turn, self.ready_in(TURNS[turn], now, gathered_until).next()?)))?;
         self.turn = turn;
-        Some((key, self.leave(key)))
+        let Place { ranks, is_lacked, .. } = self.places[&key];
+        let (is_news, is_repeat) =
+            (ranks[Lane::News as usize].is_some(), matches!(TURNS[turn], Lane::Repeats));
+        Some(Turn { key, is_news, is_repeat, is_lacked })
     }
 
-    /// Puts back one that was taken, and gives its serial number.
-    pub fn on_sent(&mut self, key: Digest, repeat_at: Ms) -> u16 {
-        self.places.insert(key, Place { is_announced: true, ..Place::default() });
-        self.announced += 1;
+    /// Gives its serial number.
+    pub fn on_sent(&mut self, now: Ms, key: Digest, is_whole: bool, repeat_at: Ms) -> u16 {
+        let place = self.places.entry(key).or_default();
+        self.announced += usize::from(!std::mem::replace(&mut place.is_announced, true));
+        if is_whole && std::mem::take(&mut place.is_lacked) {
+            (self.lacked, self.repaired_at) = (self.lacked - 1, Some(now));
+        }
+        [Lane::News, Lane::Unsent].into_iter().for_each(|lane| self.rank(key, lane, |_| None));
         self.repeat_at(key, repeat_at);
         self.serial = self.serial.wrapping_add(1);
         self.serial
     }
 
-    /// Says whether it had news.
-    pub fn leave(&mut self, key: Digest) -> bool {
+    pub fn leave(&mut self, key: Digest) {
         let place = self.places.remove(&key).unwrap_or_default();
         self.announced -= usize::from(place.is_announced);
+        self.lacked -= usize::from(place.is_lacked);
         for (lane, rank) in self.lanes.iter_mut().zip(place.ranks) {
             rank.into_iter().for_each(|rank| _ = lane.remove(&(rank, key)));
         }
-        place.ranks[Lane::News as usize].is_some()
     }
 
     fn ready_in(&self, lane: Lane, now: Ms, gathered_until: Ms) -> impl Iterator<Item = Digest> {

@@ -243,6 +243,8 @@ pub struct WeighedPage {
     pub(super) questions: Vec<Question>,
     /// The routers whose excerpts must all be repeated, since the judge has lost some.
     pub(super) lacking: Vec<VantageId>,
+    /// As in the page that it answers.
+    pub(super) written_at: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -52,7 +52,7 @@ impl Origin {
         let (gap_ms, own_gap_ms) =
             (self.at - last.at, Ms::from(self.written_at.wrapping_sub(last.written_at).cast_signed()));
         match self.sender == last.sender && (gap_ms - own_gap_ms).abs() < RESTART_MS {
-            true => (own_gap_ms > 0).then_some(Unseen::SentWithin(own_gap_ms)),
+            true => (own_gap_ms >= 0).then_some(Unseen::SentWithin(own_gap_ms)),
             false => {
                 (self.at >= kept_up_until + TAKEOVER_MS).then_some(Unseen::After(last.at + TWINS_DIFFER_MS))
             }

@@ -208,8 +208,18 @@ fn has_risen(window: &Window, class: Class) -> bool {
     has_risen_in_quiet_areas(window, class)
         || policy.can_flood(class)
             && floor_s >= policy.least_floor_s(class) * window.seconds()
-            && rise_nats(counts.clone(), expected, 0, window.liars) >= PROMISING_NATS
+            && rise_nats(counts.clone(), expected, 0, window.liars) >= promising_nats(window, class)
             && outweighs_a_lull(window, class, counts, expected)
+}
+
+/// A sender that hears most of a group can wait for its share of the evidence that the judge will demand.
+fn promising_nats(window: &Window, class: Class) -> f32 {
+    let least_demanding = match class {
+        Class::Udp | Class::Service => Shape::Spray(0),
+        Class::Head | Class::Tail => Shape::Amplified,
+        _ => Shape::Only(class),
+    };
+    PROMISING_NATS.max(window.of.key.policy().share * Demand::of(least_demanding).nats)
 }
 
 /// Hundreds of blocks have standing traffic of the classes that services send, and a young baseline may be a lull in any
@@ -226,7 +236,7 @@ fn outweighs_a_lull(
     }
     let samples = counts.clone().map(|count| count.samples).sum();
     let expected = trimmed(counts.map(|count| count.expected), window.liars) + shared;
-    difference_nats(samples, expected, learned_s(window) / window.seconds()) >= PROMISING_NATS
+    difference_nats(samples, expected, learned_s(window) / window.seconds()) >= promising_nats(window, class)
 }
 
 /// While a baseline is made of few samples, many areas are quiet by chance. So each may have had two more.
