@@ -1,6 +1,6 @@
 //! The sender's side: which excerpts there are, and when each is sent.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use floodwatch_model::run::Handover;
 use floodwatch_model::time::Mono;
@@ -16,6 +16,7 @@ use super::rise::{
     ANSWER_LASTS_MS, ASK_MS, Forwarded, REPEAT_MS, Rise, UNANSWERED_REPEAT_MS, next_blind_repeat_at,
     next_multiple,
 };
+use super::round::Round;
 use super::thinning::Held;
 use crate::chance::{Dice, Digest, Digester};
 use crate::classes::ClassSet;
@@ -47,9 +48,9 @@ const ROUND_SHARE: usize = 4;
 
 pub struct Forwarder {
     rises: FxHashMap<Digest, Rise>,
-    /// By router. Routers take turns, so a liar's decoys crowd out only its own excerpts.
+    /// By router.
     lines: Vec<Line>,
-    last_line: usize,
+    last_line: RouterIndex,
     questions: BTreeSet<Question>,
     /// The rises that last longer than the judges have been told.
     extended: BTreeSet<Digest>,
@@ -253,22 +254,16 @@ impl Forwarder {
             return;
         }
         let room = pages * SAMPLES_PER_PAGE;
-        let (now, gathered_until) = (context.now, next_multiple(context.now, REPEAT_MS) - REPEAT_MS);
-        let ready = self.lines.iter().map(|line| line.ready(now, gathered_until, room / FEWEST_SAMPLES));
-        let mut waiting: VecDeque<_> = ready.enumerate().filter(|&(_, ready)| ready > 0).collect();
-        let ready: usize = waiting.iter().map(|&(_, ready)| ready).sum();
-        let samples_each = ((room / ROUND_SHARE).max(SAMPLES_PER_PAGE) / ready.max(1)).max(FEWEST_SAMPLES);
-        waiting.rotate_left(waiting.partition_point(|&(line, _)| line <= self.last_line));
+        let mut round = Round::new(context.now, &self.lines, self.last_line, room / FEWEST_SAMPLES);
+        let samples_each =
+            ((room / ROUND_SHARE).max(SAMPLES_PER_PAGE) / round.ready.max(1)).max(FEWEST_SAMPLES);
         while pager.sent < pages
-            && let Some(next @ (line, _)) = waiting.pop_front()
+            && let Some((router, turn)) = round.next(&mut self.lines, &mut self.last_line)
         {
-            let Some(turn) = self.lines[line].next_turn(now, gathered_until) else { continue };
-            match self.excerpt(context, shard, &turn, line as RouterIndex, samples_each) {
+            match self.excerpt(context, shard, &turn, router, samples_each) {
                 Some((excerpt, asks)) => pager.push(&Item::Excerpt(excerpt), turn.is_news, asks),
-                None => self.lines[line].leave(turn.key),
+                None => self.lines[usize::from(router)].leave(turn.key),
             }
-            self.last_line = line;
-            waiting.push_back(next);
         }
     }
 
@@ -291,7 +286,7 @@ impl Forwarder {
         }
         let forwarded = rise.routers.get(&index)?;
         let (asks, is_blind) = (now >= forwarded.answered_at + ASK_MS, self.is_lossy || !rise.is_heard(now));
-        let is_behind = line.unsent_since().is_some_and(|since| now > since + REPEAT_MS);
+        let is_behind = line.behind_since(now).is_some();
         // A slow answer may be the first sign of loss, and what may yet name a flood must not wait for more.
         let is_whole = is_blind
             || is_news

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 
+use super::rise::REPEAT_MS;
 use crate::chance::Digest;
 use crate::time::Ms;
 
@@ -63,6 +64,11 @@ impl Line {
         self.lanes[Lane::Unsent as usize].first().map(|&(since, _)| since)
     }
 
+    /// The same, if that is longer than samples gather.
+    pub fn behind_since(&self, now: Ms) -> Option<Ms> {
+        self.unsent_since().filter(|&since| now > since + REPEAT_MS)
+    }
+
     /// The excerpt has something that has never been sent.
     pub fn add_unsent(&mut self, key: Digest, now: Ms) {
         self.rank(key, Lane::Unsent, |since| since.or(Some(now)));
@@ -101,10 +107,22 @@ impl Line {
         let (turn, key) =
             turns.find_map(|turn| Some((turn, self.ready_in(TURNS[turn], now, gathered_until).next()?)))?;
         self.turn = turn;
+        Some(self.turn_of(key, TURNS[turn]))
+    }
+
+    /// A turn out of order, for what has waited longest.
+    pub fn oldest_turn(&self) -> Option<Turn> {
+        self.lanes[Lane::Unsent as usize].first().map(|&(_, key)| self.turn_of(key, Lane::Unsent))
+    }
+
+    fn turn_of(&self, key: Digest, lane: Lane) -> Turn {
         let Place { ranks, is_lacked, .. } = self.places[&key];
-        let (is_news, is_repeat) =
-            (ranks[Lane::News as usize].is_some(), matches!(TURNS[turn], Lane::Repeats));
-        Some(Turn { key, is_news, is_repeat, is_lacked })
+        Turn {
+            key,
+            is_news: ranks[Lane::News as usize].is_some(),
+            is_repeat: matches!(lane, Lane::Repeats),
+            is_lacked,
+        }
     }
 
     /// Gives its serial number.

@@ -24,6 +24,7 @@ mod pager;
 mod progress;
 mod received;
 mod rise;
+mod round;
 #[cfg(test)]
 mod tests;
 mod thinning;
