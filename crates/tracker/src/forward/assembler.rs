@@ -1,6 +1,6 @@
 //! The judge's side: it turns excerpts, which repeat and may be lost, back into samples, baselines and watermarks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
@@ -11,6 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::carriers::Questions;
 use super::forwarder::TAIL_MS;
 use super::holdings::{Holding, Holdings, TAKEOVER_MS};
+use super::order::{Arrival, Order};
 use super::page::{
     Excerpt, FloodSelector, Item, Judgment, KeyBaseline, Progress, SamplesPage, Weighed, WeighedPage,
 };
@@ -39,6 +40,9 @@ pub struct Assembler {
     pub tracker: Tracker,
     keys: FxHashMap<Digest, BTreeMap<RouterIndex, Received>>,
     routers: Vec<Holdings>,
+    orders: BTreeMap<Sender, Order>,
+    /// The senders that have pages waiting for earlier ones.
+    disordered: BTreeSet<Sender>,
     /// The keys that have gained or lost a router's baseline since the last poll.
     revised: FxHashSet<Digest>,
     /// Those whose routers have only learned a little more. They can wait.
@@ -56,6 +60,8 @@ impl Assembler {
             tracker,
             keys,
             routers: Vec::new(),
+            orders: BTreeMap::new(),
+            disordered: BTreeSet::new(),
             revised,
             drifted: FxHashSet::default(),
             questions,
@@ -68,9 +74,30 @@ impl Assembler {
     pub fn on_page(&mut self, now: Mono, sender: Sender, written: Mono, page: &SamplesPage) {
         self.routers.resize_with(self.tracker.routers_mut(now).len(), Holdings::default);
         let origin = Origin { sender, at: millis(written.min(now)), written_at: page.written_at };
+        match self.orders.entry(sender).or_insert_with(|| Order::from(page)).on_page(
+            millis(now),
+            origin,
+            page,
+        ) {
+            Arrival::InOrder => self.take_in_order(now, origin, page),
+            // No sample waits for an earlier page.
+            arrival => page.excerpts().for_each(|excerpt| _ = self.on_excerpt(now, origin, arrival, excerpt)),
+        }
+        self.take_waiting(now, sender);
+    }
+
+    fn take_waiting(&mut self, now: Mono, sender: Sender) {
+        while let Some((origin, page)) = self.orders.get_mut(&sender).and_then(|it| it.take_due(millis(now)))
+        {
+            self.take_in_order(now, origin, &page);
+        }
+        self.disordered.extend(self.orders[&sender].has_waiting().then_some(sender));
+    }
+
+    fn take_in_order(&mut self, now: Mono, origin: Origin, page: &SamplesPage) {
         for item in &page.items {
             match item {
-                Item::Excerpt(excerpt) => _ = self.on_excerpt(now, origin, excerpt),
+                Item::Excerpt(excerpt) => _ = self.on_excerpt(now, origin, Arrival::InOrder, excerpt),
                 Item::Progress(progress) => self.on_progress(now, origin, *progress),
                 &Item::Extension { key, lasts_ms } => self.on_extension(origin, key.into(), lasts_ms.into()),
                 &Item::Reply { question, carries } => {
@@ -82,14 +109,17 @@ impl Assembler {
     }
 
     /// None if it is passed over.
-    fn on_excerpt(&mut self, now: Mono, origin: Origin, excerpt: &Excerpt) -> Option<()> {
+    fn on_excerpt(&mut self, now: Mono, origin: Origin, arrival: Arrival, excerpt: &Excerpt) -> Option<()> {
         let routers = self.tracker.routers_mut(now);
         let index = routers.index_of(excerpt.vantage).filter(|&index| routers[index].is_in_service())?;
         let state = &mut self.routers[usize::from(index)];
         let follower = state.senders.entry(origin.sender).or_default();
-        follower.on_excerpt(origin.at, excerpt.serial);
+        if arrival == Arrival::InOrder {
+            follower.on_excerpt(origin.at, excerpt.serial);
+        }
+        let losses = follower.losses.wrapping_sub((arrival == Arrival::Overtaken).into());
         let lasts_until = origin.at + Ms::from(excerpt.lasts_ms);
-        let holding = Holding { sender: origin.sender, losses: follower.losses, lasts_until };
+        let holding = Holding { sender: origin.sender, losses, lasts_until };
         if excerpt.baseline.as_ref().is_some_and(|it| it.exposure_s == 0)
             && state.has_warmer_twin(origin.sender, origin.at)
         {
@@ -112,7 +142,9 @@ impl Assembler {
             || Received { origin, ahead: Vec::new(), baseline: KeyBaseline::default(), floods: Vec::new() };
         let received = self.keys.entry(digest).or_default().entry(index).or_insert_with(first);
         let entries = received.unseen_entries(origin, unseen, index, excerpt)?;
-        if excerpt.baseline.is_some() || state.is_continued_by(received.origin.at, digest, holding) {
+        if excerpt.baseline.is_some()
+            || arrival == Arrival::InOrder && state.is_continued_by(received.origin.at, digest, holding)
+        {
             state.excerpts.remove(&(received.origin.at, digest));
             state.excerpts.insert((origin.at, digest), holding);
             received.origin = origin;
@@ -185,8 +217,7 @@ impl Assembler {
     /// Adds what the tracker has made of the page's excerpts so far.
     pub fn answer(&mut self, page: &SamplesPage, answer: &mut WeighedPage) {
         let (context, shard) = self.tracker.parts();
-        for item in &page.items {
-            let &Item::Excerpt(Excerpt { vantage, key: net, .. }) = item else { continue };
+        for &Excerpt { vantage, key: net, .. } in page.excerpts() {
             let digest = shard.keys.digester.of(net.into());
             let Some((id, index)) = shard.keys.find_digest(digest).zip(context.routers.index_of(vantage))
             else {
@@ -226,6 +257,7 @@ impl Assembler {
     /// In place of [`Tracker::poll`].
     pub fn poll(&mut self, now: Mono, ids: &mut RunIds, mut emit: impl FnMut(Report)) {
         let mut reports = Vec::new();
+        std::mem::take(&mut self.disordered).into_iter().for_each(|sender| self.take_waiting(now, sender));
         if millis(now) >= self.next_upkeep_at {
             if millis(now) / DRIFT_MS > (self.next_upkeep_at - UPKEEP_MS) / DRIFT_MS {
                 self.revised.extend(self.drifted.drain());

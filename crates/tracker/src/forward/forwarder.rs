@@ -68,11 +68,13 @@ pub struct Forwarder {
     /// Where its serial numbers and its counts of missed time start. After a restart they then seem to have leapt, so no
     /// judge takes the time in between for heard.
     counts_from: u32,
+    page_number: u32,
     dice: Dice,
 }
 
 impl Forwarder {
     pub fn new(seed: u64) -> Self {
+        let counts_from = Digester { seed }.of(Prefix::default()) as u32;
         Self {
             rises: FxHashMap::default(),
             lines: Vec::new(),
@@ -88,7 +90,8 @@ impl Forwarder {
             news_at: LONG_AGO,
             loss: Loss::default(),
             is_lossy: false,
-            counts_from: Digester { seed }.of(Prefix::default()) as u32,
+            counts_from,
+            page_number: counts_from,
             dice: Dice { state: seed },
         }
     }
@@ -126,7 +129,7 @@ impl Forwarder {
             self.sweep(context, shard);
         }
         if now >= self.next_round_at && pages > 0 {
-            let mut pager = Pager::new(now, send);
+            let mut pager = Pager::new(now, self.page_number, send);
             self.write_extensions(now, shard, pages, &mut pager);
             self.write_excerpts(context, shard, pages, &mut pager);
             while pager.sent < pages
@@ -138,6 +141,7 @@ impl Forwarder {
             if pager.finish() > 0 {
                 self.next_round_at = now + ROUND_MS;
             }
+            self.page_number = pager.number;
             (0..pager.asked).for_each(|_| self.loss.on_asked());
         }
     }

@@ -19,6 +19,7 @@ mod forwarder;
 mod holdings;
 mod line;
 mod loss;
+mod order;
 mod page;
 mod pager;
 mod progress;

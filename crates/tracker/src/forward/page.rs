@@ -19,7 +19,7 @@ use crate::time::{LATEST_MS, Ms};
 /// So many of a key's levels of length are listed. The rest are taken to be as high as the highest of those.
 pub const LISTED_LENGTHS: usize = 4;
 /// The most that a page takes with one excerpt that has no samples.
-const MOST_FIXED_BYTES: usize = 136 + Class::ALL.len();
+const MOST_FIXED_BYTES: usize = 140 + Class::ALL.len();
 /// The most that a sample takes, apart from its destination.
 const MOST_SAMPLE_BYTES: usize = 21;
 /// A sample's span and lead take two bytes up to here.
@@ -30,6 +30,8 @@ pub const LONGEST_SPAN_MS: u16 = (1 << 14) - 1;
 pub struct SamplesPage {
     /// By the sender's monotonic clock. It only tells which samples an earlier page has had.
     pub(super) written_at: u32,
+    /// It counts the sender's pages of samples, and wraps.
+    pub(super) number: u32,
     pub(super) items: Vec<Item>,
 }
 
@@ -215,7 +217,8 @@ impl SamplesPage {
     /// `routers` are those that the sender speaks for, sorted. Its roster can be a revision ahead or behind, so what
     /// it says of others is passed over.
     pub fn read(body: &[u8], routers: &[VantageId]) -> Result<Self, DropReason> {
-        let (&written_at, mut rest) = body.split_first_chunk().ok_or(DropReason::Malformed)?;
+        let (&written_at, rest) = body.split_first_chunk().ok_or(DropReason::Malformed)?;
+        let (&number, mut rest) = rest.split_first_chunk().ok_or(DropReason::Malformed)?;
         let mut items = Vec::new();
         while !rest.is_empty() {
             let item: Item;
@@ -225,12 +228,18 @@ impl SamplesPage {
             }
             items.extend(item.vantage().is_none_or(|it| routers.binary_search(&it).is_ok()).then_some(item));
         }
-        Ok(Self { written_at: u32::from_le_bytes(written_at), items })
+        Ok(Self { written_at: u32::from_le_bytes(written_at), number: u32::from_le_bytes(number), items })
+    }
+
+    pub(super) fn excerpts(&self) -> impl Iterator<Item = &Excerpt> {
+        self.items
+            .iter()
+            .filter_map(|item| if let Item::Excerpt(excerpt) = item { Some(excerpt) } else { None })
     }
 
     /// The start of a body, to which items are appended.
-    pub(super) fn head(now: Ms) -> Vec<u8> {
-        (now as u32).to_le_bytes().into()
+    pub(super) fn head(now: Ms, number: u32) -> Vec<u8> {
+        [now as u32, number].map(u32::to_le_bytes).concat()
     }
 }
 

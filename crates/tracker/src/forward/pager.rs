@@ -14,6 +14,8 @@ pub struct Outgoing<'a> {
 
 pub struct Pager<F> {
     now: Ms,
+    /// That of the next page.
+    pub number: u32,
     body: Vec<u8>,
     is_urgent: bool,
     asks_for_answer: bool,
@@ -24,8 +26,17 @@ pub struct Pager<F> {
 }
 
 impl<F: FnMut(Outgoing)> Pager<F> {
-    pub fn new(now: Ms, send: F) -> Self {
-        Self { now, body: Vec::new(), is_urgent: false, asks_for_answer: false, sent: 0, asked: 0, send }
+    pub fn new(now: Ms, number: u32, send: F) -> Self {
+        Self {
+            now,
+            number,
+            body: Vec::new(),
+            is_urgent: false,
+            asks_for_answer: false,
+            sent: 0,
+            asked: 0,
+            send,
+        }
     }
 
     pub fn push(&mut self, item: &Item, is_urgent: bool, asks_for_answer: bool) {
@@ -35,7 +46,8 @@ impl<F: FnMut(Outgoing)> Pager<F> {
             self.finish();
         }
         if self.body.is_empty() {
-            self.body = SamplesPage::head(self.now);
+            self.body = SamplesPage::head(self.now, self.number);
+            self.number = self.number.wrapping_add(1);
         }
         self.body.extend_from_slice(bytes);
         self.is_urgent |= is_urgent;

@@ -45,7 +45,9 @@ fn held(class: Class, at: Ms, length: u16) -> Held {
 }
 
 fn body(written_at: Ms, items: &[Item]) -> Vec<u8> {
-    items.iter().fold(SamplesPage::head(written_at), |body, item| postcard::to_extend(item, body).unwrap())
+    items.iter().fold(SamplesPage::head(written_at, written_at as u32 / 10), |body, item| {
+        postcard::to_extend(item, body).unwrap()
+    })
 }
 
 /// `figure` gives each number, up to the most that is well formed.
@@ -233,7 +235,8 @@ fn the_luckiest_of_many_lone_vantages_do_not_add_up_to_a_rise() {
                 };
                 let item =
                     if now < 400_000 { Item::Progress(progress) } else { Item::Excerpt(lucky(vantage)) };
-                let page = SamplesPage { written_at: now as u32, items: vec![item] };
+                let page =
+                    SamplesPage { written_at: now as u32, number: now as u32 / 500, items: vec![item] };
                 assembler.on_page(mono(now), Sender::Vantage(vantage), mono(now), &page);
             }
             assembler
