@@ -27,7 +27,7 @@ const PROMISING_NATS: f32 = 6.0;
 /// How often a key that is forwarded is tested again.
 pub const RETEST_MS: Ms = 1000;
 
-/// So many of a block's latest samples show whether a key stands apart from the carpet on it.
+/// So many of a block's latest samples show whether a host stands apart from the carpet on it.
 const TELLING_SAMPLES: usize = 1024;
 
 pub enum Tapped {
@@ -83,12 +83,13 @@ impl Shard {
         work
     }
 
-    /// The named carpets of which the key has no more than its even share. Their own keys forward those samples, and
+    /// The named carpets of which a host has no more than its even share. Their own keys forward those samples, and
     /// thousands of hosts must not send them again.
     fn carpets_that_explain(&self, now: Ms, id: KeyId, risen: ClassSet) -> Vec<Selector> {
         let Key { prefix, listed, .. } = self.keys[id];
         let blocks = || self.keys.around(prefix, listed.length).map(|block| &self.keys[block]);
-        let Some(narrowest) = (!risen.is_empty()).then(|| blocks().next()).flatten() else {
+        let Some(narrowest) = (prefix.is_host() && !risen.is_empty()).then(|| blocks().next()).flatten()
+        else {
             return Vec::new();
         };
         let stands_apart = |carpet: &Selector| {
@@ -114,9 +115,9 @@ impl Shard {
             .collect()
     }
 
-    /// Has the keys inside a carpet tested again with their next samples, and gives them.
+    /// Has the hosts inside a carpet tested again with their next samples, and gives them.
     pub fn retest_within(&mut self, carpet: Prefix) -> Vec<Digest> {
-        let ids = Vec::from_iter(self.keys.within(carpet).filter(|&id| self.keys[id].prefix != carpet));
+        let ids = Vec::from_iter(self.keys.within(carpet).filter(|&id| self.keys[id].prefix.is_host()));
         ids.iter().for_each(|&id| self.keys[id].rise.forwarded.0 = LONG_AGO);
         ids.into_iter().map(|id| self.keys.digester.of(self.keys[id].prefix)).collect()
     }
