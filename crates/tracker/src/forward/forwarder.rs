@@ -1,6 +1,7 @@
 //! The sender's side: which excerpts there are, and when each is sent.
 
 use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 
 use floodwatch_model::run::Handover;
 use floodwatch_model::time::Mono;
@@ -169,7 +170,7 @@ impl Forwarder {
         rise.classes |= classes;
         // The baselines that were sent say too little of the new class.
         for forwarded in rise.routers.values_mut() {
-            forwarded.sent_whole_at = forwarded.sent_whole_at.min(now - WHOLE_AFTER_MS[0]);
+            forwarded.sent_whole_at = forwarded.sent_whole_at.min(now - WHOLE_AFTER_MS);
         }
         self.news_at = now;
         // A router that has lost its usual traffic counts too, or a failover would look like a rise.
@@ -381,10 +382,7 @@ impl Forwarder {
         for flood in &answer.floods {
             let selector = Selector { victim: flood.victim.into(), classes: flood.classes, mark: flood.mark };
             if shard.keep_from_learning(context, selector) && !selector.victim.is_host() {
-                shard
-                    .retest_within(selector.victim)
-                    .into_iter()
-                    .for_each(|key| self.withdraw(now, key, flood.classes));
+                self.withdraw_hosts(now, shard, &selector);
             }
         }
         for weighed in &answer.excerpts {
@@ -410,12 +408,17 @@ impl Forwarder {
         }
     }
 
-    /// Ends a rise that may only be a part of a carpet of these classes.
-    fn withdraw(&mut self, now: Ms, key: Digest, classes: ClassSet) {
-        let is_part = |rise: &&mut Rise| rise.classes | classes == classes && now >= rise.flooded_until;
-        if let Some(rise) = self.rises.get_mut(&key).filter(is_part) {
-            rise.live_until = now;
-            rise.routers.keys().for_each(|&router| self.lines[usize::from(router)].leave(key));
+    /// Ends the rises that may only be parts of a carpet.
+    fn withdraw_hosts(&mut self, now: Ms, shard: &mut Shard, carpet: &Selector) {
+        let is_part =
+            |rise: &Rise| rise.classes | carpet.classes == carpet.classes && now >= rise.flooded_until;
+        for key in shard.forwarded_hosts_in(carpet.victim) {
+            if let Entry::Occupied(rise) = self.rises.entry(key)
+                && is_part(rise.get())
+            {
+                rise.remove().routers.keys().for_each(|&router| self.lines[usize::from(router)].leave(key));
+                shard.leave_to_carpet(key, carpet);
+            }
         }
     }
 

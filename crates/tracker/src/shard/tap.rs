@@ -66,11 +66,12 @@ impl Shard {
         if !carpets.is_empty() {
             let rest = promising_classes(&weighing, classes, windows, &carpets);
             (classes, work) = (rest.0, work + rest.1);
+            self.keys[id].log.take(&mut self.room, |entry| carpets.iter().any(|it| it.selects(entry)));
         }
         if classes.is_empty() {
             return work;
         }
-        let (digest, key) = (self.keys.digester.of(key.prefix), &mut self.keys[id]);
+        let (digest, key) = (self.keys.digester.of(self.keys[id].prefix), &mut self.keys[id]);
         key.rise.forwarded = (now, passed | classes);
         self.tapped.push(Tapped::Risen { key: digest, classes });
         if !std::mem::replace(&mut key.is_forwarded, true) {
@@ -115,11 +116,18 @@ impl Shard {
             .collect()
     }
 
-    /// Has the hosts inside a carpet tested again with their next samples, and gives them.
-    pub fn retest_within(&mut self, carpet: Prefix) -> Vec<Digest> {
-        let ids = Vec::from_iter(self.keys.within(carpet).filter(|&id| self.keys[id].prefix.is_host()));
-        ids.iter().for_each(|&id| self.keys[id].rise.forwarded.0 = LONG_AGO);
-        ids.into_iter().map(|id| self.keys.digester.of(self.keys[id].prefix)).collect()
+    pub fn forwarded_hosts_in(&self, carpet: Prefix) -> Vec<Digest> {
+        let keys = self.keys.within(carpet).map(|id| &self.keys[id]);
+        keys.filter(|key| key.is_forwarded && key.prefix.is_host())
+            .map(|key| self.keys.digester.of(key.prefix))
+            .collect()
+    }
+
+    /// The host's samples so far are the carpet's, and it is tested again with its next.
+    pub fn leave_to_carpet(&mut self, key: Digest, carpet: &Selector) {
+        let Some(key) = self.keys.find_digest(key).map(|id| &mut self.keys[id]) else { return };
+        (key.is_forwarded, key.rise.forwarded.0) = (false, LONG_AGO);
+        key.log.take(&mut self.room, |entry| carpet.selects(entry));
     }
 
     pub fn stop_tapping(&mut self, key: Digest) {
