@@ -75,9 +75,7 @@ impl Caution {
         victims.first()?;
         victims.retain(|own| may_match(rule, own));
         Some(Field::ALL.map(|field| {
-            let mut values = Vec::from_iter(victims.iter().map(|own| field.value(&own.header).unwrap_or(0)));
-            values.sort_unstable();
-            let median = values.get(values.len() / 2).copied().unwrap_or(0);
+            let median = weighted_median(&victims, field);
             let common = &evidence.common_values[field as usize];
             let is_common = common.sure.contains(&median)
                 || (common.doubtful == Some(median) && self.overruled < evidence.liars);
@@ -95,10 +93,27 @@ impl Caution {
         routers.sort_by(|a, b| b.0.total_cmp(&a.0));
         let counted = Vec::from_iter(routers.iter().skip(self.overruled).flat_map(|(_, own)| *own).copied());
         // Liars could dilute the share with calm traffic that no rule matches.
-        let whole =
-            without_largest(by_router(&evidence.calm, |own| own.pps), self.overruled + evidence.liars);
-        if pps(&counted) > self.allowance * whole { counted } else { Vec::new() }
+        let exceeds = |size: fn(&Point) -> f64| {
+            let whole = without_largest(by_router(&evidence.calm, size), self.overruled + evidence.liars);
+            counted.iter().map(|own| size(own)).sum::<f64>() > self.allowance * whole
+        };
+        // A busy router's few samples may miss by chance what the quiet routers' many have shown.
+        let is_too_much = exceeds(|own| own.pps) || (!self.spares_ordinary && exceeds(|_| 1.0));
+        if is_too_much { counted } else { Vec::new() }
     }
+}
+
+/// By weight, since a liar that is not overruled has no more of that than an honest router, but may have more samples.
+fn weighted_median(points: &[&Point], field: Field) -> u16 {
+    let mut values =
+        Vec::from_iter(points.iter().map(|own| (field.value(&own.header).unwrap_or(0), own.pps)));
+    values.sort_by_key(|&(value, _)| value);
+    let mut half = values.iter().map(|(_, pps)| pps).sum::<f64>() / 2.0;
+    let is_middle = |&(_, pps): &(u16, f64)| {
+        half -= pps;
+        half <= 0.0
+    };
+    values.into_iter().find(is_middle).map_or(0, |(value, _)| value)
 }
 
 /// A packet whose flags the export does not give may have had any.
