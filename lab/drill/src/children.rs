@@ -65,10 +65,6 @@ impl Child {
         self.process.id()
     }
 
-    pub fn stdout(&mut self) -> Option<std::process::ChildStdout> {
-        self.process.stdout.take()
-    }
-
     /// Does nothing once the process has ended, when its id may be another's.
     pub fn signal(&mut self, signal: Signal) {
         if self.ended().is_none() {
