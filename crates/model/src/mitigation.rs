@@ -62,11 +62,22 @@ pub enum OrderKind {
     Resume,
     /// Put a Flowspec `rule` in force for `prefix`, attacked or not.
     Filter,
+    /// The traffic to `prefix` that the `rule` matches is no attack. Detection ignores it.
+    Expect,
+    /// `attack` is a false alarm. If it is open, its traffic is expected too.
+    Dismiss,
+    /// A `note` on `attack`, open or ended.
+    Note,
 }
 
 impl OrderKind {
     pub fn has_rule(self) -> bool {
-        self == Self::Filter
+        matches!(self, Self::Filter | Self::Expect)
+    }
+
+    /// Whether it belongs to an attack's record, and so may come after that has ended.
+    pub fn is_remark(self) -> bool {
+        matches!(self, Self::Dismiss | Self::Note)
     }
 
     /// What it puts in force by itself.

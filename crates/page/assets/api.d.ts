@@ -187,7 +187,7 @@ interface Vantage {
 
 type Coverage = Record<"roster" | "late" | "silent" | "abstaining" | "maintenance" | "suspect", number>;
 
-type OrderKind = "divert" | "blackhole" | "release" | "confirm" | "acknowledge" | "pause" | "resume" | "filter";
+type OrderKind = "divert" | "blackhole" | "release" | "confirm" | "acknowledge" | "pause" | "resume" | "filter" | "expect" | "dismiss" | "note";
 
 interface Rule {
   match: Record<string, string | number | boolean | null | undefined>;

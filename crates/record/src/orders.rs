@@ -4,15 +4,18 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::flowspec::{Match, Rule};
-use floodwatch_model::mitigation::OrderKind::{Blackhole, Confirm, Divert, Filter, Pause, Release, Resume};
+use floodwatch_model::mitigation::OrderKind::{
+    Blackhole, Confirm, Dismiss, Divert, Expect, Filter, Note, Pause, Release, Resume,
+};
 use floodwatch_model::mitigation::{Order, OrderKind, OrderPage};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
+use floodwatch_model::wire::expected::{Expected, MAX_EXPECTED};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-/// How many of the last orders the state holds, beside those that stand. The log keeps all.
+/// How many of the last orders the state holds, beside those that stand and as many remarks. The log keeps all.
 const MOST_KEPT: usize = 4_000;
 /// How many routes and rules may be in force by order. Controllers read the whole list several times a second.
 pub const MOST_ROUTES: usize = 1_000;
@@ -110,6 +113,8 @@ impl Orders {
                 needed.insert(kept.id);
             }
         }
+        let remarks = self.kept.iter().rev().filter(|kept| kept.given.kind.is_remark());
+        needed.extend(remarks.take(MOST_KEPT).map(|kept| kept.id));
         self.kept.retain(|kept| kept.id > last_old || needed.contains(&kept.id));
     }
 
@@ -144,7 +149,12 @@ impl Orders {
         let standing = self.kept.iter().filter(|kept| kept.binds(given.at, &is_open)).map(|kept| &kept.given);
         let alike = standing.clone().filter(|it| it.kind == given.kind || it.is_route() && given.is_route());
         let subjects: BTreeSet<_> = alike.map(|it| (it.prefix, &it.attack, it.filter())).collect();
-        subjects.len() < if given.is_route() { MOST_ROUTES } else { MOST_STANDING }
+        let most = match given.kind {
+            Expect => MAX_EXPECTED,
+            _ if given.is_route() => MOST_ROUTES,
+            _ => MOST_STANDING,
+        };
+        subjects.len() < most
             || subjects.contains(&(given.prefix, &given.attack, given.filter()))
             || standing.into_iter().any(|it| given.ends(it) || given.piece_of(it).is_some())
     }
@@ -199,6 +209,23 @@ impl Orders {
         self.kept.iter().map(move |kept| (kept.given.nonce, kept.to_order(), kept.binds(UnixMs(0), &is_open)))
     }
 
+    /// Oldest first, and by the log alone.
+    pub fn expected(&self) -> Vec<Expected> {
+        let expected = |Kept { id, given, .. }: &Kept| {
+            Some(Expected {
+                order: *id,
+                prefix: given.prefix?,
+                filter: given.filter()?,
+                until: given.until(),
+            })
+        };
+        self.kept
+            .iter()
+            .filter(|kept| kept.given.kind == Expect && kept.is_unended())
+            .filter_map(expected)
+            .collect()
+    }
+
     /// Those that have neither expired nor been ended.
     pub fn standing(&self, now: UnixMs, is_open: impl Fn(&AttackId) -> bool) -> OrderPage {
         let standing = self.kept.iter().filter(|kept| kept.binds(now, &is_open));
@@ -222,7 +249,9 @@ impl Given {
     fn ends(&self, earlier: &Self) -> bool {
         match (self.kind, earlier.kind) {
             (Divert | Blackhole, Divert | Blackhole) => self.prefix == earlier.prefix,
-            (Filter, Filter) => (self.prefix, self.filter()) == (earlier.prefix, earlier.filter()),
+            (Filter, Filter) | (Expect, Expect) => {
+                (self.prefix, self.filter()) == (earlier.prefix, earlier.filter())
+            }
             (Release, Divert | Blackhole | Filter | Release) => {
                 self.prefix.zip(earlier.prefix).is_some_and(|(own, theirs)| own.contains(&theirs))
             }
@@ -258,7 +287,7 @@ impl Marks {
 
 impl Kept {
     fn is_unended(&self) -> bool {
-        self.ended_by.is_none() && !self.marks.has_expired && self.given.kind != Resume
+        self.ended_by.is_none() && !self.marks.has_expired && !matches!(self.given.kind, Resume | Note)
     }
 
     fn stands(&self, now: UnixMs) -> bool {
@@ -269,9 +298,9 @@ impl Kept {
         self.is_unended() && self.given.until() <= at
     }
 
-    /// An order about an attack stands for as long as that is open.
+    /// An order about an attack stands for as long as that is open. A dismissal must still reach its held routes.
     fn is_current(&self, is_open: impl Fn(&AttackId) -> bool) -> bool {
-        self.given.attack.as_ref().is_none_or(is_open)
+        self.given.kind == Dismiss || self.given.attack.as_ref().is_none_or(is_open)
     }
 
     fn binds(&self, now: UnixMs, is_open: impl Fn(&AttackId) -> bool) -> bool {

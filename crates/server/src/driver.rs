@@ -119,6 +119,7 @@ impl Driver {
                 return error;
             }
             asked.drain(..).for_each(|request| self.serve(request));
+            self.node.take_expected().into_iter().for_each(|expected| self.ingest.set_expected(expected));
             // The clock is read for each action, so that a pause in between cannot stretch a lease.
             while let Some(action) = self.node.poll(self.clock.now()) {
                 self.act(action);

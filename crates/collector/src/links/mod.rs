@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use floodwatch_model::link::{Axis, Level, LinkReport};
 use floodwatch_model::names::VantageId;
-use floodwatch_model::sample::Delivery;
+use floodwatch_model::sample::{Delivery, Sample};
 use floodwatch_model::time::{LEASE, Mono, Now, TICK};
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::{self, Header, Kind, links};
@@ -103,11 +103,12 @@ impl Links {
         self.vantages[place].link.set_roster(self.roster);
     }
 
-    pub fn on_delivery(&mut self, router: usize, delivery: &Delivery) {
+    /// Expected samples show that the router works, but add nothing to its link.
+    pub fn on_delivery(&mut self, router: usize, delivery: &Delivery, unexpected: &[Sample]) {
         self.vantages[router].is_cached = delivery.is_slow;
         if !delivery.is_slow {
             self.vantages[router].proof.add(delivery.to, || proof::routed(delivery.samples));
-            self.count(router, delivery, &Counts::of(delivery.samples));
+            self.count(router, delivery, &Counts::of(unexpected));
         }
     }
 

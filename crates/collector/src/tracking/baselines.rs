@@ -9,6 +9,7 @@ use floodwatch_migrate::baselines as migrate;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
+use floodwatch_model::wire::expected::Expected;
 use floodwatch_score::Baseline;
 use floodwatch_tracker::Snapshot;
 use parking_lot::MutexGuard;
@@ -51,7 +52,7 @@ impl From<migrate::State> for Saved {
             };
             Baselines { cell: CellId::default(), routers, normals }
         };
-        Self { at, baselines: cells.into_iter().map(baselines).collect(), templates }
+        Self { at, baselines: cells.into_iter().map(baselines).collect(), templates, expected: Vec::new() }
     }
 }
 
@@ -69,6 +70,7 @@ pub struct Saved {
     pub baselines: Vec<Baselines>,
     /// Each router's templates and sampling rates, as its decoder keeps them.
     pub(crate) templates: Vec<(VantageId, Vec<u8>)>,
+    pub(crate) expected: Vec<Expected>,
 }
 
 /// Whether others may know more of a router.
@@ -86,16 +88,22 @@ impl Collector {
         let mut saved = Saved { at: self.clock.date(now), ..Saved::default() };
         for cell in &self.cells {
             saved.baselines.push(cell.baselines(now));
+            saved.expected.extend(cell.feeds.lock().expected.all());
             for (&vantage, exporter) in cell.plan.routers.iter().zip(&cell.feeds.lock().exporters) {
                 saved.templates.extend(exporter.decoder.save().map(|templates| (vantage, templates)));
             }
         }
+        saved.expected.sort_by_key(|own| own.order);
+        saved.expected.dedup();
         saved
     }
 
     /// Call it before any traffic.
     pub fn restore(&self, now: Mono, saved: &Saved) {
         self.offer(now, &saved.baselines);
+        self.cells
+            .iter()
+            .for_each(|cell| cell.feeds.lock().expected.edit(|all| all.clone_from(&saved.expected)));
         if self.clock.date(now).since(saved.at) <= Baseline::SHELF_LIFE {
             self.restore_templates(&saved.templates);
         }

@@ -14,6 +14,7 @@ use floodwatch_score::Counts;
 use floodwatch_telemetry::publisher::Recorder;
 use floodwatch_tracker::{Haste, Intake};
 
+use super::expected::Expectations;
 use super::exporter::{Arrival, Exporter};
 use super::meter::Meter;
 use super::queue::{Event, Queue};
@@ -34,6 +35,7 @@ pub(super) struct Feeds {
     pub exporters: Vec<Exporter>,
     pub links: Links,
     tunnel_ends: Arc<TunnelEnds>,
+    pub expected: Expectations,
     pub intake: Intake,
     queue: Queue,
     /// For telemetry, once that has begun.
@@ -68,6 +70,7 @@ impl Feeds {
             exporters: cell.exports.iter().map(exporter).collect(),
             links: Links::new(cell.routers.clone(), cell.roster, plan.budget, MAX_HEAD_BYTES, seed),
             tunnel_ends: plan.tunnel_ends.clone(),
+            expected: Expectations::default(),
             intake: Intake::new(plan.prefixes.clone(), seed),
             queue: Queue::default(),
             recorder: None,
@@ -87,7 +90,7 @@ impl Feeds {
     /// Carries on from the same cell, of the revision before.
     pub fn succeed(&mut self, before: &Self) {
         self.links.succeed(&before.links);
-        self.thinned = before.thinned;
+        (self.thinned, self.expected) = (before.thinned, before.expected.clone());
     }
 
     /// Takes a router's decoder and link from a cell of the revision before.
@@ -134,7 +137,7 @@ impl Feeds {
 
     /// False for a copy of an earlier datagram, and for one beyond its router's share.
     fn on_datagram(&mut self, now: Now, arrival: &Arrival, scratch: &mut Scratch) -> bool {
-        let Self { links, queue, exporters, intake, recorder, .. } = self;
+        let Self { links, queue, exporters, expected, intake, recorder, .. } = self;
         let &Arrival { router, at, port, bytes } = arrival;
         let exporter = &mut exporters[router];
         if !exporter.admit(now.mono, at, links.vantages[router].is_cached) {
@@ -142,8 +145,9 @@ impl Feeds {
         }
         let deliver = |delivery: Delivery| {
             let is_link_cold = !(delivery.is_slow || links.vantages[router].link.is_warm());
-            queue.push_delivery(intake, router, at, &delivery, is_link_cold);
-            links.on_delivery(router, &delivery);
+            let unexpected = expected.sift(delivery);
+            queue.push_delivery(intake, router, at, &unexpected, is_link_cold);
+            links.on_delivery(router, &delivery, unexpected.samples);
             recorder.iter_mut().for_each(|it| it.record(router, &delivery));
         };
         exporter.decoder.set_clock(now);
@@ -168,13 +172,14 @@ impl Feeds {
         self.exporters[router].meter.get_or_insert(Meter::new(delivery.from)).on_delivery(delivery);
         self.recorder.iter_mut().for_each(|it| it.record(router, delivery));
         let vantage = &mut self.links.vantages[router];
-        self.queue.push_delivery(&mut self.intake, router, delivery.to, delivery, !vantage.link.is_warm());
+        let unexpected = self.expected.sift(*delivery);
+        self.queue.push_delivery(&mut self.intake, router, delivery.to, &unexpected, !vantage.link.is_warm());
         match counts {
             Some(counts) => {
                 vantage.proof.add(delivery.to, || counts.on(Axis::Packets));
                 self.links.count(router, delivery, counts);
             }
-            None => self.links.on_delivery(router, delivery),
+            None => self.links.on_delivery(router, delivery, unexpected.samples),
         }
     }
 
@@ -221,6 +226,7 @@ impl Feeds {
 
     /// Sends the link pages that are due.
     pub fn report(&mut self, now: Now, channel: &mut Channel, send: impl FnMut(&[u8])) {
+        self.expected.expire(now.wall);
         let report = |router: usize, vantage: &Vantage| {
             vantage.report(now.mono, self.exporters[router].known_until(now.mono), now.mono)
         };

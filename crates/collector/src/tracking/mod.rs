@@ -12,6 +12,7 @@
 
 mod baselines;
 mod cell;
+mod expected;
 mod exporter;
 mod feeds;
 mod meter;
@@ -136,6 +137,10 @@ impl Collector {
             let note = Note::read(open(Kind::Note)?)?;
             let mut feeds = cell.feeds.lock();
             feeds.checked_clock = Some(now);
+            if let Some(part) = note.expected.as_ref().filter(|_| !note.is_cut_off) {
+                feeds.expected.edit(|all| part.update(all));
+                feeds.expected.expire(now.wall);
+            }
             if feeds.links.on_note(now.mono, &note) {
                 feeds.notices.push(Notice::Maintenance(note.maintenance));
             }

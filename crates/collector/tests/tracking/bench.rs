@@ -57,7 +57,7 @@ pub struct Bench {
 #[derive(Default)]
 pub struct Ledger {
     marks: HashMap<Incarnation, Marks>,
-    active: HashSet<RunId>,
+    pub active: HashSet<RunId>,
     /// Those of the last play.
     pub runs: Vec<Run>,
     pub watched: Vec<Period>,

@@ -2,6 +2,7 @@
 
 pub mod budget;
 pub mod calm;
+pub mod expected;
 pub mod links;
 pub mod note;
 mod reason;

@@ -26,6 +26,7 @@ use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::run::Owner;
 use floodwatch_model::wire;
+use floodwatch_model::wire::expected::Expected;
 use floodwatch_model::wire::note::Relearn;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_node::HeldBatches;
@@ -127,6 +128,10 @@ impl Ingest {
     /// Call it with each feed, since a new revision's judges do not know it.
     pub fn set_cut_off(&self, is_cut_off: bool) {
         self.0.orders.lock().push(Order::CutOff(is_cut_off));
+    }
+
+    pub fn set_expected(&self, expected: &[Expected]) {
+        self.0.orders.lock().push(Order::Expected(expected.into()));
     }
 
     pub fn set_maintenance(&self, out: BTreeSet<VantageId>) {
