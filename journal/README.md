@@ -19,6 +19,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [controller-follows-changes](controller-follows-changes.md) | The controller's work follows changes |
 | [dating-an-onset](dating-an-onset.md) | The same samples give the same onset |
 | [mining-rules](mining-rules.md) | Flowspec rules from a flood's own samples |
+| [expected-traffic](expected-traffic.md) | Traffic that an operator expects |
 | [notifications](notifications.md) | Telling people |
 | [trial](trial.md) | A trial that writes its own roster |
 | [what-calm-and-haste-cost](what-calm-and-haste-cost.md) | What the tracker cost in time and work, and what was won back |

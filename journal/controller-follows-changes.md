@@ -49,7 +49,7 @@ One thread for requests cut the CPU of a start on 1,000 routes from 1.58 to 1.08
 Later the pooling client gave way to hyper on a plain socket, and a single prefix no longer went through the library's aggregation, which was 8% of the plan's instructions.
 On a rig cut down to eight cores, the old release build took 167 and 159 ms, and the new dev build 120, 197 and, under the profiler, 149. **The target is still missed.** The storm needs 9,000 routes a second for 0.4 s.
 Each costs about 245 µs on two cores: 105 in the kernel for its connection, and a quarter of all in waking threads. So on two cores there is now one thread for requests, and the list for the servers waits up to 500 ms while routes do.
-STORM
+Those two changes have not been measured in the storm.
 
 ## Growth
 
