@@ -25,6 +25,8 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [what-calm-and-haste-cost](what-calm-and-haste-cost.md) | What the tracker cost in time and work, and what was won back |
 | [zones-and-hubs](zones-and-hubs.md) | Zones and hubs |
 | [moving-a-region](moving-a-region.md) | Moving a region between zones |
+| [telemetry](telemetry.md) | Profiles, traffic graphs and outbound floods, beside the ledger |
+| [customer-portal](customer-portal.md) | Showing a customer only its own attacks |
 | [forwarding](forwarding.md) | Victims behind lone vantages and split cells |
 | [limits-challenged](limits-challenged.md) | Which proposed limits are bugs |
 | [names-from-the-tree](names-from-the-tree.md) | Names from the address tree |

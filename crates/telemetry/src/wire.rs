@@ -10,6 +10,7 @@ use std::time::Duration;
 use floodwatch_model::flowspec::Match;
 use floodwatch_model::headers::Header;
 use floodwatch_model::names::VantageId;
+use floodwatch_model::outbound::OutboundFlood;
 use floodwatch_model::shape::Class;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::traffic::Measure;
@@ -137,6 +138,8 @@ pub enum Item {
     },
     Interface(Interface),
     Offer(Offer),
+    /// Its end is its last sight so far. The server fills in its region.
+    Outbound(Box<OutboundFlood>),
     Statement {
         statement: u32,
         part: u16,

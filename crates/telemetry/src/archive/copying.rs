@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::fs;
 
+use floodwatch_model::outbound::OutboundPage;
 use floodwatch_model::run::Period;
 use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,7 @@ pub enum Lookup {
     Listing(Mark),
     Files(Vec<Name>),
     Series(Account, Period),
+    Outbound(Period),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -29,6 +31,7 @@ pub enum Found {
     Listing(Listing),
     Files(Vec<Vec<u8>>),
     Series(LoadSeries),
+    Outbound(OutboundPage),
 }
 
 /// How far one peer's files have been copied.
@@ -59,7 +62,7 @@ impl Progress {
                 let merged = merged.count();
                 self.lacking.drain(..merged);
             }
-            Found::Series(_) => {}
+            Found::Series(_) | Found::Outbound(_) => {}
         }
         self.lacking.retain(|(name, rank)| archive.lacks(name, *rank));
         self
@@ -115,6 +118,7 @@ impl Archive {
         match lookup {
             Lookup::Listing(mark) => Found::Listing(self.list(&mark)),
             Lookup::Files(names) => Found::Files(self.read_for_peer(&names)),
+            Lookup::Outbound(period) => Found::Outbound(self.outbound(now, period)),
             Lookup::Series(account, period) => Found::Series(self.series(now, account, period)),
         }
     }

@@ -51,7 +51,7 @@ pub(super) fn answer(
 }
 
 /// The recent picks, with their weights in packets a second.
-fn present(now: Now, past: &Past) -> impl Iterator<Item = Sighting> {
+pub(super) fn present(now: Now, past: &Past) -> impl Iterator<Item = Sighting> {
     let heard_for = now.mono.since(past.heard_since.unwrap_or(now.mono));
     let lag = WINDOW_LAG.min(heard_for / 4);
     let (window, cache_window) = (WINDOW.min(heard_for - lag), CACHE_WINDOW.min(heard_for.max(WINDOW)));

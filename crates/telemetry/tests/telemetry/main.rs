@@ -2,6 +2,7 @@
 
 mod archive;
 mod bench;
+mod outbound;
 mod pcap;
 mod profiles;
 mod traffic;
