@@ -2,8 +2,8 @@
 //!
 //! The sender's own tracker learns the baselines, and says which keys have risen. For each such key and each router,
 //! the [`Forwarder`] sends an *excerpt*: the baseline, and the whole window's samples, thinned to the budget. Their
-//! weights still add up to the packets of each class. Every excerpt repeats the window, so any one that arrives makes
-//! up for all that were lost. It is sent when it has new samples, and repeated only while a judge may lack it.
+//! weights still add up to the packets of each class. While the judges answer, only its new samples follow.
+//! Otherwise it is repeated whole, so any one that arrives makes up for all that were lost.
 //!
 //! The judge's [`Assembler`] gives each sample to its tracker once, and the one rule decides. It moves a router's
 //! watermark only as far as it has all of that router's excerpts, so a loss is never taken for calm. Its answers tell
@@ -29,6 +29,8 @@ mod round;
 #[cfg(test)]
 mod tests;
 mod thinning;
+#[cfg(test)]
+mod traffic_tests;
 
 pub use self::assembler::Assembler;
 pub use self::forwarder::Forwarder;

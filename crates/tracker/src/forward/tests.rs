@@ -139,14 +139,19 @@ proptest! {
     }
 }
 
-fn judge(routers: u32, liars: u32, seed: u64) -> (Assembler, RunIds) {
+pub fn tracker(routers: u32, liars: u32, seed: u64, duty: Duty) -> Tracker {
     let tolerance = Tolerance { share: 0.25, most: Some(liars) };
     let roster = Roster { routers: (1..=routers).map(VantageId).collect(), tolerance };
     let clock = OwnerClock::new(Now { wall: UnixMs(0), mono: mono(0) });
     let (cell, prefixes, memory_bytes) = (Default::default(), Arc::default(), 1 << 20);
     let mut tracker =
         Tracker::new(Settings { cell, roster: roster.clone(), prefixes, memory_bytes, seed, clock });
-    tracker.set_duty(&roster, Duty::JudgeCell { senders: routers as usize });
+    tracker.set_duty(&roster, duty);
+    tracker
+}
+
+pub fn judge(routers: u32, liars: u32, seed: u64) -> (Assembler, RunIds) {
+    let tracker = tracker(routers, liars, seed, Duty::JudgeCell { senders: routers as usize });
     (Assembler::new(tracker), RunIds::new(Incarnation { owner: Owner::Judge(JudgeId(0)), boot: Boot(0) }))
 }
 

@@ -101,6 +101,15 @@ fn a_judge_that_goes_deaf_before_an_end_delays_it_little() {
 }
 
 #[test]
+fn so_does_one_whose_server_dies() {
+    for dead_at in [35.5, 36.9] {
+        let scene = Scene::new(43.0).with(narrow_flood().during(WARM..35.0)).layout(Layout::Lone);
+        let outcome = scene.fault(dead_at..43.0, Fault::Kill(Servers(0..1))).run();
+        outcome.assert_right().assert_one(HOST, WARM..30.5, 37.0..39.0);
+    }
+}
+
+#[test]
 fn no_sender_learns_a_long_flood_even_while_no_judge_answers() {
     let scene =
         Scene::new(150.0).servers(1).with(flood(Vector::Gre, HOST, 2e5).through(0..4).during(WARM..140.0));
