@@ -28,6 +28,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [telemetry](telemetry.md) | Profiles, traffic graphs and outbound floods, beside the ledger |
 | [customer-portal](customer-portal.md) | Showing a customer only its own attacks |
 | [forwarding](forwarding.md) | Victims behind lone vantages and split cells |
+| [forward once](forward-once.md) | Why split cells failed the drills, and how senders came to repeat only what is lost |
 | [limits-challenged](limits-challenged.md) | Which proposed limits are bugs |
 | [names-from-the-tree](names-from-the-tree.md) | Names from the address tree |
 | [naming-carpets](naming-carpets.md) | A name is as narrow as its flood |

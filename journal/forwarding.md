@@ -91,7 +91,7 @@ But the count of excerpts had three other causes, which we found by printing the
 | In place of that, a block's rise must outweigh a lull, as in the rule, and areas that are quiet by chance get a test of their own | 200 |
 
 Among twelve such cells, another collector still kept 700 to 800, and its watermarks lagged by 0.3 to 0.5 s. An excerpt for each router of a busy block is the cost of this design.
-On real processes, two drills with 150 lone liars still fail for it, it seems: attacks stay open for over 5 s after their floods, and 6 to 8% of the time is unknown.
+On real processes, drills with 150 lone liars still failed for it. [Sending each sample once](forward-once.md) cured that.
 
 **Real processes.** 256 routers, each region spread over all eight collectors, 80 floods, one fresh seed, before the last two rows above: 0.5.0 caught 91.4% and sized 88%, and forwarding 94.0% and 100%. Neither had a wrong verdict.
 The medians were 929 and 999 ms. In calm, collectors took 0.43 and 1.48 cores, and servers 0.11 and 0.50.

@@ -1,0 +1,67 @@
+# Sending each forwarded sample once
+
+## The problem
+
+[Forwarding](forwarding.md) repeated every excerpt whole, every 120 ms. An excerpt is one router's samples of one risen key, so the cost was keys times routers times time, whether or not any sample had come.
+Drills that 0.5.0 passes failed on real processes. All have split cells: a pair of collectors with 45 to 75 routers, beside lone liars.
+
+We printed one collector's risen keys. With young baselines, 17 to 70 blocks had risen by chance, each with about 65 routers. That made 900 to 4,300 excerpts, and a flood on two hosts added 600.
+A budget of 512 pages a second carries some 3,700 excerpts. A router's watermark at the judge waits for all of its excerpts, so ends and calm waited too.
+
+## Options
+
+| option | outcome |
+|---|---|
+| A larger budget | Not tried. The budget follows from what a server can read |
+| Only forward fewer keys | Not enough, by the count above: one flood's own 600 excerpts need 5,000 a second |
+| A watermark for flooded keys alone | Not built. A judge may have named a key before its sender knows, and would then end the flood for lack of samples |
+| Let a sender withhold a rise that its other traffic explains | Not built. A liar among its routers could steer which shape is tried |
+| **Send new samples once, and repeat what a judge lacks** | Chosen |
+
+Each router's excerpts carry serial numbers. While a judge sees no gap, all that it holds stays complete. After a gap it says so, and the sender repeats that router's excerpts once.
+A sender that gets too few answers repeats everything blindly, as before, so heavy loss is handled as it was.
+
+## Each change, in the order made
+
+Pages a second from one collector of 75 routers, in virtual time, with 470 to spend. Each figure is from one run. "Mimic" is the share of time known while all traffic grows ninefold in pulses.
+
+| change | calm pages | mimic | also |
+|---|---|---|---|
+| None | all 470 | | 97% known with two floods |
+| Send an excerpt only when it has new samples, or is lacked | 50 to 120 | 47% | 100% known with two floods |
+| Renew a key with one short item, ask once for each key, and send only the new samples unless they are urgent | 25 to 80 | 74% | Urgent excerpts were still 60% of the bytes |
+| Send only the new samples then too. A judge takes them even across a gap | about the same | 100% | |
+| Pool a router's baseline at its usual sampling weight, not that of the moment | | | Under pulses of 1,000 times the traffic, 8 to 13 keys were risen, down from 44 to 65 |
+| Forward no host of a named carpet unless it stands apart | | | A /20 had made 3,000 hosts rise. All 7 pulses are now named apart, where 4 were lost or joined, and known rose from 80% to 100% |
+
+On real processes, with a development build on 8 cores. Each cell gives the availability, and whether the promises held.
+
+| after | `relay-race` | `pulse-waves` | `kinds-and-liars` |
+|---|---|---|---|
+| 0.5.0 (release) | 99.99, held | 99.99, held | held |
+| None (release) | 85.2, broken | 91.1, broken | 95.9, broken |
+| The first change above | 99.97, broken | 93.2, broken | |
+| A failed judge holds no end | 99.95, held | 93.3, broken | |
+| The rest of the table above | | 93.6, held in 1 of 3 | 100, held |
+| One repair at a time, behind new samples | | 93.4, broken | |
+| A sender with most of a cell waits for its share of the evidence | | 94.5 and 95.0, held | |
+| The router furthest behind gets every other turn | held | 95.0, held | |
+| Pages are put back in order | | **99.98 and 99.99, held** | 100, held in 1 of 2 |
+
+The other run of `kinds-and-liars` missed one deadline of 84, by under a millisecond, and its generator had stalled for up to 41 ms.
+
+**A failed judge.** The fold waits 5 s for a silent owner. That suits a collector, but judges fail with their servers, so one cut-off server held every attack open.
+Faster heartbeats would have cost log entries all the time. In place of that, a judge's close gives the other judges one lease in which to object. They read that in their own copies of the ledger.
+
+**Shuffled pages.** A server reads a collector's pages from eight sockets in turn. So on real processes nearly every round looked like a loss, and senders were repairing all the time: 90% of their bytes in calm.
+Neither virtual rig shuffles pages. We made three changes on guesses, for 1.4 points in all, before we counted a real sender's excerpts by their reason. That count showed the cause at once.
+A page now waits up to 30 ms for those before it, but its samples are taken without waiting. The extra turns for the router furthest behind gained nothing by themselves, and we did not measure them again afterwards.
+
+## What failed
+
+- **Withholding a named carpet's blocks as well as its hosts.** A /24 with twice its share of a /22 no longer got its own name.
+- **Leaving a withheld host's samples in its log.** When the carpet's prefix was later listed in halves, they were forwarded, and two innocent hosts were named.
+
+## What is left
+
+In these drills, servers still take about three times the CPU of 0.5.0's, though that compares a development build with a release. We did not measure a calm fleet again.
