@@ -165,7 +165,7 @@ impl<'a> Review<'a> {
                 self.lay_out_run(&mut timeline, place, extent);
             }
         }
-        timeline.into_stretches()
+        timeline.into_stretches().into_iter().map(|it| it.dated_as_if_prompt(self.runs)).collect()
     }
 
     fn extent_of(&mut self, held: &HeldRun) -> Extent {

@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use floodwatch_model::run::{Period, Run};
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_record::Span;
-use floodwatch_record::folded::EndedAttack;
+use floodwatch_record::folded::{EndedAttack, HeldRun};
 
 use super::leg::{Extent, JOIN_WITHIN, Standing, end_error};
 use crate::DATING_ERROR;
@@ -91,8 +91,7 @@ impl Timeline {
 
     /// `covers` are in the order of their beginnings. A scrap that is only an error of dating is left out.
     fn add_uncovered(&mut self, place: usize, run: &Run, mut extent: Extent, covers: &[Cover]) -> bool {
-        // An owner that was only slow to confirm a flood dates it earlier than the one that began the attack.
-        let error_at = |from| DATING_ERROR + run.confirmed_at.since(from).min(LONGEST_WINDOW);
+        let error_at = |from| onset_error(run, from);
         let mut start_error = error_at(extent.flooded.from);
         for &Cover { period, calm } in covers {
             let Period { from, until } = extent.flooded;
@@ -146,7 +145,31 @@ impl Timeline {
     }
 }
 
+/// An owner that was only slow to confirm a flood dates it earlier than the one that began the attack.
+fn onset_error(run: &Run, from: UnixMs) -> Duration {
+    DATING_ERROR + run.confirmed_at.since(from).min(LONGEST_WINDOW)
+}
+
 impl Stretch {
+    /// After an outage all runs come at once. It gets the date that it would have had from the first to be confirmed.
+    pub(super) fn dated_as_if_prompt(mut self, all: &[HeldRun]) -> Self {
+        let runs = self.runs.iter().map(|&place| &all[place].run);
+        let Some(first) = runs.clone().min_by_key(|run| (run.confirmed_at, run.first_seen_at)) else {
+            return self;
+        };
+        let is_only_slow = |run: &Run| {
+            !run.is_slow
+                && first.confirmed_at + TICK < run.confirmed_at
+                && first.first_seen_at
+                    <= run.last_seen_at.min(run.first_seen_at + onset_error(run, run.first_seen_at))
+        };
+        if !self.is_open && runs.filter(|run| run.first_seen_at < first.first_seen_at).all(is_only_slow) {
+            let flooded = &mut self.extent.flooded;
+            flooded.from = first.first_seen_at.clamp(flooded.from, flooded.until);
+        }
+        self
+    }
+
     fn join(&mut self, other: Self) {
         let extent = &mut self.extent;
         extent.flooded = extent.flooded.hull(other.extent.flooded);

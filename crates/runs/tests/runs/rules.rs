@@ -180,6 +180,19 @@ fn an_owner_that_is_slow_to_confirm_a_ramp_adds_no_attack() {
 }
 
 #[test]
+fn nor_does_it_date_the_attack_if_both_runs_come_at_once() {
+    let mut bench = Bench::new();
+    let thin = bench.draft(0, 0, HOST, 1000);
+    bench.until(6000);
+    let quick = bench.draft(3, 2, HOST, 1000);
+    bench.until(8000);
+    bench.put(Run { confirmed_at: date(8000), last_seen_at: date(8000), ..thin });
+    bench.put(quick);
+    bench.until(20_000);
+    assert_eq!(bench.dates(HOST), [(6000, None)]);
+}
+
+#[test]
 fn a_host_in_a_carpet_is_an_attack_of_its_own_and_may_outlast_it() {
     let mut bench = Bench::new();
     let carpet = bench.begin(0, 0, CARPET, 1000);

@@ -6,16 +6,16 @@ use floodwatch_model::shape::Size;
 use floodwatch_rule::poisson::{self, Count};
 use floodwatch_rule::trim::{excess, honest_most, trimmed};
 
-use super::Scope;
 use super::ending::calm_needed_ms;
 use super::tallies::Tally;
+use super::{LASTING_SHARE_OF_FLOOR, Scope};
 use crate::routers::RouterIndex;
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, SHORTEST_STRETCH_MS, seconds};
 
 /// Less of a router's time than this is too little to divide by.
 pub const LEAST_HEARD_MS: Ms = 100;
 /// A flood's edge lies where it falls under this share of its rate.
-pub const EDGE_SHARE: f32 = 0.25;
+const EDGE_SHARE: f32 = 0.25;
 /// With so many times its limit, a ramp has been named.
 const SURELY_BEGUN: f32 = 1.5;
 /// A router carries a flood if it has this many times its baseline.
@@ -221,7 +221,11 @@ impl EdgeSearch<'_> {
             + stretch.shared_pps
             + EDGE_SHARE * flood_pps;
 
-        let pause_packets = EDGE_SHARE * flood_pps * seconds(calm_needed_ms(flood_pps / 2.0, weight));
+        // No flood is dated from a rate that would not keep it open. Each tracker has logged and learned that differently.
+        let lasting_pps = LASTING_SHARE_OF_FLOOR * scope.facts.thresholds().begins_pps;
+        let drain_pps = if edge == Edge::First { drain_pps.max(lasting_pps) } else { drain_pps };
+        let edge_pps = lasting_pps.max(EDGE_SHARE * flood_pps);
+        let pause_packets = edge_pps * seconds(calm_needed_ms(2.0 * edge_pps, weight));
 
         // A twin that had no backlog dates a ramp from one longest window before it passed its limit.
         let surely_begun_pps = SURELY_BEGUN * scope.facts.thresholds().begins_pps - EDGE_SHARE * flood_pps;

@@ -10,7 +10,7 @@ use floodwatch_rule::trim::honest_most;
 use super::account::Account;
 use super::ending::{Decision, EndTest, JOINT_END_MS, LEAST_CALM_MS, Lull, Thresholds, sure_pps};
 use super::sizes::{Measurement, share_of, size_of_entrances};
-use super::stretch::{EDGE_SHARE, Edge, Stretch, find_edge};
+use super::stretch::{Edge, Stretch, find_edge};
 use super::tallies::{Tallies, Tally, last_bin_end};
 use super::witnesses::{GRACE_MS, SILENCE_HOLDS_MS, Witness, Witnesses};
 use super::{KEEN_MS, LASTING_SHARE_OF_FLOOR, Onset, Scope};
@@ -111,10 +111,9 @@ impl Track {
     fn first_sight(&self, scope: &Scope, onset: &Onset) -> Ms {
         let from = self.last_seen.max(self.kept_from).max(onset.seen_at - LATEST_MS);
         let before = self.heard_part(from.min(onset.seen_at)..onset.seen_at);
-        // A lucky window must not make the rest of a thin flood pass for a trickle before it. Nor is a flood dated from
-        // a rate that would not keep it open, since each tracker begins to log such traffic at a time of its own.
+        // A lucky window must not make the rest of a thin flood pass for a trickle before it.
         let pps = sure_pps(onset.pps, onset.samples)
-            .max(scope.facts.thresholds().begins_pps * LASTING_SHARE_OF_FLOOR / EDGE_SHARE);
+            .max(scope.facts.thresholds().begins_pps * LASTING_SHARE_OF_FLOOR);
         find_edge(Edge::First, scope, before.clone(), self.tallies.within(before), pps, scope.liars)
     }
 
