@@ -83,8 +83,9 @@ impl Key {
         let (victim, policy) = (self.prefix.into(), self.policy());
         let of_floor = |share: f32| tiers::times(tiers::floor(victim, limits), share / (RISE + 1.0));
         let (limit, length) = match class {
-            // These two make one shape. Like pings, they can be long enough to reach the floor by their bits.
-            Class::Amplified | Class::Tail => (of_floor(0.5), policy.usual_length(Class::Bulk)),
+            // These two make one shape, whose floor is few samples and so needs room for chance.
+            // Like pings, they can be long enough to reach the floor by their bits.
+            Class::Amplified | Class::Tail => (of_floor(0.25), policy.usual_length(Class::Bulk)),
             Class::Icmp => (of_floor(1.0), policy.usual_length(Class::Bulk)),
             _ if is_certain(class) => (of_floor(1.0), policy.usual_length(class)),
             _ => (tiers::ceiling(victim, limits), policy.usual_length(class)),

@@ -10,6 +10,7 @@ use floodwatch_rule::trim::trimmed;
 
 use super::evidence::{Evidence, RouterEvidence};
 use super::window::Window;
+use crate::group::Group;
 use crate::key::baselines::RISE;
 use crate::routers::Router;
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
@@ -41,20 +42,23 @@ impl Evidence<'_> {
     /// Whether it has grown beyond chance within the longest window. None if that is not known.
     pub fn has_grown(&self, loudest: usize) -> Option<bool> {
         (self.window.of.routers.senders.is_none() && !self.lacks_its_past(loudest)).then(|| {
-            let [newer, older] = self.halves(loudest);
+            let [newer, older] = self.halves(self.window.group, loudest);
             newer > RISE * older && difference_nats(newer, older, 1.0) >= GROWTH_NATS
         })
     }
 
+    /// A guard may have too few samples of a ramp to show that, so its cell's count too.
     fn is_level(&self, loudest: usize) -> bool {
-        let [newer, older] = self.halves(loudest);
         let expected = self.expected(loudest) * seconds(HALF_MS) / self.window.seconds();
-        older > 2.0 * expected && RISE * older >= newer
+        let is_level = |[newer, older]: [f32; 2]| older > 2.0 * expected && RISE * older >= newer;
+        let Window { of: weighing, group, .. } = *self.window;
+        is_level(self.halves(group, loudest))
+            || group.is_guard() && is_level(self.halves(&Group::Cell, weighing.routers.liars()))
     }
 
     /// Its samples in each half of the longest window, the newer first.
-    fn halves(&self, loudest: usize) -> [f32; 2] {
-        let Window { of: weighing, group, ends_at, .. } = *self.window;
+    fn halves(&self, group: &Group, loudest: usize) -> [f32; 2] {
+        let Window { of: weighing, ends_at, .. } = *self.window;
         let mut counts = vec![[0.0; 2]; weighing.routers.len()];
         for entry in weighing.key.log.since(ends_at - LONGEST_WINDOW_MS) {
             if let age_ms @ 0..LONGEST_WINDOW_MS = ends_at - entry.at
