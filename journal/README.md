@@ -20,6 +20,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [dating-an-onset](dating-an-onset.md) | The same samples give the same onset |
 | [mining-rules](mining-rules.md) | Flowspec rules from a flood's own samples |
 | [expected-traffic](expected-traffic.md) | Traffic that an operator expects |
+| [one-try](one-try.md) | Standing traffic gets one try at a name |
 | [notifications](notifications.md) | Telling people |
 | [trial](trial.md) | A trial that writes its own roster |
 | [what-calm-and-haste-cost](what-calm-and-haste-cost.md) | What the tracker cost in time and work, and what was won back |

@@ -52,6 +52,15 @@ impl BaselineAround {
     }
 }
 
+/// Addresses that an open carpet has left to the keys, perhaps only by chance or with a louder neighbour.
+#[derive(Clone, Copy, Debug)]
+pub struct Released {
+    pub prefix: Prefix,
+    pub classes: ClassSet,
+    /// What each of the carpet's other hosts gets.
+    pub host_pps: f32,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Naming {
     pub undecided: Undecided,
@@ -59,9 +68,8 @@ pub struct Naming {
     pub carpets: Vec<Selector>,
     /// For a cold key, the baseline of an open carpet around it, as of this weighing.
     pub baseline_around: Option<BaselineAround>,
-    /// For a host that a carpet has released, perhaps only with a louder neighbour: the carpet's classes, and the packets
-    /// a second that each of its other hosts gets.
-    pub share_of_carpet: Option<(ClassSet, f32)>,
+    /// As of this weighing.
+    pub released: Vec<Released>,
     /// The floods that have begun on narrower keys. Each fades as the samples that it took would have aged.
     taken_victims: f32,
     taken_at: Ms,
@@ -79,10 +87,11 @@ impl Naming {
         self.baseline_around?.most_pps(shape)
     }
 
-    pub fn share_of_carpet_pps(&self, shape: Shape) -> f32 {
-        self.share_of_carpet
-            .filter(|(classes, _)| classes.has(sieve::classes(shape)[0]))
-            .map_or(0.0, |(_, pps)| pps)
+    /// How much of the shape a victim gets only because it lies in a carpet.
+    pub fn share_of_carpet_pps(&self, shape: Shape, victim: Prefix) -> f32 {
+        let is_around =
+            |it: &&Released| it.prefix.contains(victim) && it.classes.has(sieve::classes(shape)[0]);
+        self.released.iter().find(is_around).map_or(0.0, |it| it.host_pps * victim.addresses() as f32)
     }
 
     pub fn taken_victims(&self, now: Ms) -> f32 {

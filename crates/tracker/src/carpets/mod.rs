@@ -7,8 +7,9 @@ use floodwatch_model::shape::{Class, Shape};
 use floodwatch_rule::sieve;
 use floodwatch_rule::tiers::{self, Demand};
 
-pub use self::memory::{BaselineAround, Naming, Undecided};
+pub use self::memory::{BaselineAround, Naming, Released, Undecided};
 use crate::intake::Entry;
+use crate::key::baselines::RISE;
 use crate::names::{self, Age, Hit, Scope};
 use crate::onset::Outcome;
 use crate::onset::evidence::{Evidence, Trust};
@@ -112,9 +113,13 @@ fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
         true => part_of(whole, name).explained_in_place(hosts_in(name)),
         false => part_of(whole, name),
     });
+    let stands_out = |part: &Evidence| {
+        let share_pps = key.rise.naming.share_of_carpet_pps(part.shape(), part.victim);
+        share_pps == 0.0 || timing.rate(part, loudest).pps >= (RISE - 1.0) * share_pps
+    };
     let has_onset = timing.first_ms < window.length_ms * 3 / 4 || window.length_ms == LONGEST_WINDOW_MS;
     Division {
-        carpets: own.collect(),
+        carpets: own.filter(stands_out).collect(),
         is_close: loudest == window.liars && !names.undecided.is_empty(),
         undecided: (has_onset && loudest == window.liars)
             .then(|| Undecided::new(names.undecided, window.of.now, timing.first_ms)),

@@ -113,6 +113,13 @@ impl OpenCarpet {
             .is_some_and(|release| release.prefix.has(address) && now < release.until)
     }
 
+    /// The released prefixes that overlap a key's.
+    pub fn released_of(&self, now: Ms, key: Prefix) -> impl Iterator<Item = Prefix> {
+        let first = self.released.partition_point(|release| release.prefix.last() < key.first());
+        let overlapping = self.released[first..].iter().take_while(move |it| it.prefix.first() <= key.last());
+        overlapping.filter(move |release| now < release.until).map(|release| release.prefix)
+    }
+
     /// Returns whether this sample calls for an early review.
     #[inline]
     pub fn hold(&mut self, now: Ms, observation: &Observation) -> bool {

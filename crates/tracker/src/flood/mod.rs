@@ -213,7 +213,9 @@ impl Flood {
             *baseline = Baseline { prior_pps: pps, for_run: Some(rate_of(pps)), holds_from: now, ..none };
         }
         // It takes its host's share of a carpet too, which must neither date it nor hold it open.
-        baseline.prior_pps += key.rise.naming.share_of_carpet_pps(*shape);
+        if key.prefix.is_host() {
+            baseline.prior_pps += key.rise.naming.share_of_carpet_pps(*shape, key.prefix);
+        }
         self.set_limits(limits, routers);
     }
 

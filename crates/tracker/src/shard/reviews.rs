@@ -5,8 +5,8 @@ use rustc_hash::FxHashMap;
 
 use super::table::KeyId;
 use super::{Context, Shard};
-use crate::carpets::BaselineAround;
 use crate::carpets::open::{OpenCarpet, Review};
+use crate::carpets::{BaselineAround, Released};
 use crate::classes::ClassSet;
 use crate::flood::{Flood, FloodId};
 use crate::intake::Entry;
@@ -69,16 +69,20 @@ impl Shard {
         self.keys[id].rise.naming.baseline_around = known.flatten();
     }
 
-    pub(super) fn note_share_of_carpet(&mut self, now: Ms, id: KeyId) {
-        let Key { prefix, listed, .. } = self.keys[id];
-        let blocks =
-            (prefix.is_host() && !self.carpets.is_empty()).then(|| self.keys.around(prefix, listed.length));
-        let share = |flood: FloodId| {
-            let carpet = self.carpets.get(&flood).filter(|it| it.has_released(now, prefix.first()))?;
-            Some((self.floods[flood].facts.kind.selector.classes, carpet.host_pps))
-        };
-        let share = blocks.into_iter().flatten().flat_map(|block| self.keys[block].floods()).find_map(share);
-        self.keys[id].rise.naming.share_of_carpet = share;
+    pub(super) fn note_releases(&mut self, now: Ms, id: KeyId) {
+        let Key { prefix: key, listed, .. } = self.keys[id];
+        let blocks = (!self.carpets.is_empty()).then(|| self.keys.around(key, listed.length).chain([id]));
+        let mut released = Vec::new();
+        for flood in blocks.into_iter().flatten().flat_map(|block| self.keys[block].floods()) {
+            let Some(carpet) = self.carpets.get(&flood) else { continue };
+            let (classes, host_pps) = (self.floods[flood].facts.kind.selector.classes, carpet.host_pps);
+            released.extend(carpet.released_of(now, key).map(|prefix| Released {
+                prefix,
+                classes,
+                host_pps,
+            }));
+        }
+        self.keys[id].rise.naming.released = released;
     }
 
     pub(super) fn review_next(&mut self, context: Context) -> Option<usize> {

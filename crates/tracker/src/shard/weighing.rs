@@ -80,7 +80,7 @@ impl Shard {
         }
         self.note_carpets_within(id);
         self.note_baseline_around(context, id);
-        self.note_share_of_carpet(now, id);
+        self.note_releases(now, id);
         loop {
             work += self.drop_claimed_samples(now, id);
             let key = &self.keys[id];

@@ -202,3 +202,27 @@ fn the_parts_that_a_cell_sees_of_a_guards_carpet_are_no_attacks_of_their_own() {
     let traffic = [syn("10.1.2.0/24", 1e6).through(4..8), syn("10.1.2.0/25", 1e5).through(0..4)];
     run(&scene, traffic).assert_one("10.1.2.0/24", WARM..31.0, 42.0..43.5);
 }
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_a_crowd_elsewhere_in_its_block_hides_a_carpet_of_gre() {
+    let crowd = service(Role::Game, "10.1.2.0/26", 6e5).during(WARM..40.0);
+    let carpet = flood(Vector::Gre, "10.1.2.192/26", 6e4).during(32.0..40.0);
+    run(&scene(40.0), [crowd, carpet]).assert_victims(["10.1.2.192/26"]);
+}
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_a_busy_neighbour_in_the_same_sixteenth_hides_a_carpet() {
+    let traffic = [service(Role::Web, "10.1.2.1", 3e6), syn("10.1.2.8/29", 8e4).bytes(60..=60)];
+    run(&scene(40.0), traffic).assert_victims(["10.1.2.8/29"]);
+}
+
+#[test]
+#[should_panic = "too small"]
+fn known_bug_a_carpet_lacks_what_enters_through_the_cell_of_a_denser_one_around_it() {
+    let scene = scene(40.0).change(0.0, Change::Recell { routers: 4..8, cell: "second" });
+    let inner = |pps| syn("10.1.2.0/25", pps).during(33.0..40.0);
+    let traffic = [syn("10.1.2.0/24", 2e6).through(0..4), inner(6e5).through(0..4), inner(2e5).through(4..8)];
+    assert!(attack_on(&run(&scene, traffic), "10.1.2.0/25").peak.pps > 400_000, "it is too small");
+}

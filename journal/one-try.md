@@ -1,0 +1,87 @@
+# Standing traffic gets one try at a name
+
+## The problem
+
+Three faults kept the tracker from [its gate](the-switch.md). It named a surging VPN, slow ramps had other dates after a restart, and a stalled machine named a /24 with standing GRE.
+The first two have one cause. Each threshold was derived for one window, but traffic that stands near a threshold is weighed in thousands of windows, and the luckiest names it.
+
+All figures are from the rig, in virtual time.
+
+## Tunnels
+
+UDP of one size needs 40 samples, and each sample of another size explains eight. That test could only ever say "flood".
+
+| option | verdict |
+|---|---|
+| Weigh less often, as 0.5.0 did | It only halves the false names |
+| Always ask for 192 samples | Real floods would need five times the rate |
+| Look for sources that send two sizes | Among 60 samples of 2,000 clients hardly any repeat (argued) |
+| **Let the test also say "tunnel"** | Chosen |
+
+Once other sizes have risen with a size, that size needs 192 samples for as long as the rise lasts. By Wald's bound, a tunnel with five full packets in six gets there once in e^18 tries, which is the rule's error for a rise.
+So a tunnel has one try at 40, in its first samples. We started 600 VPNs of 150,000 packets a second for 20 s, with f = 0, at 1 in 4,096:
+
+| share of full packets | 70% | 80% | 84% | 88% | 97% | all |
+|---|---|---|---|---|---|---|
+| named before | 0 | 3 | 50 | 372 | 600, in 1.6 s | 600, in 1.21 s |
+| named now | 0 | 0 | 2 | 14 | 600, in 3.2 s | 600, in 1.21 s |
+
+The price falls on a flood with a few other sizes. At 1 in 24,000, 492 of those with 97% are named, where 559 were.
+
+## Slow ramps
+
+The gate's stories had shown 2 moved intervals in 459 addresses, so we took the fault for rare. But few of their floods are slow ramps. We played 360 that start at 5,000 packets a second and double every 20 to 90 s,
+with both collectors killed, wiped or paused in turn.
+
+| change, each on top of the last | dates differ by over 1 s | end and begin again |
+|---|---|---|
+| None | 110 | 55 |
+| An open flood's limits are no higher than the rate that it has surely had | 88 | 2 |
+| Traffic that has not tripled within 9.6 s is named by the plain count of that whole window, or by a rate that is sure | 52 | 2 |
+| A backlog gives no luck either, and the growth that is learned is capped for long packets too | 12 | 0 |
+| Three smaller changes, on 360 fresh ramps | 16 | 1 |
+
+From the third row on, the ramps stop at 40,000 packets a second and not 60,000. The last row's changes each cured the case that prompted them, and gained nothing that 360 ramps can show.
+Of 344 mixed floods the tracker now catches 275, where it caught 276 and the claims 273.
+
+**What is left** are windows that pass or fail by one sample. A collector that was down has missed samples, so its baseline is another, or less sure. In one case the same 29 samples stood against 4.2 to 5.1 expected ones, and were named 8 s apart.
+Every rule that learns has such windows, and on a slow ramp the next one is seconds away. Only a rule with no baseline, or one baseline for both twins, would have none.
+
+The ramps showed two more faults:
+
+- DNS answers that doubled every 90 s were never named. Their later fragments could be learned up to the ceiling, and each answer of under 1,200 bytes excused the growth of three large ones.
+- After an outage, two cells' runs came together, and the earlier date won. With no outage the run that is confirmed first gives the date. Now it does in both cases.
+
+## A stall
+
+Our first guess was a backlog that is dated as new. But stalls of 0.45 to 12 s named nothing, whether of all routers, of the collector or of both.
+
+The cause that we found needs routers that stall at different times. Routers that seldom see a key share one baseline, which faded by the cell's clock. That clock added up the best router of each second, so it counted the same time once for each group that caught up.
+With four groups in turn, 6 runs began on 20 standing GRE hubs. Each second now counts once, and the baseline fades by the mean time that routers were heard. We could not replay the original run, so that this was its cause is an inference.
+
+## Other wrong answers
+
+| symptom | cause | change |
+|---|---|---|
+| A liar dated a flood 8 s early | The search for the onset left out the routers that were loudest overall, and an honest one was louder | If the early half does not stand without its own loudest, the search leaves those out |
+| A peak read 3.1 times the truth | Routers paused, and their backlog filled a short stretch | A stretch of under 0.75 s counts by its emptiest 125 ms |
+| A loud host's neighbours were named inside their carpet | The carpet released a /30 before it found the host | What is released is held against its share of the carpet |
+| A carpet's smaller vector ended with the larger | Once it was taken for a part, its samples left the block's log | They stay, so it can pass the rule later. Testing it only as it became a part failed, since it was still too young |
+| A cold cell read unknown for 17 to 19 s | It doubted standing GRE until that was learned | Level traffic is no longer doubted once its learning has begun: 14 s in the rig |
+| A judge named a thin service of one size | What a key had before it was followed counted for no length | It counts for each, as at a collector |
+| A cell's half of a guard's carpet was an attack of its own | Only owners of one group could be aliases | A cell's narrower name joins the guard's |
+
+## The floods that are still missed
+
+On 13 seeds of an outside generator, 1,000 of the 1,022 floods with 15 samples were named, which is 97.8% against an aim of 99%. Ten of the seeds are from before these changes. The causes are read from the rule's figures, and were not traced.
+
+| misses | flood | why |
+|---|---|---|
+| 11 | UDP of 60 to 99 bytes to a game's port | Without the hider and the loudest router it is under its ceiling, or within the noise of that |
+| 3 | UDP of one size to port 443 | Two had 17 and 24 samples, and a VPN gives 40 in a row. The third, with 110 on a /20, is not explained |
+| 3 | Five vectors, with 29 to 55 samples in all | No vector has its own count and floor |
+| 3 | Carpets on a /20, with 19 to 22 samples | Too few to rule out scattered hosts |
+| 1 | A carpet of bare ACKs, with 253 | It needs 192 after its block has begun to log them finely |
+| 1 | GRE, with 29 | It is within the noise of its floor |
+
+The first row alone is over 1%. Those floods draw a new source port for each packet, which players do not. Clients of DNS and other one-shot protocols do, so we did not make that a shape.
