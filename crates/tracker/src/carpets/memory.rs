@@ -87,11 +87,11 @@ impl Naming {
         self.baseline_around?.most_pps(shape)
     }
 
-    /// How much of the shape a victim gets only because it lies in a carpet.
-    pub fn share_of_carpet_pps(&self, shape: Shape, victim: Prefix) -> f32 {
+    /// How much of the shape a victim gets only because it lies in a carpet. None unless that has released it.
+    pub fn share_of_carpet_pps(&self, shape: Shape, victim: Prefix) -> Option<f32> {
         let is_around =
             |it: &&Released| it.prefix.contains(victim) && it.classes.has(sieve::classes(shape)[0]);
-        self.released.iter().find(is_around).map_or(0.0, |it| it.host_pps * victim.addresses() as f32)
+        self.released.iter().find(is_around).map(|it| it.host_pps * victim.addresses() as f32)
     }
 
     pub fn taken_victims(&self, now: Ms) -> f32 {

@@ -6,6 +6,7 @@ pub mod open;
 use floodwatch_model::shape::{Class, Shape};
 use floodwatch_rule::sieve;
 use floodwatch_rule::tiers::{self, Demand};
+use floodwatch_rule::trim::honest_most;
 
 pub use self::memory::{BaselineAround, Naming, Released, Undecided};
 use crate::intake::Entry;
@@ -113,13 +114,24 @@ fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
         true => part_of(whole, name).explained_in_place(hosts_in(name)),
         false => part_of(whole, name),
     });
+    // A carpet's last few samples can fall unevenly, so a part must also have lasted longer than it has been gone.
     let stands_out = |part: &Evidence| {
-        let share_pps = key.rise.naming.share_of_carpet_pps(part.shape(), part.victim);
-        share_pps == 0.0 || timing.rate(part, loudest).pps >= (RISE - 1.0) * share_pps
+        let share_pps = key.rise.naming.share_of_carpet_pps(part.shape(), part.victim)?;
+        let own = Timing::of(part, window.liars)?;
+        let marks = part
+            .routers
+            .iter()
+            .filter(|it| it.samples > 0.0)
+            .map(|it| it.own.router.coverage.complete_until());
+        let gone_ms = honest_most(marks, window.liars)? - window.ends_at + own.latest_ms;
+        Some(
+            own.rate(part, window.liars).pps >= (RISE - 1.0) * share_pps
+                && gone_ms < own.first_ms - own.latest_ms,
+        )
     };
     let has_onset = timing.first_ms < window.length_ms * 3 / 4 || window.length_ms == LONGEST_WINDOW_MS;
     Division {
-        carpets: own.filter(stands_out).collect(),
+        carpets: own.filter(|part| stands_out(part) != Some(false)).collect(),
         is_close: loudest == window.liars && !names.undecided.is_empty(),
         undecided: (has_onset && loudest == window.liars)
             .then(|| Undecided::new(names.undecided, window.of.now, timing.first_ms)),

@@ -214,7 +214,7 @@ impl Flood {
         }
         // It takes its host's share of a carpet too, which must neither date it nor hold it open.
         if key.prefix.is_host() {
-            baseline.prior_pps += key.rise.naming.share_of_carpet_pps(*shape, key.prefix);
+            baseline.prior_pps += key.rise.naming.share_of_carpet_pps(*shape, key.prefix).unwrap_or(0.0);
         }
         self.set_limits(limits, routers);
     }

@@ -14,6 +14,7 @@ use crate::flood::ending::LEAST_CALM_MS;
 use crate::flood::selector::Mark;
 use crate::flood::{Flood, FloodId};
 use crate::intake::Entry;
+use crate::key::baselines::RISE;
 use crate::key::{Claim, Holder};
 use crate::listings::Terms;
 use crate::onset::Weighing;
@@ -227,6 +228,8 @@ impl Shard {
                 .filter(|it| it.facts.kind.role != Role::Part);
             self.floods[id].facts.followed_until = leading.map(Flood::last_seen).max().unwrap_or(Ms::MAX);
         }
+        // Half of an excuse counts against a flood that is open, so a host goes on with twice its share.
+        let carpets_pps = 2.0 * (RISE - 1.0) * self.share_of_carpets_pps(&self.floods[id]);
         let flood = &mut self.floods[id];
         // A victim that is no longer protected gets no more samples, so its flood ends by itself.
         if self.relisted.remove(&id)
@@ -243,7 +246,7 @@ impl Shard {
                     carpet.is_some_and(|it| it.has_released(now, address))
                 })
         });
-        flood.excuse(key, unlearned_pps, routers);
+        flood.excuse(key, unlearned_pps + carpets_pps, routers);
         let work = ADVANCE_WORK + WORK_PER_TALLY * flood.tallies();
         flood.advance(now, routers, reporter);
         match flood.is_over() {

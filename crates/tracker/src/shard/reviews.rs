@@ -85,6 +85,21 @@ impl Shard {
         self.keys[id].rise.naming.released = released;
     }
 
+    /// How many packets a second of a host's flood are only its share of the carpets around it.
+    pub(super) fn share_of_carpets_pps(&self, flood: &Flood) -> f32 {
+        let own = (flood.victim().is_host() && !self.carpets.is_empty())
+            .then(|| self.keys.find(flood.key))
+            .flatten();
+        let blocks = own.into_iter().flat_map(|id| self.keys.around(flood.key, self.keys[id].listed.length));
+        let share_pps = |carpet: &Flood| {
+            let is_alike = !(carpet.facts.kind.vectors & flood.facts.kind.vectors).is_empty();
+            let size =
+                carpet.last_size().filter(|_| is_alike && carpet.victim().contains(flood.victim()))?.size;
+            Some(size.sure.pps as f32 / carpet.victim().addresses() as f32)
+        };
+        blocks.flat_map(|block| self.keys[block].floods()).filter_map(|id| share_pps(&self.floods[id])).sum()
+    }
+
     pub(super) fn review_next(&mut self, context: Context) -> Option<usize> {
         self.surging.pop().map(|id| self.review(context, id))
     }

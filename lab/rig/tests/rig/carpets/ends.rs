@@ -154,3 +154,12 @@ fn a_carpets_smaller_vector_that_outlasts_the_larger_dates_its_end() {
     let outcome = run(&scene(42.0), vectors);
     assert!(outcome.attacks().iter().all(|it| (it.dated.end - 35.5).abs() < 0.5), "{outcome}");
 }
+
+#[test]
+fn a_later_carpet_does_not_hold_a_hosts_attack_open() {
+    let traffic = [ntp("10.1.2.9", 5e5).during(WARM..34.0), ntp("10.1.2.0/26", 6e5).during(31.0..42.0)];
+    assert_eq!(
+        still_open(run(&scene(42.0), traffic).assert_victims(["10.1.2.9", "10.1.2.0/26"])),
+        [net("10.1.2.0/26")]
+    );
+}
