@@ -66,6 +66,8 @@ With four groups in turn, 6 runs began on 20 standing GRE hubs. Each second now 
 | A liar dated a flood 8 s early | The search for the onset left out the routers that were loudest overall, and an honest one was louder | If the early half does not stand without its own loudest, the search leaves those out |
 | A peak read 3.1 times the truth | Routers paused, and their backlog filled a short stretch | A stretch of under 0.75 s counts by its emptiest 125 ms |
 | A loud host's neighbours were named inside their carpet | The carpet released a /30 before it found the host | What is released is held against its share of the carpet |
+| A carpet held a host's attack open for 8 s more | The host's flood came first, so its baseline lacked its share of the carpet | It goes on only with twice that share |
+| Half of a carpet was named as the carpet stopped | Its last 0.2 s of samples fell unevenly | A released part must have lasted longer than it has been gone |
 | A carpet's smaller vector ended with the larger | Once it was taken for a part, its samples left the block's log | They stay, so it can pass the rule later. Testing it only as it became a part failed, since it was still too young |
 | A cold cell read unknown for 17 to 19 s | It doubted standing GRE until that was learned | Level traffic is no longer doubted once its learning has begun: 14 s in the rig |
 | A judge named a thin service of one size | What a key had before it was followed counted for no length | It counts for each, as at a collector |
