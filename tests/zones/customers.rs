@@ -92,4 +92,12 @@ fn a_customer_reads_its_own_attacks_and_traffic_and_nothing_else_by_any_path() {
             serde_json::from_str(&fleet.insist(&format!("report {arguments} --json"))).unwrap();
         assert_eq!(column(&report["attacks"], "victim"), "203.0.113.9/32", "two regions saw one flood");
     }
+
+    fleet.insist(&format!("dismiss {own}"));
+    for base in [EU, HUBS[0]] {
+        let listed = column(&fleet.list(base, "/v1/attacks?for_customer=acme")["attacks"], "id");
+        assert_eq!(listed, ids("203.0.113.9").replace(&own, "").trim(), "a false alarm is left out");
+    }
+    let report = fleet.insist("report --customer acme --since 1h --csv");
+    assert!(report.contains("203.0.113.9") && !report.contains(&own), "{report}");
 }

@@ -3,7 +3,7 @@
 //! A customer's request never reaches a handler. The portal knows a few paths, asks the API for those itself, and copies
 //! the fields that are listed here. So a new path or a new field stays hidden until somebody adds it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
@@ -16,7 +16,7 @@ use axum::{Json, Router};
 use floodwatch_config::Role;
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::customer::Mitigation;
-use floodwatch_model::mitigation::DiversionPage;
+use floodwatch_model::mitigation::{DiversionPage, OrderKind};
 use ipnet::IpNet;
 use serde_json::{Value, json};
 use tower::ServiceExt;
@@ -216,11 +216,16 @@ impl Visit {
         parameters
             .extend([("customer".into(), self.customer.clone()), ("limit".into(), (limit + 1).to_string())]);
         let (mut attacks, mut answer) = (Vec::new(), json!({"customer": self.customer, "cursor": ""}));
+        // A dismissal expires, but its attack stays false.
+        let (orders, dismiss) = (self.read("orders?all=true").await?, json!(OrderKind::Dismiss));
+        let dismissals = orders["orders"].as_array().into_iter().flatten().filter(|it| it["kind"] == dismiss);
+        let dismissed: HashSet<_> = dismissals.map(|order| &order["attack"]).collect();
+        let is_listed = |it: &&Value| it["customer"] == *self.customer && !dismissed.contains(&it["id"]);
         while attacks.len() <= limit {
             let page = self.read(&with_query("attacks", &parameters)).await?;
             let found = page["attacks"].as_array().into_iter().flatten();
-            attacks.extend(found.filter(|attack| attack["customer"] == *self.customer).map(shown));
-            if page["incomplete"] == true {
+            attacks.extend(found.filter(is_listed).map(shown));
+            if page["incomplete"] == true || orders["incomplete"] == true {
                 answer["incomplete"] = true.into();
             }
             let Some(next) = page["next"].as_str() else { break };
