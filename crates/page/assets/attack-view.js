@@ -84,7 +84,7 @@ export class AttackView {
     const flood = attack.ended_ms === null ? { id: attack.id, extent: extent(attack, now) } : undefined;
     const isKnown = this.#isLive && done.controllers.length > 0;
     const doubt = el("p", { class: "quiet" }, "Not known.", this.#isLive && " No controller has reported.");
-    const mitigation = !isKnown ? doubt : now.length > 0 && diversionTable(this.#floor, now, flood);
+    const mitigation = !isKnown ? doubt : now.length > 0 && diversionTable(this.#floor, now, flood, attack.customer);
     return [
       el("div", {}, error),
       this.#actions(attack, done),

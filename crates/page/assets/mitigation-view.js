@@ -70,15 +70,16 @@ function controllers(all, time, isFresh) {
  * @param {Floor} floor
  * @param {Diversion[]} all
  * @param {Parameters<typeof chip>[2]} [flood]
+ * @param {string | null} [customer] whose attack the table is shown for
  */
-export function diversionTable(floor, all, flood) {
+export function diversionTable(floor, all, flood, customer) {
   const shown = all.slice(0, ROWS);
   const rows = shown.map((done) => {
     const attack = done.attacks.at(-1);
     const order = done.state === "proposed" && attack ? orderButton("confirm", { id: attack, victim: done.prefix }) : orderButton("release", { victim: done.prefix });
     return [
       el("b", {}, done.prefix),
-      done.customer,
+      customer && done.customer && done.customer !== customer ? `${customer}, shared with ${done.customer}` : done.customer,
       chip(floor, done, flood),
       [done.rule, done.reason, done.held_until_ms && words.hold(done.held_until_ms - floor.time())].filter(Boolean).join(": "),
       [done.controller, done.output].filter(Boolean).join(" → "),

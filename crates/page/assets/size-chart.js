@@ -8,6 +8,23 @@ const TICKS_S = [1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 
 const TICK_WIDTH = 90;
 /** Of the width. On one scale with ten minutes, a flood of seconds would be a hair. */
 const BEFORE_SHARE = 0.25;
+/** @type {Record<string, number>} */
+const STEPS_BY_KEY = { ArrowLeft: -1, ArrowRight: 1, Home: -Infinity, End: Infinity };
+
+/** When the step that was chosen with a key or a finger begins. Each chart that has it tells its value. */
+let chosen = NaN;
+
+document.addEventListener("click", ({ target }) => {
+  if (target instanceof SVGRectElement && target.closest(".sizes")) chosen = Number(target.dataset["at"]);
+});
+document.addEventListener("keydown", (event) => {
+  const move = STEPS_BY_KEY[event.key];
+  if (!move || event.altKey || !(event.target instanceof SVGSVGElement)) return;
+  const times = Array.from(event.target.querySelectorAll("rect"), ({ dataset }) => Number(dataset["at"]));
+  const from = times.includes(chosen) ? times.indexOf(chosen) : times.length;
+  chosen = times[Math.max(0, Math.min(times.length - 1, from + move))] ?? NaN;
+  event.preventDefault();
+});
 
 /**
  * @param {TrafficSeries & {before?: TrafficSeries}} sizes
@@ -43,16 +60,18 @@ export function sizeChart(sizes, key, marks, width) {
   }
   if (start > LEFT) times.push(el("text", { class: "before", x: 0, y: HEIGHT - 4 }, `${words.age(from_ms - first)} before`), el("line", { x1: start, x2: start, y1: TOP, y2: HEIGHT }));
   const sent = [...new Set(marks.filter((at) => at >= from_ms && at <= from_ms + span).map(x))];
-  const readouts = steps.map(({ value, at, until }) =>
-    el("rect", { x: x(at), y: 0, width: x(until) - x(at), height: y(0) }, el("title", {}, `${words.date(at)}: ${words.rate(value, unit)}`)),
-  );
+  const readouts = steps.map(({ value, at, until }) => {
+    const box = { x: x(at), y: 0, width: x(until) - x(at), height: y(0) };
+    return el("rect", { ...box, "data-at": at, class: at === chosen ? "chosen" : "" }, el("title", {}, `${words.date(at)}: ${words.rate(value, unit)}`));
+  });
+  const told = el("span", { "aria-live": "polite" }, readouts[steps.findIndex(({ at }) => at === chosen)]?.textContent);
   return el(
     "figure",
     { class: "sizes" },
-    el("figcaption", {}, el("span", {}, title), sent.length > 0 && el("span", { class: "mark" }, "┊ mitigation sent")),
+    el("figcaption", {}, el("span", {}, title), told, sent.length > 0 && el("span", { class: "mark" }, "┊ mitigation sent")),
     el(
       "svg",
-      { viewBox: `0 0 ${width} ${HEIGHT}`, role: "img", "aria-label": `${title}, up to ${words.rate(highest, unit)}` },
+      { viewBox: `0 0 ${width} ${HEIGHT}`, role: "img", tabindex: 0, "aria-label": `${title}, up to ${words.rate(highest, unit)}` },
       ...grid,
       ...times,
       el("path", { class: "value", d: outline.join("") }),

@@ -88,8 +88,11 @@ export const time = ({ epoch }) => date(epoch * TICK_MS, true).slice(5, -1);
 /** @param {string} prefix */
 export const length = (prefix) => Number(prefix.split("/")[1]);
 
-/** @param {Diversion} diversion */
-export const mitigation = ({ action, state }) => (state === "announced" ? DONE[action] : `${action} ${state}`);
+/** @param {Diversion} diversion which the API also calls refused if a person's order holds it back */
+export function mitigation({ action, state, reason }) {
+  const overruled = state === "refused" && reason?.match(/^(released|paused) by /)?.[1];
+  return state === "announced" ? DONE[action] : `${action} ${overruled || state}`;
+}
 
 /** @param {number} ms until a hold ends, unless it has stood still */
 export const hold = (ms) => (ms > 0 ? `${age(ms, true)} left of its hold` : "its hold is ending, or has stood still");
