@@ -8,7 +8,7 @@ import { extent, newestReports } from "./mitigation.js";
 import { orderButton } from "./order.js";
 import { Poll } from "./poll.js";
 import { percent, profileSection } from "./profile.js";
-import { sizeChart } from "./size-chart.js";
+import { chartWidth, sizeChart } from "./size-chart.js";
 import { totalPeak } from "./totals.js";
 import * as words from "./words.js";
 
@@ -180,7 +180,7 @@ export class AttackView {
     const steps = Math.ceil(((attack.ended_ms ?? Infinity) - sizes.from_ms) / sizes.step_ms) + 1;
     const shown = { ...sizes, pps: sizes.reported_pps.slice(0, steps), bps: sizes.reported_bps.slice(0, steps) };
     const marks = [...diversions, ...past].flatMap(({ since_ms }) => since_ms ?? []);
-    const width = byId("view-body").querySelector("figure")?.clientWidth ?? 600;
+    const width = chartWidth(byId("view-body"));
     return /** @type {const} */ (["bps", "pps"]).map((key) => sizeChart(shown, key, marks, width));
   }
 

@@ -4,7 +4,7 @@ import { sleep } from "./clock.js";
 import { Refusal } from "./cluster.js";
 import { byId, el, show, table } from "./dom.js";
 import { percent, profileSection } from "./profile.js";
-import { sizeChart } from "./size-chart.js";
+import { chartWidth, sizeChart } from "./size-chart.js";
 import { beganOf, rowsOf, totalPeak, vectorsOf } from "./totals.js";
 import * as words from "./words.js";
 
@@ -89,7 +89,7 @@ export class CustomerView {
 
   draw() {
     const [series, attack, rows] = [this.#series, this.#query.attack && this.#floods[0]?.[0], this.#floods.map(cells)];
-    const width = byId("view-body").querySelector("figure")?.clientWidth ?? 600;
+    const width = chartWidth(byId("view-body"));
     const choices = this.#query.attack ? [this.#link({ attack: "" }, "All attacks")] : Array.from(PERIODS, ([hours, label]) => this.#link({ hours }, label));
     const csv = [HEADINGS, ...rows].map((row) => `${row.map((text) => `"${text.replaceAll('"', '""')}"`).join(",")}\r\n`).join("");
     const download = el("a", { href: `data:text/csv;charset=utf-8,${encodeURIComponent(csv)}`, download: "attacks.csv", "data-key": "csv" }, "Download as CSV");

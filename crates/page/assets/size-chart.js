@@ -92,3 +92,6 @@ function knownSteps(series, key) {
   const isGap = (k) => (values[k] ?? null) === null;
   return values.flatMap((value, k) => (value === null ? [] : { value, at: from_ms + k * step_ms, until: from_ms + (k + 1) * step_ms, starts: isGap(k - 1), ends: isGap(k + 1) }));
 }
+
+/** @param {HTMLElement} body until it has a chart to measure, the guess must fit a phone */
+export const chartWidth = (body) => body.querySelector("figure")?.clientWidth ?? Math.min(600, body.clientWidth || 600);

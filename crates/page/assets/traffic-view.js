@@ -3,7 +3,7 @@
 import { sleep } from "./clock.js";
 import { Refusal } from "./cluster.js";
 import { byId, el, table } from "./dom.js";
-import { sizeChart } from "./size-chart.js";
+import { chartWidth, sizeChart } from "./size-chart.js";
 import * as words from "./words.js";
 
 const POLL_MS = 3000;
@@ -99,7 +99,7 @@ export class TrafficView {
 
   /** @param {TrafficSeries} series */
   #graph(series) {
-    const width = byId("view-body").querySelector("figure")?.clientWidth ?? 600;
+    const width = chartWidth(byId("view-body"));
     const charts = series.pps.length > 0 && el("div", { class: "pair" }, sizeChart(series, "bps", [], width), sizeChart(series, "pps", [], width));
     const note = charts ? `Each step is the mean of ${words.age(series.step_ms)}. Times are in UTC.` : "Nothing has been recorded for this period yet.";
     const { customer } = this.#query;

@@ -105,6 +105,7 @@ test("the customer sees that attack on the same page, with no router, and an ope
   const row = /10\.0\.0\.77.*still open.*divert 10\.0\.0\.0\/24 after [\d.]+ s.*100%/;
   await own.locator("#report tr", { hasText: row }).waitFor();
   await own.getByRole("link", { name: "1 hour" }).click();
+  await own.locator("#report h3", { hasText: "1 attack in the 1 hour" }).waitFor();
   await own.locator("figure").first().waitFor();
   assert.equal(await own.locator("#view-title").innerText(), `Attacks on ${CUSTOMER}`);
   const [download] = await Promise.all([own.waitForEvent("download"), own.getByRole("link", { name: "Download as CSV" }).click()]);
