@@ -135,10 +135,9 @@ test("a flood is acknowledged, confirmed, released and looked up afterwards", { 
   await shows(phone, "#view tr", /ams-1.*down for/);
   await assertFitsAPhone(phone);
 
-  // The server that both pages came from loses the chart, and the others do not.
+  // The server that both pages came from loses its recent charts, and answers from the attack's file.
   await site.restartServer(0, "charts.jsonl");
   for (const page of [desk, phone]) await page.evaluate((link) => (location.hash = link), link);
-  await desk.getByRole("img", { name: /Bits a second/ }).waitFor();
-  await shows(phone, "#view", /Peak.*No server in reach holds this attack's chart/);
+  for (const page of [desk, phone]) await page.getByRole("img", { name: /Bits a second/ }).waitFor();
   assert.deepEqual([errors, await phone.locator("main img, main b b").count()], [[], 0]);
 });

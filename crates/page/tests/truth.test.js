@@ -356,3 +356,10 @@ test("an attack's page has shared routes and those ordered by hand, and its char
   await page.locator(".sizes rect").last().dispatchEvent("click");
   await shows(".sizes figcaption", "3 Mpps");
 });
+
+test("an ended attack's page says when no server has its chart", limit, async (t) => {
+  const answer = ({ pathname }) => (pathname === "/v1/attacks/eu-1-1" ? { ...ATTACK, ended_ms: SERVER_TIME + 900 } : undefined);
+  const { shows, go } = await start(t, { attacks: [], answer });
+  await go("#/attack/eu-1-1");
+  await shows("#view", /Peak.*No server in reach holds this attack's chart/);
+});
