@@ -38,3 +38,9 @@ It has no fold, and every zone in it has other regions. The test on real process
 - A new zone confirms no region while its only one is on its way, so the hub took it to have no quorum.
 - `apply` waits until the new zone hears the routers, and I took that from their calm reports. But in a flood a collector's calm counts only once the ledger holds its runs, which needs the arrival. Waiting runs now count as heard.
 - The fold took a carried attack for a run from its server's earlier boot, and moved it back to before that server's start. That made a second attack in two runs of four.
+
+An independent test, run by a model, then moved a region 14 times among 252 floods, and found two more:
+
+- **Four first moves in five never ended.** A restarted collector that heard the old zone before the new one began a new round. Its calm counted only once a fold had marked that round, and a sealed region has no folds. A round with no runs now needs no mark.
+- **Verdicts alone misdate the floods near the seal.** Every open attack was taken to have lasted until the seal, up to 5.5 s too long if a dead twin held it open. And a collector's run could be folded before the takeover, which left the attack with no length.
+  So the arrival now carries the held runs, up to 512 KiB, and the fold treats them as those of dead owners. A date for each attack would have been smaller, but lacks the calm that parts two pulses.

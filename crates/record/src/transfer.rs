@@ -11,13 +11,16 @@ use floodwatch_model::names::{ClusterName, RegionName};
 use floodwatch_model::run::Watched;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Move;
+use floodwatch_model::wire::runs::encoded_len;
 use serde::{Deserialize, Serialize};
 
-use crate::folded::verdict;
+use crate::folded::{Victim, VictimState, verdict};
 use crate::{Record, RegionState};
 
 /// So many fit an entry with ease. Earlier times count as unwatched in the new zone, which errs safely.
 const MOST_WATCHED: usize = 4096;
+/// Half a slot. Of the victims beyond it, the new zone knows only the verdicts.
+const MOST_VICTIMS_BYTES: usize = 512 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Transfer {
@@ -48,6 +51,9 @@ pub struct Parting {
     /// Until when the floods of the open attacks were followed.
     pub followed_until: UnixMs,
     pub watched: Vec<Watched>,
+    /// The date of the last fold, which no run is later than.
+    pub folded_at: UnixMs,
+    pub victims: Vec<(Victim, VictimState)>,
 }
 
 /// Whether, and since when, this ledger is the one that records a region.
@@ -146,8 +152,9 @@ impl RegionState {
             }
             Transfer::Arrived(_, arrival, parting) => {
                 self.folds.add_watched(&parting.watched);
+                self.folds.inherit(parting.folded_at, &parting.victims);
                 let arrivals = self.tenure.arrivals.iter().chain([arrival]).cloned().collect();
-                let parting = Parting { watched: Vec::new(), ..*parting };
+                let parting = Parting { watched: Vec::new(), victims: Vec::new(), ..*parting };
                 self.tenure = Tenure { sealed_for: None, arrivals, parting }.into();
             }
         }
@@ -161,6 +168,13 @@ impl RegionState {
         let mut watched: Vec<_> = self.folds.watched().iter().collect();
         watched.sort_by_key(|watched| std::cmp::Reverse(watched.period.until));
         watched.truncate(MOST_WATCHED);
-        Parting { followed_until, watched }
+        // Verdicts say least of the floods that have ended or paused, so those go first.
+        let (mut victims, mut bytes) = (Vec::from_iter(self.folds.bequest()), 0);
+        victims.sort_by_key(|(_, state)| state.runs.iter().all(|held| held.run.is_active()));
+        victims.retain(|victim| {
+            bytes += encoded_len(victim);
+            bytes <= MOST_VICTIMS_BYTES
+        });
+        Parting { followed_until, watched, folded_at: self.folds.position().at, victims }
     }
 }
