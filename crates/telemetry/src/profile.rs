@@ -40,13 +40,19 @@ pub fn packets<'a>(sightings: impl IntoIterator<Item = &'a Sighting>) -> f64 {
     sightings.into_iter().fold(0.0, |sum, it| sum + f64::from(it.header.weight))
 }
 
+/// Which of two samplings of one flood is the better. The packets are only an estimate, which a few headers often put
+/// higher than many do. So they are divided by its error.
+pub(crate) fn worth(sightings: &[Sighting]) -> f64 {
+    packets(sightings) * (sightings.len().min(PROFILE_HEADERS) as f64).sqrt()
+}
+
 impl Profile {
-    /// Adds what has been gathered since. For the time that both cover, the one that has missed less stands.
+    /// Adds what has been gathered since. For the time that both cover, the better sampling stands.
     pub fn extend(&mut self, later: Self) {
         let until = self.sightings.iter().map(|it| it.header.at_ms).max();
         let (both, new): (Vec<_>, Vec<_>) =
             later.sightings.into_iter().partition(|it| Some(it.header.at_ms) <= until);
-        if packets(&both) > packets(&self.sightings) {
+        if worth(&both) > worth(&self.sightings) {
             self.sightings = both;
         }
         self.sightings.extend(new);

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Archive, DAY_MS, Folder, Name, unframed};
 use crate::load::LoadSeries;
-use crate::profile::{Profile, packets};
+use crate::profile::{Profile, worth};
 
 /// A file takes whole blocks of the disk.
 const BLOCK_BYTES: u64 = 4096;
@@ -63,7 +63,7 @@ impl AttackFile {
         if !gathered.sightings.is_empty() {
             let mut profile: Profile = self.get(Part::Profile).unwrap_or_default();
             profile.extend(gathered);
-            self.set(Part::Profile, packets(&profile.sightings) as u64, &profile);
+            self.set(Part::Profile, worth(&profile.sightings) as u64, &profile);
         }
         if !prelude.is_unknown() {
             let steps = prelude.loads.iter().flatten();

@@ -7,7 +7,8 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::profile::AttackProfile;
 use floodwatch_model::sample::Sample;
 use floodwatch_model::traffic::TrafficSeries;
-use floodwatch_telemetry::profile::packets;
+use floodwatch_telemetry::archive::{AttackFile, Part};
+use floodwatch_telemetry::profile::{Profile, packets};
 use floodwatch_telemetry::wire::{Item, RouterSet, Sighting};
 use rand::Rng;
 
@@ -171,4 +172,24 @@ fn a_lone_vantage_is_believed_only_about_its_own_router_and_with_sane_weights() 
     ];
     bench.server.on_items(bench.now, LONE, told.map(header).into()).for_each(drop);
     assert_eq!(summary(&mut bench, &attack).samples, 1);
+}
+
+/// A server that has lost its disk asks the collectors again, which remember only a few headers.
+#[test]
+fn a_few_headers_do_not_replace_many_by_estimating_more_packets() {
+    let sampling = |count, weight| {
+        let header = Header::of(&Sample { weight, ..Sample::default() }, Default::default());
+        let sighting = Sighting { set: RouterSet(VantageId(1)), vantage: VantageId(1), header };
+        Profile { sightings: vec![sighting; count], ..Profile::default() }
+    };
+    let (full, coarse) = (sampling(1000, 100), sampling(100, 1200));
+    let [mut extended, mut merged, peers] = [&full, &full, &coarse].map(|profile| {
+        let mut file = AttackFile::default();
+        file.extend(profile.clone(), &Default::default());
+        file
+    });
+    extended.extend(coarse, &Default::default());
+    merged.merge(peers);
+    let headers = |file: AttackFile| file.get::<Profile>(Part::Profile).unwrap().sightings.len();
+    assert_eq!([extended, merged].map(headers), [1000; 2]);
 }
