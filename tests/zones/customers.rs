@@ -87,7 +87,11 @@ fn a_customer_reads_its_own_attacks_and_traffic_and_nothing_else_by_any_path() {
     }
     assert_eq!(ask("get", format!("{}/zones/eu/v1/admin/cluster", HUBS[0])).0, 403);
 
-    for arguments in ["--customer acme --since 1h".into(), format!("{own} --config tokens/portal.toml")] {
+    for arguments in [
+        "--customer acme --since 1h".into(),
+        "--config tokens/portal.toml".into(),
+        format!("{own} --config tokens/portal.toml"),
+    ] {
         let report: Value =
             serde_json::from_str(&fleet.insist(&format!("report {arguments} --json"))).unwrap();
         assert_eq!(column(&report["attacks"], "victim"), "203.0.113.9/32", "two regions saw one flood");

@@ -29,9 +29,9 @@ const STYLE: &str = "@page { size: landscape } body { font: 10pt system-ui, sans
 #[group(id = "report")]
 pub struct Args {
     /// Only this attack
-    #[arg(conflicts_with_all = ["since", "until"], required_unless_present = "customer")]
+    #[arg(conflicts_with_all = ["since", "until"])]
     id: Option<AttackId>,
-    /// Exactly as the prefix list has it
+    /// Exactly as the prefix list has it. By default, the token's own customer
     #[arg(long, value_name = "NAME")]
     customer: Option<String>,
     /// How long ago, such as 7d, or a time, such as 2027-01-05T14:00Z
@@ -98,9 +98,12 @@ impl Args {
             Some(id) => Some(client.fetch(&format!("/v1/attacks/{id}")).await?),
             None => None,
         };
-        let customer = self.customer.clone().or_else(|| Some(one.as_ref()?.customer.as_ref()?.to_string()));
-        let customer =
-            customer.context("that attack's victim belongs to no customer: use `floodwatch attacks ID`")?;
+        let customer = match (&self.customer, &one) {
+            (Some(name), _) => name.clone(),
+            (None, Some(attack)) => (attack.customer.as_ref().map(ToString::to_string))
+                .context("that attack's victim belongs to no customer: use `floodwatch attacks ID`")?,
+            (None, None) => own_customer(client).await?,
+        };
         let (since_ms, until_ms) =
             one.as_ref().map_or((self.since, self.until), |it| (it.began_ms, it.ended_ms));
         let until_ms = until_ms.unwrap_or(clock::now().wall.max(since_ms));
@@ -124,6 +127,13 @@ impl Args {
         attacks.sort_by_key(|flood| flood.began_ms);
         Ok(Report { customer, since_ms, until_ms, attacks })
     }
+}
+
+/// Only a customer's list says whose it is.
+async fn own_customer(client: &Client) -> anyhow::Result<String> {
+    let page: serde_json::Value = client.fetch("/v1/attacks?open=true&limit=1").await?;
+    let name = page["customer"].as_str().map(String::from);
+    name.context("this token is not a customer's: give an attack's ID, or --customer NAME")
 }
 
 async fn listed(client: &Client, path: &str) -> anyhow::Result<Vec<Attack>> {
