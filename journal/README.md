@@ -11,6 +11,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 |---|---|
 | [a-full-tracker](a-full-tracker.md) | When a tracker's room is full |
 | [baselines-that-remember](baselines-that-remember.md) | Baselines that remember |
+| [an-idle-tick](an-idle-tick.md) | A budget for sizes, a timing that misled, and clocks that are wrong together |
 | [the-fold-under-test](the-fold-under-test.md) | What older tests, an upgrade and paused daemons found in the fold |
 | [the-switch](the-switch.md) | The switch from claims to runs, and why it was taken back |
 | [bgp-speaker](bgp-speaker.md) | A BGP speaker of our own |
@@ -36,6 +37,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [one-configuration](one-configuration.md) | One configuration, kept by the ledger |
 | [one-rig](one-rig.md) | One rig, and the gate between claims and runs |
 | [one-tracker](one-tracker.md) | One tracker decides a group |
+| [servers-in-a-campaign](servers-in-a-campaign.md) | A scribe for checkpoints, and one server for a campaign's bulk |
 | [recorder-thread](recorder-thread.md) | A thread for recording, and one for consensus |
 | [runs-and-one-fold](runs-and-one-fold.md) | Runs, an outbox and one fold |
 | [shapes](shapes.md) | What may excuse a flood's shape |

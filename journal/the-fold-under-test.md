@@ -127,6 +127,7 @@ aim of a million takes 11 core-hours, and has not been met.
 
 ## Still on the consensus thread
 
+[The scribe](servers-in-a-campaign.md) has since taken most of this.
 Entries are applied there, and checkpoints are encoded there. With 16,000 open attacks a checkpoint takes 33 ms on
 average, and took 156 ms at worst. The ledger expects a checkpoint of its head before its next step, so moving the work
 means that it must accept one of an older slot.
