@@ -30,7 +30,7 @@ the samples between two steps. We put that down to the caches, since the instruc
 | Time by themselves, the same seeds | 92, 83 µs | 95, 105 µs | 1.0, 1.3 |
 
 The three cures were not counted apart. All the work of a steady campaign grows 8.7 times in instructions. By the clock it gave 7.7 to 13 times.
-The daemon does one thing that the rig lacks: twice a second it notes each open attack for its chart. That stays linear, up to a third of a core.
+The daemon does one thing that the rig lacks: twice a second it notes each open attack for its chart. While no attack begins or ends, it now reads 700 attacks a second at most, and a chart repeats its last point in between. Otherwise it may take up to a third of a core. This was not counted in instructions.
 
 ## Two pulses joined by a move
 
@@ -50,6 +50,7 @@ The fold then made an attack of the gap. It already ignored what a slow owner da
 
 A collector that the members had agreed with finds their time a minute behind. Either they have gone wrong, or all were wrong and they have been corrected. The bytes are the same.
 A flood that goes on cannot wait, so it takes the members' date. A kept flood that is over now waits up to ten minutes for their time to come back.
+A fixed ten minutes failed in the simulator: clocks that were ahead for half a second left a server unknown. So it waits no longer than its own clock had run beside theirs.
 
 ## What the fold still reads from outside the ledger
 

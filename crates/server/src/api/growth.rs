@@ -108,7 +108,7 @@ pub async fn list(
 ) -> Answer<Json<GrowthPage>> {
     // The server may have become ready since the last sample.
     if !api.growth.lock().await.is_current {
-        super::sizes::sample_once(&api).await;
+        super::sampler::sample_once(&api, None).await;
     }
     let (Query(Selection { after }), log) = (query?, api.growth.lock().await);
     let page = log.is_current.then(|| Json(log.page(&after)));

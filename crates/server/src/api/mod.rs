@@ -33,6 +33,7 @@ pub mod replica;
 mod reports;
 mod room;
 mod route_list;
+mod sampler;
 pub mod serve;
 mod sizes;
 mod state;
@@ -147,7 +148,7 @@ pub fn start(
         Rota::new(api.node.clone(), api.peers.clone()),
     ));
     runtime.spawn(controllers::drop_revoked(api.clone()));
-    runtime.spawn(sizes::sample(api.clone()));
+    runtime.spawn(sampler::keep_sampling(api.clone()));
     runtime.spawn(sizes::keep_saving(api.clone(), chart_file));
     serve(router(api, more_routes));
     Ok(runtime)

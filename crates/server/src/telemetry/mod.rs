@@ -118,6 +118,12 @@ impl Telemetry {
         }
     }
 
+    /// In place of [`Self::on_open_attacks`], if no verdict has come since.
+    pub fn on_same_attacks(&self) {
+        self.subscriber.lock().on_same_attacks(self.clock.now());
+        _ = self.events.try_send(Event::Wanted);
+    }
+
     /// Runs work off the threads that carry the streams.
     async fn blocking<T: Send + 'static>(
         self: &Arc<Self>,

@@ -84,6 +84,12 @@ impl Subscriber {
         self.watchlist.on_open_attacks(now.mono, &self.topology, if self.keeps { open } else { &[] });
     }
 
+    /// In place of [`Self::on_open_attacks`] with the last list. It looks only at the attacks that are watched.
+    pub fn on_same_attacks(&mut self, now: Now) {
+        self.watchlist.watched.values_mut().for_each(|own| own.gathering.drop_old(now.wall));
+        self.watchlist.renew_largest(now.mono, &self.topology);
+    }
+
     /// Watches the attack closely for a few seconds. Call [`Self::request`] next.
     pub fn on_asked(&mut self, now: Mono, attack: &Attack) {
         self.watchlist.on_asked(now, &self.topology, attack);

@@ -49,6 +49,7 @@ pub(super) struct Watchlist {
     /// The open attacks, each with whether it has been watched.
     open: HashMap<AttackId, bool>,
     listed_at: Mono,
+    largest: Vec<Attack>,
     next_id: WatchId,
 }
 
@@ -67,6 +68,7 @@ impl Watchlist {
     pub fn on_open_attacks(&mut self, now: Mono, topology: &Topology, open: &[Attack]) {
         let mut ranked = Vec::from_iter(open.iter().filter(|attack| attack.victim.is_some()));
         ranked.sort_by_key(|attack| Reverse(attack.peak_bps));
+        self.largest = ranked.iter().take(LARGEST).copied().cloned().collect();
         let mut former = std::mem::replace(&mut self.open, HashMap::with_capacity(ranked.len()));
         for (rank, attack) in ranked.into_iter().enumerate() {
             let mut was_watched = former.remove(&attack.id).unwrap_or(false);
@@ -80,6 +82,14 @@ impl Watchlist {
             self.open.insert(attack.id.clone(), was_watched);
         }
         self.listed_at = now;
+    }
+
+    pub fn renew_largest(&mut self, now: Mono, topology: &Topology) {
+        let largest = std::mem::take(&mut self.largest);
+        for (rank, attack) in largest.iter().enumerate() {
+            self.want(now, topology, attack, LARGEST_FOR, rank < LARGEST_CLOSE);
+        }
+        (self.largest, self.listed_at) = (largest, now);
     }
 
     pub fn visit(&mut self, now: Mono, topology: &Topology, attack: &Attack) -> bool {
