@@ -59,6 +59,8 @@ macro_rules! once_failed {
 }
 
 once_failed! {
+    no_flood_waits_long_for_clocks_that_were_ahead_for_a_moment: 12004261, 12005421;
+    a_guest_takes_no_revision_that_is_out_of_force: 12000649;
     a_judge_that_is_restored_before_it_knew_the_time_redates_no_flood: 625;
     a_restored_server_whose_clock_is_set_back_revives_no_lease: 9102300;
     a_restarted_collector_listens_for_its_kept_floods_at_once: 9104375;

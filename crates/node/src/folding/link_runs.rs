@@ -12,7 +12,7 @@ use floodwatch_model::run::{
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::verdict::{Evidence, Ruling};
 use floodwatch_record::folded::FoldState;
-use floodwatch_runs::Outbox;
+use floodwatch_runs::{Outbox, patience_with_set_back};
 
 use crate::clock::Time;
 use crate::links::vector_of;
@@ -73,7 +73,9 @@ impl LinkRuns {
         };
         let is_set_back = self.is_clock_checked && truth.is_some_and(|truth| truth + LEASE < date);
         self.set_back_at = is_set_back.then(|| self.set_back_at.unwrap_or(time.mono));
-        let is_patient = self.set_back_at.is_some_and(|at| time.mono.since(at) < SILENCE_HOLDS);
+        let is_patient = self
+            .set_back_at
+            .is_some_and(|at| time.mono.since(at) < patience_with_set_back(self.clock.uptime(at)));
         if let Some(truth) = truth.filter(|_| !(is_patient && self.outbox.can_wait_for_the_time())) {
             let me = Incarnation { boot: Boot(self.me.boot.0.rotate_left(17) ^ truth.0), ..self.me };
             let clock = OwnerClock::new(Now { wall: truth, mono: time.mono });

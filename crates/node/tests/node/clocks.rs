@@ -63,6 +63,7 @@ fn a_flood_that_the_first_server_to_boot_has_kept_is_recorded_once_under_the_slo
 fn a_kept_flood_waits_for_clocks_that_are_set_back_together_unless_its_owner_restarts_under_them() {
     for restarts in [false, true] {
         let mut cluster = in_outage();
+        cluster.run(30_000);
         let onset = cluster.time();
         cluster.pulse(0, A, 500);
         for error_ms in [-60_000, 0] {

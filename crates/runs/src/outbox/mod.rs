@@ -28,6 +28,7 @@ use floodwatch_model::wire::runs::{ITEM_BYTES, encoded_len, page_of};
 use floodwatch_record::folded::{Victim, WatchLog};
 
 use self::clock::Clock;
+pub use self::clock::patience_with_set_back;
 use self::disk::Disk;
 pub use self::disk::{BadOutbox, Write};
 use self::entry::{Entry, Queued};

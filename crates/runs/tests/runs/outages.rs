@@ -208,8 +208,8 @@ fn a_flood_that_is_taken_over_keeps_its_dates_however_long_its_server_has_run() 
 }
 
 #[test]
-fn a_past_flood_waits_ten_minutes_at_most_for_servers_whose_clocks_were_set_back() {
-    for (wrong_for_ms, shift_ms) in [(30_000, 0), (700_000, -5000)] {
+fn a_past_flood_waits_for_clocks_that_were_set_back_as_long_as_they_had_agreed_with_its_own() {
+    for (wrong_for_ms, shift_ms) in [(25_000, 0), (40_000, -5000)] {
         let (mut bench, victim) = (Bench::new(), "10.0.0.1/32");
         bench.until(10_000);
         bench.cut_all(true);
