@@ -13,7 +13,7 @@ use floodwatch_record::folded::{Admission, HeldRun, Position, Progress, Victim};
 use floodwatch_record::{Begin, Profile};
 use serde::Serialize;
 
-use super::leg::{Extent, LONGEST_CALM, Standing, needs_handover};
+use super::leg::{Extent, LONGEST_CALM, Standing, is_found_after, needs_handover};
 use super::nesting::Recorded;
 use super::profile::Parts;
 use super::senders::Senders;
@@ -223,7 +223,8 @@ impl<'a> Review<'a> {
         } else if matches!(extent.standing, Standing::Followed { .. }) {
             // Its owner will either close it, or show that the flood has outlasted the ended attack. A judge
             // that still sees a flood finds no calm, so nothing else need hold a clear back for it.
-            if self.victim.is_some() { self.await_evidence() } else { self.review_in(REVIEW_EVERY) }
+            let may_go_on = self.victim.is_some() && !is_found_after(&held.run, held.run.last_seen_at);
+            if may_go_on { self.await_evidence() } else { self.review_in(REVIEW_EVERY) }
         }
     }
 

@@ -10,7 +10,7 @@ use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_record::Span;
 use floodwatch_record::folded::{EndedAttack, HeldRun};
 
-use super::leg::{Extent, JOIN_WITHIN, Standing, end_error};
+use super::leg::{Extent, JOIN_WITHIN, Standing, end_error, is_found_after};
 use crate::DATING_ERROR;
 
 /// The longest window in which a tracker counts samples, and so the furthest that it dates a flood back.
@@ -109,10 +109,16 @@ impl Timeline {
                         Extent::over(Period { from, until: period.from }, period.from, UnixMs(0)),
                     );
                 }
-                if extent.sure_until <= period.until + end_error(run) {
+                // A run that was found in the calm after an attack counts again only from a later sight.
+                let is_echo = !calm.is_zero()
+                    && is_found_after(run, period.until)
+                    && self.ended.iter().any(|own| own.period == period);
+                if (if is_echo { run.last_seen_at } else { extent.sure_until })
+                    <= period.until + end_error(run)
+                {
                     return false;
                 }
-                extent.flooded.from = period.until;
+                extent.flooded.from = if is_echo { run.last_seen_at.min(until) } else { period.until };
                 // A run spans its flood's lulls, so it is no evidence against a short gap between two attacks.
                 start_error = error_at(period.until).max(JOIN_WITHIN);
             }
