@@ -49,3 +49,11 @@ After that, a quarter of the recorder's time was one sort of entrances, which lo
 
 With 14 Gpps on 100,000 hosts for 15 s, on the same 8 cores, 15,000 were recorded. A collector that weighs on several threads, with bursts of 512 datagrams instead of 64 and three times the window of batches, got 49,500 recorded.
 Those changes were not timed apart, and the larger bursts and window are not in the product. The servers took up to 7,000 victims a second on 0.8 of a core, with some 700 MB, and no region read unknown. So their own ceiling has not been met on real processes.
+
+## Two faults of a return
+
+**A judge that had been deaf** delayed an attack's end in two of three drills with five servers and 1,400 vantages. It is sent a sliver of the samples that it missed, takes them for a thin flood, and so wants 9 s of calm.
+The fold now lets another owner's calm end a run that was found only after its last sight. Three runs of a shortened drill then passed, where one of two had failed.
+
+**A quorum that returned** just after a pulse heard the guard first, and the victim's judge 150 ms later. It recorded an attack on whole links, of no length. Such late word now waits 400 ms.
+That is also the price: an alarm on whole links that an outage has already delayed comes that much later.
