@@ -37,6 +37,8 @@ const CALL_PPS: f32 = 50.0;
 const FEWEST_CALLS: f32 = 500.0;
 /// A tunnel with five full packets in six has so many unexplained ones once in e^NATS tries.
 const BEYOND_A_TUNNEL: f32 = 192.0;
+/// And so has an upload that pushes once in 64 KB.
+const BEYOND_AN_UPLOAD: f32 = 1536.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Demand {
@@ -151,9 +153,10 @@ impl Demand {
         })
     }
 
-    /// For one size that is known to come with others. Its windows are so many tries at a lucky run of full packets.
-    pub fn for_a_tunnel(self) -> Self {
-        Self { samples: BEYOND_A_TUNNEL, samples_if_small: BEYOND_A_TUNNEL, ..self }
+    /// For full packets that are known to come with others. Their windows are so many tries at a lucky run of them.
+    pub fn beyond_luck(self, shape: Shape) -> Self {
+        let samples = if shape == Shape::Only(Bulk) { BEYOND_AN_UPLOAD } else { BEYOND_A_TUNNEL };
+        Self { samples, samples_if_small: samples, ..self }
     }
 
     /// How many unexplained samples show that `pps` are no calls, if the shape could be those. Among n samples of N
@@ -276,7 +279,8 @@ pub fn vector(shape: Shape) -> Vector {
 /// If e^(tilt x) has a mean of at most one over a walk's steps x, the walk reaches h once in e^(tilt h) tries (Wald).
 #[test]
 fn a_full_tunnel_passes_for_one_size_no_more_often_than_calm_does_for_a_rise() {
-    let demand = Demand::of(Shape::OneSize(Udp, 1400)).for_a_tunnel();
+    let shape = Shape::OneSize(Udp, 1400);
+    let demand = Demand::of(shape).beyond_luck(shape);
     let (tilt, full) = (NATS / demand.samples, 5.0 / 6.0);
     assert!(full * tilt.exp() + (1.0 - full) * (-tilt * demand.explained_by(Udp)).exp() <= 1.0);
 }

@@ -78,7 +78,7 @@ pub struct Outcome {
     pub wants_finer_samples: bool,
     /// None if no window of a block has had its carpets named.
     pub undecided: Option<carpets::Undecided>,
-    /// A size that has turned out to be a tunnel's.
+    /// A size that has turned out to be a tunnel's or an upload's.
     pub tunnel: Option<Shape>,
     /// How many samples were looked at.
     pub work: usize,
@@ -197,9 +197,9 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
             continue;
         }
         if window.of.key.rise.tunnel == Some(shape) {
-            demand = demand.for_a_tunnel();
-        } else if evidence.is_of_a_tunnel() {
-            (outcome.tunnel, demand) = (Some(shape), demand.for_a_tunnel());
+            demand = demand.beyond_luck(shape);
+        } else if evidence.is_of_a_tunnel() || evidence.is_of_an_upload() {
+            (outcome.tunnel, demand) = (Some(shape), demand.beyond_luck(shape));
         }
         outcome.wants_finer_samples |= evidence.is_worth_finer_samples(&demand);
         let least = suspicion.as_ref().unwrap_or(&demand);

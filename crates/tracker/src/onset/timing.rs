@@ -90,6 +90,15 @@ impl Timing {
         evidence.sum(loudest, |router| (counted(router) / packets).powi(2) / router.samples.max(1.0)).sqrt()
     }
 
+    /// Whether all but a trickle of its samples came in well under a burst's time. Chance can give a few routers more
+    /// of a trickle than their share, and that then passes for the start.
+    pub fn is_bunched(&self, evidence: &Evidence, loudest: usize) -> bool {
+        let from = evidence.window.of.now - self.latest_ms - BURST_MS * 3 / 4;
+        let calm = by_chance(evidence.expected(loudest)).floor();
+        evidence.count(loudest, |entry| entry.at < from) - calm
+            < TRICKLE_SHARE * evidence.sum(loudest, |router| router.samples)
+    }
+
     pub fn is_one_burst(&self) -> bool {
         self.first_ms <= self.last_ms + BURST_MS
     }

@@ -40,7 +40,9 @@ impl Evidence<'_> {
             && tiers::is_never_learned(self.shape())
             && self.is_standing(trust.loudest);
         match if is_ramp { Timing::of_ramp(self, trust.loudest) } else { Timing::of(self, trust.loudest) } {
-            Some(timing) if timing.is_one_burst() => Verdict::Unripe(BURST_MS + 1 - timing.first_ms),
+            Some(timing) if timing.is_one_burst() || timing.is_bunched(self, trust.loudest) => {
+                Verdict::Unripe(BURST_MS + 1 - timing.first_ms)
+            }
             Some(timing) => self.judge_size_and_sources(trust, demand, timing),
             None => Verdict::NoFlood,
         }
