@@ -176,3 +176,22 @@ pub(super) fn is_alias(run: &Run, carpet_runs: &[HeldRun]) -> bool {
     carpet_runs.iter().any(|held| is_guards(&held.run))
         || leg().any(is_same_flood) && leg().all(|other| other.id.by.owner != run.id.by.owner)
 }
+
+/// Whether the run is a part of a carpet that its owner had yet to find, because it started in mid-flood.
+/// Another owner must have followed the carpet at that time, and have none of the `namesakes`, the runs on that part.
+pub(super) fn is_latecomers(
+    run: &Run,
+    namesakes: &[HeldRun],
+    carpet_runs: &[HeldRun],
+    senders: &Senders,
+) -> bool {
+    let leg = || carpet_runs.iter().filter(|held| held.run.group == run.group);
+    let was_known = |held: &HeldRun| held.run.id.by == run.id.by && held.run.id.number < run.id.number;
+    let saw_no_part = |held: &HeldRun| {
+        (run.vectors - held.run.vectors).is_empty()
+            && held.run.first_seen_at <= run.first_seen_at + JOIN_WITHIN
+            && run.first_seen_at <= sure_last_sight(held, senders) + JOIN_WITHIN
+            && namesakes.iter().all(|part| part.run.id.by != held.run.id.by)
+    };
+    !leg().any(was_known) && leg().any(saw_no_part)
+}

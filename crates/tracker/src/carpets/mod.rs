@@ -8,10 +8,10 @@ use floodwatch_rule::sieve;
 use floodwatch_rule::tiers::{self, Demand};
 use floodwatch_rule::trim::honest_most;
 
-pub use self::memory::{BaselineAround, Naming, Released, Undecided};
+pub use self::memory::{BaselineAround, Naming, Released, Share, Undecided};
 use crate::intake::Entry;
 use crate::key::baselines::RISE;
-use crate::names::{self, Age, Hit, Scope};
+use crate::names::{self, Age, Hit, Names, Scope};
 use crate::onset::Outcome;
 use crate::onset::evidence::{Evidence, Trust};
 use crate::onset::timing::{BURST_MS, Timing};
@@ -105,12 +105,13 @@ fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
         holes: &holes,
         taken_victims: key.rise.naming.taken_victims(window.of.now),
     };
-    let names = names::choose(&scope, &hits(block));
+    let hits = hits(block);
+    let names = names::choose(&scope, &hits);
     let is_own = |name: &Prefix| name.narrowest_key(key.listed.length) == Some(key.prefix);
     let mut hosts: Vec<_> = names.victims.iter().copied().filter(|it| it.is_host()).collect();
     hosts.sort_unstable();
     let hosts_in = |name: Prefix| hosts.iter().copied().filter(|&host| name.contains(host)).collect();
-    let own = names.victims.into_iter().filter(is_own).map(|name| match is_local {
+    let own = names.victims.iter().copied().filter(is_own).map(|name| match is_local {
         true => part_of(whole, name).explained_in_place(hosts_in(name)),
         false => part_of(whole, name),
     });
@@ -134,8 +135,20 @@ fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
         carpets: own.filter(|part| stands_out(part) != Some(false)).collect(),
         is_close: loudest == window.liars && !names.undecided.is_empty(),
         undecided: (has_onset && loudest == window.liars)
-            .then(|| Undecided::new(names.undecided, window.of.now, timing.first_ms)),
+            .then(|| undecided(block, timing, &scope, &hits, &names)),
     }
+}
+
+fn undecided(block: &Evidence, timing: Timing, scope: &Scope, hits: &[Hit], names: &Names) -> Undecided {
+    let weight = block.sum(scope.liars, |it| it.packets) / block.sum(scope.liars, |it| it.samples);
+    let with_host_pps = |&prefix: &Prefix| {
+        let pps = weight * names::samples_in(scope, hits, prefix) / seconds(timing.first_ms.max(BURST_MS));
+        (prefix, pps / prefix.addresses() as f32)
+    };
+    // A young carpet that has its name may still lack time.
+    let young = names.victims.iter().filter(|it| !it.is_host() && scope.age != Age::Settled);
+    let shares = names.undecided.iter().chain(young).map(with_host_pps).collect();
+    Undecided::new(names.undecided.clone(), shares, block.window.of.now, timing.first_ms)
 }
 
 fn hits(block: &Evidence) -> Vec<Hit> {

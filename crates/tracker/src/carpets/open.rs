@@ -12,6 +12,7 @@ use floodwatch_model::shape::Size;
 use floodwatch_rule::trim::trimmed;
 use rustc_hash::FxHashMap;
 
+use super::Share;
 use crate::group::Group;
 use crate::intake::{Entry, Observation};
 use crate::names::{self, Age, Hit, Scope};
@@ -37,8 +38,7 @@ pub struct OpenCarpet {
     held: Vec<Observation>,
     reviewed_at: Ms,
     pace: Pace,
-    /// What each of the addresses that it keeps has lately had, without the loudest routers.
-    pub host_pps: f32,
+    pub share: Share,
     /// A thin carpet's hits, which are reviewed again when they span the longest window.
     earlier: Reviewed,
     /// Sorted, and none lies in another.
@@ -99,7 +99,7 @@ impl OpenCarpet {
             held: Vec::new(),
             reviewed_at: now,
             pace: Pace::Steady { samples_per_s, excess: 0.0, at: now },
-            host_pps: 0.0,
+            share: Share::default(),
             earlier: Reviewed::default(),
             released: Vec::new(),
         }
@@ -173,7 +173,7 @@ impl OpenCarpet {
         let own = self.held.iter().filter(|it| !self.has_released(review.now, it.entry.destination)).count();
         self.pace =
             Pace::Steady { samples_per_s: own as f32 / seconds(period_ms), excess: 0.0, at: review.now };
-        self.host_pps = self.pps_of_each_host(review, period_ms);
+        self.share.set(review.now, self.pps_of_each_host(review, period_ms));
         self.reviewed_at = review.now;
         let next = Vec::with_capacity(self.held.len());
         std::mem::replace(&mut self.held, next)
@@ -182,7 +182,7 @@ impl OpenCarpet {
     fn pps_of_each_host(&self, review: &Review, period_ms: Ms) -> f32 {
         // Only a released host is held against it.
         if self.released.is_empty() {
-            return self.host_pps;
+            return self.share.pps;
         }
         let entries = self.held.iter().map(|observation| &observation.entry);
         let kept = entries.filter(|entry| {

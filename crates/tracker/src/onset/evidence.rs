@@ -241,7 +241,8 @@ impl<'a> Evidence<'a> {
         self.shared_expected = finer
             * self.window.expected(expected_per_s + self.rare_share() * credit_per_s)
             + weighing.doubt_per_s() * self.window.seconds();
-        let pps = weighing.key.rise.naming.share_of_carpet_pps(self.shape(), self.victim).unwrap_or(0.0);
+        let of_carpet = weighing.key.rise.naming.share_of_carpet(self.shape(), self.victim);
+        let pps = of_carpet.map_or(0.0, |it| it.mean_pps(self.window));
         if pps > 0.0 && self.victim.is_host() {
             let [samples, packets] = [self.sum(liars, |it| it.samples), self.sum(liars, |it| it.packets)];
             self.shared_expected += pps * self.window.seconds() * samples / packets.max(1.0);

@@ -37,7 +37,7 @@ pub fn open_carpet(
     let samples_per_s =
         finding.entrances.iter().map(|&(router, size)| size.pps / routers[router].weight).sum();
     let mut carpet = OpenCarpet::new(now, samples_per_s);
-    carpet.host_pps = finding.rate.pps / selector.victim.addresses() as f32;
+    carpet.share.set(now, finding.rate.pps / selector.victim.addresses() as f32);
     carpet.release(now, finding.apart.clone());
     if !selector.victim.is_host() && !key.log.late().is_empty() {
         let floor = tiers::floor(Prefix::host(selector.victim.first()).into(), &terms.limits);
@@ -75,12 +75,8 @@ impl Shard {
         let mut released = Vec::new();
         for flood in blocks.into_iter().flatten().flat_map(|block| self.keys[block].floods()) {
             let Some(carpet) = self.carpets.get(&flood) else { continue };
-            let (classes, host_pps) = (self.floods[flood].facts.kind.selector.classes, carpet.host_pps);
-            released.extend(carpet.released_of(now, key).map(|prefix| Released {
-                prefix,
-                classes,
-                host_pps,
-            }));
+            let (classes, share) = (self.floods[flood].facts.kind.selector.classes, carpet.share);
+            released.extend(carpet.released_of(now, key).map(|prefix| Released { prefix, classes, share }));
         }
         self.keys[id].rise.naming.released = released;
     }

@@ -151,8 +151,7 @@ impl Shard {
         let selector = finding.kind.selector;
         let ready_at = |block: KeyId| {
             let rise = &self.keys[block].rise;
-            rise.ripe_at(now)
-                .or(rise.naming.may_contain(now, selector.victim).then_some(now + UNDECIDED_REST_MS))
+            rise.ripe_at(now).or(rise.naming.may_contain(now, finding).then_some(now + UNDECIDED_REST_MS))
         };
         let Some(due) = self.blocks_risen_in(id, selector.classes).filter_map(ready_at).max() else {
             return false;

@@ -6,6 +6,7 @@ mod campaigns;
 mod company;
 mod ends;
 mod names;
+mod parts;
 mod revisions;
 
 use std::ops::Range;
