@@ -76,7 +76,7 @@ fn a_kept_flood_waits_for_clocks_that_are_set_back_together_unless_its_owner_res
         // A restarted owner puts it just before its own start, by the wrong time.
         match restarts {
             false => assert_one_pulse(&cluster, onset, onset + ms(50)),
-            true => assert_one_pulse(&cluster, onset - ms(50_000), onset - ms(49_000)),
+            true => assert_one_pulse(&cluster, onset - ms(49_300), onset - ms(49_250)),
         }
     }
 }
