@@ -34,6 +34,19 @@ pub struct Usage {
     pub entries: u32,
 }
 
+impl Usage {
+    fn sum(each: impl Iterator<Item = Self>) -> Self {
+        each.fold(Self::default(), |sum, it| Self {
+            keys: sum.keys + it.keys,
+            entries: sum.entries + it.entries,
+        })
+    }
+
+    fn without(self, part: Self) -> Self {
+        Self { keys: self.keys - part.keys, entries: self.entries - part.entries }
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 struct EpochCount {
     epoch: u16,
@@ -85,6 +98,9 @@ pub struct Room {
     common: Usage,
     /// The keys in the common room, and all samples.
     total: Usage,
+    /// What the cell's other shards have of those, and of each router's quota, as of the last poll.
+    others_total: Usage,
+    others_usage: Vec<Usage>,
     counts: Vec<EpochCount>,
     dice: Dice,
 }
@@ -107,6 +123,8 @@ impl Room {
             quota: common,
             common,
             total: Usage::default(),
+            others_total: Usage::default(),
+            others_usage: Vec::new(),
             counts,
             dice: Dice { state: !seed },
         }
@@ -115,6 +133,7 @@ impl Room {
     /// `indices` is how many routers have ever had an index, and `present` how many share the memory now.
     pub fn set_routers(&mut self, indices: usize, present: usize) {
         self.usage.resize(indices, Usage::default());
+        self.others_usage.resize(indices, Usage::default());
         self.refused_at.resize(indices, LONG_AGO);
         self.turns_at.resize(indices, f64::MIN);
         let share = |all: u32| (all / present.max(1) as u32).max(1);
@@ -123,6 +142,17 @@ impl Room {
 
     pub fn usage(&self) -> &[Usage] {
         &self.usage
+    }
+
+    /// A cell's shards have one room between them, however unevenly they fill it.
+    pub fn compare_notes(rooms: &mut [&mut Self]) {
+        let (total, common) = (Usage::sum(rooms.iter().map(|room| room.total)), rooms[0].common);
+        rooms.iter_mut().for_each(|room| room.others_total = total.without(room.total));
+        let do_quotas_count = total.keys >= common.keys || total.entries > common.entries;
+        for router in (0..rooms[0].usage.len()).take_while(|_| do_quotas_count) {
+            let all = Usage::sum(rooms.iter().map(|room| room.usage[router]));
+            rooms.iter_mut().for_each(|room| room.others_usage[router] = all.without(room.usage[router]));
+        }
     }
 
     /// A router's quota has a third for each [`Urgency`]. The last is given out so slowly that it lasts until keys are
@@ -134,11 +164,12 @@ impl Room {
         key: Prefix,
         urgency: Urgency,
     ) -> Option<Payer> {
-        if self.total.keys < self.common.keys {
+        if self.total.keys + self.others_total.keys < self.common.keys {
             return Some(self.hold_key(Payer::Common));
         }
         let (place, third) = (usize::from(router), self.quota.keys.div_ceil(3));
-        let has_room = match self.usage[place].keys / third {
+        let keys = self.usage[place].keys + self.others_usage[place].keys;
+        let has_room = match keys / third {
             0 => true,
             1 => urgency >= Urgency::SuddenBlock,
             2 => urgency == Urgency::SuddenHost && self.is_turn_of(now, place, third),
@@ -148,7 +179,7 @@ impl Room {
             self.refused_at[place] = now;
             self.refused_blocks.note(now, key.widest_block());
         }
-        let payer = if self.usage[place].keys < third { Payer::Router } else { Payer::Reserve };
+        let payer = if keys < third { Payer::Router } else { Payer::Reserve };
         has_room.then(|| self.hold_key(payer(router)))
     }
 
@@ -228,11 +259,13 @@ impl Room {
     /// settles where as many samples come as leave, and no log goes blind for a while.
     #[inline]
     fn overflow(&self, router: RouterIndex) -> f32 {
-        if self.total.entries <= self.common.entries {
+        let (place, total) = (usize::from(router), self.total.entries + self.others_total.entries);
+        if total <= self.common.entries {
             return 0.0;
         }
-        let own = self.usage[usize::from(router)].entries as f32 / self.quota.entries as f32;
-        (own.min(self.total.entries as f32 / self.common.entries as f32) - 1.0).max(0.0)
+        let own =
+            (self.usage[place].entries + self.others_usage[place].entries) as f32 / self.quota.entries as f32;
+        (own.min(total as f32 / self.common.entries as f32) - 1.0).max(0.0)
     }
 
     /// Asks for what [`Self::admit`] will need.

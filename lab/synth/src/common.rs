@@ -31,7 +31,7 @@ impl<'a> Common<'a> {
             tolerance: self.topology.tolerance(),
             prefixes: self.topology.prefixes().clone(),
             tunnel_ends: Arc::default(),
-            reading_threads: 1,
+            threads: Default::default(),
             cells: vec![cell],
         }
     }

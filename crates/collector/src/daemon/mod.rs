@@ -4,6 +4,7 @@
 //! read never wait for those that weigh, either.
 
 mod clock;
+mod crew;
 mod deposits;
 mod fetch;
 mod follow;

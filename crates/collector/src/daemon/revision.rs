@@ -9,6 +9,7 @@ use super::plan::{CellPlan, Plan};
 use super::uplink::Uplink;
 use crate::directory::{Directory, Place};
 use crate::tracking;
+use crate::tracking::Threads;
 
 pub(super) struct Revision {
     pub(super) plan: Arc<Plan>,
@@ -21,13 +22,14 @@ pub(super) struct Revision {
 /// What a revision passes on to the next.
 #[derive(Default)]
 pub(super) struct Legacy {
-    reading_threads: usize,
+    threads: Threads,
     uplinks: Vec<Arc<Uplink>>,
 }
 
 impl Revision {
-    pub(super) fn first(plan: Plan, reading_threads: usize) -> Self {
-        Self::new(plan, Legacy { reading_threads, ..Legacy::default() })
+    pub(super) fn first(plan: Plan, count: usize) -> Self {
+        let threads = Threads { count, spread: Some(super::crew::spread) };
+        Self::new(plan, Legacy { threads, ..Legacy::default() })
     }
 
     pub(super) fn new(plan: Plan, legacy: Legacy) -> Self {
@@ -57,7 +59,7 @@ impl Revision {
             prefixes: plan.prefixes.clone(),
             tunnel_ends: TunnelEnds::new(plan.tunnel_ends.iter().copied()).into(),
 
-            reading_threads: legacy.reading_threads,
+            threads: legacy.threads,
             cells: plan.cells.iter().map(cell).collect(),
         };
         // Seeds give only the uplinks.
@@ -66,7 +68,7 @@ impl Revision {
     }
 
     pub(super) fn legacy(&self) -> Legacy {
-        Legacy { reading_threads: self.tracking.reading_threads, uplinks: self.uplinks.clone() }
+        Legacy { threads: self.tracking.threads, uplinks: self.uplinks.clone() }
     }
 
     /// `judges` are places among the uplinks.

@@ -60,7 +60,7 @@ pub(super) struct Feeds {
 
 impl Feeds {
     pub fn new(plan: &Plan, cell: &CellPlan, seed: u64) -> Self {
-        let share_per_s = plan.router_share_per_s(cell);
+        let share_per_s = plan.router_share_per_s();
         let exporter = |&export| {
             let mut decoder = Router::new(plan.tunnel_ends.clone());
             decoder.set_export(export);

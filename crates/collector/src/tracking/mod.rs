@@ -45,7 +45,7 @@ use rand::{RngCore, SeedableRng};
 pub use self::baselines::{Baselines, Normals, Saved};
 use self::cell::TrackedCell;
 pub use self::exporter::Arrival;
-pub use self::plan::{CellPlan, Plan};
+pub use self::plan::{CellPlan, Plan, Threads};
 use self::region::Region;
 pub use self::survey::RouterFigures;
 use self::weigher::{Notice, Outcome, Weigher};

@@ -101,18 +101,15 @@ impl Weigher {
         let tracker = self.tracker.get_or_insert_with(|| {
             former.clear();
             self.forwarder = Forwarder::new(seed);
-            Tracker::new(Settings {
-                cell: cell.id,
-                roster: roster.clone(),
-                prefixes,
-                memory_bytes,
-                seed,
-                clock,
-            })
+            Tracker::with_shards(
+                Settings { cell: cell.id, roster: roster.clone(), prefixes, memory_bytes, seed, clock },
+                plan.threads.count,
+            )
         });
         self.decides = plan.decides(cell);
         let duty = if self.decides { Duty::Decide } else { Duty::Forward { cell_routers: cell.roster } };
         tracker.set_duty(&roster, duty);
+        tracker.set_spread(plan.threads.spread);
         let router = |&vantage| match former.binary_search_by_key(&vantage, |it| it.vantage) {
             Ok(place) => former[place],
             Err(_) => WatchedRouter {

@@ -81,7 +81,7 @@ pub fn plan(routers: u32, budget: Budget) -> Plan {
         tolerance: TOLERANCE,
         prefixes: Arc::default(),
         tunnel_ends: Arc::default(),
-        reading_threads: 1,
+        threads: Default::default(),
         cells: vec![cell],
     }
 }

@@ -26,6 +26,7 @@ use crate::prefix::Prefix;
 use crate::routers::RouterIndex;
 use crate::shard::tap::{RETEST_MS, Tapped};
 use crate::shard::{Context, Shard};
+use crate::shards::Shards;
 use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, WINDOWS_MS, mono};
 use crate::tracker::Tracker;
 
@@ -104,7 +105,7 @@ impl Forwarder {
 
     /// A judge adopts the floods of a guard that reaches beyond this cell, and must then hear of its calm.
     pub fn on_handover(&mut self, tracker: &mut Tracker, handover: &Handover) {
-        let (context, _) = tracker.parts();
+        let (context, _) = tracker.shards();
         let listed = handover.victim.and_then(|victim| context.listings.listed(victim.into()));
         if listed.is_some_and(|listed| listed.forwarded_share.is_some()) {
             self.is_needed_until = context.now + LONGEST_WINDOW_MS;
@@ -114,12 +115,12 @@ impl Forwarder {
     /// Call it after each poll of the tracker. It sends about `pages` at most, which must be stamped with `now`.
     pub fn poll(&mut self, now: Mono, tracker: &mut Tracker, pages: usize, send: impl FnMut(Outgoing)) {
         self.lines.resize_with(tracker.routers_mut(now).len(), Line::default);
-        let (context, shard) = tracker.parts();
+        let (context, shards) = tracker.shards();
         let now = context.now;
         self.polled_at = now;
-        for tapped in std::mem::take(&mut shard.tapped) {
+        for tapped in Vec::from_iter(shards.all.iter_mut().flat_map(|shard| shard.tapped.drain(..))) {
             match tapped {
-                Tapped::Risen { key, classes } => self.on_risen(context, shard, key, classes),
+                Tapped::Risen { key, classes } => self.on_risen(context, shards, key, classes),
                 Tapped::Sample { key, entry, is_late, flood } => {
                     self.on_sample(key, Held { entry, is_late, since: now, merged: 1.0, flood })
                 }
@@ -127,16 +128,16 @@ impl Forwarder {
         }
         if now >= self.next_sweep_at {
             self.next_sweep_at = next_multiple(now, SWEEP_MS);
-            self.sweep(context, shard);
+            self.sweep(context, shards);
         }
         if now >= self.next_round_at && pages > 0 {
             let mut pager = Pager::new(now, self.page_number, send);
-            self.write_extensions(now, shard, pages, &mut pager);
-            self.write_excerpts(context, shard, pages, &mut pager);
+            self.write_extensions(now, shards, pages, &mut pager);
+            self.write_excerpts(context, shards, pages, &mut pager);
             while pager.sent < pages
                 && let Some(question) = self.questions.pop_first()
             {
-                pager.push(&carriers::reply(context, shard, question), false, false);
+                pager.push(&carriers::reply(context, shards, question), false, false);
             }
             self.write_progress(context, &mut pager);
             if pager.finish() > 0 {
@@ -150,18 +151,18 @@ impl Forwarder {
     fn on_risen(
         &mut self,
         Context { now, routers, .. }: Context,
-        shard: &Shard,
+        shards: &Shards,
         key: Digest,
         classes: ClassSet,
     ) {
-        let Some(id) = shard.keys.find_digest(key) else { return };
+        let Some(risen) = shards.key(key) else { return };
         let rise = self.rises.entry(key).or_insert_with(Rise::over);
         if now >= rise.live_until {
-            rise.begin_anew(now, shard.keys[id].is_warm(routers));
+            rise.begin_anew(now, risen.is_warm(routers));
         } else {
             self.extended.insert(key);
         }
-        rise.is_warm |= shard.keys[id].is_warm(routers);
+        rise.is_warm |= risen.is_warm(routers);
         rise.live_until = rise.live_until.max(next_multiple(now + RETEST_MS + TAIL_MS, SWEEP_MS));
         self.live_until = self.live_until.max(rise.live_until);
         if rise.classes | classes == rise.classes {
@@ -174,7 +175,7 @@ impl Forwarder {
         }
         self.news_at = now;
         // A router that has lost its usual traffic counts too, or a failover would look like a rise.
-        for row in shard.keys[id].baselines.rows.iter().filter(|row| classes.has(row.class)) {
+        for row in risen.baselines.rows.iter().filter(|row| classes.has(row.class)) {
             rise.routers.entry(row.router).or_default();
         }
         for (&router, _) in rise.routers.iter().filter(|(_, it)| it.sent_whole_at == LONG_AGO) {
@@ -202,11 +203,11 @@ impl Forwarder {
         }
     }
 
-    fn sweep(&mut self, Context { now, routers, .. }: Context, shard: &mut Shard) {
+    fn sweep(&mut self, Context { now, routers, .. }: Context, shards: &mut Shards) {
         self.is_lossy = self.loss.is_heavy();
         self.rises.retain(|&key, rise| {
             rise.packets = 0.0;
-            let is_key_warm = shard.keys.find_digest(key).is_some_and(|id| shard.keys[id].is_warm(routers));
+            let is_key_warm = shards.key(key).is_some_and(|key| key.is_warm(routers));
             let has_turned = std::mem::replace(&mut rise.was_key_warm, is_key_warm) != is_key_warm;
             let is_blind = self.is_lossy || rise.has_asked_in_vain(now);
             for (&router, forwarded) in &mut rise.routers {
@@ -223,7 +224,7 @@ impl Forwarder {
             };
             let is_kept = now < rise.live_until || rise.routers.iter().any(is_in_log);
             if !is_kept {
-                shard.stop_tapping(key);
+                shards.key_mut(key).into_iter().for_each(|key| key.is_forwarded = false);
             }
             is_kept
         });
@@ -233,7 +234,7 @@ impl Forwarder {
     fn write_extensions(
         &mut self,
         now: Ms,
-        shard: &Shard,
+        shards: &Shards,
         pages: usize,
         pager: &mut Pager<impl FnMut(Outgoing)>,
     ) {
@@ -241,8 +242,8 @@ impl Forwarder {
             && pager.sent < pages
             && let Some(digest) = self.extended.pop_first()
         {
-            if let Some((rise, id)) = self.rises.get(&digest).zip(shard.keys.find_digest(digest)) {
-                let (key, lasts_ms) = (shard.keys[id].prefix.into(), (rise.live_until - now).max(0) as u16);
+            if let Some((rise, key)) = self.rises.get(&digest).zip(shards.key(digest)) {
+                let (key, lasts_ms) = (key.prefix.into(), (rise.live_until - now).max(0) as u16);
                 pager.push(&Item::Extension { key, lasts_ms }, false, false);
             }
         }
@@ -251,7 +252,7 @@ impl Forwarder {
     fn write_excerpts(
         &mut self,
         context: Context,
-        shard: &mut Shard,
+        shards: &mut Shards,
         pages: usize,
         pager: &mut Pager<impl FnMut(Outgoing)>,
     ) {
@@ -265,7 +266,7 @@ impl Forwarder {
         while pager.sent < pages
             && let Some((router, turn)) = round.next(&mut self.lines, &mut self.last_line)
         {
-            match self.excerpt(context, shard, &turn, router, samples_each) {
+            match self.excerpt(context, shards, &turn, router, samples_each) {
                 Some((excerpt, asks)) => pager.push(&Item::Excerpt(excerpt), turn.is_news, asks),
                 None => self.lines[usize::from(router)].leave(turn.key),
             }
@@ -276,15 +277,15 @@ impl Forwarder {
     fn excerpt(
         &mut self,
         Context { now, routers, .. }: Context,
-        shard: &mut Shard,
+        shards: &mut Shards,
         &Turn { key: digest, is_news, is_repeat, is_lacked }: &Turn,
         index: RouterIndex,
         most_samples: usize,
     ) -> Option<(Excerpt, bool)> {
         let router = &routers[index];
         let rise = self.rises.get_mut(&digest).filter(|it| now < it.live_until && router.is_in_service())?;
-        let (id, sharing) = (shard.keys.find_digest(digest)?, rise.routers.len());
-        let (key, line) = (&mut shard.keys[id], &mut self.lines[usize::from(index)]);
+        let (key, sharing) = (shards.key_mut(digest)?, rise.routers.len());
+        let line = &mut self.lines[usize::from(index)];
         // Only a judge can say that a rise is no flood. A cold key must learn all the same.
         if rise.has_asked_in_vain(now) && rise.is_warm && key.is_warm(routers) {
             key.distrust(index, now);
@@ -370,7 +371,7 @@ impl Forwarder {
     }
 
     pub fn on_answer(&mut self, tracker: &mut Tracker, answer: &WeighedPage) {
-        let (context, shard) = tracker.parts();
+        let (context, shards) = tracker.shards();
         let now = context.now;
         self.loss.on_answered();
         self.questions.extend(&answer.questions);
@@ -381,26 +382,27 @@ impl Forwarder {
         }
         for flood in &answer.floods {
             let selector = Selector { victim: flood.victim.into(), classes: flood.classes, mark: flood.mark };
+            let shard = shards.of_mut(selector.victim);
             if shard.keep_from_learning(context, selector) && !selector.victim.is_host() {
                 self.withdraw_hosts(now, shard, &selector);
             }
         }
         for weighed in &answer.excerpts {
-            let key = shard.keys.digester.of(weighed.key.into());
+            let key = shards.digester.of(weighed.key.into());
             let Some((rise, router)) =
                 self.rises.get_mut(&key).zip(context.routers.index_of(weighed.vantage))
             else {
                 continue;
             };
             let live_until = rise.live_until;
-            match (weighed.judgment, shard.keys.find_digest(key)) {
+            match (weighed.judgment, shards.key_mut(key)) {
                 (Judgment::Flooded, _) if now < rise.live_until => {
                     rise.flooded_until = now + ANSWER_LASTS_MS;
                     rise.live_until = rise.live_until.max(next_multiple(rise.flooded_until, SWEEP_MS));
                     self.live_until = self.live_until.max(rise.live_until);
                     self.extended.extend((rise.live_until > live_until).then_some(key));
                 }
-                (Judgment::Unconfirmed, Some(id)) => shard.keys[id].distrust(router, now),
+                (Judgment::Unconfirmed, Some(key)) => key.distrust(router, now),
                 _ => {}
             }
             rise.routers.entry(router).and_modify(|forwarded| forwarded.answered_at = now);

@@ -62,8 +62,8 @@ impl Table {
     }
 
     #[inline]
-    fn wanted(&self) -> f32 {
-        (self.added * COUNTERS_PER_COUNT).min(SMALL_TABLE).max(self.needed)
+    fn wanted(&self, small: f32) -> f32 {
+        (self.added * COUNTERS_PER_COUNT).min(small).max(self.needed)
     }
 
     /// Sets its unit back to one, and gives back the room that a storm has left. No key's count is lowered by that.
@@ -89,11 +89,14 @@ pub struct Picker {
     quota: usize,
     /// What is left of the other half.
     spare: usize,
+    /// Its part of a [`SMALL_TABLE`].
+    small: f32,
     second: u32,
 }
 
 impl Picker {
-    pub fn new(memory_bytes: usize) -> Self {
+    /// It is one of so many, which share the memory.
+    pub fn new(memory_bytes: usize, pickers: usize) -> Self {
         let table = |_| Table {
             counters: vec![Counter::default(); FEWEST_COUNTERS],
             unit: Counter::ONE,
@@ -101,8 +104,14 @@ impl Picker {
             needed: 0.0,
             most_wanted: 0.0,
         };
-        let spare = memory_bytes / 2 / size_of::<Counter>();
-        Self { tables: std::array::from_fn(table), quota: spare / CLASSES, spare, second: 0 }
+        let spare = memory_bytes / pickers / 2 / size_of::<Counter>();
+        Self {
+            tables: std::array::from_fn(table),
+            quota: spare / CLASSES,
+            spare,
+            small: SMALL_TABLE / pickers as f32,
+            second: 0,
+        }
     }
 
     pub fn set_second(&mut self, second: u32) {
@@ -112,7 +121,7 @@ impl Picker {
             for (turn, table) in (0..).zip(&mut self.tables) {
                 table.unit = table.unit.with(growth, |unit, growth| unit * growth);
                 (table.most_wanted, table.added, table.needed) =
-                    (table.most_wanted.max(table.wanted()), 0.0, 0.0);
+                    (table.most_wanted.max(table.wanted(self.small)), 0.0, 0.0);
                 if (self.second + turn).is_multiple_of(RENEW_EVERY_S) {
                     self.spare += table.counters.len().saturating_sub(self.quota);
                     table.renew();
@@ -134,7 +143,7 @@ impl Picker {
         let table = &mut self.tables[class as usize];
         table.added += share;
         table.needed += share * (share * COUNTERS_PER_SHARE).clamp(LEAST_PER_COUNT, COUNTERS_PER_COUNT);
-        while table.wanted() > table.counters.len() as f32 {
+        while table.wanted(self.small) > table.counters.len() as f32 {
             let beyond_quota =
                 (2 * table.counters.len()).saturating_sub(self.quota.max(table.counters.len()));
             let Some(spare) = self.spare.checked_sub(beyond_quota) else { break };
@@ -172,7 +181,7 @@ impl Picker {
 
 #[test]
 fn a_steady_key_keeps_its_rate_for_an_hour_and_a_storm_gives_its_room_back() {
-    let mut picker = Picker::new(1 << 24);
+    let mut picker = Picker::new(1 << 24, 1);
     let spare = picker.spare;
     (1..4000).for_each(|key| _ = picker.add(2 * key, Class::Syn, 0.4));
     assert!(picker.spare < spare);

@@ -130,12 +130,6 @@ impl Shard {
         key.log.take(&mut self.room, |entry| carpet.selects(entry));
     }
 
-    pub fn stop_tapping(&mut self, key: Digest) {
-        if let Some(id) = self.keys.find_digest(key) {
-            self.keys[id].is_forwarded = false;
-        }
-    }
-
     /// A judge has given some of the samples so far to a flood. Says whether that flood is new here.
     pub fn keep_from_learning(&mut self, context: Context, selector: Selector) -> bool {
         let Some(listed) = context.listings.listed(selector.victim) else { return false };

@@ -7,6 +7,8 @@ mod keys;
 mod means;
 mod restore;
 
+use std::collections::BTreeSet;
+
 use floodwatch_model::names::VantageId;
 use floodwatch_model::shape::Class;
 use floodwatch_model::time::UnixMs;
@@ -21,8 +23,9 @@ use crate::key::level::Level;
 use crate::list_digest::ListDigest;
 use crate::prefix::Prefix;
 use crate::routers::Routers;
+use crate::shard::Context;
 use crate::shard::unwatched::Extent;
-use crate::shard::{Context, Shard};
+use crate::shards::Shards;
 
 /// The first byte. The lower numbers are those of earlier releases.
 const VERSION: u8 = 4;
@@ -88,13 +91,20 @@ struct SavedRow {
     level: Level,
 }
 
+/// Where a slice of keys begins.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cursor {
+    shard: usize,
+    first: Prefix,
+}
+
 impl Snapshot {
     /// It has no keys yet.
     pub(crate) fn begin(
         Context { now, routers, .. }: Context,
         taken_at: UnixMs,
         list: &ListDigest,
-        shard: &Shard,
+        shards: &Shards,
     ) -> Self {
         let saved = routers.iter().map(|(_, router)| SavedRouter {
             vantage: router.vantage,
@@ -102,29 +112,35 @@ impl Snapshot {
             exposure_ms: router.exposure_ms.cast_unsigned(),
         });
         // The counters are not saved, and they are all that is known of the keys that had no room.
-        let overrun = shard.room.overrun_blocks(now, routers.liars()).map(|block| (block, Extent::AllWithin));
-        let unwatched = shard.unwatched.cold(routers).chain(overrun);
+        let overrun = shards.all.iter().flat_map(|shard| shard.room.overrun_blocks(now, routers.liars()));
+        let cold = shards.all.iter().flat_map(|shard| shard.unwatched.cold(routers));
+        let unwatched: BTreeSet<_> = cold.chain(overrun.map(|block| (block, Extent::AllWithin))).collect();
         Self {
             taken_at,
             routers: saved.collect(),
             sharing_routers: routers.roster as u32,
             keys: SavedKeys::default(),
-            unwatched: unwatched.map(|(prefix, extent)| (prefix.into(), extent)).collect(),
+            unwatched: unwatched.into_iter().map(|(prefix, extent)| (prefix.into(), extent)).collect(),
             list: Some(list.clone()),
         }
     }
 
     /// Adds a slice of the keys, from `first` on. Gives the first of the next slice, if there is one.
-    pub(crate) fn add_keys(&mut self, routers: &Routers, shard: &Shard, first: Prefix) -> Option<Prefix> {
+    pub(crate) fn add_keys(
+        &mut self,
+        routers: &Routers,
+        shards: &Shards,
+        Cursor { shard, first }: Cursor,
+    ) -> Option<Cursor> {
         let mut work = 0;
-        for key in shard.keys.from(first) {
+        for key in shards.all.get(shard)?.keys.from(first) {
             if work >= SLICE_ROWS {
-                return Some(key.prefix);
+                return Some(Cursor { shard, first: key.prefix });
             }
             work += ROWS_PER_KEY + key.baselines.rows.len();
             self.keys.extend(Some(SavedKey::of(key, routers)).filter(SavedKey::says_anything));
         }
-        None
+        Some(Cursor { shard: shard + 1, first: Prefix::default() })
     }
 
     /// Of two snapshots of a router, the later is the better.

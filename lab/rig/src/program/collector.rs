@@ -103,7 +103,7 @@ fn plan(sender: Sender, config: &Config) -> Plan {
         prefixes: topology.prefixes().clone(),
         tunnel_ends: config.tunnel_ends.clone(),
 
-        reading_threads: 1,
+        threads: floodwatch_collector::tracking::Threads { count: 3, spread: None },
         cells: config.shares_of(sender).into_iter().map(cell).collect(),
     }
 }
