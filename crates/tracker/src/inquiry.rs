@@ -42,7 +42,8 @@ impl Tracker {
     /// A host's baselines in packets a second, by router and class. The part that belongs to no router goes to the first
     /// that has a baseline. Empty unless the host is followed and has been learned.
     pub fn baselines_of(&mut self, address: u128) -> Vec<(VantageId, Class, f32)> {
-        let (context, shard) = self.parts();
+        let (context, shards) = self.shards();
+        let shard = shards.of(Prefix::host(address));
         let (routers, key) =
             (context.routers, shard.keys.find(Prefix::host(address)).map(|id| &shard.keys[id]));
         let Some(key) = key.filter(|key| key.is_warm(routers)) else { return Vec::new() };

@@ -88,9 +88,10 @@ impl Collector {
         let mut saved = Saved { at: self.clock.date(now), ..Saved::default() };
         for cell in &self.cells {
             saved.baselines.push(cell.baselines(now));
-            saved.expected.extend(cell.feeds.lock().expected.all());
-            for (&vantage, exporter) in cell.plan.routers.iter().zip(&cell.feeds.lock().exporters) {
-                saved.templates.extend(exporter.decoder.save().map(|templates| (vantage, templates)));
+            saved.expected.extend(cell.free_decoding().harvest.expected.all());
+            let exporters = cell.feeds.lock().exporters.clone();
+            for (&vantage, exporter) in cell.plan.routers.iter().zip(&*exporters) {
+                saved.templates.extend(exporter.lock().decoder.save().map(|templates| (vantage, templates)));
             }
         }
         saved.expected.sort_by_key(|own| own.order);
@@ -103,7 +104,8 @@ impl Collector {
         self.offer(now, &saved.baselines);
         self.cells
             .iter()
-            .for_each(|cell| cell.feeds.lock().expected.edit(|all| all.clone_from(&saved.expected)));
+            .flat_map(|cell| &cell.decodings)
+            .for_each(|it| it.lock().harvest.expected.edit(|all| all.clone_from(&saved.expected)));
         if self.clock.date(now).since(saved.at) <= Baseline::SHELF_LIFE {
             self.restore_templates(&saved.templates);
         }
@@ -114,7 +116,7 @@ impl Collector {
         for (vantage, templates) in saved {
             if let Some((cell, router)) = self.place_of(*vantage) {
                 // A decoder that cannot read them waits for its router to send them again.
-                _ = self.cells[cell].feeds.lock().exporters[router].decoder.restore(templates);
+                _ = self.cells[cell].feeds.lock().exporters[router].lock().decoder.restore(templates);
             }
         }
     }

@@ -54,24 +54,29 @@ pub(super) struct Queue {
 
 impl Queue {
     #[inline]
-    pub fn push_delivery(
-        &mut self,
-        intake: &mut Intake,
-        router: usize,
-        arrived: Mono,
-        delivery: &Delivery,
-        is_link_cold: bool,
-    ) {
+    pub fn push_delivery(&mut self, intake: &mut Intake, router: usize, arrived: Mono, delivery: &Delivery) {
         let Some(summary) = Summary::of(delivery) else { return };
-        if self.samples.len() >= MOST_HELD {
-            self.thin();
-        }
         let before = self.samples.len();
         intake.thin(delivery, &mut self.samples);
         let [delivered, kept] = [delivery.samples.len(), self.samples.len() - before].map(|it| it as u32);
         let tally = Tally { delivered, kept, held: kept, factor: 1 };
-        self.push(router, Event::Delivery { summary, is_link_cold, tally });
+        self.push(router, Event::Delivery { summary, is_link_cold: false, tally });
         self.since = Some(self.since.map_or(arrived, |since| since.min(arrived)));
+    }
+
+    /// Empties `later` into it.
+    pub fn append(&mut self, later: &mut Self, is_warm: impl Fn(usize) -> bool) {
+        if self.samples.len() >= MOST_HELD {
+            self.thin();
+        }
+        for (router, event) in &mut later.events {
+            if let Event::Delivery { summary, is_link_cold, .. } = event {
+                *is_link_cold = !(summary.is_slow || is_warm(*router));
+            }
+        }
+        self.events.append(&mut later.events);
+        self.samples.append(&mut later.samples);
+        self.since = self.since.into_iter().chain(later.since.take()).min();
     }
 
     pub fn samples(&self) -> usize {
@@ -167,7 +172,9 @@ fn overload_keeps_each_routers_packets_and_thins_only_the_loudest() {
         for (router, count) in (0..rounds).flat_map(|_| sent.into_iter().enumerate()) {
             let (from, to) = Default::default();
             let delivery = Delivery { from, to, samples: &samples[..count], is_slow: false };
-            queue.push_delivery(&mut intake, router, to, &delivery, false);
+            let mut one = Queue::default();
+            one.push_delivery(&mut intake, router, to, &delivery);
+            queue.append(&mut one, |_| true);
         }
         let (mut counts, mut packets) = ([0; 3], [0.0; 3]);
         queue.drain(|router, _, samples, _| {

@@ -10,23 +10,24 @@ use floodwatch_telemetry::publisher::{Orders, Recorder, Routers, Tape};
 use floodwatch_telemetry::wire::Interface;
 
 use super::Collector;
-use super::cell::TrackedCell;
 
 impl Collector {
     /// What each cell has recorded since the last call. Nothing is recorded before the first.
     pub fn change_tapes(&self, now: Mono, orders: &Orders, seed: u64) -> Vec<Tape> {
-        let change = |(cell, place): (&TrackedCell, u64)| {
+        let decodings = self.cells.iter().flat_map(|cell| cell.decodings.iter().map(move |it| (cell, it)));
+        let tapes = decodings.zip(0..).map(|((cell, decoding), place): (_, u64)| {
             let new = || Recorder::new(now, &cell.plan.routers, orders.clone(), seed ^ place);
-            cell.feeds.lock().recorder.get_or_insert_with(new).change_tape(now, orders.clone())
-        };
-        self.cells.iter().zip(0..).map(change).collect()
+            decoding.lock().harvest.recorder.get_or_insert_with(new).change_tape(now, orders.clone())
+        });
+        tapes.collect()
     }
 }
 
 impl Routers for Collector {
     fn interface(&self, vantage: VantageId, ifindex: u32) -> Option<Interface> {
         let (cell, router) = self.place_of(vantage)?;
-        let decoder = &self.cells[cell].feeds.lock().exporters[router].decoder;
+        let feeds = self.cells[cell].feeds.lock();
+        let decoder = &feeds.exporters[router].lock().decoder;
         Some(Interface {
             vantage,
             ifindex,
