@@ -8,6 +8,7 @@ pub mod evidence;
 pub mod finding;
 mod loud;
 pub mod parts;
+mod plenty;
 mod ramps;
 mod senders;
 mod shapes;
@@ -163,10 +164,15 @@ impl Weighing<'_> {
         let candidates = WINDOWS_MS.into_iter().zip(self.candidates(anchor, self.telling_windows(windows)));
         let candidates: Vec<_> = candidates.filter(|(_, risen)| has_ceiling || !risen.is_empty()).collect();
         let Some(&(longest_ms, _)) = candidates.last() else { return };
-        let gathered = self.gather(anchor, longest_ms);
+        let all = (!self.has_plenty()).then(|| (self.gather(anchor, longest_ms), [1; _]));
         for group in &self.terms.groups {
             for &(length_ms, risen) in &candidates {
-                let window = Window { ends_at: anchor.at, ..self.window(group, &gathered, length_ms) };
+                let &(ref gathered, strides) = match &all {
+                    Some(all) => all,
+                    None => &self.gather_enough(anchor, length_ms),
+                };
+                let window =
+                    Window { ends_at: anchor.at, strides, ..self.window(group, gathered, length_ms) };
                 weigh_window(&window, risen, outcome);
                 if !outcome.confirmed.is_empty() {
                     return;

@@ -6,6 +6,7 @@ use floodwatch_rule::survey::{Header, Survey};
 use super::Weighing;
 use super::anchor::Anchor;
 use super::loud::LoudSamples;
+use super::plenty::Strides;
 use crate::classes::ClassSet;
 use crate::group::Group;
 use crate::intake::Entry;
@@ -39,6 +40,7 @@ pub struct Window<'a> {
     /// The time of its anchor. Its samples have been moved so that it seems to end now.
     pub ends_at: Ms,
     pub length_ms: Ms,
+    pub strides: Strides,
     pub routers: Vec<RouterSamples<'a>>,
 }
 
@@ -55,13 +57,14 @@ impl Window<'_> {
     /// What one of its samples stands for on average, from a router that samples one in `router_weight`.
     pub fn weight_of(&self, class: Class, router_weight: f32) -> f32 {
         let Weighing { key, now, .. } = *self.of;
-        let weight = key.policy().thinned(class, router_weight);
+        let (weight, stride) =
+            (key.policy().thinned(class, router_weight), self.strides[class as usize] as f32);
         let fine_ms = key.fine.end.min(now) - key.fine.start.max(now - self.length_ms);
         if fine_ms <= 0 {
-            return weight;
+            return stride * weight;
         }
         let fine = SamplingPolicy { breadth: Breadth::Host, ..key.policy() }.thinned(class, router_weight);
-        weight / (1.0 + (weight / fine - 1.0) * seconds(fine_ms) / self.seconds())
+        stride * weight / (1.0 + (weight / fine - 1.0) * seconds(fine_ms) / self.seconds())
     }
 
     /// The most that one length can be of a class's baseline.
@@ -82,7 +85,7 @@ impl Survey for Window<'_> {
 
 impl<'a> Weighing<'a> {
     /// The samples of the last `length_ms`, each with its age behind the end of its router's windows.
-    fn aged(&self, anchor: &Anchor, length_ms: Ms) -> impl Iterator<Item = (Entry, Ms)> {
+    pub(super) fn aged(&self, anchor: &Anchor, length_ms: Ms) -> impl Iterator<Item = (Entry, Ms)> {
         let age = move |entry: &Entry| anchor.end_for(entry.router) - entry.at;
         let entries = self.key.log.since(anchor.earliest - length_ms);
         entries.map(move |entry| (entry, age(&entry))).filter(move |(_, age)| (0..=length_ms).contains(age))
@@ -130,8 +133,11 @@ impl<'a> Weighing<'a> {
 
     /// The samples of the last `length_ms` by router, newest first. Their times are moved so that all windows end now.
     pub fn gather(&self, anchor: &Anchor, length_ms: Ms) -> Vec<Entry> {
-        let entries: Vec<_> =
-            self.aged(anchor, length_ms).map(|(entry, age)| Entry { at: self.now - age, ..entry }).collect();
+        self.lay_out(self.aged(anchor, length_ms))
+    }
+
+    pub(super) fn lay_out(&self, aged: impl Iterator<Item = (Entry, Ms)>) -> Vec<Entry> {
+        let entries: Vec<_> = aged.map(|(entry, age)| Entry { at: self.now - age, ..entry }).collect();
         // Plain numbers sort several times faster than entries do.
         let number = |(place, entry): (u64, &Entry)| {
             u64::from(entry.router) << 48 | ((self.now - entry.at) as u64) << 32 | place
@@ -164,6 +170,14 @@ impl<'a> Weighing<'a> {
         routers
             .iter_mut()
             .for_each(|own| own.is_warm = self.key.baselines.has_learned(own.index, self.routers));
-        Window { of: self, group, liars: group.liars(self.routers), ends_at: self.now, length_ms, routers }
+        Window {
+            of: self,
+            group,
+            liars: group.liars(self.routers),
+            ends_at: self.now,
+            length_ms,
+            strides: [1; _],
+            routers,
+        }
     }
 }
