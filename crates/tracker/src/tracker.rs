@@ -24,7 +24,7 @@ use crate::snapshot::{Cursor, Snapshot};
 use crate::time::{LONGEST_WINDOW_MS, Ms, WINDOWS_MS, millis, mono};
 
 /// Samples are counted in the next poll, unless so many have gathered for one shard.
-const MOST_GATHERED: usize = 32_768;
+const MOST_GATHERED: usize = 131_072;
 /// After a start or a stall, a flood that is already there may take this long to show.
 const WAKING_MS: Ms = WINDOWS_MS[1];
 const DAY_MS: u64 = 86_400_000;

@@ -384,6 +384,12 @@ impl Flood {
     }
 
     #[inline]
+    pub fn prefetch(&self) {
+        prefetch_read_data::<_, 0>(&self.facts.groups);
+        prefetch_read_data::<_, 0>(&self.tracks);
+    }
+
+    #[inline]
     pub fn prefetch_tracks(&self) {
         prefetch_read_data::<_, 0>(self.facts.groups.as_ptr());
         self.tracks.iter().for_each(|track| prefetch_read_data::<_, 0>(&track.tallies));

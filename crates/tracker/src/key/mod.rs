@@ -142,6 +142,10 @@ impl Key {
     pub fn prefetch_lists(&self, entry: &Entry) {
         self.gauges.prefetch_loud(entry);
         self.log.prefetch();
+    }
+
+    #[inline]
+    pub fn prefetch_claim(&self) {
         self.claims.first().into_iter().for_each(|claim| prefetch_read_data::<_, 0>(claim));
     }
 

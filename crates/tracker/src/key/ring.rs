@@ -154,7 +154,7 @@ impl Ring {
 #[inline]
 fn insert<T>(ring: &mut VecDeque<T>, place: usize, item: T) {
     if ring.len() == ring.capacity() {
-        ring.reserve_exact(ring.len() / 4 + 4);
+        ring.reserve_exact(ring.len() / 4 + (2 * ring.len()).clamp(4, 16));
     }
     if place == ring.len() { ring.push_back(item) } else { ring.insert(place, item) }
 }

@@ -47,33 +47,28 @@ impl Shard {
     pub fn count(&mut self, context: Context, batch: &[Observation]) {
         self.counted += batch.len();
         let mut steps = std::mem::take(&mut self.steps);
-        for (place, observation) in (0..).zip(batch) {
-            let host = Prefix::host(observation.entry.destination);
-            let step = |key: Prefix| Step {
-                observation: place,
-                key: None,
-                length: key.length(),
-                digest: self.keys.digester.of(key),
-            };
-            steps.push(step(host));
-            if observation.block_weight > 0.0 || !self.carpets.is_empty() || context.now < self.fine_until {
-                host.blocks(observation.listed.length).for_each(|block| steps.push(step(block)));
+        let mut hosts = std::mem::take(&mut self.hosts);
+        hosts
+            .extend((0..).zip(batch).map(|(place, it)| self.step(place, Prefix::host(it.entry.destination))));
+        self.find_keys(batch, &mut hosts, |_| true);
+        self.prefetch_floods(&hosts);
+        for host in hosts.drain(..) {
+            let (place, observation) = (host.observation, &batch[host.observation as usize]);
+            let has_blocks =
+                observation.block_weight > 0.0 || !self.carpets.is_empty() || context.now < self.fine_until;
+            let has_blocks = has_blocks && !self.ends_at_host(&host, observation);
+            steps.push(host);
+            if has_blocks {
+                let blocks = Prefix::host(observation.entry.destination).blocks(observation.listed.length);
+                blocks.for_each(|block| steps.push(self.step(place, block)));
             }
         }
-        steps.iter_mut().for_each(|step| step.key = self.keys.find_digest(step.digest));
-        for step in &steps {
-            let class = batch[step.observation as usize].entry.class;
-            match step.key {
-                Some(id) => self.keys[id].prefetch(class),
-                None => self.picker.prefetch(step.digest, class),
-            }
-        }
+        self.find_keys(batch, &mut steps, |step| step.length < 128);
         for (step, key) in steps.iter().filter_map(|step| Some((step, &self.keys[step.key?]))) {
             let entry = &batch[step.observation as usize].entry;
             key.prefetch_lists(entry);
             self.room.prefetch(step.digest, entry, key.log.len());
         }
-        self.prefetch_floods(&steps);
         for path in steps.chunk_by(|one, next| one.observation == next.observation) {
             self.count_one(context, &batch[path[0].observation as usize], path);
         }
@@ -81,13 +76,47 @@ impl Shard {
         self.steps = steps;
     }
 
-    /// A sample reaches its flood's tallies through its tracks, so each gets a pass.
+    #[inline]
+    fn step(&self, observation: u32, key: Prefix) -> Step {
+        Step { observation, key: None, length: key.length(), digest: self.keys.digester.of(key) }
+    }
+
+    #[inline]
+    fn find_keys(&self, batch: &[Observation], steps: &mut [Step], is_new: impl Fn(&Step) -> bool) {
+        steps
+            .iter_mut()
+            .filter(|it| is_new(it))
+            .for_each(|step| step.key = self.keys.find_digest(step.digest));
+        for step in steps.iter().filter(|it| is_new(it)) {
+            let observation = &batch[step.observation as usize];
+            match step.key {
+                Some(id) => self.keys[id].prefetch(observation.entry.class),
+                None if step.entry(observation).is_some() => {
+                    self.picker.prefetch(step.digest, observation.entry.class)
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// Whether a flood on the host takes the sample, and no block has any use for it.
+    #[inline]
+    fn ends_at_host(&self, host: &Step, observation: &Observation) -> bool {
+        let is_claimed = |id| self.keys[id].claims.iter().any(|claim| claim.takes(&observation.entry));
+        !self.floods.is_empty()
+            && observation.listed.forwarded_share.is_none()
+            && host.key.is_some_and(is_claimed)
+    }
+
+    /// A sample reaches its flood's tallies through a claim, the flood and its tracks, so each gets a pass.
     fn prefetch_floods(&self, steps: &[Step]) {
         if self.floods.is_empty() {
             return;
         }
         let keys = || steps.iter().filter_map(|step| step.key);
         let floods = || keys().filter_map(|id| self.keys[id].claims.first()?.flood());
+        keys().for_each(|id| self.keys[id].prefetch_claim());
+        floods().for_each(|id| self.floods[id].prefetch());
         floods().for_each(|id| self.floods[id].prefetch_tracks());
         floods().for_each(|id| self.floods[id].prefetch_tallies());
     }

@@ -86,6 +86,8 @@ pub struct Shard {
     /// How many samples have come since the last poll. Learning and floods get that much more work, to keep pace.
     counted: usize,
     last_work: usize,
+    /// Both are empty between two batches.
+    hosts: Vec<Step>,
     steps: Vec<Step>,
     repeat_size_at: Ms,
 }
@@ -114,6 +116,7 @@ impl Shard {
             waiting: WaitingRoom::default(),
             counted: 0,
             last_work: 0,
+            hosts: Vec::new(),
             steps: Vec::new(),
             repeat_size_at: 0,
         }
