@@ -111,6 +111,9 @@ impl CoverageHistory {
         if until <= from {
             return 0;
         }
+        if from >= self.unbroken_since {
+            return until - from;
+        }
         let missed =
             |gap: &Gap| (gap.span.end.min(until) - gap.span.start.max(from)) as f32 * gap.missed_share();
         let missed_ms: f32 = self.gaps_after(from).take_while(|gap| gap.span.start < until).map(missed).sum();

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use floodwatch_model::shape::Size;
 use floodwatch_rule::poisson::{self, Count};
-use floodwatch_rule::trim::{excess, honest_most, trimmed};
+use floodwatch_rule::trim::{excess, honest_most, listed, trimmed};
 
 use super::ending::calm_needed_ms;
 use super::tallies::Tally;
@@ -90,7 +90,7 @@ impl Stretch {
         let baseline = &scope.facts.baseline;
         let nothing = |router| Tally { at: LONG_AGO, router, samples: 0.0, packets: 0.0, bits: 0.0 };
         let mut totals: Vec<Tally> =
-            baseline.rows.iter().map(|row| nothing(row.router)).chain(tallies.copied()).collect();
+            listed(baseline.rows.iter().map(|row| nothing(row.router)).chain(tallies.copied()));
         totals.sort_unstable_by_key(|tally| tally.router);
         totals.dedup_by(|next, kept| (kept.router == next.router).then(|| kept.absorb(next)).is_some());
         let sum = |tally: Tally| RouterSum {
@@ -106,7 +106,7 @@ impl Stretch {
         let counted = totals.into_iter().filter(|tally| scope.group.counts(&scope.routers[tally.router]));
         let shared_pps = baseline.shared_pps(scope.group);
         Self {
-            sums: counted.map(sum).filter(|sum| sum.seconds > 0.0).collect(),
+            sums: listed(counted.map(sum).filter(|sum| sum.seconds > 0.0)),
             shared_per_s: shared_pps / baseline.shared_weight + scope.routers.doubt_per_s(),
             shared_pps,
             liars: scope.liars,
@@ -154,7 +154,7 @@ impl Stretch {
             let pps = sum.excess_pps() * share;
             (sum.tally.router, Size { pps, bps: pps * sum.tally.bits / sum.tally.packets })
         };
-        carriers().map(size).collect()
+        listed(carriers().map(size))
     }
 }
 
@@ -178,7 +178,7 @@ pub fn find_edge<'a>(
     loudest: usize,
 ) -> Ms {
     let distance = |at: Ms| if edge == Edge::First { span.end - at } else { at - span.start };
-    let mut outward: Vec<_> = tallies.map(|tally| Tally { at: distance(tally.at), ..*tally }).collect();
+    let mut outward: Vec<_> = listed(tallies.map(|tally| Tally { at: distance(tally.at), ..*tally }));
     outward.sort_unstable_by_key(|tally| tally.at);
     let search = EdgeSearch { edge, scope, outward: &outward, flood_pps, loudest };
     let whole = Stretch::timed(scope, outward.iter(), |_| (span.end - span.start).max(1));

@@ -139,7 +139,7 @@ impl Shard {
         self.picker.set_second(context.routers.second);
         self.flush(context);
         let counted = std::mem::take(&mut self.counted);
-        let limit = WORK_PER_POLL + 8 * counted;
+        let limit = WORK_PER_POLL + 4 * counted;
         let reviewed = work_up_to(limit, || self.review_next(context));
         if context.now >= self.repeat_size_at && !self.floods.is_empty() {
             self.repeat_size_at = context.now + REPEAT_SIZE_EVERY_MS;
@@ -148,7 +148,7 @@ impl Shard {
             }
         }
         self.admit_due_rises(context);
-        let weighed = work_up_to(WORK_PER_POLL + counted, || self.weigh_next(context, reporter));
+        let weighed = work_up_to((WORK_PER_POLL + counted) / 2, || self.weigh_next(context, reporter));
         let is_ripening = |key| self.keys.find_digest(key).is_some_and(|id| self.keys[id].rise.is_ripening);
         self.signs.forget_decided(context.now, is_ripening);
         self.last_work = reviewed

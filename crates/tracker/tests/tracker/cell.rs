@@ -169,12 +169,19 @@ pub fn host(address: Ipv4Addr) -> Prefix {
 
 fn new_tracker(routers: usize, memory_bytes: usize) -> Tracker {
     let tolerance = Tolerance { share: 0.25, most: Some(1) };
-    Tracker::new(Settings {
-        cell: Default::default(),
-        roster: Roster { routers: (0..routers as u32).map(VantageId).collect(), tolerance },
-        prefixes: Default::default(),
-        memory_bytes,
-        seed: 1,
-        clock: OwnerClock::new(Now::default()),
-    })
+    let mut tracker = Tracker::with_shards(
+        Settings {
+            cell: Default::default(),
+            roster: Roster { routers: (0..routers as u32).map(VantageId).collect(), tolerance },
+            prefixes: Default::default(),
+            memory_bytes,
+            seed: 1,
+            clock: OwnerClock::new(Now::default()),
+        },
+        3,
+    );
+    tracker.set_spread(Some(|jobs| {
+        std::thread::scope(|scope| jobs.into_iter().for_each(|job| _ = scope.spawn(job)))
+    }));
+    tracker
 }
