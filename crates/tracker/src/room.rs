@@ -101,13 +101,14 @@ pub struct Room {
     /// What the cell's other shards have of those, and of each router's quota, as of the last poll.
     others_total: Usage,
     others_usage: Vec<Usage>,
+    shards: usize,
     counts: Vec<EpochCount>,
     dice: Dice,
 }
 
 impl Room {
     /// A quarter of the memory is for keys, and the rest for their logs.
-    pub fn new(memory_bytes: usize, seed: u64) -> Self {
+    pub fn new(memory_bytes: usize, shards: usize, seed: u64) -> Self {
         let half = |bytes: usize, each: usize| u32::try_from(bytes / 2 / each).unwrap_or(u32::MAX / 2);
         // A log's capacity is about twice its length.
         let common = Usage {
@@ -125,6 +126,7 @@ impl Room {
             total: Usage::default(),
             others_total: Usage::default(),
             others_usage: Vec::new(),
+            shards,
             counts,
             dice: Dice { state: !seed },
         }
@@ -172,8 +174,9 @@ impl Room {
         let has_room = match keys / third {
             0 => true,
             1 => urgency >= Urgency::SuddenBlock,
-            2 => urgency == Urgency::SuddenHost && self.is_turn_of(now, place, third),
-            _ => false,
+            // The shards can overdraw the rest in one poll, which must not use up what is kept for victims.
+            _ if self.usage[place].keys >= 3 * third => false,
+            _ => urgency == Urgency::SuddenHost && self.is_turn_of(now, place, third),
         };
         if !has_room {
             self.refused_at[place] = now;
@@ -201,7 +204,7 @@ impl Room {
         let turn_at = self.turns_at[place].max((now - SHORTEST_KEY_MS / 8) as f64);
         let is_turn = turn_at <= now as f64;
         if is_turn {
-            self.turns_at[place] = turn_at + SHORTEST_KEY_MS as f64 / f64::from(keys);
+            self.turns_at[place] = turn_at + self.shards as f64 * SHORTEST_KEY_MS as f64 / f64::from(keys);
         }
         is_turn
     }

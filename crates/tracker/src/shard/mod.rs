@@ -98,7 +98,7 @@ impl Shard {
         Self {
             keys: KeyTable::new(seed),
             floods: Slab::new(),
-            room: Room::new(memory_bytes / 16 * 13, seed),
+            room: Room::new(memory_bytes / 16 * 13, shards, seed),
             unwatched: Unwatched::default(),
             refined: Unwatched::default(),
             doubts: Doubts::default(),

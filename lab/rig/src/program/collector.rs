@@ -103,7 +103,7 @@ fn plan(sender: Sender, config: &Config) -> Plan {
         prefixes: topology.prefixes().clone(),
         tunnel_ends: config.tunnel_ends.clone(),
 
-        threads: floodwatch_collector::tracking::Threads { count: 3, spread: None },
+        threads: Default::default(),
         cells: config.shares_of(sender).into_iter().map(cell).collect(),
     }
 }
