@@ -24,6 +24,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [one-try](one-try.md) | Standing traffic gets one try at a name |
 | [notifications](notifications.md) | Telling people |
 | [trial](trial.md) | A trial that writes its own roster |
+| [a-cell-on-many-cores](a-cell-on-many-cores.md) | What a sample costs, and one cell on many cores |
 | [what-calm-and-haste-cost](what-calm-and-haste-cost.md) | What the tracker cost in time and work, and what was won back |
 | [zones-and-hubs](zones-and-hubs.md) | Zones and hubs |
 | [moving-a-region](moving-a-region.md) | Moving a region between zones |

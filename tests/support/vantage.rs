@@ -77,7 +77,7 @@ pub fn collector(topology: &Topology, key: SenderKey, number: u32) -> Collector 
         tolerance: topology.tolerance(),
         prefixes: topology.prefixes().clone(),
         tunnel_ends: Arc::default(),
-        reading_threads: 1,
+        threads: Default::default(),
         cells: vec![cell],
     };
     Collector::new(&plan, Now { wall: SystemTime::now().into(), mono: Mono::default() }, number.into())

@@ -61,6 +61,18 @@ fn known_bug_a_burst_and_a_trickle_can_pass_for_a_flood() {
 }
 
 #[test]
+#[should_panic(expected = "the victims are not []")]
+fn known_bug_a_trickle_can_pass_for_the_start_of_a_burst() {
+    let mut scene = scene(44.0);
+    for case in 0..24 {
+        let at_s = WARM + 0.5 * case as f64;
+        let [burst, trickle] = [5e7, 2e3].map(|pps| traffic(&host(case), FORGED, &hostile(pps)[0].0));
+        scene = scene.with(burst.during(at_s..at_s + 0.05)).with(trickle);
+    }
+    scene.run().assert_victims([]);
+}
+
+#[test]
 fn floods_that_border_on_services_are_named_and_ended_like_any_other() {
     for (sampling, sources, pps, shape, by_s) in [
         (1024, FORGED, 5e6, to_web(ACK, [46, 81]), 30.4),
