@@ -1,10 +1,35 @@
 # The switch from claims to runs, and why it was taken back
 
-The daemons have two pipelines. Claims are the default, and `FLOODWATCH_PIPELINE=runs` selects trackers, outboxes and the fold. Runs were made the only one, and 23,000 lines were deleted,
-while the last checks of [the gate](one-rig.md) were still running. Those failed, so one commit put the claims back: "Keep claims as the default, since runs have not passed their gate".
-**Reverting that commit makes the switch again,** with its manual and its list of known issues. At `1b9f81b9` it is all there. The revert conflicts in `tests/evaluate.rs`, and in files that later commits changed. Scripts that clear `FLOODWATCH_*` variables need a wrapper to test runs.
+Runs have twice been made the only pipeline, and twice failed [the gate](one-rig.md). Each time one commit put the claims back. The second is "Keep claims again, since runs still fail their gate".
+**Its parent holds the switch and all that is built on it,** which is also the branch `next`: profiles, mined rules, traffic, customers, moving a region, and a cell on many cores. Reverting it brings all of that back.
+Where claims are the default, `FLOODWATCH_PIPELINE=runs` selects the runs of the first try.
 
-## Where the gate stands
+## The second try
+
+Figures are single runs, on several commits. None is of the last one, which shards a cell over threads.
+
+| what holds | runs | claims or 0.5.0 |
+|---|---|---|
+| Outside scripts, without their controls | 178 right of 180 that finished; the other two are the ones with reviewed copies | 176 of 184 |
+| The five small drills that had failed, and `wan.toml` | pass, after [forwarding once](forward-once.md) | pass |
+| A population in split cells; behind lone vantages. One seed | 97.4; 97.4% caught, none wrong | 95.7; 95.7% |
+| A population in the rig, three seeds | 95.7, 93.1, 98.3% | 95.7, 90.5, 98.3% |
+| Ten times the attacks, in instructions: all work; an idle tick; the controller's plan | 8.7; 1.06; 9.7 times | |
+| Liars' failures in 470 floods, and moved intervals in 2,360 cases, by an independent review, run by a model | 0; 0 | 11; 103 |
+
+| what fails | figures | next step |
+|---|---|---|
+| No more false attacks | 2 in 10.7 region-days of `calm-trusting`: a live stream (seed 835005) and a web surge (835013). Claims were not run on those seeds | Trace them. The rule for ramps changed shortly before |
+| | A burst after a trickle, 3 in 100, and an upload, 3 in 200. One fixed seed had hidden both | [Parts of a carpet](parts-of-a-carpet.md) |
+| The same intervals within 1 s | A few slow ramps in a thousand; it was 110 in 360 | [One try](one-try.md) |
+| Liars change nothing | A wrong vector at `rig gate liars --seed 94100 --minutes 20`. No long run since the last fixes | |
+| Drills are no slower | Median and p99: `first` 71 and 74 ms against 70 and 72; `junk` 71 and 79 against 70 and 75; `wan` 124 and 188 against 117 and 170 | `first` is equal in virtual time, so trace real processes |
+| Ten populations on real processes | Void: thirteen ran at once, and their senders fell behind. 0.5.0 had fitted, and caught 95.3% on seeds 8310 to 8319 | Run five at a time |
+
+**The wrong guess** was that the list of failures was complete. Each wider search found new ones: two moved intervals in 459 addresses were a third of all slow ramps. We also built the features on the switch's branch,
+so they cannot ship before it. A reviewer advised waiving the rest, since claims fail the same properties far more often. We did not, since the gate was agreed beforehand, and the false attacks showed only afterwards.
+
+## The first try
 
 The figures are from several commits, and most are single runs. [What calm and haste cost](what-calm-and-haste-cost.md), [dating an onset](dating-an-onset.md), [forwarding](forwarding.md)
 and [the fold under test](the-fold-under-test.md) have their methods.
