@@ -72,7 +72,7 @@ fn clock(_: &Story, plot: &mut Plot, span: Span, rng: &mut SmallRng) {
 }
 
 /// It looks at both ends of every flood's target, and of every name.
-fn compare(name: &'static str, control: &Outcome, faulty: &Outcome) -> Check {
+pub(super) fn compare(name: &'static str, control: &Outcome, faulty: &Outcome) -> Check {
     let targets = control.script.events.iter().filter_map(|event| event.target);
     let nets = targets.chain(control.victims()).chain(faulty.victims());
     let addresses: BTreeSet<_> =

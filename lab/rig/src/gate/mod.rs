@@ -4,6 +4,7 @@ mod exports;
 mod faults;
 mod intervals;
 mod liars;
+mod ramps;
 mod story;
 mod work;
 
@@ -20,6 +21,8 @@ pub enum Property {
     Liars,
     /// Each address has the same flooded intervals, to within 1 s, with or without an outage, a restart or a move.
     Intervals,
+    /// The same holds for 60 slow ramps, while twin collectors are killed, wiped or paused in turn.
+    Ramps,
     /// Under any faults at once, nothing false is said.
     Faults,
     /// Through flow caches, a flood is one attack of the right size, within 200 ms of the export that proves it.
@@ -40,14 +43,15 @@ pub struct Check {
 }
 
 impl Property {
-    pub const ALL: [Self; 6] =
-        [Self::Right, Self::Liars, Self::Intervals, Self::Faults, Self::Exports, Self::Work];
+    pub const ALL: [Self; 7] =
+        [Self::Right, Self::Liars, Self::Intervals, Self::Ramps, Self::Faults, Self::Exports, Self::Work];
 
     pub fn check(self, story: &Story) -> Vec<Check> {
         match self {
             Self::Right => right(story),
             Self::Liars => liars::check(story),
             Self::Intervals => intervals::check(story),
+            Self::Ramps => ramps::check(story),
             Self::Faults => faults::check(story),
             Self::Exports => exports::check(story),
             Self::Work => work::check(story),
