@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use crate::coverage::{Caches, CoverageHistory};
 use crate::intake::Summary;
 use crate::sampling::FINEST_WEIGHT;
-use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, seconds};
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, PROMPT_MS, seconds};
 
 /// A router's place in [`Routers`]. It stays the same when the roster changes.
 pub type RouterIndex = u16;
@@ -77,6 +77,11 @@ impl Router {
 
     pub fn is_in_service(&self) -> bool {
         self.standing == Standing::InService
+    }
+
+    /// Whether its samples arrive on time now.
+    pub fn is_prompt(&self, now: Ms) -> bool {
+        !self.is_slow && self.load_at >= now - PROMPT_MS
     }
 
     pub fn is_warm(&self) -> bool {

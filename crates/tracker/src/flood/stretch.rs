@@ -39,6 +39,11 @@ impl RouterSum {
         self.tally.packets / self.seconds - self.baseline_pps
     }
 
+    /// Routers often have equal counts of a thin flood. Small baselines must not rank those, since twins differ in them.
+    fn loudness(&self) -> f32 {
+        if self.carries_flood() { self.tally.packets / self.seconds } else { self.excess_pps() }
+    }
+
     pub fn carries_flood(&self) -> bool {
         self.tally.packets > CARRIES_BASELINES * self.baseline_pps * self.seconds
     }
@@ -181,7 +186,9 @@ pub fn find_edge<'a>(
     let mut outward: Vec<_> = listed(tallies.map(|tally| Tally { at: distance(tally.at), ..*tally }));
     outward.sort_unstable_by_key(|tally| tally.at);
     let search = EdgeSearch { edge, scope, outward: &outward, flood_pps, loudest };
-    let whole = Stretch::timed(scope, outward.iter(), |_| (span.end - span.start).max(1));
+    // A new flood has tallies of only a few seconds, which must not be held against minutes of baseline.
+    let length_ms = outward.last().filter(|_| edge == Edge::First).map_or(span.end - span.start, |it| it.at);
+    let whole = Stretch::timed(scope, outward.iter(), |_| length_ms.max(1));
     let (farthest_ms, weight) = (whole.latest(loudest).unwrap_or(0), whole.trimmed(loudest, 0.0).weight);
     let reach_ms = search.reach_ms(whole, weight).min(farthest_ms).max(0);
     if edge == Edge::Last {
@@ -210,7 +217,7 @@ impl EdgeSearch<'_> {
     /// Without the routers that are loudest in the `stretch`. One of the flood's samples stands for `weight`.
     fn reach_ms(&self, mut stretch: Stretch, weight: f32) -> Ms {
         let Self { edge, scope, outward, flood_pps, loudest } = *self;
-        stretch.sums.sort_unstable_by(|one, other| other.excess_pps().total_cmp(&one.excess_pps()));
+        stretch.sums.sort_by(|one, other| other.loudness().total_cmp(&one.loudness()));
         let mut kept = Vec::from_iter(&stretch.sums);
         let mut loud: Vec<_> = kept.drain(..loudest.min(kept.len())).map(|sum| sum.tally.router).collect();
         kept.sort_unstable_by(|one, other| other.baseline_pps.total_cmp(&one.baseline_pps));

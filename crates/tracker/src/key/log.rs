@@ -4,10 +4,7 @@ use super::ring::Ring;
 use crate::intake::Entry;
 use crate::room::Room;
 use crate::routers::RouterIndex;
-use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms};
-
-/// A sample that arrives more than this long after it passed is late, and so is every cached flow.
-pub const PROMPT_MS: Ms = 500;
+use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, PROMPT_MS};
 
 /// Both lists are in the order of arrival.
 #[derive(Default)]

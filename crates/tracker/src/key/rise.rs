@@ -11,7 +11,7 @@ use crate::classes::ClassSet;
 use crate::intake::Entry;
 use crate::onset::timing::BURST_MS;
 use crate::sampling::floor_seconds;
-use crate::time::{LONG_AGO, Ms, WINDOWS_MS};
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, WINDOWS_MS};
 
 /// A rise is over when no gauge has been full for this long.
 const OVER_MS: Ms = WINDOWS_MS[2];
@@ -126,6 +126,10 @@ impl Default for Rise {
 impl Rise {
     pub fn is_over(&self, now: Ms) -> bool {
         self.turn == Turn::Idle && now > self.latest_at + OVER_MS
+    }
+
+    pub fn fills_all_windows(&self, now: Ms) -> bool {
+        now >= self.since + LONGEST_WINDOW_MS
     }
 
     /// Its volume since the last weighing, if more routers have shown it than the liars are likely to be.

@@ -20,7 +20,7 @@ pub mod window;
 use floodwatch_model::shape::{Shape, Size};
 use floodwatch_rule::tiers::{self, Demand};
 
-use self::anchor::Anchor;
+use self::anchor::{Anchor, POLL_LAG_MS};
 use self::evidence::{Evidence, Trust};
 use self::finding::{Finding, Role};
 use self::parts::Attack;
@@ -237,6 +237,8 @@ fn weigh_victim(mut plain: Evidence, demand: &Demand, suspicion: Option<&Demand>
     match evidence.judge(trust, demand) {
         Verdict::Flood(timing) => return outcome.confirmed.extend(evidence.describe(liars, timing)),
         Verdict::Unripe(wait_ms) if length_ms == WINDOWS_MS[0] => {
+            let lag_ms = Some(weighing.now - plain.window.ends_at).filter(|&it| it <= POLL_LAG_MS);
+            let wait_ms = wait_ms - lag_ms.unwrap_or(0);
             outcome.unripe_ms = Some(outcome.unripe_ms.map_or(wait_ms, |other| other.min(wait_ms)));
         }
         Verdict::Short(share) => outcome.fall_short(evidence.window, share),

@@ -16,6 +16,8 @@ use crate::time::{Ms, SHORTEST_STRETCH_MS, seconds};
 
 /// Traffic that spans no more than this is one burst: 50 ms, and a little for jitter in its delivery.
 pub const BURST_MS: Ms = 54;
+/// Among fewer samples than this, a single one can decide a name.
+pub const THIN_SAMPLES: usize = 64;
 /// Up to this many in a window, calm samples come by chance alone. More of them swing with their traffic.
 const SPARSE_SAMPLES: f32 = 6.0;
 /// This share of a flood's samples may be a trickle before or after it.
@@ -44,13 +46,31 @@ impl Timing {
 
     /// For traffic that fills the window. Its baseline is its own past, and no calm traffic that could swing.
     pub fn of_ramp(evidence: &Evidence, loudest: usize) -> Option<Self> {
-        Some(Self::with_sparse(f32::INFINITY, evidence, loudest)?.over(evidence.window.length_ms))
+        let (now, length_ms) = (evidence.window.of.now, evidence.window.length_ms);
+        let mut timing = Self::with_sparse(f32::INFINITY, evidence, loudest)?.over(length_ms);
+        // Its onset is sought from its latest sample, so no baseline may choose that one.
+        if timing.first_ms > length_ms / 2 {
+            timing.latest_ms = lowest(evidence, loudest, [0, 0], |entry| now - entry.at)?;
+        }
+        Some(timing)
     }
 
+    /// A tracker that has just restarted doubts its baselines. That may excuse a burst, but must not time what has
+    /// lasted: with its first samples taken for strays, a thin flood would have a higher rate than at the twin.
     fn with_sparse(sparse_samples: f32, evidence: &Evidence, loudest: usize) -> Option<Self> {
+        let (weighing, expected) = (evidence.window.of, evidence.expected(loudest));
+        let doubtful = Self::expecting(expected, sparse_samples, evidence, loudest)?;
+        let learned = (expected - weighing.doubt_per_s() * evidence.window.seconds()).max(0.0);
+        let is_thin = evidence.routers.iter().map(|router| router.samples).sum::<f32>() < THIN_SAMPLES as f32;
+        if !is_thin || doubtful.is_one_burst() || !weighing.is_warm() {
+            return Some(doubtful);
+        }
+        Self::expecting(learned, sparse_samples, evidence, loudest)
+    }
+
+    fn expecting(expected: f32, sparse_samples: f32, evidence: &Evidence, loudest: usize) -> Option<Self> {
         let (now, length_ms) = (evidence.window.of.now, evidence.window.length_ms);
-        let (samples, expected) =
-            (evidence.sum(loudest, |router| router.samples), evidence.expected(loudest));
+        let samples = evidence.sum(loudest, |router| router.samples);
         let strays = |expected| {
             [0.0, TRICKLE_SHARE]
                 .map(|share| (samples * share + by_chance(expected)).min(samples / 2.0 - 0.5) as usize)

@@ -15,11 +15,11 @@ use crate::key::Key;
 use crate::key::baselines::Baselines;
 use crate::key::gauges::Arrival;
 use crate::key::learning::YOUNG_MS;
-use crate::key::log::PROMPT_MS;
 use crate::listings::Listed;
 use crate::prefix::Prefix;
 use crate::room::Urgency;
 use crate::sampling::SamplingPolicy;
+use crate::time::PROMPT_MS;
 
 /// A key whose recent count is this many times its usual one has only just become busy.
 const SUDDEN: f32 = 3.0;

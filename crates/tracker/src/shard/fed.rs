@@ -8,10 +8,10 @@ use crate::flood::FloodId;
 use crate::flood::selector::Selector;
 use crate::intake::{Entry, Observation};
 use crate::key::baselines::Baselines;
-use crate::key::log::PROMPT_MS;
 use crate::prefix::Prefix;
 use crate::room::Urgency;
 use crate::routers::RouterIndex;
+use crate::time::PROMPT_MS;
 
 impl Shard {
     /// None if no sample could have picked that key, or the router has no room for another.

@@ -24,7 +24,7 @@ use crate::onset::window::RECENT_MS;
 use crate::prefix::Prefix;
 use crate::report::Reporter;
 use crate::routers::RouterIndex;
-use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms};
+use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, PROMPT_MS};
 
 /// Once a victim has this many floods, the next takes its whole class. So a flood that hops through lengths or ports
 /// cannot make each sample pass more claims than this.
@@ -69,9 +69,10 @@ impl Shard {
             key.log.late().iter().filter(|it| selector.selects(it) && is_news(it)).map(|it| it.at).min();
         let carpet = open_carpet(context, key, terms, &flood, &finding);
         // How much more the log holds depends on when the key last learned, which must not date a ramp.
+        // Nor must the moment of this weighing, so the time is counted back from the flood's latest sample.
         let from = match (context.routers.senders, backlog_from) {
             (Some(_), _) => LONG_AGO,
-            (None, None) => context.now - LONGEST_WINDOW_MS,
+            (None, None) => context.now - LONGEST_WINDOW_MS + (PROMPT_MS - finding.age_ms).max(0),
             (None, Some(at)) => Ms::min(context.now - LONGEST_WINDOW_MS, at - RECENT_MS),
         };
         key.log.take(&mut self.room, |entry| {

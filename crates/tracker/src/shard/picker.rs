@@ -16,6 +16,8 @@ const LASTING_S: f32 = MEMORY_MS as f32 / 1e3;
 
 /// With this many counters for each count a second, collisions add 3% of the rate that picks a key.
 const COUNTERS_PER_COUNT: f32 = 256.0;
+/// Four of an amplifier's answers can be a flood, so one collision there can give twins different dates.
+const SPARSER_FOR_AMPLIFIERS: f32 = 16.0;
 /// A table that is larger than this has only as many as keep collisions from picking keys. Those seldom do if a count
 /// takes many samples, so the counters for each count go by a sample's share of it.
 const SMALL_TABLE: f32 = 65_536.0;
@@ -46,6 +48,8 @@ impl Counter {
 /// It grows and shrinks with its traffic.
 struct Table {
     counters: Vec<Counter>,
+    /// The counters for each count a second, while it is small.
+    sparseness: f32,
     /// What one count is now.
     unit: Counter,
     /// The counts of this second, and the counters that a large table needs for those.
@@ -63,7 +67,7 @@ impl Table {
 
     #[inline]
     fn wanted(&self, small: f32) -> f32 {
-        (self.added * COUNTERS_PER_COUNT).min(small).max(self.needed)
+        (self.added * self.sparseness).min(small).max(self.needed)
     }
 
     /// Sets its unit back to one, and gives back the room that a storm has left. No key's count is lowered by that.
@@ -97,7 +101,11 @@ pub struct Picker {
 impl Picker {
     /// It is one of so many, which share the memory.
     pub fn new(memory_bytes: usize, pickers: usize) -> Self {
-        let table = |_| Table {
+        let table = |class| Table {
+            sparseness: match class {
+                Class::Amplified | Class::Tail => SPARSER_FOR_AMPLIFIERS * COUNTERS_PER_COUNT,
+                _ => COUNTERS_PER_COUNT,
+            },
             counters: vec![Counter::default(); FEWEST_COUNTERS],
             unit: Counter::ONE,
             added: 0.0,
@@ -106,7 +114,7 @@ impl Picker {
         };
         let spare = memory_bytes / pickers / 2 / size_of::<Counter>();
         Self {
-            tables: std::array::from_fn(table),
+            tables: Class::ALL.map(table),
             quota: spare / CLASSES,
             spare,
             small: SMALL_TABLE / pickers as f32,

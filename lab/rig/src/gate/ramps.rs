@@ -33,7 +33,11 @@ pub(super) fn check(story: &Story) -> Vec<Check> {
         changes: Vec::new(),
     });
     let outcomes = scene(story).run_variants([Plot::default()].into_iter().chain(plots).collect());
-    FAILURES.iter().zip(&outcomes[1..]).map(|((name, _), faulty)| compare(name, &outcomes[0], faulty)).collect()
+    FAILURES
+        .iter()
+        .zip(&outcomes[1..])
+        .map(|((name, _), faulty)| compare(name, &outcomes[0], faulty))
+        .collect()
 }
 
 /// Each ramp starts at 5,000 packets a second, and doubles every 20 to 90 s until it has 40,000.
