@@ -44,7 +44,38 @@ with both collectors killed, wiped or paused in turn.
 From the third row on, the ramps stop at 40,000 packets a second and not 60,000. The last row's changes each cured the case that prompted them, and gained nothing that 360 ramps can show.
 Of 344 mixed floods the tracker now catches 275, where it caught 276 and the claims 273.
 
-**What is left** are windows that pass or fail by one sample. A collector that was down has missed samples, so its baseline is another, or less sure. In one case the same 29 samples stood against 4.2 to 5.1 expected ones, and were named 8 s apart.
+### A second look
+
+That scene is now `rig gate ramps`. On 18 seeds, 24 of 1,080 ramps had other intervals. We printed each twin's figures as it named the flood, and most causes were accidents of the code:
+
+| cause | change |
+|---|---|
+| The search for the onset leaves out the loudest routers. It held 10 s of samples against 128 s of baseline, so the baselines ranked the routers | It takes the time that its samples cover, and ranks a flood's routers by their plain counts |
+| A restarted twin doubts its baselines, and so took a flood's first samples for strays. The rest had a higher rate: more doubt gave more luck | Doubt can excuse a burst, but does not time a thin flood |
+| Windows ended at the poll, and twins poll up to 20 ms apart | The windows of a thin or lasting rise end with its latest sample |
+| After a pause the backlog was weighed again with each new sample | It is weighed once |
+| A collision of counters picked a key one sample sooner, and four samples can name an amplifier's flood | Small tables for amplifiers have 16 times the counters |
+
+| build | seeds | ramps that differ |
+|---|---|---|
+| Before | 1 to 18 | 24 of 1,080 |
+| Ranks by plain counts, and counters that fade smoothly | the same | 21 |
+| With the first two rows, and the longest window ending at a sample | the same | 19 |
+| With all five rows | the same | 12 |
+| Before | 91001 to 91016, which were fresh | 19 of 960 |
+| **All five rows, without the smooth fading** | the same | **4** |
+
+The changes were not measured singly. Smooth fading makes the sample that picks a key the same for twins, also in a backlog. We took it out again, because a tracker whose room was full then named a flood after 4.7 s, where its test allows 4.
+
+Of the 12, we read these causes from the figures. None of the cures is built.
+
+| ramps | cause | cure |
+|---|---|---|
+| 7 | Only one twin weighed the window that passed, or its baseline tipped that window | Weigh every window at each sample while a rise is within a fifth of its floor, and a backlog at each sample's own time. Take nothing off the count or the sources of a shape that is never learned |
+| 3 | Four samples gave 11.0 to 11.4 nats where 11 are needed, so the least difference in baseline or doubt decided | Give a cell's twins one seed for their counters, and save the counters and the time watched in the snapshot. The downtime's samples would still be missing, so only a rule that names nothing under its floor by luck has no such case |
+| 2 | A ramp of SYNs was partly learned, by each twin differently, which moved its end or split it | Hold an open flood of such a shape against its settled level only |
+
+**What no such repair removes** are windows that pass or fail by one sample. A collector that was down has missed samples, so its baseline is another, or less sure. In one case the same 29 samples stood against 4.2 to 5.1 expected ones, and were named 8 s apart.
 Every rule that learns has such windows, and on a slow ramp the next one is seconds away. Only a rule with no baseline, or one baseline for both twins, would have none.
 
 The ramps showed two more faults:

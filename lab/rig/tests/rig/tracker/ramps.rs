@@ -51,9 +51,11 @@ fn shorter_answers_among_a_slow_ramp_do_not_get_it_learned() {
 #[should_panic(expected = "other dates")]
 fn known_bug_a_restart_can_move_the_date_of_a_flood_that_only_luck_names() {
     let hosts = Vec::from_iter((0..500).map(|case| format!("{}.{}.2.3", 20 + case / 100, 2 * (case % 100))));
-    let floods = hosts.iter().map(|host| flood(Vector::Dns, host, 4e3).during(WARM..45.0));
-    let scene = long_scene(45.0).sampling(0..4, 1024).layout(Layout::Twins).with_all(floods);
-    let restart = Plot { faults: vec![(15.0..32.0, Fault::Kill(Collectors(0..1)))], changes: Vec::new() };
+    let floods = hosts.iter().map(|host| flood(Vector::Dns, host, 4e3).during(106.0..120.0));
+    let scene = long_scene(120.0).sampling(0..4, 1024).layout(Layout::Twins).with_all(floods);
+    let faults =
+        vec![(50.0..60.0, Fault::Kill(Collectors(0..1))), (105.0..120.0, Fault::Kill(Collectors(1..2)))];
+    let restart = Plot { faults, changes: Vec::new() };
     let outcomes = scene.run_variants(vec![Plot::default(), restart]);
     let onset_s = |variant: usize, host| outcomes[variant].flooded(host).first().map_or(0.0, |it| it.start);
     let moved = hosts.iter().filter(|host| (onset_s(0, host) - onset_s(1, host)).abs() > 1.0).count();
