@@ -69,7 +69,7 @@ fn known_bug_a_trickle_can_pass_for_the_start_of_a_burst() {
         let [burst, trickle] = [5e7, 2e3].map(|pps| traffic(&host(case), FORGED, &hostile(pps)[0].0));
         scene = scene.with(burst.during(at_s..at_s + 0.05)).with(trickle);
     }
-    scene.run().assert_victims([]);
+    (1..100).for_each(|seed| _ = scene.clone().seed(seed).run().assert_victims([]));
 }
 
 #[test]
