@@ -46,7 +46,7 @@ On real processes, with a development build on 8 cores. Each cell gives the avai
 | One repair at a time, behind new samples | | 93.4, broken | |
 | A sender with most of a cell waits for its share of the evidence | | 94.5 and 95.0, held | |
 | The router furthest behind gets every other turn | held | 95.0, held | |
-| Pages are put back in order | | **99.98 and 99.99, held** | 100, held in 1 of 2 |
+| Pages are put back in order | | **99.98 and 99.99, held** | 100, held in 2 of 3 |
 
 The other run of `kinds-and-liars` missed one deadline of 84, by under a millisecond, and its generator had stalled for up to 41 ms.
 
@@ -56,6 +56,9 @@ Faster heartbeats would have cost log entries all the time. In place of that, a 
 **Shuffled pages.** A server reads a collector's pages from eight sockets in turn. So on real processes nearly every round looked like a loss, and senders were repairing all the time: 90% of their bytes in calm.
 Neither virtual rig shuffles pages. We made three changes on guesses, for 1.4 points in all, before we counted a real sender's excerpts by their reason. That count showed the cause at once.
 A page now waits up to 30 ms for those before it, but its samples are taken without waiting. The extra turns for the router furthest behind gained nothing by themselves, and we did not measure them again afterwards.
+
+**Detection.** `unguarded.toml` with 24 routers, 32 floods and one fresh seed, against the tables of 0.5.0: lone vantages caught 65.6% (62.5%), a split cell 75.0% (68.8%), and four pairs of collectors with 95% lost 71.9% (62.5%). None had a false attack.
+The split cell's median was 4.6 s, against 3.2 s for the tables and 2.9 s for an earlier build, and it sized 67% rightly against 83%. The sender's higher threshold is not the cause, and we did not find what is.
 
 ## What failed
 

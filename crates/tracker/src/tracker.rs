@@ -8,7 +8,7 @@ use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Handover, OwnerClock, RunIds, Versions};
 use floodwatch_model::sample::{Coverage, Delivery};
-use floodwatch_model::time::{LEASE, Mono};
+use floodwatch_model::time::{LEASE, Mono, Now};
 
 use crate::duty::Duty;
 use crate::intake::{Intake, Summary, Survivor};
@@ -94,6 +94,7 @@ pub struct Tracker {
     list_digest: ListDigest,
     intake: Intake,
     shards: Shards,
+    memory_bytes: usize,
     /// None until a router has been heard.
     polled_at: Option<Ms>,
     next_second_at: Ms,
@@ -128,6 +129,7 @@ impl Tracker {
             list_digest,
             indices: Vec::new(),
             shards: Shards::new(shards, memory_bytes, seed),
+            memory_bytes,
             polled_at: None,
             next_second_at: 0,
             work: 0,
@@ -283,6 +285,30 @@ impl Tracker {
         for (_, flood) in self.shards.all.iter_mut().flat_map(|shard| &mut shard.floods) {
             flood.abandon(self.cell.now, &self.cell.routers, &mut reporter);
         }
+    }
+
+    /// One with the same duty that has seen nothing, and whose monotonic clock reads `ahead_ms` more at the same date.
+    pub(crate) fn blank_copy(&self, ahead_ms: Ms) -> Self {
+        let Cell { id, clock, routers, listings, versions, .. } = &self.cell;
+        let roster = Roster { routers: listings.routers.to_vec(), tolerance: routers.tolerance };
+        let mut copy = Self::new(Settings {
+            cell: *id,
+            roster: roster.clone(),
+            prefixes: listings.list.clone(),
+            memory_bytes: self.memory_bytes,
+            seed: self.shards.digester.seed,
+            clock: OwnerClock::new(Now { wall: clock.date(mono(0)), mono: mono(ahead_ms) }),
+        });
+        copy.set_duty(&roster, listings.duty.clone());
+        copy.set_maintenance(
+            &routers.iter().filter(|(_, it)| !it.is_in_service()).map(|(_, it)| it.vantage).collect(),
+        );
+        copy.set_versions(*versions);
+        copy
+    }
+
+    pub(crate) fn has_flood_on(&self, victim: Prefix) -> bool {
+        self.shards.of(victim).floods_on(self.cell.context(), victim).next().is_some()
     }
 
     /// Those of a judge's tracker.

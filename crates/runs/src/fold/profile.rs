@@ -152,7 +152,7 @@ impl<'a> Parts<'a> {
 /// The size of an attack whose runs have these sizes at one moment. They must be sorted by group and owner.
 pub fn add_up<P>(runs: &[(&Run, P)], size: impl Fn(&(&Run, P)) -> Size) -> Size {
     let of_group = |group: &[(&Run, P)]| {
-        let owners = group.chunk_by(|(one, _), (other, _)| one.id.by == other.id.by);
+        let owners = group.chunk_by(|(one, _), (other, _)| one.id.series() == other.id.series());
         owners.map(|own| own.iter().map(&size).sum()).fold(Size::default(), Size::max)
     };
     over_groups(runs, of_group, |sum, size| sum + size, Size::max)

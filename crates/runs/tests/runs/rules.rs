@@ -35,6 +35,26 @@ fn twins_make_one_attack_that_ends_when_both_have_closed() {
 }
 
 #[test]
+fn a_flood_that_only_a_judge_which_was_cut_off_still_saw_is_recorded_to_its_end() {
+    let mut bench = Bench::new();
+    let other = bench.add_judge("t");
+    let runs = [JUDGE, other].map(|judge| bench.begin(judge, 0, HOST, 1000));
+    bench.until(12_000);
+    bench.senders[other].is_cut_off = true;
+    bench.close(&runs[0]);
+    bench.until(14_000);
+    let [(0, Some(ended))] = bench.dates(HOST)[..] else { panic!("{:?}", bench.dates(HOST)) };
+    bench.until(16_000);
+    bench.senders[other].is_cut_off = false;
+    bench.until(18_000);
+    assert_eq!(bench.dates(HOST), [(0, Some(ended)), (ended, None)]);
+    bench.until(30_000);
+    bench.close(&runs[1]);
+    bench.until(31_000);
+    assert_eq!(bench.dates(HOST), [(0, Some(ended)), (ended, Some(28_000))]);
+}
+
+#[test]
 fn cells_and_vectors_add_up_but_twins_and_guards_do_not() {
     let mut bench = Bench::new();
     for (sender, group, pps) in [(0, 0, 1000), (1, 0, 900), (2, 1, 500), (3, 2, 1400)] {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::RunIds;
+use floodwatch_model::run::{Handover, RunIds};
 use floodwatch_model::time::Mono;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -17,6 +17,7 @@ use super::page::{
 };
 use super::progress::Follower;
 use super::received::{Origin, Received, Unseen, add_up};
+use super::tape::Deck;
 use crate::chance::Digest;
 use crate::flood::selector::Selector;
 use crate::prefix::Prefix;
@@ -48,6 +49,7 @@ pub struct Assembler {
     /// Those whose routers have only learned a little more. They can wait.
     drifted: FxHashSet<Digest>,
     questions: Questions,
+    deck: Deck,
     next_upkeep_at: Ms,
     is_deaf: bool,
 }
@@ -65,6 +67,7 @@ impl Assembler {
             revised,
             drifted: FxHashSet::default(),
             questions,
+            deck: Deck::default(),
             next_upkeep_at: LONG_AGO,
             is_deaf: false,
         }
@@ -94,12 +97,20 @@ impl Assembler {
         self.disordered.extend(self.orders[&sender].has_waiting().then_some(sender));
     }
 
-    fn take_in_order(&mut self, now: Mono, origin: Origin, page: &SamplesPage) {
+    pub(super) fn take_in_order(&mut self, now: Mono, origin: Origin, page: &SamplesPage) {
+        self.routers.resize_with(self.tracker.routers_mut(now).len(), Holdings::default);
         for item in &page.items {
             match item {
                 Item::Excerpt(excerpt) => _ = self.on_excerpt(now, origin, Arrival::InOrder, excerpt),
                 Item::Progress(progress) => self.on_progress(now, origin, *progress),
                 &Item::Extension { key, lasts_ms } => self.on_extension(origin, key.into(), lasts_ms.into()),
+                Item::Tape(piece) => self.deck.on_piece(
+                    millis(now),
+                    origin,
+                    piece,
+                    &page.routers,
+                    self.tracker.routers().roster,
+                ),
                 &Item::Reply { question, carries } => {
                     let (context, shard) = self.tracker.parts();
                     self.questions.on_reply(context, shard, question, carries);
@@ -202,11 +213,14 @@ impl Assembler {
         state.on_progress(origin.sender, origin.at, progress, &mut routers[index].coverage);
     }
 
-    /// Adds the questions for the routers whose progress the page gives.
-    pub fn ask(&self, page: &SamplesPage, answer: &mut WeighedPage) {
+    /// Adds the questions for the routers whose progress the page gives, and what is lacking of those or of a tape.
+    pub fn ask(&self, now: Mono, sender: Sender, page: &SamplesPage, answer: &mut WeighedPage) {
         answer.written_at = page.written_at;
         for item in &page.items {
-            if let Item::Progress(progress) = item {
+            if let Item::Tape(piece) = item {
+                let stage = (piece.tape, self.deck.stage(millis(now), sender, piece));
+                answer.tape = Some(answer.tape.map_or(stage, |other| other.min(stage)));
+            } else if let Item::Progress(progress) = item {
                 answer.questions.extend(self.questions.for_router(progress.vantage));
                 let is_lacking = self.holdings(progress.vantage).is_some_and(Holdings::is_lacking);
                 answer.lacking.extend(is_lacking.then_some(progress.vantage));
@@ -254,8 +268,20 @@ impl Assembler {
         self.routers.get(usize::from(routers.index_of(vantage).filter(|&it| routers[it].is_in_service())?))
     }
 
+    /// In place of [`Tracker::adopt`]. Handovers are repeated, so one can be passed over.
+    pub fn adopt(&mut self, now: Mono, handover: &Handover) {
+        if !self.deck.is_worth_awaiting(millis(now)) {
+            self.tracker.adopt(now, handover);
+        }
+    }
+
     /// In place of [`Tracker::poll`].
     pub fn poll(&mut self, now: Mono, ids: &mut RunIds, mut emit: impl FnMut(Report)) {
+        self.weigh(now, ids, &mut emit);
+        self.deck.poll(millis(now), &self.tracker, ids, &mut emit);
+    }
+
+    pub(super) fn weigh(&mut self, now: Mono, ids: &mut RunIds, emit: &mut dyn FnMut(Report)) {
         let mut reports = Vec::new();
         std::mem::take(&mut self.disordered).into_iter().for_each(|sender| self.take_waiting(now, sender));
         if millis(now) >= self.next_upkeep_at {
@@ -297,6 +323,7 @@ impl Assembler {
     fn pass_silence(&mut self, now: Mono) {
         let routers = self.tracker.routers_mut(now);
         self.routers.resize_with(routers.len(), Holdings::default);
+        routers.are_marks_stale = false;
         for (index, state) in (0..=RouterIndex::MAX).zip(&mut self.routers) {
             let now = millis(now);
             state.senders.retain(|_, follower| now < follower.heard_at.max(follower.excerpt_at) + LATEST_MS);

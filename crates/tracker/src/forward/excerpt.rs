@@ -3,16 +3,17 @@
 use floodwatch_model::shape::Class;
 
 use super::page::{
-    Amount, ClassBaseline, Compact, Excerpt, KeyBaseline, LISTED_LENGTHS, LONGEST_SPAN_MS, LengthLevel, Rough,
+    Amount, ClassBaseline, Compact, Excerpt, KeyBaseline, LISTED_LENGTHS, LONGEST_SPAN_MS, LengthLevel,
+    Progress, Rough,
 };
-use super::thinning::{Held, thin};
+use super::thinning::{Held, Lack, thin};
 use crate::chance::Dice;
 use crate::classes::ClassSet;
 use crate::key::baselines::has_lengths;
 use crate::key::level::Level;
 use crate::key::{Key, ramps};
 use crate::prefix::Prefix;
-use crate::routers::{RouterIndex, Routers};
+use crate::routers::{Router, RouterIndex, Routers};
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, WINDOWS_MS};
 
 /// New samples are sent at once if they add this share to the recent ones. So a flood is forwarded within that share
@@ -61,8 +62,15 @@ impl Draft {
         self.unsent.push(held);
         if self.unsent.len() >= MOST_UNSENT {
             forget_old(&mut self.unsent, held.since);
-            thin(&mut self.unsent, MOST_UNSENT / 2, false, held.since, dice);
+            thin(&mut self.unsent, MOST_UNSENT / 2, Lack::Nothing, held.since, dice);
         }
+    }
+
+    /// Those that came or were first sent `after` that time.
+    pub fn unsent_copy(&self, after: Ms) -> Self {
+        let unsent =
+            self.sent.iter().chain(&self.unsent).filter(|held| held.since > after).copied().collect();
+        Self { unsent, ..Self::default() }
     }
 
     pub fn has_news(&self, is_flooded: bool) -> bool {
@@ -77,14 +85,14 @@ impl Draft {
         now: Ms,
         key: Prefix,
         most: usize,
-        is_lossy: bool,
+        lack: Lack,
         dice: &mut Dice,
     ) -> usize {
         forget_old(&mut self.sent, now);
         forget_old(&mut self.unsent, now);
         let most = most.min(Excerpt::most_samples(key));
-        thin(&mut self.sent, most.saturating_sub(self.unsent.len()).max(most / 4), is_lossy, now, dice);
-        thin(&mut self.unsent, most.saturating_sub(self.sent.len()), is_lossy, now, dice);
+        thin(&mut self.sent, most.saturating_sub(self.unsent.len()).max(most / 4), lack, now, dice);
+        thin(&mut self.unsent, most.saturating_sub(self.sent.len()), lack, now, dice);
         let fresh = self.unsent.len();
         self.sent.extend(self.unsent.drain(..).map(|held| Held { since: now, ..held }));
         self.sent.drain(..self.sent.len().saturating_sub(Excerpt::most_samples(key)));
@@ -119,6 +127,42 @@ fn compact(now: Ms, key: Prefix, &Held { entry, is_late, since, .. }: &Held) -> 
         ends: [entry.source, entry.source_port, entry.destination_port].map(u16::to_le_bytes),
         offset: entry.destination - key.first(),
     }
+}
+
+/// An excerpt with no serial number, baseline or samples.
+pub fn empty(now: Ms, router: &Router, key: Prefix, risen: ClassSet, live_until: Ms) -> Excerpt {
+    Excerpt {
+        vantage: router.vantage,
+        serial: 0,
+        key: key.into(),
+        risen,
+        lasts_ms: (live_until - now) as u16,
+        router_weight: Amount::of(router.weight),
+        router_load: Amount::of(router.load(now)),
+        is_slow: router.is_slow,
+        lacks_flags: router.lacks_flags,
+        baseline: None,
+        samples: Vec::new(),
+    }
+}
+
+/// It counts no excerpts, and `now` may be past. None until the router has a watermark.
+pub fn progress_of(now: Ms, router: &Router, missed_from_ms: u32) -> Option<Progress> {
+    let since = now..router.coverage.complete_until().max(now);
+    let missed_since_ms = since.end - since.start - router.coverage.heard_ms(since);
+    Some(Progress {
+        vantage: router.vantage,
+        excerpts: 0,
+        serial: 0,
+        unsent_ms: 0,
+        lag_ms: (now - router.coverage.complete_until()).max(0).try_into().ok()?,
+        missed_ms: missed_from_ms.wrapping_add((router.coverage.missed_ms() - missed_since_ms) as u32),
+        longest_hole_ms: router.coverage.longest_hole_ms as u32,
+        inactive_timeout_ms: router.coverage.inactive_timeout_ms as u32,
+        unread_age_ms: (router.coverage.is_impaired(now))
+            .then(|| (now - router.coverage.unread.end).max(0) as u32),
+        is_warm: router.is_warm(),
+    })
 }
 
 /// A router's rows, with its part of what belongs to no router. So many routers are `sharing` that.

@@ -41,8 +41,9 @@ pub struct Line {
     /// How many excerpts a judge waits for, and when one of those was last sent.
     lacked: usize,
     repaired_at: Option<Ms>,
-    /// How many excerpts it has sent. It wraps.
+    /// How many excerpts it has sent, and written onto tapes. They wrap.
     pub serial: u16,
+    pub taped_serial: u16,
 }
 
 #[derive(Clone, Copy, Default)]

@@ -26,6 +26,7 @@ mod progress;
 mod received;
 mod rise;
 mod round;
+mod tape;
 #[cfg(test)]
 mod tests;
 mod thinning;

@@ -9,6 +9,7 @@ use floodwatch_model::wire::{DropReason, MAX_BODY};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use super::tape::{Piece, Stage};
 use crate::classes::ClassSet;
 use crate::flood::selector::Mark;
 use crate::key::areas::AREAS;
@@ -33,6 +34,8 @@ pub struct SamplesPage {
     /// It counts the sender's pages of samples, and wraps.
     pub(super) number: u32,
     pub(super) items: Vec<Item>,
+    /// Those that its sender speaks for, if it has a piece of a tape.
+    pub(super) routers: Vec<VantageId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,6 +51,7 @@ pub enum Item {
         key: IpNet,
         lasts_ms: u16,
     },
+    Tape(Piece),
 }
 
 /// Whether a guard's router carries a victim's usual traffic.
@@ -208,7 +212,7 @@ impl Item {
             Self::Progress(progress) => Some(progress.vantage),
             Self::Excerpt(excerpt) => Some(excerpt.vantage),
             Self::Reply { question, .. } => Some(question.vantage),
-            Self::Extension { .. } => None,
+            Self::Extension { .. } | Self::Tape(_) => None,
         }
     }
 }
@@ -228,7 +232,14 @@ impl SamplesPage {
             }
             items.extend(item.vantage().is_none_or(|it| routers.binary_search(&it).is_ok()).then_some(item));
         }
-        Ok(Self { written_at: u32::from_le_bytes(written_at), number: u32::from_le_bytes(number), items })
+        let routers =
+            if items.iter().any(|it| matches!(it, Item::Tape(_))) { routers.to_vec() } else { Vec::new() };
+        Ok(Self {
+            written_at: u32::from_le_bytes(written_at),
+            number: u32::from_le_bytes(number),
+            items,
+            routers,
+        })
     }
 
     pub(super) fn excerpts(&self) -> impl Iterator<Item = &Excerpt> {
@@ -252,6 +263,7 @@ pub struct WeighedPage {
     pub(super) questions: Vec<Question>,
     /// The routers whose excerpts must all be repeated, since the judge has lost some.
     pub(super) lacking: Vec<VantageId>,
+    pub(super) tape: Option<(u32, Stage)>,
     /// As in the page that it answers.
     pub(super) written_at: u32,
 }

@@ -16,7 +16,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::page::*;
-use super::thinning::{Held, thin};
+use super::thinning::{Held, Lack, thin};
 use super::{Assembler, SamplesPage, WeighedPage};
 use crate::chance::Dice;
 use crate::classes::ClassSet;
@@ -110,7 +110,7 @@ fn thinning_again_and_again_keeps_every_window_and_the_share_of_a_length() {
         for now in 0..9600 {
             samples.push(held(Class::Udp, now, now as u16 % 4));
             if now % 120 == 119 {
-                thin(&mut samples, 24, false, now, &mut dice);
+                thin(&mut samples, 24, Lack::Nothing, now, &mut dice);
             }
         }
         let ages = [0..150, 150..600, 600..2400, 2400..9600];
@@ -128,7 +128,7 @@ proptest! {
             samples.iter().filter(|it| it.entry.class == class).map(|it| it.entry.weight).sum::<f32>()
         });
         let before = packets(&samples);
-        thin(&mut samples, most, false, 9000, &mut Dice { state: 1 });
+        thin(&mut samples, most, Lack::Nothing, 9000, &mut Dice { state: 1 });
         prop_assert!(samples.len() <= most);
         prop_assert_eq!(packets(&samples), before);
     }
@@ -240,8 +240,12 @@ fn the_luckiest_of_many_lone_vantages_do_not_add_up_to_a_rise() {
                 };
                 let item =
                     if now < 400_000 { Item::Progress(progress) } else { Item::Excerpt(lucky(vantage)) };
-                let page =
-                    SamplesPage { written_at: now as u32, number: now as u32 / 500, items: vec![item] };
+                let page = SamplesPage {
+                    written_at: now as u32,
+                    number: now as u32 / 500,
+                    items: vec![item],
+                    routers: Vec::new(),
+                };
                 assembler.on_page(mono(now), Sender::Vantage(vantage), mono(now), &page);
             }
             assembler

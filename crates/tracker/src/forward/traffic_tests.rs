@@ -49,7 +49,7 @@ fn play(mut network: impl FnMut(Ms, &mut Vec<SamplesPage>)) -> (usize, Ms) {
         for page in pages {
             let mut answer = WeighedPage::default();
             judge.on_page(to, sender, to, &page);
-            judge.ask(&page, &mut answer);
+            judge.ask(to, sender, &page, &mut answer);
             judge.answer(&page, &mut answer);
             forwarder.on_answer(&mut own, &answer);
         }

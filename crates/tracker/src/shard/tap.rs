@@ -76,7 +76,7 @@ impl Shard {
         self.tapped.push(Tapped::Risen { key: digest, classes });
         if !std::mem::replace(&mut key.is_forwarded, true) {
             let prompt = key.log.len() - key.log.late().len();
-            let log = key.log.iter().enumerate().filter(|(_, it)| it.at > routers[it.router].learnable_until);
+            let log = key.log.iter().enumerate();
             let sample =
                 |(place, entry)| Tapped::Sample { key: digest, entry, is_late: place >= prompt, flood: None };
             self.tapped.extend(log.map(sample));

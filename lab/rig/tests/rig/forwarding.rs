@@ -2,15 +2,15 @@
 
 use floodwatch_rig::prelude::*;
 
-const HOST: &str = "10.1.2.3";
+pub const HOST: &str = "10.1.2.3";
 const LAYOUTS: [Layout; 3] = [Layout::Split, Layout::Scattered, Layout::Lone];
 
 /// It moves too few links for an alarm of theirs.
-fn narrow_flood() -> Traffic {
+pub fn narrow_flood() -> Traffic {
     flood(Vector::Syn, HOST, 2e5).through(0..2).during(WARM..40.0)
 }
 
-fn outcomes(scene: Scene) -> impl Iterator<Item = Outcome> {
+pub fn outcomes(scene: Scene) -> impl Iterator<Item = Outcome> {
     LAYOUTS.into_iter().map(move |layout| scene.clone().layout(layout).checked_every(20).run())
 }
 
@@ -19,7 +19,7 @@ fn gre_hub(pps: f64) -> Traffic {
 }
 
 #[track_caller]
-fn assert_peak(outcome: &Outcome, pps: f64, error: f64) {
+pub fn assert_peak(outcome: &Outcome, pps: f64, error: f64) {
     assert!((outcome.attacks()[0].peak.pps as f64 / pps - 1.0).abs() <= error, "not {pps}: {outcome}");
 }
 

@@ -7,6 +7,7 @@ mod forwarding;
 mod scenarios;
 mod scorer;
 mod shapes;
+mod tapes;
 mod tracker;
 mod traffic;
 mod wiring;
