@@ -63,9 +63,10 @@ That scene is now `rig gate ramps`. On 18 seeds, 24 of 1,080 ramps had other int
 | With the first two rows, and the longest window ending at a sample | the same | 19 |
 | With all five rows | the same | 12 |
 | Before | 91001 to 91016, which were fresh | 19 of 960 |
-| **All five rows, without the smooth fading** | the same | **4** |
+| All five rows, without the smooth fading | the same | 4 |
+| The same, after a cell's work was divided among cores | 92001 to 92018, which were fresh | 13 of at most 1,080, as the run was cut short |
 
-The changes were not measured singly. Smooth fading makes the sample that picks a key the same for twins, also in a backlog. We took it out again, because a tracker whose room was full then named a flood after 4.7 s, where its test allows 4.
+So the 4 was probably luck, and about half of the fault is left. The changes were not measured singly. Smooth fading makes the sample that picks a key the same for twins, also in a backlog. We took it out again, because a tracker whose room was full then named a flood after 4.7 s, where its test allows 4.
 
 Of the 12, we read these causes from the figures. None of the cures is built.
 
