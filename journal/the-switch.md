@@ -21,7 +21,7 @@ Figures are single runs, on several commits. None is of the last one, which shar
 |---|---|---|
 | No more false attacks | 2 in 10.7 region-days of `calm-trusting`: a live stream (seed 835005) and a web surge (835013). Claims were not run on those seeds | Trace them. The rule for ramps changed shortly before |
 | | A burst after a trickle, 3 in 100, and an upload, 3 in 200. One fixed seed had hidden both | [Parts of a carpet](parts-of-a-carpet.md) |
-| The same intervals within 1 s | A few slow ramps in a thousand; it was 110 in 360 | [One try](one-try.md) |
+| The same intervals within 1 s | About 1% of slow ramps in `rig gate ramps`; it was 110 in 360 | [One try](one-try.md) |
 | Liars change nothing | A wrong vector at `rig gate liars --seed 94100 --minutes 20`. No long run since the last fixes | |
 | Drills are no slower | Median and p99: `first` 71 and 74 ms against 70 and 72; `junk` 71 and 79 against 70 and 75; `wan` 124 and 188 against 117 and 170 | `first` is equal in virtual time, so trace real processes |
 | Ten populations on real processes | Void: thirteen ran at once, and their senders fell behind. 0.5.0 had fitted, and caught 95.3% on seeds 8310 to 8319 | Run five at a time |
