@@ -11,6 +11,7 @@ mod backlog;
 mod baseline;
 mod confirm;
 mod counts;
+pub mod format1;
 mod learn;
 mod link;
 

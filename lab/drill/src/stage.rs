@@ -70,7 +70,8 @@ pub struct Stage {
 
 impl Stage {
     pub fn open(dir: &Path) -> Result<Self> {
-        let world = World::new(&Scenario::load(&dir.join(SCENARIO))?);
+        let mut world = World::new(&Scenario::load(&dir.join(SCENARIO))?);
+        world.pipeline = floodwatch_daemon::pipeline();
         Ok(Self { dir: dir.into(), world, deployment: Deployment::open(&dir.join(DEPLOYMENT))? })
     }
 

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use floodwatch_audit::UnixUs;
 use floodwatch_model::names::ServerName;
 use floodwatch_model::time::{Mono, Now};
@@ -36,7 +37,7 @@ pub enum Input {
 pub enum Own {
     Timer,
     Synced,
-    Kept,
+    Kept(Bytes),
     Loaded(ServerName, RangeInclusive<u64>),
     /// The revision at this place in the plan has been fetched.
     Revised(usize),

@@ -8,6 +8,7 @@ use floodwatch_model::keys::{FleetSecret, Sender, SenderKey};
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::budget::Budget;
+use floodwatch_victims::Prefixes;
 
 use crate::world::World;
 
@@ -16,11 +17,13 @@ pub(crate) struct Common<'a> {
     pub topology: &'a Topology,
     pub secret: &'a FleetSecret,
     pub budget: Budget,
+    pub prefixes: Arc<Prefixes>,
 }
 
 impl<'a> Common<'a> {
     pub fn new(world: &'a World, topology: &'a Topology, secret: &'a FleetSecret) -> Self {
-        Self { world, topology, secret, budget: topology.budget() }
+        let (budget, prefixes) = (topology.budget(), Arc::new(Prefixes::new(topology.prefixes())));
+        Self { world, topology, secret, budget, prefixes }
     }
 
     pub fn plan(&self, key: SenderKey, cell: CellPlan) -> Plan {
@@ -31,7 +34,7 @@ impl<'a> Common<'a> {
             tolerance: self.topology.tolerance(),
             prefixes: self.topology.prefixes().clone(),
             tunnel_ends: Arc::default(),
-            threads: Default::default(),
+            reading_threads: 1,
             cells: vec![cell],
         }
     }

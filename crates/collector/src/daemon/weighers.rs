@@ -21,10 +21,10 @@ impl Default for Weighers {
 }
 
 impl Shared {
-    /// Sends the cell's link pages, and wakes its weigher if that is due.
-    pub(super) fn attend(self: &Arc<Self>, cells: &Cells, cell: usize) -> Haste {
+    /// Sends the cell's link pages, and wakes its weigher if that is due. Says whether the cell is hurried.
+    pub(super) fn attend(self: &Arc<Self>, cells: &Cells, cell: usize) -> bool {
         let haste = cells.collector.report(clock::now, cell, cells.revision.sender());
-        haste.inspect(|_| self.wake_weigher(cell)).unwrap_or(Haste::Calm)
+        haste.inspect(|_| self.wake_weigher(cell)) == Some(Haste::Hurried)
     }
 
     fn wake_weigher(self: &Arc<Self>, cell: usize) {

@@ -76,12 +76,8 @@ impl Destination {
             Self::Alertmanager { .. } => json!(["alertmanager"]),
             Self::Syslog { .. } => json!(["syslog"]),
         };
-        digest(&words.to_string())
+        blake3::hash(words.to_string().as_bytes()).to_hex()[..16].into()
     }
-}
-
-pub fn digest(text: &str) -> SmolStr {
-    blake3::hash(text.as_bytes()).to_hex()[..16].into()
 }
 
 /// Which verdicts an output gets.

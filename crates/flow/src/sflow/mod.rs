@@ -14,5 +14,4 @@ mod wire;
 
 pub(crate) use self::feed::Feed;
 pub(crate) use self::run::Run;
-pub(crate) use self::sides::KnownSides;
 pub use self::wire::{Counts, Datagram, FlowSample, Origin, PortCount, Record};

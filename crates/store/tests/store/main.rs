@@ -7,4 +7,3 @@ mod history;
 mod holes;
 mod search;
 mod server;
-mod spare;

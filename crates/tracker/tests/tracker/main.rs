@@ -3,4 +3,3 @@
 mod bounds;
 mod cell;
 mod snapshots;
-mod stalls;

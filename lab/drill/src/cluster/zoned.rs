@@ -76,7 +76,6 @@ impl Cluster {
         Ok(Self {
             stage,
             client: Client::new(&apis, None, None)?,
-            admin_file: zones.join("admin.toml"),
             servers,
             collectors,
             vantages: others,

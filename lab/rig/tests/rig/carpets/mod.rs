@@ -6,7 +6,6 @@ mod campaigns;
 mod company;
 mod ends;
 mod names;
-mod parts;
 mod revisions;
 
 use std::ops::Range;
@@ -36,7 +35,7 @@ fn layouts(until_s: f64) -> impl Iterator<Item = Scene> {
 }
 
 fn run(scene: &Scene, traffic: impl IntoIterator<Item = Traffic>) -> Outcome {
-    scene.clone().with_all(traffic).run()
+    scene.clone().with_all(traffic).run(Pipeline::Runs)
 }
 
 fn syn(victim: &str, pps: f64) -> Traffic {

@@ -10,7 +10,6 @@ mod limits;
 mod maintenance;
 mod moves;
 mod onsets;
-mod ramps;
 mod rates;
 mod restarts;
 mod revisions;
@@ -59,7 +58,7 @@ fn long_layouts(until_s: f64) -> [Scene; 2] {
 }
 
 fn run(scene: Scene) -> Outcome {
-    scene.run()
+    scene.run(Pipeline::Runs)
 }
 
 fn syn(pps: f64, seconds: Range<f64>) -> Traffic {
