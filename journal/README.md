@@ -1,7 +1,5 @@
 # Journal
 
-Some entries describe work that waits for [the switch](the-switch.md), and is not in this tree.
-
 One file for each key decision: the problem, the options and their numbers, and what went wrong. Figures, file names and words are as they
 were at the time. [The manual](../README.md) has the present ones.
 

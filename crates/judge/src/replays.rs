@@ -7,7 +7,7 @@ use floodwatch_model::wire::{DropReason, Header};
 
 /// The sliding window of RFC 4303. A sender that restarts counts afresh, which its newer stamps allow.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Window {
+pub struct Window {
     newest: UnixMs,
     highest: u32,
     /// Bit n is set if page `highest - n` has come.
@@ -17,7 +17,7 @@ pub(crate) struct Window {
 }
 
 impl Window {
-    pub(crate) fn admit(&mut self, now: Mono, header: &Header, per_second: u32) -> Result<(), DropReason> {
+    pub fn admit(&mut self, now: Mono, header: &Header, per_second: u32) -> Result<(), DropReason> {
         let ahead = header.sequence.wrapping_sub(self.highest) as i32;
         if ahead > 0 || header.stamp > self.newest {
             self.seen = self.seen.checked_shl(ahead as u32).unwrap_or(0) | 1;
@@ -45,15 +45,7 @@ mod tests {
 
     fn admit(window: &mut Window, stamp: u64, sequence: u32) -> Result<(), DropReason> {
         let (kind, cell, stamp) = (Kind::Links, Default::default(), UnixMs(stamp));
-        let header = Header {
-            kind,
-            cell,
-            stamp,
-            sequence,
-            is_urgent: false,
-            asks_for_note: false,
-            is_claiming: false,
-        };
+        let header = Header { kind, cell, stamp, sequence, is_urgent: false, asks_for_note: false };
         window.admit(Mono::default(), &header, 6)
     }
 

@@ -109,9 +109,16 @@ impl Trackers {
     }
 
     /// None if the page has not `asked` for one, and the trackers have no question for its sender.
-    pub fn answer(&mut self, cell: CellId, page: &SamplesPage, asked: bool) -> Option<WeighedPage> {
+    pub fn answer(
+        &mut self,
+        now: Mono,
+        cell: CellId,
+        sender: Sender,
+        page: &SamplesPage,
+        asked: bool,
+    ) -> Option<WeighedPage> {
         let mut answer = WeighedPage::default();
-        self.of(cell).for_each(|assembler| assembler.ask(page, &mut answer));
+        self.of(cell).for_each(|assembler| assembler.ask(now, sender, page, &mut answer));
         (asked || answer.has_questions()).then(|| {
             self.of(cell).for_each(|assembler| assembler.answer(page, &mut answer));
             answer
@@ -156,7 +163,7 @@ impl Trackers {
     pub fn adopt(&mut self, now: Mono, handover: &Handover) {
         for (cell, assembler) in &mut self.all {
             if cell.is_some() || matches!(handover.group, GroupId::Guard(_)) {
-                assembler.tracker.adopt(now, handover);
+                assembler.adopt(now, handover);
             }
         }
     }

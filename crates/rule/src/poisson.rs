@@ -51,3 +51,9 @@ fn a_difference_says_less_the_shorter_the_baseline() {
 pub fn by_chance(expected: f32) -> f32 {
     (expected + 3.0 * expected.sqrt() - 0.75).max(0.0)
 }
+
+/// The share of some samples that came evenly, given their `counts` in times of one length. The lowest is low by chance too.
+pub fn even_share(counts: &[f32]) -> f32 {
+    let fewest = counts.iter().copied().fold(f32::INFINITY, f32::min) + 1.0;
+    (counts.len() as f32 * (fewest + fewest.sqrt()) / counts.iter().sum::<f32>()).min(1.0)
+}

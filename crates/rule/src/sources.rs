@@ -4,8 +4,8 @@
 //! what such senders do: a scan or a test stays near the ceiling, a tunnel has a few ends, and a transfer keeps its
 //! connections.
 
-use floodwatch_model::claim::Class::*;
-use floodwatch_model::claim::Shape;
+use floodwatch_model::shape::Class::*;
+use floodwatch_model::shape::Shape;
 
 use crate::tiers::Demand;
 

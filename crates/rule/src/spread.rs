@@ -22,6 +22,8 @@ use crate::trim::trimmed;
 
 /// The most often that k victims of one size pass for more than k.
 const FALSE_CARPET_CHANCE: f64 = 1e-4;
+/// The most often that chance repeats rule an even carpet out, so that a lucky part of it can be named first.
+const SPLIT_CARPET_CHANCE: f64 = 0.02;
 /// The multiples of k that are tested for. The largest is quickest for an even carpet, and the smallest bears the
 /// repeats of an uneven one.
 const ALTERNATIVES: [f64; 3] = [2.0, 4.0, 16.0];
@@ -104,7 +106,7 @@ impl Candidate {
 pub enum Burden {
     /// Scattered victims are ruled out.
     Sure,
-    /// A carpet is at least as likely as they are. Here the liars' repeats count for nothing.
+    /// A carpet is not ruled out. Here the liars' repeats count for nothing.
     Likely,
 }
 
@@ -112,7 +114,7 @@ impl Burden {
     fn nats(self) -> f64 {
         match self {
             Self::Sure => -FALSE_CARPET_CHANCE.ln(),
-            Self::Likely => 0.0,
+            Self::Likely => SPLIT_CARPET_CHANCE.ln(),
         }
     }
 

@@ -5,9 +5,9 @@
 //! looks like some service, the more samples it needs: that is the price of telling them apart.
 
 use floodwatch_model::attack::Vector;
-use floodwatch_model::claim::Class::{self, *};
-use floodwatch_model::claim::{FULL_SEGMENT, Shape, Size};
 use floodwatch_model::groups::Limits;
+use floodwatch_model::shape::Class::{self, *};
+use floodwatch_model::shape::{FULL_SEGMENT, Shape, Size};
 use ipnet::IpNet;
 
 /// A hostile shape is an attack from here.
@@ -35,6 +35,10 @@ const SURGE: f32 = 20.0;
 const CALL_PPS: f32 = 50.0;
 /// So many calls are ruled out at any rate. It takes 134 samples, so a flood that has begun has some to spare.
 const FEWEST_CALLS: f32 = 500.0;
+/// A tunnel with five full packets in six has so many unexplained ones once in e^NATS tries.
+const BEYOND_A_TUNNEL: f32 = 192.0;
+/// And so has an upload that pushes once in 64 KB.
+const BEYOND_AN_UPLOAD: f32 = 1536.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Demand {
@@ -149,6 +153,12 @@ impl Demand {
         })
     }
 
+    /// For full packets that are known to come with others. Their windows are so many tries at a lucky run of them.
+    pub fn beyond_luck(self, shape: Shape) -> Self {
+        let samples = if shape == Shape::Only(Bulk) { BEYOND_AN_UPLOAD } else { BEYOND_A_TUNNEL };
+        Self { samples, samples_if_small: samples, ..self }
+    }
+
     /// How many unexplained samples show that `pps` are no calls, if the shape could be those. Among n samples of N
     /// calls none comes twice with a chance of e^(-n² / 2N), which must be as small as that of a false rise.
     pub fn samples_against_calls(&self, pps: f32) -> f32 {
@@ -178,6 +188,11 @@ pub fn is_harmless(class: Class) -> bool {
 /// Whether only a ceiling makes the shape an attack.
 pub fn is_service(shape: Shape) -> bool {
     matches!(shape, Shape::Surge | Shape::Only(Quic | Request | Download | Other) | Shape::Volume)
+}
+
+/// Whether the floor alone decides the shape, however slowly it has grown.
+pub fn is_never_learned(shape: Shape) -> bool {
+    Demand::of(shape).is_certain || shape == Shape::Only(Icmp)
 }
 
 /// The rate up to which `shape` may be a standing service, for all that a router with no normal knows.
@@ -259,4 +274,13 @@ pub fn vector(shape: Shape) -> Vector {
         Shape::OnePort(_) => Vector::Reflection,
         Shape::Volume => Vector::Volume,
     }
+}
+
+/// If e^(tilt x) has a mean of at most one over a walk's steps x, the walk reaches h once in e^(tilt h) tries (Wald).
+#[test]
+fn a_full_tunnel_passes_for_one_size_no_more_often_than_calm_does_for_a_rise() {
+    let shape = Shape::OneSize(Udp, 1400);
+    let demand = Demand::of(shape).beyond_luck(shape);
+    let (tilt, full) = (NATS / demand.samples, 5.0 / 6.0);
+    assert!(full * tilt.exp() + (1.0 - full) * (-tilt * demand.explained_by(Udp)).exp() <= 1.0);
 }

@@ -2,7 +2,7 @@
 
 use std::ops::{BitAnd, BitOr, BitOrAssign};
 
-use floodwatch_model::claim::{CLASSES, Class};
+use floodwatch_model::shape::{CLASSES, Class};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct ClassSet(u32);

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use branches::prefetch_read_data;
+
 use crate::chance::{Dice, Digest, mix};
 use crate::intake::Entry;
 use crate::prefix::Prefix;
@@ -30,6 +32,19 @@ pub struct Usage {
     pub keys: u32,
     /// Its samples in all logs.
     pub entries: u32,
+}
+
+impl Usage {
+    fn sum(each: impl Iterator<Item = Self>) -> Self {
+        each.fold(Self::default(), |sum, it| Self {
+            keys: sum.keys + it.keys,
+            entries: sum.entries + it.entries,
+        })
+    }
+
+    fn without(self, part: Self) -> Self {
+        Self { keys: self.keys - part.keys, entries: self.entries - part.entries }
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -83,13 +98,17 @@ pub struct Room {
     common: Usage,
     /// The keys in the common room, and all samples.
     total: Usage,
+    /// What the cell's other shards have of those, and of each router's quota, as of the last poll.
+    others_total: Usage,
+    others_usage: Vec<Usage>,
+    shards: usize,
     counts: Vec<EpochCount>,
     dice: Dice,
 }
 
 impl Room {
     /// A quarter of the memory is for keys, and the rest for their logs.
-    pub fn new(memory_bytes: usize, seed: u64) -> Self {
+    pub fn new(memory_bytes: usize, shards: usize, seed: u64) -> Self {
         let half = |bytes: usize, each: usize| u32::try_from(bytes / 2 / each).unwrap_or(u32::MAX / 2);
         // A log's capacity is about twice its length.
         let common = Usage {
@@ -105,6 +124,9 @@ impl Room {
             quota: common,
             common,
             total: Usage::default(),
+            others_total: Usage::default(),
+            others_usage: Vec::new(),
+            shards,
             counts,
             dice: Dice { state: !seed },
         }
@@ -113,6 +135,7 @@ impl Room {
     /// `indices` is how many routers have ever had an index, and `present` how many share the memory now.
     pub fn set_routers(&mut self, indices: usize, present: usize) {
         self.usage.resize(indices, Usage::default());
+        self.others_usage.resize(indices, Usage::default());
         self.refused_at.resize(indices, LONG_AGO);
         self.turns_at.resize(indices, f64::MIN);
         let share = |all: u32| (all / present.max(1) as u32).max(1);
@@ -121,6 +144,17 @@ impl Room {
 
     pub fn usage(&self) -> &[Usage] {
         &self.usage
+    }
+
+    /// A cell's shards have one room between them, however unevenly they fill it.
+    pub fn compare_notes(rooms: &mut [&mut Self]) {
+        let (total, common) = (Usage::sum(rooms.iter().map(|room| room.total)), rooms[0].common);
+        rooms.iter_mut().for_each(|room| room.others_total = total.without(room.total));
+        let do_quotas_count = total.keys >= common.keys || total.entries > common.entries;
+        for router in (0..rooms[0].usage.len()).take_while(|_| do_quotas_count) {
+            let all = Usage::sum(rooms.iter().map(|room| room.usage[router]));
+            rooms.iter_mut().for_each(|room| room.others_usage[router] = all.without(room.usage[router]));
+        }
     }
 
     /// A router's quota has a third for each [`Urgency`]. The last is given out so slowly that it lasts until keys are
@@ -132,21 +166,23 @@ impl Room {
         key: Prefix,
         urgency: Urgency,
     ) -> Option<Payer> {
-        if self.total.keys < self.common.keys {
+        if self.total.keys + self.others_total.keys < self.common.keys {
             return Some(self.hold_key(Payer::Common));
         }
         let (place, third) = (usize::from(router), self.quota.keys.div_ceil(3));
-        let has_room = match self.usage[place].keys / third {
+        let keys = self.usage[place].keys + self.others_usage[place].keys;
+        let has_room = match keys / third {
             0 => true,
             1 => urgency >= Urgency::SuddenBlock,
-            2 => urgency == Urgency::SuddenHost && self.is_turn_of(now, place, third),
-            _ => false,
+            // The shards can overdraw the rest in one poll, which must not use up what is kept for victims.
+            _ if self.usage[place].keys >= 3 * third => false,
+            _ => urgency == Urgency::SuddenHost && self.is_turn_of(now, place, third),
         };
         if !has_room {
             self.refused_at[place] = now;
             self.refused_blocks.note(now, key.widest_block());
         }
-        let payer = if self.usage[place].keys < third { Payer::Router } else { Payer::Reserve };
+        let payer = if keys < third { Payer::Router } else { Payer::Reserve };
         has_room.then(|| self.hold_key(payer(router)))
     }
 
@@ -168,7 +204,7 @@ impl Room {
         let turn_at = self.turns_at[place].max((now - SHORTEST_KEY_MS / 8) as f64);
         let is_turn = turn_at <= now as f64;
         if is_turn {
-            self.turns_at[place] = turn_at + SHORTEST_KEY_MS as f64 / f64::from(keys);
+            self.turns_at[place] = turn_at + self.shards as f64 * SHORTEST_KEY_MS as f64 / f64::from(keys);
         }
         is_turn
     }
@@ -226,11 +262,22 @@ impl Room {
     /// settles where as many samples come as leave, and no log goes blind for a while.
     #[inline]
     fn overflow(&self, router: RouterIndex) -> f32 {
-        if self.total.entries <= self.common.entries {
+        let (place, total) = (usize::from(router), self.total.entries + self.others_total.entries);
+        if total <= self.common.entries {
             return 0.0;
         }
-        let own = self.usage[usize::from(router)].entries as f32 / self.quota.entries as f32;
-        (own.min(self.total.entries as f32 / self.common.entries as f32) - 1.0).max(0.0)
+        let own =
+            (self.usage[place].entries + self.others_usage[place].entries) as f32 / self.quota.entries as f32;
+        (own.min(total as f32 / self.common.entries as f32) - 1.0).max(0.0)
+    }
+
+    /// Asks for what [`Self::admit`] will need.
+    #[inline]
+    pub fn prefetch(&self, key: Digest, entry: &Entry, log_len: usize) {
+        prefetch_read_data::<_, 0>(&self.usage[usize::from(entry.router)]);
+        prefetch_read_data::<_, 0>(
+            &self.counts[usize::from(log_len >= SHORT_LOG) * epoch_counter(key, entry)],
+        );
     }
 
     /// The weight with which a sample goes into a log of that length, or None if it is thinned out.
@@ -244,8 +291,7 @@ impl Room {
         if overflow == 0.0 && log_len < SHORT_LOG {
             return Some(entry.weight);
         }
-        let place = mix(key ^ u64::from(entry.router) << 8 ^ entry.class as u64, 0x9e37_79b9_7f4a_7c15);
-        let (count, epoch) = (&mut self.counts[place as usize % EPOCH_COUNTERS], (now / EPOCH_MS) as u16);
+        let (count, epoch) = (&mut self.counts[epoch_counter(key, entry)], (now / EPOCH_MS) as u16);
         *count = EpochCount {
             epoch,
             samples: if count.epoch == epoch { count.samples.saturating_add(1) } else { 1 },
@@ -255,4 +301,10 @@ impl Room {
         let factor = f32::from(count.samples) * halvings.exp2() / KEPT_IN_FULL;
         (factor <= 1.0 || self.dice.roll() * factor < 1.0).then(|| entry.weight * factor.max(1.0))
     }
+}
+
+#[inline]
+fn epoch_counter(key: Digest, entry: &Entry) -> usize {
+    mix(key ^ u64::from(entry.router) << 8 ^ entry.class as u64, 0x9e37_79b9_7f4a_7c15) as usize
+        % EPOCH_COUNTERS
 }

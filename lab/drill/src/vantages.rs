@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::ops::Range;
+use std::sync::Mutex;
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -94,25 +96,26 @@ pub fn run(shared: &Shared, stage: Stage, share: Range<usize>, linger: Duration)
         }
     };
     player.fleet.set_t0(t0.into());
-    player.plan = Plan::new(&stage.world, stage.topology(), t0).only(DEAFENS);
+    player.network().plan = Plan::new(&stage.world, stage.topology(), t0).only(DEAFENS);
     let run = Span::new(t0, t0 + Duration::from_secs_f64(stage.scenario().duration_s));
     drop(stage);
 
     player.play_until(run.start);
     let cpu_s = || Usage::of(std::process::id()).cpu_s;
-    player.tally = Generated {
+    player.network().tally = Generated {
         vantages: player.fleet.vantage_count(),
         processes: 1,
         cpu_s: -cpu_s(),
         ..Generated::default()
     };
-    player.lag_us.reset();
+    player.network().lag_us.reset();
     player.play_until(run.end);
+    let Network { tally, lag_us, .. } = player.network();
     let generated = Generated {
-        cpu_s: player.tally.cpu_s + cpu_s(),
-        lag_p99_ms: player.lag_us.value_at_quantile(0.99) as f64 / 1e3,
-        lag_max_ms: player.lag_us.max() as f64 / 1e3,
-        ..player.tally
+        cpu_s: tally.cpu_s + cpu_s(),
+        lag_p99_ms: lag_us.value_at_quantile(0.99) as f64 / 1e3,
+        lag_max_ms: lag_us.max() as f64 / 1e3,
+        ..*tally
     };
     let name = format!("vantages-{}", share.start);
     RecordFile { t0, part: Part::Vantages(generated) }.write(&shared.records(), &name)?;
@@ -128,9 +131,17 @@ enum Travelling {
 
 struct Player {
     fleet: Fleet,
+    network: Mutex<Network>,
+}
+
+struct Network {
     servers: Vec<SocketAddr>,
     wires: Vec<Wire>,
     travelling: BTreeMap<UnixMs, Vec<Travelling>>,
+    /// Whether the next arrival is sooner than the sending thread knows.
+    has_new_first: bool,
+    /// Those that have arrived, and are yet to be heeded.
+    notes: Vec<Vec<u8>>,
     delay: Duration,
     plan: Plan,
     tally: Generated,
@@ -143,58 +154,85 @@ impl Player {
         if stage.scenario().fleet.vantages >= LARGE_FLEET {
             children::give_way();
         }
-        Ok(Self {
+        let network = Network {
             wires: (0..PORTS.min(share.len())).map(|_| Wire::towards(&servers)).collect::<Result<_>>()?,
-            fleet: Fleet::with_a_past(&stage.world, stage.topology(), secret, share, clock::now().into()),
             servers,
             travelling: BTreeMap::new(),
+            has_new_first: false,
+            notes: Vec::new(),
             delay: stage.added_delay(),
             plan: Plan::default(),
             tally: Generated::default(),
             lag_us: Histogram::new(2)?,
-        })
+        };
+        let fleet = Fleet::with_a_past(&stage.world, stage.topology(), secret, share, clock::now().into());
+        Ok(Self { fleet, network: network.into() })
     }
 
+    fn network(&mut self) -> &mut Network {
+        self.network.get_mut().expect("a panic ends the process")
+    }
+
+    /// A second thread sends what is due while this one weighs a flood, as a collector's reader does.
     fn play_until(&mut self, end: UnixUs) {
         if self.fleet.vantage_count() == 0 {
             return clock::block_until(end);
         }
-        while clock::now() < end {
-            let now = UnixMs::from(clock::now());
-            self.deliver(now);
-            // A millisecond at a time, so that it sends as it goes.
-            if self.fleet.next_due() <= now + AHEAD {
-                self.take_notes(now);
-                self.generate(self.fleet.next_due());
-            } else {
-                let arrival = self.travelling.keys().next().copied().unwrap_or(UnixMs(u64::MAX));
-                clock::block_until(arrival.min(now + AHEAD / 4).into());
+        let lock = || self.network.lock().expect("a panic ends the process");
+        thread::scope(|scope| {
+            let courier = scope.spawn(|| {
+                while clock::now() < end {
+                    let next = lock().deliver(clock::now().into()).map_or(end, |next| end.min(next.into()));
+                    thread::park_timeout(next.since(clock::now()));
+                }
+            });
+            while clock::now() < end {
+                let now = UnixMs::from(clock::now());
+                if self.fleet.next_due() > now + AHEAD {
+                    clock::block_until(end.min((now + AHEAD / 4).into()));
+                    continue;
+                }
+                lock().take_notes(now);
+                let notes = std::mem::take(&mut lock().notes);
+                notes.iter().for_each(|note| self.fleet.on_note(note));
+                self.fleet.step(self.fleet.next_due(), |page| lock().post(page));
+                if std::mem::take(&mut lock().has_new_first) {
+                    courier.thread().unpark();
+                }
             }
-        }
+        });
+    }
+}
+
+impl Network {
+    fn add(&mut self, due: UnixMs, datagram: Travelling) {
+        self.has_new_first |= self.travelling.keys().next().is_none_or(|&first| due < first);
+        self.travelling.entry(due).or_default().push(datagram);
     }
 
     /// Notes are never urgent, so it looks on one port at a time.
     fn take_notes(&mut self, now: UnixMs) {
         let (mut buffer, wire) = ([0; MAX_LEN], &self.wires[now.0 as usize / 7 % self.wires.len()]);
+        let mut notes = Vec::new();
         while let Some((bytes, from)) = wire.receive(&mut buffer) {
             if let Some(server) = self.servers.iter().position(|&server| server == from) {
                 let note = Travelling::Note { server, bytes: bytes.to_vec() };
-                self.travelling.entry(now + self.delay).or_default().push(note);
+                notes.push(note);
             }
         }
+        notes.into_iter().for_each(|note| self.add(now + self.delay, note));
     }
 
     /// Each page waits until its true time, however early it is made.
-    fn generate(&mut self, until: UnixMs) {
-        self.fleet.step(until, |Datagram { from, server, bytes, sent, delay }| {
-            let (Sender::Vantage(VantageId(number)) | Sender::Collector(CollectorId(number))) = from;
-            let page =
-                Travelling::Page { server, port: number as usize % self.wires.len(), bytes: bytes.to_vec() };
-            self.travelling.entry(sent + delay + self.delay).or_default().push(page);
-        });
+    fn post(&mut self, Datagram { from, server, bytes, sent, delay }: Datagram) {
+        let (Sender::Vantage(VantageId(number)) | Sender::Collector(CollectorId(number))) = from;
+        let page =
+            Travelling::Page { server, port: number as usize % self.wires.len(), bytes: bytes.to_vec() };
+        self.add(sent + delay + self.delay, page);
     }
 
-    fn deliver(&mut self, now: UnixMs) {
+    /// Gives the time of the next arrival.
+    fn deliver(&mut self, now: UnixMs) -> Option<UnixMs> {
         while let Some(arrived) = self.travelling.first_entry().filter(|entry| *entry.key() <= now) {
             let (due, arrived) = arrived.remove_entry();
             let mut has_sent = false;
@@ -209,7 +247,7 @@ impl Player {
                     }
                     Travelling::Note { server, bytes } if is_free(server, &[Action::Isolate]) => {
                         self.tally.notes += 1;
-                        self.fleet.on_note(&bytes);
+                        self.notes.push(bytes);
                     }
                     _ => {}
                 }
@@ -218,6 +256,7 @@ impl Player {
                 _ = self.lag_us.record(clock::now().since(due.into()).as_micros() as u64);
             }
         }
+        self.travelling.keys().next().copied()
     }
 }
 

@@ -58,7 +58,7 @@ impl Crew {
             let rng = stream(seed, Purpose::Search, [site.vantages.start, 0]);
             let floods = world.scenario().floods.iter().filter(|flood| site.is_hit_by(flood));
             let kinds = floods.map(|flood| flood.kind.into()).collect();
-            Box::new(Coalition::new(cell, topology.tolerance(), kinds, world.pipeline, rng))
+            Box::new(Coalition::new(cell, topology.tolerance(), kinds, rng))
         };
         (!stations.is_empty()).then_some(())?;
         Some(Self {

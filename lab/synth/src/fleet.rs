@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use floodwatch_daemon::Pipeline;
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
@@ -16,9 +15,7 @@ use crate::crew::Crew;
 use crate::world::World;
 
 /// The calm that a sender must have seen before it can tell every kind of flood from a service.
-fn past(pipeline: Pipeline) -> Duration {
-    Duration::from_secs(if pipeline == Pipeline::Runs { 20 } else { 14 })
-}
+const PAST: Duration = Duration::from_secs(20);
 
 /// What each sender sends follows from the seed, `start`, t0 and the notes that it gets, however the
 /// world is split into fleets.
@@ -63,7 +60,7 @@ impl Fleet {
     ) -> Self {
         // Nobody hears their past, so they write as few pages of it as they can.
         let common = Common { budget: Budget::from(0), ..Common::new(world, topology, secret) };
-        let mut fleet = Self::of(&common, vantages, now - past(world.pipeline));
+        let mut fleet = Self::of(&common, vantages, now - PAST);
         fleet.step(now, |_| {});
         fleet.crews.iter_mut().for_each(|crew| crew.set_budget(now, topology.budget()));
         fleet

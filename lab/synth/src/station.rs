@@ -73,7 +73,7 @@ impl Station {
                 (seats, key, Some(twin), CellTag::of(&cell.name), None)
             }
             Seats::Lone(seat) => {
-                let mouth = Mouth::new(id(seat), secret.key(id(seat), 0).into(), common.world.pipeline);
+                let mouth = Mouth::new(id(seat), secret.key(id(seat), 0).into());
                 (vec![seat], secret.key(id(seat), 0).into(), None, CellTag::default(), Some((seat, mouth)))
             }
         };
@@ -100,13 +100,7 @@ impl Station {
         let skew_ms = draw(Purpose::Clock).random_range(-most_skew_ms..=most_skew_ms);
         Self {
             twin: twin.as_ref().map(|twin| twin.sender),
-            senders: senders::start(
-                common,
-                &plan,
-                twin,
-                clocks(start, skew_ms),
-                draw(Purpose::Tracker).random(),
-            ),
+            senders: senders::start(&plan, twin, clocks(start, skew_ms), draw(Purpose::Tracker).random()),
             plan,
             lone,
             routers,

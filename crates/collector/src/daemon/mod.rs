@@ -3,8 +3,8 @@
 //! Traffic has threads of its own, which never wait for a disk, a name server or a reader of the metrics. Those that
 //! read never wait for those that weigh, either.
 
-mod claims;
 mod clock;
+mod crew;
 mod deposits;
 mod fetch;
 mod follow;
@@ -15,6 +15,7 @@ mod interface;
 mod kept;
 mod outboxes;
 mod plan;
+mod publish;
 mod receive;
 mod revision;
 mod shared;
@@ -53,7 +54,6 @@ use crate::capture::Capture;
 use crate::tracking::Collector;
 
 const BIND_AGAIN: Duration = Duration::from_secs(1);
-const SAVE_EVERY: Duration = Duration::from_secs(5);
 /// More threads than this only lengthen each sweep of the lanes. They read some 20 million samples a second.
 const MOST_THREADS: usize = 8;
 
@@ -91,12 +91,13 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
     let save = move || {
         let sender = saving.revision.read().plan.key.sender;
         let unrestored = saving.unrestored.lock().clone();
-        unrestored.unwrap_or_else(|| State::of(&saving.cells_for_long())).save(&path, sender)
+        unrestored.unwrap_or_else(|| State::of(&saving.cells_for_long().collector)).save(&path, sender)
     };
     save().context("the baseline needs a writable place: set one with --state")?;
     let stop = outboxes.start(shared.clone())?;
 
     dns::remember_in(local.state.with_added_extension("names"));
+    publish::start(shared.clone())?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let mut tasks = JoinSet::new();
@@ -124,14 +125,18 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
             () = async { while signals.next().await == Signal::Reload {} } => return Ok(()),
         }
         let mut health = std::pin::pin!(health::watch(&shared));
-        let mut saves = tokio::time::interval_at(tokio::time::Instant::now() + SAVE_EVERY, SAVE_EVERY);
+        let started = tokio::time::Instant::now();
+        let mut saves = tokio::time::interval_at(started + state::SHORTEST_PAUSE, state::SHORTEST_PAUSE);
         let mut saver = JoinSet::new();
         loop {
             tokio::select! {
                 () = &mut health => {}
                 Some(ended) = tasks.join_next() => return ended?,
                 _ = saves.tick(), if saver.is_empty() => drop(saver.spawn_blocking(save.clone())),
-                Some(Ok(saved)) = saver.join_next() => saved.unwrap_or_else(|error| warn!("{error:#}")),
+                Some(Ok(saved)) = saver.join_next() => match saved {
+                    Ok(bytes) => saves.reset_after(state::pause_after(bytes, started.elapsed())),
+                    Err(error) => warn!("{error:#}"),
+                },
                 signal = signals.next() => match signal {
                     Signal::Stop => break,
                     Signal::Reload => info!("there is nothing to read again: revisions come from the servers"),

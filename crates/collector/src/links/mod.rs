@@ -3,24 +3,25 @@
 //! Every page leaves at a fixed rhythm, whatever it says. No loss, flood or note changes that, so overload cannot
 //! feed itself.
 
+mod news;
 mod notes;
 mod vantage;
 
 use std::ops::Range;
 use std::time::Duration;
 
+use floodwatch_flow::prefetch;
 use floodwatch_model::link::{Axis, Level, LinkReport};
 use floodwatch_model::names::VantageId;
-use floodwatch_model::sample::Delivery;
-use floodwatch_model::time::{Mono, Now, TICK};
+use floodwatch_model::time::{LEASE, Mono, Now, TICK};
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::{self, Header, Kind, links};
 use floodwatch_score::{Baseline, Counts, Link};
 
+pub(crate) use self::news::LinkNews;
 use self::notes::Notes;
 pub(crate) use self::vantage::Vantage;
 use crate::channel::Channel;
-use crate::proof;
 
 /// With two copies and 95% lost, a clear quorum needs this many snapshots. More would only cost.
 const SNAPSHOTS_PER_S: f64 = 40.0;
@@ -32,6 +33,8 @@ const NEWS_LASTS: Duration = Duration::from_millis(200);
 /// It goes at once whenever one in so many of its vantages is a new witness, or a quorum would wait for the next turn.
 const NEWS_STEPS: usize = 12;
 const SNAPSHOTS_PER_NOTE: u32 = 10;
+/// A link is fetched from memory this many deliveries before its own.
+const AHEAD: usize = 8;
 
 pub(crate) struct Links {
     /// Sorted. The calls name a router by its place here.
@@ -103,17 +106,31 @@ impl Links {
         self.vantages[place].link.set_roster(self.roster);
     }
 
-    pub fn on_delivery(&mut self, router: usize, delivery: &Delivery) {
-        self.vantages[router].is_cached = delivery.is_slow;
-        if !delivery.is_slow {
-            self.vantages[router].proof.add(delivery.to, || proof::routed(delivery.samples));
-            self.count(router, delivery, &Counts::of(delivery.samples));
+    /// Each comes with its router's place.
+    pub fn on_news(&mut self, all: &[(usize, LinkNews)]) {
+        all.iter().take(AHEAD).for_each(|&(router, _)| prefetch(&self.vantages[router]));
+        for (place, &(router, news)) in all.iter().enumerate() {
+            all.get(place + AHEAD).into_iter().for_each(|&(soon, _)| prefetch(&self.vantages[soon]));
+            let vantage = &mut self.vantages[router];
+            match news {
+                LinkNews::Traffic { from, to, counts, routed } => {
+                    vantage.is_cached = false;
+                    vantage.proof.add(to, routed);
+                    self.count(router, from, to, &counts);
+                }
+                LinkNews::Cached => vantage.is_cached = true,
+                LinkNews::Partial => vantage.link = Link::new(None, self.roster),
+                LinkNews::NoBacklog => vantage.link.forget_backlog(),
+            }
         }
     }
 
-    /// `counts` are of all the packets in the delivery's time.
-    pub fn count(&mut self, router: usize, delivery: &Delivery, counts: &Counts) {
-        let (vantage, &Delivery { from, to, .. }) = (&mut self.vantages[router], delivery);
+    fn count(&mut self, router: usize, from: Mono, to: Mono, counts: &Counts) {
+        let vantage = &mut self.vantages[router];
+        // A report has the age of the newest traffic, so samples that were overtaken would pass for a flood that goes on.
+        if to + LEASE < vantage.latest {
+            return;
+        }
         vantage.latest = vantage.latest.max(to);
         if vantage.link.on_counts(from, to, counts) {
             let place = self.pages.partition_point(|page| page.routers.end <= router);
@@ -125,9 +142,10 @@ impl Links {
         }
     }
 
-    /// The router's deliveries show only a part of its link.
-    pub fn on_partial(&mut self, router: usize) {
-        self.vantages[router].link = Link::new(None, self.roster);
+    /// Whether [`Self::poll`] has anything to do.
+    pub fn is_due(&self, now: Mono) -> bool {
+        self.next_snapshot.is_none_or(|due| due <= now)
+            || self.pages.iter().any(|page| page.next_news.is_some_and(|due| due <= now))
     }
 
     /// Sends the pages that are due.

@@ -6,6 +6,7 @@ use floodwatch_flow::{Router, prefetch};
 use floodwatch_model::link::Abstention;
 use floodwatch_model::sample::Coverage;
 use floodwatch_model::time::Mono;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::meter::Meter;
 use crate::bucket::Bucket;
@@ -31,7 +32,32 @@ pub struct Arrival<'a> {
     pub bytes: &'a [u8],
 }
 
+/// Its lock is taken last, and for one datagram at a time.
+#[repr(C, align(64))]
+pub(super) struct SharedExporter {
+    start: (),
+    exporter: Mutex<Exporter>,
+}
+
+impl SharedExporter {
+    pub fn new(exporter: Exporter) -> Self {
+        Self { start: (), exporter: exporter.into() }
+    }
+
+    #[inline]
+    pub fn prefetch_lock(&self) {
+        prefetch(&self.start);
+    }
+
+    #[inline]
+    pub fn lock(&self) -> MutexGuard<'_, Exporter> {
+        self.exporter.lock()
+    }
+}
+
 pub(super) struct Exporter {
+    /// Whether its newest traffic came from a flow cache.
+    pub has_cache: bool,
     share: Bucket,
     /// When a datagram of its flow cache was last left out.
     cut_at: Option<Mono>,
@@ -45,7 +71,7 @@ impl Exporter {
     /// `share_per_s` is how many samples are its own while reading is behind.
     pub fn new(decoder: Router, share_per_s: u32) -> Self {
         let share = Bucket::new(share_per_s.into(), LEAST_BURST.max(share_per_s / 2));
-        Self { share, cut_at: None, over_share: 0, decoder, meter: None }
+        Self { has_cache: false, share, cut_at: None, over_share: 0, decoder, meter: None }
     }
 
     /// Takes all but the share from the same router, of the revision before.
@@ -62,19 +88,19 @@ impl Exporter {
     /// Whether a datagram is to be decoded. The decoder counts those that are not by the gap in their numbers, and
     /// scales up the rest.
     #[inline]
-    pub fn admit(&mut self, now: Mono, arrived: Mono, has_cache: bool) -> bool {
+    pub fn admit(&mut self, now: Mono, arrived: Mono) -> bool {
         let is_admitted = now.since(arrived) <= BEHIND || self.share.has_more_than(0, arrived);
         if !is_admitted {
             self.over_share += 1;
-            self.cut_at = has_cache.then_some(arrived).or(self.cut_at);
+            self.cut_at = self.has_cache.then_some(arrived).or(self.cut_at);
         }
         is_admitted
     }
 
     /// For a datagram that held so many samples or flows.
     #[inline]
-    pub fn charge(&mut self, arrival: &Arrival, records: u64, has_cache: bool) {
-        let samples = records as usize / if has_cache { FLOWS_PER_SAMPLE } else { 1 };
+    pub fn charge(&mut self, arrival: &Arrival, records: u64) {
+        let samples = records as usize / if self.has_cache { FLOWS_PER_SAMPLE } else { 1 };
         if self.share.has_more_than(0, arrival.at) {
             let cost = samples.max(arrival.bytes.len() / SAMPLE_BYTES).max(LEAST_SAMPLES);
             self.share.spend_many(cost as u32, arrival.at);

@@ -3,33 +3,30 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_flow::{Dating, Refused, Router, Scratch, TunnelEnds, prefetch};
-use floodwatch_model::link::{Axis, LinkReport};
+use floodwatch_flow::{Habits, Router, TunnelEnds};
+use floodwatch_model::link::LinkReport;
+use floodwatch_model::names::VantageId;
 use floodwatch_model::run::BatchId;
-use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::wire::calm::{Calm, MAX_HEAD_BYTES};
-use floodwatch_score::Counts;
 use floodwatch_tracker::Haste;
 
-use super::exporter::{Arrival, Exporter};
-use super::meter::Meter;
-use super::queue::Queue;
+use super::decoding::Harvest;
+use super::exporter::{Exporter, SharedExporter};
+use super::queue::{Event, Queue};
 use super::stall::Stall;
 use super::weigher::{Notice, Weigher};
 use super::{CellPlan, Plan};
 use crate::channel::Channel;
 use crate::links::{Contents, Links, Vantage};
 
-/// A router's state is fetched from memory while this many datagrams before its own are read.
-const AHEAD: usize = 4;
-/// In calm, samples gather for this long before they are weighed, or until they are so many. It leaves the larger
-/// part of a burst's length for a flood's first turn.
-const CALM_GATHER: Duration = Duration::from_millis(20);
-const CALM_SAMPLES: usize = 2048;
+/// In calm, samples gather for this long before they are weighed, or until they are so many. That is every second sweep
+/// of the sockets, and leaves the larger part of a burst's length for a flood's first turn.
+const CALM_GATHER: Duration = Duration::from_millis(17);
+const CALM_SAMPLES: usize = 4096;
 
 pub(super) struct Feeds {
-    pub exporters: Vec<Exporter>,
+    pub exporters: Arc<[SharedExporter]>,
     pub links: Links,
     tunnel_ends: Arc<TunnelEnds>,
     queue: Queue,
@@ -51,17 +48,17 @@ pub(super) struct Feeds {
 
 impl Feeds {
     pub fn new(plan: &Plan, cell: &CellPlan, seed: u64) -> Self {
-        let share_per_s = plan.router_share_per_s(cell);
+        let share_per_s = plan.router_share_per_s();
         let exporter = |&export| {
-            let mut decoder = Router::new(plan.tunnel_ends.clone()).with_dating(Dating::Exact);
+            let mut decoder = Router::new(plan.tunnel_ends.clone());
             decoder.set_export(export);
-            Exporter::new(decoder, share_per_s)
+            SharedExporter::new(Exporter::new(decoder, share_per_s))
         };
         Self {
             exporters: cell.exports.iter().map(exporter).collect(),
             links: Links::new(cell.routers.clone(), cell.roster, plan.budget, MAX_HEAD_BYTES, seed),
             tunnel_ends: plan.tunnel_ends.clone(),
-            queue: Queue::new(seed),
+            queue: Queue::default(),
             notices: Vec::new(),
             weighing_since: None,
             vouched: None,
@@ -83,73 +80,28 @@ impl Feeds {
     /// Takes a router's decoder and link from a cell of the revision before.
     pub fn take_router(&mut self, place: usize, home: &mut Self, from: usize) {
         self.links.take_router(place, &mut home.links, from);
-        let own = &mut self.exporters[place];
+        let own = &mut *self.exporters[place].lock();
         let export = own.decoder.export();
-        own.succeed(&mut home.exporters[from]);
+        own.succeed(&mut home.exporters[from].lock());
         own.decoder.set_export(export);
         own.decoder.set_tunnel_ends(&self.tunnel_ends);
     }
 
-    pub fn on_datagrams(
-        &mut self,
-        now: Now,
-        arrivals: &[Arrival],
-        scratch: &mut Scratch,
-        mut on_new: impl FnMut(usize),
-    ) {
-        arrivals.first().into_iter().for_each(|first| self.stall.on_read(now.mono, first.at));
-        arrivals.iter().take(AHEAD).for_each(|next| self.prefetch(next));
-        for (place, arrival) in arrivals.iter().enumerate() {
-            arrivals.get(place + AHEAD).into_iter().for_each(|next| self.prefetch(next));
-            if self.on_datagram(now, arrival, scratch) {
-                on_new(place);
-            }
+    pub fn habits(&self, router: usize) -> Option<Habits> {
+        self.exporters[router].lock().decoder.habits()
+    }
+
+    pub fn restore_habits(&mut self, vantage: VantageId, habits: &Habits) {
+        if let Ok(router) = self.links.routers.binary_search(&vantage) {
+            self.exporters[router].lock().decoder.restore_habits(habits);
         }
     }
 
-    fn prefetch(&self, arrival: &Arrival) {
-        self.exporters[arrival.router].prefetch(arrival.bytes);
-        prefetch(&self.links.vantages[arrival.router]);
-    }
-
-    /// False for a copy of an earlier datagram, and for one beyond its router's share.
-    fn on_datagram(&mut self, now: Now, arrival: &Arrival, scratch: &mut Scratch) -> bool {
-        let Self { links, queue, exporters, .. } = self;
-        let &Arrival { router, at, port, bytes } = arrival;
-        let exporter = &mut exporters[router];
-        if !exporter.admit(now.mono, at, links.vantages[router].is_cached) {
-            return false;
-        }
-        let deliver = |delivery: Delivery| {
-            let is_link_cold = !(delivery.is_slow || links.vantages[router].link.is_warm());
-            queue.push_delivery(router, at, &delivery, is_link_cold);
-            links.on_delivery(router, &delivery);
-        };
-        exporter.decoder.set_clock(now);
-        let records_before = exporter.decoder.counters().samples;
-        let result = exporter.decoder.on_datagram(at, port, bytes, scratch, deliver);
-        let records = exporter.decoder.counters().samples - records_before;
-        exporter.charge(arrival, records, links.vantages[router].is_cached);
-        if exporter.decoder.is_partial() {
-            links.on_partial(router);
-        }
-        if exporter.decoder.has_grown() {
-            queue.push_grown(router);
-        }
-        result != Err(Refused::Duplicate)
-    }
-
-    pub fn on_counted(&mut self, router: usize, delivery: &Delivery, counts: Option<&Counts>) {
-        self.exporters[router].meter.get_or_insert(Meter::new(delivery.from)).on_delivery(delivery);
-        let vantage = &mut self.links.vantages[router];
-        self.queue.push_delivery(router, delivery.to, delivery, !vantage.link.is_warm());
-        match counts {
-            Some(counts) => {
-                vantage.proof.add(delivery.to, || counts.on(Axis::Packets));
-                self.links.count(router, delivery, counts);
-            }
-            None => self.links.on_delivery(router, delivery),
-        }
+    /// Empties the harvest.
+    pub fn take(&mut self, Harvest { queue, news, .. }: &mut Harvest) {
+        self.links.on_news(news);
+        news.clear();
+        self.queue.append(queue, |router| self.links.vantages[router].link.is_warm());
     }
 
     /// None while the weigher's next turn can wait.
@@ -178,25 +130,29 @@ impl Feeds {
         }
     }
 
-    /// Moves the routers' watermarks on, once in each tick.
+    pub fn is_tick_due(&mut self, now: Mono) -> bool {
+        !self.stall.is_catching_up(now) && now >= self.next_tick
+    }
+
+    /// Moves the routers' watermarks on, once in each tick. No thread may be decoding meanwhile.
     pub fn tick(&mut self, now: Mono) {
-        if self.stall.is_catching_up(now) || now < self.next_tick {
+        if !self.is_tick_due(now) {
             return;
         }
         // A stall may hold several stretches of one router.
         let stretches = 1 + now.since(self.next_tick).div_duration_f32(TICK) as usize;
         self.next_tick = now + TICK;
-        for (router, exporter) in self.exporters.iter_mut().enumerate() {
+        for (router, mut exporter) in self.exporters.iter().map(SharedExporter::lock).enumerate() {
             let complete = std::iter::from_fn(|| exporter.poll_coverage(now)).take(stretches);
-            complete.for_each(|it| self.queue.push_coverage(router, it));
+            complete.for_each(|it| self.queue.push(router, Event::Coverage(it)));
         }
         self.notices.push(Notice::Tick(now));
     }
 
-    /// Sends the link pages that are due.
+    /// Sends the link pages that are due. No thread may be decoding meanwhile.
     pub fn report(&mut self, now: Now, channel: &mut Channel, send: impl FnMut(&[u8])) {
         let report = |router: usize, vantage: &Vantage| {
-            vantage.report(now.mono, self.exporters[router].known_until(now.mono), now.mono)
+            vantage.report(now.mono, self.exporters[router].lock().known_until(now.mono), now.mono)
         };
         let head = &mut [0; MAX_HEAD_BYTES];
         let contents = Contents { head: self.calm(now.mono).write(head), report: &report };
@@ -219,6 +175,6 @@ impl Feeds {
 
     /// What a router's vantage says, and how old that is.
     pub fn link_report(&self, now: Mono, router: usize) -> (Duration, LinkReport) {
-        self.links.vantages[router].report(now, self.exporters[router].known_until(now), now)
+        self.links.vantages[router].report(now, self.exporters[router].lock().known_until(now), now)
     }
 }

@@ -12,6 +12,8 @@
 
 mod baselines;
 mod cell;
+mod decoding;
+mod expected;
 mod exporter;
 mod feeds;
 mod meter;
@@ -20,6 +22,7 @@ mod queue;
 mod region;
 mod stall;
 mod survey;
+mod taping;
 mod telemetry;
 mod weigher;
 
@@ -43,7 +46,7 @@ use rand::{RngCore, SeedableRng};
 pub use self::baselines::{Baselines, Normals, Saved};
 use self::cell::TrackedCell;
 pub use self::exporter::Arrival;
-pub use self::plan::{CellPlan, Plan};
+pub use self::plan::{CellPlan, Plan, Threads};
 use self::region::Region;
 pub use self::survey::RouterFigures;
 use self::weigher::{Notice, Outcome, Weigher};
@@ -103,17 +106,27 @@ impl Collector {
         scratch: &mut Scratch,
         on_new: impl FnMut(usize),
     ) {
-        self.cells[cell].feeds.lock().on_datagrams(now, arrivals, scratch, on_new);
+        let mut decoding = self.cells[cell].free_decoding();
+        decoding.on_datagrams(now, arrivals, scratch, on_new);
+        let mut feeds = self.cells[cell].feeds.lock();
+        arrivals.first().into_iter().for_each(|first| feeds.stall.on_read(now.mono, first.at));
+        feeds.take(&mut decoding.harvest);
     }
 
     /// For a sender that counts packets itself. It gives `counts` if the samples describe only some of them.
     pub fn on_counted(&self, cell: usize, router: usize, delivery: &Delivery, counts: Option<&Counts>) {
-        self.cells[cell].feeds.lock().on_counted(router, delivery, counts);
+        let mut decoding = self.cells[cell].free_decoding();
+        decoding.on_counted(router, delivery, counts);
+        self.cells[cell].feeds.lock().take(&mut decoding.harvest);
     }
 
     /// Such a sender can count nothing at present.
     pub fn on_blind(&self, cell: usize, router: usize) {
-        self.cells[cell].feeds.lock().exporters[router].meter.iter_mut().for_each(|meter| meter.on_blind());
+        self.cells[cell].feeds.lock().exporters[router]
+            .lock()
+            .meter
+            .iter_mut()
+            .for_each(|meter| meter.on_blind());
     }
 
     /// Takes a judge's note, or a server's receipt. It waits for no weighing.
@@ -133,6 +146,13 @@ impl Collector {
             cell.feeds.lock().notices.push(Notice::Weighed(page));
         } else {
             let note = Note::read(open(Kind::Note)?)?;
+            for mut decoding in cell.decodings.iter().map(Mutex::lock) {
+                decoding.checked_clock = Some(now);
+                if let Some(part) = note.expected.as_ref().filter(|_| !note.is_cut_off) {
+                    decoding.harvest.expected.edit(|all| part.update(all));
+                    decoding.harvest.expected.expire(now.wall);
+                }
+            }
             let mut feeds = cell.feeds.lock();
             if feeds.links.on_note(now.mono, &note) {
                 feeds.notices.push(Notice::Maintenance(note.maintenance));
@@ -144,17 +164,23 @@ impl Collector {
     /// The readers' timed work: it moves the watermarks on, and sends the link pages. Call it after each batch of
     /// datagrams, and at least every 10 ms. It gives the cell's haste if that is due to be [weighed](Self::weigh).
     pub fn report(&self, clock: impl Fn() -> Now, cell: usize, mut send: impl Uplinks) -> Option<Haste> {
-        let TrackedCell { plan, feeds, channel, .. } = &self.cells[cell];
-        let (mut feeds, now) = (feeds.lock(), clock());
+        let cell = &self.cells[cell];
+        let (mut feeds, now) = (cell.feeds.lock(), clock().mono);
+        if !feeds.is_tick_due(now) && !feeds.links.is_due(now) {
+            return feeds.due_turn(now);
+        }
+        drop(feeds);
+        let (mut halted, mut feeds, now) = (cell.halt_decoding(), cell.feeds.lock(), clock());
+        halted.iter_mut().for_each(|it| it.harvest.expected.expire(now.wall));
         feeds.tick(now.mono);
-        feeds.report(now, &mut channel.lock(), |datagram| send(&plan.judges, datagram));
+        feeds.report(now, &mut cell.channel.lock(), |datagram| send(&cell.plan.judges, datagram));
         feeds.due_turn(now.mono)
     }
 
     /// Weighs what has been read of a cell, and sends its runs. Its work is bounded, and it says whether some is left
     /// for another call at once.
     pub fn weigh(&self, clock: impl Fn() -> Now, cell: usize, mut send: impl Uplinks) -> bool {
-        let TrackedCell { plan, weigher, feeds, channel } = &self.cells[cell];
+        let TrackedCell { plan, weigher, feeds, channel, .. } = &self.cells[cell];
         let weigher = &mut *weigher.lock();
         let is_catching_up = feeds.lock().stall.is_catching_up(clock().mono);
         feeds.lock().hand_over(clock().mono, weigher);

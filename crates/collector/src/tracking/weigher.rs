@@ -83,7 +83,7 @@ impl Weigher {
             clock,
             watched_until: UnixMs(0),
             heard_until: UnixMs(0),
-            queue: Queue::new(seed),
+            queue: Queue::default(),
             notices: Vec::new(),
             flooded: Vec::new(),
             unplaced: BTreeMap::new(),
@@ -101,18 +101,15 @@ impl Weigher {
         let tracker = self.tracker.get_or_insert_with(|| {
             former.clear();
             self.forwarder = Forwarder::new(seed);
-            Tracker::new(Settings {
-                cell: cell.id,
-                roster: roster.clone(),
-                prefixes,
-                memory_bytes,
-                seed,
-                clock,
-            })
+            Tracker::with_shards(
+                Settings { cell: cell.id, roster: roster.clone(), prefixes, memory_bytes, seed, clock },
+                plan.threads.count,
+            )
         });
         self.decides = plan.decides(cell);
         let duty = if self.decides { Duty::Decide } else { Duty::Forward { cell_routers: cell.roster } };
         tracker.set_duty(&roster, duty);
+        tracker.set_spread(plan.threads.spread);
         let router = |&vantage| match former.binary_search_by_key(&vantage, |it| it.vantage) {
             Ok(place) => former[place],
             Err(_) => WatchedRouter {
@@ -168,20 +165,23 @@ impl Weigher {
 
     pub fn count(&mut self, now: Mono) {
         let Self { queue, tracker, routers, flooded, .. } = self;
-        queue.drain(|router, event| match (&mut *tracker, event) {
-            (None, _) => {}
-            (Some(tracker), Event::Delivery { delivery, is_link_cold }) => {
-                tracker.on_delivery(now, router, &delivery);
-                if is_link_cold {
-                    let to_victims = delivery.samples.iter().filter(|it| tracker.is_flooded(it.destination));
-                    flooded.push((router, to_victims.map(|sample| sample.weight as f32).sum()));
+        queue.drain(|router, event, samples, soon| {
+            let Some(tracker) = tracker else { return };
+            tracker.prefetch(soon);
+            match event {
+                Event::Delivery { summary, is_link_cold, .. } => {
+                    tracker.on_thinned(now, router, summary, samples);
+                    if is_link_cold {
+                        let to_victims = samples.iter().filter(|it| tracker.is_flooded(it.destination()));
+                        flooded.push((router, to_victims.map(|sample| sample.packets()).sum()));
+                    }
                 }
+                Event::Coverage(coverage) => {
+                    routers[router].heard_at = (coverage.share > 0.0).then_some(now);
+                    tracker.on_coverage(router, coverage);
+                }
+                Event::Grown => tracker.make_cold(router),
             }
-            (Some(tracker), Event::Coverage(coverage)) => {
-                routers[router].heard_at = (coverage.share > 0.0).then_some(now);
-                tracker.on_coverage(router, coverage);
-            }
-            (Some(tracker), Event::Grown) => tracker.make_cold(router),
         });
     }
 

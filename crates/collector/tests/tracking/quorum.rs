@@ -57,8 +57,7 @@ fn the_entrances_of_a_flood_are_suspects_only_if_too_few_to_confirm_it() {
 }
 
 #[test]
-#[should_panic(expected = "it is late")]
-fn known_bug_a_new_judge_tells_of_flooded_links_only_after_450_ms() {
+fn a_new_judge_tells_of_flooded_links_as_soon_as_the_ledger_holds_their_victims() {
     let mut bench = Bench::new(8, 8, Budget::MOST);
     bench.play(20, 0);
     bench.play(1, 1);

@@ -30,7 +30,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use self::dry_run::Tally;
-use self::intake::{Intake, Renewal};
+use self::intake::{Input, Intake, Renewal};
 use self::outputs::{Built, Outputs};
 use self::reported::Identity;
 use self::shared_list::SharedList;
@@ -47,6 +47,8 @@ const TICK: Duration = Duration::from_millis(100);
 /// A new route that the ledger could give back waits this long for its record to be synced. If the disk is slower and the machine then
 /// crashes, the verdict that asked for it is read again, since the mark after it was not saved either.
 const WAIT_FOR_DISK: Duration = Duration::from_millis(2);
+/// In a campaign, telling the servers of each route before and after its delivery would slow the deliveries by a sixth.
+const LIST_WAITS_FOR_ROUTES: Duration = Duration::from_millis(500);
 const WAIT_AT_EXIT: Duration = Duration::from_secs(2);
 
 pub struct Settings {
@@ -88,6 +90,7 @@ struct Controller {
     memory: Memory,
     status: watch::Sender<Status>,
     list: Arc<Mutex<SharedList>>,
+    listed_at: Instant,
     reports: JoinSet<()>,
     /// Why the last reload was refused.
     bad_rules: Option<String>,
@@ -122,7 +125,7 @@ pub async fn run(settings: Settings) -> Result<()> {
     let client = settings.cluster.client()?;
     let (rules, built, channels) = settings.load(&outputs, &client)?;
     // A dry run has left nothing behind, so it has no past order to look into.
-    let blank = State { last_order: Some(u64::MAX), ..State::default() };
+    let blank = State { last_order: Some(State::EVERY_ORDER), ..State::default() };
     let state = dir.as_ref().map_or(Ok(blank), |dir| dir.load(&rules))?;
     let mut plan = Plan::new(clock::now(), settings.name.as_str().into(), rules, state.clone());
     outputs.install(built, &plan);
@@ -145,7 +148,7 @@ pub async fn run(settings: Settings) -> Result<()> {
     channels.keys().for_each(|name| tracing::info!("notify.{name} is starting"));
     let me = Identity { name: settings.name.as_str().into(), started_ms: clock::now().wall };
     status.send_modify(|status| status.report.started_ms = me.started_ms);
-    let intake = Intake::new(settings.cluster.clone(), me, client, &plan);
+    let intake = Intake::new(settings.cluster.clone(), me, client, &mut plan);
     let notifications = match &settings.mode {
         Mode::Act { state_dir } => Some(Notifications::start(state_dir, intake.client.clone(), channels)?),
         Mode::DryRun { .. } => None,
@@ -160,6 +163,7 @@ pub async fn run(settings: Settings) -> Result<()> {
         memory,
         status,
         list: Arc::default(),
+        listed_at: Instant::now(),
         reports: JoinSet::new(),
         bad_rules: None,
     };
@@ -209,6 +213,9 @@ impl Controller {
                 Some(Signal::Stop) => return Ok(()),
                 Some(Signal::Reload) => self.reload(),
                 None => {}
+            }
+            if let (Some(Input::Seniors(seniors)), Some(notifications)) = (&input, &self.notifications) {
+                notifications.on_seniors(seniors);
             }
             match input.map(|input| self.intake.take(input, &mut self.plan)).transpose()?.flatten() {
                 Some(Renewal::Client) => {
@@ -269,7 +276,7 @@ impl Controller {
 
     fn reload(&mut self) {
         let mut reload = || {
-            let intake = self.intake.renewed(&self.plan)?;
+            let intake = self.intake.renewed(&mut self.plan)?;
             let (rules, built, channels) = self.settings.load(&self.outputs, &intake.client)?;
             self.plan.set_rules(rules);
             self.outputs.install(built, &self.plan);
@@ -311,14 +318,19 @@ impl Controller {
     fn publish(&mut self) {
         let unsaved = if let Memory::Disk { journal, .. } = &self.memory { journal.error() } else { None };
         let mut list = self.list.lock();
-        list.apply(self.plan.take_list_changes());
+        if !self.plan.has_routes_to_send() || self.listed_at.elapsed() >= LIST_WAITS_FOR_ROUTES {
+            list.apply(self.plan.take_list_changes());
+            self.listed_at = Instant::now();
+        }
         let counts = list.counts.clone();
         drop(list);
         self.status.send_modify(|Status { at, report, counts: published, deliveries }| {
             let misconfigured = || self.bad_rules.clone().or_else(|| self.intake.misnamed.clone());
-            report.trouble = self.intake.trouble().or(unsaved).or_else(misconfigured);
+            report.trouble =
+                self.intake.trouble().or(unsaved).or_else(misconfigured).or_else(|| self.plan.trouble());
             (report.outputs, report.receivers) = (self.plan.outputs(), self.plan.receivers());
             report.outputs.extend(self.notifications.iter().flat_map(Notifications::statuses));
+            report.receivers.extend(self.notifications.iter().flat_map(Notifications::receivers));
             (*at, *published) = (Some(Instant::now()), counts);
             deliveries.clone_from(&self.outputs.counts);
         });

@@ -5,6 +5,7 @@
 
 use super::own_pool::OwnPool;
 use super::shortfall::{SLOWEST_COUNT, Shortfall, Tally};
+use super::sides::{KnownSides, Sides};
 use super::ways::Ways;
 use super::wire::{Counts, Origin};
 use crate::quality::MAX_PLAIN_RATE;
@@ -72,6 +73,13 @@ impl Sampler {
         let settled = Counts { sequence: first.sequence.wrapping_sub(1), ..first };
         let (homes, shortfall) = ([origin.input, origin.output], Shortfall::new(now));
         Self { key, homes, settled, heard: now, shortfall, ..Self::default() }
+    }
+
+    /// Takes its own out of those that are `known`.
+    pub fn recall_sides(&mut self, known: &mut Vec<KnownSides>) {
+        for own in known.extract_if(.., |known| known.port == self.key.1) {
+            self.ways.sides = Sides::recalled(own, self.homes);
+        }
     }
 
     /// The drops that it declares in the present datagram.

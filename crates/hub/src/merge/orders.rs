@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use floodwatch_config::MAX_ZONES;
-use floodwatch_model::mitigation::{Order, OrderKind};
+use floodwatch_model::mitigation::Order;
 use floodwatch_model::time::UnixMs;
 use floodwatch_node::StandingOrders;
 use floodwatch_record::{Orders, State};
@@ -126,7 +126,7 @@ fn join(
     }
     let stands = copies.iter().any(|(_, kept)| kept.stands);
     // An order about an attack belongs to that attack's zone alone.
-    if stands && !matches!(order.kind, OrderKind::Confirm | OrderKind::Acknowledge) {
+    if stands && order.attack.is_none() {
         // The zones log an expiry at slightly different times, which is no fault.
         let has = |index| {
             copies.iter().any(|(zone, it)| *zone == index && (it.stands || it.order.ended_by.is_none()))

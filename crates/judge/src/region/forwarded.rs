@@ -72,7 +72,9 @@ impl RegionJudge {
         let (samples, cell) =
             (SamplesPage::read(page.body, &source.vantages)?, self.assignment.cell_ids[source.cell]);
         trackers.on_page(now.mono, cell, source.sender, written, &samples);
-        if let Some(weighed) = trackers.answer(cell, &samples, page.header.asks_for_note) {
+        if let Some(weighed) =
+            trackers.answer(now.mono, cell, source.sender, &samples, page.header.asks_for_note)
+        {
             answer(page.reply().seal(Kind::Weighed, &mut [0; wire::MAX_LEN], |body| weighed.write(body)));
         }
         Ok(())

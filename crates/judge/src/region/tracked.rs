@@ -1,4 +1,4 @@
-//! Pages from senders that report their victims as runs.
+//! Takes each kind of page, and works out how far its sender's calm counts.
 
 use std::time::Duration;
 
@@ -61,10 +61,11 @@ impl Vouched {
 }
 
 impl RegionJudge {
-    /// In place of [`Self::on_page`]. `is_held` says whether the ledger holds a batch of this region.
+    /// `page` must be for this region. If it asks for a note, `answer` is given one, to send back the way it came.
+    /// `is_held` says whether the ledger holds a batch of this region.
     /// A page of runs is given back, for the server's node. It may be of another region, where its sender has lost its
     /// last cell and must still empty its outbox.
-    pub fn on_tracked_page(
+    pub fn on_page(
         &mut self,
         now: Now,
         page: &Verified,

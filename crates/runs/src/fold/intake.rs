@@ -9,9 +9,10 @@ use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_record::folded::{Admission, HeldRun, Position, SenderState, Victim};
 
 use super::context::{Context, FoldTime};
+use super::profile::former_release;
 use super::senders::Senders;
 use crate::inbox::Arrival;
-use crate::{DATING_ERROR, IDLE_HEARTBEAT, Inbox, Priority};
+use crate::{DATING_ERROR, HEARTBEAT, IDLE_HEARTBEAT, Inbox, Priority};
 
 /// What holding a victim takes beside its runs.
 pub(super) const VICTIM_BYTES: usize = 48;
@@ -140,8 +141,11 @@ impl News {
         }
         let current_at = correct(batch.heartbeat.current_at).max(known.unwrap_or_default().current_at);
         let is_behind = batch.heartbeat.current_at + LEASE / 4 < batch.heartbeat.at;
-        senders
-            .put(sender, SenderState { marks, heard_at: now.uptime, current_at, is_behind, is_live: true });
+        let doubted_at = known.and_then(|state| state.doubted_at).filter(|&at| now.uptime < at + HEARTBEAT);
+        senders.put(
+            sender,
+            SenderState { marks, heard_at: now.uptime, current_at, is_behind, is_live: true, doubted_at },
+        );
 
         let watched = batch.heartbeat.watched.iter();
         self.watched
@@ -152,6 +156,9 @@ impl News {
             let mut run = run.clone();
             if run.id.by == sender {
                 run.redate(correct);
+            } else if run.id.by.owner == former_release() {
+                // Its dates come from a ledger, and from no sender's clock.
+                run.redate(|date| date.min(now.at));
             } else {
                 // It is from an earlier boot, whose clock had another error. The outbox has corrected that, if it was
                 // ever told the time. If not, a run from the future is put as late as it can have been.

@@ -4,7 +4,7 @@
 //!    calm between them.
 //! 2. A leg finishes when every live owner has closed its runs, and calm was heard after the others. A cold owner neither
 //!    holds nor ends a leg against a warm one. A leg with no owner ends after ten minutes, and any leg ends when its group
-//!    or prefix is removed.
+//!    or prefix is removed. Once a judge has closed its run, the other judges stay live only while they speak in each lease.
 //! 3. A victim's legs within 2 s are one attack. It ends when all have finished, at the last of their dates.
 //! 4. A victim inside a wider attack is an attack of its own, and adds nothing to that one.
 //! 5. Late evidence inside an ended attack changes nothing. What reaches beyond it is another attack.
@@ -101,6 +101,7 @@ pub fn fold(context: &Context, inbox: &Inbox) -> Option<Fold> {
         news.add(arrival, context.time, fold.position, &mut senders);
     }
     senders.expire(fold.position, |owner| !context.is_roster_behind() && context.roster.has_lost(owner));
+    news.runs.values().flatten().for_each(|held| senders.doubt_other_judges(&held.run, fold.position));
     for (_, victim) in due(fold.position).take(1 + room_bytes / REVIEW_BYTES) {
         news.runs.entry(victim).or_default();
     }

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use floodwatch_model::ids::GroupId;
 use floodwatch_model::run::{Period, Run};
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::Key;
@@ -165,5 +166,32 @@ pub(super) fn is_alias(run: &Run, carpet_runs: &[HeldRun]) -> bool {
             && other.first_seen_at <= run.first_seen_at + JOIN_WITHIN
             && run.first_seen_at <= other.first_seen_at + JOIN_WITHIN
     };
-    leg().any(is_same_flood) && leg().all(|other| other.id.by.owner != run.id.by.owner)
+    // A guard sees all of its carpet, and itself names any part that stands out. A cell may see too little to tell.
+    let is_guards = |other: &Run| {
+        matches!((other.group, run.group), (GroupId::Guard(_), GroupId::Cell(_)))
+            && (run.vectors - other.vectors).is_empty()
+            && other.first_seen_at <= run.first_seen_at + JOIN_WITHIN
+            && other.calm().is_none_or(|calm| run.first_seen_at <= calm.from)
+    };
+    carpet_runs.iter().any(|held| is_guards(&held.run))
+        || leg().any(is_same_flood) && leg().all(|other| other.id.by.owner != run.id.by.owner)
+}
+
+/// Whether the run is a part of a carpet that its owner had yet to find, because it started in mid-flood.
+/// Another owner must have followed the carpet at that time, and have none of the `namesakes`, the runs on that part.
+pub(super) fn is_latecomers(
+    run: &Run,
+    namesakes: &[HeldRun],
+    carpet_runs: &[HeldRun],
+    senders: &Senders,
+) -> bool {
+    let leg = || carpet_runs.iter().filter(|held| held.run.group == run.group);
+    let was_known = |held: &HeldRun| held.run.id.by == run.id.by && held.run.id.number < run.id.number;
+    let saw_no_part = |held: &HeldRun| {
+        (run.vectors - held.run.vectors).is_empty()
+            && held.run.first_seen_at <= run.first_seen_at + JOIN_WITHIN
+            && run.first_seen_at <= sure_last_sight(held, senders) + JOIN_WITHIN
+            && namesakes.iter().all(|part| part.run.id.by != held.run.id.by)
+    };
+    !leg().any(was_known) && leg().any(saw_no_part)
 }

@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwatch_model::run::{Incarnation, Marks, Owner};
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::run::{Incarnation, Marks, Owner, Run};
+use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_record::folded::{FoldState, HeldRun, Position, SenderState, Uptime};
 
 use crate::LIVE_FOR;
@@ -42,6 +42,25 @@ impl<'a> Senders<'a> {
             boots.sort_by_key(|(_, state)| Reverse(state.current_at));
             for &(earlier, state) in &boots[1..] {
                 self.put(earlier, SenderState { is_live: false, ..state });
+            }
+        }
+    }
+
+    /// Judges fail with their servers, and no server's failure may hold an end up for long. So once one has heard calm, the
+    /// others that follow the flood have only a lease to say that they still do. They read that in their own ledgers.
+    pub(super) fn doubt_other_judges(&mut self, closed: &Run, now: Position) {
+        let is_judges = |run: &Run| matches!(run.id.by.owner, Owner::Judge(_));
+        if !is_judges(closed) || closed.calm().is_none() {
+            return;
+        }
+        for held in self.state.victims().get(&closed.victim).into_iter().flat_map(|victim| &victim.runs) {
+            let (run, by) = (&held.run, held.run.id.by);
+            if let Some(state) = self.get(by).filter(|_| self.follows(held))
+                && is_judges(run)
+                && run.group == closed.group
+                && by != closed.id.by
+            {
+                self.put(by, SenderState { doubted_at: state.doubted_at.or(Some(now.uptime)), ..state });
             }
         }
     }
@@ -97,5 +116,9 @@ impl<'a> Senders<'a> {
 /// When the sender's silence begins to matter.
 pub(super) fn lapses_at(state: &FoldState, sender: Incarnation) -> Option<Uptime> {
     let live = state.senders().get(&sender).filter(|state| state.is_live)?;
-    state.active_runs_of(sender).next().map(|_| live.heard_at + LIVE_FOR)
+    let at = match live.doubted_at {
+        Some(doubted_at) => (live.heard_at.max(doubted_at) + LEASE).min(live.heard_at + LIVE_FOR),
+        None => live.heard_at + LIVE_FOR,
+    };
+    state.active_runs_of(sender).next().map(|_| at)
 }

@@ -35,6 +35,24 @@ pub enum Write {
     Replace(Vec<u8>),
 }
 
+impl Write {
+    /// For a file that is kept in memory.
+    pub fn apply_to(self, file: &mut Vec<u8>) {
+        match self {
+            Self::Append(bytes) => file.extend(bytes),
+            Self::Replace(bytes) => *file = bytes,
+        }
+    }
+
+    /// Makes one write of this and the next, for a disk that is behind.
+    pub fn absorb(&mut self, next: Self) {
+        match (self, next) {
+            (Self::Append(bytes) | Self::Replace(bytes), Self::Append(more)) => bytes.extend(more),
+            (write, next) => *write = next,
+        }
+    }
+}
+
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("this is no outbox, or a later release wrote it")]
 pub struct BadOutbox;
@@ -117,11 +135,16 @@ impl Outbox {
             || (self.untold_watch.iter().next().is_some() && age >= DATE_EVERY)
     }
 
+    /// Whether the next write can be added to the file.
+    pub fn can_append(&self) -> bool {
+        self.disk.room_bytes > 0
+    }
+
     /// Call it in each tick, unless the last write is still under way.
     pub fn take_write(&mut self, now: Mono) -> Option<Write> {
-        self.is_write_due(now).then(|| match self.disk.room_bytes {
-            0 => Write::Replace(self.whole_file(now)),
-            _ => Write::Append(self.next_frame(now)),
+        self.is_write_due(now).then(|| match self.can_append() {
+            true => Write::Append(self.next_frame(now)),
+            false => Write::Replace(self.whole_file(now)),
         })
     }
 
@@ -137,7 +160,8 @@ impl Outbox {
         bytes
     }
 
-    fn next_frame(&mut self, now: Mono) -> Vec<u8> {
+    /// What to add to the file, while it [can be appended to](Self::can_append).
+    pub fn next_frame(&mut self, now: Mono) -> Vec<u8> {
         let runs = self.disk.changed.iter().filter_map(|id| Some(&self.entries.get(id)?.run));
         let removed = self.disk.changed.iter().copied().filter(|id| !self.entries.contains_key(id));
         let bytes = self.frame(now, runs.collect(), removed.collect());

@@ -49,6 +49,14 @@ impl Bench {
         }
     }
 
+    /// Gives its place among the senders.
+    pub fn add_judge(&mut self, name: &str) -> usize {
+        let me = Incarnation { owner: Owner::Judge(JudgeId::of(&name.parse().unwrap())), ..collector(0, 1) };
+        let outbox = Outbox::new(me, OwnerClock::new(Now { wall: date(0), mono: mono(0) }));
+        self.senders.push(Sender { me, ids: RunIds::new(me), outbox, is_cut_off: false });
+        self.senders.len() - 1
+    }
+
     /// A run that begins now, and is not in the outbox yet. An empty victim stands for whole links.
     pub fn draft(&mut self, sender: usize, group: usize, victim: &str, pps: u64) -> Run {
         run(

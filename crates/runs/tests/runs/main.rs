@@ -2,6 +2,8 @@ mod bench;
 mod faults;
 mod histories;
 mod interleavings;
+mod moves;
 mod outages;
 mod parts;
 mod rules;
+mod sizes;

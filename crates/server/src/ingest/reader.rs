@@ -19,6 +19,7 @@ use super::sorter::SINKS;
 use crate::host::Clock;
 use crate::input::Input;
 use crate::metrics::IngestMetrics;
+use crate::telemetry::Event;
 use crate::unconfirmed::Sightings;
 
 const VIEWS_EVERY: Duration = Duration::from_millis(250);
@@ -28,13 +29,13 @@ pub struct Shared {
     pub port: Arc<Port>,
     pub judges: RwLock<Judges>,
     pub parts: Arc<Parts>,
-    /// None while senders report claims.
-    pub owners: Option<Owners>,
+    pub owners: Owners,
     /// Emptied at each step.
     pub orders: Mutex<Vec<Order>>,
     pub clock: Clock,
     pub inputs: mpsc::Sender<Input>,
     pub unconfirmed: mpsc::Sender<Sightings>,
+    pub telemetry: std::sync::mpsc::SyncSender<Event>,
     pub metrics: IngestMetrics,
 }
 
@@ -72,7 +73,7 @@ impl Reader {
 impl floodwatch_udp::Reader for Reader {
     fn take(&mut self, datagrams: &[Datagram]) {
         let shared = &*self.shared;
-        let (judges, parts, now) = (shared.judges.read(), &shared.parts, shared.clock.now());
+        let (judges, now) = (shared.judges.read(), shared.clock.now());
         for Datagram { bytes, origin, .. } in datagrams {
             let mut taken = judges.current.open(bytes).and_then(|(page, judge)| {
                 match shared.judge_page(now, &mut judge.lock(), &page, Some(*origin))? {
@@ -95,8 +96,7 @@ impl floodwatch_udp::Reader for Reader {
             match taken {
                 Ok(()) => self.accepted += 1,
                 Err(reason) => {
-                    let question = Envelope::parse(bytes).ok().filter(|it| it.header.kind == Kind::Fetch);
-                    if let Err(reason) = question.map_or(Err(reason), |it| parts.on_question(&it, *origin)) {
+                    if let Err(reason) = shared.take_aside(bytes, *origin).unwrap_or(Err(reason)) {
                         self.dropped[reason as usize] += 1;
                     }
                 }
@@ -155,6 +155,19 @@ impl floodwatch_udp::Reader for Reader {
 }
 
 impl Shared {
+    /// Queues a datagram that is for no judge. None unless it is of such a kind.
+    fn take_aside(&self, bytes: &[u8], origin: Origin) -> Option<Result<(), DropReason>> {
+        let envelope = Envelope::parse(bytes).ok()?;
+        let queue = |key| {
+            self.telemetry.try_send(Event::Datagram(key, origin, bytes.into())).or(Err(DropReason::Excess))
+        };
+        match envelope.header.kind {
+            Kind::Fetch => Some(self.parts.on_question(&envelope, origin)),
+            Kind::Telemetry => Some(self.parts.key_of(&envelope).and_then(queue)),
+            _ => None,
+        }
+    }
+
     /// A page of runs is given back, for the node.
     fn judge_page(
         &self,
@@ -166,15 +179,14 @@ impl Shared {
         let answer = |note: &[u8]| {
             self.metrics.notes.inc_by(answer_to.is_some_and(|origin| self.port.answer(&origin, note)).into());
         };
-        let Some(owners) = &self.owners else { return judge.on_page(now, page, answer).map(|()| None) };
-        let (region, held) = (judge.assignment().region.clone(), owners.held.lock().clone());
-        let runs = judge.on_tracked_page(now, page, |batch| held.holds(&region, batch), answer)?;
+        let (region, held) = (judge.assignment().region.clone(), self.owners.held.lock().clone());
+        let runs = judge.on_page(now, page, |batch| held.holds(&region, batch), answer)?;
         // A collector that has left a region may empty its outbox there, but none may speak for a strange one.
         if runs.as_ref().is_some_and(|it| it.region != region && !held.knows(&it.region, it.sender().owner)) {
             return Err(DropReason::Malformed);
         }
         if let Some(origin) = answer_to {
-            owners.on_page(runs.as_ref().map_or(&region, |runs| &runs.region), page, origin);
+            self.owners.on_page(runs.as_ref().map_or(&region, |runs| &runs.region), page, origin);
         }
         Ok(runs)
     }
@@ -189,7 +201,7 @@ impl Shared {
         judge.poll(now, |output| {
             _ = self.inputs.blocking_send(match output {
                 Output::Finding(finding) => Input::Finding(finding),
-                Output::Victims(news) => Input::Victims(news),
+                Output::Unconfirmed(region, list) => Input::Unconfirmed(region, list),
             });
         });
         if judge.has_backlog() { instant } else { instant + judge.next_poll().since(now.mono) }

@@ -8,10 +8,11 @@
 //! When the samples *surge*, the new ones may be for victims whose addresses have not repeated yet. So they are reviewed
 //! each time that they have grown by half, and the tracks wait until the surge has had its time.
 
-use floodwatch_model::claim::Size;
+use floodwatch_model::shape::Size;
 use floodwatch_rule::trim::trimmed;
 use rustc_hash::FxHashMap;
 
+use super::Share;
 use crate::group::Group;
 use crate::intake::{Entry, Observation};
 use crate::names::{self, Age, Hit, Scope};
@@ -37,6 +38,7 @@ pub struct OpenCarpet {
     held: Vec<Observation>,
     reviewed_at: Ms,
     pace: Pace,
+    pub share: Share,
     /// A thin carpet's hits, which are reviewed again when they span the longest window.
     earlier: Reviewed,
     /// Sorted, and none lies in another.
@@ -97,6 +99,7 @@ impl OpenCarpet {
             held: Vec::new(),
             reviewed_at: now,
             pace: Pace::Steady { samples_per_s, excess: 0.0, at: now },
+            share: Share::default(),
             earlier: Reviewed::default(),
             released: Vec::new(),
         }
@@ -108,6 +111,13 @@ impl OpenCarpet {
         self.released[..after]
             .last()
             .is_some_and(|release| release.prefix.has(address) && now < release.until)
+    }
+
+    /// The released prefixes that overlap a key's.
+    pub fn released_of(&self, now: Ms, key: Prefix) -> impl Iterator<Item = Prefix> {
+        let first = self.released.partition_point(|release| release.prefix.last() < key.first());
+        let overlapping = self.released[first..].iter().take_while(move |it| it.prefix.first() <= key.last());
+        overlapping.filter(move |release| now < release.until).map(|release| release.prefix)
     }
 
     /// Returns whether this sample calls for an early review.
@@ -163,9 +173,26 @@ impl OpenCarpet {
         let own = self.held.iter().filter(|it| !self.has_released(review.now, it.entry.destination)).count();
         self.pace =
             Pace::Steady { samples_per_s: own as f32 / seconds(period_ms), excess: 0.0, at: review.now };
+        self.share.set(review.now, self.pps_of_each_host(review, period_ms));
         self.reviewed_at = review.now;
         let next = Vec::with_capacity(self.held.len());
         std::mem::replace(&mut self.held, next)
+    }
+
+    fn pps_of_each_host(&self, review: &Review, period_ms: Ms) -> f32 {
+        // Only a released host is held against it.
+        if self.released.is_empty() {
+            return self.share.pps;
+        }
+        let entries = self.held.iter().map(|observation| &observation.entry);
+        let kept = entries.filter(|entry| {
+            review.group.counts(&review.routers[entry.router])
+                && !self.has_released(review.now, entry.destination)
+        });
+        let Reviewed { packets, seconds, .. } =
+            Reviewed::of(kept, period_ms, review.group.liars(review.routers));
+        let released: f64 = self.released.iter().map(|release| release.prefix.addresses()).sum();
+        packets / seconds / (review.carpet.addresses() - released).max(1.0) as f32
     }
 
     /// A backlog reaches beyond the window in which the carpet was found, and may hold other floods there.

@@ -12,6 +12,7 @@ use std::ops::Range;
 
 use floodwatch_model::time::CALM_BEFORE_CLEAR;
 
+use super::NOISE_DEVIATIONS;
 use super::stretch::Trimmed;
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
@@ -75,6 +76,22 @@ pub struct Thresholds {
     pub begins_pps: f32,
     /// It goes on while it has this. That is less, so that a flood at the limit does not flap.
     pub lasts_pps: f32,
+    /// So much of that is there to keep services out. The rest only marks what is too small to matter.
+    pub harmless_pps: f32,
+}
+
+impl Thresholds {
+    /// A few lucky samples can name a flood that is far under the floor. It must not end until it has fallen, so its
+    /// limits are no higher than the rate that it has surely had.
+    pub fn for_flood_of(self, sure_pps: f32) -> Self {
+        let share = f32::max(sure_pps / self.begins_pps, self.harmless_pps / self.lasts_pps).min(1.0);
+        Self { begins_pps: share * self.begins_pps, lasts_pps: share * self.lasts_pps, ..self }
+    }
+}
+
+/// A lower bound on a rate that was picked for its luck.
+pub fn sure_pps(pps: f32, samples: f32) -> f32 {
+    pps * (-NOISE_DEVIATIONS / samples.max(1.0).sqrt()).exp()
 }
 
 impl EndTest {
@@ -104,8 +121,8 @@ impl EndTest {
     /// Whether the routers that are left out had nearly all of the flood, and have stopped. Both rates include them.
     ///
     /// That counts like the end of a sibling. Liars can stage it, but then only hasten a test that still needs calm.
-    pub fn has_lost_its_bulk(&self, lull: Lull, before_pps: f32, pps: f32) -> bool {
-        lull.heard_ms >= LEAST_CALM_MS && BULK_FACTOR * self.pps.max(pps) < before_pps
+    pub fn has_lost_its_bulk(&self, before_pps: f32, pps: f32) -> bool {
+        BULK_FACTOR * self.pps.max(pps) < before_pps
     }
 
     /// The rate that calm must rule out: half of the flood's, or enough to begin it again.

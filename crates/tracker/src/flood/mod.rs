@@ -16,9 +16,9 @@ mod witnesses;
 
 use branches::prefetch_read_data;
 use floodwatch_model::attack::{Rate, Vector};
-use floodwatch_model::claim::{Class, Shape, Size};
 use floodwatch_model::groups::Limits;
 use floodwatch_model::run::{self, Handover, SizeNow};
+use floodwatch_model::shape::{Class, Shape, Size};
 use floodwatch_rule::{sieve, tiers};
 
 use self::baseline::Baseline;
@@ -75,10 +75,11 @@ impl Facts {
     /// A crowd that comes during a flood brings packets of its kind, which must not hold it open. Only half of what
     /// the crowd explains counts, so that the flood does not end where it could begin.
     fn thresholds(&self) -> Thresholds {
-        let Thresholds { begins_pps, lasts_pps } = self.thresholds;
+        let Thresholds { begins_pps, lasts_pps, harmless_pps } = self.thresholds;
         Thresholds {
             begins_pps: begins_pps.max(self.excused_pps),
             lasts_pps: lasts_pps.max(self.excused_pps / 2.0),
+            harmless_pps: harmless_pps.max(self.excused_pps / 2.0),
         }
     }
 }
@@ -163,7 +164,8 @@ impl Flood {
         let policy = SamplingPolicy { breadth: Breadth::Host, ..key.policy() };
         let weight = policy.thinned(sieve::classes(shape)[0], routers.typical_weight);
         let baseline = Baseline::none(weight);
-        let thresholds = Thresholds { begins_pps: f32::INFINITY, lasts_pps: f32::INFINITY };
+        let thresholds =
+            Thresholds { begins_pps: f32::INFINITY, lasts_pps: f32::INFINITY, harmless_pps: 0.0 };
         let (groups, carriers) = (terms.groups.clone(), Vec::new());
         let facts = Facts {
             kind,
@@ -209,6 +211,10 @@ impl Flood {
         } else if let Some(pps) = key.rise.naming.most_usual_pps(*shape) {
             let none = Baseline::none(baseline.shared_weight);
             *baseline = Baseline { prior_pps: pps, for_run: Some(rate_of(pps)), holds_from: now, ..none };
+        }
+        // It takes its host's share of a carpet too, which must neither date it nor hold it open.
+        if key.prefix.is_host() {
+            baseline.prior_pps += key.rise.naming.share_of_carpet_pps(*shape, key.prefix).unwrap_or(0.0);
         }
         self.set_limits(limits, routers);
     }
@@ -339,24 +345,24 @@ impl Flood {
         let presumed_pps =
             presumed_pps.filter(|pps| is_cold && pps.is_finite() && facts.baseline.holds_from == LONG_AGO);
         let baseline_pps = facts.baseline.trimmed_pps(routers.liars()).max(presumed_pps.unwrap_or(0.0));
-        facts.thresholds = match facts.shape {
+        let risen_pps = LASTING_SHARE * RISE * (baseline_pps + facts.baseline.paused_pps) - baseline_pps;
+        let (begins_pps, lasts_pps) = match facts.shape {
             // An operator's ceiling is on all traffic. If the usual traffic comes near it, that is the flood.
             Shape::Volume if facts.baseline.sure_pps(routers.liars()) >= lasts_pps => {
                 facts.baseline = Baseline {
                     for_run: facts.baseline.for_run,
                     ..Baseline::none(facts.baseline.shared_weight)
                 };
-                Thresholds { begins_pps: limit_pps, lasts_pps }
+                (limit_pps, lasts_pps)
             }
-            Shape::Volume => {
-                Thresholds { begins_pps: limit_pps - baseline_pps, lasts_pps: lasts_pps - baseline_pps }
-            }
-            _ => Thresholds {
-                begins_pps: limit_pps.max((RISE - 1.0) * baseline_pps + RISE * facts.baseline.paused_pps),
-                lasts_pps: lasts_pps
-                    .max(LASTING_SHARE * RISE * (baseline_pps + facts.baseline.paused_pps) - baseline_pps),
-            },
+            Shape::Volume => (limit_pps - baseline_pps, lasts_pps - baseline_pps),
+            _ => (
+                limit_pps.max((RISE - 1.0) * baseline_pps + RISE * facts.baseline.paused_pps),
+                lasts_pps.max(risen_pps),
+            ),
         };
+        let harmless_pps = if keeps_services_out { lasts_pps } else { risen_pps };
+        facts.thresholds = Thresholds { begins_pps, lasts_pps, harmless_pps };
     }
 
     /// Takes the victim's new terms.
@@ -375,6 +381,12 @@ impl Flood {
             }
         }
         self.set_limits(&terms.limits, routers);
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch_read_data::<_, 0>(&self.facts.groups);
+        prefetch_read_data::<_, 0>(&self.tracks);
     }
 
     #[inline]
@@ -424,6 +436,12 @@ impl Flood {
         let onset = Onset { seen_at: now - age_ms, pps: rate.pps, steady_share, samples, weight, entrances };
         let begin = if has_backlog { Track::begin_in_backlog } else { Track::begin };
         begin(&mut self.tracks[place], &Scope::new(now, routers, &self.facts, place), onset, reporter);
+        // A date is recorded once, so it must not depend on whether another group's run is there in time.
+        if let Some(first_seen) =
+            self.tracks[place].account().map(|it| it.first_seen).filter(|_| !has_backlog)
+        {
+            self.tracks.iter_mut().filter(|it| it.is_quiet()).for_each(|it| it.forget_until(first_seen - 1));
+        }
     }
 
     /// A group with no track of its own listens to the handover's witnesses, and a cold flood takes its baseline.
@@ -511,7 +529,7 @@ impl Flood {
     pub fn check_invariants(&self) {
         assert_eq!(self.tracks.len(), self.facts.groups.len(), "each group has one track");
         assert!(self.key.contains(self.victim()), "a flood's key has all its addresses");
-        let Thresholds { begins_pps, lasts_pps } = self.facts.thresholds;
+        let Thresholds { begins_pps, lasts_pps, .. } = self.facts.thresholds;
         assert!(lasts_pps <= begins_pps, "what begins a flood keeps it going");
         self.tracks.iter().for_each(Track::check_invariants);
     }

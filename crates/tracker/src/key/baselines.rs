@@ -3,7 +3,7 @@
 //! Each router has its own rows, so a liar can poison only its own. A busy block is seldom seen by most of a
 //! thousand routers, and those share a pool, to which each can add only a few samples' worth.
 
-use floodwatch_model::claim::{CLASSES, Class, Shape};
+use floodwatch_model::shape::{CLASSES, Class, Shape};
 use floodwatch_rule::tiers::is_service;
 
 use super::areas::Areas;
@@ -16,7 +16,7 @@ pub const RISE: f32 = 3.0;
 /// How many levels the lengths of a key's packets share.
 pub const LENGTH_LEVELS: usize = 32;
 /// A mean of less time than this says too little of its router.
-const LEAST_LEARNED_MS: Ms = 2000;
+pub const LEAST_LEARNED_MS: Ms = 2000;
 
 /// One router's baseline for one class, in packets a second.
 #[derive(Clone, Copy, Debug)]

@@ -7,13 +7,15 @@ pub mod learning;
 pub mod level;
 pub mod log;
 pub mod ramps;
+mod ring;
 pub mod rise;
 mod router_table;
 
 use std::ops::Range;
 
 use branches::prefetch_read_data;
-use floodwatch_model::claim::Class;
+use floodwatch_model::shape::Class;
+use floodwatch_rule::sieve;
 
 use self::baselines::Baselines;
 use self::gauges::Gauges;
@@ -82,7 +84,7 @@ pub struct Distrust {
     pub flooded_at: Ms,
 }
 
-// What every sample touches lies in the first two cache lines.
+// What every sample touches lies in the first three cache lines.
 #[repr(C, align(64))]
 pub struct Key {
     pub log: Log,
@@ -131,16 +133,20 @@ impl Key {
     #[inline]
     pub fn prefetch(&self, class: Class) {
         prefetch_read_data::<_, 0>(&self.log);
-        prefetch_read_data::<_, 0>(&self.prefix);
+        prefetch_read_data::<_, 0>(&self.claims);
         self.gauges.prefetch(class);
     }
 
-    /// Asks for what those fields point to.
+    /// Asks for what those fields point to. An empty list points to no page, and that would be sought each time.
     #[inline]
     pub fn prefetch_lists(&self, entry: &Entry) {
         self.gauges.prefetch_loud(entry);
         self.log.prefetch();
-        prefetch_read_data::<_, 0>(self.claims.as_ptr());
+    }
+
+    #[inline]
+    pub fn prefetch_claim(&self) {
+        self.claims.first().into_iter().for_each(|claim| prefetch_read_data::<_, 0>(claim));
     }
 
     /// Whether its baselines say anything.
@@ -158,6 +164,8 @@ impl Key {
     }
 
     pub fn add_claim(&mut self, claim: Claim) {
+        // What passed for a tunnel's other sizes may have been this flood.
+        self.rise.tunnel.take_if(|shape| claim.selector.classes.has(sieve::classes(*shape)[0]));
         self.claims.reserve_exact(1);
         self.claims.push(claim);
         self.claims.sort_by_key(|claim| (!claim.selector.victim.length(), claim.role));

@@ -7,8 +7,9 @@
 //! A sender that hears a part of a cell cannot add up its growth. It holds each router to a part of the allowance, which
 //! only makes it forward the key. The judge is given the plain levels, and caps those as a whole.
 
-use floodwatch_model::claim::{Class, Shape};
 use floodwatch_model::groups::Limits;
+use floodwatch_model::shape::{Class, Shape};
+use floodwatch_rule::sieve::{self, LARGE_FOR_EACH_PLAIN};
 use floodwatch_rule::tiers::{self, Demand};
 use floodwatch_rule::trim::trimmed;
 
@@ -63,7 +64,7 @@ impl Key {
                 let Row { class, level, .. } = own[place];
                 let mut uncounted_pps = (growth(class, level) - allowed_pps[class as usize]).max(0.0);
                 if uncounted_pps > 0.0 {
-                    let explained_by = explained_by(Shape::Only(class));
+                    let explained_by = explained_by(shape_of(class));
                     let explained = own.iter().map(|row| row.level.recent * explained_by[row.class as usize]);
                     uncounted_pps = uncounted_pps.min(growth(class, level) - explained.sum::<f32>()).max(0.0);
                 }
@@ -79,11 +80,17 @@ impl Key {
         if tiers::is_service(Shape::Only(class)) {
             return f32::INFINITY;
         }
-        let limit = match is_certain(class) || class == Class::Icmp {
-            true => tiers::times(tiers::floor(self.prefix.into(), limits), 1.0 / (RISE + 1.0)),
-            false => tiers::ceiling(self.prefix.into(), limits),
+        let (victim, policy) = (self.prefix.into(), self.policy());
+        let of_floor = |share: f32| tiers::times(tiers::floor(victim, limits), share / (RISE + 1.0));
+        let (limit, length) = match class {
+            // These two make one shape, whose floor is few samples and so needs room for chance.
+            // Like pings, they can be long enough to reach the floor by their bits.
+            Class::Amplified | Class::Tail => (of_floor(0.25), policy.usual_length(Class::Bulk)),
+            Class::Icmp => (of_floor(1.0), policy.usual_length(Class::Bulk)),
+            _ if is_certain(class) => (of_floor(1.0), policy.usual_length(class)),
+            _ => (tiers::ceiling(victim, limits), policy.usual_length(class)),
         };
-        limit.pps.min(limit.bps / 8.0 / f32::from(self.policy().usual_length(class)))
+        limit.pps.min(limit.bps / 8.0 / f32::from(length))
     }
 
     /// How much of a class's growth counts. Only growth is ever taken off, so no liar can lower another router's
@@ -91,7 +98,7 @@ impl Key {
     fn share_of_growth(&self, class: Class, allowed_pps: f32, routers: &Routers) -> f32 {
         let growth_pps =
             self.sum_levels(routers, |of, level| if of == class { growth(of, level) } else { 0.0 });
-        (allowed_pps.max(self.most_explained_pps(Shape::Only(class), routers)) / growth_pps).min(1.0)
+        (allowed_pps.max(self.most_explained_pps(shape_of(class), routers)) / growth_pps).min(1.0)
     }
 
     /// How many packets a second of a shape the recent means of the other classes excuse. What explains amplifiers'
@@ -120,8 +127,17 @@ impl Key {
 
 /// How many packets of a shape each packet of another class excuses.
 fn explained_by(shape: Shape) -> [f32; Class::ALL.len()] {
-    let (demand, own) = (Demand::of(shape), floodwatch_rule::sieve::classes(shape));
-    Class::ALL.map(|class| if own.contains(&class) { 0.0 } else { demand.explained_by(class) })
+    let (demand, own) = (Demand::of(shape), sieve::classes(shape));
+    Class::ALL.map(|class| match class {
+        _ if own.contains(&class) => 0.0,
+        Class::Service if shape.is_amplified() => LARGE_FOR_EACH_PLAIN,
+        _ => demand.explained_by(class),
+    })
+}
+
+/// The shape whose excuses hold for a class's growth. Later fragments come with first ones, or with a resolver's answers.
+fn shape_of(class: Class) -> Shape {
+    if class == Class::Tail { Shape::Amplified } else { Shape::Only(class) }
 }
 
 fn is_certain(class: Class) -> bool {

@@ -24,7 +24,7 @@ pub use floodwatch_rule::spread::Hit;
 use floodwatch_rule::spread::{Burden, Candidate, PART_LENGTH_V4, PART_LENGTH_V6};
 use floodwatch_rule::tiers;
 
-use self::counts::{Counter, without};
+use self::counts::{Counter, within, without};
 use self::tree::Piece;
 use crate::prefix::Prefix;
 use crate::time::Ms;
@@ -108,6 +108,11 @@ pub fn choose(scope: &Scope, hits: &[Hit]) -> Names {
         rest = Some(others);
     }
     names
+}
+
+/// How many of the sorted `hits` lie in the prefix, without the routers that are loudest there.
+pub fn samples_in(scope: &Scope, hits: &[Hit], prefix: Prefix) -> f32 {
+    Counter::new(scope.liars).trimmed(within(hits, prefix))
 }
 
 /// Hosts go first, since one of them can have more samples than all of a carpet around it.

@@ -47,10 +47,14 @@ pub fn apart_from(scope: &Scope, hits: &[Hit]) -> Vec<Prefix> {
     apart
 }
 
+/// Whether so many samples are more than luck, where a carpet gives each of their like the `usual`.
+pub fn stands_out(samples: f32, usual: f32) -> bool {
+    samples >= FEWEST_SAMPLES + by_chance(RISE * usual)
+}
+
 /// The prefixes of one length that stand out among their like.
 fn loud_nodes(scope: &Scope, hits: &[Hit], length: u8, counter: &mut Counter) -> Vec<Prefix> {
     let nodes = f32::from(length - scope.block.length()).exp2();
-    let stands_out = |samples: f32, usual: f32| samples >= FEWEST_SAMPLES + by_chance(RISE * usual);
     // A half is held against the whole, since a carpet that fills only a part of its name has unequal halves.
     let all = counter.trimmed(hits);
     let mean_beside = |own: f32| if nodes > 2.0 { (all - own).max(0.0) / (nodes - 1.0) } else { all / nodes };

@@ -1,9 +1,9 @@
 //! Each router's figures for one shape in one window: its samples, and how many of them are usual or explained.
 
-use floodwatch_model::claim::{Class, Shape, Size};
+use floodwatch_model::shape::{Class, Shape, Size};
 use floodwatch_rule::poisson::{Count, rise_nats};
 use floodwatch_rule::sieve::{self, Sieve, Sorted};
-use floodwatch_rule::tiers::{self, Demand};
+use floodwatch_rule::tiers::{self, Demand, FLOOR};
 use floodwatch_rule::trim::{excess, trimmed};
 
 use super::window::{RouterSamples, Window};
@@ -34,7 +34,11 @@ pub struct RouterEvidence<'a> {
 impl RouterEvidence<'_> {
     /// Other traffic that has left a router, as in a failover, is no evidence beyond the noise of one sample.
     pub fn unexplained(&self) -> f32 {
-        self.samples - self.expected - self.explained.max(-1.0)
+        self.excess() - self.explained.max(-1.0)
+    }
+
+    pub fn excess(&self) -> f32 {
+        self.samples - self.expected
     }
 
     pub fn excess_packets(&self) -> f32 {
@@ -178,10 +182,13 @@ impl<'a> Evidence<'a> {
                 Sorted::Explains(each) => explained_packets += entry.weight * each,
             }
         }
+        // Handshakes may grow by a part of the floor in packets. Of padded ones, that is all of the floor in bits.
+        let are_padded = self.shape() == Shape::Only(Class::Syn) && bits / FLOOR.bps > packets / FLOOR.pps;
         let [mut baseline_pps, mut usually_explained_pps] = [0.0; 2];
         for row in own.rows.iter().filter(|_| own.is_warm) {
             let share = if self.sieve.draws_on(row.class) { share } else { 0.0 };
-            baseline_pps += row.baseline_pps_for(self.shape()) * share;
+            let most_pps = if are_padded { row.level.settled() } else { f32::INFINITY };
+            baseline_pps += row.baseline_pps_for(self.shape()).min(most_pps) * share;
             // A cold key's rows are only bounds, which must not take away what explains its shape.
             if self.window.of.is_warm() {
                 usually_explained_pps += row.level.recent.min(row.baseline_pps)
@@ -234,6 +241,12 @@ impl<'a> Evidence<'a> {
         self.shared_expected = finer
             * self.window.expected(expected_per_s + self.rare_share() * credit_per_s)
             + weighing.doubt_per_s() * self.window.seconds();
+        let of_carpet = weighing.key.rise.naming.share_of_carpet(self.shape(), self.victim);
+        let pps = of_carpet.map_or(0.0, |it| it.mean_pps(self.window));
+        if pps > 0.0 && self.victim.is_host() {
+            let [samples, packets] = [self.sum(liars, |it| it.samples), self.sum(liars, |it| it.packets)];
+            self.shared_expected += pps * self.window.seconds() * samples / packets.max(1.0);
+        }
         // The shared baseline of other traffic can only cancel other traffic that is there.
         let explained = trimmed(self.routers.iter().map(|router| router.explained.max(0.0)), liars);
         self.shared_credit = (finer * self.window.expected(credit_per_s)).min(explained);

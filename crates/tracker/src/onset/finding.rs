@@ -1,8 +1,8 @@
 //! Describes a shape that has passed the rule: its vectors, its entrances, and which samples are its own from now on.
 
 use floodwatch_model::attack::{REFLECTORS, Vector};
-use floodwatch_model::claim::{Class, Shape, Size};
 use floodwatch_model::run::VectorSet;
+use floodwatch_model::shape::{Class, Shape, Size};
 use floodwatch_rule::survey::Survey;
 use floodwatch_rule::{sieve, tiers};
 

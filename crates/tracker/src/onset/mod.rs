@@ -6,17 +6,21 @@
 mod anchor;
 pub mod evidence;
 pub mod finding;
+mod loud;
 pub mod parts;
+mod plenty;
+mod ramps;
 mod senders;
 mod shapes;
 pub mod timing;
 mod trial;
+mod tunnels;
 pub mod window;
 
-use floodwatch_model::claim::{Shape, Size};
+use floodwatch_model::shape::{Shape, Size};
 use floodwatch_rule::tiers::{self, Demand};
 
-use self::anchor::Anchor;
+use self::anchor::{Anchor, POLL_LAG_MS};
 use self::evidence::{Evidence, Trust};
 use self::finding::{Finding, Role};
 use self::parts::Attack;
@@ -27,7 +31,7 @@ use crate::classes::ClassSet;
 use crate::group::Group;
 use crate::intake::Entry;
 use crate::key::Key;
-use crate::key::baselines::RISE;
+use crate::key::baselines::{LEAST_LEARNED_MS, RISE};
 use crate::listings::Terms;
 use crate::prefix::Prefix;
 use crate::routers::{RouterIndex, Routers};
@@ -67,12 +71,16 @@ pub struct Outcome {
     pub lacking: [Option<u32>; WINDOWS_MS.len()],
     /// If only the lack of a baseline keeps a flood from being confirmed, the length of its window.
     pub doubted_ms: Option<Ms>,
+    /// Whether that flood has been seen to begin.
+    pub has_grown: bool,
     /// Whether a large flood lacks only more samples like those that have come.
     pub is_suspect: bool,
     /// Whether a block's thinning may be all that keeps a flood from being named.
     pub wants_finer_samples: bool,
     /// None if no window of a block has had its carpets named.
     pub undecided: Option<carpets::Undecided>,
+    /// A size that has turned out to be a tunnel's or an upload's.
+    pub tunnel: Option<Shape>,
     /// How many samples were looked at.
     pub work: usize,
 }
@@ -156,10 +164,15 @@ impl Weighing<'_> {
         let candidates = WINDOWS_MS.into_iter().zip(self.candidates(anchor, self.telling_windows(windows)));
         let candidates: Vec<_> = candidates.filter(|(_, risen)| has_ceiling || !risen.is_empty()).collect();
         let Some(&(longest_ms, _)) = candidates.last() else { return };
-        let gathered = self.gather(anchor, longest_ms);
+        let all = (!self.has_plenty()).then(|| (self.gather(anchor, longest_ms), [1; _]));
         for group in &self.terms.groups {
             for &(length_ms, risen) in &candidates {
-                let window = Window { ends_at: anchor.at, ..self.window(group, &gathered, length_ms) };
+                let &(ref gathered, strides) = match &all {
+                    Some(all) => all,
+                    None => &self.gather_enough(anchor, length_ms),
+                };
+                let window =
+                    Window { ends_at: anchor.at, strides, ..self.window(group, gathered, length_ms) };
                 weigh_window(&window, risen, outcome);
                 if !outcome.confirmed.is_empty() {
                     return;
@@ -183,11 +196,16 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
     }
     for shape in window.shapes(risen) {
         outcome.work += window.routers.iter().map(|own| own.entries.len() + own.rows.len()).sum::<usize>();
-        let (sieve, demand) = (window.sieve(shape), Demand::of(shape));
+        let (sieve, mut demand) = (window.sieve(shape), Demand::of(shape));
         let suspicion = demand.for_suspicion().filter(|_| window.length_ms <= SUSPECT_WINDOW_MS);
         let evidence = Evidence::new(window, &sieve, window.of.key.prefix);
         if evidence.is_of_one_host_in_a_block() {
             continue;
+        }
+        if window.of.key.rise.tunnel == Some(shape) {
+            demand = demand.beyond_luck(shape);
+        } else if evidence.is_of_a_tunnel() || evidence.is_of_an_upload() {
+            (outcome.tunnel, demand) = (Some(shape), demand.beyond_luck(shape));
         }
         outcome.wants_finer_samples |= evidence.is_worth_finer_samples(&demand);
         let least = suspicion.as_ref().unwrap_or(&demand);
@@ -219,13 +237,19 @@ fn weigh_victim(mut plain: Evidence, demand: &Demand, suspicion: Option<&Demand>
     match evidence.judge(trust, demand) {
         Verdict::Flood(timing) => return outcome.confirmed.extend(evidence.describe(liars, timing)),
         Verdict::Unripe(wait_ms) if length_ms == WINDOWS_MS[0] => {
+            let lag_ms = Some(weighing.now - plain.window.ends_at).filter(|&it| it <= POLL_LAG_MS);
+            let wait_ms = wait_ms - lag_ms.unwrap_or(0);
             outcome.unripe_ms = Some(outcome.unripe_ms.map_or(wait_ms, |other| other.min(wait_ms)));
         }
         Verdict::Short(share) => outcome.fall_short(evidence.window, share),
         Verdict::Unripe(_) | Verdict::NoFlood => {}
     }
     if presuming.is_some() && outcome.doubted_ms.is_none() && plain.judge(trust, demand).is_flood() {
-        outcome.doubted_ms = Some(length_ms);
+        // What has stood level from the start is becoming its own baseline, so waiting for that tells nothing.
+        let has_grown = if weighing.key.rise.has_grown { Some(true) } else { plain.has_grown(liars) };
+        outcome.has_grown |= has_grown == Some(true);
+        let is_learning = !weighing.routers.is_warm() && weighing.routers.exposure_ms() >= LEAST_LEARNED_MS;
+        outcome.doubted_ms = (has_grown != Some(false) || !is_learning).then_some(length_ms);
     }
     // With no baseline, nearly every busy block would be suspect.
     let suspect = if plain.victim.is_host() { &plain } else { evidence };

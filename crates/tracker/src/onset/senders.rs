@@ -1,6 +1,6 @@
 //! Who sends a shape's samples: how many sources, and whether their connections come back.
 
-use floodwatch_model::claim::{Class, Shape};
+use floodwatch_model::shape::{Class, Shape};
 use floodwatch_rule::poisson::by_chance;
 use floodwatch_rule::trim::{share_out, trimmed};
 

@@ -8,10 +8,10 @@ use crate::flood::FloodId;
 use crate::flood::selector::Selector;
 use crate::intake::{Entry, Observation};
 use crate::key::baselines::Baselines;
-use crate::key::log::PROMPT_MS;
 use crate::prefix::Prefix;
 use crate::room::Urgency;
 use crate::routers::RouterIndex;
+use crate::time::PROMPT_MS;
 
 impl Shard {
     /// None if no sample could have picked that key, or the router has no room for another.
@@ -47,7 +47,9 @@ impl Shard {
             self.give_to_flood(context, flood, &observation);
         }
         let (digest, key) = (self.keys.digester.of(prefix), &mut self.keys[id]);
-        if claim.is_none_or(|claim| !claim.is_exclusive() && prefix.is_host())
+        let is_its_key =
+            |victim: Prefix| prefix.is_host() || victim.narrowest_key(listed.length) == Some(prefix);
+        if claim.is_none_or(|claim| !claim.is_exclusive() && is_its_key(claim.selector.victim))
             && let Some(weight) = self.room.admit(now, digest, &entry, key.log.len())
         {
             let entry = Entry { weight, ..entry };

@@ -14,6 +14,7 @@ use crate::flood::ending::LEAST_CALM_MS;
 use crate::flood::selector::Mark;
 use crate::flood::{Flood, FloodId};
 use crate::intake::Entry;
+use crate::key::baselines::RISE;
 use crate::key::{Claim, Holder};
 use crate::listings::Terms;
 use crate::onset::Weighing;
@@ -23,7 +24,7 @@ use crate::onset::window::RECENT_MS;
 use crate::prefix::Prefix;
 use crate::report::Reporter;
 use crate::routers::RouterIndex;
-use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms};
+use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, PROMPT_MS};
 
 /// Once a victim has this many floods, the next takes its whole class. So a flood that hops through lengths or ports
 /// cannot make each sample pass more claims than this.
@@ -58,12 +59,20 @@ impl Shard {
         if are_counted {
             finding.age_ms = 0;
         }
-        let backlog_from = key.log.late().iter().filter(|it| selector.selects(it)).map(|it| it.at).min();
+        // A backlog that has been weighed and held no flood is one no longer.
+        let is_news = |entry: &Entry| {
+            key.rise.has_late_news
+                || context.routers[entry.router].is_slow
+                || context.routers.senders.is_some()
+        };
+        let backlog_from =
+            key.log.late().iter().filter(|it| selector.selects(it) && is_news(it)).map(|it| it.at).min();
         let carpet = open_carpet(context, key, terms, &flood, &finding);
         // How much more the log holds depends on when the key last learned, which must not date a ramp.
+        // Nor must the moment of this weighing, so the time is counted back from the flood's latest sample.
         let from = match (context.routers.senders, backlog_from) {
             (Some(_), _) => LONG_AGO,
-            (None, None) => context.now - LONGEST_WINDOW_MS,
+            (None, None) => context.now - LONGEST_WINDOW_MS + (PROMPT_MS - finding.age_ms).max(0),
             (None, Some(at)) => Ms::min(context.now - LONGEST_WINDOW_MS, at - RECENT_MS),
         };
         key.log.take(&mut self.room, |entry| {
@@ -220,6 +229,8 @@ impl Shard {
                 .filter(|it| it.facts.kind.role != Role::Part);
             self.floods[id].facts.followed_until = leading.map(Flood::last_seen).max().unwrap_or(Ms::MAX);
         }
+        // Half of an excuse counts against a flood that is open, so a host goes on with twice its share.
+        let carpets_pps = 2.0 * (RISE - 1.0) * self.share_of_carpets_pps(&self.floods[id]);
         let flood = &mut self.floods[id];
         // A victim that is no longer protected gets no more samples, so its flood ends by itself.
         if self.relisted.remove(&id)
@@ -236,7 +247,7 @@ impl Shard {
                     carpet.is_some_and(|it| it.has_released(now, address))
                 })
         });
-        flood.excuse(key, unlearned_pps, routers);
+        flood.excuse(key, unlearned_pps + carpets_pps, routers);
         let work = ADVANCE_WORK + WORK_PER_TALLY * flood.tallies();
         flood.advance(now, routers, reporter);
         match flood.is_over() {

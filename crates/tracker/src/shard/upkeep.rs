@@ -1,6 +1,6 @@
 //! When each key learns, when it is given up, and what a change of the prefix list does to it.
 
-use floodwatch_model::claim::{CLASSES, Class};
+use floodwatch_model::shape::{CLASSES, Class};
 
 use super::picker::RECENT_S;
 use super::table::KeyId;
@@ -149,7 +149,7 @@ fn usual_counts_per_s(key: &Key, class: Class, context: Context) -> f32 {
 
 fn is_idle(key: &Key, context: Context) -> bool {
     let mut counts = [0.0; CLASSES];
-    let stays_low = |entry: &crate::intake::Entry| {
+    let stays_low = |entry: crate::intake::Entry| {
         counts[entry.class as usize] += key.policy().pick_share(entry.class, entry.weight, entry.length);
         counts[entry.class as usize] < IDLE_RECENT
     };

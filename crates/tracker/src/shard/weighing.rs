@@ -19,7 +19,9 @@ const WORK_PER_REST_MS: usize = 512;
 /// Liars can swell that work, so they must not be able to delay a key for longer than this.
 const LONGEST_REST_MS: Ms = 25;
 /// A block's samples also go through the address tree.
-const BLOCK_WORK_PER_SAMPLE: usize = 8;
+const BLOCK_WORK_PER_SAMPLE: usize = 2;
+/// So many samples are checked for a claim in the time that one takes to weigh.
+const DROPPED_PER_WORK: usize = 4;
 /// So many of a block's latest samples show whether one host has most of them.
 const TELLING_SAMPLES: usize = 128;
 /// Late samples are seconds old, and cold blocks have all risen. Neither is worth weighing more often than this.
@@ -56,13 +58,8 @@ impl Shard {
         Some(work)
     }
 
-    fn weigh(&mut self, context: Context, id: KeyId, reporter: &mut Reporter) -> usize {
-        let looked_at = self.begin_floods(context, id, reporter);
-        looked_at * if self.keys[id].prefix.is_host() { 1 } else { BLOCK_WORK_PER_SAMPLE }
-    }
-
     /// Begins every flood that the key shows, one shape after another, each from the samples that the last has left.
-    fn begin_floods(&mut self, context: Context, id: KeyId, reporter: &mut Reporter) -> usize {
+    fn weigh(&mut self, context: Context, id: KeyId, reporter: &mut Reporter) -> usize {
         let Context { now, routers, listings, .. } = context;
         let key = &self.keys[id];
         let windows = key.rise.windows_due(now, (!key.is_cold_block(routers)).then(|| key.log.len()));
@@ -80,14 +77,15 @@ impl Shard {
         }
         self.note_carpets_within(id);
         self.note_baseline_around(context, id);
+        self.note_releases(now, id);
         loop {
-            work += self.drop_claimed_samples(now, id);
+            work += self.drop_claimed_samples(now, id) / DROPPED_PER_WORK;
             let key = &self.keys[id];
             let seeks_unconfirmed = key.rise.seeks_unconfirmed(now, windows);
             let attacks = &self.attacks_in(context, id);
             let outcome =
                 Weighing { now, routers, key, terms: &terms, attacks, seeks_unconfirmed }.weigh(windows);
-            work += outcome.work;
+            work += outcome.work * if key.prefix.is_host() { 1 } else { BLOCK_WORK_PER_SAMPLE };
             let Some(classes) = outcome.confirmed.first().map(|finding| finding.kind.selector.classes) else {
                 self.conclude(context, id, windows, outcome, reporter);
                 return work;
@@ -150,8 +148,7 @@ impl Shard {
         let selector = finding.kind.selector;
         let ready_at = |block: KeyId| {
             let rise = &self.keys[block].rise;
-            rise.ripe_at(now)
-                .or(rise.naming.may_contain(now, selector.victim).then_some(now + UNDECIDED_REST_MS))
+            rise.ripe_at(now).or(rise.naming.may_contain(now, finding).then_some(now + UNDECIDED_REST_MS))
         };
         let Some(due) = self.blocks_risen_in(id, selector.classes).filter_map(ready_at).max() else {
             return false;
@@ -192,6 +189,8 @@ impl Shard {
             self.fine_until = now + FINE_MS;
             key.log_finely(now..self.fine_until);
         }
+        key.rise.has_grown |= outcome.has_grown;
+        key.rise.tunnel = outcome.tunnel.or(key.rise.tunnel);
         if outcome.is_suspect {
             key.rise.was_suspect = true;
             self.doubts.suspect(now);

@@ -3,3 +3,4 @@
 mod bounds;
 mod cell;
 mod snapshots;
+mod stalls;

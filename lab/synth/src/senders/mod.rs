@@ -1,11 +1,9 @@
 //! The real collector's cores, as one lone vantage or as a pair of collectors that hear the same routers.
 
-mod claims;
 mod runs;
 mod twin;
 
 use floodwatch_collector::tracking::Plan;
-use floodwatch_daemon::Pipeline;
 use floodwatch_model::keys::{Sender, SenderKey};
 use floodwatch_model::link::LinkReport;
 use floodwatch_model::sample::Delivery;
@@ -13,8 +11,6 @@ use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::wire;
 use floodwatch_model::wire::calm::Calm;
 use floodwatch_score::Counts;
-
-use crate::common::Common;
 
 /// A router is named by its place in the plan's one cell.
 pub(crate) trait Senders: Send {
@@ -30,22 +26,13 @@ pub(crate) trait Senders: Send {
 }
 
 /// `twin` is the other collector of a pair.
-pub(crate) fn start(
-    common: &Common,
-    plan: &Plan,
-    twin: Option<SenderKey>,
-    now: Now,
-    seed: u64,
-) -> Box<dyn Senders> {
-    match common.world.pipeline {
-        Pipeline::Claims => Box::new(claims::Pair::new(plan, twin, common.prefixes.clone(), seed)),
-        Pipeline::Runs => Box::new(runs::Pair::new(plan, twin, now, seed)),
-    }
+pub(crate) fn start(plan: &Plan, twin: Option<SenderKey>, now: Now, seed: u64) -> Box<dyn Senders> {
+    Box::new(runs::Pair::new(plan, twin, now, seed))
 }
 
 /// The head of a sealed link page, and its reports.
-pub fn parts_of_link_page(pipeline: Pipeline, page: &[u8]) -> (&[u8], &[u8]) {
+pub fn parts_of_link_page(page: &[u8]) -> (&[u8], &[u8]) {
     let body = &page[wire::HEADER_LEN..][..page.len() - wire::MIN_LEN];
-    let reports = Calm::read(body).ok().filter(|_| pipeline == Pipeline::Runs).map_or(body, |(_, rest)| rest);
+    let reports = Calm::read(body).map_or(body, |(_, rest)| rest);
     body.split_at(body.len() - reports.len())
 }

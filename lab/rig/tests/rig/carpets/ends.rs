@@ -144,3 +144,22 @@ fn a_host_that_outlasts_a_carpet_in_a_backlog_neither_prolongs_it_nor_gives_it_a
         assert!(carpet.vectors == [Vector::Ntp] && carpet.dated.end < 42.0, "{outcome}");
     }
 }
+
+#[test]
+fn a_carpets_smaller_vector_that_outlasts_the_larger_dates_its_end() {
+    let carpets = Vec::from_iter((1..=10).map(|case| format!("10.{}.2.0/24", 2 * case)));
+    let vectors = (0..).zip(&carpets).flat_map(|(case, carpet)| {
+        [ntp(carpet, 4e5).during(WARM..34.0), syn(carpet, 7e4 + 1e4 * f64::from(case)).during(30.3..35.5)]
+    });
+    let outcome = run(&scene(42.0), vectors);
+    assert!(outcome.attacks().iter().all(|it| (it.dated.end - 35.5).abs() < 0.5), "{outcome}");
+}
+
+#[test]
+fn a_later_carpet_does_not_hold_a_hosts_attack_open() {
+    let traffic = [ntp("10.1.2.9", 5e5).during(WARM..34.0), ntp("10.1.2.0/26", 6e5).during(31.0..42.0)];
+    assert_eq!(
+        still_open(run(&scene(42.0), traffic).assert_victims(["10.1.2.9", "10.1.2.0/26"])),
+        [net("10.1.2.0/26")]
+    );
+}

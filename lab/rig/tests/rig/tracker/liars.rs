@@ -197,3 +197,11 @@ fn liars_that_forge_samples_or_fall_silent_at_random_change_nothing() {
     let wrong: Vec<_> = wrong.collect();
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }
+
+#[test]
+fn a_liar_that_is_not_the_loudest_dates_no_flood_early() {
+    let truth = [web(HOST, 5e4), syn(4e4, 40.0..50.0).through(2..8), syn(2e6, 40.0..50.0).through(1..2)];
+    let lie = forgery(Vector::Syn, HOST, 2e4).through(0..1).during(32.0..40.0);
+    let outcome = run(scene(54.0).with_all(truth).with(lie));
+    assert_dated(outcome.assert_victims([HOST]).attacks()[0], 40.0..50.0, 1.0);
+}

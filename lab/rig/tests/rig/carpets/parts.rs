@@ -1,0 +1,50 @@
+//! No part of an even carpet is an attack of its own.
+
+use super::*;
+
+/// Each lies in a /16 of its own.
+fn carpets(count: u8, tail: &str) -> Vec<String> {
+    (1..=count).map(|block| format!("10.{}.{tail}", 2 * block)).collect()
+}
+
+/// The liar takes the loudest router's place, so that a host needs fewer honest samples.
+#[test]
+fn a_lucky_host_is_not_named_just_before_its_carpet() {
+    let carpets = carpets(40, "7.64/26");
+    let traffic = carpets.iter().zip(0..).flat_map(|(carpet, place)| {
+        let at_s = WARM + 1.0 + 0.137 * f64::from(place);
+        let lie = forgery(Vector::Ntp, carpet, 2e7).coarser(10).through(0..1);
+        [ntp(carpet, 1.5e6).during(at_s..at_s + 0.5), lie.during(at_s - 0.5..at_s + 0.1)]
+    });
+    for scene in scenes(38.0) {
+        let scene = scene.routers(12).hiding(0..1).carrier(|routers| routers.flush_ms = 100.0);
+        run(&scene, traffic.clone()).assert_victims(carpets.iter().map(String::as_str));
+    }
+}
+
+#[test]
+fn a_host_that_had_its_own_flood_is_not_named_again_as_its_carpet_stops() {
+    let (carpets, hosts) = (carpets(4, "7.64/26"), carpets(4, "7.93"));
+    let floods = carpets.iter().zip(&hosts).zip(0..).flat_map(|((carpet, host), place)| {
+        let end_s = 39.0 + 0.27 * f64::from(place);
+        // Its samples have the host weighed again once the carpet's rate has fallen.
+        let lie = forgery(Vector::Ntp, carpet, 1.4e6).through(0..1).during(end_s - 1.0..43.0);
+        [ntp(carpet, 1.4e6).during(WARM..end_s), ntp(host, 6e5).during(32.0..34.0), lie]
+    });
+    for scene in scenes(43.0) {
+        run(&scene, floods.clone()).assert_victims(carpets.iter().chain(&hosts).map(String::as_str));
+    }
+}
+
+#[test]
+fn a_judge_that_restarts_in_a_carpet_adds_no_attack() {
+    let carpets = carpets(3, "4.0/22");
+    for (layout, servers) in [(Layout::Split, 1..3), (Layout::Lone, 2..3)] {
+        for scene in scenes(45.0) {
+            let scene =
+                scene.layout(layout).servers(3).fault(35.4..38.9, Fault::Kill(Servers(servers.clone())));
+            let floods = carpets.iter().map(|carpet| ntp(carpet, 7e5).during(31.0..41.0));
+            run(&scene, floods).assert_right().assert_victims(carpets.iter().map(String::as_str));
+        }
+    }
+}
