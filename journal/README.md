@@ -1,7 +1,7 @@
 # Journal
 
 One file for each key decision: the problem, the options and their numbers, and what went wrong. Figures, file names and words are as they
-were at the time. [The manual](../README.md) has the present ones.
+were at the time. [The manual](../docs/README.md) has the present ones.
 
 [`bugs/`](bugs/) has a file for each bug of 0.4.0 that has been worked on, and [limits-of-the-ledger](limits-of-the-ledger.md) says why some of the ledger's stay.
 
@@ -145,7 +145,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [packed-fleet](packed-fleet.md) | Playing counters through collectors | 0.4 |
 | [simulating-attacks](simulating-attacks.md) | Simulating attacks, members and machines, and what that found | 0.4 |
 | [upgrade-rehearsal](upgrade-rehearsal.md) | An upgrade in mid-flood, and a deployment from the docs | 0.4 |
-| [manual](manual.md) | Every command of the manual tried, and its rewriting | 0.4 |
+| [manual](manual.md) | Every command of the manual tried, and its two rewritings | 0.4, 0.6 |
 | [traffic-model](traffic-model.md) | What the generator of counters makes | 0.1 to 0.3 |
 | [drill-lag](drill-lag.md) | Why the counter drills were late, and four faults behind them | 0.4 |
 | [miscompiled-comparison](miscompiled-comparison.md) | A release build that never read clear | 0.4 |
