@@ -138,4 +138,4 @@ Three checks guarded against losing what a user needs:
 - The deployment page was followed, without systemd or routers, on three servers and a collector in a network namespace. The example lists and rules were cut from the pages themselves, and some 30 of the manual's commands were run. All worked.
 - Every path in that cluster's `/openapi.json` and every metric that it served was looked up in the new pages.
 
-One guess was wrong. The page on whole links said that its figures from 0.5.0 still held, since the test was the same. Playing the study of loss again gave nearly the same times, except that with 95% lost, the slowest alarm in a cell of 12 took 245 ms instead of 134. That is one seed, and its cause was not traced.
+One guess was wrong. The page on whole links said that its figures from 0.5.0 still held, since the test was the same. Playing the study of loss again gave nearly the same times, except that with 95% lost, the slowest alarm in a cell of 12 took 245 ms instead of 134. That is one seed, and its cause was not traced. The table of how soon each flood is named was also stale: at 1,000 samples a second it read 0.08 s, and now reads 0.06.

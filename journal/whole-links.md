@@ -143,6 +143,8 @@ The least share of liars tried that forces a wrong verdict, in a cell of 1,250 t
 | cross-cell minimax | never | 45% | 35% | 25% | 5% |
 | Floodwatch's rules | 32% | 32% | 32% | 32% | 32% |
 
+![Verdicts of six methods, by the share of liars and of silent vantages](whole-links-breakdown.svg)
+
 ### Cost
 
 A judge takes about 11 ns for each report, so 100,000 vantages cost it about 0.12 cores. The examples `cost` in `floodwatch-score` and `links_cost` in `floodwatch-judge` measure that.
