@@ -36,6 +36,8 @@ const HOLD_DOWN: Micros = 30 * SECOND;
 const HABIT: u8 = 3;
 /// A sender that has not paused for this long in all of `MAX_SILENCE` has shed its habit.
 const PROMPT: Micros = BRIDGED / 4;
+/// A sender is starved if it pauses, and then one datagram stands for this many times its own samples.
+const STARVED: f32 = 8.0;
 /// A dead sender's traffic is remembered this long, so that a quiet neighbour cannot vouch in its place.
 const DEAD_MEMORY_S: f32 = 60.0;
 
@@ -63,6 +65,8 @@ pub struct Pace {
     /// Lapses of the lease in a row, and when the last one ended.
     lapses: (u8, Micros),
     held_down: Option<(Micros, Abstention)>,
+    /// So few of its datagrams arrive that a flood takes seconds to confirm. A fresh one then proves no calm.
+    starved_until: Micros,
     /// How much of the time between the router's watermark and `last` its samples cover.
     covered: Micros,
     /// The start of the coarse clock's tick that late datagrams are filling.
@@ -153,6 +157,11 @@ impl Pace {
             self.held_down = None;
         } else if pause > BRIDGED / 2 && samples < 2.0 * count as f32 {
             self.after_pause(now);
+        }
+        if !follows_loss {
+            self.starved_until = 0;
+        } else if pause > BRIDGED / 2 && count > 0 && (is_cut || samples > STARVED * count as f32) {
+            self.starved_until = now + MAX_SILENCE;
         }
         if !self.lump.takes(at, self.last) {
             let before = self.lump.gap.end - self.lump.gap.start;
@@ -383,6 +392,7 @@ impl Pace {
         match self.held_down {
             Some((until, Abstention::Sparse)) if now < until => Err(Abstention::Sparse),
             Some((until, reason)) if now < until && self.gap(now) <= MAX_SILENCE => Err(reason),
+            _ if now < self.starved_until => Err(Abstention::NoSamples),
             _ if self.lump.gap.is_empty() || self.gap(now) > MAX_GAP => Err(Abstention::NoSamples),
             _ => Ok(now.min(self.last).min(self.arrived.saturating_sub(self.lag))),
         }

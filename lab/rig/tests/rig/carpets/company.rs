@@ -186,8 +186,7 @@ fn a_crowd_elsewhere_in_its_block_hides_no_carpet_of_pings_fragments_or_sprayed_
 }
 
 #[test]
-#[should_panic = "it read clear"]
-fn known_bug_a_carpet_reads_clear_for_two_seconds_while_nearly_all_exports_are_lost() {
+fn no_carpet_reads_clear_while_nearly_all_exports_are_lost() {
     let scene = scene(45.0).fault(35.0..45.0, Fault::Exports { routers: 0..8, loss: 0.95, delay_s: 0.0 });
     for seed in seeds(6) {
         let outcome = run(&scene.clone().seed(seed), [syn("10.1.2.0/23", 6e5).during(40.0..45.0)]);
