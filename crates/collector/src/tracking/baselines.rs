@@ -82,6 +82,12 @@ pub(super) enum Knowledge {
     Interrupted,
 }
 
+/// Whether so many of the judges settle what is known of some routers. A judge that has nothing may have lost its disk,
+/// so it takes a majority to say that there is nothing.
+pub fn are_enough_answers(answered: usize, judges: usize, has_any_baselines: bool) -> bool {
+    has_any_baselines || 2 * answered > judges
+}
+
 impl Collector {
     /// Keep it on disk every few seconds.
     pub fn save(&self, now: Mono) -> Saved {

@@ -43,7 +43,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 
-pub use self::baselines::{Baselines, Normals, Saved};
+pub use self::baselines::{Baselines, Normals, Saved, are_enough_answers};
 use self::cell::TrackedCell;
 pub use self::exporter::Arrival;
 pub use self::plan::{CellPlan, Plan, Threads};

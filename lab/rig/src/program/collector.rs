@@ -33,6 +33,8 @@ pub(crate) struct Collector {
     saves: u32,
     save_due: Mono,
     question_due: Mono,
+    /// The answers to the last question. As in the daemon, they count once all have come or the time is up.
+    answers: Vec<(Vec<VantageId>, Vec<Baselines>)>,
 }
 
 #[derive(Default)]
@@ -57,6 +59,7 @@ impl Collector {
             saves: 0,
             save_due: now + SAVE_EVERY,
             question_due: now,
+            answers: Vec::new(),
         }
     }
 
@@ -73,6 +76,13 @@ impl Collector {
                 servers.clone().for_each(|server| shell.tell(server, Errand::Leave(baselines.clone())));
             }
             shell.disk.files::<Files>().saved = saved;
+        }
+        if now >= self.question_due || self.answers.len() >= servers.len() {
+            let (asked, held): (Vec<_>, Vec<_>) = self.answers.drain(..).unzip();
+            let (answered, held) = (held.len(), held.concat());
+            if tracking::are_enough_answers(answered, servers.len(), !held.is_empty()) {
+                self.core.on_baselines(now, &asked[0], &held);
+            }
         }
         if now >= self.question_due {
             self.question_due = now + ASK_EVERY;
@@ -121,7 +131,7 @@ impl Program for Collector {
                 let Some(Errand::Answer { asked, held }) = body.downcast_ref() else {
                     unreachable!("servers only answer")
                 };
-                self.core.on_baselines(shell.now.mono, asked, held);
+                self.answers.push((asked.clone(), held.clone()));
             }
         }
     }
