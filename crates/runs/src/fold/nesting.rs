@@ -11,7 +11,7 @@ use floodwatch_model::ids::GroupId;
 use floodwatch_model::run::{Period, Run};
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::Key;
-use floodwatch_record::folded::{HeldRun, Victim};
+use floodwatch_record::folded::{HeldRun, Victim, VictimEdit};
 use ipnet::IpNet;
 
 use super::context::Context;
@@ -19,6 +19,7 @@ use super::leg::{JOIN_WITHIN, sure_last_sight};
 use super::senders::Senders;
 use super::timeline::{Cover, FOR_EVER};
 use super::verdict::Draft;
+use crate::LIVE_FOR;
 
 /// A victim's attack explains a flood on whole links if they began this close together.
 const COINCIDENCE: Duration = Duration::from_secs(5);
@@ -30,9 +31,18 @@ const MAX_ASKED: usize = 4096;
 pub(super) struct Recorded<'a> {
     pub context: &'a Context<'a>,
     pub draft: &'a Draft<'a>,
+    /// Of the victims that this fold has looked at.
+    pub edits: &'a [(Victim, VictimEdit)],
 }
 
 impl Recorded<'_> {
+    /// Whether any victim has a flood, even one that has come with this fold and waits to be recorded.
+    pub(super) fn has_victims(self) -> bool {
+        let edited = self.edits.iter().map(|(victim, _)| victim);
+        self.draft.open_count() > 0
+            || self.context.folds().victims().keys().chain(edited).any(Option::is_some)
+    }
+
     /// Of an attack that was open before this verdict, or begins in it.
     fn cover(self, key: Key) -> Cover {
         let open = || Cover {
@@ -136,7 +146,8 @@ impl Recorded<'_> {
         covers
     }
 
-    /// An attack that only silence holds open explains nothing after its flood was last heard.
+    /// An attack that only silence holds open explains nothing after its flood was last heard. An owner that has died
+    /// may have heard it, and reported the links, for as long as it counted as live.
     fn heard_cover(self, key: Key) -> Cover {
         let (cover, folds) = (self.cover(key), self.context.folds());
         let is_old = self.context.state.open().contains_key(&key) && cover.period.until == FOR_EVER;
@@ -154,7 +165,9 @@ impl Recorded<'_> {
             .iter()
             .map(|held| sure_last_sight(held, &senders))
             .fold(cover.period.from, UnixMs::max);
-        Cover { period: Period { until, ..cover.period }, calm: JOIN_WITHIN }
+        let active = state.runs.iter().filter(|held| held.run.is_active());
+        let unsure = active.map(|held| (senders.active_at(held) + LIVE_FOR).since(until));
+        Cover { period: Period { until, ..cover.period }, calm: unsure.fold(JOIN_WITHIN, Duration::max) }
     }
 }
 

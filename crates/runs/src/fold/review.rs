@@ -305,13 +305,10 @@ impl<'a> Review<'a> {
     /// Beside victims' floods, one on whole links waits for the victim that may explain it. So does late word of it,
     /// briefly: after an outage the victim's is as late, and may come second.
     fn may_begin(&mut self) -> bool {
-        let folds = self.recorded.context.folds();
-        let has_others =
-            || self.recorded.draft.open_count() > 0 || folds.victims().keys().any(Option::is_some);
         let is_late = !self.runs.iter().any(|held| self.senders.follows(held));
         if self.victim.is_some() {
             true
-        } else if has_others() {
+        } else if self.recorded.has_victims() {
             self.wait_for(EXPLAINED_WITHIN * if is_late { 2 } else { 1 })
         } else {
             self.runs.iter().any(|held| self.now.at <= held.run.confirmed_at + FRESH_FOR)

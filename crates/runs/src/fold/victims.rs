@@ -89,7 +89,7 @@ impl<'a> Victims<'a> {
         let before = self.context.folds().victims().get(&victim).map_or(&none, |state| state);
         self.room_bytes += holding_bytes(&news);
         let runs = self.merged(&before.runs, news);
-        let recorded = Recorded { context: self.context, draft: &self.draft };
+        let recorded = Recorded { context: self.context, draft: &self.draft, edits: &self.edits };
         let mut outcome = Review::decide(recorded, &self.senders, self.now, victim, &runs, &before.progress);
         let mut edit = edit_of(before, &runs, &outcome);
         let mut bytes = stored_bytes(victim, &edit, &outcome.events);

@@ -86,8 +86,7 @@ fn a_sudden_delay_is_no_correction_of_a_clock_that_was_ahead_by_as_much() {
 }
 
 #[test]
-#[should_panic(expected = "whole links")]
-fn known_bug_a_flood_whose_only_collector_misses_its_end_is_also_recorded_on_whole_links() {
+fn a_flood_whose_only_collector_misses_its_end_is_not_also_recorded_on_whole_links() {
     let scene =
         scene(60.0).with(forged(4e6, WARM..40.0)).fault(32.0..60.0, Fault::Lagging(Collectors(0..1), 0.8));
     let outcome = scene.fault(38.0..40.1, Fault::Wipe(Collectors(0..1))).run();

@@ -10,6 +10,7 @@ mod limits;
 mod maintenance;
 mod moves;
 mod onsets;
+mod outages;
 mod ramps;
 mod rates;
 mod restarts;

@@ -1,0 +1,37 @@
+//! No outage adds an attack to the record.
+
+use super::*;
+
+/// The flood also shows on whole links.
+fn flooded(until_s: f64) -> Scene {
+    Scene::new(until_s).sampling(0..8, 4096).checked_every(199).with(syn(3e6, WARM..40.0))
+}
+
+#[track_caller]
+fn assert_only_the_hosts_attack(outcome: &Outcome) {
+    assert_eq!(outcome.assert_victims([HOST]).history.attacks.len(), 1, "{outcome}");
+}
+
+#[test]
+fn servers_that_return_in_a_victims_flood_record_none_on_whole_links() {
+    let scene = flooded(38.0).fault(32.0..32.1, Fault::Kill(ALL_SENDERS));
+    let scene = scene.fault(29.0..35.0, Fault::Pause(Servers(0..1)));
+    assert_only_the_hosts_attack(&scene.fault(29.0..36.0, Fault::Pause(Servers(1..3))).run());
+}
+
+#[test]
+fn collectors_that_die_between_two_heartbeats_leave_no_attack_on_whole_links() {
+    for dies_s in [33.5, 34.5, 35.0] {
+        assert_only_the_hosts_attack(&flooded(50.0).fault(dies_s..45.0, Fault::Kill(ALL_SENDERS)).run());
+    }
+}
+
+#[test]
+fn a_server_with_an_empty_disk_keeps_no_collector_from_the_baselines_that_others_hold() {
+    for others_back_s in [70.5, 74.0] {
+        let scene = Scene::new(115.0).checked_every(199).with(gre_hub(HOST, 3e5).pulsed(65.0, 45.0));
+        let scene =
+            scene.fault(66.0..67.0, Fault::Wipe(Servers(0..1))).fault(66.0..71.0, Fault::Wipe(ALL_SENDERS));
+        scene.fault(70.0..others_back_s, Fault::Isolate(Servers(1..3))).run().assert_calm();
+    }
+}
