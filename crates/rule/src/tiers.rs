@@ -23,7 +23,8 @@ const STRANGER: f32 = 0.125;
 
 /// The log-likelihood ratio that a rise must reach. Calm traffic does that once in e^NATS windows, at the most.
 const NATS: f32 = 18.0;
-/// For a shape that calm traffic seldom has, so that far fewer windows get the chance.
+/// For a shape that calm traffic seldom has, so that far fewer windows get the chance. Handshakes are
+/// not among those, since every server has them all day.
 const RARE_NATS: f32 = 11.0;
 /// In deviations of sampling.
 const DOUBT: f32 = 2.0;
@@ -38,7 +39,7 @@ const FEWEST_CALLS: f32 = 500.0;
 /// A tunnel with five full packets in six has so many unexplained ones once in e^NATS tries.
 const BEYOND_A_TUNNEL: f32 = 192.0;
 /// And so has an upload that pushes once in 64 KB.
-const BEYOND_AN_UPLOAD: f32 = 1536.0;
+pub(crate) const BEYOND_AN_UPLOAD: f32 = 1536.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Demand {
@@ -81,13 +82,10 @@ impl Demand {
             doubt: if is_service(shape) { 2.0 * DOUBT } else { DOUBT },
             kin,
         };
-        let certain = |samples, sources, kin| Self {
-            is_certain: true,
-            nats: RARE_NATS,
-            ..likely(samples, sources, kin)
-        };
+        let certain = |samples, sources, kin| Self { is_certain: true, ..likely(samples, sources, kin) };
         // The floor of amplifiers' answers marks what is too small to matter, and keeps no service out.
-        let amplified = |kin| Self { stranger: STRANGER / 4.0, doubt: 0.0, ..certain(4.0, 4.0, kin) };
+        let amplified =
+            |kin| Self { nats: RARE_NATS, stranger: STRANGER / 4.0, doubt: 0.0, ..certain(4.0, 4.0, kin) };
         // It takes some 200 samples to see that a few thousand connections repeat.
         let connected =
             |samples, kin| Self { samples_if_small: 192.0, is_connected: true, ..likely(samples, 16.0, kin) };

@@ -18,7 +18,7 @@ pub const MEMORY_MS: Ms = 300_000;
 /// A router's baselines say something once this much of its time has been learned.
 const WARM_MS: Ms = 6400;
 /// A key with enough traffic to pass for a flood is picked within this long.
-const PICKING_MS: Ms = 5000;
+pub const PICKING_MS: Ms = 5000;
 /// For how many seconds back a key can ask how much of a router's time had been learned.
 const LEARNING_HISTORY: usize = 64;
 /// A packet counts in a router's load for about this long, which is enough to quiet the noise of sampling.

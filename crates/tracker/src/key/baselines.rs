@@ -92,10 +92,16 @@ impl Baselines {
     /// Whether they say what one router usually has. A cache tells of its past late, and a router may have been silent.
     #[inline]
     pub fn has_learned(&self, router: RouterIndex, routers: &Routers) -> bool {
-        let unlearned_ms = routers.learnable_since(self.learned_second, Some(router));
         routers[router].is_warm()
             && self.cold_routers.binary_search(&router).is_err()
-            && routers[router].exposure_since(self.watched_from) - unlearned_ms >= LEAST_LEARNED_MS
+            && self.learned_ms(router, routers) >= LEAST_LEARNED_MS
+    }
+
+    /// How much of one router's time they cover.
+    #[inline]
+    pub fn learned_ms(&self, router: RouterIndex, routers: &Routers) -> Ms {
+        let unlearned_ms = routers.learnable_since(self.learned_second, Some(router));
+        routers[router].exposure_since(self.watched_from) - unlearned_ms
     }
 
     /// The log has nothing from before now, and that time must not be learned as a lull.
@@ -122,6 +128,11 @@ impl Baselines {
             self.levels_mut().for_each(|level| level.pass_days(days as usize));
         }
     }
+}
+
+/// How far a mean of so much time may be short, in samples a second: as if it had missed two.
+pub fn doubt_per_s(exposure_ms: Ms) -> f32 {
+    2.0 / seconds(exposure_ms.max(LEAST_LEARNED_MS))
 }
 
 /// Whether any shape of the class is of one length.

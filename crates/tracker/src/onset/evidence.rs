@@ -8,6 +8,8 @@ use floodwatch_rule::trim::{excess, trimmed};
 
 use super::window::{RouterSamples, Window};
 use crate::intake::Entry;
+use crate::key::baselines::doubt_per_s;
+use crate::key::learning::YOUNG_MS;
 use crate::prefix::Prefix;
 
 /// Large DNS answers, fragments and handshakes can each be this share of a network's calm packets.
@@ -99,7 +101,7 @@ impl<'a> Evidence<'a> {
     /// For a part of a block. It expects no more than its own areas have.
     pub fn localized(mut self) -> Self {
         let Window { of: weighing, liars, .. } = *self.window;
-        let (key, doubt) = (weighing.key, weighing.doubt_per_s() * self.window.seconds());
+        let (key, doubt) = (weighing.key, self.doubt_per_s() * self.window.seconds());
         let drawn_on = Class::ALL.into_iter().filter(|&class| self.sieve.draws_on(class));
         let most_pps: f32 = drawn_on.map(|class| key.most_pps_in(self.victim, class, weighing.routers)).sum();
         let usual_packets = self.sum(liars, |router| router.expected * router.weight)
@@ -240,7 +242,7 @@ impl<'a> Evidence<'a> {
             weight_of(self.class()) / self.window.weight_of(self.class(), weighing.routers.typical_weight);
         self.shared_expected = finer
             * self.window.expected(expected_per_s + self.rare_share() * credit_per_s)
-            + weighing.doubt_per_s() * self.window.seconds();
+            + self.doubt_per_s() * self.window.seconds();
         let of_carpet = weighing.key.rise.naming.share_of_carpet(self.shape(), self.victim);
         let pps = of_carpet.map_or(0.0, |it| it.mean_pps(self.window));
         if pps > 0.0 && self.victim.is_host() {
@@ -250,6 +252,19 @@ impl<'a> Evidence<'a> {
         // The shared baseline of other traffic can only cancel other traffic that is there.
         let explained = trimmed(self.routers.iter().map(|router| router.explained.max(0.0)), liars);
         self.shared_credit = (finer * self.window.expected(credit_per_s)).min(explained);
+    }
+
+    /// How far the baselines may be short. The shape's own routers may have been silent for most of the key's history.
+    fn doubt_per_s(&self) -> f32 {
+        let Window { of: weighing, liars, .. } = *self.window;
+        let exposure_ms =
+            |it: &RouterEvidence| weighing.key.baselines.learned_ms(it.own.index, weighing.routers);
+        let is_young = |it: &RouterEvidence| it.samples > 0.0 && it.own.is_warm && exposure_ms(it) < YOUNG_MS;
+        if weighing.routers.senders.is_some() || !self.routers.iter().any(is_young) {
+            return weighing.doubt_per_s();
+        }
+        let doubted = self.sum(liars, |it| it.samples * doubt_per_s(exposure_ms(it)));
+        (doubted / self.sum(liars, |it| it.samples).max(1.0)).max(weighing.doubt_per_s())
     }
 
     fn is_cold(&self, router: &RouterEvidence) -> bool {

@@ -4,6 +4,7 @@
 //! [`trial`], and the first to pass becomes a [`finding`]. In a block, the shape's addresses first choose its names.
 
 mod anchor;
+mod bursts;
 pub mod evidence;
 pub mod finding;
 mod loud;
@@ -31,11 +32,11 @@ use crate::classes::ClassSet;
 use crate::group::Group;
 use crate::intake::Entry;
 use crate::key::Key;
-use crate::key::baselines::{LEAST_LEARNED_MS, RISE};
+use crate::key::baselines::{LEAST_LEARNED_MS, RISE, doubt_per_s};
 use crate::listings::Terms;
 use crate::prefix::Prefix;
 use crate::routers::{RouterIndex, Routers};
-use crate::time::{Ms, WINDOWS_MS, seconds};
+use crate::time::{Ms, WINDOWS_MS};
 
 /// A flood that needs a longer window than this is too thin for any deadline, so it is never waited for.
 const SUSPECT_WINDOW_MS: Ms = WINDOWS_MS[1];
@@ -134,7 +135,7 @@ impl Weighing<'_> {
     /// How far the baselines may be short. A key that was picked as the tracker started has the shorter history.
     fn doubt_per_s(&self) -> f32 {
         let exposure_ms = self.key.baselines.exposure_ms;
-        let own = if exposure_ms > 0 { 2.0 / seconds(exposure_ms).max(2.0) } else { 0.0 };
+        let own = if exposure_ms > 0 { doubt_per_s(exposure_ms) } else { 0.0 };
         self.routers.doubt_per_s().max(own)
     }
 

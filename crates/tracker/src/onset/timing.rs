@@ -22,6 +22,9 @@ pub const THIN_SAMPLES: usize = 64;
 const SPARSE_SAMPLES: f32 = 6.0;
 /// This share of a flood's samples may be a trickle before or after it.
 const TRICKLE_SHARE: f32 = 1.0 / 32.0;
+/// Before its last few milliseconds, a flood has at least this part of the samples that an even rate would give.
+const LEAST_OF_EVEN_SHARE: f32 = 1.0 / 8.0;
+const BUNCH_MS: Ms = BURST_MS * 3 / 4;
 
 /// Ages behind the end of the window.
 #[derive(Clone, Copy, Debug)]
@@ -113,10 +116,11 @@ impl Timing {
     /// Whether all but a trickle of its samples came in well under a burst's time. Chance can give a few routers more
     /// of a trickle than their share, and that then passes for the start.
     pub fn is_bunched(&self, evidence: &Evidence, loudest: usize) -> bool {
-        let from = evidence.window.of.now - self.latest_ms - BURST_MS * 3 / 4;
+        let from = evidence.window.of.now - self.latest_ms - BUNCH_MS;
         let calm = by_chance(evidence.expected(loudest)).floor();
+        let even_share = 1.0 - BUNCH_MS as f32 / (self.first_ms - self.latest_ms).max(BURST_MS) as f32;
         evidence.count(loudest, |entry| entry.at < from) - calm
-            < TRICKLE_SHARE * evidence.sum(loudest, |router| router.samples)
+            < LEAST_OF_EVEN_SHARE * even_share * evidence.sum(loudest, |router| router.samples)
     }
 
     pub fn is_one_burst(&self) -> bool {

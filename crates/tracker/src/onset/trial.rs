@@ -4,7 +4,7 @@
 
 use floodwatch_model::attack::Vector;
 use floodwatch_model::shape::Size;
-use floodwatch_rule::poisson::difference_nats;
+use floodwatch_rule::poisson::{difference_nats, sure_share};
 use floodwatch_rule::sources::Traffic;
 use floodwatch_rule::tiers::{self, Demand};
 
@@ -83,22 +83,23 @@ impl Evidence<'_> {
             Some(ramp) => multiple_of(ramp.rate(self, trust.loudest), limit) * ramp.counted_share(),
             None => multiple * timing.counted_share(),
         };
-        let shortfall = f32::max(needed / counted, samples_needed / self.unexplained(trust, demand)) - 1.0;
+        let unexplained = self.unexplained(trust, demand);
+        let shortfall = f32::max(needed / counted, samples_needed / unexplained) - 1.0;
         if shortfall > 0.0 {
             return Verdict::Short(shortfall);
         }
         let may_be_luck =
             self.window.length_ms < LONGEST_WINDOW_MS && counted < (SURE_DEVIATIONS * noise).exp();
-        if may_be_luck && self.is_standing(trust.loudest) {
+        if may_be_luck && self.is_standing(trust.loudest) || self.is_tail_of_a_burst(timing, trust.loudest) {
             return Verdict::NoFlood;
         }
 
         let is_to_host = self.victim.is_host();
         let could_be_upload = is_to_host && tiers::vector(shape) == Vector::Ack;
         let lone_connections = if could_be_upload { self.lone_connections(trust.loudest) } else { 0.0 };
-        let ceilings = ceilings / (1.0 + SURE_DEVIATIONS * noise);
+        let ceilings = ceilings * sure_share(noise, SURE_DEVIATIONS);
         let sources_needed =
-            Traffic { shape, is_to_host, ceilings, lone_connections }.sources_needed(*demand);
+            Traffic { shape, is_to_host, ceilings, lone_connections, unexplained }.sources_needed(*demand);
         match sources_needed == 0.0 || self.sources(trust.loudest) >= sources_needed {
             true => Verdict::Flood(timing),
             false => Verdict::NoFlood,

@@ -11,7 +11,7 @@ use crate::classes::ClassSet;
 use crate::group::Group;
 use crate::intake::Entry;
 use crate::key::baselines::Row;
-use crate::routers::{Router, RouterIndex};
+use crate::routers::{PICKING_MS, Router, RouterIndex};
 use crate::sampling::{Breadth, SamplingPolicy, floor_seconds};
 use crate::time::{Ms, WINDOWS_MS, seconds};
 
@@ -167,9 +167,12 @@ impl<'a> Weighing<'a> {
         let matters = |own: &RouterSamples| !own.entries.is_empty() || self.is_warm() && !own.rows.is_empty();
         let mut routers: Vec<_> =
             std::iter::from_fn(next).filter(|own| matters(own) && group.counts(own.router)).collect();
-        routers
-            .iter_mut()
-            .for_each(|own| own.is_warm = self.key.baselines.has_learned(own.index, self.routers));
+        for own in &mut routers {
+            // A router's first seconds leave no row if the key was picked only after them.
+            own.is_warm = self.key.baselines.has_learned(own.index, self.routers)
+                && (!own.rows.is_empty()
+                    || self.key.baselines.learned_ms(own.index, self.routers) >= PICKING_MS);
+        }
         Window {
             of: self,
             group,

@@ -74,6 +74,14 @@ fn a_few_coarse_samples_do_not_excuse_one_source_from_being_many() {
 }
 
 #[test]
+fn four_samples_in_a_row_do_not_put_one_flow_above_the_ceiling() {
+    // Its sender has drawn a reflector's port.
+    let flow = |case| traffic(&host(case), 1.0, &[(1.5e5, udp(Is(3389), Is(27_015), [1480; 2]))]);
+    let flows = (0..50).map(|case| flow(case).coarser(128).through([case % 8]).during(60.0..90.0));
+    scene(90.0).tolerating(0).with_all(flows).run().assert_victims([]);
+}
+
+#[test]
 fn a_standing_service_does_not_rise_when_its_router_drowns() {
     let hub = |case| traffic(&host(case), 200.0, &[(1e5, bare(GRE, [582; 2]))]).through([case % 8]);
     let hubs =

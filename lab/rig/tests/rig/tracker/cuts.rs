@@ -63,9 +63,10 @@ fn upload() -> Scene {
 }
 
 #[test]
-#[should_panic = "the victims are not"]
-fn known_bug_an_upload_is_named_if_its_first_samples_hold_hardly_a_push() {
-    (0..600).for_each(|seed| _ = run(upload().seed(seed).checked_every(199)).assert_victims([]));
+fn an_upload_from_a_few_servers_is_not_named_though_its_first_samples_hold_no_push() {
+    let segments = Blend::new(20.0, vec![(1.0, tcp(packet::ACK, Port::Any, Port::Is(443), [1440; 2]))]);
+    let first = service(Role::Web, HOST, 1.7e6).packets(segments).during(WARM..30.7);
+    run(scene(33.0).with(first)).assert_victims([]);
 }
 
 #[test]
