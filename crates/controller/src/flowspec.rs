@@ -83,7 +83,6 @@ fn udp_fragments() -> Match {
 #[cfg(test)]
 mod tests {
     use Vector::*;
-    use floodwatch_model::headers::Header;
     use floodwatch_model::sample::Sample;
     use floodwatch_model::shape::Class;
 
@@ -94,8 +93,35 @@ mod tests {
         (matches.iter().map(ToString::to_string).collect(), missed)
     }
 
+    /// What a router makes of a fixed rule. It shares no code with [`Match::matches`], so no mistake can be in both.
     fn matches(rule: &Match, packet: &Sample) -> bool {
-        rule.matches(&Header { length: packet.length - 14, ..Header::of(packet, Default::default()) })
+        assert_eq!((rule.destination_port, rule.shorter_than), (None, None));
+        let has = |flags: u8| packet.flags & flags == flags;
+        let is_later = has(Sample::FRAGMENT) && packet.source_port == 0;
+        let flags = |flags| match flags {
+            TcpFlags::Syn => has(Sample::SYN) && !has(Sample::ACK),
+            TcpFlags::SynAck => has(Sample::SYN | Sample::ACK),
+            TcpFlags::Ack => has(Sample::ACK) && !has(Sample::SYN) && !has(Sample::RST),
+            TcpFlags::Rst => has(Sample::RST),
+            TcpFlags::Odd => {
+                let with_syn = [Sample::PSH, Sample::FIN, Sample::RST].map(|other| Sample::SYN | other);
+                with_syn.into_iter().any(has) || has(Sample::PSH | Sample::RST)
+            }
+            TcpFlags::Only(_) => unreachable!("only mined rules test for exact flags"),
+        };
+        let number = |protocol| match protocol {
+            Protocol::Tcp => 6,
+            Protocol::Udp => 17,
+            Protocol::Icmp => 1,
+            Protocol::Gre => 47,
+            Protocol::Other(number) => number,
+        };
+        rule.protocol.is_none_or(|own| number(own) == packet.protocol)
+            && (!rule.fragment || is_later)
+            && (!rule.first_fragment || (has(Sample::FRAGMENT) && !is_later))
+            && rule.source_port.is_none_or(|ports| (ports.first..=ports.last).contains(&packet.source_port))
+            && rule.longer_than.is_none_or(|bytes| packet.length - 14 > bytes)
+            && rule.tcp_flags.is_none_or(flags)
     }
 
     /// With the vector that a flood of each is given.

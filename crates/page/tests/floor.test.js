@@ -139,5 +139,14 @@ test("a flood is acknowledged, confirmed, released and looked up afterwards", { 
   await site.restartServer(0, "charts.jsonl");
   for (const page of [desk, phone]) await page.evaluate((link) => (location.hash = link), link);
   for (const page of [desk, phone]) await page.getByRole("img", { name: /Bits a second/ }).waitFor();
+
+  // It would soon copy a lost file from its peers, so it is only made to answer as if it had none. The proxy leads to no other.
+  const chartless = { from_ms: 0, step_ms: 1000, pps: [], bps: [], reported_pps: [], reported_bps: [], entrances: [] };
+  for (const [page, server] of [[desk, site.direct], [phone, site.proxied]]) {
+    await page.route(`${server}v1/attacks/*/sizes`, (route) => route.fulfill({ json: chartless }));
+    await page.reload();
+  }
+  await desk.getByRole("img", { name: /Bits a second/ }).waitFor();
+  await shows(phone, "#view", /Peak.*No server in reach holds this attack's chart/);
   assert.deepEqual([errors, await phone.locator("main img, main b b").count()], [[], 0]);
 });
