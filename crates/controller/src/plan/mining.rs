@@ -33,11 +33,7 @@ impl Plan {
         let reads = self.mining.start_reads(self.effects.now.mono);
         let job = |(victim, maturity)| {
             let attacks = || self.mined_attacks(victim).map(|(_, attack)| attack);
-            let rules = attacks()
-                .map(|own| &own.mining.rules)
-                .max_by_key(|own| own.len())
-                .cloned()
-                .unwrap_or_default();
+            let rules = self.mined_rules(victim).to_vec();
             let orders =
                 self.planner.orders().overlapping(victim).filter(|own| own.kind == OrderKind::Filter);
             let ordered = orders.filter_map(|own| Some((own.prefix?, own.rule?.filter)));
@@ -68,6 +64,8 @@ impl Plan {
     }
 
     pub fn on_mined(&mut self, job: &Job, finding: Option<Finding>) {
+        // It would undo the rules that a start has taken over meanwhile.
+        let finding = finding.filter(|_| self.mined_rules(job.victim) == job.rules);
         let (shortfall, rules) = finding.map(|own| (own.shortfall, own.rules)).unzip();
         let rules = rules.unwrap_or_default();
         let Some(lasting) =
@@ -104,6 +102,11 @@ impl Plan {
                 });
             }
         }
+    }
+
+    fn mined_rules(&self, net: IpNet) -> &[Match] {
+        let each = self.mined_attacks(net).map(|(_, attack)| &attack.mining.rules[..]);
+        each.max_by_key(|rules| rules.len()).unwrap_or_default()
     }
 
     fn mined_attacks(&self, net: IpNet) -> impl Iterator<Item = (&Victim, &AttackState)> {

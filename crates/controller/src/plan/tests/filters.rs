@@ -29,8 +29,8 @@ fn begin(rig: &mut Rig, victim: &str) -> AttackId {
     rig.begin_with("r0", victim, |began| began.vectors = vec![Vector::Snmp, Vector::Ssdp, Vector::Ack])
 }
 
-/// For so long, each of some routers shows its flood. One of them may lie.
-fn show(rig: &mut Rig, floods: &[Flood], ms: u32) {
+/// Each of some routers shows its flood. One of them may lie.
+fn headers_of(floods: &[Flood]) -> AttackHeaders {
     let router = |(&(protocol, source_port), vantage)| {
         let like = Sample {
             destination: Sample::ipv4(0x0a00_0107),
@@ -43,7 +43,11 @@ fn show(rig: &mut Rig, floods: &[Flood], ms: u32) {
         let recent = vec![Header::of(&sample, Default::default()); 100];
         RouterHeaders { vantage: VantageId(vantage), recent, recent_pps: 1e6, ..RouterHeaders::default() }
     };
-    let headers = AttackHeaders { liars: 1, routers: floods.iter().zip(1..).map(router).collect() };
+    AttackHeaders { liars: 1, routers: floods.iter().zip(1..).map(router).collect() }
+}
+
+fn show(rig: &mut Rig, floods: &[Flood], ms: u32) {
+    let headers = headers_of(floods);
     for _ in 0..ms / 100 {
         for job in rig.plan.start_mining() {
             rig.plan.on_mined(&job, job.find(vec![headers.clone()]));
@@ -167,6 +171,22 @@ fn a_mined_rule_outlasts_a_restart_even_if_the_folder_is_lost_and_the_flood_hidd
         rig.wait(11);
         rig.has(&[]);
     }
+}
+
+#[test]
+fn a_job_from_before_the_last_report_was_read_undoes_none_of_its_rules() {
+    let mut rig = Rig::new(ADAPTIVE);
+    begin(&mut rig, "10.0.1.7");
+    show(&mut rig, &[SNMP; 3], 100);
+    rig.saved = Default::default();
+    rig.restart_without_cluster();
+    rig.list_open_attacks();
+    rig.flush();
+    let job = rig.plan.start_mining().remove(0);
+    rig.settle();
+    rig.plan.on_mined(&job, job.find(vec![headers_of(&[SSDP; 3])]));
+    show(&mut rig, &[SSDP; 3], 1_000);
+    rig.has(&[SNMP_RULE, SSDP_RULE]);
 }
 
 #[test]
