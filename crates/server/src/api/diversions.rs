@@ -62,7 +62,12 @@ pub async fn list(
     let heard = api.controllers.heard.lock().clone();
     let file = match &attack {
         Some(attack) if attack.ended_ms.is_some() => api.telemetry.attack_file(&api.peers, attack).await,
-        _ => Default::default(),
+        // An operator is waiting, so no peer is asked.
+        Some(open) => {
+            let open = open.clone();
+            api.telemetry.with_disk(move |archive| archive.attack(open.began_ms, &open.id)).await
+        }
+        None => Default::default(),
     };
     api.compute(move || Json(with_forgotten(filled(page, heard, attack, past), &file)).into_response()).await
 }

@@ -29,6 +29,7 @@ type Sent = BTreeMap<IpNet, Vec<Arc<Diversion>>>;
 
 pub async fn keep_filing(api: Arc<Api>) {
     let (mut waiting, mut heads, mut withdrawn_until) = (VecDeque::new(), HashMap::new(), HashMap::new());
+    let mut of_former_runs = Vec::new();
     loop {
         sleep(FILE_EVERY).await;
         let Some(feed) =
@@ -36,6 +37,14 @@ pub async fn keep_filing(api: Arc<Api>) {
         else {
             continue;
         };
+        if waiting.is_empty() {
+            of_former_runs.clear();
+        }
+        for list in api.controllers.heard.lock().values_mut().filter_map(|it| it.unfiled.take()) {
+            let unended = list.rows().map(|row| &row.diversion).filter(|row| row.withdrawn_ms.is_none());
+            waiting.extend(unended.flat_map(|row| row.attacks.clone()));
+            of_former_runs.push(list);
+        }
         for region in feed.statuses().regions.iter().map(|status| status.region.clone()) {
             let head = feed.head(&region);
             let after = heads.entry(region.clone()).or_insert(head);
@@ -48,9 +57,11 @@ pub async fn keep_filing(api: Arc<Api>) {
             note_withdrawals(list, withdrawn_until.entry(name.clone()).or_default(), &mut waiting);
         }
         waiting.truncate(MOST_WAITING);
+        let lists =
+            Vec::from_iter(of_former_runs.iter().cloned().chain(lists.into_iter().map(|(_, list)| list)));
         if !waiting.is_empty()
             && let Ok(open) = api.open_attacks(None).await
-            && let Ok(sent) = api.compute(move || Arc::new(sent(lists.iter().map(|(_, list)| &**list)))).await
+            && let Ok(sent) = api.compute(move || Arc::new(sent(lists.iter().map(Arc::as_ref)))).await
         {
             for id in Vec::from_iter(waiting.drain(..waiting.len().min(FILED_AT_ONCE))) {
                 if let Ok(attack) = api.attack(&open, &id).await {
