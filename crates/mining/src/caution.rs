@@ -47,8 +47,9 @@ impl Caution {
             [0, overruled].map(|more| without_largest(counts.clone(), evidence.liars + more));
         // Each overruled router may be honest, and have had one true sight. One more is left to chance.
         let allowance = (MOST_CALM_MATCHED - (overruled + 1) as f64 / honest).max(0.0);
-        let is_known =
-            heard >= SAMPLES_FOR_ONE_SIGHT && honest >= SAMPLES_FOR_ONE_SIGHT * (overruled + 2) as f64;
+        // Those that are overruled are chosen for having the sights, so any few routers could have had them all.
+        let sights = if overruled == 0 { 2 } else { overruled + 5 };
+        let is_known = heard >= SAMPLES_FOR_ONE_SIGHT && honest >= SAMPLES_FOR_ONE_SIGHT * sights as f64;
         is_known.then_some(Self { spares_ordinary: false, allowance, overruled })
     }
 
