@@ -2,6 +2,7 @@
 
 mod administration;
 mod customers;
+mod expected;
 mod fleet;
 mod folders;
 mod likeness;

@@ -161,6 +161,10 @@ pub struct OrderPage {
     /// The cluster's time, by which they stand.
     #[serde(default)]
     pub now_ms: Option<UnixMs>,
+    /// With `all=true`: every attack that has been dismissed, however long ago.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub dismissed: Vec<AttackId>,
 }
 
 /// A ledger counts its orders. A hub makes an order's id from its date in milliseconds, which no count reaches.
@@ -176,7 +180,7 @@ impl OrderPage {
         let newest: BTreeMap<_, _> = routes.map(|order| (order.prefix, order.id)).collect();
         let is_on_top = |order: &Order| !is_route(order) || newest.get(&order.prefix) == Some(&order.id);
         let (orders, replaced) = standing.into_iter().partition(is_on_top);
-        Self { orders, replaced, now_ms: Some(now) }
+        Self { orders, replaced, now_ms: Some(now), dismissed: Vec::new() }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Operators' orders, and which of them still stand.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::flowspec::{Match, Rule};
@@ -49,6 +50,9 @@ pub struct Orders {
     /// The last tries that found no room, by nonce and date. A copy that is proposed later must not find some.
     #[serde(skip)]
     refused: VecDeque<([u8; 16], UnixMs)>,
+    /// Every attack that has been marked as false. It stays so when its order is no longer kept.
+    #[serde(skip)]
+    pub(crate) dismissed: Arc<BTreeSet<AttackId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +101,9 @@ impl Orders {
                 _ if given.ends(&kept.given) => kept.ended_by = Some(self.count),
                 _ => given.piece_of(&kept.given).into_iter().for_each(|piece| kept.marks.release(piece)),
             }
+        }
+        if given.kind == Dismiss {
+            Arc::make_mut(&mut self.dismissed).extend(given.attack.clone());
         }
         self.push(given);
         self.make_room(is_open);
@@ -211,19 +218,22 @@ impl Orders {
 
     /// Oldest first, and by the log alone.
     pub fn expected(&self) -> Vec<Expected> {
-        let expected = |Kept { id, given, .. }: &Kept| {
-            Some(Expected {
-                order: *id,
-                prefix: given.prefix?,
-                filter: given.filter()?,
-                until: given.until(),
-            })
+        self.kept.iter().filter(|kept| kept.is_unended()).filter_map(Kept::to_expected).collect()
+    }
+
+    /// Each expectation that is kept and bears on `net`, with when it was given. One that was replaced lasted until then.
+    pub fn expectations_on(&self, net: IpNet) -> Vec<(UnixMs, Expected)> {
+        let given_at = |id| Some(self.kept[self.kept.binary_search_by_key(&id, |it| it.id).ok()?].given.at);
+        let dated = |kept: &Kept| {
+            let own = kept.to_expected().filter(|it| it.prefix.contains(&net) || net.contains(&it.prefix))?;
+            let until = kept.ended_by.and_then(given_at).map_or(own.until, |ended| ended.min(own.until));
+            Some((kept.given.at, Expected { until, ..own }))
         };
-        self.kept
-            .iter()
-            .filter(|kept| kept.given.kind == Expect && kept.is_unended())
-            .filter_map(expected)
-            .collect()
+        self.kept.iter().filter_map(dated).collect()
+    }
+
+    pub fn dismissed(&self) -> impl Iterator<Item = AttackId> {
+        self.dismissed.iter().cloned()
     }
 
     /// Those that have neither expired nor been ended.
@@ -305,6 +315,16 @@ impl Kept {
 
     fn binds(&self, now: UnixMs, is_open: impl Fn(&AttackId) -> bool) -> bool {
         self.stands(now) && self.is_current(is_open)
+    }
+
+    fn to_expected(&self) -> Option<Expected> {
+        let given = Some(&self.given).filter(|given| given.kind == Expect)?;
+        Some(Expected {
+            order: self.id,
+            prefix: given.prefix?,
+            filter: given.filter()?,
+            until: given.until(),
+        })
     }
 
     fn to_order(&self) -> Order {

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_model::attack::AttackId;
+use floodwatch_model::flowspec::Rule;
 use floodwatch_model::mitigation::{
-    ControllerStatus, Diversion, DiversionPage, Order, OutputStatus, is_controller_name,
+    ControllerStatus, Diversion, DiversionPage, Order, OrderKind, OutputStatus, is_controller_name,
 };
 use floodwatch_model::names::list;
 use floodwatch_model::time::UnixMs;
@@ -92,6 +93,10 @@ pub(super) fn orders(orders: &[Order]) -> String {
     let row = |order: &Order| {
         let subject = order.attack.as_ref().map(ToString::to_string).or(order.prefix.map(|p| p.to_string()));
         let missed = (!order.missed.is_empty()).then(|| format!("NOT IN ZONE {}", list(&order.missed)));
+        let words = |rule: Rule| match order.kind {
+            OrderKind::Expect => rule.filter.to_string(),
+            _ => rule.to_string(),
+        };
         [
             order.id.to_string(),
             word(&order.kind),
@@ -99,10 +104,8 @@ pub(super) fn orders(orders: &[Order]) -> String {
             order.by.to_string(),
             time(Some(order.given_ms)),
             order.ended_by.map_or_else(|| time(order.expires_ms), |id| format!("order {id}")),
-            Vec::from_iter(
-                missed.into_iter().chain(order.rule.map(|rule| rule.to_string())).chain(order.note.clone()),
-            )
-            .join("; "),
+            Vec::from_iter(missed.into_iter().chain(order.rule.map(words)).chain(order.note.clone()))
+                .join("; "),
         ]
     };
     columns(["ORDER", "KIND", "FOR", "BY", "GIVEN", "UNTIL", "NOTE"], orders.iter().map(row))

@@ -44,6 +44,10 @@ impl State {
         Self(collector.save(clock::now().mono))
     }
 
+    pub(super) fn age(&self) -> Duration {
+        clock::now().wall.since(self.0.at)
+    }
+
     pub(super) fn templates(&self) -> &[(VantageId, Vec<u8>)] {
         &self.0.templates
     }

@@ -108,10 +108,7 @@ impl Collector {
     /// Call it before any traffic.
     pub fn restore(&self, now: Mono, saved: &Saved) {
         self.offer(now, &saved.baselines);
-        self.cells
-            .iter()
-            .flat_map(|cell| &cell.decodings)
-            .for_each(|it| it.lock().harvest.expected.edit(|all| all.clone_from(&saved.expected)));
+        self.set_expected(&saved.expected);
         if self.clock.date(now).since(saved.at) <= Baseline::SHELF_LIFE {
             self.restore_templates(&saved.templates);
         }

@@ -10,7 +10,6 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::RngCore;
 
 use super::decoding::Decoding;
-use super::expected::Expectations;
 use super::feeds::Feeds;
 use super::region::{Region, carriers};
 use super::weigher::{Notice, Weigher};
@@ -112,7 +111,10 @@ impl Collector {
         next: &CellPlan,
         former: &mut [TrackedCell],
     ) -> TrackedCell {
-        let (seed, mut expected) = (self.rng.next_u64(), Expectations::default());
+        let seed = self.rng.next_u64();
+        // A new cell goes by what another has been told.
+        let mut expected =
+            former.first().map(|it| it.free_decoding().harvest.expected.clone()).unwrap_or_default();
         let mut feeds = Feeds::new(plan, next, seed);
         let mut weigher = Weigher::new(self.ids.clone(), self.clock, self.rng.next_u64());
         let mut channel = Channel::new(plan.key.clone(), next.tag, feeds.links.spare_per_s);

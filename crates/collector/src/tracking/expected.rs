@@ -46,9 +46,7 @@ impl Expectations {
             let place = self.addresses.partition_point(|own| *own.end() < sample.destination);
             self.addresses.get(place).is_some_and(|own| own.contains(&sample.destination)) && {
                 let header = Header::of(sample, UnixMs::default());
-                self.all
-                    .iter()
-                    .any(|own| own.prefix.contains(&header.destination) && own.filter.matches(&header))
+                self.all.iter().any(|own| own.matches(&header))
             }
         };
         if !delivery.samples.iter().any(is_expected) {

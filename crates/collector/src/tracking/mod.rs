@@ -33,6 +33,7 @@ use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{Incarnation, OwnerClock, RunIds};
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::wire::expected::Expected;
 use floodwatch_model::wire::note::Note;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_model::wire::{DropReason, Envelope, Kind};
@@ -127,6 +128,12 @@ impl Collector {
             .meter
             .iter_mut()
             .for_each(|meter| meter.on_blind());
+    }
+
+    /// Replaces all that it knows of the traffic that operators expect.
+    pub fn set_expected(&self, expected: &[Expected]) {
+        let decodings = self.cells.iter().flat_map(|cell| &cell.decodings);
+        decodings.for_each(|it| it.lock().harvest.expected.edit(|all| *all = expected.into()));
     }
 
     /// Takes a judge's note, or a server's receipt. It waits for no weighing.

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use floodwatch_config::MAX_ZONES;
+use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::Order;
 use floodwatch_model::time::UnixMs;
 use floodwatch_node::StandingOrders;
@@ -59,6 +60,7 @@ pub struct OrderBook {
     ids: HashMap<(usize, u64), u64>,
     /// For the streams.
     pub standing: Arc<StandingOrders>,
+    pub dismissed: Vec<AttackId>,
 }
 
 impl OrderBook {
@@ -78,7 +80,8 @@ impl OrderBook {
         let all: BTreeMap<_, _> = joined.collect();
         let standing = all.values().filter(|(_, stands)| *stands).map(|(order, _)| order.clone()).collect();
         let changes = zones.iter().map(|zone| zone.orders.changes()).sum();
-        Self { all, ids, standing: StandingOrders::new(changes, standing).into() }
+        let dismissed = zones.iter().flat_map(|zone| zone.orders.source.dismissed()).collect();
+        Self { all, ids, standing: StandingOrders::new(changes, standing).into(), dismissed }
     }
 
     /// Oldest first.

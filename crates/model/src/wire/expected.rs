@@ -4,6 +4,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::flowspec::{Match, as_json};
+use crate::headers::Header;
 use crate::time::UnixMs;
 
 /// So many can stand. Four notes a second tell of all in 8 s.
@@ -18,6 +19,12 @@ pub struct Expected {
     #[serde(with = "as_json")]
     pub filter: Match,
     pub until: UnixMs,
+}
+
+impl Expected {
+    pub fn matches(&self, header: &Header) -> bool {
+        self.prefix.contains(&header.destination) && self.filter.matches(header)
+    }
 }
 
 /// The first of those that stand, from one order on.

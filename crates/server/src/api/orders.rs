@@ -52,7 +52,7 @@ pub async fn list(
     let page = api.call(move |node, now| match all {
         true => {
             let (orders, now_ms) = (node.orders().all().collect(), Some(node.time(now).best));
-            OrderPage { orders, replaced: Vec::new(), now_ms }
+            OrderPage { orders, replaced: Vec::new(), now_ms, dismissed: node.orders().dismissed().collect() }
         }
         false => node.order_page(now),
     });

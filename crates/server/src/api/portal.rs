@@ -16,7 +16,7 @@ use axum::{Json, Router};
 use floodwatch_config::Role;
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::customer::Mitigation;
-use floodwatch_model::mitigation::{DiversionPage, OrderKind};
+use floodwatch_model::mitigation::DiversionPage;
 use ipnet::IpNet;
 use serde_json::{Value, json};
 use tower::ServiceExt;
@@ -216,10 +216,8 @@ impl Visit {
         parameters
             .extend([("customer".into(), self.customer.clone()), ("limit".into(), (limit + 1).to_string())]);
         let (mut attacks, mut answer) = (Vec::new(), json!({"customer": self.customer, "cursor": ""}));
-        // A dismissal expires, but its attack stays false.
-        let (orders, dismiss) = (self.read("orders?all=true").await?, json!(OrderKind::Dismiss));
-        let dismissals = orders["orders"].as_array().into_iter().flatten().filter(|it| it["kind"] == dismiss);
-        let dismissed: HashSet<_> = dismissals.map(|order| &order["attack"]).collect();
+        let orders = self.read("orders?all=true").await?;
+        let dismissed: HashSet<_> = orders["dismissed"].as_array().into_iter().flatten().collect();
         let is_listed = |it: &&Value| it["customer"] == *self.customer && !dismissed.contains(&it["id"]);
         while attacks.len() <= limit {
             let page = self.read(&with_query("attacks", &parameters)).await?;

@@ -30,6 +30,7 @@ use floodwatch_model::wire::expected::Expected;
 use floodwatch_model::wire::note::Relearn;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_node::HeldBatches;
+use floodwatch_tables::Blob;
 use floodwatch_udp::{Port, Rhythm};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
@@ -132,6 +133,7 @@ impl Ingest {
 
     pub fn set_expected(&self, expected: &[Expected]) {
         self.0.orders.lock().push(Order::Expected(expected.into()));
+        *self.0.parts.expected.lock() = expected.first().map(|_| Blob::encode(&expected));
     }
 
     pub fn set_maintenance(&self, out: BTreeSet<VantageId>) {
