@@ -11,6 +11,8 @@
 //! A stopped server's backup ends with the slot that it voted for, if any. That may have been shown, or never chosen,
 //! so it is marked, has no lines of verdicts, and counts only for a recovery.
 
+mod migration;
+
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Read, Seek, Write};
 use std::path::Path;
@@ -18,13 +20,13 @@ use std::path::Path;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use floodwatch_config::{Configuration, Parcel};
 use floodwatch_ledger::{Gap, LedgerId, Link, Slot, Stored};
-use floodwatch_migrate::ledger::{OldLedger, Order, read_backup};
 use floodwatch_model::names::ClusterName;
 use floodwatch_model::verdict::Verdict;
-use floodwatch_record::{Entry, State};
+use floodwatch_record::State;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::migration::back_up_old_ledger;
 use crate::archive::Reading;
 use crate::error::{Result, StoreError};
 use crate::folder::encode;
@@ -192,15 +194,6 @@ impl Store {
     }
 }
 
-/// Returns how many verdicts it wrote.
-pub fn back_up_old_ledger(old: &OldLedger, out: impl Write) -> Result<u64> {
-    let cluster = old.summary().owner.cluster.clone();
-    let header = Header { floodwatch_backup: 1, cluster, ledger: None, holes: Vec::new(), checkpoint: None };
-    let mut writer = Writer::new(out, &header)?;
-    old.verdicts().try_for_each(|verdict| writer.put(&verdict?))?;
-    writer.finish().map(|()| old.summary().heads().map(|head| head.seq).sum())
-}
-
 /// A backup file whose checksum is right.
 pub struct Backup {
     reader: BufReader<File>,
@@ -292,11 +285,6 @@ impl Backup {
     /// Each region's are in order.
     pub fn verdicts(&mut self) -> Result<impl Iterator<Item = Result<Verdict>>> {
         Ok(self.lines(None)?.map(|line| parse(&line?, "a line is not a verdict")))
-    }
-
-    /// Of a backup that has no slots.
-    pub(crate) fn entries(&self, order: Order) -> Result<impl Iterator<Item = Result<Entry>>> {
-        Ok(read_backup(self.reader.get_ref(), self.lines as usize, order)?.map(|entry| Ok(entry?)))
     }
 
     /// One chain from the first slot, broken only by the holes. Each comes with whether it is known to be chosen.
