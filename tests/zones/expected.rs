@@ -11,6 +11,7 @@ fn expected_traffic_is_no_attack_at_an_empty_collector_and_no_calm_traffic_after
     (1..=32).for_each(|host| _ = fleet.insist(&expect(host, "1h")));
     [1, 9, 17, 25].into_iter().for_each(|host| fleet.flood("ams", &format!("203.0.113.{host}")));
     fleet.kill("eu-collector");
+    fleet.until_reading(EU, "unknown unknown");
     std::fs::remove_file(fleet.path("6343.state")).unwrap();
     fleet.start_collector("eu", 6343);
     wait_for("the reason", || {

@@ -119,7 +119,6 @@ impl Driver {
                 return error;
             }
             asked.drain(..).for_each(|request| self.serve(request));
-            self.node.take_expected().into_iter().for_each(|expected| self.ingest.set_expected(expected));
             // The clock is read for each action, so that a pause in between cannot stretch a lease.
             while let Some(action) = self.node.poll(self.clock.now()) {
                 self.act(action);
@@ -227,6 +226,8 @@ impl Driver {
         self.metrics.recorder_busy_seconds.set(busy_for.as_secs_f64());
         self.metrics.recorder_dropped.inc_by(dropped_items - self.metrics.recorder_dropped.get());
         self.disk.store().on_lost(self.node.lost_slots());
+        // First, since senders believe the list of a server that has a quorum.
+        self.node.take_expected().into_iter().for_each(|expected| self.ingest.set_expected(expected));
         self.ingest.set_cut_off(!feed.is_confirmed());
         self.ingest.confirm_revision(feed.is_confirmed().then(|| feed.config_version()));
         self.pulse.beat(trouble(&feed));

@@ -33,6 +33,6 @@ pub(super) async fn fetch(shared: &Shared, state_age: Option<Duration>) {
     let mut lists = answers.filter_map(|answer| std::future::ready(answer.ok()));
     let wait = state_age.map_or(LONGEST_WAIT, |age| LONGEST_WAIT.min(age / WAIT_PER_ABSENCE));
     if let Ok(Some(expected)) = timeout(wait, lists.next()).await {
-        shared.cells().collector.set_expected(&expected);
+        shared.set_expected(expected);
     }
 }

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use floodwatch_migrate::baselines as migrate;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
+use floodwatch_model::wire::expected::Expected;
 use tracing::error;
 
 use super::clock;
@@ -25,7 +26,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// That is 17 GB a day.
 const WRITTEN_BYTES_PER_S: f64 = 200_000.0;
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct State(Saved);
 
 /// Until the next save. A large file is written less often, except while its baselines are young and change quickly.
@@ -46,6 +47,10 @@ impl State {
 
     pub(super) fn age(&self) -> Duration {
         clock::now().wall.since(self.0.at)
+    }
+
+    pub(super) fn set_expected(&mut self, expected: Vec<Expected>) {
+        self.0.expected = expected;
     }
 
     pub(super) fn templates(&self) -> &[(VantageId, Vec<u8>)] {
