@@ -30,6 +30,8 @@ A model ran the daemons through restarts with expectations in force.
 
 The same log showed a fault that the test had not flagged. A mined rule was withdrawn in mid-attack, because a job that began before the last report was read replaced the rules from it.
 
+My first fetch changed nothing in that script. A collector's file lists no routers, so it had no cell yet to give the list to. My own test passed all the same, most likely because its routers came first.
+
 A collector with a saved state waits only a hundredth of that state's age. A fixed wait would make it deaf for 400 ms in just the outage in which its outbox matters most.
 The fold cannot refuse such runs instead, since a run does not say to which port its packets went. Dating a route by the last run's report was not built either: a withdrawal's key has that date in it, and could then be used twice.
 

@@ -147,3 +147,26 @@ fn weights_and_rates_that_make_no_sense_count_for_nothing() {
         assert_eq!(matched(&mine(&Evidence::new(&headers, |_| true), &[], Provisional), &ntp, random), 1.0);
     }
 }
+
+#[test]
+fn among_few_calm_samples_a_service_that_only_one_router_has_sampled_is_spared() {
+    let network = Network { calm_samples: 400, ..Network::SMALL };
+    let flood = |random: &mut SmallRng| udp(high(random), 9_000, random.random_range(401..577));
+    for ref mut random in seeds(3) {
+        let mut headers = network.sample(&flood, Some(WEB), random);
+        headers.routers[0].calm[..12].fill_with(|| flood(random));
+        let rules = mine(&evidence(&headers, &flood, random), &[], Provisional);
+        assert!(matched(&rules, &flood, random) < 0.1, "{:?}", words(&rules));
+    }
+}
+
+#[test]
+#[should_panic(expected = "80% is dropped")]
+fn known_bug_the_ordinary_syns_in_a_flood_on_an_idle_victim_pass() {
+    let mixed = |random: &mut SmallRng| {
+        if random.random_ratio(1, 3) { perfect_syn(random) } else { bare_syn(random) }
+    };
+    let random = &mut SmallRng::seed_from_u64(0);
+    let rules = first_rules(Network::SMALL, &mixed, None, random);
+    assert!(matched(&rules, &mixed, random) >= 0.8, "80% is dropped");
+}

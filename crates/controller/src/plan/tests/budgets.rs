@@ -184,3 +184,14 @@ fn with_a_full_budget_a_junior_announces_only_what_its_senior_has_or_has_left_ro
         assert_eq!(junior.count("divert"), 2);
     }
 }
+
+#[test]
+#[should_panic(expected = "the receiver has more than its budget")]
+fn known_bug_two_controllers_can_each_give_the_last_place_to_another_attack() {
+    let [mut senior, mut junior] = [(); 2].map(|()| Rig::new("max_routes = 1"));
+    junior.plan.on_seniors(&senior.as_senior());
+    senior.begin("10.0.1.7");
+    junior.begin("10.0.2.7");
+    senior.in_force.append(&mut junior.in_force);
+    assert!(senior.in_force.len() <= 1, "the receiver has more than its budget");
+}

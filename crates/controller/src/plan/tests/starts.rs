@@ -194,3 +194,14 @@ fn the_routes_of_an_output_that_left_with_the_folder_are_listed_until_it_is_back
         assert!(rig.reasons(DiversionState::Withdrawing).is_empty());
     }
 }
+
+#[test]
+#[should_panic(expected = "its route is withdrawn")]
+fn known_bug_an_output_that_leaves_with_the_folder_keeps_its_routes() {
+    let mut rig = Rig::new("");
+    rig.begin("10.0.1.7");
+    rig.saved = Default::default();
+    rig.restart_with("[output.out]\nkind = 'command'\nprogram = 'y'\n");
+    rig.wait(60);
+    assert_eq!(rig.count("release"), 1, "its route is withdrawn");
+}
