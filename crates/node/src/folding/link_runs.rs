@@ -205,7 +205,7 @@ impl LinkRuns {
 
     fn close(&mut self, now: Mono, cell: CellId, calm: Period) {
         if let Some(run) = self.open.remove(&cell) {
-            self.outbox.put(now, Run { state: RunState::Closed { calm }, ..run });
+            self.outbox.put(now, Run { state: RunState::Closed { calm }, is_group_calm: true, ..run });
         }
     }
 

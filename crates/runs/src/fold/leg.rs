@@ -114,7 +114,8 @@ impl Extent {
         {
             return over(run.last_seen_at, calm.until);
         }
-        let calm = first_calm(run, all, likely_until + CALM_MARGIN, may_end);
+        let speaks_for_it = |other: &Run| other.is_group_calm || senders.may_yet_object_for(held).is_none();
+        let calm = first_calm(run, all, likely_until + CALM_MARGIN, |it| may_end(it) && speaks_for_it(it));
         // An owner that heard calm after it, for whichever vector, was listening. So no silence joins it to later floods.
         let heard = calms(run, all, likely_until + CALM_MARGIN, may_end).map(|(calm, _)| calm.until).min();
         let silence_until = heard.unwrap_or(likely_until + SILENCE_HOLDS).max(likely_until + JOIN_WITHIN);

@@ -159,7 +159,7 @@ impl Recorded<'_> {
         if unowned.is_empty() || state.runs.iter().any(is_followed) {
             return cover;
         }
-        let senders = Senders::new(folds);
+        let senders = Senders::new(folds, folds.position().uptime);
         let until = state
             .runs
             .iter()

@@ -401,6 +401,7 @@ impl<'a> Review<'a> {
             }
             if standing == Standing::Unowned {
                 let given_up_in = (flooded.until + SILENCE_HOLDS).since(self.now.at);
+                let given_up_in = self.senders.may_yet_object_for(held).unwrap_or(given_up_in);
                 self.review_in(given_up_in.clamp(TICK, UNOWNED_REVIEW_EVERY));
             }
         }

@@ -3,10 +3,11 @@
 use floodwatch_model::attack::Vector;
 use floodwatch_model::run::{Incarnation, JudgeId, Owner, OwnerClock, Period, Run, RunIds, RunState};
 use floodwatch_model::time::{Now, TICK_MS, UnixMs};
+use floodwatch_model::topology::Server;
 use floodwatch_record::{Entry, State};
 use floodwatch_runs::{FoldTime, Inbox, Outbox, Roster, fold};
 
-use crate::parts::{Attack, Ledger, ROSTER, collector, date, mono, run, time};
+use crate::parts::{Attack, Ledger, ROSTER, collector, date, mono, run, time, topology};
 
 /// The last of the owners.
 pub const JUDGE: usize = 4;
@@ -51,6 +52,8 @@ impl Bench {
 
     /// Gives its place among the senders.
     pub fn add_judge(&mut self, name: &str) -> usize {
+        let server = Server { name: name.parse().unwrap(), domain: String::new(), member: false };
+        self.roster = Roster::new(topology(|parts| parts.servers.push(server)), 1);
         let me = Incarnation { owner: Owner::Judge(JudgeId::of(&name.parse().unwrap())), ..collector(0, 1) };
         let outbox = Outbox::new(me, OwnerClock::new(Now { wall: date(0), mono: mono(0) }));
         self.senders.push(Sender { me, ids: RunIds::new(me), outbox, is_cut_off: false });

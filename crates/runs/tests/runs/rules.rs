@@ -35,23 +35,29 @@ fn twins_make_one_attack_that_ends_when_both_have_closed() {
 }
 
 #[test]
-fn a_flood_that_only_a_judge_which_was_cut_off_still_saw_is_recorded_to_its_end() {
-    let mut bench = Bench::new();
-    let other = bench.add_judge("t");
-    let runs = [JUDGE, other].map(|judge| bench.begin(judge, 0, HOST, 1000));
-    bench.until(12_000);
-    bench.senders[other].is_cut_off = true;
-    bench.close(&runs[0]);
-    bench.until(14_000);
-    let [(0, Some(ended))] = bench.dates(HOST)[..] else { panic!("{:?}", bench.dates(HOST)) };
-    bench.until(16_000);
-    bench.senders[other].is_cut_off = false;
-    bench.until(18_000);
-    assert_eq!(bench.dates(HOST), [(0, Some(ended)), (ended, None)]);
-    bench.until(30_000);
-    bench.close(&runs[1]);
-    bench.until(31_000);
-    assert_eq!(bench.dates(HOST), [(0, Some(ended)), (ended, Some(28_000))]);
+fn a_silent_judge_is_live_for_five_seconds_unless_another_has_heard_the_whole_group_calm() {
+    const OTHER_HOST: &str = "10.0.1.7/32";
+    for (silent_until, dates) in
+        [(15_000, &[(0, Some(28_000))][..]), (20_000, &[(0, Some(10_000)), (10_000, Some(28_000))])]
+    {
+        let mut bench = Bench::new();
+        let silent = bench.add_judge("t");
+        let [partly_heard, wholly_heard] =
+            [HOST, OTHER_HOST].map(|host| [JUDGE, silent].map(|judge| bench.begin(judge, 0, host, 1000)));
+        bench.until(12_000);
+        bench.senders[silent].is_cut_off = true;
+        bench.close(&partly_heard[0]);
+        bench.close(&Run { is_group_calm: true, ..wholly_heard[0].clone() });
+        bench.until(13_200);
+        assert_eq!(bench.dates(OTHER_HOST), [(0, Some(10_000))]);
+        bench.until(silent_until - 200);
+        assert_eq!(bench.dates(HOST)[0].1.is_some(), dates.len() > 1);
+        bench.senders[silent].is_cut_off = false;
+        bench.until(30_000);
+        bench.close(&partly_heard[1]);
+        bench.until(31_000);
+        assert_eq!(bench.dates(HOST), dates);
+    }
 }
 
 #[test]

@@ -15,6 +15,8 @@ mod track;
 mod witnesses;
 
 use branches::prefetch_read_data;
+use std::ops::Range;
+
 use floodwatch_model::attack::{Rate, Vector};
 use floodwatch_model::groups::Limits;
 use floodwatch_model::run::{self, Handover, SizeNow};
@@ -104,6 +106,15 @@ impl<'a> Scope<'a> {
         let class =
             if self.facts.shape == Shape::Volume { Class::Ack } else { sieve::classes(self.facts.shape)[0] };
         self.facts.policy.thinned(class, self.routers[router].weight)
+    }
+
+    /// Whether this is a judge that has heard all but f of the group's routers for most of that time. Senders with
+    /// nothing to forward tell of their progress only every second.
+    fn has_judge_heard_group(&self, span: Range<Ms>) -> bool {
+        let members = self.routers.iter().filter(|(_, router)| self.group.counts(router));
+        let unheard =
+            members.filter(|(_, it)| 2 * it.coverage.heard_ms(span.clone()) <= span.end - span.start);
+        self.routers.senders.is_some() && unheard.count() <= self.liars
     }
 
     /// Whether sampling can hardly have put a router so far above its baseline, for so many seconds.

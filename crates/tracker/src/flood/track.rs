@@ -341,10 +341,11 @@ impl Track {
         if let State::Active(account) = &mut self.state {
             account.measure_rest(scope, &self.tallies, self.last_seen);
         }
+        let is_group_calm = scope.has_judge_heard_group(self.heard_part(calm.clone()));
         let (progress, calm) = (self.progress(scope), reporter.period(self.heard_part(calm)));
         match self.become_quiet() {
             State::Active(account) | State::Unheard { account, .. } => {
-                account.close(progress, calm, reporter)
+                account.close(progress, calm, is_group_calm, reporter)
             }
             State::Adopted(handover) => {
                 (reporter.emit)(Report::Run(handover.absent(reporter.ids.next_id(), calm)))
