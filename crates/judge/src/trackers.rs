@@ -168,6 +168,10 @@ impl Trackers {
         }
     }
 
+    pub fn on_cut_off(&mut self, now: Mono) {
+        self.all.values_mut().for_each(|assembler| assembler.on_cut_off(now));
+    }
+
     pub fn has_backlog(&self) -> bool {
         self.all.values().any(|assembler| assembler.tracker.has_backlog())
     }

@@ -10,6 +10,7 @@
 //! entry of the log. Any server may run it, since a proposal is chosen only on top of the state that it was made from.
 
 mod fold;
+pub mod frames;
 mod inbox;
 mod outbox;
 mod priority;

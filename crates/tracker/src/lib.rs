@@ -42,7 +42,7 @@ mod time;
 mod tracker;
 
 pub use duty::Duty;
-pub use forward::{Assembler, Forwarder, Outgoing, SamplesPage, WeighedPage};
+pub use forward::{Assembler, Forwarder, Outgoing, SamplesPage, Unsaved, WeighedPage};
 pub use inquiry::flood_test;
 pub use intake::{Intake, Summary, Survivor};
 pub use key::baselines::RISE;

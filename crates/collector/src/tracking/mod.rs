@@ -22,6 +22,7 @@ mod queue;
 mod region;
 mod stall;
 mod survey;
+mod tape_files;
 mod taping;
 mod telemetry;
 mod weigher;
@@ -29,6 +30,7 @@ mod weigher;
 use std::collections::BTreeMap;
 
 use floodwatch_flow::Scratch;
+use floodwatch_model::ids::CellId;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{Incarnation, OwnerClock, RunIds};
 use floodwatch_model::sample::Delivery;
@@ -37,6 +39,7 @@ use floodwatch_model::wire::expected::Expected;
 use floodwatch_model::wire::note::Note;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_model::wire::{DropReason, Envelope, Kind};
+use floodwatch_runs::Write;
 use floodwatch_score::Counts;
 pub use floodwatch_tracker::Haste;
 use floodwatch_tracker::{Report, WeighedPage};
@@ -67,6 +70,7 @@ pub struct Collector {
     /// Those whose last cell has gone. Their outboxes may still hold runs.
     left_regions: Vec<RegionName>,
     places: BTreeMap<VantageId, (usize, usize)>,
+    tape_writes: Mutex<BTreeMap<CellId, Write>>,
     rng: StdRng,
 }
 
@@ -83,6 +87,7 @@ impl Collector {
             regions: BTreeMap::new(),
             left_regions: Vec::new(),
             places: BTreeMap::new(),
+            tape_writes: Mutex::default(),
             rng,
         };
         collector.revise(now.mono, plan);
@@ -199,6 +204,9 @@ impl Collector {
         let outcome = weigher.turn(clock().mono);
         self.file(clock().mono, plan, weigher, outcome);
         weigher.forward(clock(), channel, |datagram| send(&plan.judges, datagram));
+        if let Some(unsaved) = weigher.forwarder.take_unsaved_tape() {
+            self.save_tape(clock(), plan.id, unsaved);
+        }
         let (mut needs, mut haste) = (None, weigher.haste());
         if let Some(mut region) = plan.region.as_ref().map(|name| self.regions[name].lock()) {
             region.poll(clock(), &self.cells, &mut send);

@@ -28,6 +28,7 @@ pub(super) enum Notice {
     Receipt(RegionName, Receipt),
     Handover(Handover),
     Weighed(WeighedPage),
+    TapeNotSaved,
 }
 
 pub(super) struct Weigher {
@@ -152,6 +153,7 @@ impl Weigher {
                     self.tracker.iter_mut().for_each(|it| self.forwarder.on_handover(it, &handover));
                     self.tracker.iter_mut().for_each(|it| it.adopt(now, &handover));
                 }
+                Notice::TapeNotSaved => self.forwarder.on_tape_not_saved(),
                 Notice::Weighed(page) => {
                     self.tracker.iter_mut().for_each(|it| self.forwarder.on_answer(it, &page))
                 }

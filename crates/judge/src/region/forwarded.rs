@@ -121,7 +121,11 @@ impl RegionJudge {
 
     /// Call it just before each [`Self::poll`], so that a flood which both tests show is recorded with its victim.
     pub fn poll_trackers(&mut self, now: Now) -> Option<TrackerNews> {
-        let (news, unconfirmed) = self.tracking.get_mut()?.poll(now.mono, &self.assignment.region);
+        let trackers = self.tracking.get_mut()?;
+        if self.is_cut_off {
+            trackers.on_cut_off(now.mono);
+        }
+        let (news, unconfirmed) = trackers.poll(now.mono, &self.assignment.region);
         self.unconfirmed.add(
             now,
             TrackerNews::clock().date(now.mono),

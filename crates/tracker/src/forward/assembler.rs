@@ -275,6 +275,11 @@ impl Assembler {
         }
     }
 
+    /// Call it with each poll while the server has no quorum.
+    pub fn on_cut_off(&mut self, now: Mono) {
+        self.deck.on_cut_off(millis(now));
+    }
+
     /// In place of [`Tracker::poll`].
     pub fn poll(&mut self, now: Mono, ids: &mut RunIds, mut emit: impl FnMut(Report)) {
         self.weigh(now, ids, &mut emit);

@@ -37,3 +37,4 @@ pub use self::assembler::Assembler;
 pub use self::forwarder::Forwarder;
 pub use self::page::{SamplesPage, WeighedPage};
 pub use self::pager::Outgoing;
+pub use self::tape::Unsaved;

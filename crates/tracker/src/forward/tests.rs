@@ -16,6 +16,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::page::*;
+use super::tape::{Piece, Stage};
 use super::thinning::{Held, Lack, thin};
 use super::{Assembler, SamplesPage, WeighedPage};
 use crate::chance::Dice;
@@ -214,6 +215,59 @@ fn whatever_the_liars_send_begins_no_run_and_breaks_no_invariant() {
             assembler.check_invariants();
         }
         assert!(unconfirmed > 0, "seed {seed}: no lie was weighed");
+    }
+}
+
+/// Lying pages from any time, mostly in order, some of them damaged or cut short.
+fn lying_tape(rng: &mut SmallRng, now: Ms, vantage: VantageId) -> Vec<u8> {
+    let (mut tape, mut at) = (Vec::new(), now - *[0, 5000, 3_600_000, 1 << 31].choose(rng).unwrap());
+    for _ in 0..rng.random_range(0..40) {
+        at += *[0, 10, 10, 480, 480, -480, 20_000].choose(rng).unwrap();
+        let nested = Piece { tape: 1, tape_bytes: 1, offset: 0, bytes: vec![0] };
+        let page =
+            if rng.random_ratio(1, 30) { body(at, &[Item::Tape(nested)]) } else { lie(rng, at, vantage) };
+        let length = if rng.random_ratio(1, 100) { rng.random() } else { page.len() as u16 };
+        tape.extend(length.to_le_bytes().into_iter().chain(page));
+    }
+    tape.truncate(tape.len().saturating_sub(rng.random_range(0..3)));
+    tape
+}
+
+#[test]
+fn whatever_liars_put_on_tapes_is_played_to_its_end_and_gives_no_run() {
+    for seed in 0..8 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let ((mut assembler, mut ids), mut now) = (judge(8, 2, seed), 200_000);
+        for tape in 0..8 {
+            let mut last_pages = Vec::new();
+            for liar in [1, 2].map(VantageId) {
+                let bytes = lying_tape(rng, now, liar);
+                let stray =
+                    Piece { tape: 99, tape_bytes: rng.random(), offset: rng.random(), bytes: vec![7] };
+                let pieces = (0..).step_by(1000).zip(bytes.chunks(1000)).map(|(offset, part)| Piece {
+                    tape,
+                    tape_bytes: bytes.len() as u32,
+                    offset,
+                    bytes: part.to_vec(),
+                });
+                let pages = Vec::from_iter([stray].into_iter().chain(pieces).map(|piece| {
+                    now += 10;
+                    let page = SamplesPage::read(&body(now, &[Item::Tape(piece)]), &[liar]).unwrap();
+                    assembler.on_page(mono(now), Sender::Vantage(liar), mono(now), &page);
+                    (liar, page)
+                }));
+                last_pages.extend(pages.into_iter().skip(1).next_back());
+            }
+            for _ in 0..200 {
+                now += 50;
+                assembler.poll(mono(now), &mut ids, |report| panic!("seed {seed}: {report:?}"));
+            }
+            for (liar, page) in last_pages {
+                let mut answer = WeighedPage::default();
+                assembler.ask(mono(now), Sender::Vantage(liar), &page, &mut answer);
+                assert_eq!(answer.tape, Some((tape, Stage::Weighed)), "seed {seed}");
+            }
+        }
     }
 }
 

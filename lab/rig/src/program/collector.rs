@@ -7,6 +7,7 @@ use std::time::Duration;
 use floodwatch_collector::Arrival;
 use floodwatch_collector::tracking::{self, Baselines, CellPlan, Plan, Saved};
 use floodwatch_flow::Scratch;
+use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::Mono;
@@ -41,16 +42,20 @@ pub(crate) struct Collector {
 struct Files {
     saved: Saved,
     outboxes: BTreeMap<RegionName, Vec<u8>>,
+    tapes: BTreeMap<CellId, Vec<u8>>,
 }
 
 impl Collector {
     pub fn start(sender: Sender, shell: &mut Shell, seed: u64) -> Self {
         let (mut core, now) =
             (tracking::Collector::new(&plan(sender, shell.config), shell.now, seed), shell.now.mono);
-        let Files { saved, outboxes } = shell.disk.files();
+        let Files { saved, outboxes, tapes } = shell.disk.files();
         core.restore(now, saved);
         for (region, file) in outboxes {
             core.restore_outbox(now, region, file).expect("its own file");
+        }
+        for (&cell, file) in tapes.iter() {
+            core.restore_tape(shell.now, cell, file).expect("its own file");
         }
         Self {
             sender,
@@ -140,6 +145,9 @@ impl Program for Collector {
         self.core.poll(shell.now, |judges, datagram| shell.report(judges, datagram));
         for (region, write) in self.core.take_writes(shell.now.mono) {
             write.apply_to(shell.disk.files::<Files>().outboxes.entry(region).or_default());
+        }
+        for (cell, write) in self.core.take_tape_writes() {
+            write.apply_to(shell.disk.files::<Files>().tapes.entry(cell).or_default());
         }
         self.keep_baselines(shell);
     }

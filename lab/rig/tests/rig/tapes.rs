@@ -86,3 +86,21 @@ fn each_pulse_in_the_backlog_of_paused_senders_is_recorded() {
         assert_dates(&outcome, HOST, &[[31.0, 33.0], [38.0, 40.0]]);
     }
 }
+
+#[test]
+fn a_kept_flood_outlasts_restarts_of_its_senders() {
+    let pulses = [30.0..32.0, 42.0..44.0].map(|span| narrow_flood().during(span));
+    let scene = Scene::new(64.0).servers(1).with_all(pulses).fault(28.0..58.0, Fault::Kill(Servers(0..1)));
+    let restart = |scene: Scene, span| scene.fault(span, Fault::Kill(Collectors(0..8)));
+    for outcome in outcomes([33.0..34.0, 48.0..49.0].into_iter().fold(scene, restart)) {
+        assert_dates(&outcome, HOST, &[[30.0, 32.0], [42.0, 44.0]]);
+    }
+}
+
+#[test]
+fn senders_keep_a_tape_that_only_a_server_with_no_quorum_has_weighed() {
+    let scene = Scene::new(66.0).with(narrow_flood().during(WARM..32.0)).layout(Layout::Split);
+    let scene =
+        scene.fault(28.0..45.0, Fault::Kill(Servers(0..1))).fault(56.0..66.0, Fault::Kill(Servers(0..1)));
+    assert_dates(&scene.fault(28.0..58.0, Fault::Isolate(Servers(1..3))).run(), HOST, &[[WARM, 32.0]]);
+}

@@ -3,6 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
+
+use floodwatch_model::time::Mono;
 
 use super::{Forwarder, SWEEP_MS, TAIL_MS};
 use crate::chance::Digest;
@@ -10,11 +13,12 @@ use crate::forward::excerpt::{self, Draft, baseline_of};
 use crate::forward::page::{Compact, Excerpt, Item, Progress};
 use crate::forward::pager::{Outgoing, Pager};
 use crate::forward::rise::IN_VAIN_AFTER_MS;
+use crate::forward::tape::{LONGEST_MS, Unsaved};
 use crate::forward::thinning::{Held, Lack};
 use crate::routers::RouterIndex;
 use crate::shard::Context;
 use crate::shards::Shards;
-use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms};
+use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, millis};
 
 /// How many new samples an excerpt has in each sweep: while its key may yet be named, and later.
 const SAMPLES: [usize; 2] = [48, 12];
@@ -43,6 +47,25 @@ impl Backlog {
 }
 
 impl Forwarder {
+    /// What its tapes have gained or lost since the last call.
+    pub fn take_unsaved_tape(&mut self) -> Option<Unsaved> {
+        self.recorder.take_unsaved()
+    }
+
+    pub fn on_tape_not_saved(&mut self) {
+        self.recorder.on_save_failed();
+    }
+
+    /// Takes pages that were saved `age` ago, when the clock of that process read `saved_at`.
+    pub fn restore_tape(&mut self, now: Mono, saved_at: Mono, age: Duration, pages: &[u8]) {
+        let (now, age_ms) = (millis(now), millis(Mono(age)));
+        if age_ms < LONGEST_MS && !pages.is_empty() {
+            self.recorder.restore(pages, now - age_ms - millis(saved_at));
+            // The tape goes on with the calm that ends its last floods.
+            (self.live_until, self.polled_at) = (now, now);
+        }
+    }
+
     /// Call it in each sweep.
     pub(super) fn write_tape(&mut self, context @ Context { now, routers, .. }: Context, shards: &Shards) {
         if let Some(backlog) = self.backlog.take_if(|it| now >= it.stall.end + SWEEP_MS) {

@@ -19,7 +19,7 @@ use crate::tracker::Tracker;
 const QUIET_MS: Ms = 1500;
 /// Liars can keep sending. The longest tape takes this long on the least budget.
 const LONGEST_GATHERING_MS: Ms = 600_000;
-/// A server's outbox is on its disk within a quarter of a second, unless the disk is slow.
+/// A server with a quorum has its runs in the ledger and on its disk within a quarter of a second, unless disks are slow.
 const DURABLE_AFTER_MS: Ms = 5000;
 
 /// Liars must not hold an attack open with tapes for longer than this.
@@ -34,6 +34,8 @@ pub struct Deck {
     playback: Option<Box<Playback>>,
     /// Since when handovers have waited for the tapes in hand.
     awaited_since: Option<Ms>,
+    /// When the server last had no quorum.
+    cut_off_at: Ms,
 }
 
 enum Tape {
@@ -64,13 +66,20 @@ impl Deck {
 
     pub fn stage(&self, now: Ms, sender: Sender, piece: &Piece) -> Stage {
         match self.tapes.get(&sender).filter(|&&(id, _)| id == piece.tape) {
-            Some(&(_, Tape::Played { at })) if now >= at + DURABLE_AFTER_MS => Stage::Weighed,
+            Some(&(_, Tape::Played { at })) if now >= at.max(self.cut_off_at) + DURABLE_AFTER_MS => {
+                Stage::Weighed
+            }
             Some(&(_, Tape::Arriving { received, .. })) if received < piece.offset => {
                 Stage::LacksFrom(received)
             }
             Some(_) => Stage::InHand,
             None => Stage::LacksFrom(0),
         }
+    }
+
+    /// The runs of the played tapes may be only on this server, so their senders must keep those.
+    pub fn on_cut_off(&mut self, now: Ms) {
+        self.cut_off_at = now;
     }
 
     /// Whether the tapes may yet tell when a flood ended that has lost its owners.

@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Run, RunIds};
 
-use super::LONGEST_MS;
+use super::{LONGEST_MS, take_page};
 use crate::forward::Assembler;
 use crate::forward::page::{Item, SamplesPage};
 use crate::forward::received::Origin;
@@ -37,9 +37,9 @@ impl Reel {
 
     /// Reads the next page, and gives its time by the judge's clock. A page that cannot be read ends the tape.
     fn wind(&mut self) -> Option<Ms> {
-        let (&length, rest) = self.bytes[self.played_bytes..].split_first_chunk()?;
-        let body = rest.get(..u16::from_le_bytes(length).into())?;
-        self.played_bytes += length.len() + body.len();
+        let mut rest = &self.bytes[self.played_bytes..];
+        let body = take_page(&mut rest)?;
+        self.played_bytes = self.bytes.len() - rest.len();
         let page = self.next.insert(SamplesPage::read(body, &self.routers).ok()?);
         page.items.retain(|item| !matches!(item, Item::Tape(_)));
         Some(self.anchor.at - Ms::from(self.anchor.written_at.wrapping_sub(page.written_at)))

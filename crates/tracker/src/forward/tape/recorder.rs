@@ -2,7 +2,7 @@
 
 use floodwatch_model::wire::MAX_BODY;
 
-use super::{Piece, Stage, most_bytes};
+use super::{Piece, Stage, most_bytes, take_page};
 use crate::forward::page::Item;
 use crate::forward::pager::{Outgoing, Pager};
 use crate::forward::rise::REPEAT_MS;
@@ -19,6 +19,15 @@ pub struct Recorder {
     /// The rest is dropped if an answer comes after all.
     kept_bytes: usize,
     sending: Option<Sending>,
+    /// How much of `written` the sender's file has. None if the file must be written anew.
+    saved_bytes: Option<usize>,
+    has_changed: bool,
+}
+
+/// Pages for the sender's file.
+pub enum Unsaved {
+    More(Vec<u8>),
+    All(Vec<u8>),
 }
 
 struct Sending {
@@ -39,6 +48,30 @@ impl Recorder {
 
     /// No judge can still learn from the live pages what has been written so far.
     pub fn keep(&mut self) {
+        self.has_changed |= self.kept_bytes < self.written.len();
+        self.kept_bytes = self.written.len();
+    }
+
+    pub fn take_unsaved(&mut self) -> Option<Unsaved> {
+        let (sent, kept) =
+            (self.sending.as_ref().map_or(&[][..], |it| &it.bytes), &self.written[..self.kept_bytes]);
+        std::mem::take(&mut self.has_changed).then(|| match self.saved_bytes.replace(kept.len()) {
+            Some(saved_bytes) => Unsaved::More(kept[saved_bytes..].to_vec()),
+            None => Unsaved::All([sent, kept].concat()),
+        })
+    }
+
+    /// Its next change then gives all of its pages.
+    pub fn on_save_failed(&mut self) {
+        self.saved_bytes = None;
+    }
+
+    /// Takes pages from before a restart. The sender's monotonic clock now reads `ahead_ms` more at the same date.
+    pub fn restore(&mut self, mut pages: &[u8], ahead_ms: Ms) {
+        while let Some((&written_at, rest)) = take_page(&mut pages).and_then(<[u8]>::split_first_chunk) {
+            let written_at = u32::from_le_bytes(written_at).wrapping_add(ahead_ms as u32);
+            self.write(&[&written_at.to_le_bytes(), rest].concat());
+        }
         self.kept_bytes = self.written.len();
     }
 
@@ -53,14 +86,17 @@ impl Recorder {
             (Some(sending), Some((id, Stage::LacksFrom(offset)))) if sending.id == id => {
                 sending.offset = sending.offset.min(offset as usize)
             }
-            (Some(sending), Some((id, Stage::Weighed))) if sending.id == id => self.sending = None,
+            (Some(sending), Some((id, Stage::Weighed))) if sending.id == id => {
+                (self.sending, self.saved_bytes, self.has_changed) = (None, None, true)
+            }
             _ => {}
         }
         self.written.truncate(self.kept_bytes);
         if self.has_unsent() && self.sending.is_none() {
             let sending =
                 Some(Sending { id, bytes: std::mem::take(&mut self.written), offset: 0, ask_at: now });
-            *self = Self { sending, ..Self::default() };
+            let saved_bytes = (self.saved_bytes == Some(self.kept_bytes)).then_some(0);
+            *self = Self { sending, saved_bytes, has_changed: self.has_changed, ..Self::default() };
         }
     }
 
