@@ -184,6 +184,8 @@ pub struct Routers {
     pub caches: Caches,
     /// Whether the tracker has stalled, and no watermark has moved since.
     pub are_marks_stale: bool,
+    /// Since when a judge has heard its senders. Of the time before, they send it only a few samples.
+    pub heard_since: Ms,
 }
 
 impl Routers {
@@ -207,6 +209,7 @@ impl Routers {
             all_complete_until: LONG_AGO,
             caches: Caches::default(),
             are_marks_stale: false,
+            heard_since: LONG_AGO,
         }
     }
 

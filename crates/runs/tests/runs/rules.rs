@@ -48,7 +48,7 @@ fn a_silent_judge_is_live_for_five_seconds_unless_another_has_heard_the_whole_gr
         bench.senders[silent].is_cut_off = true;
         bench.close(&partly_heard[0]);
         bench.close(&Run { is_group_calm: true, ..wholly_heard[0].clone() });
-        bench.until(13_200);
+        bench.until(14_000);
         assert_eq!(bench.dates(OTHER_HOST), [(0, Some(10_000))]);
         bench.until(silent_until - 200);
         assert_eq!(bench.dates(HOST)[0].1.is_some(), dates.len() > 1);

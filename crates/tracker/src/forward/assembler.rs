@@ -51,6 +51,7 @@ pub struct Assembler {
     questions: Questions,
     deck: Deck,
     next_upkeep_at: Ms,
+    last_page_at: Ms,
     is_deaf: bool,
 }
 
@@ -69,6 +70,7 @@ impl Assembler {
             questions,
             deck: Deck::default(),
             next_upkeep_at: LONG_AGO,
+            last_page_at: LONG_AGO,
             is_deaf: false,
         }
     }
@@ -76,6 +78,9 @@ impl Assembler {
     /// The page was `written` at that time, by the judge's clock. Copies and overtaken pages change nothing.
     pub fn on_page(&mut self, now: Mono, sender: Sender, written: Mono, page: &SamplesPage) {
         self.routers.resize_with(self.tracker.routers_mut(now).len(), Holdings::default);
+        if std::mem::replace(&mut self.last_page_at, millis(now)) + DEAF_MS < millis(now) {
+            self.tracker.routers_mut(now).heard_since = millis(now);
+        }
         let origin = Origin { sender, at: millis(written.min(now)), written_at: page.written_at };
         match self.orders.entry(sender).or_insert_with(|| Order::from(page)).on_page(
             millis(now),

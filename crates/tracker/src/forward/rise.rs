@@ -121,6 +121,7 @@ impl Rise {
     pub fn lack(&self, now: Ms, is_lossy: bool) -> Lack {
         match self.answered_at {
             LONG_AGO if now >= self.since + ASK_MS => Lack::Everything,
+            _ if self.has_asked_in_vain(now) => Lack::Everything,
             _ if is_lossy => Lack::SomePages,
             _ => Lack::Nothing,
         }

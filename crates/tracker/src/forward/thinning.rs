@@ -48,7 +48,7 @@ impl Held {
 pub enum Lack {
     Nothing,
     SomePages,
-    /// No judge has heard of the key yet.
+    /// No judge has heard of the key yet, or none does any longer.
     Everything,
 }
 

@@ -30,6 +30,8 @@ const UNHURRIED_REST_MS: Ms = 100;
 const FINE_MS: Ms = 4000;
 /// How often a carpet asks whether the block around it has decided.
 const UNDECIDED_REST_MS: Ms = 10;
+/// Within this long, even a sender that is short of pages has sent each flooded block's samples twice.
+const CATCHING_UP_MS: Ms = 350;
 /// An unconfirmed flood is first reported when it has stayed so for this long, and then every second.
 const UNCONFIRMED_AFTER_MS: Ms = 250;
 const UNCONFIRMED_EVERY_MS: Ms = 1000;
@@ -95,6 +97,9 @@ impl Shard {
                 self.weigh_again_at(now + UNDECIDED_REST_MS, id);
                 return work;
             }
+            if self.wait_for_wider_excerpts(context, id, &outcome.confirmed[0]) {
+                return work;
+            }
             if !std::mem::replace(&mut has_asked_blocks, true) && !self.is_lone_host(id, classes) {
                 let carpets = self.carpets.len();
                 work += self.weigh_blocks_around(context, id, classes, reporter);
@@ -111,16 +116,41 @@ impl Shard {
         }
     }
 
+    /// A judge that first hears a carpet seconds late is sent each of its hosts and blocks, in no order, and any of them
+    /// passes the rule at once. So they wait for the whole.
+    fn wait_for_wider_excerpts(
+        &mut self,
+        Context { now, routers, .. }: Context,
+        id: KeyId,
+        finding: &Finding,
+    ) -> bool {
+        let (key, selector, until) =
+            (&self.keys[id], finding.kind.selector, routers.heard_since + CATCHING_UP_MS);
+        let stands_apart = || self.narrowest_block(id).is_some() && self.is_lone_host(id, selector.classes);
+        let is_old =
+            || key.log.iter().any(|it| it.at + CATCHING_UP_MS < routers.heard_since && selector.selects(&it));
+        let waits = now < until && is_old() && !stands_apart();
+        if waits {
+            self.doubts.be_blind_until(until);
+            self.weigh_again_at(until.min(now + UNHURRIED_REST_MS), id);
+        }
+        waits
+    }
+
     /// A host that has most of the rise in its narrowest block is no part of a carpet, so no block need be asked.
     fn is_lone_host(&self, id: KeyId, classes: ClassSet) -> bool {
-        let Key { prefix, listed, .. } = self.keys[id];
+        let prefix = self.keys[id].prefix;
         let has_most_of = |block: KeyId| {
             let latest = self.keys[block].log.latest(TELLING_SAMPLES).filter(|it| classes.has(it.class));
             latest.map(|it| if prefix.has(it.destination) { it.weight } else { -it.weight }).sum::<f32>()
                 > 0.0
         };
-        let narrowest = prefix.blocks(listed.length).next().and_then(|block| self.keys.find(block));
-        prefix.is_host() && narrowest.is_none_or(has_most_of)
+        prefix.is_host() && self.narrowest_block(id).is_none_or(has_most_of)
+    }
+
+    fn narrowest_block(&self, id: KeyId) -> Option<KeyId> {
+        let Key { prefix, listed, .. } = self.keys[id];
+        self.keys.find(prefix.blocks(listed.length).next()?)
     }
 
     /// A part of a carpet must not be named before the whole, so the blocks that have risen with it go first.

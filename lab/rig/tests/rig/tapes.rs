@@ -49,24 +49,56 @@ fn an_end_that_no_judge_heard_has_its_date() {
 }
 
 /// The flood goes on after the outage.
-fn hear_an_onset_late(outage_until_s: f64) {
+fn hear_an_onset_late(outage_until_s: f64) -> impl Iterator<Item = Outcome> {
     let scene = Scene::new(56.0).servers(1).with(narrow_flood().during(WARM..52.0));
-    for outcome in outcomes(scene.fault(28.0..outage_until_s, Fault::Kill(Servers(0..1)))) {
-        let attack = outcome.assert_one(HOST, outage_until_s..outage_until_s + 1.0, 54.0..55.0);
-        assert_peak(&outcome, 2e5, 0.3);
-        assert!((attack.dated.start - WARM).abs() < 0.5, "it is dated late: {outcome}");
-    }
+    outcomes(scene.fault(28.0..outage_until_s, Fault::Kill(Servers(0..1))))
 }
 
 #[test]
 fn a_flood_that_judges_first_hear_seconds_late_has_its_date_and_size() {
-    hear_an_onset_late(38.0);
+    for outcome in hear_an_onset_late(38.0) {
+        outcome.assert_one(HOST, 38.0..39.0, 54.0..55.0);
+        assert_peak(&outcome, 2e5, 0.3);
+        assert_dates(&outcome, HOST, &[[WARM, 52.0]]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "it is dated late")]
-fn known_bug_a_flood_that_outlasts_its_judges_outage_is_dated_ten_seconds_back_at_most() {
-    hear_an_onset_late(46.0);
+fn all_of_a_flood_that_outlasts_a_long_outage_is_recorded() {
+    for outcome in hear_an_onset_late(46.0) {
+        assert!(outcome.attacks().iter().any(|it| it.shown.contains(&47.0)), "{outcome}");
+        assert_peak(&outcome, 2e5, 0.3);
+        assert_dates(&outcome, HOST, &[[WARM, 52.0]]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is two attacks")]
+fn known_bug_a_flood_that_outlasts_a_long_outage_is_two_attacks() {
+    hear_an_onset_late(46.0).for_each(|it| assert!(it.attacks().len() == 1, "it is two attacks: {it}"));
+}
+
+#[test]
+fn dense_carpets_that_judges_first_hear_seconds_late_get_their_own_names() {
+    let victims = ["10.7.7.64/26", "10.9.4.0/22", "10.10.4.0/22", "10.12.0.0/20"];
+    let floods = victims.map(|it| flood(Vector::Syn, it, 2e6).through(0..4).during(WARM..37.0));
+    let scene = Scene::new(37.0).servers(1).with_all(floods).fault(28.0..35.0, Fault::Kill(Servers(0..1)));
+    for layout in [Layout::Split, Layout::Lone] {
+        scene.clone().layout(layout).run().assert_victims(victims);
+    }
+}
+
+#[test]
+fn judges_that_return_do_not_join_a_pulse_to_the_one_before() {
+    let pulses =
+        [33.0..35.0, 39.0..45.0].map(|span| flood(Vector::Syn, HOST, 1e6).through(0..4).during(span));
+    // They fail before the first pulse, or in it.
+    for from_s in [32.0, 34.0] {
+        let scene = Scene::new(50.0).servers(1).with_all(pulses.clone());
+        for outcome in outcomes(scene.fault(from_s..42.0, Fault::Kill(Servers(0..1)))) {
+            assert_dates(&outcome, HOST, &[[33.0, 35.0], [39.0, 45.0]]);
+        }
+    }
 }
 
 #[test]
