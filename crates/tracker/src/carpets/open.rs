@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use super::Share;
 use crate::group::Group;
 use crate::intake::{Entry, Observation};
+use crate::key::baselines::RISE;
 use crate::names::{self, Age, Hit, Scope};
 use crate::onset::timing::BURST_MS;
 use crate::prefix::Prefix;
@@ -175,8 +176,27 @@ impl OpenCarpet {
             Pace::Steady { samples_per_s: own as f32 / seconds(period_ms), excess: 0.0, at: review.now };
         self.share.set(review.now, self.pps_of_each_host(review, period_ms));
         self.reviewed_at = review.now;
-        let next = Vec::with_capacity(self.held.len());
+        let mut next = Vec::with_capacity(self.held.len());
+        if let Some(host) = self.undecided_host(review, period_ms) {
+            let is_young = |entry: &Entry| entry.destination == host && entry.at > review.now - SURGE_MS;
+            next.extend(self.held.extract_if(.., |it| is_young(&it.entry)));
+        }
         std::mem::replace(&mut self.held, next)
+    }
+
+    /// A host with most of the held samples, but too few to stand apart. They may be the first of its own flood, and
+    /// would pass for a sight of a carpet that has stopped. So they wait for the next review.
+    fn undecided_host(&self, review: &Review, period_ms: Ms) -> Option<u128> {
+        if !(2..THIN_SAMPLES as usize).contains(&self.held.len()) {
+            return None;
+        }
+        let mut addresses: Vec<_> = self.held.iter().map(|it| it.entry.destination).collect();
+        let host = *addresses.select_nth_unstable(self.held.len() / 2).1;
+        let weights = self.held.iter().filter(|it| it.entry.destination == host).map(|it| it.entry.weight);
+        let calm_packets = (review.calm_pps)(Prefix::host(host)) * seconds(period_ms);
+        let has_most = 2 * weights.clone().count() > self.held.len();
+        (has_most && weights.sum::<f32>() > RISE * calm_packets && !self.has_released(review.now, host))
+            .then_some(host)
     }
 
     fn pps_of_each_host(&self, review: &Review, period_ms: Ms) -> f32 {

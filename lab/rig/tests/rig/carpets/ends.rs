@@ -79,7 +79,17 @@ fn a_carpet_takes_no_size_or_vector_from_a_hosts_flood_before_it_or_after() {
 }
 
 #[test]
-fn nor_does_a_carpet_take_the_vector_of_one_that_has_just_stopped() {
+fn a_carpets_end_is_not_dated_by_the_first_samples_of_a_later_flood_on_one_of_its_hosts() {
+    for seed in seeds(24) {
+        let carpet = ntp("10.1.0.0/20", 1e6).during(WARM..33.0);
+        let host = ntp(HOST, 1.5e5).during(34.3 + 0.03 * (seed % 24) as f64..37.0);
+        let outcome = run(&scene(40.0).seed(seed).sampling(0..8, 4096), [carpet, host]);
+        assert!(attack_on(&outcome, "10.1.0.0/20").dated.end < 33.5, "seed {seed}\n{outcome}");
+    }
+}
+
+#[test]
+fn a_carpet_takes_no_vector_of_one_that_has_just_stopped() {
     let (wide, narrow) = ("10.1.0.0/22", "10.1.2.0/24");
     for [first, second] in [[wide, narrow], [narrow, wide]] {
         let floods = [
