@@ -10,6 +10,7 @@ use super::{Context, Shard};
 use crate::chance::Digest;
 use crate::classes::ClassSet;
 use crate::flood::selector::Selector;
+use crate::group::Group;
 use crate::intake::Entry;
 use crate::key::{Claim, Holder, Key};
 use crate::listings::Terms;
@@ -166,7 +167,8 @@ fn promising_classes(
             }
             let mut gathered = weighing.gather(&anchor, length_ms);
             gathered.retain(|entry| !left_out.iter().any(|it| it.selects(entry)));
-            for group in &weighing.terms.groups {
+            let groups = weighing.terms.groups.iter();
+            for group in groups.filter(|group| gathered.len() >= fewest_samples(weighing, group)) {
                 let window = weighing.window(group, &gathered, length_ms);
                 let is_near_ceiling = is_near_ceiling(&window);
                 found |=
@@ -178,12 +180,21 @@ fn promising_classes(
     (found, work)
 }
 
+/// A judge leaves out f routers, so a flood needs more samples than that. A sender waits for half of its share of those.
+/// Where hundreds may lie, a key with fewer would always seem to have risen, since all of its baselines could be liars'.
+fn fewest_samples(weighing: &Weighing, group: &Group) -> usize {
+    (weighing.key.policy().share * group.liars(weighing.routers) as f32 / 2.0) as usize
+}
+
 fn has_risen(window: &Window, class: Class) -> bool {
     let (key, policy) = (window.of.key, window.of.key.policy());
     // An amplifier's answers and their later fragments are one shape.
     let is_fragment = |class| matches!(class, Class::Amplified | Class::Head | Class::Tail);
     let counts = |other: Class| other == class || is_fragment(other) && is_fragment(class);
     let entries = window.routers.iter().flat_map(|own| own.entries).filter(|entry| counts(entry.class));
+    if entries.clone().count() < fewest_samples(window.of, window.group) {
+        return false;
+    }
     // A router's latest weight may be that of a moment's overload. One with no sample is taken to have backed off no
     // further in the window than those that have some.
     let usual_weight = |router: &Router| policy.thinned(class, router.learned_weight());
