@@ -15,7 +15,6 @@ use super::order::{Arrival, Order};
 use super::page::{
     Excerpt, FloodSelector, Item, Judgment, KeyBaseline, Progress, SamplesPage, Weighed, WeighedPage,
 };
-use super::progress::Follower;
 use super::received::{Origin, Received, Unseen, add_up};
 use super::tape::Deck;
 use crate::chance::Digest;
@@ -264,8 +263,7 @@ impl Assembler {
 
     /// Every rise that one of the router's senders had found by then has arrived.
     pub fn forwarded_until(&self, vantage: VantageId) -> Mono {
-        let followers = self.holdings(vantage).into_iter().flat_map(|state| state.senders.values());
-        mono(followers.map(Follower::forwarded_until).max().unwrap_or(LONG_AGO))
+        mono(self.holdings(vantage).map_or(LONG_AGO, |state| state.forwarded_until))
     }
 
     fn holdings(&self, vantage: VantageId) -> Option<&Holdings> {

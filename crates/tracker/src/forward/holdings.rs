@@ -26,6 +26,8 @@ pub struct Holdings {
     /// By the times of their pages.
     pub excerpts: BTreeMap<(Ms, Digest), Holding>,
     pub senders: BTreeMap<Sender, Follower>,
+    /// The latest of theirs. Every report of the router's link asks for it.
+    pub forwarded_until: Ms,
 }
 
 #[derive(Clone, Copy)]
@@ -66,6 +68,7 @@ impl Holdings {
         let follower = self.senders.entry(sender).or_default();
         follower.is_lacking = unbroken < progress.excerpts;
         follower.follow(arrived_until.min(follower.unbroken_until) + TWINS_DIFFER_MS, coverage);
+        self.forwarded_until = self.forwarded_until.max(follower.forwarded_until());
     }
 
     /// Whether none of the senders that are still heard has got all of its excerpts through.

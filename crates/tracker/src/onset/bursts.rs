@@ -14,7 +14,8 @@ impl Evidence<'_> {
     /// Whether one burst's time just before the window had more of the shape than the whole window has.
     pub fn is_tail_of_a_burst(&self, timing: Timing, loudest: usize) -> bool {
         let Window { of: weighing, group, ends_at, length_ms, .. } = *self.window;
-        if timing.first_ms + BURST_MS < length_ms {
+        // One router is judged alone only once all have passed together, and each look costs a walk through the log.
+        if timing.first_ms + BURST_MS < length_ms || self.routers.len() < self.window.routers.len() {
             return false;
         }
         let before = ends_at - length_ms - BURST_MS..ends_at - length_ms;
