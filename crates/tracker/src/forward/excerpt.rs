@@ -33,8 +33,11 @@ pub struct Draft {
     pub unsent_packets: f32,
     /// As of `sent_at`.
     recent_packets: f32,
-    /// When the last sample of a risen class came.
+    /// When the last sample of a risen class came, and the first after a lull.
     risen_at: Ms,
+    resumed_at: Ms,
+    /// When the last sample of a named flood came.
+    flooded_at: Ms,
     pub sent_at: Ms,
 }
 
@@ -46,6 +49,8 @@ impl Default for Draft {
             unsent_packets: 0.0,
             recent_packets: 0.0,
             risen_at: LONG_AGO,
+            resumed_at: LONG_AGO,
+            flooded_at: LONG_AGO,
             sent_at: LONG_AGO,
         }
     }
@@ -57,7 +62,10 @@ impl Draft {
         self.unsent_packets += if has_risen { held.entry.weight } else { 0.0 };
         // A flood that is over must not make the next one wait.
         if has_risen && std::mem::replace(&mut self.risen_at, held.since) < held.since - WINDOWS_MS[1] {
-            self.recent_packets = 0.0;
+            (self.recent_packets, self.resumed_at) = (0.0, held.since);
+        }
+        if held.flood.is_some() {
+            self.flooded_at = held.since;
         }
         self.unsent.push(held);
         if self.unsent.len() >= MOST_UNSENT {
@@ -76,6 +84,14 @@ impl Draft {
     pub fn has_news(&self, is_flooded: bool) -> bool {
         self.unsent_packets > NEWS_SHARE * self.recent_packets
             || !is_flooded && self.unsent.len() >= PAGE_OF_SAMPLES
+    }
+
+    /// Whether its last sample shows nothing new: the router's rise has had its time to be named, and has since given no
+    /// more than twice its recent rate would in `length_ms`. Beside a named flood, any other sample may be of a new one.
+    pub fn is_steady_for(&self, length_ms: Ms, last: &Held) -> bool {
+        last.since >= self.resumed_at + 2 * WINDOWS_MS[0]
+            && (last.flood.is_some() || last.since > self.flooded_at + RECENT_MS)
+            && self.unsent_packets * (RECENT_MS as f32) < 2.0 * self.recent_packets * length_ms as f32
     }
 
     /// Brings the window down to about `most` samples, and says how many of those are new. They get three quarters of the

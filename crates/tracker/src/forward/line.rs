@@ -15,12 +15,14 @@ enum Lane {
     /// The oldest first. They hold the router's watermark back, so they must not wait behind repeats.
     Unsent,
     Repeats,
+    /// Samples that only say that a flood goes on. They wait for the router's next turn, but hold its watermark back too.
+    Steady,
 }
 
 /// The lanes take turns, so none is starved. A repeat is several times as long as the others.
-const TURNS: [Lane; 9] = {
+const TURNS: [Lane; 10] = {
     use Lane::*;
-    [News, Unsent, News, Unsent, News, Unsent, News, Unsent, Repeats]
+    [News, Unsent, News, Unsent, News, Unsent, News, Unsent, Repeats, Steady]
 };
 
 /// An excerpt whose turn it is.
@@ -35,7 +37,9 @@ pub struct Turn {
 #[derive(Default)]
 pub struct Line {
     places: FxHashMap<Digest, Place>,
-    lanes: [BTreeSet<(Ms, Digest)>; 3],
+    lanes: [BTreeSet<(Ms, Digest)>; 4],
+    /// When those of the last lane are sent.
+    steady_due: Ms,
     turn: usize,
     announced: usize,
     /// How many excerpts a judge waits for, and when one of those was last sent.
@@ -49,7 +53,7 @@ pub struct Line {
 #[derive(Clone, Copy, Default)]
 struct Place {
     /// Its rank in each lane that it is in. The lowest goes first.
-    ranks: [Option<Ms>; 3],
+    ranks: [Option<Ms>; 4],
     /// Whether a judge that has lost nothing counts it among the router's excerpts.
     is_announced: bool,
     is_lacked: bool,
@@ -62,17 +66,25 @@ impl Line {
 
     /// Everything that came before this time has been sent.
     pub fn unsent_since(&self) -> Option<Ms> {
-        self.lanes[Lane::Unsent as usize].first().map(|&(since, _)| since)
+        [Lane::Unsent, Lane::Steady].into_iter().filter_map(|lane| self.first_rank(lane)).min()
     }
 
-    /// The same, if that is longer than samples gather.
+    /// Since when samples have waited for the budget, if that is longer than they gather.
     pub fn behind_since(&self, now: Ms) -> Option<Ms> {
-        self.unsent_since().filter(|&since| now > since + REPEAT_MS)
+        self.first_rank(Lane::Unsent).filter(|&since| now > since + REPEAT_MS)
     }
 
     /// The excerpt has something that has never been sent.
     pub fn add_unsent(&mut self, key: Digest, now: Ms) {
         self.rank(key, Lane::Unsent, |since| since.or(Some(now)));
+    }
+
+    /// The same, if it can wait until `due`.
+    pub fn add_steady(&mut self, key: Digest, now: Ms, due: Ms) {
+        if self.first_rank(Lane::Steady).is_none() {
+            self.steady_due = due;
+        }
+        self.rank(key, Lane::Steady, |since| since.or(Some(now)));
     }
 
     pub fn hasten(&mut self, key: Digest, packets: f32) {
@@ -99,7 +111,7 @@ impl Line {
     /// How many are ready to be sent, counting no further than `most` in each lane.
     pub fn ready(&self, now: Ms, gathered_until: Ms, most: usize) -> usize {
         let count = |lane| self.ready_in(lane, now, gathered_until).take(most).count();
-        count(Lane::News).max(count(Lane::Unsent)).max(count(Lane::Repeats))
+        count(Lane::News).max(count(Lane::Unsent)).max(count(Lane::Repeats)).max(count(Lane::Steady))
     }
 
     /// The excerpt must then be sent, or leave. Unsent samples that are no news go once they came before `gathered_until`.
@@ -133,7 +145,7 @@ impl Line {
         if is_whole && std::mem::take(&mut place.is_lacked) {
             (self.lacked, self.repaired_at) = (self.lacked - 1, Some(now));
         }
-        [Lane::News, Lane::Unsent].into_iter().for_each(|lane| self.rank(key, lane, |_| None));
+        [Lane::News, Lane::Unsent, Lane::Steady].into_iter().for_each(|lane| self.rank(key, lane, |_| None));
         self.repeat_at(key, repeat_at);
         self.serial = self.serial.wrapping_add(1);
         self.serial
@@ -148,8 +160,16 @@ impl Line {
         }
     }
 
+    fn first_rank(&self, lane: Lane) -> Option<Ms> {
+        self.lanes[lane as usize].first().map(|&(rank, _)| rank)
+    }
+
     fn ready_in(&self, lane: Lane, now: Ms, gathered_until: Ms) -> impl Iterator<Item = Digest> {
-        let latest = if matches!(lane, Lane::Unsent) { gathered_until } else { now };
+        let latest = match lane {
+            Lane::Unsent => gathered_until,
+            Lane::Steady if now < self.steady_due => Ms::MIN,
+            _ => now,
+        };
         self.lanes[lane as usize].iter().take_while(move |(rank, _)| *rank <= latest).map(|&(_, key)| key)
     }
 

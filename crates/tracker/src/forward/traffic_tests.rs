@@ -4,6 +4,7 @@ use floodwatch_model::keys::{CollectorId, Sender};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::{Coverage, Delivery, Sample};
 
+use super::page::Excerpt;
 use super::tests::{judge, tracker};
 use super::{Forwarder, SamplesPage, WeighedPage};
 use crate::Duty;
@@ -13,17 +14,25 @@ const ROUTERS: u32 = 40;
 const END_MS: Ms = 5000;
 
 /// Plays a flood on one host. Gives how many whole excerpts are sent from 3 s on, and how far the judge is behind in the end.
-fn play(mut network: impl FnMut(Ms, &mut Vec<SamplesPage>)) -> (usize, Ms) {
-    let mut own = tracker(ROUTERS, 1, 1, Duty::Forward { cell_routers: 2 * ROUTERS as usize });
-    let ((mut judge, mut ids), mut forwarder) = (judge(ROUTERS, 1, 2), Forwarder::new(3));
+fn play(network: impl FnMut(Ms, &mut Vec<SamplesPage>)) -> (usize, Ms) {
+    play_counting(ROUTERS, |it| it.baseline.is_some(), network)
+}
+
+fn play_counting(
+    routers: u32,
+    counts: fn(&Excerpt) -> bool,
+    mut network: impl FnMut(Ms, &mut Vec<SamplesPage>),
+) -> (usize, Ms) {
+    let mut own = tracker(routers, 1, 1, Duty::Forward { cell_routers: 2 * routers as usize });
+    let ((mut judge, mut ids), mut forwarder) = (judge(routers, 1, 2), Forwarder::new(3));
     let (vantages, sender) =
-        (Vec::from_iter((1..=ROUTERS).map(VantageId)), Sender::Collector(CollectorId(1)));
-    let mut whole = 0;
+        (Vec::from_iter((1..=routers).map(VantageId)), Sender::Collector(CollectorId(1)));
+    let mut counted = 0;
     for now in (1000..=END_MS).step_by(20) {
         let (from, to) = (mono(now - 20), mono(now));
-        for router in 0..ROUTERS as usize {
+        for router in 0..routers as usize {
             let (source, destination) =
-                (Sample::ipv4(now as u32 * ROUTERS + router as u32), Sample::ipv4(0x0a01_0203));
+                (Sample::ipv4(now as u32 * routers + router as u32), Sample::ipv4(0x0a01_0203));
             let (protocol, flags) = (Sample::TCP, Sample::SYN);
             let samples = &[Sample {
                 source,
@@ -40,11 +49,8 @@ fn play(mut network: impl FnMut(Ms, &mut Vec<SamplesPage>)) -> (usize, Ms) {
         own.poll(to, &mut ids, |_| {});
         let mut pages = Vec::new();
         forwarder.poll(to, &mut own, 32, |page| pages.push(SamplesPage::read(page.body, &vantages).unwrap()));
-        whole += pages
-            .iter()
-            .flat_map(SamplesPage::excerpts)
-            .filter(|it| now >= 3000 && it.baseline.is_some())
-            .count();
+        counted +=
+            pages.iter().flat_map(SamplesPage::excerpts).filter(|it| now >= 3000 && counts(it)).count();
         network(now, &mut pages);
         for page in pages {
             let mut answer = WeighedPage::default();
@@ -55,7 +61,7 @@ fn play(mut network: impl FnMut(Ms, &mut Vec<SamplesPage>)) -> (usize, Ms) {
         }
         judge.poll(to, &mut ids, |_| {});
     }
-    (whole, END_MS - millis(vantages.iter().map(|&it| judge.forwarded_until(it)).min().unwrap()))
+    (counted, END_MS - millis(vantages.iter().map(|&it| judge.forwarded_until(it)).min().unwrap()))
 }
 
 #[test]
@@ -78,4 +84,10 @@ fn a_judge_that_gets_only_the_routers_progress_falls_behind() {
         |page: &mut SamplesPage| page.items.retain(|it| !matches!(it, super::page::Item::Excerpt(_)));
     let (_, behind_ms) = play(|now, pages| pages.iter_mut().filter(|_| now >= 4000).for_each(drop_excerpts));
     assert!(behind_ms >= 1000, "{behind_ms} ms behind");
+}
+
+#[test]
+fn a_steady_flood_through_many_routers_is_sent_under_three_times_a_second() {
+    let (excerpts, behind_ms) = play_counting(150, |it| it.key.prefix_len() == 32, |_, _| {});
+    assert!((4 * 150..6 * 150).contains(&excerpts) && behind_ms <= 600, "{excerpts}, {behind_ms} ms behind");
 }

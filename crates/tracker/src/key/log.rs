@@ -35,9 +35,9 @@ impl Log {
     }
 
     /// For a sample that has been forwarded. It may have been prompt at its sender, and old by now.
-    pub fn insert(&mut self, entry: Entry, is_late: bool, room: &mut Room) {
-        if is_late {
-            return self.push(entry, true, room);
+    pub fn insert(&mut self, now: Ms, entry: Entry, is_late: bool, room: &mut Room) {
+        if is_late || now <= entry.at + PROMPT_MS {
+            return self.push(entry, is_late, room);
         }
         room.hold_entry(entry.router);
         self.prompt.insert(self.prompt.count_until(entry.at), entry);

@@ -53,7 +53,7 @@ impl Shard {
             && let Some(weight) = self.room.admit(now, digest, &entry, key.log.len())
         {
             let entry = Entry { weight, ..entry };
-            key.log.insert(entry, is_late, &mut self.room);
+            key.log.insert(now, entry, is_late, &mut self.room);
             if let Some(due) = risen.has(entry.class).then(|| key.rise.add(now, &entry)).flatten() {
                 self.to_weigh.add(due, digest);
             }

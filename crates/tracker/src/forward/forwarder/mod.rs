@@ -37,6 +37,10 @@ const SWEEP_MS: Ms = 480;
 const ROUND_MS: Ms = 4;
 /// One round takes about this share of the pages in hand.
 const ROUND_SHARE: usize = 4;
+/// A key costs every judge an excerpt for each of its routers. With more than so many, the samples of a router whose
+/// rate is steady are sent only this often.
+const MANY_ROUTERS: usize = 128;
+const STEADY_MS: Ms = 400;
 
 pub struct Forwarder {
     rises: FxHashMap<Digest, Rise>,
@@ -197,6 +201,7 @@ impl Forwarder {
     fn on_sample(&mut self, key: Digest, held: Held) {
         let Some(rise) = self.rises.get_mut(&key) else { return };
         let (now, has_risen) = (held.since, rise.classes.has(held.entry.class));
+        let is_wide = rise.routers.len() > MANY_ROUTERS;
         let Forwarded { draft, untaped, .. } = rise.routers.entry(held.entry.router).or_default();
         untaped.iter_mut().for_each(|(_, draft)| draft.add(held, has_risen, &mut self.dice));
         draft.add(held, has_risen, &mut self.dice);
@@ -204,9 +209,15 @@ impl Forwarder {
             return;
         }
         let line = &mut self.lines[usize::from(held.entry.router)];
-        line.add_unsent(key, now);
-        if draft.has_news(now < rise.flooded_until) {
-            line.hasten(key, draft.unsent_packets);
+        if is_wide && draft.is_steady_for(STEADY_MS, &held) {
+            // Routers take turns, so that no new flood finds all of them in its way.
+            let phase_ms = Ms::from(held.entry.router);
+            line.add_steady(key, now, next_multiple(now + phase_ms, STEADY_MS) - phase_ms);
+        } else {
+            line.add_unsent(key, now);
+            if draft.has_news(now < rise.flooded_until) {
+                line.hasten(key, draft.unsent_packets);
+            }
         }
         rise.packets += if has_risen { held.entry.weight } else { 0.0 };
         if rise.packets > 2.0 * rise.most_packets {
