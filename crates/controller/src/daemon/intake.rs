@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use floodwatch_client::cli::ClusterArgs;
 use floodwatch_client::{AttackFeed, AttackUpdate, Client, Error, PrefixCopy, clock, is_confirmed};
-use floodwatch_model::growth::GrowthPage;
+use floodwatch_model::attack::AttackId;
+use floodwatch_model::growth::{Growth, GrowthPage};
 use floodwatch_model::listed::Listed;
 use floodwatch_model::mitigation::OrderPage;
 use floodwatch_model::names::RegionName;
@@ -27,6 +28,8 @@ use crate::plan::Plan;
 use crate::planner::{Clocks, is_watched};
 use crate::sizes::Sizes;
 
+/// A few milliseconds of planning.
+const SIZES_AT_ONCE: usize = 128;
 const SENIORS_EVERY: Duration = Duration::from_secs(1);
 /// A start waits this long to hear what other controllers have chosen.
 const WAIT_FOR_SENIORS: Duration = Duration::from_secs(1);
@@ -82,6 +85,8 @@ pub struct Intake {
     unread: BTreeMap<(RegionName, u64), Instant>,
     is_reading_past_orders: bool,
     sizes: Sizes,
+    /// What the plan has yet to be given of those.
+    grown: BTreeMap<AttackId, Growth>,
     is_reading_last_routes: bool,
     is_reading_seniors: bool,
     /// Whether the plan has been told what senior controllers have chosen, or that nobody can say.
@@ -117,6 +122,7 @@ impl Intake {
             tasks,
             reading,
             sizes,
+            grown: BTreeMap::new(),
             is_reading_last_routes: false,
             is_reading_seniors: false,
             has_seniors: false,
@@ -172,7 +178,7 @@ impl Intake {
                 }
                 // What is under way may be of the old ledger.
                 plan.forget_mining_jobs();
-                (self.tasks, self.reading, self.sizes, self.is_refused) = Default::default();
+                (self.tasks, self.reading, self.sizes, self.grown, self.is_refused) = Default::default();
                 (self.is_proving, self.is_rereading, self.prefixes) =
                     (false, false, Some(PrefixCopy::default()));
                 (self.is_reading_past_orders, self.is_reading_last_routes, self.is_reading_seniors) =
@@ -271,7 +277,7 @@ impl Intake {
             self.in_touch = Instant::now();
         }
         if is_current {
-            plan.on_growth(&self.sizes.take_known(&statuses));
+            self.grown.extend(self.sizes.take_known(&statuses).into_iter().map(|own| (own.id.clone(), own)));
         }
         self.read_what_is_missing(plan);
         self.read_reports(plan);
@@ -279,6 +285,13 @@ impl Intake {
             self.tasks.spawn(job.run(self.client.clone()).map(|(job, finding)| Input::Mined(job, finding)));
         }
         is_current && plan.read_missed_verdict()
+    }
+
+    /// Gives the plan a few of the attacks that have grown, so that no verdict waits for all. Returns whether more are left.
+    pub fn give_sizes(&mut self, plan: &mut Plan) -> bool {
+        let grown = std::iter::from_fn(|| self.grown.pop_first()).take(SIZES_AT_ONCE);
+        plan.on_growth(&Vec::from_iter(grown.map(|(_, growth)| growth)));
+        !self.grown.is_empty()
     }
 
     pub fn trouble(&self) -> Option<String> {

@@ -47,8 +47,9 @@ const TICK: Duration = Duration::from_millis(100);
 /// A new route that the ledger could give back waits this long for its record to be synced. If the disk is slower and the machine then
 /// crashes, the verdict that asked for it is read again, since the mark after it was not saved either.
 const WAIT_FOR_DISK: Duration = Duration::from_millis(2);
-/// In a campaign, telling the servers of each route before and after its delivery would slow the deliveries by a sixth.
-const LIST_WAITS_FOR_ROUTES: Duration = Duration::from_millis(500);
+/// While there is a backlog of new routes, the state folder, the servers' list and the attacks' sizes are brought up to
+/// date only this often. To the plan that is a slow disk. `journal/controller-follows-changes.md` has the gains.
+const ROUTES_GO_FIRST_FOR: Duration = Duration::from_secs(1);
 const WAIT_AT_EXIT: Duration = Duration::from_secs(2);
 
 pub struct Settings {
@@ -90,7 +91,8 @@ struct Controller {
     memory: Memory,
     status: watch::Sender<Status>,
     list: Arc<Mutex<SharedList>>,
-    listed_at: Instant,
+    /// When it last did the work that a backlog puts off.
+    caught_up_at: Instant,
     reports: JoinSet<()>,
     /// Why the last reload was refused.
     bad_rules: Option<String>,
@@ -163,7 +165,7 @@ pub async fn run(settings: Settings) -> Result<()> {
         memory,
         status,
         list: Arc::default(),
-        listed_at: Instant::now(),
+        caught_up_at: Instant::now(),
         reports: JoinSet::new(),
         bad_rules: None,
     };
@@ -231,16 +233,27 @@ impl Controller {
             if let Some((speaker, notice)) = notice {
                 self.plan.on_notice(&speaker, notice);
             }
-            let has_more = self.intake.review(&mut self.plan);
+            let mut has_more = self.intake.review(&mut self.plan);
+            let has_sizes_left = (!self.do_routes_go_first()).then(|| self.intake.give_sizes(&mut self.plan));
+            has_more |= has_sizes_left == Some(true);
             self.act()?;
             if Instant::now() >= tick {
                 tick = Instant::now() + TICK;
                 self.publish();
+                if has_sizes_left == Some(false) {
+                    self.caught_up_at = Instant::now();
+                }
                 pulse.beat(None);
             }
             let due = self.plan.next_timer().map(|due| Instant::now() + due.since(clock::now().mono));
             wake = if has_more { Instant::now() - TICK } else { due.map_or(tick, |due| due.min(tick)) };
         }
+    }
+
+    fn do_routes_go_first(&self) -> bool {
+        matches!(self.memory, Memory::Disk { .. })
+            && self.plan.has_backlog()
+            && self.caught_up_at.elapsed() < ROUTES_GO_FIRST_FOR
     }
 
     fn act(&mut self) -> Result<()> {
@@ -251,7 +264,7 @@ impl Controller {
         }
         self.speakers.keep(self.plan.speakers());
         self.outputs.on_delivered(delivered);
-        let facts = self.plan.take_facts();
+        let facts = if self.do_routes_go_first() { Vec::new() } else { self.plan.take_facts() };
         let place =
             |fact: &Fact| if let Fact::Route(_, target, Some(_)) = fact { Some(*target) } else { None };
         let placed =
@@ -318,9 +331,8 @@ impl Controller {
     fn publish(&mut self) {
         let unsaved = if let Memory::Disk { journal, .. } = &self.memory { journal.error() } else { None };
         let mut list = self.list.lock();
-        if !self.plan.has_routes_to_send() || self.listed_at.elapsed() >= LIST_WAITS_FOR_ROUTES {
+        if !self.do_routes_go_first() {
             list.apply(self.plan.take_list_changes());
-            self.listed_at = Instant::now();
         }
         let counts = list.counts.clone();
         drop(list);

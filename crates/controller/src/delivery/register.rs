@@ -252,8 +252,13 @@ impl Register {
         }
     }
 
-    pub fn has_new_job(&self) -> bool {
-        self.due(Urgency::New).is_some()
+    pub fn new_jobs(&self) -> usize {
+        self.jobs.get(&Urgency::New).map_or(0, BTreeSet::len)
+    }
+
+    /// Whether a route cannot be sent until it is saved.
+    pub fn waits_for_disk(&self) -> bool {
+        !self.unsaved.is_empty()
     }
 
     /// When the first job of this urgency is due.

@@ -137,6 +137,11 @@ impl Plan {
                 self.begin(&victim, attack, age);
             }
         }
+        self.on_rest_of_verdict(verdict);
+    }
+
+    /// A verdict whose new attacks have all been taken.
+    pub fn on_rest_of_verdict(&mut self, verdict: Verdict) {
         self.take_figures(&verdict);
         for ended in &verdict.ended {
             let known = self.latest(&ended.id, ended.victim).map(|(victim, _)| victim);

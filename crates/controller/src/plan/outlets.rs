@@ -152,8 +152,11 @@ impl Plan {
         }
     }
 
-    pub fn has_routes_to_send(&self) -> bool {
-        self.outlets.values().any(|outlet| outlet.register.has_new_job())
+    /// Whether more new routes wait than their output takes at once, and none waits for the disk.
+    pub fn has_backlog(&self) -> bool {
+        let mut outlets = self.outlets.values();
+        outlets.clone().any(|outlet| outlet.register.new_jobs() > outlet.profile.max_parallel)
+            && !outlets.any(|outlet| outlet.register.waits_for_disk())
     }
 
     /// The speakers to keep a connection to.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use floodwatch_model::attack::{AttackId, Vector};
 use floodwatch_model::headers::{AttackHeaders, Header, RouterHeaders};
 use floodwatch_model::mitigation::DiversionState::{Held, Proposed, Refused};
-use floodwatch_model::mitigation::OrderKind::{Filter, Release};
+use floodwatch_model::mitigation::OrderKind::{Divert, Filter, Release};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
 use serde_json::{Value, from_value, json};
@@ -233,4 +233,16 @@ fn a_held_route_is_listed_with_the_end_of_its_hold() {
     rig.end(&attack);
     let row = &rig.plan.diversions()[0];
     assert_eq!((row.state, row.held_until_ms), (Held, Some(rig.now.wall + Duration::from_secs(10))));
+}
+
+#[test]
+fn a_rule_that_waits_for_the_disk_is_not_kept_waiting_by_a_backlog_of_routes() {
+    let mut rig = Rig::new(&format!("[[policy]]\naction = 'divert'\n{ADAPTIVE}{COMMAND}\npace = 1"));
+    begin(&mut rig, "10.0.1.7");
+    (2..90).for_each(|block| rig.give(Divert, &format!("10.0.{block}.0/24"), None));
+    rig.settle();
+    assert!(rig.plan.has_backlog());
+    rig.is_disk_full = true;
+    show(&mut rig, &[SNMP; 3], 100);
+    assert!(!rig.plan.has_backlog());
 }
