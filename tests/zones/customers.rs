@@ -104,4 +104,6 @@ fn a_customer_reads_its_own_attacks_and_traffic_and_nothing_else_by_any_path() {
     }
     let report = fleet.insist("report --customer acme --since 1h --csv");
     assert!(report.contains("203.0.113.9") && !report.contains(&own), "{report}");
+    fleet.insist(&format!("dismiss {}", ids("203.0.113.9").replace(' ', ",")));
+    assert_eq!(column(&fleet.list(EU, "/v1/attacks?for_customer=acme")["attacks"], "id"), "");
 }

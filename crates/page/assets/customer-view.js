@@ -122,7 +122,7 @@ function cells(flood) {
     ended < Infinity ? words.age(ended - began, true) : "still open",
     words.size(peak.bps, peak.pps),
     [...new Set(done)].join("; ") || "nothing",
-    ...shares.map((share) => (Number.isNaN(share) ? "not known" : percent(share))),
+    ...shares.map((share) => (Number.isNaN(share) ? "not known" : share || steps.some(({ rule }) => rule) ? percent(share) : "-")),
   ];
 }
 

@@ -51,7 +51,7 @@ function controllers(all, time, isFresh) {
     const state = !isFresh ? "not known" : up ? (trouble ?? "up") : `down for ${words.age(time - heard_ms)}`;
     const head = () => [name, el("span", { class: state === "up" ? "chip done" : "chip waits" }, state)];
     /** @param {number} used @param {number} most */
-    const budget = (used, most) => (most < 1e9 ? `${words.number(used)} of ${words.number(most)}` : words.number(used));
+    const budget = (used, most) => (!most && !used ? "-" : most < 1e9 ? `${words.number(used)} of ${words.number(most)}` : words.number(used));
     const own = outputs.map(({ name, kind, routes, max_routes, rules, max_rules, queued, session, error }) => [
       ...head(),
       `${name} (${kind})`,

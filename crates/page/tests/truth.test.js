@@ -122,7 +122,7 @@ test("a flood that is not seen has stopped only if its routers are heard", limit
 });
 
 test("every page of the open attacks is read", limit, async (t) => {
-  const answer = ({ searchParams }) => (searchParams.get("before") === ATTACK.id ? { attacks: [{ ...ATTACK, id: "eu-1-0" }] } : { next: ATTACK.id });
+  const answer = ({ searchParams }) => (searchParams.get("before") === ATTACK.id ? { attacks: [{ ...ATTACK, id: "eu-1-0", victim: "192.0.2.200/32" }] } : { next: ATTACK.id });
   await (await start(t, { answer })).shows("#attacks-title", "2 open attacks");
 });
 

@@ -135,8 +135,9 @@ Its routes get no hold. If it is open, the protocol and port of its traffic are 
 Example:
   floodwatch dismiss --config admin.toml r3-8-1 --for 7d --note 'a game launch'")]
     Dismiss {
-        /// An attack's id
-        attack: AttackId,
+        /// An attack's id. A flood in several regions has one for each: join them with commas
+        #[arg(value_name = "ATTACK", required = true, value_delimiter = ',')]
+        attacks: Vec<AttackId>,
         /// For how long its traffic is expected [default: 1d]
         #[arg(long = "for", value_name = "TIME", value_parser = seconds)]
         for_s: Option<u32>,
@@ -183,6 +184,14 @@ pub struct Giver {
 }
 
 impl Giver {
+    /// It is about nothing yet.
+    fn order(&self, kind: OrderKind) -> NewOrder {
+        let now_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+        let key = self.key.clone().or(Some(format!("{now_ns:x}-{}", std::process::id())));
+        let (by, note) = (self.by.clone().filter(|by| !by.is_empty()), self.note.clone());
+        NewOrder { kind, prefix: None, attack: None, rule: None, for_s: None, by, note, key }
+    }
+
     /// A script is never asked: it gives no terminal, or takes what is printed.
     fn is_a_person(&self) -> bool {
         !self.json && io::stdin().is_terminal() && io::stderr().is_terminal()
@@ -219,7 +228,13 @@ pub async fn run(command: Command) -> Result<()> {
             rule = Some(packets.rule(Default::default())?);
             (OrderKind::Expect, Some(prefix), None, for_s, giver)
         }
-        Command::Dismiss { attack, for_s, giver } => (OrderKind::Dismiss, None, Some(attack), for_s, giver),
+        Command::Dismiss { attacks, for_s, giver } => {
+            for attack in attacks {
+                give(&giver, NewOrder { attack: Some(attack), for_s, ..giver.order(OrderKind::Dismiss) })
+                    .await?;
+            }
+            return Ok(());
+        }
         Command::Note { attack, text, giver } => {
             (OrderKind::Note, None, Some(attack), None, Giver { note: Some(text), ..giver })
         }
@@ -227,10 +242,11 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Confirm { attack, giver } => (OrderKind::Confirm, None, Some(attack), None, giver),
         Command::Acknowledge { attack, giver } => (OrderKind::Acknowledge, None, Some(attack), None, giver),
     };
-    let (client, by) = (giver.cluster.client()?, giver.by.filter(|by| !by.is_empty()));
-    let now_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
-    let key = giver.key.or(Some(format!("{now_ns:x}-{}", std::process::id())));
-    let order = NewOrder { kind, prefix, attack, rule, for_s, by, note: giver.note, key };
+    give(&giver, NewOrder { prefix, attack, rule, for_s, ..giver.order(kind) }).await
+}
+
+async fn give(giver: &Giver, order: NewOrder) -> Result<()> {
+    let (client, kind) = (giver.cluster.client()?, order.kind);
     let (_, order) = in_turn(&client, async |server| Ok(client.give(server, &order).await?)).await?;
     if giver.json {
         return Ok(write_json_line(&mut io::stdout(), &order)?);

@@ -187,6 +187,13 @@ impl Flood {
     }
 
     fn cells(&self) -> [String; 8] {
+        // A diverted flood meets no rule, and that is no failure.
+        let was_filtered = self.mitigation.iter().any(|it| it.rule.is_some());
+        let share = |share| match share {
+            None => "not known".into(),
+            Some(0.0) if !was_filtered => "-".into(),
+            Some(share) => percent(share),
+        };
         [
             words::victim(self.victim),
             words::mix(&self.vectors),
@@ -194,8 +201,8 @@ impl Flood {
             self.ended_ms.map_or("still open".into(), |ended| words::age(ended.since(self.began_ms))),
             words::size(self.peak_reported_pps, self.peak_reported_bps),
             self.done(),
-            self.matched_share.map_or("not known".into(), percent),
-            self.discarded_share.map_or("not known".into(), percent),
+            share(self.matched_share),
+            share(self.discarded_share),
         ]
     }
 

@@ -11,6 +11,7 @@ use floodwatch_model::attack::Attack;
 use floodwatch_model::flowspec::Match;
 use floodwatch_model::headers::Header;
 use floodwatch_model::mitigation::{Diversion, FilterPreview, MatchedTraffic};
+use floodwatch_model::time::UnixMs;
 use floodwatch_telemetry::profile::largest_shares;
 use floodwatch_telemetry::wire::{self, ONSET_MARGIN, Sighting, Subject};
 use futures_util::future::join_all;
@@ -24,21 +25,24 @@ const NEARLY_ALL: f64 = 0.9;
 const MOST_PREVIEWED_ATTACKS: usize = 8;
 
 impl Api {
-    /// How much of the `flood` the rules match that are in force, or were when the attack ended. None if no controller has
-    /// reported.
+    /// How much of the `flood` the rules in force match. Once it has ended, each rule counts up to its withdrawal. None if
+    /// no controller has reported.
     pub(super) fn matched_share(&self, attack: &Attack, flood: &[Sighting]) -> Option<f64> {
         let lists = Vec::from_iter(self.controllers.heard.lock().values().map(|heard| heard.list.clone()));
         let victim = attack.victim.filter(|_| !lists.is_empty())?;
-        let counts = |rule: &&Arc<Diversion>| {
-            let met = |ended| {
-                rule.since_ms <= Some(ended) && (rule.state.is_in_force() || rule.withdrawn_ms >= Some(ended))
-            };
-            attack.ended_ms.map_or(rule.state.is_in_force(), met)
+        let counts_until = |rule: &Diversion| match attack.ended_ms {
+            Some(ended) if rule.since_ms > Some(ended) => None,
+            _ if rule.state.is_in_force() => Some(UnixMs(u64::MAX)),
+            ended => ended.and(rule.withdrawn_ms),
         };
-        let rules = lists.iter().flat_map(|list| list.rules_on(victim)).filter(counts);
-        let rules = BTreeSet::from_iter(rules.filter_map(|rule| Some((rule.prefix, rule.filter?))));
+        let rules = lists.iter().flat_map(|list| list.rules_on(victim));
+        let rules = BTreeSet::from_iter(
+            rules.filter_map(|rule| Some((rule.prefix, rule.filter?, counts_until(rule)?))),
+        );
         let is_matched = |own: &Header| {
-            rules.iter().any(|(prefix, filter)| prefix.contains(&own.destination) && filter.matches(own))
+            rules.iter().any(|(prefix, filter, until)| {
+                own.at_ms <= *until && prefix.contains(&own.destination) && filter.matches(own)
+            })
         };
         matched(flood, is_matched).share
     }
