@@ -8,7 +8,6 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use floodwatch_client::cli::ClusterArgs;
 use floodwatch_client::{AttackFeed, AttackUpdate, Client, Error, PrefixCopy, clock, is_confirmed};
-use floodwatch_model::attack::AttackId;
 use floodwatch_model::growth::{Growth, GrowthPage};
 use floodwatch_model::listed::Listed;
 use floodwatch_model::mitigation::OrderPage;
@@ -86,7 +85,7 @@ pub struct Intake {
     is_reading_past_orders: bool,
     sizes: Sizes,
     /// What the plan has yet to be given of those.
-    grown: BTreeMap<AttackId, Growth>,
+    grown: Vec<Growth>,
     is_reading_last_routes: bool,
     is_reading_seniors: bool,
     /// Whether the plan has been told what senior controllers have chosen, or that nobody can say.
@@ -122,7 +121,7 @@ impl Intake {
             tasks,
             reading,
             sizes,
-            grown: BTreeMap::new(),
+            grown: Vec::new(),
             is_reading_last_routes: false,
             is_reading_seniors: false,
             has_seniors: false,
@@ -276,8 +275,8 @@ impl Intake {
         if is_current && knows_orders && statuses.iter().any(is_watched) {
             self.in_touch = Instant::now();
         }
-        if is_current {
-            self.grown.extend(self.sizes.take_known(&statuses).into_iter().map(|own| (own.id.clone(), own)));
+        if is_current && self.grown.is_empty() {
+            self.grown = self.sizes.take_known(&statuses);
         }
         self.read_what_is_missing(plan);
         self.read_reports(plan);
@@ -289,8 +288,7 @@ impl Intake {
 
     /// Gives the plan a few of the attacks that have grown, so that no verdict waits for all. Returns whether more are left.
     pub fn give_sizes(&mut self, plan: &mut Plan) -> bool {
-        let grown = std::iter::from_fn(|| self.grown.pop_first()).take(SIZES_AT_ONCE);
-        plan.on_growth(&Vec::from_iter(grown.map(|(_, growth)| growth)));
+        plan.on_growth(&self.grown.split_off(self.grown.len().saturating_sub(SIZES_AT_ONCE)));
         !self.grown.is_empty()
     }
 

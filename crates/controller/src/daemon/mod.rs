@@ -47,8 +47,8 @@ const TICK: Duration = Duration::from_millis(100);
 /// A new route that the ledger could give back waits this long for its record to be synced. If the disk is slower and the machine then
 /// crashes, the verdict that asked for it is read again, since the mark after it was not saved either.
 const WAIT_FOR_DISK: Duration = Duration::from_millis(2);
-/// While there is a backlog of new routes, the state folder, the servers' list and the attacks' sizes are brought up to
-/// date only this often. To the plan that is a slow disk. `journal/controller-follows-changes.md` has the gains.
+/// While there is a backlog of new routes, the state folder, the servers' list and the attacks' sizes wait this long,
+/// and then get a tick. To the plan that is a slow disk. `journal/controller-follows-changes.md` has the gains.
 const ROUTES_GO_FIRST_FOR: Duration = Duration::from_secs(1);
 const WAIT_AT_EXIT: Duration = Duration::from_secs(2);
 
@@ -233,14 +233,13 @@ impl Controller {
             if let Some((speaker, notice)) = notice {
                 self.plan.on_notice(&speaker, notice);
             }
-            let mut has_more = self.intake.review(&mut self.plan);
-            let has_sizes_left = (!self.do_routes_go_first()).then(|| self.intake.give_sizes(&mut self.plan));
-            has_more |= has_sizes_left == Some(true);
+            let has_more = self.intake.review(&mut self.plan)
+                | (!self.do_routes_go_first() && self.intake.give_sizes(&mut self.plan));
             self.act()?;
             if Instant::now() >= tick {
                 tick = Instant::now() + TICK;
                 self.publish();
-                if has_sizes_left == Some(false) {
+                if !self.plan.has_backlog() || self.caught_up_at.elapsed() >= ROUTES_GO_FIRST_FOR + TICK {
                     self.caught_up_at = Instant::now();
                 }
                 pulse.beat(None);
