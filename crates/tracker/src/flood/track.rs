@@ -206,9 +206,11 @@ impl Track {
             let samples = stretch.trimmed(loudest, seconds(hearing.heard_ms));
             self.test.decide(Lull { samples, ..lull }, self.thresholds(scope)) == Decision::Calm
         };
+        let is_old = |heard_from| hearing.heard_ms == 0 || self.last_seen + lull.reach_ms <= heard_from;
         match self.test.decide(lull, self.thresholds(scope)) {
-            // A backlog has filled the silence. The next run begins only where the routers are heard again.
-            Decision::Seen if hearing.heard_ms == 0 && matches!(self.state, State::Unheard { .. }) => {
+            // The samples are from the silence or before it. The next run begins only on what is heard afterwards.
+            Decision::Seen if matches!(self.state, State::Unheard { heard_from, .. } if is_old(heard_from)) =>
+            {
                 self.last_seen =
                     find_edge(Edge::Last, scope, span.clone(), tallies(), trimmed.excess_pps, loudest);
                 self.witnesses.renew(scope, &self.tallies, span.start, self.kept_from);

@@ -1,4 +1,4 @@
-//! No outage adds an attack to the record.
+//! No outage adds an attack to the record, or lengthens one.
 
 use super::*;
 
@@ -33,5 +33,18 @@ fn a_server_with_an_empty_disk_keeps_no_collector_from_the_baselines_that_others
         let scene =
             scene.fault(66.0..67.0, Fault::Wipe(Servers(0..1))).fault(66.0..71.0, Fault::Wipe(ALL_SENDERS));
         scene.fault(70.0..others_back_s, Fault::Isolate(Servers(1..3))).run().assert_calm();
+    }
+}
+
+#[test]
+fn samples_from_before_a_silence_do_not_date_an_end_after_it() {
+    for seed in 60..90 {
+        let back_s = 42.0 + 0.037 * (seed / 4) as f64;
+        let scene =
+            scene(46.0).routers(12).tolerating(2).checked_every(199).carrier(|it| it.flush_ms = 200.0);
+        let scene = scene.with_all([syn(2e5, WARM..37.0).through(2..12), syn(2e5, 33.0..33.2).through(0..1)]);
+        let scene = scene.seed(seed).fault(33.0..back_s, Fault::Silence(1..12));
+        let outcome = scene.fault(33.05..back_s - 0.1, Fault::Silence(0..1)).run();
+        assert!(outcome.assert_victims([HOST]).attacks()[0].dated.end < 37.0, "{outcome}");
     }
 }
