@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use floodwatch_model::run::{Period, Run};
+use floodwatch_model::run::{Period, Run, RunState};
 use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_record::Span;
 use floodwatch_record::folded::{EndedAttack, HeldRun};
@@ -93,13 +93,15 @@ impl Timeline {
     fn add_uncovered(&mut self, place: usize, run: &Run, mut extent: Extent, covers: &[Cover]) -> bool {
         let error_at = |from| onset_error(run, from);
         let mut start_error = error_at(extent.flooded.from);
+        // A flood whose end nobody heard has run into an attack that follows so closely.
+        let reach = if run.state == RunState::Unheard { JOIN_WITHIN } else { Duration::ZERO };
         for &Cover { period, calm } in covers {
             let Period { from, until } = extent.flooded;
             if period.until < from {
                 if extent.sure_until <= period.until + calm.min(DATING_ERROR) {
                     return false;
                 }
-            } else if until < period.from && from + DATING_ERROR < period.from {
+            } else if until + reach < period.from && from + DATING_ERROR < period.from {
                 break;
             } else {
                 let is_pause = run.sizes.has_pause_at(from + period.from.since(from) / 2);

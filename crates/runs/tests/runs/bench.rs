@@ -4,7 +4,7 @@ use floodwatch_model::attack::Vector;
 use floodwatch_model::run::{Incarnation, JudgeId, Owner, OwnerClock, Period, Run, RunIds, RunState};
 use floodwatch_model::time::{Now, TICK_MS, UnixMs};
 use floodwatch_model::topology::Server;
-use floodwatch_record::{Entry, State};
+use floodwatch_record::{Entry, Record, State};
 use floodwatch_runs::{FoldTime, Inbox, Outbox, Roster, fold};
 
 use crate::parts::{Attack, Ledger, ROSTER, collector, date, mono, run, time, topology};
@@ -28,6 +28,7 @@ pub struct Bench {
     pub do_clocks_agree: bool,
     /// The length of each entry.
     pub stored: Vec<usize>,
+    pub verdicts: Vec<Record>,
     pub inbox: Inbox,
 }
 
@@ -46,6 +47,7 @@ impl Bench {
             server_error_ms: 0,
             do_clocks_agree: true,
             stored: Vec::new(),
+            verdicts: Vec::new(),
             inbox: Inbox::default(),
         }
     }
@@ -121,6 +123,7 @@ impl Bench {
             }
         }
         if let Some(fold) = fold(&self.ledger.context(&self.roster, time), &self.inbox) {
+            self.verdicts.extend(fold.verdict.clone());
             let entry = Entry::Folded(fold.into());
             self.stored.push(entry.encode().len());
             self.ledger.apply(&entry);

@@ -1,9 +1,10 @@
 //! Floods that begin or end while their region goes to another zone's ledger.
 
+use floodwatch_model::run::Run;
 use floodwatch_model::topology::Move;
-use floodwatch_record::{Arrival, Entry, Parting, Transfer};
+use floodwatch_record::{Arrival, Copied, Entry, Parting, Transfer};
 
-use crate::bench::Bench;
+use crate::bench::{Bench, JUDGE};
 use crate::parts::REGION;
 
 const HOST: &str = "10.0.0.7/32";
@@ -53,4 +54,26 @@ fn a_flood_stays_one_attack_if_the_new_zones_collector_first_sees_it_late() {
         bench.until(25_000);
         assert_eq!(bench.dates(HOST), [(0, Some(20_000))]);
     }
+}
+
+#[test]
+fn a_region_that_returns_gets_no_attack_on_whole_links_that_a_victim_explained_elsewhere() {
+    let (mut elsewhere, mut bench) = (Bench::new(), Bench::new());
+    let host = elsewhere.begin(0, 0, HOST, 1000);
+    elsewhere.until(32_000);
+    elsewhere.close(&host);
+    elsewhere.until(33_000);
+
+    bench.cut_all(true);
+    bench.until(20_000);
+    let links = Run { routers: 8, ..bench.draft(JUDGE, 0, "", 1000) };
+    bench.until(32_000);
+    bench.close(&links);
+    for record in elsewhere.verdicts {
+        bench.ledger.state.apply(&Entry::Transferred(Transfer::Copied(Copied(record)).into()));
+    }
+    move_region(&mut bench, |parting| parting);
+    bench.cut_all(false);
+    bench.until(40_000);
+    assert_eq!((bench.dates(""), bench.senders[JUDGE].outbox.runs().len()), (vec![], 0));
 }
