@@ -145,7 +145,7 @@ impl Links {
     /// Whether [`Self::poll`] has anything to do.
     pub fn is_due(&self, now: Mono) -> bool {
         self.next_snapshot.is_none_or(|due| due <= now)
-            || self.pages.iter().any(|page| page.next_news.is_some_and(|due| due <= now))
+            || self.pages.iter().any(|page| page.unsent > 0 || page.next_news.is_some_and(|due| due <= now))
     }
 
     /// Sends the pages that are due.
@@ -161,7 +161,11 @@ impl Links {
             let page = &mut self.pages[place];
             // Repeats are against loss, so an alarm that is open has no need of them.
             page.next_news.take_if(|due| *due <= now.mono && is_alarm_open && page.unsent == 0);
-            if page.next_news.is_some_and(|due| due <= now.mono) && channel.spare.has_more_than(2, now.mono) {
+            // Any witness may complete a quorum, so none waits while the budget is hardly used.
+            let can_go_early = page.unsent > 0 && channel.spare.is_nearly_full(now.mono);
+            if (can_go_early || page.next_news.is_some_and(|due| due <= now.mono))
+                && channel.spare.has_more_than(2, now.mono)
+            {
                 page.next_news = Some(now.mono + NEWS_EVERY).filter(|&next| next < page.news_until);
                 let is_repeat = std::mem::take(&mut page.unsent) == 0;
                 let asks_for_note = is_repeat && now.mono >= self.next_question;
