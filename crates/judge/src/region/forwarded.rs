@@ -119,7 +119,8 @@ impl RegionJudge {
         trackers.lack.1
     }
 
-    /// Call it just before each [`Self::poll`], so that a flood which both tests show is recorded with its victim.
+    /// Until the judge [is acquainted](Self::is_acquainted), call it just before each [`Self::poll`]. A flood that is
+    /// already there is then recorded with its victim.
     pub fn poll_trackers(&mut self, now: Now) -> Option<TrackerNews> {
         let trackers = self.tracking.get_mut()?;
         if self.is_cut_off {
@@ -148,10 +149,15 @@ impl RegionJudge {
         stamps.into_iter().zip(cells).filter_map(honest).max().unwrap_or_default()
     }
 
+    /// Whether it has heard its senders for long enough to know of the victims that they had before it began.
+    pub fn is_acquainted(&self, now: Mono) -> bool {
+        self.acquainted.is_some_and(|at| at <= now)
+    }
+
     /// Takes up the floods that have no live owner, as far as their groups are decided here. Handovers are repeated, so
     /// a new judge first waits for its senders' excerpts: those name a flood at once, and an adopted one takes a second.
     pub fn adopt(&mut self, now: Mono, handovers: &[Handover]) {
-        let is_acquainted = self.acquainted.is_some_and(|at| at <= now);
+        let is_acquainted = self.is_acquainted(now);
         if let Some(trackers) = self.tracking.get_mut().filter(|_| is_acquainted) {
             handovers.iter().for_each(|handover| trackers.adopt(now, handover));
         }

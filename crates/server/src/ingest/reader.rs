@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use floodwatch_judge::{Output, RegionJudge, Verified};
+use floodwatch_model::keys::Sender;
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::wire::runs::RunsPage;
 use floodwatch_model::wire::{DropReason, Envelope, Kind};
@@ -24,6 +25,12 @@ use crate::unconfirmed::Sightings;
 
 const VIEWS_EVERY: Duration = Duration::from_millis(250);
 const VIEWS_PER_STATES: u32 = 4;
+/// A collector's news comes in several pages, and any of them may complete an alarm. So for this long after one, pages
+/// gather only briefly. A lone vantage may lie, and cannot ask for that.
+const HASTE_LASTS: Duration = Duration::from_millis(2);
+const HASTY_GATHER: Duration = Duration::from_micros(100);
+/// The links are judged again once the trackers have worked for this long.
+const LINKS_PATIENCE: Duration = Duration::from_micros(500);
 
 pub struct Shared {
     pub port: Arc<Port>,
@@ -43,6 +50,7 @@ pub struct Reader {
     shared: Arc<Shared>,
     /// The regions that got an urgent page in this sweep.
     with_news: Vec<usize>,
+    hasty_until: Mono,
     accepted: u64,
     dropped: [u64; DropReason::ALL.len()],
     /// When a judge next has work, even if no page comes.
@@ -57,7 +65,18 @@ pub struct Reader {
 impl Reader {
     pub fn new(shared: Arc<Shared>) -> Self {
         let (with_news, accepted, dropped, due, views_due, views, overflowed, sunk) = Default::default();
-        Self { shared, with_news, accepted, dropped, due, views_due, views, overflowed, sunk }
+        Self {
+            shared,
+            with_news,
+            hasty_until: Mono::default(),
+            accepted,
+            dropped,
+            due,
+            views_due,
+            views,
+            overflowed,
+            sunk,
+        }
     }
 
     fn count_kernel_drops(&mut self) {
@@ -82,6 +101,9 @@ impl floodwatch_udp::Reader for Reader {
                         shared.inputs.try_send(Input::Runs(page.stamp(), runs)).or(Err(DropReason::Excess))?
                     }
                     None => self.with_news.extend(page.is_urgent().then_some(page.region())),
+                }
+                if page.is_urgent() && matches!(page.sender(), Sender::Collector(_)) {
+                    self.hasty_until = now.mono + HASTE_LASTS;
                 }
                 Ok(())
             });
@@ -109,9 +131,8 @@ impl floodwatch_udp::Reader for Reader {
         self.with_news.sort_unstable();
         self.with_news.dedup();
         // A new topology may have come since.
-        for judge in self.with_news.drain(..).filter_map(|region| judges.current.region(region)) {
-            self.due = self.due.into_iter().chain([shared.poll(&mut judge.lock())]).min();
-        }
+        let with_news = self.with_news.drain(..).filter_map(|region| judges.current.region(region));
+        self.due = self.due.into_iter().chain(shared.poll(&judges, with_news)).min();
         shared.metrics.accepted.inc_by(mem::take(&mut self.accepted));
         for (counter, count) in shared.metrics.dropped.iter().zip(&mut self.dropped).filter(|(_, n)| **n > 0)
         {
@@ -130,7 +151,7 @@ impl floodwatch_udp::Reader for Reader {
             shared.judges.write().former.retain(|(until, _)| now.mono < *until);
         }
         let judges = shared.judges.read();
-        self.due = judges.all().map(|judge| shared.poll(&mut judge.lock())).min();
+        self.due = shared.poll(&judges, judges.all());
         if now.mono < self.views_due {
             return;
         }
@@ -147,6 +168,10 @@ impl floodwatch_udp::Reader for Reader {
                 }
             }
         }
+    }
+
+    fn patience(&self) -> Option<Duration> {
+        (self.shared.clock.now().mono < self.hasty_until).then_some(HASTY_GATHER)
     }
 
     fn due(&self) -> Option<Instant> {
@@ -191,19 +216,41 @@ impl Shared {
         Ok(runs)
     }
 
-    /// Sends under the region's lock, so that its findings arrive in order. It waits for room, since
-    /// reports may be dropped and findings may not. Returns when the judge is next due.
-    fn poll(&self, judge: &mut RegionJudge) -> Instant {
-        let (now, instant) = (self.clock.now(), Instant::now());
-        if let Some(news) = judge.poll_trackers(now) {
-            _ = self.inputs.blocking_send(Input::Tracked(news));
+    /// Weighing one region's samples can take milliseconds, and judging links takes next to none. So the links of all
+    /// regions come first, and again whenever they have waited. Returns when one of the judges is next due.
+    fn poll<'a>(
+        &self,
+        judges: &Judges,
+        chosen: impl Iterator<Item = &'a Mutex<RegionJudge>>,
+    ) -> Option<Instant> {
+        let (mut due, mut links_due) = (None, Instant::now());
+        for judge in chosen {
+            if links_due <= Instant::now() {
+                let (free, now) = (judges.all().filter_map(Mutex::try_lock), self.clock.now().mono);
+                let acquainted = free.filter(|judge| judge.is_acquainted(now));
+                due = acquainted.map(|mut judge| self.poll_links(&mut judge)).chain(due).min();
+                links_due = Instant::now() + LINKS_PATIENCE;
+            }
+            let judge = &mut *judge.lock();
+            if let Some(news) = judge.poll_trackers(self.clock.now()) {
+                _ = self.inputs.blocking_send(Input::Tracked(news));
+            }
+            let backlog = judge.has_backlog().then(Instant::now);
+            due = [due, backlog, Some(self.poll_links(judge))].into_iter().flatten().min();
         }
+        due
+    }
+
+    /// Sends under the region's lock, so that its findings arrive in order. It waits for room, since
+    /// reports may be dropped and findings may not.
+    fn poll_links(&self, judge: &mut RegionJudge) -> Instant {
+        let (now, instant) = (self.clock.now(), Instant::now());
         judge.poll(now, |output| {
             _ = self.inputs.blocking_send(match output {
                 Output::Finding(finding) => Input::Finding(finding),
                 Output::Unconfirmed(region, list) => Input::Unconfirmed(region, list),
             });
         });
-        if judge.has_backlog() { instant } else { instant + judge.next_poll().since(now.mono) }
+        instant + judge.next_poll().since(now.mono)
     }
 }
