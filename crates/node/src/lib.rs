@@ -27,6 +27,7 @@ mod planted;
 mod publisher;
 mod quorum;
 mod recorder;
+mod rest;
 mod scribe;
 mod shipment;
 mod sizes;

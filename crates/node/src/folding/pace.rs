@@ -45,6 +45,8 @@ struct LastVerdict {
     epoch: Epoch,
     applied_at: Mono,
     largest: Priority,
+    /// Whether it left an alarm with no victim, and was the first verdict of its tick.
+    awaits_victim: bool,
 }
 
 impl Pace {
@@ -53,6 +55,12 @@ impl Pace {
     pub(super) fn is_urgent(&self, now: Mono, first: Option<Priority>) -> bool {
         let recent = self.last_verdict.filter(|last| now < self.yields_until.max(last.applied_at + 2 * TICK));
         first.is_some_and(|first| first.overtakes(recent.map(|last| last.largest).unwrap_or_default()))
+    }
+
+    /// An alarm with no victim is of little use to a controller, so its first victim need not wait for the next tick.
+    pub(super) fn admit_first_victim(&mut self, inbox: &Inbox, state: &FoldState) {
+        let mut new_runs = inbox.new_batches(state).flat_map(|batch| &batch.runs);
+        self.last_verdict.take_if(|last| last.awaits_victim && new_runs.any(|run| run.victim.is_some()));
     }
 
     /// The room for a fold now, if it is its turn. `ready_at` is when it will have something to record.
@@ -119,10 +127,9 @@ impl Pace {
         let is_passed_over = self.proposed.drain(..).any(|(sender, before)| after.marks(sender) == before);
         self.passed_over = if is_passed_over { self.passed_over + 1 } else { 0 };
         self.bulk_at = None;
-        // An alarm with no victim is of little use to a controller, so its first victim need not wait for the next tick.
-        let is_nameless = after.attacks() == 1
-            && fold.verdict.iter().flat_map(|it| &it.began).any(|it| it.victim.is_none());
-        if let Some(record) = fold.verdict.as_ref().filter(|_| !is_nameless) {
+        if let Some(record) = &fold.verdict {
+            let is_nameless = after.attacks() == 1
+                && after.victims().get(&None).is_some_and(|links| links.progress.attack.is_some());
             let largest = record
                 .began
                 .iter()
@@ -131,6 +138,7 @@ impl Pace {
                 epoch: record.epoch,
                 applied_at: now,
                 largest: largest.max().unwrap_or_default(),
+                awaits_victim: is_nameless && record.epoch <= fold.position.at.epoch(),
             });
         }
     }

@@ -77,6 +77,7 @@ impl FoldedRegion {
                     self.owed_since.get_or_insert(now);
                 }
                 self.inbox.add(now, state, batch);
+                self.pace.admit_first_victim(&self.inbox, state);
             }
             News::Sizes { .. } | News::Idle(_) | News::Unconfirmed { .. } => {}
         }
@@ -118,6 +119,7 @@ impl FoldedRegion {
     pub(crate) fn on_folded(&mut self, now: Mono, state: &FoldState, fold: &Fold) {
         self.pace.on_applied(now, fold, state);
         self.inbox.prune(now, state);
+        self.pace.admit_first_victim(&self.inbox, state);
         self.pace.follow_author(now, fold, &self.inbox);
         for (sender, _) in fold.senders.iter().filter(|(sender, _)| self.awaiting.contains(sender)) {
             self.unanswered.entry(*sender).or_default();

@@ -16,6 +16,9 @@ use crate::standing_orders::StandingOrders;
 
 impl Node {
     pub(super) fn on_log_action(&mut self, now: Now, action: log::Action) {
+        if matches!(action, log::Action::Write(_)) && self.log.has_ballot() {
+            self.recording.rest.on_ballot(now.mono);
+        }
         match action {
             log::Action::Send { to, message } => self.send_for_the_log(now, to, message),
             log::Action::Write(write) => self.actions.push_back(Action::Write(write)),
@@ -107,6 +110,8 @@ impl Node {
         if self.version() != last_version {
             self.on_revised(now);
         }
+        self.recording.rest.on_applied(now.mono);
+        self.await_offer(now.mono);
         (self.proposal_due, self.is_feed_due) = (Some(now.mono), true);
     }
 

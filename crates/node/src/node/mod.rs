@@ -285,7 +285,7 @@ impl Node {
 
     /// When [`Node::poll`] must be called, at the latest.
     pub fn next_timer(&self) -> Mono {
-        let timer = self.next_tick.min(self.log.next_timer());
+        let timer = self.next_tick.min(self.recording.offer_awaited_until.unwrap_or(self.log.next_timer()));
         self.proposal_due.into_iter().chain(self.publisher.due()).fold(timer, Mono::min)
     }
 
@@ -303,7 +303,9 @@ impl Node {
                 return Some(action);
             }
             self.record_and_propose(now);
-            match self.log.poll(now.mono) {
+            self.recording.offer_awaited_until.take_if(|until| *until <= now.mono);
+            let is_log_free = self.recording.offer_awaited_until.is_none();
+            match is_log_free.then(|| self.log.poll(now.mono)).flatten() {
                 Some(action) => self.on_log_action(now, action),
                 None => {
                     let feed = self.publish(now);

@@ -1,6 +1,7 @@
 //! The node's side of its recorder: it queues the inputs, hands them over in rounds, and acts on the outcomes.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use floodwatch_ledger as log;
 use floodwatch_model::names::ServerName;
@@ -11,12 +12,15 @@ use floodwatch_model::wire::runs::{News, ReceiptPage, RunsPage};
 use super::Node;
 use crate::message::{Body, Item, Source};
 use crate::recorder::{Context, Input, Offer, Outcome, Proposing, Recorder, Round, TickNews};
+use crate::rest::Rest;
 
 /// How many findings and runs may wait for a round. The recorder takes about a second for so many. More are dropped,
 /// since whoever sent them says them again, and a longer round would only make them staler.
 const MOST_WAITING: usize = 1 << 16;
 /// Peers' routine news gets only this much of that room. Their own recorders have heard it first.
 const MOST_ROUTINE_WAITING: usize = MOST_WAITING / 8;
+/// A small fold takes less than this, and a sync about as long.
+const OFFER_AWAITED: Duration = Duration::from_millis(1);
 
 /// How soon an input needs a round, and when it may be dropped.
 #[derive(Clone, Copy)]
@@ -41,6 +45,9 @@ pub(super) struct Recording {
     /// The recorder's last offer, while the log has taken nothing that it did not know of.
     pub offer: Option<Offer>,
     is_offer_wanted: bool,
+    /// The log stands still until then, or until the next offer has come.
+    pub offer_awaited_until: Option<Mono>,
+    pub rest: Rest,
     /// Whether the proposal must be put together again.
     is_proposal_stale: bool,
     /// The number of the last slot that may have changed what the recorder would offer.
@@ -121,7 +128,7 @@ impl Node {
     }
 
     /// For how long the recorder has been busy with its round, and how many items it has had no room for.
-    pub fn recorder_load(&self, now: Mono) -> (std::time::Duration, u64) {
+    pub fn recorder_load(&self, now: Mono) -> (Duration, u64) {
         let since = if let Place::Busy { since, .. } = self.recording.place { since } else { now };
         (now.since(since), self.recording.dropped_items)
     }
@@ -134,6 +141,15 @@ impl Node {
         if may_propose && std::mem::take(&mut self.recording.is_proposal_stale) {
             self.propose(now);
         }
+    }
+
+    /// Call it when a slot is applied. A flood that has missed the slot then shares the write that stores it, and need not
+    /// wait for that sync before its own.
+    pub(super) fn await_offer(&mut self, now: Mono) {
+        let is_owed = self.grounds.values().any(|grounds| grounds.owed_since().is_some());
+        self.recording.offer_awaited_until =
+            (is_owed && self.log.is_voting() && self.applied == self.log.head())
+                .then_some(now + OFFER_AWAITED);
     }
 
     /// Begins a round, if one is due and the recorder is free.
@@ -217,7 +233,9 @@ impl Node {
             self.recording.tick_news = Some((source, news));
         }
         self.recording.receipts.extend(receipts);
-        if let Some(offer) = offer {
+        if let Some(mut offer) = offer {
+            self.recording.rest.put_off(now.mono, &mut offer);
+            self.recording.offer_awaited_until.take_if(|_| offer.after_slot == self.applied.number);
             // A tick that came during the round must not have the same batches folded again.
             self.recording.is_offer_wanted &=
                 offer.entries.is_empty() || offer.after_slot < self.recording.offers_need_slot;

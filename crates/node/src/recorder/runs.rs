@@ -52,7 +52,7 @@ impl Runs {
                 region.links.on_finding(&finding);
                 region.own.on_finding(time, topology.cell_id(&finding.cell), &finding, versions);
                 // A verdict's evidence is its proposer's newest finding, so that must not come after the batch.
-                if !context.is_voting && region.own.has_unsent_run() {
+                if region.own.has_unsent_run() {
                     outcome.urgent_for_voters.push(Item::Finding(finding.clone()));
                 }
                 self.send_own_batches(state, time, &finding.region, context, outcome);
@@ -70,7 +70,11 @@ impl Runs {
             Input::Runs(time, stamp, page) => {
                 let Some(region) = self.folding.regions.get_mut(&page.region) else { return };
                 region.on_heard(stamp, &page);
-                self.take_or_forward(state, time, (stamp, page), context, outcome);
+                // A judge that has no vote cannot propose, so it passes each batch on to those who have.
+                if matches!(page.news, News::Batch(_)) && !context.is_voting {
+                    outcome.urgent_for_voters.push(Item::Runs(stamp, page.clone()));
+                }
+                self.take_runs(state, time, page);
             }
             Input::PeersNews(time, items) => items.iter().for_each(|item| self.take_item(state, time, item)),
             Input::Applied(..) | Input::Restored(..) => {}
@@ -132,21 +136,6 @@ impl Runs {
         }
     }
 
-    /// A judge that has no vote cannot propose, so it passes each batch on to those who have.
-    fn take_or_forward(
-        &mut self,
-        state: &State,
-        time: Time,
-        (stamp, page): (UnixMs, RunsPage),
-        context: &Context,
-        outcome: &mut Outcome,
-    ) {
-        if matches!(page.news, News::Batch(_)) && !context.is_voting {
-            outcome.urgent_for_voters.push(Item::Runs(stamp, page.clone()));
-        }
-        self.take_runs(state, time, page);
-    }
-
     fn take_runs(&mut self, state: &State, time: Time, RunsPage { region: name, news }: RunsPage) {
         if let Some(region) = self.folding.regions.get_mut(&name) {
             self.is_urgent |= region.hastens_proposal(time.mono, &news);
@@ -168,13 +157,12 @@ impl Runs {
             let has_new_victim =
                 batch.id.lane == Lane::New && batch.runs.iter().any(|run| run.victim.is_some());
             let page = RunsPage { region: name.clone(), news: News::Batch(batch) };
-            if has_new_victim {
-                // Every server hears this one's calm findings, so each must hear of a flood that the links do not show.
-                outcome.urgent_for_all.push(Item::Runs(UnixMs(0), page.clone()));
-                self.take_runs(state, time, page);
-            } else {
-                self.take_or_forward(state, time, (UnixMs(0), page), context, outcome);
-            }
+            // Every server hears this one's calm findings, so each must hear of a flood that the links do not show.
+            // The voters get every batch, so that one slot holds those of all judges, whoever wins it.
+            let items =
+                if has_new_victim { &mut outcome.urgent_for_all } else { &mut outcome.urgent_for_voters };
+            items.push(Item::Runs(UnixMs(0), page.clone()));
+            self.take_runs(state, time, page);
         }
     }
 }
