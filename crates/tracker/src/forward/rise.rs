@@ -18,6 +18,9 @@ pub const REPEAT_MS: Ms = 120;
 const FIRST_REPEAT_MS: Ms = 8;
 const FIRST_REPEATS: Ms = 50;
 pub const UNANSWERED_REPEAT_MS: Ms = 24;
+/// Repeats for fear of loss take no more than some 3% of a core. A collector has an excerpt of each key for each of its
+/// routers, and one that fell behind with those would be answered by no judge, and so never catch up.
+const REPEATS_PER_MS: usize = 16;
 /// How often an excerpt asks for an answer, and for how long that counts.
 pub const ASK_MS: Ms = 480;
 pub const ANSWER_LASTS_MS: Ms = 2000;
@@ -146,10 +149,18 @@ impl Rise {
     }
 }
 
-/// When an excerpt is repeated if no judge may have it.
-pub fn next_blind_repeat_at(now: Ms, news_at: Ms) -> Ms {
+/// When an excerpt is repeated if no judge may have it. Its key has `own` excerpts, and the sender about `all`.
+pub fn next_blind_repeat_at(now: Ms, news_at: Ms, own: usize, all: usize) -> Ms {
     let is_first = now < news_at + FIRST_REPEATS * FIRST_REPEAT_MS;
-    next_multiple(now, if is_first { FIRST_REPEAT_MS } else { UNANSWERED_REPEAT_MS })
+    next_multiple(
+        now,
+        if is_first { affordable(FIRST_REPEAT_MS, own) } else { affordable(UNANSWERED_REPEAT_MS, all) },
+    )
+}
+
+/// Stretches the period at which so many items are repeated.
+pub fn affordable(period_ms: Ms, items: usize) -> Ms {
+    period_ms * items.div_ceil(period_ms as usize * REPEATS_PER_MS).max(1) as Ms
 }
 
 /// Repeats fall due together, so that they share pages.

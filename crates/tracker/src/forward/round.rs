@@ -21,12 +21,12 @@ pub struct Round {
 }
 
 impl Round {
-    /// It counts no more than `most` excerpts of a line.
+    /// Once it has counted `most` excerpts, it counts only one for each line.
     pub fn new(now: Ms, lines: &[Line], last: RouterIndex, most: usize) -> Self {
         let gathered_until = next_multiple(now, REPEAT_MS) - REPEAT_MS;
         let (mut ready, mut in_turn, mut behind) = (0, VecDeque::new(), BinaryHeap::new());
         for (router, line) in (0..=RouterIndex::MAX).zip(lines) {
-            let count = line.ready(now, gathered_until, most);
+            let count = line.ready(now, gathered_until, most.saturating_sub(ready).max(1));
             ready += count;
             in_turn.extend((count > 0).then_some(router));
             behind.extend(line.behind_since(now).map(|since| (Reverse(since), router)));

@@ -6,7 +6,7 @@ use crate::forward::line::Turn;
 use crate::forward::page::{Excerpt, Item, Progress};
 use crate::forward::pager::{Outgoing, Pager};
 use crate::forward::rise::{
-    ASK_MS, REPEAT_MS, UNANSWERED_REPEAT_MS, WHOLE_AFTER_MS, next_blind_repeat_at, next_multiple,
+    ASK_MS, REPEAT_MS, UNANSWERED_REPEAT_MS, WHOLE_AFTER_MS, affordable, next_blind_repeat_at, next_multiple,
 };
 use crate::forward::round::Round;
 use crate::routers::RouterIndex;
@@ -102,8 +102,11 @@ impl Forwarder {
         );
         // A judge needs all of a sender's excerpts from after its latest news. Those of a few routers share their pages.
         let news_at = if routers.len() <= FEW_ROUTERS { self.news_at } else { rise.since };
-        let repeat_at =
-            if is_blind { next_blind_repeat_at(now, news_at) } else { rise.next_question_at(now, index) };
+        let repeat_at = if is_blind {
+            next_blind_repeat_at(now, news_at, sharing, line.announced() * routers.len())
+        } else {
+            rise.next_question_at(now, index)
+        };
 
         let lack = rise.lack(now, self.is_lossy);
         let forwarded = rise.routers.get_mut(&index)?;
@@ -125,9 +128,10 @@ impl Forwarder {
         // A judge whose answers were lost may still need calm time, to end a flood that is no longer forwarded.
         let is_recent = now < self.live_until + LONGEST_WINDOW_MS;
         let repeat_ms = match is_recent {
-            true if self.news_at > self.progress_at => UNANSWERED_REPEAT_MS,
-            true if !self.is_lossy => REPEAT_MS,
-            true => UNANSWERED_REPEAT_MS,
+            true if self.news_at > self.progress_at || self.is_lossy => {
+                affordable(UNANSWERED_REPEAT_MS, routers.len()).min(REPEAT_MS)
+            }
+            true => REPEAT_MS,
             false => QUIET_REPEAT_MS,
         };
         let is_needed = !listings.duty.names_floods() || is_recent || now < self.is_needed_until;
