@@ -165,7 +165,7 @@ impl Player {
             tally: Generated::default(),
             lag_us: Histogram::new(2)?,
         };
-        let fleet = Fleet::with_a_past(&stage.world, stage.topology(), secret, share, clock::now().into());
+        let fleet = Fleet::caught_up(&stage.world, stage.topology(), secret, share, || clock::now().into());
         Ok(Self { fleet, network: network.into() })
     }
 

@@ -7,6 +7,7 @@ use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{ServerName, VantageId};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Cell;
+use floodwatch_model::wire::Envelope;
 use floodwatch_model::wire::budget::Budget;
 
 use crate::common::{Common, Datagram};
@@ -127,6 +128,12 @@ impl Crew {
             for ((end, report), (_, liar)) in coalition.speak(aim, time, &seats).into_iter().zip(&mut liars) {
                 liar.say(&scene, end, report, send);
             }
+        }
+    }
+
+    pub fn reassure(&mut self, time: UnixMs, page: &Envelope) {
+        if let Some(&station) = self.places.get(&page.sender) {
+            self.stations[station].reassure(time, page);
         }
     }
 

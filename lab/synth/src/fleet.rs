@@ -7,8 +7,8 @@ use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Topology;
-use floodwatch_model::wire::Envelope;
 use floodwatch_model::wire::budget::Budget;
+use floodwatch_model::wire::{Envelope, Kind};
 
 use crate::common::{Common, Datagram};
 use crate::crew::Crew;
@@ -58,12 +58,38 @@ impl Fleet {
         vantages: Range<usize>,
         now: UnixMs,
     ) -> Self {
+        Self::caught_up(world, topology, secret, vantages, || now)
+    }
+
+    /// The same for a clock that runs on while the past is played. That lasts until it has reached the clock.
+    pub fn caught_up(
+        world: &World,
+        topology: &Topology,
+        secret: &FleetSecret,
+        vantages: Range<usize>,
+        clock: impl Fn() -> UnixMs,
+    ) -> Self {
         // Nobody hears their past, so they write as few pages of it as they can.
         let common = Common { budget: Budget::from(0), ..Common::new(world, topology, secret) };
-        let mut fleet = Self::of(&common, vantages, now - PAST);
-        fleet.step(now, |_| {});
-        fleet.crews.iter_mut().for_each(|crew| crew.set_budget(now, topology.budget()));
+        let mut fleet = Self::of(&common, vantages, clock() - PAST);
+        while fleet.next <= clock() {
+            fleet.step_unheard();
+        }
+        fleet.crews.iter_mut().for_each(|crew| crew.set_budget(fleet.next, topology.budget()));
         fleet
+    }
+
+    /// Plays a millisecond of the past. Samples are answered, or their senders would take the past for an outage.
+    fn step_unheard(&mut self) {
+        let (time, mut questions) = (self.next, Vec::new());
+        let asks = |page: Envelope| page.header.kind == Kind::Samples && page.header.asks_for_note;
+        self.step(time, |page| {
+            questions.extend(Envelope::parse(page.bytes).is_ok_and(asks).then(|| page.bytes.to_vec()))
+        });
+        questions.dedup();
+        for page in questions.iter().flat_map(|bytes| Envelope::parse(bytes)) {
+            self.crews.iter_mut().for_each(|crew| crew.reassure(time, &page));
+        }
     }
 
     /// Has the vantages describe no packets, so that only whole links can show a flood.

@@ -9,8 +9,9 @@ use floodwatch_model::link::{Abstention, LinkReport};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_model::topology::Cell;
-use floodwatch_model::wire::CellTag;
 use floodwatch_model::wire::budget::Budget;
+use floodwatch_model::wire::{CellTag, Envelope, Header, Kind, MAX_LEN};
+use floodwatch_tracker::{SamplesPage, WeighedPage};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -241,6 +242,18 @@ impl Station {
         if let Some((_, mouth)) = &mut self.lone {
             mouth.say(end, report, 0..scene.judges.len(), &mut to_judge(self.plan.key.sender, scene, send));
         }
+    }
+
+    /// Answers one of its own pages as a judge does in a calm.
+    pub fn reassure(&mut self, time: UnixMs, page: &Envelope) {
+        let Plan { key, cells, .. } = &self.plan;
+        let Ok(samples) = page.open(key).and_then(|body| SamplesPage::read(body, &cells[0].routers)) else {
+            return;
+        };
+        let (header, buffer) =
+            (Header { kind: Kind::Weighed, asks_for_note: false, ..page.header }, &mut [0; MAX_LEN]);
+        let answer = header.seal(key, buffer, |body| WeighedPage::harmless(&samples).write(body));
+        self.on_note(time, page.sender, answer);
     }
 
     pub fn on_note(&mut self, time: UnixMs, to: Sender, bytes: &[u8]) {

@@ -293,6 +293,17 @@ pub enum Judgment {
 }
 
 impl WeighedPage {
+    /// The answer of a judge that lacks nothing, and has found no flood.
+    pub fn harmless(page: &SamplesPage) -> Self {
+        let weighed =
+            |it: &Excerpt| Weighed { vantage: it.vantage, key: it.key, judgment: Judgment::Harmless };
+        Self {
+            excerpts: page.excerpts().map(weighed).collect(),
+            written_at: page.written_at,
+            ..Self::default()
+        }
+    }
+
     /// It is then worth sending although the page did not ask for it.
     pub fn has_questions(&self) -> bool {
         !(self.questions.is_empty() && self.lacking.is_empty())
