@@ -165,7 +165,9 @@ impl Player {
             tally: Generated::default(),
             lag_us: Histogram::new(2)?,
         };
-        let fleet = Fleet::caught_up(&stage.world, stage.topology(), secret, share, || clock::now().into());
+        let mut fleet =
+            Fleet::caught_up(&stage.world, stage.topology(), secret, share, || clock::now().into());
+        fleet.weigh_apart();
         Ok(Self { fleet, network: network.into() })
     }
 

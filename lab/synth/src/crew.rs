@@ -87,6 +87,10 @@ impl Crew {
         self.stations.iter_mut().for_each(|station| station.retire(time, last));
     }
 
+    pub fn weigh_apart(&mut self) {
+        self.stations.iter_mut().for_each(Station::weigh_apart);
+    }
+
     pub fn set_budget(&mut self, time: UnixMs, budget: Budget) {
         self.stations.iter_mut().for_each(|station| station.set_budget(time, budget));
     }

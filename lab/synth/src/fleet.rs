@@ -92,6 +92,12 @@ impl Fleet {
         }
     }
 
+    /// For a fleet that is played in real time. Large collectors weigh on a thread of their own, as the daemon does, so
+    /// what they send no longer follows from the seed alone.
+    pub fn weigh_apart(&mut self) {
+        self.crews.iter_mut().for_each(Crew::weigh_apart);
+    }
+
     /// Has the vantages describe no packets, so that only whole links can show a flood.
     pub fn count_only(&mut self) {
         self.crews.iter_mut().for_each(|crew| crew.describes_packets = false);

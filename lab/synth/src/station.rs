@@ -30,6 +30,8 @@ use crate::traffic::{Link, Load, SLOT_MS, Weather};
 const LEAST_IN_A_PHASE: usize = 4;
 /// Neighbours share a millisecond, in at most this many runs, so that their state is read from memory in order.
 const MOST_RUNS: usize = 160;
+/// A smaller collector weighs an onset in a few milliseconds.
+const LEAST_FOR_A_THREAD: usize = 500;
 
 /// One millisecond in one cell.
 pub(crate) struct Scene<'a> {
@@ -150,6 +152,12 @@ impl Station {
         self.senders.restart(now, &self.plan);
         self.feeds.fill(Feed::default());
         self.held_back.clear();
+    }
+
+    pub fn weigh_apart(&mut self) {
+        if self.vantage_count() >= LEAST_FOR_A_THREAD {
+            self.senders.weigh_apart();
+        }
     }
 
     pub fn set_budget(&mut self, time: UnixMs, budget: Budget) {

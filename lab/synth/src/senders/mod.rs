@@ -2,6 +2,7 @@
 
 mod runs;
 mod twin;
+mod weigher;
 
 use floodwatch_collector::tracking::Plan;
 use floodwatch_model::keys::{Sender, SenderKey};
@@ -18,6 +19,8 @@ pub(crate) trait Senders: Send {
     fn on_answer(&mut self, now: Now, to: Sender, datagram: &[u8]);
     /// Each page goes to every judge.
     fn poll(&mut self, now: Now, send: &mut dyn FnMut(Sender, &[u8]));
+    /// From now on they weigh on a thread of their own, and must be polled in every millisecond.
+    fn weigh_apart(&mut self);
     fn link_report(&self, now: Mono, router: usize) -> LinkReport;
     /// Like the daemon, they come back knowing nothing but what they saved.
     fn restart(&mut self, now: Now, plan: &Plan);
