@@ -2,7 +2,7 @@
 //!
 //! The log decides one slot at a time, so an alarm that meets a heartbeat's slot waits for up to a round trip. Floods also
 //! come together, and each is followed at once by its other owners' runs, which tell a reader nothing. So the log rests
-//! after each slot, for a multiple of the time that the slot took. Small folds that begin no attack wait for the end of
+//! after each slot, for a multiple of the time that the slot took. Small folds that tell of no begin or end wait out
 //! the rest and share one slot then, unless an alarm takes them along.
 
 use std::time::Duration;
@@ -39,7 +39,8 @@ impl Rest {
     /// Empties an offer that can wait, and says when to make it again.
     pub(crate) fn put_off(&mut self, now: Mono, offer: &mut Offer) {
         let bytes: usize = offer.entries.iter().map(|entry| entry.bytes.len()).sum();
-        let can_wait = (1..SMALL_BYTES).contains(&bytes) && offer.entries.iter().all(|it| it.begins == 0);
+        let can_wait = (1..SMALL_BYTES).contains(&bytes)
+            && offer.entries.iter().all(|it| it.begins == 0 && !it.is_closing);
         let since = self.waiting_since.take().unwrap_or(now);
         let turn = self.until.min(since + LONGEST_WAIT);
         if can_wait && now < turn {

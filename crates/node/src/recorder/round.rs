@@ -11,6 +11,7 @@ use floodwatch_model::run::TrackerNews;
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::runs::{ReceiptPage, RunsPage};
+use floodwatch_record::folded::VictimEdit;
 use floodwatch_record::{Entry, State};
 
 use crate::clock::Time;
@@ -121,11 +122,19 @@ pub(crate) struct Offer {
 pub(crate) struct OfferedEntry {
     pub bytes: Bytes,
     pub begins: u32,
+    /// Whether it ends an attack, or brings its end nearer.
+    pub is_closing: bool,
 }
 
 impl From<Entry> for OfferedEntry {
     fn from(entry: Entry) -> Self {
         let begins = entry.verdict().map_or(0, |record| record.began.len() as u32);
-        Self { bytes: entry.encode().into(), begins }
+        let closes = |edit: &VictimEdit| match edit {
+            VictimEdit::Removed => true,
+            VictimEdit::Changed { put, .. } => put.iter().any(|held| !held.run.is_active()),
+        };
+        let is_closing = entry.verdict().is_some_and(|record| !record.ended.is_empty())
+            || matches!(&entry, Entry::Folded(fold) if fold.victims.iter().any(|(_, edit)| closes(edit)));
+        Self { bytes: entry.encode().into(), begins, is_closing }
     }
 }
