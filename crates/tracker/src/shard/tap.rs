@@ -30,6 +30,10 @@ pub const RETEST_MS: Ms = 1000;
 
 /// So many of a block's latest samples show whether a host stands apart from the carpet on it.
 const TELLING_SAMPLES: usize = 1024;
+/// So many show whether one host has most of them.
+const VOTING_SAMPLES: usize = 64;
+/// Each key costs an excerpt for each router. With so many, a flood's three keys would take a large part of a judge's core.
+const MANY_ROUTERS: usize = 256;
 
 pub enum Tapped {
     Risen {
@@ -57,12 +61,14 @@ impl Shard {
         terms: &Terms,
         windows: usize,
     ) -> usize {
+        let hosts_work = self.leave_to_loudest_host(context, id, windows).unwrap_or(0);
         let (Context { now, routers, .. }, key) = (context, &self.keys[id]);
         let (passed_at, passed) = key.rise.forwarded;
         let passed = if now < passed_at + RETEST_MS { passed } else { ClassSet::default() };
         let untested: ClassSet = key.rise.classes.iter().filter(|&class| !passed.has(class)).collect();
         let weighing = Weighing { now, routers, key, terms, attacks: &[], seeks_unconfirmed: false };
         let (mut classes, mut work) = promising_classes(&weighing, untested, windows, &[]);
+        work += hosts_work;
         let carpets = self.carpets_that_explain(now, id, classes);
         if !carpets.is_empty() {
             let rest = promising_classes(&weighing, classes, windows, &carpets);
@@ -83,6 +89,29 @@ impl Shard {
             self.tapped.extend(log.map(sample));
         }
         work
+    }
+
+    /// Takes a forwarded host's rise out of the block in which it has most samples, so that the blocks around a victim
+    /// do not send its flood again. Returns the work of testing that host.
+    fn leave_to_loudest_host(&mut self, context: Context, block: KeyId, windows: usize) -> Option<usize> {
+        let key = &self.keys[block];
+        if key.prefix.is_host()
+            || context.routers.len() < MANY_ROUTERS
+            || context.listings.duty.names_floods()
+        {
+            return None;
+        }
+        let mut latest = Vec::from_iter(key.log.latest(VOTING_SAMPLES).map(|entry| entry.destination));
+        latest.sort_unstable();
+        let most = latest.chunk_by(u128::eq).find(|same| 2 * same.len() > VOTING_SAMPLES)?;
+        let host = Prefix::host(most[0]);
+        let id = self.keys.find(host)?;
+        let work = self.tap_if_risen(context, id, &context.listings.terms(host)?, windows);
+        let (passed_at, classes) = self.keys[id].rise.forwarded;
+        if context.now < passed_at + RETEST_MS {
+            self.keys[block].log.take(&mut self.room, |it| host.has(it.destination) && classes.has(it.class));
+        }
+        Some(work)
     }
 
     /// The named carpets of which a host has no more than its even share. Their own keys forward those samples, and

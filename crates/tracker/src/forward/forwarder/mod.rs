@@ -35,6 +35,8 @@ pub const TAIL_MS: Ms = WINDOWS_MS[2];
 const SWEEP_MS: Ms = 480;
 /// Pages are written no more often than this, so that news shares them.
 const ROUND_MS: Ms = 4;
+/// A large collector's budget allows more pages than a judge can take. A round that has had more is followed by a pause.
+const PAGES_PER_MS: usize = 2;
 /// One round takes about this share of the pages in hand.
 const ROUND_SHARE: usize = 4;
 /// A key costs every judge an excerpt for each of its routers. With more than so many, the samples of a router whose
@@ -154,7 +156,7 @@ impl Forwarder {
             self.write_progress(context, &mut pager);
             self.recorder.send(now, pages.div_ceil(ROUND_SHARE), &mut pager);
             if pager.finish() > 0 {
-                self.next_round_at = now + ROUND_MS;
+                self.next_round_at = now + ROUND_MS.max((pager.sent / PAGES_PER_MS) as Ms);
             }
             self.page_number = pager.number;
             self.asked_at = self.asked_at.or((pager.asked > 0).then_some(now));
