@@ -65,6 +65,10 @@ impl Verified<'_> {
         self.holder.region as usize
     }
 
+    pub fn has_samples(&self) -> bool {
+        self.header.kind == Kind::Samples
+    }
+
     /// Whether the judge should be polled now, and not at its next step.
     pub fn is_urgent(&self) -> bool {
         self.header.is_urgent

@@ -9,10 +9,12 @@ mod authenticator;
 mod entrances;
 mod judges;
 pub mod links;
+mod reach;
 mod region;
 mod replays;
 mod trackers;
 mod unconfirmed;
+mod weighing;
 
 pub use assignment::Assignment;
 pub use authenticator::{Authenticator, Reply, Verified};
@@ -20,3 +22,4 @@ pub use entrances::Entrances;
 pub use judges::Judges;
 pub use region::{Output, RegionJudge, Vouched};
 pub use replays::Window as ReplayWindow;
+pub use weighing::{Samples, Turn, Weighed};

@@ -254,7 +254,7 @@ impl RegionJudge {
     /// Takes these vantages out of service, and brings all others back.
     pub fn set_maintenance(&mut self, out: &Arc<BTreeSet<VantageId>>) {
         self.links.iter_mut().for_each(|judge| judge.set_maintenance(|vantage| out.contains(&vantage)));
-        self.tracking.get_mut().into_iter().for_each(|trackers| trackers.set_maintenance(out));
+        self.tracking.lock().into_iter().for_each(|mut trackers| trackers.set_maintenance(out));
         for (state, source) in self.sources.iter_mut().zip(&self.assignment.sources) {
             state.out = source.vantages.iter().filter(|vantage| out.contains(vantage)).copied().collect();
         }
@@ -289,7 +289,7 @@ impl RegionJudge {
                 };
         if can {
             (self.assignment.prefixes, self.assignment.version) = (next.prefixes.clone(), next.version);
-            self.tracking.get_mut().into_iter().for_each(|it| it.set_prefixes(Mono::default(), next));
+            self.tracking.lock().into_iter().for_each(|mut it| it.set_prefixes(Mono::default(), next));
         }
         can
     }

@@ -73,8 +73,9 @@ impl RegionJudge {
         answer: impl FnOnce(&[u8]),
     ) -> Result<Option<RunsPage>, DropReason> {
         self.start_trackers(now, page);
-        if page.header.kind == Kind::Samples {
-            return self.on_samples(now, page, answer).map(|()| None);
+        if page.has_samples() {
+            self.admit_samples(now, page)?.inspect(|samples| samples.deliver(now.mono, answer));
+            return Ok(None);
         }
         let is_own = |by: Incarnation| matches!((by.owner, page.holder.key.sender), (Owner::Collector(named), Sender::Collector(id)) if named == id);
         if page.header.kind == Kind::Runs {

@@ -11,6 +11,7 @@ mod shelf;
 mod sorter;
 mod texts;
 mod uptake;
+mod weighers;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -39,6 +40,7 @@ use self::judges::{Judges, Order};
 use self::owners::Owners;
 use self::parts::Parts;
 use self::reader::{Reader, Shared};
+use self::weighers::Weighers;
 use crate::host::Clock;
 use crate::input::Input;
 use crate::lists::Lists;
@@ -71,11 +73,15 @@ impl Ingest {
         let port = Arc::new(port);
         let parts = Parts::start(config, port.clone(), metrics.senders_behind.clone())?;
         let judges = RwLock::new(Judges::new(config));
+        // Half the cores stay free for verdicts, and for the kernel's share of the work.
+        let readers = (thread::available_parallelism()?.get() / 2).clamp(1, sorter::TURNS);
+        let (weighers, queues) = Weighers::new(readers);
         let shared = Arc::new(Shared {
             port,
             parts,
             judges,
             owners: Owners::default(),
+            weighers,
             orders: Mutex::default(),
             clock,
             inputs,
@@ -83,8 +89,7 @@ impl Ingest {
             telemetry,
             metrics,
         });
-        // Half the cores stay free for verdicts, and for the kernel's share of the work.
-        let readers = (thread::available_parallelism()?.get() / 2).clamp(1, sorter::TURNS);
+        queues.start(&shared)?;
         floodwatch_udp::start(
             &shared.port,
             RHYTHM,

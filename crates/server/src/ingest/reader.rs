@@ -17,6 +17,7 @@ use super::judges::{Judges, Order};
 use super::owners::Owners;
 use super::parts::Parts;
 use super::sorter::SINKS;
+use super::weighers::{Job, Weighers};
 use crate::host::Clock;
 use crate::input::Input;
 use crate::metrics::IngestMetrics;
@@ -29,14 +30,13 @@ const VIEWS_PER_STATES: u32 = 4;
 /// gather only briefly. A lone vantage may lie, and cannot ask for that.
 const HASTE_LASTS: Duration = Duration::from_millis(2);
 const HASTY_GATHER: Duration = Duration::from_micros(100);
-/// The links are judged again once the trackers have worked for this long.
-const LINKS_PATIENCE: Duration = Duration::from_micros(500);
 
 pub struct Shared {
     pub port: Arc<Port>,
     pub judges: RwLock<Judges>,
     pub parts: Arc<Parts>,
     pub owners: Owners,
+    pub weighers: Weighers,
     /// Emptied at each step.
     pub orders: Mutex<Vec<Order>>,
     pub clock: Clock,
@@ -102,7 +102,7 @@ impl floodwatch_udp::Reader for Reader {
                     }
                     None => self.with_news.extend(page.is_urgent().then_some(page.region())),
                 }
-                if page.is_urgent() && matches!(page.sender(), Sender::Collector(_)) {
+                if page.is_urgent() && !page.has_samples() && matches!(page.sender(), Sender::Collector(_)) {
                     self.hasty_until = now.mono + HASTE_LASTS;
                 }
                 Ok(())
@@ -131,8 +131,9 @@ impl floodwatch_udp::Reader for Reader {
         self.with_news.sort_unstable();
         self.with_news.dedup();
         // A new topology may have come since.
-        let with_news = self.with_news.drain(..).filter_map(|region| judges.current.region(region));
-        self.due = self.due.into_iter().chain(shared.poll(&judges, with_news)).min();
+        for judge in self.with_news.drain(..).filter_map(|region| judges.current.region(region)) {
+            self.due = self.due.into_iter().chain([shared.poll(&mut judge.lock())]).min();
+        }
         shared.metrics.accepted.inc_by(mem::take(&mut self.accepted));
         for (counter, count) in shared.metrics.dropped.iter().zip(&mut self.dropped).filter(|(_, n)| **n > 0)
         {
@@ -151,7 +152,7 @@ impl floodwatch_udp::Reader for Reader {
             shared.judges.write().former.retain(|(until, _)| now.mono < *until);
         }
         let judges = shared.judges.read();
-        self.due = shared.poll(&judges, judges.all());
+        self.due = judges.all().map(|judge| shared.poll(&mut judge.lock())).min();
         if now.mono < self.views_due {
             return;
         }
@@ -193,6 +194,10 @@ impl Shared {
         }
     }
 
+    pub fn answer(&self, to: Option<Origin>, datagram: &[u8]) {
+        self.metrics.notes.inc_by(to.is_some_and(|origin| self.port.answer(&origin, datagram)).into());
+    }
+
     /// A page of runs is given back, for the node.
     fn judge_page(
         &self,
@@ -201,10 +206,13 @@ impl Shared {
         page: &Verified,
         answer_to: Option<Origin>,
     ) -> Result<Option<RunsPage>, DropReason> {
-        let answer = |note: &[u8]| {
-            self.metrics.notes.inc_by(answer_to.is_some_and(|origin| self.port.answer(&origin, note)).into());
-        };
         let (region, held) = (judge.assignment().region.clone(), self.owners.held.lock().clone());
+        if page.has_samples() {
+            let job = |samples| Job { region, samples, is_urgent: page.is_urgent(), answer_to };
+            let queued = judge.admit_samples(now, page)?.map(|samples| self.weighers.queue(job(samples)));
+            return queued.transpose().map(|_| None);
+        }
+        let answer = |note: &[u8]| self.answer(answer_to, note);
         let runs = judge.on_page(now, page, |batch| held.holds(&region, batch), answer)?;
         // A collector that has left a region may empty its outbox there, but none may speak for a strange one.
         if runs.as_ref().is_some_and(|it| it.region != region && !held.knows(&it.region, it.sender().owner)) {
@@ -216,34 +224,9 @@ impl Shared {
         Ok(runs)
     }
 
-    /// Weighing one region's samples can take milliseconds, and judging links takes next to none. So the links of all
-    /// regions come first, and again whenever they have waited. Returns when one of the judges is next due.
-    fn poll<'a>(
-        &self,
-        judges: &Judges,
-        chosen: impl Iterator<Item = &'a Mutex<RegionJudge>>,
-    ) -> Option<Instant> {
-        let (mut due, mut links_due) = (None, Instant::now());
-        for judge in chosen {
-            if links_due <= Instant::now() {
-                let (free, now) = (judges.all().filter_map(Mutex::try_lock), self.clock.now().mono);
-                let acquainted = free.filter(|judge| judge.is_acquainted(now));
-                due = acquainted.map(|mut judge| self.poll_links(&mut judge)).chain(due).min();
-                links_due = Instant::now() + LINKS_PATIENCE;
-            }
-            let judge = &mut *judge.lock();
-            if let Some(news) = judge.poll_trackers(self.clock.now()) {
-                _ = self.inputs.blocking_send(Input::Tracked(news));
-            }
-            let backlog = judge.has_backlog().then(Instant::now);
-            due = [due, backlog, Some(self.poll_links(judge))].into_iter().flatten().min();
-        }
-        due
-    }
-
     /// Sends under the region's lock, so that its findings arrive in order. It waits for room, since
-    /// reports may be dropped and findings may not.
-    fn poll_links(&self, judge: &mut RegionJudge) -> Instant {
+    /// reports may be dropped and findings may not. Returns when the judge is next due.
+    fn poll(&self, judge: &mut RegionJudge) -> Instant {
         let (now, instant) = (self.clock.now(), Instant::now());
         judge.poll(now, |output| {
             _ = self.inputs.blocking_send(match output {

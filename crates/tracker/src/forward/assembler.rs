@@ -48,6 +48,7 @@ pub struct Assembler {
     /// Those whose routers have only learned a little more. They can wait.
     drifted: FxHashSet<Digest>,
     questions: Questions,
+    forwarded: Vec<(VantageId, Mono)>,
     deck: Deck,
     next_upkeep_at: Ms,
     last_page_at: Ms,
@@ -67,6 +68,7 @@ impl Assembler {
             revised,
             drifted: FxHashSet::default(),
             questions,
+            forwarded: Vec::new(),
             deck: Deck::default(),
             next_upkeep_at: LONG_AGO,
             last_page_at: LONG_AGO,
@@ -215,6 +217,7 @@ impl Assembler {
         };
         let state = &mut self.routers[usize::from(index)];
         state.on_progress(origin.sender, origin.at, progress, &mut routers[index].coverage);
+        self.forwarded.push((progress.vantage, mono(state.forwarded_until)));
     }
 
     /// Adds the questions for the routers whose progress the page gives, and what is lacking of those or of a tape.
@@ -261,9 +264,10 @@ impl Assembler {
         }
     }
 
-    /// Every rise that one of the router's senders had found by then has arrived.
-    pub fn forwarded_until(&self, vantage: VantageId) -> Mono {
-        mono(self.holdings(vantage).map_or(LONG_AGO, |state| state.forwarded_until))
+    /// The routers that have told of their progress since the last call, each with a time. Every rise that one of its
+    /// senders had found by then has arrived.
+    pub fn take_forwarded(&mut self) -> Vec<(VantageId, Mono)> {
+        std::mem::take(&mut self.forwarded)
     }
 
     fn holdings(&self, vantage: VantageId) -> Option<&Holdings> {

@@ -26,7 +26,7 @@ pub struct Holdings {
     /// By the times of their pages.
     pub excerpts: BTreeMap<(Ms, Digest), Holding>,
     pub senders: BTreeMap<Sender, Follower>,
-    /// The latest of theirs. Every report of the router's link asks for it.
+    /// The latest of theirs.
     pub forwarded_until: Ms,
 }
 

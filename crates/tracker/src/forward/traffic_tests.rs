@@ -61,7 +61,8 @@ fn play_counting(
         }
         judge.poll(to, &mut ids, |_| {});
     }
-    (counted, END_MS - millis(vantages.iter().map(|&it| judge.forwarded_until(it)).min().unwrap()))
+    let forwarded_until = std::collections::BTreeMap::from_iter(judge.take_forwarded());
+    (counted, END_MS - millis(vantages.iter().map(|it| forwarded_until[it]).min().unwrap()))
 }
 
 #[test]

@@ -1,0 +1,85 @@
+//! How far a judge's trackers have come, which is as far as its senders' calm may count.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use floodwatch_model::groups::{Guard, PrefixList};
+use floodwatch_model::ids::CellId;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::{Mono, UnixMs};
+use floodwatch_rule::trim::honest_most;
+use rustc_hash::FxHashMap;
+
+use crate::Assignment;
+use crate::weighing::Advance;
+
+#[derive(Default)]
+pub(crate) struct Reach {
+    /// None stands for the guards that span cells.
+    all: BTreeMap<Option<CellId>, Progress>,
+    /// Every guard that the list has had, as of this version of it. They are only listed once they are needed.
+    guards: Option<(Arc<PrefixList>, BTreeSet<Guard>)>,
+    /// When the judge last looked at which rises it lacks, and since when those were too many.
+    pub lack: (Mono, Option<UnixMs>),
+}
+
+#[derive(Default)]
+struct Progress {
+    weighed_until: Mono,
+    forwarded_until: FxHashMap<VantageId, Mono>,
+}
+
+impl Reach {
+    /// There is one advance for each tracker.
+    pub fn follow(&mut self, advances: Vec<Advance>) {
+        self.all.retain(|cell, _| advances.binary_search_by_key(cell, |it| it.cell).is_ok());
+        for Advance { cell, weighed_until, forwarded_until } in advances {
+            let progress = self.all.entry(cell).or_default();
+            progress.weighed_until = weighed_until;
+            progress.forwarded_until.extend(forwarded_until);
+        }
+    }
+
+    pub fn forget_guards(&mut self) {
+        self.guards = None;
+    }
+
+    /// Up to when all that has come from the cell has been weighed, and nothing is in doubt.
+    pub fn weighed_until(&self, now: Mono, cell: CellId) -> Mono {
+        self.of(cell).map(|it| it.weighed_until).fold(now, Mono::min)
+    }
+
+    /// Up to when the rises of one of the cell's routers have arrived.
+    pub fn forwarded_until(&self, cell: CellId, vantage: VantageId) -> Mono {
+        self.of(cell).next().and_then(|it| it.forwarded_until.get(&vantage)).copied().unwrap_or_default()
+    }
+
+    fn of(&self, cell: CellId) -> impl Iterator<Item = &Progress> {
+        [Some(cell), None].into_iter().filter_map(|key| self.all.get(&key))
+    }
+
+    /// Each of the routers has a time. Gives the first by which they are more of some cell or guard than may lie.
+    pub fn could_confirm_since(
+        &mut self,
+        assignment: &Assignment,
+        routers: &BTreeMap<VantageId, UnixMs>,
+    ) -> Option<UnixMs> {
+        routers.first_key_value()?;
+        let (listed, guards) = self.guards.get_or_insert_default();
+        let former = std::mem::replace(listed, assignment.prefixes.clone());
+        let differences = former.diff(listed);
+        for guard in differences.iter().filter_map(|it| listed.get(it.net)).flat_map(|row| &row.guards) {
+            if !guards.contains(guard) {
+                guards.insert(guard.clone());
+            }
+        }
+        let since = |members: &mut dyn ExactSizeIterator<Item = VantageId>| {
+            let liars = assignment.tolerance.liars(members.len());
+            honest_most(members.filter_map(|member| routers.get(&member)).map(Reverse), liars).map(|it| *it.0)
+        };
+        let cells =
+            assignment.cells.iter().map(|cell| since(&mut cell.roster.iter().map(|seat| seat.vantage)));
+        cells.chain(guards.iter().map(|guard| since(&mut guard.vantages.iter().copied()))).flatten().min()
+    }
+}
