@@ -161,6 +161,8 @@ impl Pool {
         let (packets, made) = (packets as f32, self.made as f32);
         // A few samples can come close together by chance. Some pools leave the drops out, and some only count samples.
         let most = packets / made * if self.made < 4 { 64.0 } else { 8.0 };
+        // One lone sample in 64 still does, so what the steps before have borne out fades only by quarters.
+        let most = most.max(self.most / 4.0);
         let rate = if packets < 2.0 * made { 0.0 } else { packets / (made + self.dropped as f32) };
         *self = Self { made: 0, dropped: 0, rate, most };
     }
@@ -180,4 +182,14 @@ impl Pool {
 #[inline]
 pub fn growth(now: u32, then: u32) -> u32 {
     now.wrapping_sub(then).cast_signed().max(0).cast_unsigned()
+}
+
+#[test]
+fn a_lone_sample_that_closely_follows_another_keeps_its_rate() {
+    let mut pool = Pool::default();
+    let rates = [900, 3, 1200, 1, 2, 700].map(|packets| {
+        pool.add(2 * packets, 1, 0);
+        pool.in_place_of(2048)
+    });
+    assert_eq!(rates, [None; 6]);
 }
