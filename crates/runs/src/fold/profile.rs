@@ -119,7 +119,12 @@ impl<'a> Parts<'a> {
             extent.flooded.from <= at && (at <= extent.flooded.from + SKEW || at + SKEW < until(extent))
         };
         let sum = add_up(&self.runs, |(run, extent)| {
-            if is_flooded(extent) && !is_total(run) { run.sizes.at(at) } else { Size::default() }
+            let is_pausing = run.sizes.at(at + SKEW) == Size::default();
+            if is_flooded(extent) && !is_pausing && !is_total(run) {
+                run.sizes.at(at)
+            } else {
+                Size::default()
+            }
         });
         let lasting =
             self.runs.iter().filter(|(_, extent)| extent.flooded.overlaps(Period { from: at, until: at }));
