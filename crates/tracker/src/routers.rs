@@ -258,6 +258,12 @@ impl Routers {
         self.all.iter_mut().filter(|router| router.standing != Standing::Departed)
     }
 
+    /// Whether the tracker hears all of their samples, and decides.
+    #[inline]
+    pub fn are_whole_cell(&self) -> bool {
+        self.senders.is_none() && !self.are_forwarded
+    }
+
     /// How many of the cell's routers may lie.
     pub fn liars(&self) -> usize {
         self.tolerance.liars(self.roster)

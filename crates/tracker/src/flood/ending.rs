@@ -31,7 +31,7 @@ const BULK_FACTOR: f32 = 8.0;
 /// Calm passes for the flood once in e^SIGHT_NATS stretches: 8,000. That only delays an end.
 const SIGHT_NATS: f32 = 9.0;
 /// No flood with fewer samples a second is ever named. So a few strays hold nothing for long.
-const THINNEST_PER_S: f32 = 4e3 / LONGEST_WINDOW_MS as f32;
+pub const THINNEST_PER_S: f32 = 4e3 / LONGEST_WINDOW_MS as f32;
 /// Samples that lie this close to a flood's edge are its own last ones, and no sign of a thin one.
 const EDGE_MS: Ms = 250;
 /// The estimate of a flood's rate follows a change in about this long.

@@ -15,7 +15,7 @@ use crate::group::Group;
 use crate::listings::Terms;
 use crate::room::Room;
 use crate::routers::{MEMORY_MS, RouterIndex, Routers, Standing};
-use crate::time::{Ms, seconds};
+use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
 /// A mean of less time than this is too noisy to count as a peak.
 pub const YOUNG_MS: Ms = 20_000;
@@ -144,10 +144,13 @@ impl Key {
         learnable_until: impl Fn(RouterIndex) -> Ms,
         gain_of: impl Fn(RouterIndex, Class) -> Gain,
     ) -> Vec<Learned> {
+        let unweighed_from = self.moments_from(routers).unwrap_or(Ms::MAX);
         let (policy, lengths) = (self.policy(), &mut self.baselines.lengths);
         let learns_lengths = !claimed.iter().any(has_lengths);
         // As numbers, they sort by router and class several times faster than entries do.
         let mut additions: Vec<u64> = Vec::with_capacity(self.log.len() / 2);
+        // Samples that are yet to be weighed need their windows, so those are learned in the next round.
+        let learnable_until = |router| learnable_until(router).min(unweighed_from - LONGEST_WINDOW_MS - 1);
         self.log.take_learnable(now, learnable_until, room, |entry| {
             if Some(entry.at) <= self.baselines.watched_from
                 || !routers[entry.router].coverage.was_heard_at(entry.at)

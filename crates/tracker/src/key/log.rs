@@ -52,6 +52,10 @@ impl Log {
         self.prompt.iter().rev().take(count).chain(self.late().iter().rev().take(count))
     }
 
+    pub fn prompt(&self) -> &Ring {
+        &self.prompt
+    }
+
     #[inline]
     pub fn late(&self) -> &Ring {
         static NONE: Ring = Ring::new();

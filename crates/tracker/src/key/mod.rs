@@ -32,7 +32,10 @@ use crate::prefix::Prefix;
 use crate::room::Payer;
 use crate::routers::{RouterIndex, Routers};
 use crate::sampling::SamplingPolicy;
-use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms};
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, PROMPT_MS};
+
+/// Each of a key's moments costs a pass over its log, so a busier host has none.
+const MOST_SAMPLES_FOR_MOMENTS: usize = 2048;
 
 /// A flood's hold on some of a key's samples.
 #[derive(Clone, Copy, Debug)]
@@ -152,6 +155,31 @@ impl Key {
     /// Whether its baselines say anything.
     pub fn is_warm(&self, routers: &Routers) -> bool {
         routers.is_warm() && self.baselines.is_warm()
+    }
+
+    /// Whether it is a host whose samples all come to this tracker.
+    pub fn is_own_host(&self, routers: &Routers) -> bool {
+        self.prefix.is_host() && routers.are_whole_cell()
+    }
+
+    /// From when it is to be weighed as of each sample. None if its rise is not weighed in that way.
+    pub fn moments_from(&self, routers: &Routers) -> Option<Ms> {
+        let has_moments = self.is_own_host(routers)
+            && !(self.rise.classes & ClassSet::NEVER_LEARNED).is_empty()
+            && self.log.prompt().len() <= MOST_SAMPLES_FOR_MOMENTS
+            && (self.log.late().is_empty() || self.has_only_a_backlog(routers));
+        has_moments.then(|| self.rise.unweighed_from())
+    }
+
+    /// Whether all routers were late together. Otherwise the samples of any one time have not all come yet.
+    fn has_only_a_backlog(&self, routers: &Routers) -> bool {
+        let times = || self.log.late().iter().map(|entry| entry.at);
+        self.rise.honest_volume(routers.liars()).is_some()
+            && self.log.late().iter().all(|entry| !routers[entry.router].is_slow)
+            && {
+                let span = times().min().unwrap_or(0)..times().max().unwrap_or(0) - PROMPT_MS;
+                self.log.prompt().iter().all(|entry| !span.contains(&entry.at))
+            }
     }
 
     /// With no baseline, every busy block has risen.

@@ -3,12 +3,14 @@
 //! A mean of five minutes follows a flood that doubles every three, to any size. So a baseline may lie above its
 //! settled level only by an allowance, or by what the key's other traffic explains if that is more. For ICMP and the
 //! shapes that no service has, the allowance is so small that a ramp is named at the floor. For the others it is the ceiling.
+//! Twins that have heard different parts of a ramp would still differ by that allowance. So a host whose samples are
+//! fine enough learns no such growth, and has a constant least baseline instead.
 //!
 //! A sender that hears a part of a cell cannot add up its growth. It holds each router to a part of the allowance, which
 //! only makes it forward the key. The judge is given the plain levels, and caps those as a whole.
 
 use floodwatch_model::groups::Limits;
-use floodwatch_model::shape::{Class, Shape};
+use floodwatch_model::shape::{Class, Shape, Size};
 use floodwatch_rule::sieve::{self, LARGE_FOR_EACH_PLAIN};
 use floodwatch_rule::tiers::{self, Demand};
 use floodwatch_rule::trim::trimmed;
@@ -16,11 +18,21 @@ use floodwatch_rule::trim::trimmed;
 use super::Key;
 use super::baselines::{RISE, Row};
 use super::level::Level;
+use crate::classes::ClassSet;
+use crate::flood::ending::THINNEST_PER_S;
 use crate::routers::Routers;
 
 /// A router whose keys are forwarded has an even part of the allowance, as if its cell had at most so many. With less,
 /// it would forward every small new service for two days.
 const MOST_PARTS: usize = 16;
+/// A host is taken to have this share of its floor in each shape that is never learned.
+const LEAST_SHARE: f32 = 1.0 / 8.0;
+
+/// The least baseline of a host whose floor gives so many samples a second. The samples that any flood needs are left
+/// out, since a coarse router has none to spare.
+pub fn least_baseline_per_s(floor_per_s: f32) -> f32 {
+    LEAST_SHARE * (floor_per_s - THINNEST_PER_S).max(0.0)
+}
 
 impl Key {
     /// Works out the figures that the rule uses from the levels.
@@ -38,7 +50,8 @@ impl Key {
             .iter()
             .for_each(|row| growth_pps[row.class as usize] += growth(row.class, row.level));
         let counted = Class::ALL.map(|class| {
-            let allowed_pps = self.allowed_growth_pps(class, limits);
+            let is_presumed = self.has_ample_least_baseline(class, routers, limits);
+            let allowed_pps = if is_presumed { 0.0 } else { self.allowed_growth_pps(class, limits) };
             if growth_pps[class as usize] > allowed_pps {
                 self.share_of_growth(class, allowed_pps, routers)
             } else {
@@ -76,20 +89,33 @@ impl Key {
         }
     }
 
+    /// Whether the host's least baseline has half of its share even with long packets, and so needs no allowance.
+    fn has_ample_least_baseline(&self, class: Class, routers: &Routers, limits: &Limits) -> bool {
+        ClassSet::NEVER_LEARNED.has(class) && self.is_own_host(routers) && {
+            let floor_pps = self.in_pps(class, tiers::floor(self.prefix.into(), limits));
+            floor_pps / routers.typical_weight >= 2.0 * THINNEST_PER_S
+        }
+    }
+
     fn allowed_growth_pps(&self, class: Class, limits: &Limits) -> f32 {
         if tiers::is_service(Shape::Only(class)) {
             return f32::INFINITY;
         }
-        let (victim, policy) = (self.prefix.into(), self.policy());
+        let victim = self.prefix.into();
         let of_floor = |share: f32| tiers::times(tiers::floor(victim, limits), share / (RISE + 1.0));
-        let (limit, length) = match class {
+        let limit = match class {
             // These two make one shape, whose floor is few samples and so needs room for chance.
-            // Like pings, they can be long enough to reach the floor by their bits.
-            Class::Amplified | Class::Tail => (of_floor(0.25), policy.usual_length(Class::Bulk)),
-            Class::Icmp => (of_floor(1.0), policy.usual_length(Class::Bulk)),
-            _ if is_certain(class) => (of_floor(1.0), policy.usual_length(class)),
-            _ => (tiers::ceiling(victim, limits), policy.usual_length(class)),
+            Class::Amplified | Class::Tail => of_floor(0.25),
+            _ if ClassSet::NEVER_LEARNED.has(class) => of_floor(1.0),
+            _ => tiers::ceiling(victim, limits),
         };
+        self.in_pps(class, limit)
+    }
+
+    fn in_pps(&self, class: Class, limit: Size) -> f32 {
+        // Answers and pings can be long enough to reach a limit by their bits.
+        let can_be_long = matches!(class, Class::Amplified | Class::Tail | Class::Icmp);
+        let length = self.policy().usual_length(if can_be_long { Class::Bulk } else { class });
         limit.pps.min(limit.bps / 8.0 / f32::from(length))
     }
 

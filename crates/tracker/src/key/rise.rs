@@ -80,6 +80,8 @@ pub struct Rise {
     /// Whether a late sample has come since then. Any window may have been filled at once.
     pub has_late_news: bool,
     weighed_at: [Ms; WINDOWS_MS.len()],
+    /// The time of the earliest sample that has found its gauge full since the last weighing.
+    news_from: Ms,
     /// Whether it has held calm back, which it may do once.
     pub was_suspect: bool,
     /// A size with which other sizes have risen, as they do with a tunnel's full packets.
@@ -113,6 +115,7 @@ impl Default for Rise {
             has_grown: false,
             has_late_news: false,
             weighed_at: [LONG_AGO; _],
+            news_from: Ms::MAX,
             was_suspect: false,
             tunnel: None,
             unconfirmed: None,
@@ -130,6 +133,11 @@ impl Rise {
 
     pub fn fills_all_windows(&self, now: Ms) -> bool {
         now >= self.since + LONGEST_WINDOW_MS
+    }
+
+    /// From when its samples have not been weighed. One that came just before the news may have found its gauge low.
+    pub fn unweighed_from(&self) -> Ms {
+        (self.weighed_at[0] + 1).clamp(self.news_from - WINDOWS_MS[0], self.news_from)
     }
 
     /// Its volume since the last weighing, if more routers have shown it than the liars are likely to be.
@@ -172,7 +180,7 @@ impl Rise {
             self.awaited_samples = self.awaited_samples.map(|it| it.saturating_sub(self.samples));
             (self.since, self.samples, self.weighed_samples) = (now, 0, 0);
         }
-        self.latest_at = now;
+        (self.latest_at, self.news_from) = (now, self.news_from.min(entry.at));
         self.samples = self.samples.saturating_add(1);
         self.router_bits |= 1 << (entry.router % 64);
         self.floor_s += floor_seconds(entry.weight, entry.length);
@@ -254,7 +262,7 @@ impl Rise {
         self.turn = Turn::Idle;
         self.weighed_samples = self.samples;
         self.floor_s = 0.0;
-        self.has_late_news = false;
+        (self.has_late_news, self.news_from) = (false, Ms::MAX);
         self.weighed_at[..windows].fill(now);
         self.is_ripening = unripe_ms.is_some();
         (self.burst_until, self.has_outlasted) = (now + unripe_ms.unwrap_or(0) - 1, false);

@@ -31,6 +31,8 @@ pub struct RouterEvidence<'a> {
     pub expected: f32,
     /// How many more would come with the rise in its other traffic, if all were one harmless service.
     pub explained: f32,
+    /// How many the baseline of that traffic has taken off those.
+    pub credit: f32,
 }
 
 impl RouterEvidence<'_> {
@@ -61,6 +63,8 @@ pub struct Evidence<'a> {
     pub shared_expected: f32,
     /// How much of what the routers' other traffic explains is only the shared baseline of that traffic.
     pub shared_credit: f32,
+    /// Whether [a constant](Self::with_least_baseline) stands in for all that has been learned.
+    pub has_least_baseline: bool,
 }
 
 /// How far the routers are trusted.
@@ -82,6 +86,7 @@ impl<'a> Evidence<'a> {
             routers: Vec::new(),
             shared_expected: 0.0,
             shared_credit: 0.0,
+            has_least_baseline: false,
         };
         let share = match sieve.shape() {
             Shape::OneSize(_, length) | Shape::Spray(length) => {
@@ -214,6 +219,7 @@ impl<'a> Evidence<'a> {
             weight,
             expected,
             explained: explained_packets / weight,
+            credit: usually_explained_pps * self.window.seconds() / weight,
         }
     }
 
@@ -283,7 +289,7 @@ impl<'a> Evidence<'a> {
         let [packets, bits] = [self.sum(loudest, |it| it.packets), self.sum(loudest, |it| it.bits)];
         let multiple = (packets / presumed.pps).max(bits / presumed.bps) / self.window.seconds();
         let presumed_share = if presumed.pps > 0.0 { (3.0 * multiple).recip().min(1.0) } else { 0.0 };
-        let mut evidence = self.clone();
+        let mut evidence = Self { has_least_baseline: false, ..self.clone() };
         evidence.routers.retain(|router| presumed.pps.is_finite() || !self.is_cold(router));
         for router in
             evidence.routers.iter_mut().filter(|router| router.samples > 0.0 && self.is_cold(router))

@@ -56,6 +56,8 @@ pub struct Finding {
     pub group: Group,
     /// When it was last delivered, as of the window's anchor.
     pub age_ms: Ms,
+    /// Whether every earlier window has been weighed, so that no backlog holds an earlier part of it.
+    pub is_earliest: bool,
     /// Without the loudest routers.
     pub rate: Size,
     /// As [`Timing::steady_share`].
@@ -78,6 +80,7 @@ impl Evidence<'_> {
             shape: self.shape(),
             group: self.window.group.clone(),
             age_ms: timing.latest_ms,
+            is_earliest: false,
             rate: timing.rate(self, loudest),
             steady_share: timing.steady_share(self, loudest),
             samples,

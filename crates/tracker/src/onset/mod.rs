@@ -8,6 +8,7 @@ mod bursts;
 pub mod evidence;
 pub mod finding;
 mod loud;
+mod moments;
 pub mod parts;
 mod plenty;
 mod ramps;
@@ -99,14 +100,16 @@ impl Outcome {
 }
 
 impl Weighing<'_> {
-    /// Weighs so many of the windows, shortest first, and stops at the first shape that is confirmed.
+    /// Weighs the key's [`moments`], and then so many of the windows, shortest first. It stops at the first shape that
+    /// is confirmed.
     pub fn weigh(&self, windows: usize) -> Outcome {
-        let mut outcome = Outcome { work: LEAST_WORK + self.key.log.late().len(), ..Outcome::default() };
+        let moments = self.moments();
+        let mut outcome = self.weigh_moments(&moments.times, windows);
+        outcome.work += LEAST_WORK + self.key.log.late().len();
+        let rest = if moments.are_complete { ClassSet::ALL - ClassSet::NEVER_LEARNED } else { ClassSet::ALL };
         for anchor in self.anchors() {
-            self.weigh_at(&anchor, windows, &mut outcome);
-            if !outcome.confirmed.is_empty() {
-                outcome.confirmed.iter_mut().for_each(|finding| finding.age_ms += self.now - anchor.at);
-                break;
+            if outcome.confirmed.is_empty() {
+                self.weigh_at(&anchor, windows, rest, &mut outcome);
             }
         }
         outcome
@@ -160,9 +163,14 @@ impl Weighing<'_> {
         if showing.nth(liars).is_some() { windows } else { (2..windows).find(has_plenty).unwrap_or(windows) }
     }
 
-    fn weigh_at(&self, anchor: &Anchor, windows: usize, outcome: &mut Outcome) {
-        let has_ceiling = self.seeks_volume() && self.terms.listed.has_ceiling();
-        let candidates = WINDOWS_MS.into_iter().zip(self.candidates(anchor, self.telling_windows(windows)));
+    fn weigh_at(&self, anchor: &Anchor, windows: usize, classes: ClassSet, outcome: &mut Outcome) {
+        let has_ceiling =
+            classes != ClassSet::NEVER_LEARNED && self.seeks_volume() && self.terms.listed.has_ceiling();
+        if (classes & self.key.rise.classes).is_empty() && !has_ceiling {
+            return;
+        }
+        let candidates = self.candidates(anchor, self.telling_windows(windows));
+        let candidates = WINDOWS_MS.into_iter().zip(candidates.into_iter().map(|risen| risen & classes));
         let candidates: Vec<_> = candidates.filter(|(_, risen)| has_ceiling || !risen.is_empty()).collect();
         let Some(&(longest_ms, _)) = candidates.last() else { return };
         let all = (!self.has_plenty()).then(|| (self.gather(anchor, longest_ms), [1; _]));
@@ -176,6 +184,7 @@ impl Weighing<'_> {
                     Window { ends_at: anchor.at, strides, ..self.window(group, gathered, length_ms) };
                 weigh_window(&window, risen, outcome);
                 if !outcome.confirmed.is_empty() {
+                    outcome.confirmed.iter_mut().for_each(|finding| finding.age_ms += self.now - anchor.at);
                     return;
                 }
             }
@@ -199,7 +208,7 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
         outcome.work += window.routers.iter().map(|own| own.entries.len() + own.rows.len()).sum::<usize>();
         let (sieve, mut demand) = (window.sieve(shape), Demand::of(shape));
         let suspicion = demand.for_suspicion().filter(|_| window.length_ms <= SUSPECT_WINDOW_MS);
-        let evidence = Evidence::new(window, &sieve, window.of.key.prefix);
+        let evidence = Evidence::new(window, &sieve, window.of.key.prefix).with_least_baseline();
         if evidence.is_of_one_host_in_a_block() {
             continue;
         }

@@ -12,14 +12,50 @@ use super::evidence::{Evidence, RouterEvidence};
 use super::window::Window;
 use crate::group::Group;
 use crate::key::baselines::RISE;
+use crate::key::ramps::least_baseline_per_s;
 use crate::routers::Router;
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
 const HALF_MS: Ms = LONGEST_WINDOW_MS / 2;
 /// Level traffic seems to have grown in one of e^GROWTH_NATS windows.
 const GROWTH_NATS: f32 = 11.0;
+/// Usual traffic is slight if it has, or explains, no more than this share of the floor.
+const SLIGHT: f32 = 1.0 / 4.0;
 
 impl Evidence<'_> {
+    /// Twins that have heard different times differ in their baselines, and in how far they doubt them. So slight
+    /// baselines count only by their sum, and that is raised to a constant. Liars can only bring the learned baselines back.
+    pub fn with_least_baseline(mut self) -> Self {
+        let Window { of: weighing, liars, .. } = *self.window;
+        if !(weighing.key.is_own_host(weighing.routers)
+            && weighing.is_warm()
+            && tiers::is_never_learned(self.shape()))
+        {
+            return self;
+        }
+        let floor = tiers::floor(self.victim.into(), &weighing.terms.limits);
+        let floor_s = self.sum(liars, |router| (router.packets / floor.pps).max(router.bits / floor.bps));
+        let floor_samples = self.sum(liars, |router| router.samples) * self.window.seconds() / floor_s;
+        let (expected, doubt) = (self.expected(0), weighing.doubt_per_s() * self.window.seconds());
+        if expected - doubt <= SLIGHT * floor_samples
+            && self.shared_credit + self.sum(0, |router| router.credit) <= SLIGHT * floor_samples
+        {
+            for router in &mut self.routers {
+                (router.expected, router.explained) =
+                    (0.0, router.explained + std::mem::take(&mut router.credit));
+            }
+            let least = least_baseline_per_s(floor_samples / self.window.seconds()) * self.window.seconds();
+            (self.shared_expected, self.shared_credit) = (expected.max(least), 0.0);
+            self.has_least_baseline = true;
+        }
+        self
+    }
+
+    /// How many samples are expected by what the tracker has heard.
+    pub fn learned(&self, loudest: usize) -> f32 {
+        if self.has_least_baseline { 0.0 } else { self.expected(loudest) }
+    }
+
     /// Whether it has not been heard to triple within the longest window. A service's shape always needs a sure rate.
     pub fn is_standing(&self, loudest: usize) -> bool {
         !tiers::is_service(self.shape()) && (self.lacks_its_past(loudest) || self.is_level(loudest))
@@ -49,7 +85,7 @@ impl Evidence<'_> {
 
     /// A guard may have too few samples of a ramp to show that, so its cell's count too.
     fn is_level(&self, loudest: usize) -> bool {
-        let expected = self.expected(loudest) * seconds(HALF_MS) / self.window.seconds();
+        let expected = self.learned(loudest) * seconds(HALF_MS) / self.window.seconds();
         let is_level = |[newer, older]: [f32; 2]| older > 2.0 * expected && RISE * older >= newer;
         let Window { of: weighing, group, .. } = *self.window;
         is_level(self.halves(group, loudest))

@@ -63,9 +63,11 @@ impl Timing {
     fn with_sparse(sparse_samples: f32, evidence: &Evidence, loudest: usize) -> Option<Self> {
         let (weighing, expected) = (evidence.window.of, evidence.expected(loudest));
         let doubtful = Self::expecting(expected, sparse_samples, evidence, loudest)?;
-        let learned = (expected - weighing.doubt_per_s() * evidence.window.seconds()).max(0.0);
+        let learned =
+            (evidence.learned(loudest) - weighing.doubt_per_s() * evidence.window.seconds()).max(0.0);
         let is_thin = evidence.routers.iter().map(|router| router.samples).sum::<f32>() < THIN_SAMPLES as f32;
-        if !is_thin || doubtful.is_one_burst() || !weighing.is_warm() {
+        let is_slow = evidence.has_least_baseline && evidence.window.length_ms > RECENT_MS;
+        if !(is_thin || is_slow) || doubtful.is_one_burst() || !weighing.is_warm() {
             return Some(doubtful);
         }
         Self::expecting(learned, sparse_samples, evidence, loudest)

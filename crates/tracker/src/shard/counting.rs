@@ -7,6 +7,7 @@ use super::picker::RECENT_S;
 use super::reviews::is_released;
 use super::table::KeyId;
 use super::tap::Tapped;
+use super::trail::Trail;
 use super::{Context, Shard};
 use crate::chance::Digest;
 use crate::flood::FloodId;
@@ -147,9 +148,7 @@ impl Shard {
                 continue;
             }
             let Some(entry) = step.entry(observation) else { continue };
-            if let Some(id) =
-                step.key.or_else(|| self.count_unfollowed(context, &entry, step, observation.listed))
-            {
+            if let Some(id) = step.key.or_else(|| self.count_unfollowed(context, &entry, step, observation)) {
                 self.log(context, id, step.digest, entry, is_late);
             }
         }
@@ -236,13 +235,23 @@ impl Shard {
         context: Context,
         entry: &Entry,
         step: &Step,
-        listed: Listed,
+        &Observation { listed, is_slow, .. }: &Observation,
     ) -> Option<KeyId> {
         let prefix = Prefix::new(entry.destination, step.length);
         let share = listed.policy(prefix).pick_share(entry.class, entry.weight, entry.length);
-        let count = self.picker.add(step.digest, entry.class, share)?;
+        let count = self.picker.add(step.digest, entry.class, share);
+        let is_kept =
+            prefix.is_host() && Trail::keeps(entry.class) && !is_slow && context.routers.are_whole_cell();
+        if count.is_none() && !is_kept {
+            return None;
+        }
         // An earlier sample of the batch may have picked it.
-        self.keys.find_digest(step.digest).or_else(|| self.pick(context, entry, prefix, listed, count))
+        let id =
+            self.keys.find_digest(step.digest).or_else(|| self.pick(context, entry, prefix, listed, count?));
+        if id.is_none() && is_kept {
+            self.trail.add(context.now, step.digest, *entry);
+        }
+        id
     }
 
     #[cold]
@@ -274,7 +283,17 @@ impl Shard {
         key.baselines.shared[entry.class as usize].prior = prior;
         key.gauges.set_drains(&key.baselines, context.routers, policy);
         key.charged_to = Some(payer);
+        if prefix.is_host() {
+            self.log_trail(context, id);
+        }
         Some(id)
+    }
+
+    fn log_trail(&mut self, context: Context, id: KeyId) {
+        let (host, digest) = (self.keys[id].prefix, self.keys.digester.of(self.keys[id].prefix));
+        for (now, entry) in self.trail.of_host(context.now, digest, host.first()) {
+            self.log(Context { now, ..context }, id, digest, entry, entry.at < now - PROMPT_MS);
+        }
     }
 
     /// Follows a key that is not followed yet, at no router's expense.

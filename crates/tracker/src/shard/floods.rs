@@ -65,13 +65,14 @@ impl Shard {
                 || context.routers[entry.router].is_slow
                 || context.routers.senders.is_some()
         };
-        let backlog_from =
-            key.log.late().iter().filter(|it| selector.selects(it) && is_news(it)).map(|it| it.at).min();
+        let backlog = key.log.late().iter().filter(|it| selector.selects(it) && is_news(it));
+        let backlog_from = backlog.map(|it| it.at).min().filter(|_| !finding.is_earliest);
         let carpet = open_carpet(context, key, terms, &flood, &finding);
         // How much more the log holds depends on when the key last learned, which must not date a ramp.
         // Nor must the moment of this weighing, so the time is counted back from the flood's latest sample.
         let from = match (context.routers.senders, backlog_from) {
             (Some(_), _) => LONG_AGO,
+            _ if finding.is_earliest => context.now - finding.age_ms - LONGEST_WINDOW_MS + PROMPT_MS,
             (None, None) => context.now - LONGEST_WINDOW_MS + (PROMPT_MS - finding.age_ms).max(0),
             (None, Some(at)) => Ms::min(context.now - LONGEST_WINDOW_MS, at - RECENT_MS),
         };

@@ -13,6 +13,7 @@ mod picker;
 mod reviews;
 pub mod table;
 pub mod tap;
+mod trail;
 pub mod unwatched;
 mod upkeep;
 mod weighing;
@@ -27,6 +28,7 @@ use self::picker::Picker;
 use self::reviews::Carpets;
 use self::table::{KeyId, KeyTable};
 use self::tap::Tapped;
+use self::trail::Trail;
 use self::unwatched::Unwatched;
 use crate::calm::Doubts;
 use crate::chance::Digest;
@@ -70,6 +72,7 @@ pub struct Shard {
     /// The samples that are yet to be counted.
     pub inbox: Vec<Observation>,
     picker: Picker,
+    trail: Trail,
     /// The floods that are on more than a host. While there are none, most samples need not look at any block.
     carpets: Carpets,
     /// Until then some block logs the samples that blocks are usually spared.
@@ -106,6 +109,7 @@ impl Shard {
             tapped: Vec::new(),
             inbox: Vec::new(),
             picker: Picker::new(memory_bytes / 16 * 3, shards),
+            trail: Trail::new(memory_bytes / 32 / shards),
             carpets: Carpets::default(),
             fine_until: LONG_AGO,
             surging: Vec::new(),

@@ -48,16 +48,20 @@ fn shorter_answers_among_a_slow_ramp_do_not_get_it_learned() {
 }
 
 #[test]
-#[should_panic(expected = "other dates")]
-fn known_bug_a_restart_can_move_the_date_of_a_flood_that_only_luck_names() {
+fn no_restart_or_pause_changes_which_floods_luck_names_nor_their_dates() {
     let hosts = Vec::from_iter((0..500).map(|case| format!("{}.{}.2.3", 20 + case / 100, 2 * (case % 100))));
     let floods = hosts.iter().map(|host| flood(Vector::Dns, host, 4e3).during(106.0..120.0));
     let scene = long_scene(120.0).sampling(0..4, 1024).layout(Layout::Twins).with_all(floods);
-    let faults =
+    let restart =
         vec![(50.0..60.0, Fault::Kill(Collectors(0..1))), (105.0..120.0, Fault::Kill(Collectors(1..2)))];
-    let restart = Plot { faults, changes: Vec::new() };
-    let outcomes = scene.run_variants(vec![Plot::default(), restart]);
+    let pause = vec![(104.0..118.0, Fault::Pause(Collectors(0..1)))];
+    let plots = [Vec::new(), restart, pause].map(|faults| Plot { faults, changes: Vec::new() });
+    let outcomes = scene.run_variants(plots.into());
     let onset_s = |variant: usize, host| outcomes[variant].flooded(host).first().map_or(0.0, |it| it.start);
-    let moved = hosts.iter().filter(|host| (onset_s(0, host) - onset_s(1, host)).abs() > 1.0).count();
-    assert!(moved == 0, "{moved} floods have other dates");
+    let named = hosts.iter().filter(|host| onset_s(0, host) > 0.0).count();
+    assert!((50..450).contains(&named), "{named} are named, so luck has no part");
+    for variant in [1, 2] {
+        let moved = hosts.iter().filter(|host| (onset_s(0, host) - onset_s(variant, host)).abs() > 1.0);
+        assert_eq!(Vec::from_iter(moved), [""; 0], "floods have other dates in variant {variant}");
+    }
 }
