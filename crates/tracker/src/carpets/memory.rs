@@ -18,20 +18,33 @@ pub struct Undecided {
     prefixes: Vec<Prefix>,
     /// Those, and the carpets that have yet to pass the rule, with the packets a second of each of their addresses.
     shares: Vec<(Prefix, f32)>,
+    /// When the first of those began.
+    onset: Option<Ms>,
     until: Ms,
 }
 
 impl Undecided {
     /// A block is weighed again by the time that its flood is half as old again, unless that has stopped.
     pub fn new(prefixes: Vec<Prefix>, shares: Vec<(Prefix, f32)>, now: Ms, age_ms: Ms) -> Self {
-        Self { prefixes, shares, until: now + age_ms.max(WINDOWS_MS[1]) / 2 }
+        let onset = (!shares.is_empty()).then_some(now - age_ms);
+        Self { prefixes, shares, onset, until: now + age_ms.max(WINDOWS_MS[1]) / 2 }
     }
 
     /// Adds what another shape or group of the same weighing has found.
     pub fn extend(&mut self, other: Self) {
         self.prefixes.extend(other.prefixes);
         self.shares.extend(other.shares);
+        self.onset = self.onset.into_iter().chain(other.onset).min();
         self.until = self.until.max(other.until);
+    }
+
+    /// Takes what a later weighing has found in windows of up to `length_ms`. If those hold only a part of the samples
+    /// that left a prefix undecided, they cannot decide it.
+    pub fn update(&mut self, now: Ms, length_ms: Ms, later: Self) {
+        match now < self.until && self.onset.is_some_and(|onset| onset < now - length_ms) {
+            true => self.extend(later),
+            false => *self = later,
+        }
     }
 }
 
@@ -105,7 +118,8 @@ pub struct Naming {
 impl Naming {
     /// Whether a flood may turn out to be a part of a wider one. A host's may only while luck could explain it.
     pub fn may_contain(&self, now: Ms, finding: &Finding) -> bool {
-        let (Undecided { prefixes, shares, until }, victim) = (&self.undecided, finding.kind.selector.victim);
+        let (Undecided { prefixes, shares, until, .. }, victim) =
+            (&self.undecided, finding.kind.selector.victim);
         let explains = |&(carpet, host_pps): &(Prefix, f32)| {
             // Its first few samples may all have fallen in one half of it.
             Prefix::new(carpet.first(), carpet.length() - 1).contains(victim)
@@ -142,4 +156,14 @@ impl Naming {
     pub fn on_narrower_victim(&mut self, now: Ms) {
         (self.taken_victims, self.taken_at) = (self.taken_victims(now) + 1.0, now);
     }
+}
+
+#[test]
+fn only_a_window_that_holds_a_floods_onset_decides_its_prefix() {
+    let prefix = Prefix::new(0, 119);
+    let mut undecided = Undecided::new(vec![prefix], vec![(prefix, 1e3)], 1000, 200);
+    undecided.update(1020, 150, Undecided::default());
+    assert_eq!(undecided.prefixes, [prefix]);
+    undecided.update(1040, 600, Undecided::default());
+    assert_eq!(undecided.prefixes, []);
 }

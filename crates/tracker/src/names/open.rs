@@ -79,7 +79,22 @@ fn loud_nodes(scope: &Scope, hits: &[Hit], length: u8, counter: &mut Counter) ->
         let usual = at_rank.max(mean_beside(samples)) + (scope.calm)(node);
         stands_out(samples, usual) && (samples - usual) * scope.floors_per_sample >= floor_of(node)
     };
-    counts.into_iter().filter(is_loud).map(|(node, _)| node).collect()
+    let loud = counts.into_iter().filter(is_loud);
+    let mut loud: Vec<_> = loud.map(|(node, _)| with_loud_siblings(scope, hits, node, counter)).collect();
+    loud.sort_unstable();
+    loud.dedup_by(|inner, outer| outer.contains(*inner));
+    loud
+}
+
+/// Of a part that only just stands out, the luckier half does so first. If it were released alone, it would be named alone.
+fn with_loud_siblings(scope: &Scope, hits: &[Hit], mut node: Prefix, counter: &mut Counter) -> Prefix {
+    while !node.is_host() && node.length() > scope.block.length() + 2 {
+        if 2.0 * counter.trimmed(within(hits, node.sibling())) <= counter.trimmed(within(hits, node)) {
+            break;
+        }
+        node = Prefix::new(node.first(), node.length() - 1);
+    }
+    node
 }
 
 /// The narrower names that have nearly all of the carpet's samples, if it no longer fits them.

@@ -142,6 +142,13 @@ pub fn possible_wider_name(
     (gain.abs() < NAME_NATS).then_some(wider)
 }
 
+/// For a piece that needs more samples. Its own key may get those first, so it must know if the other half has some too.
+pub fn widest_likely_name(scope: &Scope, piece: &Piece, hits: &[Hit], counter: &mut Counter) -> Prefix {
+    let others = within(hits, piece.prefix.sibling());
+    let are_flooded = flood_samples(scope, piece.prefix, counter.trimmed(others)) > 1.0;
+    are_flooded.then(|| possible_wider_name(scope, piece, others, counter)).flatten().unwrap_or(piece.prefix)
+}
+
 /// How many of a prefix's addresses can have samples here.
 fn unclaimed(scope: &Scope, prefix: Prefix, hits: &[Hit]) -> f64 {
     let holes = scope.holes[scope.holes.partition_point(|&hole| hole <= prefix)..].iter();

@@ -12,7 +12,7 @@ use crate::onset::finding::Finding;
 use crate::onset::window::RECENT_MS;
 use crate::onset::{Outcome, Weighing};
 use crate::report::{Report, Reporter, UnconfirmedFlood, rate_of};
-use crate::time::Ms;
+use crate::time::{Ms, WINDOWS_MS};
 
 /// A key rests for a millisecond for every so many samples that it took to weigh, which bounds its share of a core.
 const WORK_PER_REST_MS: usize = 512;
@@ -235,7 +235,7 @@ impl Shard {
         key.rise.on_weighed(now, windows, rest_ms, outcome.unripe_ms);
         key.rise.await_samples(&outcome.lacking[..windows]);
         if let Some(undecided) = outcome.undecided {
-            key.rise.naming.undecided = undecided;
+            key.rise.naming.undecided.update(now, WINDOWS_MS[windows - 1], undecided);
         }
         outcome.flooded_routers.into_iter().for_each(|router| key.distrust(router, now));
 

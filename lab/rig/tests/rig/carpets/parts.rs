@@ -48,3 +48,21 @@ fn a_judge_that_restarts_in_a_carpet_adds_no_attack() {
         }
     }
 }
+
+#[test]
+fn a_denser_part_of_an_open_carpet_is_not_named_by_halves() {
+    let names: Vec<_> = (1..20)
+        .map(|block| [format!("10.{}.0.0/22", 2 * block), format!("10.{}.1.0/24", 2 * block)])
+        .collect();
+    let floods = names.iter().flat_map(|[carpet, part]| {
+        [flood(Vector::Ntp, carpet, 6e5).during(WARM..36.0), flood(Vector::Ntp, part, 6e5).during(32.0..36.0)]
+    });
+    let scene = Scene::new(36.0).layout(Layout::Single).servers(1).checked_every(199);
+    let outcome = scene.with_all(floods).run();
+    assert!(outcome.victims().len() > names.len(), "{outcome}");
+    assert!(
+        outcome.victims().iter().all(|it| [22, 24].contains(&it.prefix_len())),
+        "{:?}",
+        outcome.victims()
+    );
+}
