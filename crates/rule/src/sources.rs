@@ -50,6 +50,10 @@ impl Traffic {
             Senders::Probe => fewer,
             Senders::Tunnel => fewer.max(TUNNEL_ENDS),
             Senders::Upload if !self.may_be_a_transfer() => fewer,
+            // Uploads from a few dozen servers are common, and some begin with a long run of segments without a push.
+            Senders::Upload if self.shape == Shape::Only(Bulk) => {
+                many * (2.0 * demand.samples / self.unexplained).max(1.0)
+            }
             Senders::Upload | Senders::Download => many,
         }
     }

@@ -10,6 +10,8 @@ use floodwatch_model::shape::Class::{self, *};
 use floodwatch_model::shape::{FULL_SEGMENT, Shape, Size};
 use ipnet::IpNet;
 
+use crate::poisson::sure_share;
+
 /// A hostile shape is an attack from here.
 pub const FLOOR: Size = Size { pps: 20e3, bps: 30e6 };
 /// The shape of a service is one from here.
@@ -28,6 +30,8 @@ const NATS: f32 = 18.0;
 const RARE_NATS: f32 = 11.0;
 /// In deviations of sampling.
 const DOUBT: f32 = 2.0;
+/// The rate is all that marks a flood in the shape of a service.
+const SERVICE_DOUBT: f32 = 3.5;
 /// So many samples with nothing else among them are reason to wait for more before anyone says calm.
 const SUSPECT: f32 = 16.0;
 /// How many times its normal a host's own service may add to the ceiling.
@@ -78,8 +82,7 @@ impl Demand {
             stranger: STRANGER,
             repeat: 0.0,
             sources,
-            // The rate is all that marks a flood in the shape of a service.
-            doubt: if is_service(shape) { 2.0 * DOUBT } else { DOUBT },
+            doubt: DOUBT,
             kin,
         };
         let certain = |samples, sources, kin| Self { is_certain: true, ..likely(samples, sources, kin) };
@@ -163,9 +166,13 @@ impl Demand {
         if self.repeat > 0.0 { (2.0 * NATS * (pps / CALL_PPS).max(FEWEST_CALLS)).sqrt() } else { 0.0 }
     }
 
-    /// A floor that the operator has set is always meant to keep something out.
-    pub fn doubt(&self, limits: &Limits) -> f32 {
-        if limits.floor_pps.or(limits.floor_bps).is_some() { self.doubt.max(DOUBT) } else { self.doubt }
+    /// How many times its limit a measured rate must be, if its relative deviation is `noise`.
+    pub fn margin(&self, shape: Shape, limits: &Limits, noise: f32) -> f32 {
+        if is_service(shape) {
+            return sure_share(noise, SERVICE_DOUBT).recip();
+        }
+        // A floor that the operator has set is always meant to keep something out.
+        1.0 + noise * if limits.floor_pps.or(limits.floor_bps).is_some() { DOUBT } else { self.doubt }
     }
 
     pub fn explained_by(&self, class: Class) -> f32 {

@@ -75,7 +75,7 @@ impl Evidence<'_> {
         let usual_multiple =
             multiple * self.expected(trust.loudest) / self.sum(trust.loudest, |it| it.samples);
         let needed =
-            tiers::headroom(shape, victim, limits, usual_multiple) * (1.0 + demand.doubt(limits) * noise);
+            tiers::headroom(shape, victim, limits, usual_multiple) * demand.margin(shape, limits, noise);
         let ceilings = multiple_of(rate, tiers::ceiling(victim, limits)) * timing.counted_share();
         let samples_needed = if ceilings >= demand.small { demand.samples } else { demand.samples_if_small };
         let samples_needed = samples_needed.max(demand.samples_against_calls(rate.pps));
@@ -100,7 +100,7 @@ impl Evidence<'_> {
         let ceilings = ceilings * sure_share(noise, SURE_DEVIATIONS);
         let sources_needed =
             Traffic { shape, is_to_host, ceilings, lone_connections, unexplained }.sources_needed(*demand);
-        match sources_needed == 0.0 || self.sources(trust.loudest) >= sources_needed {
+        match sources_needed == 0.0 || self.sources(trust.loudest, unexplained) >= sources_needed {
             true => Verdict::Flood(timing),
             false => Verdict::NoFlood,
         }

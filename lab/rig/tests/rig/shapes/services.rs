@@ -49,6 +49,15 @@ fn a_scan_does_not_borrow_the_sources_of_calm_traffic() {
 }
 
 #[test]
+fn a_scan_does_not_borrow_the_sources_of_a_crowd_that_comes_with_it() {
+    for routers in [0..1, 0..8] {
+        let scan = traffic("10.1.0.0/16", 3.0, &[(1.5e5, syn())]).through(routers);
+        let both = [scan, traffic("10.1.0.0/16", FORGED, &web(3e5))].map(|it| it.during(WARM..45.0));
+        scene(45.0).tolerating(0).with_all(both).run().assert_victims([]);
+    }
+}
+
+#[test]
 fn a_speed_test_is_acknowledgements_and_uploads_with_hardly_a_request() {
     let test = traffic(HOST, FORGED, &[[46; 2], [1500; 2]].map(|bytes| (8e5, to_web(ACK, bytes))));
     scene(40.0).with(test.during(WARM..40.0)).run().assert_victims([]);

@@ -64,9 +64,13 @@ fn upload() -> Scene {
 
 #[test]
 fn an_upload_from_a_few_servers_is_not_named_though_its_first_samples_hold_no_push() {
-    let segments = Blend::new(20.0, vec![(1.0, tcp(packet::ACK, Port::Any, Port::Is(443), [1440; 2]))]);
-    let first = service(Role::Web, HOST, 1.7e6).packets(segments).during(WARM..30.7);
-    run(scene(33.0).with(first)).assert_victims([]);
+    for (servers, ports, until_s) in [(20.0, Port::Any, 30.7), (44.0, EPHEMERAL, 30.19)] {
+        let segments = Blend::new(servers, vec![(1.0, tcp(packet::ACK, ports, Port::Is(443), [1440; 2]))]);
+        let first = service(Role::Web, HOST, 1.7e6).packets(segments).during(WARM..until_s);
+        (1..5).for_each(|seed| {
+            _ = run(scene(33.0).seed(seed).tolerating(0).with(first.clone())).assert_victims([])
+        });
+    }
 }
 
 #[test]
