@@ -14,6 +14,8 @@ use crate::time::{LONG_AGO, Ms};
 const KEY_BYTES: usize = 2048;
 /// A key that turns out to be idle is given up after about this long.
 const SHORTEST_KEY_MS: Ms = 13_000;
+/// A host with this many times the count that picks a key gets a router's first key out of turn.
+const FIRST_OUT_OF_TURN: f32 = 4.0;
 const MOST_REFUSED_BLOCKS: usize = 1 << 16;
 /// A router's samples of one key and class are counted afresh in each stretch of this length.
 const EPOCH_MS: Ms = 128;
@@ -60,14 +62,19 @@ pub enum Payer {
     Router(RouterIndex),
     /// The room that the router keeps for victims, which is only lent.
     Reserve(RouterIndex),
+    /// A loan beyond the router's quota.
+    OutOfTurn(RouterIndex),
 }
 
 /// A victim has only just become busy.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 pub enum Urgency {
     Standing,
     SuddenBlock,
-    SuddenHost,
+    /// It has lately had `count` times the samples that pick a key.
+    SuddenHost {
+        count: f32,
+    },
 }
 
 /// When a key was last refused in each /16 or /32. If those are too many, the whole address space stands for them.
@@ -93,6 +100,8 @@ pub struct Room {
     refused_blocks: RefusedBlocks,
     /// When each router may next have a key beyond two thirds of its quota.
     turns_at: Vec<f64>,
+    /// How many keys each router holds out of turn.
+    out_of_turn: Vec<u32>,
     /// Each router's even share of half of the memory. The other half is for whoever asks first.
     quota: Usage,
     common: Usage,
@@ -121,6 +130,7 @@ impl Room {
             refused_at: Vec::new(),
             refused_blocks: RefusedBlocks::default(),
             turns_at: Vec::new(),
+            out_of_turn: Vec::new(),
             quota: common,
             common,
             total: Usage::default(),
@@ -138,6 +148,7 @@ impl Room {
         self.others_usage.resize(indices, Usage::default());
         self.refused_at.resize(indices, LONG_AGO);
         self.turns_at.resize(indices, f64::MIN);
+        self.out_of_turn.resize(indices, 0);
         let share = |all: u32| (all / present.max(1) as u32).max(1);
         self.quota = Usage { keys: share(self.common.keys), entries: share(self.common.entries) };
     }
@@ -159,6 +170,9 @@ impl Room {
 
     /// A router's quota has a third for each [`Urgency`]. The last is given out so slowly that it lasts until keys are
     /// free again. Each goes to whichever sample comes next, so the largest floods get theirs first.
+    ///
+    /// In a storm, even a large flood has few of a router's samples, and can miss every turn. So a host can also have a
+    /// key out of turn. Each such key needs twice the count of the last, so they are few, and no crowd uses them up.
     pub fn ask_for_key(
         &mut self,
         now: Ms,
@@ -171,24 +185,28 @@ impl Room {
         }
         let (place, third) = (usize::from(router), self.quota.keys.div_ceil(3));
         let keys = self.usage[place].keys + self.others_usage[place].keys;
-        let has_room = match keys / third {
-            0 => true,
-            1 => urgency >= Urgency::SuddenBlock,
-            // The shards can overdraw the rest in one poll, which must not use up what is kept for victims.
-            _ if self.usage[place].keys >= 3 * third => false,
-            _ => urgency == Urgency::SuddenHost && self.is_turn_of(now, place, third),
+        // The shards can overdraw the rest in one poll, which must not use up the last third.
+        let has_last_third = self.usage[place].keys < 3 * third;
+        let payer = match (keys / third, urgency) {
+            (0, _) => Some(Payer::Router(router)),
+            (_, Urgency::Standing) | (2.., Urgency::SuddenBlock) => None,
+            (1, _) => Some(Payer::Reserve(router)),
+            _ if has_last_third && self.is_turn_of(now, place, third) => Some(Payer::Reserve(router)),
+            (_, Urgency::SuddenHost { count }) => {
+                let needed = FIRST_OUT_OF_TURN * (self.out_of_turn[place] as f32).exp2();
+                (count >= needed).then_some(Payer::OutOfTurn(router))
+            }
         };
-        if !has_room {
+        if payer.is_none() {
             self.refused_at[place] = now;
             self.refused_blocks.note(now, key.widest_block());
         }
-        let payer = if keys < third { Payer::Router } else { Payer::Reserve };
-        has_room.then(|| self.hold_key(payer(router)))
+        payer.map(|payer| self.hold_key(payer))
     }
 
     /// The key has had the time to show a flood. Returns whether it may stay without one.
     pub fn recall_loan(&mut self, now: Ms, key: Prefix, payer: &mut Option<Payer>) -> bool {
-        let Some(Payer::Reserve(router)) = *payer else { return true };
+        let Some(Payer::Reserve(router) | Payer::OutOfTurn(router)) = *payer else { return true };
         self.release_key(*payer);
         *payer = self.ask_for_key(now, router, key, Urgency::Standing);
         payer.is_some()
@@ -209,20 +227,20 @@ impl Room {
         is_turn
     }
 
-    /// How many routers have been refused a key within a baseline's memory.
-    pub fn refused_routers(&self, now: Ms) -> usize {
-        self.refused_at.iter().filter(|&&at| now < at + MEMORY_MS).count()
+    /// The last refusal of each router that has had one within a baseline's memory.
+    pub fn refusals(&self, now: Ms) -> impl Iterator<Item = Ms> {
+        self.refused_at.iter().copied().filter(move |at| now < at + MEMORY_MS)
     }
 
     /// Whether the key may have been busy for long, and refused by honest routers.
     pub fn may_have_refused(&self, now: Ms, key: Prefix, liars: usize) -> bool {
         [key.widest_block(), Prefix::default()].iter().any(|block| self.refused_blocks.has(now, block))
-            && self.refused_routers(now) > liars
+            && self.refusals(now).nth(liars).is_some()
     }
 
     /// Prefixes that contain all such keys.
     pub fn overrun_blocks(&self, now: Ms, liars: usize) -> impl Iterator<Item = Prefix> {
-        let is_overrun = self.refused_routers(now) > liars;
+        let is_overrun = self.refusals(now).nth(liars).is_some();
         self.refused_blocks
             .0
             .keys()
@@ -242,6 +260,7 @@ impl Room {
     fn keys_of(&mut self, payer: Payer) -> &mut u32 {
         match payer {
             Payer::Common => &mut self.total.keys,
+            Payer::OutOfTurn(router) => &mut self.out_of_turn[usize::from(router)],
             Payer::Router(router) | Payer::Reserve(router) => &mut self.usage[usize::from(router)].keys,
         }
     }

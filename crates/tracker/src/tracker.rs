@@ -414,7 +414,7 @@ impl Tracker {
                 .map(|usage| usage.entries as usize)
                 .sum(),
             routers_over_quota: each()
-                .map(|shard| shard.room.refused_routers(self.cell.now))
+                .map(|shard| shard.room.refusals(self.cell.now).count())
                 .max()
                 .unwrap_or(0),
             work: self.work,

@@ -265,7 +265,7 @@ impl Shard {
     ) -> Option<KeyId> {
         let usual_per_s = self.picker.usual_counts_per_s(self.keys.digester.of(prefix), entry.class);
         let urgency = match count / RECENT_S > SUDDEN * usual_per_s {
-            true if prefix.is_host() => Urgency::SuddenHost,
+            true if prefix.is_host() => Urgency::SuddenHost { count },
             true => Urgency::SuddenBlock,
             false => Urgency::Standing,
         };

@@ -19,8 +19,9 @@ impl Shard {
         self.keys.find(prefix).or_else(|| {
             let listed = context.listings.listed(prefix)?;
             let is_key = prefix.narrowest_key(listed.length) == Some(prefix);
-            let payer =
-                is_key.then(|| self.room.ask_for_key(context.now, router, prefix, Urgency::SuddenHost));
+            let payer = is_key.then(|| {
+                self.room.ask_for_key(context.now, router, prefix, Urgency::SuddenHost { count: 1.0 })
+            });
             payer.flatten().map(|payer| {
                 let id = self.follow(context, prefix, listed);
                 self.keys[id].charged_to = Some(payer);
