@@ -49,6 +49,6 @@ pub use key::baselines::RISE;
 pub use prefix::Prefix;
 pub use report::{Report, UnconfirmedFlood};
 pub use shard::haste::Haste;
-pub use shards::Spread;
+pub use shards::{Job, Spread};
 pub use snapshot::{Cursor, Snapshot, Unreadable};
 pub use tracker::{Roster, Settings, Statistics, Tracker};

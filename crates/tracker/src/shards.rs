@@ -1,7 +1,7 @@
 //! A cell's shards. Each /16 or /32 belongs to one, so all routers' samples of a victim meet and trimming stays exact.
 //!
-//! In calm one thread polls them in turn. In a storm they are polled side by side, and a poll ends when all have.
-//! Nothing that they are lent changes meanwhile, so they need no lock.
+//! In calm one thread polls them in turn. In a storm they are polled side by side, in short slices, until the slowest
+//! has had one. Nothing that they are lent changes meanwhile, so they need no lock.
 
 use crate::chance::{Digest, Digester};
 use crate::key::Key;
@@ -12,9 +12,13 @@ use crate::shard::{Context, Shard};
 
 /// Waking other threads is worth it if they can take this many samples' worth of work off the busiest shard's.
 const SHARED_WORK: usize = 8192;
+/// A slice is this part of a poll's work. A new flood waits for the slowest shard twice, and that one may share its core.
+const SLICES: usize = 8;
 
-/// Runs all the jobs, on any threads, and returns when they are done.
-pub type Spread = fn(Vec<Box<dyn FnOnce() + Send + '_>>);
+/// Does a slice of one shard's work, and says whether more is due.
+pub type Job<'a> = Box<dyn FnMut() -> bool + Send + 'a>;
+/// Runs each job at least once, on any threads. A thread that would only wait for the others may run its job again.
+pub type Spread = fn(Vec<Job>);
 
 pub struct Shards {
     pub all: Vec<Shard>,
@@ -74,17 +78,19 @@ impl Shards {
         let each = || self.all.iter().map(Shard::likely_work);
         let is_storm = each().sum::<usize>() >= SHARED_WORK + each().max().unwrap_or(0);
         let Some(spread) = self.spread.filter(|_| is_storm) else {
-            return self.all.iter_mut().map(|shard| shard.poll(context, reporter)).sum();
+            return self.all.iter_mut().map(|shard| shard.poll(context, 1, reporter)).sum();
         };
         let mut outcomes = vec![(0, Vec::new()); self.all.len()];
         let jobs = self.all.iter_mut().zip(&mut outcomes).map(|(shard, (work, reports))| {
             let (Reporter { cell, clock, versions, .. }, mut ids) = (&*reporter, reporter.ids.clone());
             Box::new(move || {
                 let (ids, emit) = (&mut ids, &mut |report| reports.push(report));
-                *work = shard.poll(
+                *work += shard.poll(
                     context,
+                    SLICES,
                     &mut Reporter { cell: *cell, clock: *clock, versions: *versions, ids, emit },
                 );
+                shard.has_backlog(context.now)
             }) as _
         });
         spread(jobs.collect());

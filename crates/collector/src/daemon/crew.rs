@@ -1,12 +1,25 @@
 //! The threads that help a cell's weigher in a storm. They are started when the first storm comes.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use floodwatch_tracker::Job;
+
 /// Each weigher has its own crew, so the kernel shares the cores fairly between two storms.
-pub(super) fn spread(jobs: Vec<Box<dyn FnOnce() + Send + '_>>) {
+pub(super) fn spread(jobs: Vec<Job>) {
     thread_local! {
         static CREW: std::cell::OnceCell<rayon::ThreadPool> = const { std::cell::OnceCell::new() };
     }
     let (helpers, jobs) = (jobs.len() - 1, parking_lot::Mutex::new(jobs));
-    let work = || std::iter::from_fn(|| jobs.lock().pop()).for_each(|job| job());
+    let unfinished = AtomicUsize::new(helpers + 1);
+    let work = || {
+        let mut busy = Vec::new();
+        for mut job in std::iter::from_fn(|| jobs.lock().pop()) {
+            busy.extend(job().then_some(job));
+            unfinished.fetch_sub(1, Relaxed);
+        }
+        busy.iter_mut().for_each(|job| while unfinished.load(Relaxed) > 0 && job() {});
+    };
     let start = || {
         let builder = rayon::ThreadPoolBuilder::new().num_threads(helpers);
         builder.thread_name(|rank| format!("crew-{rank}")).build().expect("threads can be started")

@@ -11,7 +11,7 @@ use crate::classes::ClassSet;
 use crate::intake::Entry;
 use crate::onset::timing::BURST_MS;
 use crate::sampling::floor_seconds;
-use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, WINDOWS_MS};
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, WINDOWS_MS, seconds};
 
 /// A rise is over when no gauge has been full for this long.
 const OVER_MS: Ms = WINDOWS_MS[2];
@@ -140,9 +140,12 @@ impl Rise {
         (self.weighed_at[0] + 1).clamp(self.news_from - WINDOWS_MS[0], self.news_from)
     }
 
-    /// Its volume since the last weighing, if more routers have shown it than the liars are likely to be.
-    pub fn honest_volume(&self, liars: usize) -> Option<f32> {
-        (self.router_bits.count_ones() as usize > liars.min(u64::BITS as usize / 2)).then_some(self.floor_s)
+    /// Its rate since the last weighing, if more routers have shown it than the liars are likely to be. By volume, small
+    /// floods that have waited long would go before a large new one. A block shares it with the victims named in it.
+    pub fn honest_rate(&self, now: Ms, liars: usize) -> Option<f32> {
+        let lasted_ms = WINDOWS_MS[0].max(now - self.since.max(self.weighed_at[0]));
+        (self.router_bits.count_ones() as usize > liars.min(u64::BITS as usize / 2))
+            .then(|| self.floor_s / seconds(lasted_ms) / (1.0 + self.naming.taken_victims(now)))
     }
 
     /// Whether some window may have a name after so many more samples.

@@ -88,6 +88,7 @@ pub struct Shard {
     waiting: WaitingRoom,
     /// How many samples have come since the last poll. Learning and floods get that much more work, to keep pace.
     counted: usize,
+    /// What the last poll did, or would have done if it had been a whole one.
     last_work: usize,
     /// Both are empty between two batches.
     hosts: Vec<Step>,
@@ -138,12 +139,12 @@ impl Shard {
         self.last_work + 2 * self.inbox.len()
     }
 
-    /// Does what is due, up to a limit. Returns how many samples' worth of work that was.
-    pub fn poll(&mut self, context: Context, reporter: &mut Reporter) -> usize {
+    /// Does what is due, up to one of so many `slices` of the limit. Returns how many samples' worth of work that was.
+    pub fn poll(&mut self, context: Context, slices: usize, reporter: &mut Reporter) -> usize {
         self.picker.set_second(context.routers.second);
         self.flush(context);
         let counted = std::mem::take(&mut self.counted);
-        let limit = WORK_PER_POLL + 4 * counted;
+        let limit = (WORK_PER_POLL + 4 * counted) / slices;
         let reviewed = work_up_to(limit, || self.review_next(context));
         if context.now >= self.repeat_size_at && !self.floods.is_empty() {
             self.repeat_size_at = context.now + REPEAT_SIZE_EVERY_MS;
@@ -152,14 +153,16 @@ impl Shard {
             }
         }
         self.admit_due_rises(context);
-        let weighed = work_up_to((WORK_PER_POLL + counted) / 2, || self.weigh_next(context, reporter));
+        let weighed =
+            work_up_to((WORK_PER_POLL + counted) / 2 / slices, || self.weigh_next(context, reporter));
         let is_ripening = |key| self.keys.find_digest(key).is_some_and(|id| self.keys[id].rise.is_ripening);
         self.signs.forget_decided(context.now, is_ripening);
-        self.last_work = reviewed
+        let work = reviewed
             + weighed
             + work_up_to(limit, || self.advance_next(context, reporter))
             + work_up_to(limit, || self.learn_next(context));
-        self.last_work
+        self.last_work = if self.has_backlog(context.now) { work * slices } else { work };
+        work
     }
 
     /// Whether the last poll left some of what was due.

@@ -20,6 +20,10 @@ const WORK_PER_REST_MS: usize = 512;
 const LONGEST_REST_MS: Ms = 25;
 /// A block's samples also go through the address tree.
 const BLOCK_WORK_PER_SAMPLE: usize = 2;
+/// A block with more victims than this seldom turns out to be one carpet, and each that is named makes it cheaper to
+/// weigh. So while hosts wait, its work counts this many times.
+const CROWD: f32 = 2.0;
+const CROWDED_CHARGE: usize = 8;
 /// So many samples are checked for a claim in the time that one takes to weigh.
 const DROPPED_PER_WORK: usize = 4;
 /// So many of a block's latest samples show whether one host has most of them.
@@ -45,7 +49,12 @@ impl Shard {
             let (breadth, rise) = (self.keys[id].policy().breadth, &mut self.keys[id].rise);
             if rise.turn == Turn::Due(due) {
                 rise.wait();
-                self.waiting.add(due, digest, breadth, rise.honest_volume(context.routers.liars()));
+                self.waiting.add(
+                    due,
+                    digest,
+                    breadth,
+                    rise.honest_rate(context.now, context.routers.liars()),
+                );
             }
         }
     }
@@ -56,7 +65,8 @@ impl Shard {
             .find_digest(self.waiting.take()?)
             .filter(|&id| self.keys[id].rise.turn == Turn::Waiting);
         let work = id.map_or(1, |id| self.weigh(context, id, reporter));
-        self.waiting.charge(work);
+        let is_crowded = |id| self.keys[id].rise.naming.taken_victims(context.now) > CROWD;
+        self.waiting.charge(work * if id.is_some_and(is_crowded) { CROWDED_CHARGE } else { 1 });
         Some(work)
     }
 

@@ -181,7 +181,9 @@ fn new_tracker(routers: usize, memory_bytes: usize) -> Tracker {
         3,
     );
     tracker.set_spread(Some(|jobs| {
-        std::thread::scope(|scope| jobs.into_iter().for_each(|job| _ = scope.spawn(job)))
+        std::thread::scope(|scope| {
+            jobs.into_iter().for_each(|mut job| _ = scope.spawn(move || job() && job()))
+        })
     }));
     tracker
 }
