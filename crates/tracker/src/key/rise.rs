@@ -157,6 +157,11 @@ impl Rise {
         (self.turn, self.queued_floor_s) = (Turn::Waiting, self.floor_s);
     }
 
+    /// Whether it has many samples, and the last poll had no time for it.
+    pub fn is_large_and_waiting(&self) -> bool {
+        self.turn == Turn::Waiting && self.samples >= MANY_SAMPLES
+    }
+
     /// Whether it should be weighed out of turn, because a narrower key is about to name a part of it.
     pub fn is_worth_asking(&self, now: Ms) -> bool {
         self.turn != Turn::Idle

@@ -24,6 +24,9 @@ use crate::time::PROMPT_MS;
 
 /// A key whose recent count is this many times its usual one has only just become busy.
 const SUDDEN: f32 = 3.0;
+/// While a flooded block waits to be weighed, its hosts need this many times the count that picks a key. It may be a
+/// carpet, and keys for all of its hosts would cost several times as much as its name.
+const COUNT_IN_WAITING_BLOCK: f32 = 8.0;
 
 /// One sample on its way to one key.
 pub struct Step {
@@ -263,6 +266,14 @@ impl Shard {
         listed: Listed,
         count: f32,
     ) -> Option<KeyId> {
+        if prefix.is_host()
+            && count < COUNT_IN_WAITING_BLOCK
+            && let Some(block) = self.keys.narrowest_around(prefix, listed.length)
+            && self.keys[block].rise.is_large_and_waiting()
+            && self.keys[block].is_warm(context.routers)
+        {
+            return None;
+        }
         let usual_per_s = self.picker.usual_counts_per_s(self.keys.digester.of(prefix), entry.class);
         let urgency = match count / RECENT_S > SUDDEN * usual_per_s {
             true if prefix.is_host() => Urgency::SuddenHost { count },

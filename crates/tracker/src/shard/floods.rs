@@ -32,6 +32,8 @@ const MOST_MARKED_FLOODS: usize = 16;
 /// What it costs to advance a flood, in samples: its tallies are sorted and searched several times over.
 const ADVANCE_WORK: usize = 256;
 const WORK_PER_TALLY: usize = 8;
+/// Open floods give way to those that wait for a name, for up to this long.
+const GIVES_WAY_MS: Ms = 1000;
 
 impl Shard {
     pub(super) fn begin(
@@ -216,7 +218,8 @@ impl Shard {
 
     pub(super) fn advance_next(&mut self, context: Context, reporter: &mut Reporter) -> Option<usize> {
         let Context { now, routers, listings, .. } = context;
-        let (_, id) = self.to_advance.take_due(now)?;
+        let (_, id) =
+            self.to_advance.take_due(now - self.waiting.waiting_since().map_or(0, |_| GIVES_WAY_MS))?;
         let reviewed = self.review(context, id);
         if let Some(until) = self.carpets.get(&id).and_then(|carpet| carpet.holds_until(now)) {
             self.floods[id].report_lag(now, routers, reporter);

@@ -136,7 +136,10 @@ impl Shard {
     ) -> bool {
         let (key, selector, until) =
             (&self.keys[id], finding.kind.selector, routers.heard_since + CATCHING_UP_MS);
-        let stands_apart = || self.narrowest_block(id).is_some() && self.is_lone_host(id, selector.classes);
+        let stands_apart = || {
+            self.keys.narrowest_around(self.keys[id].prefix, self.keys[id].listed.length).is_some()
+                && self.is_lone_host(id, selector.classes)
+        };
         let is_old =
             || key.log.iter().any(|it| it.at + CATCHING_UP_MS < routers.heard_since && selector.selects(&it));
         let waits = now < until && is_old() && !stands_apart();
@@ -155,12 +158,7 @@ impl Shard {
             latest.map(|it| if prefix.has(it.destination) { it.weight } else { -it.weight }).sum::<f32>()
                 > 0.0
         };
-        prefix.is_host() && self.narrowest_block(id).is_none_or(has_most_of)
-    }
-
-    fn narrowest_block(&self, id: KeyId) -> Option<KeyId> {
-        let Key { prefix, listed, .. } = self.keys[id];
-        self.keys.find(prefix.blocks(listed.length).next()?)
+        prefix.is_host() && self.keys.narrowest_around(prefix, listed.length).is_none_or(has_most_of)
     }
 
     /// A part of a carpet must not be named before the whole, so the blocks that have risen with it go first.
