@@ -113,6 +113,8 @@ pub struct Summary {
     pub is_slow: bool,
     /// None if it has no TCP.
     pub(crate) lacks_flags: Option<bool>,
+    /// Whether overload has made its weight larger than the router's.
+    pub(crate) is_thinned: bool,
 }
 
 impl Summary {
@@ -122,12 +124,19 @@ impl Summary {
         let weight = samples.first()?.weight as f32;
         let tcp = samples.iter().find(|sample| sample.protocol == Sample::TCP);
         let lacks_flags = tcp.map(|tcp| tcp.flags & Sample::GUESSED != 0);
-        Some(Self { at: millis(to), weight, packets: weight * samples.len() as f32, is_slow, lacks_flags })
+        Some(Self {
+            at: millis(to),
+            weight,
+            packets: weight * samples.len() as f32,
+            is_slow,
+            lacks_flags,
+            is_thinned: false,
+        })
     }
 
     /// As [`Survivor::coarser`].
     pub fn coarser(self, factor: f32) -> Self {
-        Self { weight: self.weight * factor, ..self }
+        Self { weight: self.weight * factor, is_thinned: self.is_thinned || factor > 1.0, ..self }
     }
 }
 

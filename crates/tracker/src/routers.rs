@@ -55,6 +55,9 @@ pub struct Router {
     /// How much of its time its baselines cover, in this run and those before.
     pub exposure_ms: Ms,
     pub coverage: CoverageHistory,
+    /// When overload last thinned its samples, and the most weight that they had in that overload.
+    thinned_at: Ms,
+    thinned_weight: f32,
 }
 
 impl Router {
@@ -72,6 +75,8 @@ impl Router {
             learnable_until: LONG_AGO,
             learned_at: LONG_AGO,
             exposure_ms: 0,
+            thinned_at: LONG_AGO,
+            thinned_weight: 0.0,
         }
     }
 
@@ -123,16 +128,28 @@ impl Router {
     }
 
     #[inline]
-    pub fn on_delivery(&mut self, Summary { at, weight, packets, is_slow, lacks_flags }: Summary) {
+    pub fn on_delivery(
+        &mut self,
+        Summary { at, weight, packets, is_slow, lacks_flags, is_thinned }: Summary,
+    ) {
         if self.weight == 0.0 {
             self.set_weight(weight);
         }
         self.weight += (weight - self.weight) / 16.0;
+        if is_thinned {
+            self.thinned_weight = self.weight.max(self.thinned_weight_since(at - LONGEST_WINDOW_MS));
+            self.thinned_at = self.thinned_at.max(at);
+        }
         (self.is_slow, self.lacks_flags) = (is_slow, lacks_flags.unwrap_or(self.lacks_flags));
         if !is_slow {
             self.load_packets = self.load(at) + packets;
             self.load_at = self.load_at.max(at);
         }
+    }
+
+    /// The most weight that overload has given its samples since then, or zero.
+    pub fn thinned_weight_since(&self, time: Ms) -> f32 {
+        if self.thinned_at > time { self.thinned_weight } else { 0.0 }
     }
 
     pub fn set_load(&mut self, packets: f32, at: Ms) {

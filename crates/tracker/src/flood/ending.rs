@@ -68,6 +68,8 @@ pub struct Lull {
     pub reach_ms: Ms,
     /// What a sample of a typical witness stands for now.
     pub witnesses_weight: f32,
+    /// The most that it stood for in the lull, if overload thinned it. A test that is behind cannot go by the present.
+    pub thinned_weight: f32,
 }
 
 /// A flood's limits, in packets a second above its baseline.
@@ -145,6 +147,7 @@ impl EndTest {
         }
         // A router backs off under load, and samples more finely again afterwards.
         let weight = self.weight * self.witnesses_weight.map_or(1.0, |then| lull.witnesses_weight / then);
+        let weight = weight.max(lull.thinned_weight);
         let haste = if self.sibling_stopped_at.is_some() { END_NATS / JOINT_END_NATS } else { 1.0 };
         let if_flooded = expected + self.ruled_out_pps(thresholds) / weight * heard_s;
         let may_be_thin = is_strong && lull.reach_ms > EDGE_MS && excess_samples > THINNEST_PER_S * heard_s;

@@ -198,6 +198,7 @@ impl Track {
             heard_ms: hearing.heard_ms,
             reach_ms: stretch.latest(loudest).map_or(0, |at| at - self.last_seen),
             witnesses_weight: self.witnesses.typical_weight(scope),
+            thinned_weight: self.witnesses.thinned_weight_since(scope, span.start),
         };
         if lull.heard_ms >= LEAST_CALM_MS && self.has_lost_its_bulk(scope) {
             self.test.on_sibling_stopped(self.last_seen);
