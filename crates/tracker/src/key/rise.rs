@@ -66,6 +66,8 @@ pub struct Rise {
     floor_s: f32,
     /// That volume when it began to wait. Once it has doubled, the key takes a new place in the queue.
     queued_floor_s: f32,
+    /// When it first began to wait, since the last weighing.
+    queued_at: Option<Ms>,
     /// It is not weighed again before this.
     rests_until: Ms,
     /// Whether the last weighing found a flood that lacked only time.
@@ -107,6 +109,7 @@ impl Default for Rise {
             router_bits: 0,
             floor_s: 0.0,
             queued_floor_s: 0.0,
+            queued_at: None,
             rests_until: LONG_AGO,
             is_ripening: false,
             burst_until: LONG_AGO,
@@ -153,8 +156,19 @@ impl Rise {
         self.awaited_samples.iter().any(|&awaited| awaited.saturating_sub(self.samples) <= samples)
     }
 
-    pub fn wait(&mut self) {
+    pub fn wait(&mut self, now: Ms) {
         (self.turn, self.queued_floor_s) = (Turn::Waiting, self.floor_s);
+        self.queued_at.get_or_insert(now);
+    }
+
+    /// It has been weighed, but what was found must be looked at again.
+    pub fn put_off(&mut self, due: Ms) {
+        (self.turn, self.queued_at) = (Turn::Due(due), None);
+    }
+
+    /// For how long no poll has had time for it.
+    pub fn waited_ms(&self, now: Ms) -> Ms {
+        self.queued_at.map_or(0, |at| now - at)
     }
 
     /// Whether it has many samples, and the last poll had no time for it.
@@ -267,7 +281,7 @@ impl Rise {
     /// `unripe_ms` is how much longer a flood must last, if that is all that it lacks. It is negative once the flood
     /// lacks only the datagrams that show it.
     pub fn on_weighed(&mut self, now: Ms, windows: usize, rest_ms: Ms, unripe_ms: Option<Ms>) {
-        self.turn = Turn::Idle;
+        (self.turn, self.queued_at) = (Turn::Idle, None);
         self.weighed_samples = self.samples;
         self.floor_s = 0.0;
         (self.has_late_news, self.news_from) = (false, Ms::MAX);

@@ -77,7 +77,7 @@ impl Shard {
             _ if finding.is_earliest => context.now - finding.age_ms - LONGEST_WINDOW_MS + PROMPT_MS,
             (None, None) => context.now - LONGEST_WINDOW_MS + (PROMPT_MS - finding.age_ms).max(0),
             (None, Some(at)) => Ms::min(context.now - LONGEST_WINDOW_MS, at - RECENT_MS),
-        };
+        } - key.rise.waited_ms(context.now);
         key.log.take(&mut self.room, |entry| {
             let is_own = selector.selects(entry);
             if is_own

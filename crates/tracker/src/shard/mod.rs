@@ -160,7 +160,7 @@ impl Shard {
         let work = reviewed
             + weighed
             + work_up_to(limit, || self.advance_next(context, reporter))
-            + work_up_to(limit, || self.learn_next(context));
+            + work_up_to(limit, || self.learn_next(context, reporter));
         self.last_work = if self.has_backlog(context.now) { work * slices } else { work };
         work
     }

@@ -48,7 +48,7 @@ impl Shard {
             let Some(id) = self.keys.find_digest(digest) else { continue };
             let (breadth, rise) = (self.keys[id].policy().breadth, &mut self.keys[id].rise);
             if rise.turn == Turn::Due(due) {
-                rise.wait();
+                rise.wait(context.now);
                 self.waiting.add(
                     due,
                     digest,
@@ -71,7 +71,7 @@ impl Shard {
     }
 
     /// Begins every flood that the key shows, one shape after another, each from the samples that the last has left.
-    fn weigh(&mut self, context: Context, id: KeyId, reporter: &mut Reporter) -> usize {
+    pub(super) fn weigh(&mut self, context: Context, id: KeyId, reporter: &mut Reporter) -> usize {
         let Context { now, routers, listings, .. } = context;
         let key = &self.keys[id];
         let windows = key.rise.windows_due(now, (!key.is_cold_block(routers)).then(|| key.log.len()));
@@ -196,7 +196,7 @@ impl Shard {
     }
 
     fn weigh_again_at(&mut self, due: Ms, id: KeyId) {
-        self.keys[id].rise.turn = Turn::Due(due);
+        self.keys[id].rise.put_off(due);
         self.to_weigh.add(due, self.keys.digester.of(self.keys[id].prefix));
     }
 
