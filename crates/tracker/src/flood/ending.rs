@@ -137,6 +137,11 @@ impl EndTest {
         calm_needed_ms(self.ruled_out_pps(thresholds), self.weight)
     }
 
+    /// Whether samples of that weight would make it need more than the least calm.
+    pub fn is_slowed_by(&self, weight: f32, thresholds: Thresholds) -> bool {
+        calm_needed_ms(self.ruled_out_pps(thresholds), weight) > LEAST_CALM_MS
+    }
+
     pub fn decide(&self, lull: Lull, thresholds: Thresholds) -> Decision {
         let (Trimmed { expected, excess_samples, excess_pps, .. }, heard_s) =
             (lull.samples, seconds(lull.heard_ms));

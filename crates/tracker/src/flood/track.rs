@@ -46,6 +46,8 @@ pub struct Track {
     pub last_seen: Ms,
     /// The test has looked at the time up to here. A quiet track can begin only after this.
     tested_until: Ms,
+    /// Whether overload has left too few samples for a prompt end. A closer look would then only add to the overload.
+    is_thinned_out: bool,
 }
 
 impl Track {
@@ -59,6 +61,7 @@ impl Track {
             sure_pps: 0.0,
             last_seen: LONG_AGO,
             tested_until: LONG_AGO,
+            is_thinned_out: false,
         }
     }
 
@@ -85,7 +88,7 @@ impl Track {
             State::Active(_) | State::Adopted(_) => self.last_seen,
             State::Unheard { heard_from, .. } => heard_from.max(self.last_seen),
         };
-        self.tested_until - missing_since > LEAST_CALM_MS / 2
+        self.tested_until - missing_since > LEAST_CALM_MS / 2 && !self.is_thinned_out
     }
 
     pub fn adopt(&mut self, scope: &Scope, handover: &Handover, witnesses: Vec<Witness>) {
@@ -200,6 +203,7 @@ impl Track {
             witnesses_weight: self.witnesses.typical_weight(scope),
             thinned_weight: self.witnesses.thinned_weight_since(scope, span.start),
         };
+        self.is_thinned_out = self.test.is_slowed_by(lull.thinned_weight, self.thresholds(scope));
         if lull.heard_ms >= LEAST_CALM_MS && self.has_lost_its_bulk(scope) {
             self.test.on_sibling_stopped(self.last_seen);
         }

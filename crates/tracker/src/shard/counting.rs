@@ -17,6 +17,7 @@ use crate::key::baselines::Baselines;
 use crate::key::gauges::Arrival;
 use crate::key::learning::YOUNG_MS;
 use crate::listings::Listed;
+use crate::onset::timing::BURST_MS;
 use crate::prefix::Prefix;
 use crate::room::Urgency;
 use crate::sampling::SamplingPolicy;
@@ -266,12 +267,7 @@ impl Shard {
         listed: Listed,
         count: f32,
     ) -> Option<KeyId> {
-        if prefix.is_host()
-            && count < COUNT_IN_WAITING_BLOCK
-            && let Some(block) = self.keys.narrowest_around(prefix, listed.length)
-            && self.keys[block].rise.is_large_and_waiting()
-            && self.keys[block].is_warm(context.routers)
-        {
+        if self.can_wait_for_a_key(context, entry, prefix, listed, count) {
             return None;
         }
         let usual_per_s = self.picker.usual_counts_per_s(self.keys.digester.of(prefix), entry.class);
@@ -305,6 +301,26 @@ impl Shard {
         for (now, entry) in self.trail.of_host(context.now, digest, host.first()) {
             self.log(Context { now, ..context }, id, digest, entry, entry.at < now - PROMPT_MS);
         }
+    }
+
+    /// While weighing is behind, a flood gets no second key: neither a carpet's host, nor the block around one victim.
+    fn can_wait_for_a_key(
+        &self,
+        context: Context,
+        entry: &Entry,
+        key: Prefix,
+        listed: Listed,
+        count: f32,
+    ) -> bool {
+        let Some(behind_since) = self.waiting.waiting_since() else { return false };
+        let may_be_a_carpet =
+            |block| count < COUNT_IN_WAITING_BLOCK && self.keys[block].rise.is_large_and_waiting();
+        let has_host = || self.keys.find(Prefix::host(entry.destination)).is_some();
+        context.routers.is_warm()
+            && match key.is_host() {
+                true => self.keys.narrowest_around(key, listed.length).is_some_and(may_be_a_carpet),
+                false => context.now > behind_since + BURST_MS && has_host(),
+            }
     }
 
     /// Follows a key that is not followed yet, at no router's expense.

@@ -154,7 +154,7 @@ impl Shard {
         }
         self.admit_due_rises(context);
         let weighed =
-            work_up_to((WORK_PER_POLL + counted) / 2 / slices, || self.weigh_next(context, reporter));
+            work_up_to((WORK_PER_POLL / slices + counted) / 2, || self.weigh_next(context, reporter));
         let is_ripening = |key| self.keys.find_digest(key).is_some_and(|id| self.keys[id].rise.is_ripening);
         self.signs.forget_decided(context.now, is_ripening);
         let work = reviewed
