@@ -10,7 +10,7 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Boot, Incarnation, JudgeId, Owner, OwnerClock, RunIds};
 use floodwatch_model::sample::{Coverage, Delivery, Sample};
 use floodwatch_model::time::{Mono, Now};
-use floodwatch_tracker::{Prefix, Report, Roster, Settings, Snapshot, Tracker};
+use floodwatch_tracker::{Intake, Prefix, Report, Roster, Settings, Snapshot, Summary, Tracker};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Poisson;
@@ -55,6 +55,14 @@ impl Stream {
     }
 }
 
+/// The tracker has the time for only one poll in every so many steps.
+pub struct Overload {
+    pub seconds: Range<f64>,
+    pub steps_per_poll: u128,
+    /// It is given one sample in so many.
+    pub thinning: f32,
+}
+
 /// Eight routers or more, of which the first may lie.
 pub struct Cell {
     pub tracker: Tracker,
@@ -65,6 +73,8 @@ pub struct Cell {
     sent_until: Vec<Mono>,
     /// Whether a router's datagrams are held up at that second.
     pub is_stalled: fn(usize, f64) -> bool,
+    pub overload: Option<Overload>,
+    intake: Intake,
     ids: RunIds,
     now: Mono,
     rng: SmallRng,
@@ -80,6 +90,8 @@ impl Cell {
             tracker: new_tracker(routers, memory_bytes),
             sent_until: vec![Mono::default(); routers],
             is_stalled: |_, _| false,
+            overload: None,
+            intake: Intake::new(Default::default(), 1),
             runs: BTreeMap::new(),
             streams: streams.into_iter().collect(),
             ids: RunIds::new(Incarnation { owner: Owner::Judge(JudgeId(0)), boot: Boot(0) }),
@@ -98,6 +110,7 @@ impl Cell {
 
     fn step(&mut self) {
         let (now, at_s) = (self.now + STEP, self.now.0.as_secs_f64());
+        let overload = self.overload.as_ref().filter(|it| it.seconds.contains(&at_s));
         for (router, sent_until) in self.sent_until.iter_mut().enumerate() {
             while *sent_until < now && !(self.is_stalled)(router, at_s) {
                 let (from, to) = (*sent_until, *sent_until + STEP);
@@ -108,18 +121,23 @@ impl Cell {
                     .iter()
                     .filter(|it| it.routers.contains(&router) && it.seconds.contains(&at_s));
                 streams.for_each(|stream| stream.draw(&mut self.rng, &mut samples));
-                self.tracker.on_delivery(
-                    now,
-                    router,
-                    &Delivery { from, to, samples: &samples, is_slow: false },
-                );
+                let delivery = Delivery { from, to, samples: &samples, is_slow: false };
+                if let Some((&Overload { thinning, .. }, summary)) = overload.zip(Summary::of(&delivery)) {
+                    let mut kept = Vec::new();
+                    self.intake.thin(&delivery, &mut kept);
+                    let kept = Vec::from_iter(kept.iter().filter_map(|it| it.coarser(thinning)));
+                    self.tracker.on_thinned(now, router, summary.coarser(thinning), &kept);
+                } else {
+                    self.tracker.on_delivery(now, router, &delivery);
+                }
                 self.tracker.on_coverage(
                     router,
                     Coverage { from, complete_until: to, share: 1.0, ..Coverage::default() },
                 );
             }
         }
-        loop {
+        let step = now.0.as_millis() / STEP.as_millis();
+        for _ in 0..overload.map_or(usize::MAX, |it| step.is_multiple_of(it.steps_per_poll).into()) {
             self.tracker.poll(now, &mut self.ids, |report| {
                 let Report::Run(run) = report else { return };
                 let begun = (run.victim.unwrap().into(), at_s..f64::INFINITY);
