@@ -9,6 +9,7 @@ use floodwatch_model::shape::Shape;
 use crate::carpets::Naming;
 use crate::classes::ClassSet;
 use crate::intake::Entry;
+use crate::onset::anchor::POLL_LAG_MS;
 use crate::onset::timing::BURST_MS;
 use crate::sampling::floor_seconds;
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, WINDOWS_MS, seconds};
@@ -161,9 +162,10 @@ impl Rise {
         self.queued_at.get_or_insert(now);
     }
 
-    /// It has been weighed, but what was found must be looked at again.
-    pub fn put_off(&mut self, due: Ms) {
-        (self.turn, self.queued_at) = (Turn::Due(due), None);
+    /// It has been weighed, but what was found must be looked at again. A long wait still counts then.
+    pub fn put_off(&mut self, now: Ms, due: Ms) {
+        self.turn = Turn::Due(due);
+        self.queued_at.take_if(|at| now <= *at + POLL_LAG_MS);
     }
 
     /// For how long no poll has had time for it.

@@ -3,7 +3,7 @@
 //! For each group and [`window`], the risen classes suggest some [`shapes`]. The [`evidence`] for each goes to the
 //! [`trial`], and the first to pass becomes a [`finding`]. In a block, the shape's addresses first choose its names.
 
-mod anchor;
+pub mod anchor;
 mod bursts;
 pub mod evidence;
 pub mod finding;

@@ -104,7 +104,7 @@ impl Shard {
             };
             // A flood in a backlog may be over, which only the watermarks can show. It must not be shown as open.
             if routers.are_marks_stale && outcome.confirmed.iter().all(|it| it.age_ms >= LEAST_CALM_MS) {
-                self.weigh_again_at(now + UNDECIDED_REST_MS, id);
+                self.weigh_again_at(now, now + UNDECIDED_REST_MS, id);
                 return work;
             }
             if self.wait_for_wider_excerpts(context, id, &outcome.confirmed[0]) {
@@ -191,12 +191,12 @@ impl Shard {
         let Some(due) = self.blocks_risen_in(id, selector.classes).filter_map(ready_at).max() else {
             return false;
         };
-        self.weigh_again_at(due, id);
+        self.weigh_again_at(now, due, id);
         true
     }
 
-    fn weigh_again_at(&mut self, due: Ms, id: KeyId) {
-        self.keys[id].rise.put_off(due);
+    fn weigh_again_at(&mut self, now: Ms, due: Ms, id: KeyId) {
+        self.keys[id].rise.put_off(now, due);
         self.to_weigh.add(due, self.keys.digester.of(self.keys[id].prefix));
     }
 

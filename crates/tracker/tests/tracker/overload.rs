@@ -19,8 +19,7 @@ fn campaign(seconds: Range<f64>, overload: Overload) -> Cell {
 #[test]
 fn floods_that_stop_while_they_wait_for_their_turn_are_named_afterwards() {
     let mut cell = campaign(22.0..25.0, Overload { seconds: 22.0..42.0, steps_per_poll: 150, thinning: 1.0 });
-    assert!(dbg!(cell.run(30.0).runs().len()) < VICTIMS, "some have to wait");
-dbg!(cell.run(41.0).runs().len());
+    assert!(cell.run(41.0).runs().len() < VICTIMS / 2, "most have to wait");
     let runs = cell.run(50.0).runs();
     assert_eq!(runs.len(), VICTIMS);
     assert!(runs.iter().all(|(victim, active)| victim.is_host() && active.end.is_finite()));
