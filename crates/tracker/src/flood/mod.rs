@@ -5,6 +5,7 @@
 //! [`ending`] decides whether the flood is still there, [`sizes`] measures it, and the [`account`] reports what has changed.
 
 mod account;
+mod arrears;
 pub mod baseline;
 pub mod ending;
 pub mod selector;
@@ -93,12 +94,13 @@ struct Scope<'a> {
     facts: &'a Facts,
     group: &'a Group,
     liars: usize,
+    is_behind: bool,
 }
 
 impl<'a> Scope<'a> {
     fn new(now: Ms, routers: &'a Routers, facts: &'a Facts, track: usize) -> Self {
         let group = &facts.groups[track];
-        Self { now, routers, facts, group, liars: group.liars(routers) }
+        Self { now, routers, facts, group, liars: group.liars(routers), is_behind: false }
     }
 
     /// What one of the router's samples of this flood stands for.
@@ -481,11 +483,12 @@ impl Flood {
         }
     }
 
-    /// Lets each track take in the time that has become complete.
-    pub fn advance(&mut self, now: Ms, routers: &Routers, reporter: &mut Reporter) {
+    /// Lets each track take in the time that has become complete. `is_behind` says that the shard is short of time.
+    pub fn advance(&mut self, now: Ms, routers: &Routers, is_behind: bool, reporter: &mut Reporter) {
         for place in 0..self.tracks.len() {
             let (may_begin, was_quiet) = (!self.is_covered(place, routers), self.tracks[place].is_quiet());
-            self.tracks[place].advance(&Scope::new(now, routers, &self.facts, place), may_begin, reporter);
+            let scope = Scope { is_behind, ..Scope::new(now, routers, &self.facts, place) };
+            self.tracks[place].advance(&scope, may_begin, reporter);
             if self.tracks[place].is_quiet() && !was_quiet {
                 self.on_sibling_stopped(self.tracks[place].last_seen);
             }

@@ -18,7 +18,7 @@ use crate::routers::RouterIndex;
 use crate::time::{Ms, SHORTEST_STRETCH_MS, seconds};
 
 /// So many samples make a size good to 6%.
-const GOOD_SAMPLES: f32 = 256.0;
+pub const GOOD_SAMPLES: f32 = 256.0;
 const LONGEST_MS: Ms = 20_000;
 /// A router's figure is faint if it is under this share of an honest one, and within the noise of nothing.
 const FAINT_SHARE: f32 = 0.25;

@@ -8,6 +8,7 @@ use floodwatch_rule::tiers::Demand;
 use floodwatch_rule::trim::honest_most;
 
 use super::account::Account;
+use super::arrears::unbroken_ms;
 use super::ending::{Decision, EndTest, JOINT_END_MS, LEAST_CALM_MS, Lull, Thresholds, sure_pps};
 use super::sizes::{Measurement, share_of, size_of_entrances};
 use super::stretch::{Edge, Stretch, find_edge};
@@ -154,7 +155,10 @@ impl Track {
     pub fn advance(&mut self, scope: &Scope, may_begin: bool, reporter: &mut Reporter) {
         while !self.is_quiet() || may_begin && self.try_to_begin(scope, scope.now, reporter) {
             let complete_until = self.witnesses.complete_until(scope).min(scope.facts.followed_until);
-            let step_ms = if self.is_fading() { KEEN_MS } else { STEP_MS };
+            let mut step_ms = if self.is_fading() { KEEN_MS } else { STEP_MS };
+            if scope.is_behind && matches!(self.state, State::Active(_)) {
+                step_ms = step_ms.max(unbroken_ms(scope, &self.tallies, self.tested_until..complete_until));
+            }
             let until = last_bin_end(complete_until.min(self.tested_until + step_ms));
             if until <= self.tested_until {
                 break;

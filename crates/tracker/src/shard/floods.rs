@@ -218,7 +218,7 @@ impl Shard {
 
     pub(super) fn advance_next(&mut self, context: Context, reporter: &mut Reporter) -> Option<usize> {
         let Context { now, routers, listings, .. } = context;
-        let (_, id) =
+        let (due, id) =
             self.to_advance.take_due(now - self.waiting.waiting_since().map_or(0, |_| GIVES_WAY_MS))?;
         let reviewed = self.review(context, id);
         if let Some(until) = self.carpets.get(&id).and_then(|carpet| carpet.holds_until(now)) {
@@ -253,7 +253,7 @@ impl Shard {
         });
         flood.excuse(key, unlearned_pps + carpets_pps, routers);
         let work = ADVANCE_WORK + WORK_PER_TALLY * flood.tallies();
-        flood.advance(now, routers, reporter);
+        flood.advance(now, routers, self.was_behind && now > due + GIVES_WAY_MS, reporter);
         match flood.is_over() {
             true => self.end(context, id, reporter),
             false => self.to_advance.add(flood.next_due(now), id),

@@ -90,6 +90,8 @@ pub struct Shard {
     counted: usize,
     /// What the last poll did, or would have done if it had been a whole one.
     last_work: usize,
+    /// Whether it left some of what was due.
+    was_behind: bool,
     /// Both are empty between two batches.
     hosts: Vec<Step>,
     steps: Vec<Step>,
@@ -121,6 +123,7 @@ impl Shard {
             waiting: WaitingRoom::default(),
             counted: 0,
             last_work: 0,
+            was_behind: false,
             hosts: Vec::new(),
             steps: Vec::new(),
             repeat_size_at: 0,
@@ -161,7 +164,8 @@ impl Shard {
             + weighed
             + work_up_to(limit, || self.advance_next(context, reporter))
             + work_up_to(limit, || self.learn_next(context, reporter));
-        self.last_work = if self.has_backlog(context.now) { work * slices } else { work };
+        self.was_behind = self.has_backlog(context.now);
+        self.last_work = if self.was_behind { work * slices } else { work };
         work
     }
 

@@ -137,7 +137,7 @@ impl Shard {
         let (key, selector, until) =
             (&self.keys[id], finding.kind.selector, routers.heard_since + CATCHING_UP_MS);
         let stands_apart = || {
-            self.keys.narrowest_around(self.keys[id].prefix, self.keys[id].listed.length).is_some()
+            self.keys.narrowest_around(key.prefix, key.listed.length).is_some()
                 && self.is_lone_host(id, selector.classes)
         };
         let is_old =
@@ -145,14 +145,14 @@ impl Shard {
         let waits = now < until && is_old() && !stands_apart();
         if waits {
             self.doubts.be_blind_until(until);
-            self.weigh_again_at(until.min(now + UNHURRIED_REST_MS), id);
+            self.weigh_again_at(now, until.min(now + UNHURRIED_REST_MS), id);
         }
         waits
     }
 
     /// A host that has most of the rise in its narrowest block is no part of a carpet, so no block need be asked.
     fn is_lone_host(&self, id: KeyId, classes: ClassSet) -> bool {
-        let prefix = self.keys[id].prefix;
+        let Key { prefix, listed, .. } = self.keys[id];
         let has_most_of = |block: KeyId| {
             let latest = self.keys[block].log.latest(TELLING_SAMPLES).filter(|it| classes.has(it.class));
             latest.map(|it| if prefix.has(it.destination) { it.weight } else { -it.weight }).sum::<f32>()
