@@ -66,21 +66,22 @@ fn fitting<'a, 'b>(batches: &'b [&'a Arrival], room_bytes: usize) -> (&'b [&'a A
 }
 
 /// Each sender's batches keep their order, so a batch is no more urgent than any before it, unless it overtakes.
+/// The senders take turns, or one that has restarted would delay the others' alarms with all that it finds again.
 fn largest_first<'a>(
     queues: Vec<Vec<&'a Arrival>>,
     overtaking: impl Iterator<Item = &'a Arrival>,
 ) -> Vec<&'a Arrival> {
     let mut ranked: Vec<_> =
-        overtaking.map(|arrival| (arrival.priority.unwrap_or_default(), arrival)).collect();
+        overtaking.map(|arrival| (0, arrival.priority.unwrap_or_default(), arrival)).collect();
     for queue in queues {
         let mut rank = Priority::HIGHEST;
-        for arrival in queue {
+        for (turn, arrival) in queue.into_iter().enumerate() {
             rank = rank.min(arrival.priority.unwrap_or(rank));
-            ranked.push((rank, arrival));
+            ranked.push((turn, rank, arrival));
         }
     }
-    ranked.sort_by_key(|&(rank, _)| Reverse(rank));
-    ranked.into_iter().map(|(_, arrival)| arrival).collect()
+    ranked.sort_by_key(|&(turn, rank, _)| (turn, Reverse(rank)));
+    ranked.into_iter().map(|(.., arrival)| arrival).collect()
 }
 
 /// One batch of each sender in turn, beginning with the sender that has waited longest.

@@ -263,3 +263,15 @@ fn late_word_of_a_floods_start_leaves_no_hole_before_its_attack() {
     bench.until(8000);
     assert_eq!(bench.dates(HOST), [(0, Some(5000)), (5000, None)]);
 }
+
+#[test]
+fn one_senders_backlog_delays_no_other_senders_alarm() {
+    let mut bench = Bench::new();
+    for (sender, number) in (0..2).flat_map(|sender| (0..4000).map(move |number| (sender, number))) {
+        bench.begin(sender, 0, &format!("10.0.{}.{}/32", 1 + number / 256, number % 256), 1_200_000);
+    }
+    bench.begin(2, 1, HOST, 1_000_000);
+    bench.tick();
+    assert_eq!(bench.attacks_on(HOST).len(), 1);
+    assert!((100..4000).contains(&bench.ledger.attacks.len()), "one fold has no room for all");
+}

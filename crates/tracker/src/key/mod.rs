@@ -174,7 +174,7 @@ impl Key {
     /// Whether all routers were late together. Otherwise the samples of any one time have not all come yet.
     fn has_only_a_backlog(&self, routers: &Routers) -> bool {
         let times = || self.log.late().iter().map(|entry| entry.at);
-        self.rise.honest_volume(routers.liars()).is_some()
+        self.rise.is_honest(routers.liars())
             && self.log.late().iter().all(|entry| !routers[entry.router].is_slow)
             && {
                 let span = times().min().unwrap_or(0)..times().max().unwrap_or(0) - PROMPT_MS;

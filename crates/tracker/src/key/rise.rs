@@ -144,11 +144,16 @@ impl Rise {
         (self.weighed_at[0] + 1).clamp(self.news_from - WINDOWS_MS[0], self.news_from)
     }
 
-    /// Its rate since the last weighing, if more routers have shown it than the liars are likely to be. By volume, small
-    /// floods that have waited long would go before a large new one. A block shares it with the victims named in it.
+    /// Whether more routers have shown it than the liars are likely to be.
+    pub fn is_honest(&self, liars: usize) -> bool {
+        self.router_bits.count_ones() as usize > liars.min(u64::BITS as usize / 2)
+    }
+
+    /// Its rate since the last weighing, if it is honest. By volume, small floods that have waited long would go before
+    /// a large new one. A block shares it with the victims named in it.
     pub fn honest_rate(&self, now: Ms, liars: usize) -> Option<f32> {
         let lasted_ms = WINDOWS_MS[0].max(now - self.since.max(self.weighed_at[0]));
-        (self.router_bits.count_ones() as usize > liars.min(u64::BITS as usize / 2))
+        self.is_honest(liars)
             .then(|| self.floor_s / seconds(lasted_ms) / (1.0 + self.naming.taken_victims(now)))
     }
 
