@@ -29,6 +29,8 @@ pub(super) struct Feeds {
     pub exporters: Arc<[SharedExporter]>,
     pub links: Links,
     tunnel_ends: Arc<TunnelEnds>,
+    /// When the oldest datagram arrived, of each batch that is being decoded.
+    in_hand: Vec<Mono>,
     queue: Queue,
     /// What else the weigher is told in its next turn.
     pub notices: Vec<Notice>,
@@ -58,6 +60,7 @@ impl Feeds {
             exporters: cell.exports.iter().map(exporter).collect(),
             links: Links::new(cell.routers.clone(), cell.roster, plan.budget, MAX_HEAD_BYTES, seed),
             tunnel_ends: plan.tunnel_ends.clone(),
+            in_hand: Vec::new(),
             queue: Queue::default(),
             notices: Vec::new(),
             weighing_since: None,
@@ -95,6 +98,18 @@ impl Feeds {
         if let Ok(router) = self.links.routers.binary_search(&vantage) {
             self.exporters[router].lock().decoder.restore_habits(habits);
         }
+    }
+
+    /// Until it ends, no page vouches for any time after its `oldest` datagram arrived.
+    pub fn begin_batch(&mut self, now: Mono, oldest: Mono) {
+        self.stall.on_read(now, oldest);
+        self.in_hand.push(oldest);
+    }
+
+    pub fn end_batch(&mut self, oldest: Mono, harvest: &mut Harvest) {
+        let place = self.in_hand.iter().position(|&at| at == oldest).expect("the batch has begun");
+        self.in_hand.swap_remove(place);
+        self.take(harvest);
     }
 
     /// Empties the harvest.
@@ -149,22 +164,30 @@ impl Feeds {
         self.notices.push(Notice::Tick(now));
     }
 
-    /// Sends the link pages that are due. No thread may be decoding meanwhile.
+    /// Sends the link pages that are due. Other threads may be decoding meanwhile.
     pub fn report(&mut self, now: Now, channel: &mut Channel, send: impl FnMut(&[u8])) {
+        let passed_on_until = self.passed_on_until(now.mono);
         let report = |router: usize, vantage: &Vantage| {
-            vantage.report(now.mono, self.exporters[router].lock().known_until(now.mono), now.mono)
+            let decoded_until = self.exporters[router].lock().known_until(now.mono);
+            vantage.report(now.mono, decoded_until.map(|until| until.min(passed_on_until)), now.mono)
         };
         let head = &mut [0; MAX_HEAD_BYTES];
         let contents = Contents { head: self.calm(now.mono).write(head), report: &report };
         self.links.poll(now, channel, &contents, send);
     }
 
+    fn passed_on_until(&self, at_most: Mono) -> Mono {
+        self.in_hand.iter().copied().fold(at_most, Mono::min)
+    }
+
     /// A datagram may have waited in its socket since before the tracker's last look, so calm also stops at the
     /// oldest sample that has not been weighed.
     fn calm(&self, now: Mono) -> Calm {
         let Some((looked_until, needs)) = self.vouched else { return Calm::Unknown };
-        let until =
-            [self.queue.since, self.weighing_since].into_iter().flatten().fold(looked_until, Mono::min);
+        let until = [self.queue.since, self.weighing_since]
+            .into_iter()
+            .flatten()
+            .fold(self.passed_on_until(looked_until), Mono::min);
         let risen_ms = self.risen_at.map(|at| now.since(at).as_millis().try_into().unwrap_or(u16::MAX));
         match (now.since(until).as_millis().try_into(), needs) {
             (Ok(age_ms), Some(needs)) => Calm::Tracked { age_ms, needs, risen_ms },

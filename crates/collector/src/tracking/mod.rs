@@ -112,11 +112,11 @@ impl Collector {
         scratch: &mut Scratch,
         on_new: impl FnMut(usize),
     ) {
-        let mut decoding = self.cells[cell].free_decoding();
+        let Some(oldest) = arrivals.iter().map(|arrival| arrival.at).min() else { return };
+        let (mut decoding, feeds) = (self.cells[cell].free_decoding(), &self.cells[cell].feeds);
+        feeds.lock().begin_batch(now.mono, oldest);
         decoding.on_datagrams(now, arrivals, scratch, on_new);
-        let mut feeds = self.cells[cell].feeds.lock();
-        arrivals.first().into_iter().for_each(|first| feeds.stall.on_read(now.mono, first.at));
-        feeds.take(&mut decoding.harvest);
+        feeds.lock().end_batch(oldest, &mut decoding.harvest);
     }
 
     /// For a sender that counts packets itself. It gives `counts` if the samples describe only some of them.
@@ -177,15 +177,17 @@ impl Collector {
     /// datagrams, and at least every 10 ms. It gives the cell's haste if that is due to be [weighed](Self::weigh).
     pub fn report(&self, clock: impl Fn() -> Now, cell: usize, mut send: impl Uplinks) -> Option<Haste> {
         let cell = &self.cells[cell];
-        let (mut feeds, now) = (cell.feeds.lock(), clock().mono);
-        if !feeds.is_tick_due(now) && !feeds.links.is_due(now) {
-            return feeds.due_turn(now);
+        let (mut feeds, mut now) = (cell.feeds.lock(), clock());
+        if feeds.is_tick_due(now.mono) {
+            drop(feeds);
+            let mut halted = cell.halt_decoding();
+            (feeds, now) = (cell.feeds.lock(), clock());
+            halted.iter_mut().for_each(|it| it.harvest.expected.expire(now.wall));
+            feeds.tick(now.mono);
         }
-        drop(feeds);
-        let (mut halted, mut feeds, now) = (cell.halt_decoding(), cell.feeds.lock(), clock());
-        halted.iter_mut().for_each(|it| it.harvest.expected.expire(now.wall));
-        feeds.tick(now.mono);
-        feeds.report(now, &mut cell.channel.lock(), |datagram| send(&cell.plan.judges, datagram));
+        if feeds.links.is_due(now.mono) {
+            feeds.report(now, &mut cell.channel.lock(), |datagram| send(&cell.plan.judges, datagram));
+        }
         feeds.due_turn(now.mono)
     }
 
