@@ -5,6 +5,16 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use floodwatch_tracker::Job;
 
+/// How many threads are at work on datagrams.
+static READERS: AtomicUsize = AtomicUsize::new(0);
+
+/// No crew takes this thread's core meanwhile. A datagram that waits too long is lost, and a weighing is only late.
+pub(super) fn with_own_core(read: impl FnOnce()) {
+    READERS.fetch_add(1, Relaxed);
+    read();
+    READERS.fetch_sub(1, Relaxed);
+}
+
 /// Each weigher has its own crew, so the kernel shares the cores fairly between two storms.
 pub(super) fn spread(jobs: Vec<Job>) {
     thread_local! {
@@ -26,7 +36,7 @@ pub(super) fn spread(jobs: Vec<Job>) {
     };
     CREW.with(|crew| {
         crew.get_or_init(start).in_place_scope(|scope| {
-            (0..helpers).for_each(|_| scope.spawn(|_| work()));
+            (READERS.load(Relaxed)..helpers).for_each(|_| scope.spawn(|_| work()));
             work();
         })
     });

@@ -10,9 +10,9 @@ use std::time::Duration;
 use floodwatch_flow::Scratch;
 use floodwatch_udp::{Datagram, Port, Rhythm};
 
-use super::clock;
 use super::shared::{Cells, Shared};
 use super::tap::Heard;
+use super::{clock, crew};
 use crate::Arrival;
 use crate::directory::Place;
 use crate::tracking::Haste;
@@ -124,7 +124,7 @@ impl floodwatch_udp::Reader for Reader {
                 let Datagram { bytes, origin, .. } = &datagrams[run[turn].1];
                 to_forward.extend(shared.forwarder.is_some().then(|| (origin.ip(), bytes.to_vec())));
             };
-            collector.on_datagrams(clock.now, cell, &arrivals, scratch, on_new);
+            crew::with_own_core(|| collector.on_datagrams(clock.now, cell, &arrivals, scratch, on_new));
             touched.insert(cell);
         }
         let count = to_forward.len() as u64;
