@@ -40,6 +40,10 @@ impl Shard {
         // A flood that has waited this long must not become its own baseline.
         if self.keys[id].rise.waited_ms(now) > PROMPT_MS {
             work += self.weigh(context, id, reporter);
+            if self.keys[id].rise.waited_ms(now) > 0 {
+                self.schedule_learning(context, id);
+                return Some(work);
+            }
         }
         // An ended flood has taken samples from time that is still to be learned, unless the key has started afresh.
         let unlearned_from =

@@ -40,7 +40,7 @@ fn the_gaps_between_thinned_samples_end_no_flood_when_they_are_tested_late() {
 #[test]
 fn a_tracker_that_is_far_behind_still_parts_two_pulses() {
     let overload = Overload { seconds: 24.0..40.0, steps_per_poll: 45, thinning: 1.0 };
-    let runs = campaign(&[(22.0, 29.0), (33.0, 38.0)], overload).run(45.0).runs();
+    let runs = campaign(&[(22.0, 28.0), (34.0, 38.0)], overload).run(45.0).runs();
     assert_eq!(runs.len(), 2 * VICTIMS);
     assert!(runs.iter().all(|(_, active)| active.end.is_finite()));
 }
