@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use floodwatch_daemon::{dns, sealed};
 use floodwatch_model::names::VantageId;
+use floodwatch_model::time::TICK;
 use floodwatch_model::wire::{self, Envelope, Kind};
 use floodwatch_telemetry::publisher::{Publisher, Setup};
 use floodwatch_telemetry::wire::{Request, RouterSet, STAMP_LIFE};
@@ -24,6 +25,8 @@ use super::uplink::socket_towards;
 const REQUESTS_AT_ONCE: usize = 256;
 /// However many datagrams come, the cells are left alone for this long between two changes of tapes.
 const LEAST_PAUSE: Duration = Duration::from_millis(5);
+/// In a campaign it would otherwise take a quarter of a core, which a collector with one core needs for detection.
+const RESTS_PER_WORK: u32 = 16;
 
 struct Publishing {
     publisher: Publisher<SocketAddr>,
@@ -41,11 +44,13 @@ pub(super) fn start(shared: Arc<Shared>) -> io::Result<()> {
     let run = move || {
         loop {
             own.read_requests();
+            let began = Instant::now();
             let pause = own.publish(&shared);
-            thread::sleep(LEAST_PAUSE);
+            let rest = (RESTS_PER_WORK * began.elapsed()).clamp(LEAST_PAUSE, TICK);
+            thread::sleep(rest);
             let sockets =
                 own.servers.values().map(|(socket, _)| PollFd::new(socket.as_fd(), PollFlags::POLLIN));
-            _ = poll(&mut Vec::from_iter(sockets), pause.saturating_sub(LEAST_PAUSE).as_millis() as u16);
+            _ = poll(&mut Vec::from_iter(sockets), pause.saturating_sub(rest).as_millis() as u16);
         }
     };
     thread::Builder::new().name("telemetry".into()).spawn(run).map(drop::<thread::JoinHandle<()>>)
