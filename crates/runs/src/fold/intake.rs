@@ -28,11 +28,12 @@ const CHANGES_PART: usize = 4;
 pub(super) fn choose<'a>(context: &Context<'a>, inbox: &'a Inbox, room_bytes: usize) -> Vec<&'a Arrival> {
     let queues =
         |lane| -> Vec<Vec<&Arrival>> { foldable(context, inbox, lane).map(Vec::from_iter).collect() };
-    let (new, changes) = (queues(Lane::New), queues(Lane::Changes));
+    let (mut new, changes) = (queues(Lane::New), queues(Lane::Changes));
     let changes = in_turn(context, changes);
     let (changes, changes_bytes) = fitting(&changes, room_bytes / CHANGES_PART);
     let overtaking =
         inbox.overtaking(context.folds()).filter(|arrival| true_send_time(context.time, arrival).is_some());
+    new.iter_mut().for_each(|queue| cut_after_known_victims(context, queue, room_bytes / CHANGES_PART));
     let new = largest_first(new, overtaking);
     [fitting(&new, room_bytes.saturating_sub(changes_bytes)).0, changes].concat()
 }
@@ -47,6 +48,19 @@ pub(super) fn foldable<'a>(
     inbox
         .ready(context.folds(), lane)
         .map(move |queue| queue.take_while(move |arrival| true_send_time(time, arrival).is_some()))
+}
+
+/// A restarted collector finds every open flood again. Batches that name no new victim get no more room than changes
+/// do, for the same reason.
+fn cut_after_known_victims(context: &Context, queue: &mut Vec<&Arrival>, room_bytes: usize) {
+    let mut known_bytes = 0;
+    let is_last = |arrival: &&Arrival| {
+        if arrival.batch.runs.iter().all(|run| context.folds().victims().contains_key(&run.victim)) {
+            known_bytes += arrival.bytes + BEGIN_BYTES * arrival.batch.runs.len();
+        }
+        known_bytes > room_bytes
+    };
+    queue.truncate(queue.iter().position(is_last).map_or(usize::MAX, |last| last + 1));
 }
 
 /// The first batch and as many more as fit, and about how many bytes their fold takes.
