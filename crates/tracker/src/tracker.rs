@@ -307,6 +307,10 @@ impl Tracker {
         copy
     }
 
+    pub(crate) fn has_flood_on(&self, victim: Prefix) -> bool {
+        self.shards.of(victim).floods_on(self.cell.context(), victim).next().is_some()
+    }
+
     /// Those of a judge's tracker.
     pub(crate) fn parts(&mut self) -> (Context<'_>, &mut Shard) {
         let [shard] = &mut self.shards.all[..] else { panic!("a judge's tracker has one shard") };

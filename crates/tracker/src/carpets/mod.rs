@@ -95,12 +95,11 @@ fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
     let mut holes: Vec<_> = alike.map(|carpet| carpet.victim).collect();
     holes.sort_unstable();
     holes.dedup_by(|inner, outer| outer.contains(*inner));
-    let heard_ms = timing.first_ms.min(window.of.now - window.of.routers.heard_since);
     let scope = Scope {
         block: block.victim,
         liars: loudest,
         floors_per_sample: floors_per_sample(block, loudest, timing),
-        age: if heard_ms < YOUNG_MS { Age::Young(timing.first_ms) } else { Age::Settled },
+        age: if timing.first_ms < YOUNG_MS { Age::Young(timing.first_ms) } else { Age::Settled },
         calm: &|_| calm,
         open: &open,
         holes: &holes,

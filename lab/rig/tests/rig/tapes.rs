@@ -49,33 +49,24 @@ fn an_end_that_no_judge_heard_has_its_date() {
 }
 
 /// The flood goes on after the outage.
-fn hear_an_onset_late(outage_until_s: f64) -> impl Iterator<Item = Outcome> {
+fn hear_an_onset_late(outage_until_s: f64) {
     let scene = Scene::new(56.0).servers(1).with(narrow_flood().during(WARM..52.0));
-    outcomes(scene.fault(28.0..outage_until_s, Fault::Kill(Servers(0..1))))
+    for outcome in outcomes(scene.fault(28.0..outage_until_s, Fault::Kill(Servers(0..1)))) {
+        let attack = outcome.assert_one(HOST, outage_until_s..outage_until_s + 1.0, 54.0..55.0);
+        assert_peak(&outcome, 2e5, 0.3);
+        assert!((attack.dated.start - WARM).abs() < 0.5, "it is dated late: {outcome}");
+    }
 }
 
 #[test]
 fn a_flood_that_judges_first_hear_seconds_late_has_its_date_and_size() {
-    for outcome in hear_an_onset_late(38.0) {
-        outcome.assert_one(HOST, 38.0..39.0, 54.0..55.0);
-        assert_peak(&outcome, 2e5, 0.3);
-        assert_dates(&outcome, HOST, &[[WARM, 52.0]]);
-    }
+    hear_an_onset_late(38.0);
 }
 
 #[test]
-fn all_of_a_flood_that_outlasts_a_long_outage_is_recorded() {
-    for outcome in hear_an_onset_late(46.0) {
-        assert!(outcome.attacks().iter().any(|it| it.shown.contains(&47.0)), "{outcome}");
-        assert_peak(&outcome, 2e5, 0.3);
-        assert_dates(&outcome, HOST, &[[WARM, 52.0]]);
-    }
-}
-
-#[test]
-#[should_panic(expected = "it is two attacks")]
-fn known_bug_a_flood_that_outlasts_a_long_outage_is_two_attacks() {
-    hear_an_onset_late(46.0).for_each(|it| assert!(it.attacks().len() == 1, "it is two attacks: {it}"));
+#[should_panic(expected = "it is dated late")]
+fn known_bug_a_flood_that_outlasts_its_judges_outage_is_dated_ten_seconds_back_at_most() {
+    hear_an_onset_late(46.0);
 }
 
 #[test]

@@ -101,7 +101,7 @@ impl Deck {
             });
             self.playback = Some(Playback::new(now, live, ids.another_series(), reels.collect()).into());
         }
-        if self.playback.take_if(|playback| playback.play_some(emit).is_break()).is_some() {
+        if self.playback.take_if(|playback| playback.play_some(live, emit).is_break()).is_some() {
             let played = self.tapes.values_mut().filter(|(_, tape)| matches!(tape, Tape::Playing));
             played.for_each(|(_, tape)| *tape = Tape::Played { at: now });
             self.awaited_since.take_if(|_| self.gathering.is_none());

@@ -5,7 +5,7 @@ use std::collections::BinaryHeap;
 use std::ops::ControlFlow;
 
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::RunIds;
+use floodwatch_model::run::{Run, RunIds};
 
 use super::{LONGEST_MS, take_page};
 use crate::forward::Assembler;
@@ -70,11 +70,18 @@ impl Playback {
         }
     }
 
-    pub fn play_some(&mut self, emit: &mut dyn FnMut(Report)) -> ControlFlow<()> {
-        // Nothing of the past may be shown as if it went on.
-        let mut emit =
-            |report| _ = matches!(&report, Report::Run(run) if !run.is_active()).then(|| emit(report));
+    pub fn play_some(&mut self, live: &Tracker, emit: &mut dyn FnMut(Report)) -> ControlFlow<()> {
         for _ in 0..AT_ONCE {
+            // Nothing of the past may be shown as if it went on. A flood that outlasts the tapes has had its verdict from
+            // the live tracker, and an earlier date would make a second attack.
+            let is_over = self.due.is_empty();
+            let goes_on = |run: &Run| {
+                is_over && run.calm().is_none() && run.victim.is_some_and(|it| live.has_flood_on(it.into()))
+            };
+            let mut emit = |report: Report| {
+                _ = matches!(&report, Report::Run(run) if !run.is_active() && !goes_on(run))
+                    .then(|| emit(report))
+            };
             let is_silent = self.now > self.last_page_at + LONGEST_WINDOW_MS;
             match self.due.peek() {
                 _ if self.assembler.tracker.has_backlog() => {
