@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::{Handover, RunIds};
+use floodwatch_model::run::{Handover, Run, RunIds, RunState};
 use floodwatch_model::time::Mono;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -50,6 +50,8 @@ pub struct Assembler {
     questions: Questions,
     forwarded: Vec<(VantageId, Mono)>,
     deck: Deck,
+    /// Runs whose floods ended while the judge heard nothing. They are closed once the tapes have told when.
+    unheard_ends: Vec<Run>,
     next_upkeep_at: Ms,
     last_page_at: Ms,
     is_deaf: bool,
@@ -70,6 +72,7 @@ impl Assembler {
             questions,
             forwarded: Vec::new(),
             deck: Deck::default(),
+            unheard_ends: Vec::new(),
             next_upkeep_at: LONG_AGO,
             last_page_at: LONG_AGO,
             is_deaf: false,
@@ -289,8 +292,21 @@ impl Assembler {
 
     /// In place of [`Tracker::poll`].
     pub fn poll(&mut self, now: Mono, ids: &mut RunIds, mut emit: impl FnMut(Report)) {
-        self.weigh(now, ids, &mut emit);
+        let mut unheard_ends = std::mem::take(&mut self.unheard_ends);
+        self.weigh(now, ids, &mut |report| match report {
+            Report::Run(run) if run.calm().is_some_and(|calm| run.last_seen_at < calm.from) => {
+                emit(Report::Run(Run { state: RunState::Unheard, is_group_calm: false, ..run.clone() }));
+                unheard_ends.push(run);
+            }
+            report => emit(report),
+        });
         self.deck.poll(millis(now), &self.tracker, ids, &mut emit);
+        let may_tapes_come = millis(now) < self.tracker.routers().heard_since + DEAF_MS;
+        if !unheard_ends.is_empty() && (may_tapes_come || self.deck.is_worth_awaiting(millis(now))) {
+            self.unheard_ends = unheard_ends;
+        } else {
+            unheard_ends.into_iter().map(Report::Run).for_each(emit);
+        }
     }
 
     pub(super) fn weigh(&mut self, now: Mono, ids: &mut RunIds, emit: &mut dyn FnMut(Report)) {

@@ -127,3 +127,12 @@ fn senders_keep_a_tape_that_only_a_server_with_no_quorum_has_weighed() {
         scene.fault(28.0..45.0, Fault::Kill(Servers(0..1))).fault(56.0..66.0, Fault::Kill(Servers(0..1)));
     assert_dates(&scene.fault(28.0..58.0, Fault::Isolate(Servers(1..3))).run(), HOST, &[[WARM, 32.0]]);
 }
+
+#[test]
+fn a_paused_judge_does_not_take_its_pause_for_calm() {
+    let scene = Scene::new(58.0).servers(1).with(narrow_flood().during(WARM..37.0));
+    for outcome in outcomes(scene.fault(32.0..52.0, Fault::Pause(Servers(0..1)))) {
+        assert_dates(&outcome, HOST, &[[WARM, 37.0]]);
+        assert_eq!(outcome.attacks().len(), 1, "{outcome}");
+    }
+}
