@@ -109,11 +109,13 @@ impl State {
 
 #[cfg(test)]
 mod tests {
+    use floodwatch_daemon::shelf::Heading;
     use floodwatch_model::keys::CollectorId;
     use floodwatch_model::time::UnixMs;
+    use floodwatch_tables::Blob;
 
     use super::*;
-    use crate::tracking::Normals;
+    use crate::tracking::{Baselines, Normals};
 
     const SENDER: Sender = Sender::Collector(CollectorId(3));
 
@@ -145,6 +147,20 @@ mod tests {
         assert!(snapshot.routers().eq(routers.clone()));
         let dated: Vec<_> = routers.into_iter().map(|vantage| (vantage, saved.at)).collect();
         assert_eq!(saved.baselines[0].routers, dated);
+    }
+
+    #[test]
+    fn a_state_of_format_3_and_a_deposit_of_format_1_open_whole() {
+        let (_, State(saved)) = State::decode(include_bytes!("../../tests/fixtures/v3.state")).unwrap();
+        let deposit = Blob::from(include_bytes!("../../tests/fixtures/v1.deposit").to_vec());
+        let (heading, deposited) = deposit.decode::<(Heading, Baselines)>().unwrap();
+        assert_eq!((Heading::of(&deposit), saved.baselines.len()), (Some(heading), 2));
+        for Baselines { routers, normals, .. } in saved.baselines.iter().chain([&deposited]) {
+            let snapshot =
+                floodwatch_tracker::Snapshot::from_bytes(normals.destinations.as_ref().unwrap()).unwrap();
+            assert!(snapshot.routers().eq(routers.iter().map(|(vantage, _)| *vantage)));
+            assert_eq!([routers.len(), normals.links.len()], [5; 2]);
+        }
     }
 
     #[test]

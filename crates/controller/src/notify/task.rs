@@ -210,3 +210,21 @@ impl Task {
         self.saved.notifiers.iter().map(status).collect()
     }
 }
+
+#[cfg(test)]
+#[test]
+fn a_state_of_format_1_keeps_its_open_incident_and_its_unsent_message() {
+    use super::notice::Step;
+
+    let mut notifier = load("tests/fixtures/notifications-v1.json".as_ref()).unwrap().remove("noc").unwrap();
+    let (keys, mut now) = Default::default();
+    let all_over = Change { lane: Lane::Attacks, floods: Vec::new(), is_replaced: true };
+    notifier.on_change(&all_over, &Default::default(), &keys, now);
+    notifier.poll(Lane::Attacks, &keys, now);
+    for step in [Step::Began, Step::Ended] {
+        let notice = notifier.start(now).unwrap();
+        assert_eq!((notice.event, notice.floods[0].victim), (step, "10.1.0.7/32".parse().ok()));
+        notifier.on_outcome(Ok(()), now);
+        now = now + super::notifier::PAUSE;
+    }
+}

@@ -7,7 +7,8 @@ use floodwatch_model::run::Period;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::traffic::TrafficSeries;
 use floodwatch_telemetry::archive::{Archive, Part, Progress, Retention, Row};
-use floodwatch_telemetry::load::{Account, Load, STEP_MS};
+use floodwatch_telemetry::load::{Account, Load, LoadSeries, STEP_MS};
+use floodwatch_telemetry::profile::Profile;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
@@ -107,4 +108,32 @@ fn longer_steps_are_means_of_the_time_that_was_heard_and_outlast_the_short_ones(
         .into_iter()
         .for_each(|(it, pps)| assert_near(it.pps[0].unwrap() as f64, pps, 0.002));
     assert!(gone.pps.is_empty() && files(dir.path()).is_empty());
+}
+
+/// A server of 0.6.0 wrote it during an NTP flood on acme, which also sent a flood itself.
+#[test]
+fn an_archive_of_format_1_opens_whole() {
+    let ((archive, dir), fixture) = (archive(1), Path::new("tests/fixtures/data-v1"));
+    // A file that cannot be read is removed.
+    for file in files(fixture) {
+        let copy = dir.path().join(file.strip_prefix(fixture).unwrap());
+        fs::create_dir_all(copy.parent().unwrap()).and_then(|()| fs::copy(file, copy)).unwrap();
+    }
+    let began = UnixMs(1_799_438_129_866);
+    let file = archive.attack(began, &"r0-2-1".parse().unwrap());
+    let sightings = file.get::<Profile>(Part::Profile).unwrap().sightings;
+    assert!(sightings.len() > 100 && sightings.iter().all(|it| it.header.source_port == 123));
+    assert_eq!(file.get::<LoadSeries>(Part::Prelude).unwrap().step_ms, STEP_MS);
+
+    let period = Period { from: began + Duration::from_secs(1), until: began + Duration::from_secs(9) };
+    let graph = archive.series(began + Duration::from_mins(1), Account::of(Some("acme")), period);
+    assert_near(TrafficSeries::from(&graph).pps[0].unwrap() as f64, 307_200.0, 0.15);
+    let [outbound] = &archive.outbound(period.until, Period { from: UnixMs(0), ..period }).outbound[..]
+    else {
+        panic!("not one flood")
+    };
+    assert_eq!(
+        (outbound.customer.as_deref(), outbound.victim.to_string()),
+        (Some("acme"), "198.51.100.7/32".into())
+    );
 }
