@@ -111,3 +111,12 @@ fn a_vpn_that_has_shown_its_other_sizes_is_not_named_for_a_run_of_full_packets()
         scene(45.0).tolerating(0).with_all(vpns).with_all([vpn(0, 0.65).during(WARM..45.0), flood]).run();
     outcome.assert_one(&host(0), 38.0..39.5, 43.0..44.0);
 }
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_caches_that_start_as_a_neighbour_stops_pass_for_a_carpet_of_acks() {
+    let caches =
+        |to| traffic(to, FORGED, &[(4e5, to_web(ACK, [46, 80])), (8e3, to_web(ACK | PSH, [132, 881]))]);
+    let before = traffic("10.1.2.3", FORGED, &web(1e5)).during(0.0..40.0);
+    scene(55.0).with_all([before, caches("10.1.2.128/29").during(40.0..55.0)]).run().assert_victims([]);
+}
