@@ -289,3 +289,13 @@ fn a_full_tunnel_passes_for_one_size_no_more_often_than_calm_does_for_a_rise() {
     let (tilt, full) = (NATS / demand.samples, 5.0 / 6.0);
     assert!(full * tilt.exp() + (1.0 - full) * (-tilt * demand.explained_by(Udp)).exp() <= 1.0);
 }
+
+#[test]
+fn a_service_at_its_ceiling_passes_it_no_more_often_with_few_samples_than_with_many() {
+    for samples in [8.0f32, 32.0, 1000.0] {
+        let margin =
+            Demand::of(Shape::Surge).margin(Shape::Surge, &Limits::default(), samples.sqrt().recip());
+        let nats = samples * (margin.recip() - 1.0 + margin.ln());
+        assert!((6.0..6.5).contains(&nats), "{nats} for {samples}");
+    }
+}

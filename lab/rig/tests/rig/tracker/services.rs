@@ -63,15 +63,6 @@ fn a_few_coarse_samples_do_not_lift_a_service_over_the_ceiling() {
 }
 
 #[test]
-fn nor_does_a_lucky_window_of_the_one_coarse_router_that_carries_most_of_it() {
-    let games = (1..=200).flat_map(|block| {
-        let game = |pps| game(&format!("10.{block}.2.3"), pps).during(WARM..70.0);
-        [game(6e4).through(0..1).coarser(4), game(2.4e5).through([1 + block % 7]).coarser(256)]
-    });
-    run(scene(70.0).tolerating(0).checked_every(1999).with_all(games)).assert_victims([]);
-}
-
-#[test]
 fn a_host_that_already_serves_may_surge_to_twice_the_ceiling() {
     for (usual_pps, pps, attacks) in [(1.0, 7e5, 1), (2e4, 7e5, 0), (2e4, 1.5e6, 1)] {
         let outcome = run(scene(40.0).with(game(HOST, usual_pps)).with(game(HOST, pps).during(WARM..40.0)));
