@@ -65,3 +65,16 @@ fn no_restart_or_pause_changes_which_floods_luck_names_nor_their_dates() {
         assert_eq!(Vec::from_iter(moved), [""; 0], "floods have other dates in variant {variant}");
     }
 }
+
+#[test]
+#[should_panic(expected = "other dates")]
+fn known_bug_a_restart_can_move_the_date_of_a_carpet_that_grows_slowly() {
+    let carpets = Vec::from_iter((1..=12).map(|case| format!("10.{}.2.0/24", 2 * case)));
+    let ramps = carpets.iter().map(|carpet| ntp_on(carpet, 6e4).doubling(6e3, 30.0).during(WARM..120.0));
+    let scene = long_scene(120.0).sampling(0..4, 1024).layout(Layout::Twins).with_all(ramps);
+    let restart = Plot { faults: vec![(50.0..65.0, Fault::Kill(Collectors(0..1)))], changes: Vec::new() };
+    let outcomes = scene.run_variants(vec![Plot::default(), restart]);
+    let onset_s = |variant: usize, name| outcomes[variant].flooded(name).first().map_or(0.0, |it| it.start);
+    let moved = carpets.iter().filter(|name| (onset_s(0, name) - onset_s(1, name)).abs() > 1.0).count();
+    assert!(moved == 0, "{moved} carpets have other dates");
+}
