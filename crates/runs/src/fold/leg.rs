@@ -125,7 +125,9 @@ impl Extent {
             _ if senders.follows(held) => {
                 let standing = Standing::Followed { active_at };
                 // Between two heartbeats it is presumed to go on, unless another owner has heard calm.
-                let is_behind = senders.get(run.id.by).is_some_and(|sender| sender.is_behind);
+                // An end that is held up may be this run's, unless that has only just been sent.
+                let is_behind = held.told_at + LEASE < now
+                    && senders.get(run.id.by).is_some_and(|sender| sender.is_behind);
                 let presumed =
                     if is_behind || standing.is_overdue(now) { sure_until } else { active_at + JOIN_WITHIN };
                 // One that has stopped is presumed to be closed in time.

@@ -275,3 +275,21 @@ fn one_senders_backlog_delays_no_other_senders_alarm() {
     assert_eq!(bench.attacks_on(HOST).len(), 1);
     assert!((100..4000).contains(&bench.ledger.attacks.len()), "one fold has no room for all");
 }
+
+#[test]
+fn another_victims_untold_end_does_not_part_a_slow_flood_from_its_second_vector() {
+    let mut bench = Bench::new();
+    let other = bench.begin(0, 0, "10.0.0.1/32", 1000);
+    bench.until(3000);
+    bench.cut_all(true);
+    let cached = Run { end_delay_ms: 12_000, is_slow: true, ..bench.draft(0, 0, HOST, 1000) };
+    bench.put(cached);
+    bench.until(8000);
+    bench.close(&other);
+    let second = Run { vectors: Vector::Dns.into(), ..bench.draft(0, 0, HOST, 1000) };
+    bench.put(second);
+    bench.until(9000);
+    bench.cut_all(false);
+    bench.until(30_000);
+    assert_eq!(bench.dates(HOST), [(3000, None)]);
+}
