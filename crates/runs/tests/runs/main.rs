@@ -2,6 +2,7 @@ mod bench;
 mod faults;
 mod histories;
 mod interleavings;
+mod known_bugs;
 mod moves;
 mod outages;
 mod parts;

@@ -48,3 +48,17 @@ fn samples_from_before_a_silence_do_not_date_an_end_after_it() {
         assert!(outcome.assert_victims([HOST]).attacks()[0].dated.end < 37.0, "{outcome}");
     }
 }
+
+#[test]
+#[should_panic = "its end is dated at the return"]
+fn known_bug_a_carpet_that_ended_unheard_takes_the_first_samples_of_a_flood_on_one_of_its_hosts() {
+    let guarded = Listing { guards: vec![guard(0..6)], ..listing("10.0.0.0/8") };
+    let carpet = flood(Vector::Memcached, "10.1.0.0/20", 2e6).during(WARM..34.0);
+    let scene = scene(42.0).listing([guarded]).checked_every(199).fault(32.0..37.0, Fault::Kill(ALL_SENDERS));
+    let scene = scene.with_all([carpet, flood(Vector::Dns, HOST, 3e5).during(36.0..42.0)]);
+    for seed in 0..200 {
+        let outcome = scene.clone().seed(seed).run();
+        let ended_s = outcome.attacks()[0].dated.end;
+        assert!(!(37.0..38.0).contains(&ended_s), "its end is dated at the return: {outcome}");
+    }
+}
