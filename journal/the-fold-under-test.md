@@ -133,7 +133,6 @@ Independent tests of the daemons, run by a model, and `rig gate faults` found th
 | An end is dated when silent routers return | Two samples from before the silence were divided by the first 60 ms after it | Old samples begin no run |
 | A cached flood is split at its second vector, after an outage | Another victim's end was unacknowledged, so none of the sender's runs was presumed to go on | A run that has just been sent is |
 | A hole of 1.5 s before a twin's attack | A killed collector's last sight is a guess | It reaches an attack that follows within 2 s |
-| A wrong clock misdates floods from before a restart | Only a boot's own runs are corrected | The next boot makes them its own, if the clock seems to have run on |
 
 `rig gate faults` failed in 5 of 24 fresh stories of 20 minutes. After the fixes for the links, the baselines and the loss, it failed in 2 of at most 60 others; that run was cut short.
 One of each set is left. A restarted collector could not see a queue, which is a limit, and a carpet took the first fragments of a flood on one of its hosts.
@@ -145,6 +144,9 @@ For the loss, a carpet was played 20 times in each case, with routers that flush
 | Never | 18, 11 | 0, 5 | 0, 2% | 0, 0% |
 | From a datagram that stands for eight times its samples, until one stands for twice | 2, 0 | 0, 0 | 44, 81% | 0, 3% |
 | Chosen: from such a one after a pause, until one follows no loss, or for 3 s | 0, 0 | 0, 0 | 64, 90% | 0, 12% |
+
+One cure was taken back. A wrong clock is not corrected for the runs of an earlier boot that was never told the time. So the next boot made them its own, if its clock seemed to have run on.
+Simulator seed 14001233 then recorded two false attacks: a right clock had been stepped by 2 s across a restart. The file and the new clock are the same in both cases.
 
 The two things that the fold reads [beside the ledger](runs-and-one-fold.md) stay. None of these faults came from them, and each way to do without them delays ends or adds slots.
 

@@ -67,8 +67,8 @@ impl Clock {
         SenderClock { sent_at, not_before }
     }
 
-    /// What to add to a date of the own clock. None until a server has told the time.
-    pub(super) fn correction_ms(&self) -> Option<i64> {
-        self.lead_ms.map(|lead_ms| if lead_ms.saturating_abs() >= LEAST_ERROR_MS { lead_ms } else { 0 })
+    /// What to add to a date of the own clock, as far as is known.
+    pub(super) fn correction_ms(&self) -> i64 {
+        self.lead_ms.filter(|lead_ms| lead_ms.saturating_abs() >= LEAST_ERROR_MS).unwrap_or(0)
     }
 }

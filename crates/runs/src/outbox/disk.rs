@@ -8,7 +8,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwatch_model::attack::SILENCE_HOLDS;
 use floodwatch_model::run::{Incarnation, OwnerClock, Run, RunId, RunState, Watched};
 use floodwatch_model::time::{Mono, UnixMs};
 use serde::{Deserialize, Serialize};
@@ -63,7 +62,7 @@ struct Frame<R> {
     by: Incarnation,
     at: UnixMs,
     /// What to add to the dates of the writer's own runs. Those of earlier boots are corrected already.
-    correction_ms: Option<i64>,
+    correction_ms: i64,
     runs: Vec<R>,
     removed: Vec<RunId>,
     /// All that the ledger had not acknowledged.
@@ -99,9 +98,6 @@ pub(super) fn is_worth_writing(old: &Run, new: &Run) -> bool {
 impl Outbox {
     /// The outbox of an owner that has started again, under a new boot. Its runs keep their ids. Nobody has listened
     /// since the last frame, so those that were active are unheard from then on.
-    ///
-    /// If the last boot was never told the time, and its clock seems to have run on, its runs become this boot's own.
-    /// The fold then corrects their dates too.
     pub fn restore(me: Incarnation, clock: OwnerClock, now: Mono, file: &[u8]) -> Result<Self, BadOutbox> {
         let mut outbox = Self::new(me, clock);
         let mut frames =
@@ -115,20 +111,13 @@ impl Outbox {
             last = Some(frame);
         }
         let Some(last) = last else { return Ok(outbox) };
-        let is_same_clock = (last.at..last.at + SILENCE_HOLDS).contains(&clock.date(now));
         for mut run in runs.into_values() {
             if run.is_active() {
                 run.last_seen_at = likely_last_sight(&run, last.at);
                 run.state = RunState::Unheard;
             }
-            match last.correction_ms {
-                _ if run.id.by != last.by => {}
-                Some(correction_ms) => run.redate(|date| UnixMs(date.0.saturating_add_signed(correction_ms))),
-                // The numbers move to a random place, far from those that this boot gives out.
-                None if is_same_clock => {
-                    run.id = RunId { by: me, number: run.id.number.wrapping_add(me.boot.0 >> 16 | 1 << 50) }
-                }
-                None => {}
+            if run.id.by == last.by {
+                run.redate(|date| UnixMs(date.0.saturating_add_signed(last.correction_ms)));
             }
             outbox.put(now, run);
         }

@@ -22,11 +22,11 @@ fn known_bug_a_flood_takes_the_wrong_time_of_most_members() {
 
 #[test]
 #[should_panic = "left: [(-60000, Some(-55000))]"]
-fn known_bug_a_slow_clock_that_is_put_right_at_a_restart_leaves_its_untold_flood_misdated() {
+fn known_bug_a_wrong_clock_misdates_a_flood_if_its_owner_restarts_before_it_is_told_the_time() {
     let mut bench = Bench::new();
     let slow = |date: UnixMs| UnixMs(date.0 - 60_000);
-    let clock = |wall| OwnerClock::new(Now { wall, mono: mono(0) });
-    let mut before = Outbox::new(bench.senders[0].me, clock(slow(date(0))));
+    let clock = OwnerClock::new(Now { wall: slow(date(0)), mono: mono(0) });
+    let mut before = Outbox::new(bench.senders[0].me, clock);
     let run = bench.draft(0, 0, HOST, 1000);
     bench.until(7000);
     let mut run = Run { last_seen_at: date(5000), state: RunState::Closed { calm: bench.calm() }, ..run };
@@ -34,7 +34,7 @@ fn known_bug_a_slow_clock_that_is_put_right_at_a_restart_leaves_its_untold_flood
     before.put(mono(7000), run);
     let (me, file) = (collector(0, 2), before.whole_file(mono(7000)));
     bench.senders[0].me = me;
-    bench.senders[0].outbox = Outbox::restore(me, clock(date(0)), mono(7000), &file).unwrap();
+    bench.senders[0].outbox = Outbox::restore(me, clock, mono(7000), &file).unwrap();
     bench.until(9000);
     assert_eq!(bench.dates(HOST), [(0, Some(5000))]);
 }

@@ -2,7 +2,7 @@
 
 use floodwatch_model::attack::Vector;
 use floodwatch_model::run::{Batch, Incarnation, Lane, OwnerClock, Period, Run, RunIds, RunState, Size};
-use floodwatch_model::time::{Now, UnixMs};
+use floodwatch_model::time::Now;
 use floodwatch_runs::{Outbox, former_release};
 
 use crate::bench::{Bench, JUDGE, Sender};
@@ -223,32 +223,6 @@ fn a_past_flood_waits_for_clocks_that_were_set_back_as_long_as_they_had_agreed_w
         bench.server_error_ms = 0;
         bench.until(35_000 + wrong_for_ms);
         assert_eq!(bench.dates(victim), [(10_000 + shift_ms, Some(13_000 + shift_ms))]);
-    }
-}
-
-#[test]
-fn a_wrong_clock_misdates_no_flood_if_its_owner_restarts_before_it_is_told_the_time() {
-    for error_ms in [-60_000, 60_000] {
-        let mut bench = Bench::new();
-        let wrong = |date: UnixMs| UnixMs(date.0.saturating_add_signed(error_ms));
-        let clock = |ms| OwnerClock::new(Now { wall: wrong(date(ms)), mono: mono(ms) });
-        bench.senders[0].outbox = Outbox::new(bench.senders[0].me, clock(0));
-        bench.senders[0].is_cut_off = true;
-        let (run, twin) = (bench.draft(0, 0, HOST, 1000), bench.begin(1, 0, HOST, 1000));
-        bench.until(7000);
-        bench.close(&twin);
-        let mut run = Run { last_seen_at: date(5000), state: RunState::Closed { calm: bench.calm() }, ..run };
-        run.redate(wrong);
-        bench.put(run);
-        for (boot, at_ms) in [(2, 8000), (3, 9000)] {
-            bench.until(at_ms);
-            let (me, file) = (collector(0, boot), bench.senders[0].outbox.whole_file(mono(at_ms)));
-            bench.senders[0].me = me;
-            bench.senders[0].outbox = Outbox::restore(me, clock(at_ms), mono(at_ms), &file).unwrap();
-        }
-        bench.cut_all(false);
-        bench.until(15_000);
-        assert_eq!((bench.dates(HOST), bench.senders[0].outbox.runs().len()), (vec![(0, Some(5000))], 0));
     }
 }
 
