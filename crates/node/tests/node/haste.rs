@@ -16,7 +16,8 @@ fn distant() -> Cluster {
 
 #[test]
 fn a_flood_that_soon_follows_another_is_recorded_in_one_round_trip() {
-    for after_ms in (25..150).step_by(10) {
+    // Two ballots cross in the first slot, which may cost it a third crossing.
+    for after_ms in (30..150).step_by(10) {
         let mut cluster = distant();
         [0, 2, 3].into_iter().for_each(|judge| cluster.find(judge, "e1", Some(Attack)));
         cluster.run(after_ms);
