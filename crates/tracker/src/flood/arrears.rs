@@ -6,29 +6,24 @@
 use std::ops::Range;
 
 use super::Scope;
-use super::ending::LEAST_CALM_MS;
 use super::sizes::GOOD_SAMPLES;
 use super::stretch::Stretch;
 use super::tallies::Tallies;
 use crate::time::{Ms, seconds};
 
-/// Any pause that could end a flood holds a whole slot.
-const SLOT_MS: Ms = LEAST_CALM_MS / 2;
-/// A flood is plain in a slot if it has this many times the rate that begins it.
-const PLAIN_FACTOR: f32 = 2.0;
-
-/// For how much of the span the flood is plain in every slot, without the loudest routers. It stops at as many samples
-/// as make one size, so that no peak is averaged away.
-pub fn unbroken_ms(scope: &Scope, tallies: &Tallies, span: Range<Ms>) -> Ms {
-    let plain_pps = PLAIN_FACTOR * scope.facts.thresholds().begins_pps;
+/// For how much of the span every slot has the rate that begins the flood, without the loudest routers. A pause of
+/// `calm_ms` would end it, and would hold a whole slot. It stops at as many samples as make one size, so that no peak is
+/// averaged away.
+pub fn unbroken_ms(scope: &Scope, tallies: &Tallies, span: Range<Ms>, calm_ms: Ms) -> Ms {
+    let (slot_ms, begins_pps) = (calm_ms / 2, scope.facts.thresholds().begins_pps);
     let (mut until, mut samples) = (span.start, 0.0);
-    while until + SLOT_MS <= span.end && samples < GOOD_SAMPLES {
-        let slot = Stretch::timed(scope, tallies.within(until..until + SLOT_MS), |_| SLOT_MS);
-        let slot = slot.trimmed(scope.liars, seconds(SLOT_MS));
-        if slot.excess_pps < plain_pps {
+    while until + slot_ms <= span.end && samples < GOOD_SAMPLES {
+        let slot = Stretch::timed(scope, tallies.within(until..until + slot_ms), |_| slot_ms);
+        let slot = slot.trimmed(scope.liars, seconds(slot_ms));
+        if slot.excess_pps < begins_pps {
             break;
         }
-        (until, samples) = (until + SLOT_MS, samples + slot.excess_samples);
+        (until, samples) = (until + slot_ms, samples + slot.excess_samples);
     }
     until - span.start
 }

@@ -137,9 +137,9 @@ impl EndTest {
         calm_needed_ms(self.ruled_out_pps(thresholds), self.weight)
     }
 
-    /// Whether samples of that weight would make it need more than the least calm.
-    pub fn is_slowed_by(&self, weight: f32, thresholds: Thresholds) -> bool {
-        calm_needed_ms(self.ruled_out_pps(thresholds), weight) > LEAST_CALM_MS
+    /// The same for samples of that weight.
+    pub fn calm_needed_at_ms(&self, weight: f32, thresholds: Thresholds) -> Ms {
+        calm_needed_ms(self.ruled_out_pps(thresholds), weight)
     }
 
     pub fn decide(&self, lull: Lull, thresholds: Thresholds) -> Decision {

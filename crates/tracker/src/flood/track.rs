@@ -157,7 +157,7 @@ impl Track {
             let complete_until = self.witnesses.complete_until(scope).min(scope.facts.followed_until);
             let mut step_ms = if self.is_fading() { KEEN_MS } else { STEP_MS };
             if scope.is_behind && matches!(self.state, State::Active(_)) {
-                step_ms = step_ms.max(unbroken_ms(scope, &self.tallies, self.tested_until..complete_until));
+                step_ms = step_ms.max(self.step_in_arrears_ms(scope, complete_until));
             }
             let until = last_bin_end(complete_until.min(self.tested_until + step_ms));
             if until <= self.tested_until {
@@ -181,6 +181,14 @@ impl Track {
             needed_from.min(self.witnesses.needed_from(scope, self.last_seen)).max(scope.now - 2 * LATEST_MS),
         );
         self.report(scope, reporter);
+    }
+
+    /// It passes over an unbroken stretch of the flood, or else the part of a lull that is too short to end it.
+    fn step_in_arrears_ms(&self, scope: &Scope, complete_until: Ms) -> Ms {
+        let weight = self.witnesses.thinned_weight_since(scope, self.last_seen);
+        let calm_ms = self.test.calm_needed_at_ms(weight, self.thresholds(scope));
+        unbroken_ms(scope, &self.tallies, self.tested_until..complete_until, calm_ms)
+            .max(self.last_seen + calm_ms - self.tested_until)
     }
 
     pub fn forget_until(&mut self, time: Ms) {
@@ -207,7 +215,8 @@ impl Track {
             witnesses_weight: self.witnesses.typical_weight(scope),
             thinned_weight: self.witnesses.thinned_weight_since(scope, span.start),
         };
-        self.is_thinned_out = self.test.is_slowed_by(lull.thinned_weight, self.thresholds(scope));
+        self.is_thinned_out =
+            self.test.calm_needed_at_ms(lull.thinned_weight, self.thresholds(scope)) > LEAST_CALM_MS;
         if lull.heard_ms >= LEAST_CALM_MS && self.has_lost_its_bulk(scope) {
             self.test.on_sibling_stopped(self.last_seen);
         }
