@@ -112,6 +112,8 @@ pub struct Room {
     others_usage: Vec<Usage>,
     shards: usize,
     counts: Vec<EpochCount>,
+    /// When a sample last came from a router that had more than its room.
+    pub overflowed_at: Ms,
     dice: Dice,
 }
 
@@ -138,6 +140,7 @@ impl Room {
             others_usage: Vec::new(),
             shards,
             counts,
+            overflowed_at: LONG_AGO,
             dice: Dice { state: !seed },
         }
     }
@@ -309,6 +312,9 @@ impl Room {
         let overflow = self.overflow(entry.router);
         if overflow == 0.0 && log_len < SHORT_LOG {
             return Some(entry.weight);
+        }
+        if overflow > 0.0 {
+            self.overflowed_at = self.overflowed_at.max(now);
         }
         let (count, epoch) = (&mut self.counts[epoch_counter(key, entry)], (now / EPOCH_MS) as u16);
         *count = EpochCount {

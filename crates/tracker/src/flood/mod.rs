@@ -65,6 +65,8 @@ pub struct Facts {
     thresholds: Thresholds,
     /// A part of an attack is followed only as far as the floods that it came with have been seen.
     pub followed_until: Ms,
+    /// Its samples up to here have waited in an overfull log, which may have kept none for seconds.
+    pub gappy_until: Ms,
     /// The mean length of its packets, in bits.
     packet_bits: f32,
     policy: SamplingPolicy,
@@ -186,6 +188,7 @@ impl Flood {
             baseline,
             excused_pps: 0.0,
             followed_until: Ms::MAX,
+            gappy_until: LONG_AGO,
             thresholds,
             packet_bits,
             policy,

@@ -213,7 +213,10 @@ impl Track {
             heard_ms: hearing.heard_ms,
             reach_ms: stretch.latest(loudest).map_or(0, |at| at - self.last_seen),
             witnesses_weight: self.witnesses.typical_weight(scope),
-            thinned_weight: self.witnesses.thinned_weight_since(scope, span.start),
+            thinned_weight: match span.start < scope.facts.gappy_until {
+                true => f32::INFINITY,
+                false => self.witnesses.thinned_weight_since(scope, span.start),
+            },
         };
         self.is_thinned_out =
             self.test.calm_needed_at_ms(lull.thinned_weight, self.thresholds(scope)) > LEAST_CALM_MS;

@@ -89,6 +89,10 @@ impl Shard {
             }
             is_own && role == Role::Shaped
         });
+        let waited_ms = key.rise.waited_ms(context.now);
+        if waited_ms > PROMPT_MS && self.room.overflowed_at > context.now - waited_ms {
+            flood.facts.gappy_until = self.room.overflowed_at;
+        }
         flood.set_carriers(self.carriers(context, id, terms));
         flood.begin(context.now, finding, backlog_from.is_some(), context.routers, reporter);
         self.install(context, id, flood, carpet);

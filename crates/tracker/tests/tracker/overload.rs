@@ -9,11 +9,15 @@ use crate::cell::{Cell, Overload, Stream, gre};
 const VICTIMS: usize = 2000;
 
 fn campaign(pulses: &[(f64, f64)], overload: Overload) -> Cell {
+    campaign_in(Tracker::DEFAULT_MEMORY_BYTES, pulses, overload)
+}
+
+fn campaign_in(memory_bytes: usize, pulses: &[(f64, f64)], overload: Overload) -> Cell {
     let floods = |&(from, until)| Stream {
         hosts: VICTIMS as u32,
         ..gre(Ipv4Addr::new(10, 0, 0, 1), 1.2e5, from..until)
     };
-    let mut cell = Cell::of(8, Tracker::DEFAULT_MEMORY_BYTES, pulses.iter().map(floods));
+    let mut cell = Cell::of(8, memory_bytes, pulses.iter().map(floods));
     cell.overload = Some(overload);
     cell
 }
@@ -43,4 +47,11 @@ fn a_tracker_that_is_far_behind_still_parts_two_pulses() {
     let runs = campaign(&[(22.0, 28.0), (34.0, 38.0)], overload).run(45.0).runs();
     assert_eq!(runs.len(), 2 * VICTIMS);
     assert!(runs.iter().all(|(_, active)| active.end.is_finite()));
+}
+
+#[test]
+fn the_gaps_in_an_overfull_log_end_no_flood_that_has_waited() {
+    let overload = Overload { seconds: 22.0..30.0, steps_per_poll: 45, thinning: 1.0 };
+    let runs = campaign_in(32 << 20, &[(22.0, 99.0)], overload).run(36.0).runs();
+    assert_eq!((runs.len(), runs.iter().filter(|(_, active)| active.end.is_finite()).count()), (VICTIMS, 0));
 }
