@@ -14,6 +14,9 @@ use rustc_hash::FxHashMap;
 use crate::Assignment;
 use crate::weighing::Advance;
 
+/// Every link report looks its router up, and a page lists routers in order. So this many lie together in memory.
+const NEIGHBOURS: u32 = 32;
+
 #[derive(Default)]
 pub(crate) struct Reach {
     /// None stands for the guards that span cells.
@@ -27,7 +30,7 @@ pub(crate) struct Reach {
 #[derive(Default)]
 struct Progress {
     weighed_until: Mono,
-    forwarded_until: FxHashMap<VantageId, Mono>,
+    forwarded_until: FxHashMap<u32, [Mono; NEIGHBOURS as usize]>,
 }
 
 impl Reach {
@@ -37,7 +40,10 @@ impl Reach {
         for Advance { cell, weighed_until, forwarded_until } in advances {
             let progress = self.all.entry(cell).or_default();
             progress.weighed_until = weighed_until;
-            progress.forwarded_until.extend(forwarded_until);
+            for (VantageId(number), until) in forwarded_until {
+                progress.forwarded_until.entry(number / NEIGHBOURS).or_default()
+                    [(number % NEIGHBOURS) as usize] = until;
+            }
         }
     }
 
@@ -52,7 +58,9 @@ impl Reach {
 
     /// Up to when the rises of one of the cell's routers have arrived.
     pub fn forwarded_until(&self, cell: CellId, vantage: VantageId) -> Mono {
-        self.of(cell).next().and_then(|it| it.forwarded_until.get(&vantage)).copied().unwrap_or_default()
+        let neighbours =
+            self.of(cell).next().and_then(|it| it.forwarded_until.get(&(vantage.0 / NEIGHBOURS)));
+        neighbours.map(|it| it[(vantage.0 % NEIGHBOURS) as usize]).unwrap_or_default()
     }
 
     fn of(&self, cell: CellId) -> impl Iterator<Item = &Progress> {

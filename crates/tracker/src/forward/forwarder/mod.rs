@@ -43,6 +43,9 @@ const ROUND_SHARE: usize = 4;
 /// rate is steady are sent only this often.
 const MANY_ROUTERS: usize = 128;
 const STEADY_MS: Ms = 400;
+/// Where more than that many routers may lie, all samples are sent so. A name then takes hundreds of routers' excerpts,
+/// and whole links raise the alarm before it. Each round looks at every router, so rounds are rarer too.
+const UNHURRIED_ROUND_MS: Ms = 24;
 
 pub struct Forwarder {
     rises: FxHashMap<Digest, Rise>,
@@ -122,6 +125,7 @@ impl Forwarder {
         self.lines.resize_with(tracker.routers_mut(now).len(), Line::default);
         let (context, shards) = tracker.shards();
         let now = context.now;
+        let is_unhurried = context.routers.len() > MANY_ROUTERS && context.routers.liars() > MANY_ROUTERS;
         let polled_at = std::mem::replace(&mut self.polled_at, now);
         if (0..now - TAIL_MS).contains(&polled_at) {
             self.backlog = Some(Backlog::of(polled_at..now));
@@ -134,7 +138,7 @@ impl Forwarder {
                     self.backlog.iter_mut().for_each(|backlog| backlog.add(key, held));
                     // An older one may have been sent for an earlier rise.
                     if entry.at > context.routers[entry.router].learnable_until {
-                        self.on_sample(key, held);
+                        self.on_sample(key, held, is_unhurried);
                     }
                 }
             }
@@ -155,8 +159,9 @@ impl Forwarder {
             }
             self.write_progress(context, &mut pager);
             self.recorder.send(now, pages.div_ceil(ROUND_SHARE), &mut pager);
-            if pager.finish() > 0 {
-                self.next_round_at = now + ROUND_MS.max((pager.sent / PAGES_PER_MS) as Ms);
+            if pager.finish() > 0 || is_unhurried {
+                let round_ms = if is_unhurried { UNHURRIED_ROUND_MS } else { ROUND_MS };
+                self.next_round_at = now + round_ms.max((pager.sent / PAGES_PER_MS) as Ms);
             }
             self.page_number = pager.number;
             self.asked_at = self.asked_at.or((pager.asked > 0).then_some(now));
@@ -200,7 +205,7 @@ impl Forwarder {
         }
     }
 
-    fn on_sample(&mut self, key: Digest, held: Held) {
+    fn on_sample(&mut self, key: Digest, held: Held, is_unhurried: bool) {
         let Some(rise) = self.rises.get_mut(&key) else { return };
         let (now, has_risen) = (held.since, rise.classes.has(held.entry.class));
         let is_wide = rise.routers.len() > MANY_ROUTERS;
@@ -211,7 +216,7 @@ impl Forwarder {
             return;
         }
         let line = &mut self.lines[usize::from(held.entry.router)];
-        if is_wide && draft.is_steady_for(STEADY_MS, &held) {
+        if is_wide && (is_unhurried || draft.is_steady_for(STEADY_MS, &held)) {
             // Routers take turns, so that no new flood finds all of them in its way.
             let phase_ms = Ms::from(held.entry.router);
             line.add_steady(key, now, next_multiple(now + phase_ms, STEADY_MS) - phase_ms);
@@ -219,6 +224,10 @@ impl Forwarder {
             line.add_unsent(key, now);
             if draft.has_news(now < rise.flooded_until) {
                 line.hasten(key, draft.unsent_packets);
+                // A guard needs only a few of them.
+                if is_unhurried {
+                    self.next_round_at = self.next_round_at.min(now + ROUND_MS);
+                }
             }
         }
         rise.packets += if has_risen { held.entry.weight } else { 0.0 };
