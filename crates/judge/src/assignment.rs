@@ -31,7 +31,7 @@ pub(crate) struct Source {
     pub(crate) generations: Vec<u16>,
     pub(crate) cell: usize,
     /// Sorted.
-    pub(crate) vantages: Vec<VantageId>,
+    pub(crate) vantages: Arc<Vec<VantageId>>,
     /// The same vantages, in the same order.
     spans: Vec<Span>,
 }
@@ -61,7 +61,7 @@ impl Source {
     }
 
     fn push(&mut self, vantage: VantageId, seat: u32, copy: u8) {
-        self.vantages.push(vantage);
+        Arc::make_mut(&mut self.vantages).push(vantage);
         match self.spans.last_mut() {
             Some(span) if (vantage.0 - span.first, span.copy) == (span.len, copy) => span.len += 1,
             _ => self.spans.push(Span { first: vantage.0, len: 1, first_seat: seat, copy }),
@@ -114,7 +114,7 @@ fn sources(
         let mut add = |sender, generations: &[u16], copy| {
             let source = sources.entry(sender).or_insert_with(|| {
                 let generations = generations.to_vec();
-                Source { sender, generations, cell, vantages: Vec::new(), spans: Vec::new() }
+                Source { sender, generations, cell, vantages: Arc::default(), spans: Vec::new() }
             });
             source.push(seat.vantage, place, copy);
         };

@@ -8,7 +8,7 @@ use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::TrackerNews;
 use floodwatch_model::time::Mono;
-use floodwatch_model::wire::{self, Kind};
+use floodwatch_model::wire::{self, DropReason, Kind};
 use floodwatch_tracker::{SamplesPage, UnconfirmedFlood};
 
 use crate::Reply;
@@ -37,19 +37,22 @@ pub struct Samples {
     pub(crate) cell: CellId,
     pub(crate) sender: Sender,
     pub(crate) written: Mono,
-    pub(crate) page: SamplesPage,
+    pub(crate) routers: Arc<Vec<VantageId>>,
+    pub(crate) body: Box<[u8]>,
     pub(crate) asks: bool,
     pub(crate) reply: Reply,
 }
 
 impl Samples {
     /// Gives them to the trackers. `answer` is given what must go back the way that they came.
-    pub fn deliver(&self, now: Mono, answer: impl FnOnce(&[u8])) {
+    pub fn deliver(&self, now: Mono, answer: impl FnOnce(&[u8])) -> Result<(), DropReason> {
+        let page = SamplesPage::read(&self.body, &self.routers)?;
         let mut trackers = self.trackers.lock();
-        trackers.on_page(now, self.cell, self.sender, self.written, &self.page);
-        if let Some(weighed) = trackers.answer(now, self.cell, self.sender, &self.page, self.asks) {
+        trackers.on_page(now, self.cell, self.sender, self.written, &page);
+        if let Some(weighed) = trackers.answer(now, self.cell, self.sender, &page, self.asks) {
             answer(self.reply.seal(Kind::Weighed, &mut [0; wire::MAX_LEN], |body| weighed.write(body)));
         }
+        Ok(())
     }
 }
 

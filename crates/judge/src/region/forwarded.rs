@@ -11,7 +11,6 @@ use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
 use floodwatch_model::wire::DropReason;
 use floodwatch_rule::trim::honest_most;
-use floodwatch_tracker::SamplesPage;
 
 use super::{RegionJudge, SourceState};
 use crate::assignment::Source;
@@ -90,7 +89,8 @@ impl RegionJudge {
             cell: self.assignment.cell_ids[source.cell],
             sender: source.sender,
             written,
-            page: SamplesPage::read(page.body, &source.vantages)?,
+            routers: source.vantages.clone(),
+            body: page.body.into(),
             asks: page.header.asks_for_note,
             reply: page.reply(),
         }))

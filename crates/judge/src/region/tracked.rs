@@ -74,8 +74,8 @@ impl RegionJudge {
     ) -> Result<Option<RunsPage>, DropReason> {
         self.start_trackers(now, page);
         if page.has_samples() {
-            self.admit_samples(now, page)?.inspect(|samples| samples.deliver(now.mono, answer));
-            return Ok(None);
+            let delivered = self.admit_samples(now, page)?.map(|samples| samples.deliver(now.mono, answer));
+            return delivered.transpose().map(|_| None);
         }
         let is_own = |by: Incarnation| matches!((by.owner, page.holder.key.sender), (Owner::Collector(named), Sender::Collector(id)) if named == id);
         if page.header.kind == Kind::Runs {

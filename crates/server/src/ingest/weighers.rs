@@ -66,7 +66,10 @@ impl Shared {
                 if pressed.is_empty() { next_step.duration_since(Instant::now()) } else { Duration::ZERO };
             let (first, began) = (jobs.recv_timeout(wait), Instant::now());
             for job in first.into_iter().chain(jobs.try_iter()).take(PAGES_PER_TURN) {
-                job.samples.deliver(self.clock.now().mono, |answer| self.answer(job.answer_to, answer));
+                let answer = |answer: &[u8]| self.answer(job.answer_to, answer);
+                if let Err(reason) = job.samples.deliver(self.clock.now().mono, answer) {
+                    self.metrics.dropped[reason as usize].inc();
+                }
                 pressed.extend((job.is_urgent && !pressed.contains(&job.region)).then_some(job.region));
             }
             let (is_step, turn_at) = (began >= next_step, Instant::now());
