@@ -18,6 +18,7 @@ A scene of nothing but /26s, with liars that hide and forge, showed it for about
 | A /24 was named 60 ms before its /23 | Its block weighed only the shortest window, and forgot what a longer one had left undecided | Only a weighing that reaches back to the onset can decide a prefix |
 | The same, with 28 of the first 35 samples in one half | The block was undecided about that half alone, and the half's own key got its next sample first | If the other half has samples too, the undecided prefix is the whole |
 | A denser /24 in an open /22 was named as two /25s, in about 37 of 400 | The luckier /25 stood out first, and was released alone | A release takes in a sibling that has over half as many samples. None of the 400 is split now |
+| A carpet returned for the time of a later flood on one host, after a collector had paused for 75 s | Over the whole backlog, that host was under its floor, so it was not released | A backlog is also reviewed in slices of 2.5 s |
 
 We did not make every host wait for its block, since that would slow campaigns. A host with most of its block's rise never waits, and in a thin block one waits only for its sixth or seventh sample.
 We did not make a restarted judge wait for its blocks either. If the flood has stopped, their samples never come.

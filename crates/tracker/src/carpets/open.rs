@@ -34,6 +34,8 @@ const SURGE_RATES: f32 = 2.0;
 const BUNCH_MS: Ms = 50;
 /// For how long the tracks wait in a surge.
 const SURGE_MS: Ms = 1000;
+/// After a stall, the held samples are also reviewed in slices of this length.
+const SLICE_MS: Ms = 2500;
 
 pub struct OpenCarpet {
     held: Vec<Observation>,
@@ -150,8 +152,11 @@ impl OpenCarpet {
         let period_ms = (review.now - self.reviewed_at).max(BURST_MS);
         let entries = self.held.iter().map(|observation| &observation.entry);
         let entries = entries.filter(|entry| review.group.counts(&review.routers[entry.router]));
-        let mut latest = Reviewed::of(entries, period_ms, review.group.liars(review.routers));
+        let mut latest = Reviewed::of(entries.clone(), period_ms, review.group.liars(review.routers));
         let mut apart = latest.apart(review);
+        if period_ms > 2 * SLICE_MS {
+            apart.extend(apart_in_slices(review, entries.collect()));
+        }
         if let (Some(_), Pace::Surging { since, .. }) = (self.holds_until(review.now), &self.pace) {
             let since = *since;
             self.release(review.now, apart);
@@ -236,6 +241,14 @@ impl OpenCarpet {
         assert!(prefixes.clone().all(|it| carpet.contains(it) && it != carpet), "only a part is released");
         assert!(prefixes.is_sorted_by(|one, next| one.last() < next.first()), "releases lie apart");
     }
+}
+
+/// In a long backlog, a short flood's mean rate is under its floor.
+fn apart_in_slices(review: &Review, mut entries: Vec<&Entry>) -> Vec<Prefix> {
+    let (liars, slice_of) = (review.group.liars(review.routers), |it: &&Entry| it.at.div_euclid(SLICE_MS));
+    entries.sort_by_key(slice_of);
+    let slices = entries.chunk_by(|one, next| slice_of(one) == slice_of(next));
+    slices.flat_map(|slice| Reviewed::of(slice.iter().copied(), SLICE_MS, liars).apart(review)).collect()
 }
 
 impl Reviewed {

@@ -66,3 +66,15 @@ fn a_denser_part_of_an_open_carpet_is_not_named_by_halves() {
         outcome.victims()
     );
 }
+
+#[test]
+fn a_short_flood_on_a_host_does_not_revive_its_carpet_in_a_long_backlog() {
+    let (carpet, host) = ("10.2.0.0/22", "10.2.1.7");
+    let floods = [
+        flood(Vector::Icmp, carpet, 6e5).during(WARM..45.0),
+        flood(Vector::Icmp, host, 2e5).during(49.0..53.0),
+    ];
+    let scene = Scene::new(105.0).servers(1).checked_every(199).with_all(floods.map(|it| it.bytes(84..=84)));
+    let outcome = scene.fault(40.0..100.0, Fault::Pause(Collectors(1..2))).run();
+    outcome.assert_right().assert_victims([carpet, host]);
+}
