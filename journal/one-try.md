@@ -117,7 +117,15 @@ A constant baseline costs sensitivity. We played 400 floods of those shapes from
 
 We had guessed that the trail's extra samples would pay for the constant. But coarse samples pick a key at once, so the trail adds nothing where samples are scarce.
 
-Weighing at every sample raised the scene's CPU from about 20 s to 59. So a moment is weighed only if its plain counts could pass, which gave 39 s. That test was later made cheaper, and not timed again. The machine was busy, so these are rough.
+On the rig's own scenarios, cut to 32 routers and about 125 floods a seed, runs caught 71.9 and 81.1% of `unguarded`, and claims 71.9 and 78.7%. Both caught 92.6 and 91.8% of `coarse`. The runs of `guarded` did not finish.
+
+Weighing at every sample took 59 s of CPU for one seed of ramps. So a moment is weighed only if its plain counts could pass, which gave about 39 s. We first held that against 20 s for the old rule, but that was a release build. These figures are from one build, with the new rule off and on:
+
+| | off | on |
+|---|---|---|
+| The tracker's instructions in a calm minute, with its cold start | 1,758 million | 1,804 million |
+| The collectors' CPU in `unguarded`, which has liars. One run each, on a busy machine | 215 s | 242 s |
+| The last of 3,000 victims is named; a large flood among them | 785; 65 ms | 575; 65 ms |
 
 | option not built | why |
 |---|---|
