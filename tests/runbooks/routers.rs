@@ -99,6 +99,7 @@ fn old_judges_are_reported_to_until_a_slow_new_one_has_taken_over() {
     });
     network.site.start(&[3]);
     network.change("");
+    network.stop_collectors();
     Site::copy(network.site.path("collectors"), network.site.path("far"));
     network.restart_collectors();
     sleep(SETTLE);
@@ -188,6 +189,7 @@ fn a_lone_vantage_that_knows_no_server_is_invited_by_the_new_ones() {
 fn a_collector_that_starts_on_a_file_that_was_never_applied_goes_back() {
     let mut network = Network::start("http");
     network.site.revise(|file| file.tolerated_liars = 0.2);
+    network.stop_collectors();
     Site::copy(network.site.path("collectors"), network.site.path("far"));
     network.restart_collectors();
     wait_for("the ledger's revision", || network.collector_log(0).contains("revision 2 is in force"));
