@@ -199,7 +199,7 @@ fn a_silence_in_which_the_exports_were_lost_excuses_no_flood() {
 
 #[test]
 #[should_panic(expected = "taken for a backlog")]
-fn known_bug_a_short_flood_of_the_usual_mix_just_after_a_silence_with_no_loss_is_missed() {
+fn limit_a_short_flood_of_the_usual_mix_just_after_a_silence_with_no_loss_is_missed() {
     assert!(is_flagged_after(1.0, 3000, false, 1000), "it is taken for a backlog");
 }
 
@@ -445,7 +445,7 @@ fn a_link_that_has_always_been_mostly_of_one_class_follows_its_day() {
 
 #[test]
 #[should_panic(expected = "was learned")]
-fn known_bug_a_flood_of_the_usual_mix_that_grows_by_half_a_per_cent_a_minute_is_learned() {
+fn limit_a_flood_of_the_usual_mix_that_grows_by_half_a_per_cent_a_minute_is_learned() {
     let mut player = Player::warm(1000.0, 100);
     (0..330).for_each(|minute| _ = player.play(60_000, (1.005f64.powi(minute), 0.0)));
     assert!(player.is_witness(), "five times the packets was learned");
@@ -476,7 +476,7 @@ fn known_bug_a_flood_that_is_most_of_a_cold_links_packets_is_learned() {
 
 #[test]
 #[should_panic(expected = "never learns")]
-fn known_bug_a_link_whose_judges_have_lost_its_level_too_cannot_tell_that_the_flood_has_ended() {
+fn limit_a_link_whose_judges_have_lost_its_level_too_cannot_tell_that_the_flood_has_ended() {
     let mut player = Player { word: Some(Alarm::Volume), ..Player::cold(1000.0, 100) };
     player.play(3_600_000, CALM);
     assert!(player.is_calm(), "it never learns");

@@ -32,7 +32,7 @@ fn a_seed_replays_exactly() {
 /// part in a flood of seven times that, while a liar makes it a needed witness.
 #[test]
 #[should_panic(expected = "floods are flagged in time")]
-fn known_bug_a_quiet_link_in_a_small_cell_delays_the_alarm() {
+fn limit_a_quiet_link_in_a_small_cell_delays_the_alarm() {
     let breaches: Vec<_> = run(10_593_373).breaches.iter().map(ToString::to_string).collect();
     assert!(breaches.is_empty(), "{breaches:?}");
 }

@@ -213,6 +213,6 @@ fn an_overdue_rate_outlasts_a_flood_of_any_size_but_not_the_end_of_sampling() {
 
 #[test]
 #[should_panic(expected = "times the truth")]
-fn known_bug_an_overdue_rate_ends_in_a_very_large_flood_that_copies_all_of_a_links_traffic() {
+fn limit_an_overdue_rate_ends_in_a_very_large_flood_that_copies_all_of_a_links_traffic() {
     overdue(|_| (0xcb00_7109, 17), 1000, 1).assert_steady(20_100..49_900, 1001e6);
 }

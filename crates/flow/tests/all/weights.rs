@@ -399,7 +399,7 @@ fn a_packet_counts_once_at_a_port_that_carries_only_a_hairpin_by_its_counters() 
 
 #[test]
 #[should_panic(expected = "times the truth")]
-fn known_bug_a_packet_on_a_hairpin_counts_twice_until_a_new_routers_second_poll() {
+fn limit_a_packet_on_a_hairpin_counts_twice_until_a_new_routers_second_poll() {
     let twice: Telling = |_, head| vec![Head { output: head.input, ..head }; 2];
     play(polled(twice, &[(5, [400, 400])])).assert_steady(2000..20_000, CALM_PPS);
 }

@@ -1,4 +1,4 @@
-//! Wrong records that `docs/known-issues.md` lists. Each test asks for the right one.
+//! Wrong records that `docs/known-issues.md` and `docs/limits.md` list. Each test asks for the right one.
 
 use floodwatch_model::attack::Vector;
 use floodwatch_model::run::{OwnerClock, Run, RunState};
@@ -12,7 +12,7 @@ const HOST: &str = "10.0.0.7/32";
 
 #[test]
 #[should_panic = "left: [(-5000, None)]"]
-fn known_bug_a_flood_takes_the_wrong_time_of_most_members() {
+fn limit_a_flood_takes_the_wrong_time_of_most_members() {
     let mut bench = Bench::new();
     bench.server_error_ms = -5000;
     bench.begin(0, 0, HOST, 1000);
