@@ -20,24 +20,12 @@ pub struct Counts {
 
 impl Counts {
     pub fn of(samples: &[Sample]) -> Self {
-        Self::without(samples, |_| false)
-    }
-
-    /// Leaves out the samples that `is_outbound`. That is never asked of ordinary TCP or of downloads, which are most.
-    #[inline]
-    pub fn without(samples: &[Sample], mut is_outbound: impl FnMut(&Sample) -> bool) -> Self {
-        let (mut packets, mut count) = ([0u64; AXES], samples.len());
+        let mut packets = [0u64; AXES];
         for sample in samples {
-            let class = Class::of(sample);
-            let axis = axis_of(sample, class);
-            if (axis != Axis::Packets || matches!(class, Class::Udp | Class::Gre)) && is_outbound(sample) {
-                count -= 1;
-            } else {
-                packets[axis as usize] += u64::from(sample.weight);
-            }
+            packets[axis_of(sample) as usize] += u64::from(sample.weight);
         }
         packets[Axis::Packets as usize] = packets.iter().sum();
-        Self { samples: count as f32, packets: packets.map(|count| count as f32) }
+        Self { samples: samples.len() as f32, packets: packets.map(|count| count as f32) }
     }
 
     pub fn on(&self, axis: Axis) -> f32 {
@@ -47,8 +35,8 @@ impl Counts {
 
 /// Each axis gathers some of the classes that victims are judged by. `Packets` is for the rest.
 #[inline]
-fn axis_of(sample: &Sample, class: Class) -> Axis {
-    match class {
+fn axis_of(sample: &Sample) -> Axis {
+    match Class::of(sample) {
         _ if sample.flags & Sample::FRAGMENT != 0 => Axis::Fragment,
         Class::Syn => Axis::Syn,
         Class::SynAck => Axis::SynAck,

@@ -167,7 +167,6 @@ pub struct Intake {
     cache: FxHashMap<Digest, BlockListing>,
     digester: Digester,
     dice: Dice,
-    has_met_unlisted: bool,
 }
 
 impl Intake {
@@ -178,7 +177,6 @@ impl Intake {
             cache: FxHashMap::default(),
             digester: Digester { seed },
             dice: Dice { state: seed },
-            has_met_unlisted: false,
         }
     }
 
@@ -223,24 +221,10 @@ impl Intake {
         }
     }
 
-    /// A test for the samples that go from a listed prefix to an unlisted address. None if all that were thinned since
-    /// the last call went to listed ones.
-    #[inline]
-    pub fn outbound_test(&mut self) -> Option<impl FnMut(&Sample) -> bool> {
-        std::mem::take(&mut self.has_met_unlisted).then_some(move |sample: &Sample| {
-            self.listed(sample.destination).is_none() && self.listed(sample.source).is_some()
-        })
-    }
-
     /// None if the sample is thinned out, or is not for a protected address. The rest is not dated yet.
     #[inline]
     fn keep(&mut self, sample: &Sample, is_slow: bool) -> Option<Survivor> {
-        let Some(Listed { fineness, .. }) =
-            self.listed(sample.destination).filter(|_| sample.destination != 0)
-        else {
-            self.has_met_unlisted = true;
-            return None;
-        };
+        let fineness = self.listed(sample.destination).filter(|_| sample.destination != 0)?.fineness;
         let entry = Entry {
             destination: sample.destination,
             at: 0,

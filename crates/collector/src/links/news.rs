@@ -25,21 +25,18 @@ pub(crate) enum LinkNews {
 
 impl LinkNews {
     /// `counts` are of all the packets in the delivery's time, if its samples describe only some.
-    /// Expected samples show that the router works, but add nothing to its link. Nor does an outbound flood.
+    /// Expected samples show that the router works, but add nothing to its link.
     #[inline]
     pub fn of(
         &Delivery { from, to, samples, is_slow }: &Delivery,
         unexpected: &[Sample],
         counts: Option<&Counts>,
-        is_outbound: Option<impl FnMut(&Sample) -> bool>,
     ) -> Self {
         match counts {
             _ if is_slow => Self::Cached,
             Some(&counts) => Self::Traffic { from, to, counts, routed: counts.on(Axis::Packets) },
             None => {
-                let counts =
-                    is_outbound.map_or_else(|| Counts::of(unexpected), |it| Counts::without(unexpected, it));
-                Self::Traffic { from, to, counts, routed: proof::routed(samples) }
+                Self::Traffic { from, to, counts: Counts::of(unexpected), routed: proof::routed(samples) }
             }
         }
     }

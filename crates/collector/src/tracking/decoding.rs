@@ -44,8 +44,7 @@ impl Harvest {
     fn add(&mut self, router: usize, arrived: Mono, delivery: &Delivery, counts: Option<&Counts>) {
         let unexpected = self.expected.sift(*delivery);
         self.queue.push_delivery(&mut self.intake, router, arrived, &unexpected);
-        self.news
-            .push((router, LinkNews::of(delivery, unexpected.samples, counts, self.intake.outbound_test())));
+        self.news.push((router, LinkNews::of(delivery, unexpected.samples, counts)));
         self.recorder.iter_mut().for_each(|it| it.record(router, delivery));
     }
 }

@@ -47,8 +47,6 @@ pub struct Bench {
     pub flood_weight: u32,
     /// How far apart its victims' addresses are.
     pub apart: u32,
-    /// Whether it comes from the addresses that calm traffic goes to.
-    pub is_from_within: bool,
     /// Those of the last play.
     pub sent: Vec<Vec<u8>>,
     pub answers: Vec<Vec<u8>>,
@@ -185,7 +183,6 @@ impl Bench {
             protocol: Sample::TCP,
             flood_weight: 1000,
             apart: 1 << 12,
-            is_from_within: false,
             sent: Vec::new(),
             answers: Vec::new(),
             findings: Vec::new(),
@@ -240,7 +237,6 @@ impl Bench {
         let destination = Sample::ipv4(0x0a00_0001 + self.rng.random_range(0..victims) * self.apart);
         Sample {
             destination,
-            source: if self.is_from_within { calm.destination } else { calm.source },
             weight: self.flood_weight,
             length: 64,
             protocol: self.protocol,

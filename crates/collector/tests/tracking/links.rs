@@ -1,9 +1,7 @@
 //! What links learn, and what they must not.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_model::groups::{Listing, PrefixList};
 use floodwatch_model::ids::CellId;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::sample::Sample;
@@ -119,18 +117,5 @@ fn links_that_move_to_judges_who_know_of_no_flood_do_not_learn_it() {
             Some(&Ruling::Attack),
             "at another collector: {is_other_collector}"
         );
-    }
-}
-
-#[test]
-fn a_flood_from_the_listed_prefixes_to_other_addresses_leaves_the_links_calm() {
-    for (is_from_within, ruling) in [(true, Ruling::Clear), (false, Ruling::Attack)] {
-        let mut bench = Bench { is_from_within, flood_weight: 4000, ..Bench::new(8, 8, Budget::MOST) };
-        let listing = Listing { net: "198.18.0.0/15".parse().unwrap(), ..Listing::default() };
-        bench.collector.set_prefixes(2, &Arc::new(PrefixList::new(vec![listing]).unwrap()));
-        bench.play(10, 0);
-        bench.play(3, 1);
-        let rulings = bench.rulings();
-        assert!(rulings.len() > 50 && rulings[10..].iter().all(|it| *it == ruling), "{rulings:?}");
     }
 }
