@@ -30,18 +30,28 @@ pub struct Job {
 }
 
 /// A region is always weighed by the same thread, so that its runs reach the node in order.
-pub struct Weighers(Vec<SyncSender<Box<Job>>>);
+pub struct Weighers(Vec<(SyncSender<Box<Job>>, SyncSender<()>)>);
 
-pub struct Queues(Vec<Receiver<Box<Job>>>);
+/// Each thread's pages, and the calls that wake it before its next step.
+pub struct Queues(Vec<(Receiver<Box<Job>>, Receiver<()>)>);
 
 impl Weighers {
     pub fn new(count: usize) -> (Self, Queues) {
-        let (senders, receivers) = (0..count).map(|_| mpsc::sync_channel(QUEUED_PAGES)).unzip();
+        let channels = |_| {
+            let ((queue, jobs), (call, calls)) = (mpsc::sync_channel(QUEUED_PAGES), mpsc::sync_channel(1));
+            ((queue, call), (jobs, calls))
+        };
+        let (senders, receivers) = (0..count).map(channels).unzip();
         (Self(senders), Queues(receivers))
     }
 
     pub fn queue(&self, job: Job) -> Result<(), DropReason> {
-        self.0[self.rank_of(&job.region)].try_send(job.into()).or(Err(DropReason::Excess))
+        let ((queue, call), is_urgent) = (&self.0[self.rank_of(&job.region)], job.is_urgent);
+        queue.try_send(job.into()).or(Err(DropReason::Excess))?;
+        if is_urgent {
+            _ = call.try_send(());
+        }
+        Ok(())
     }
 
     fn rank_of(&self, region: &RegionName) -> usize {
@@ -51,21 +61,22 @@ impl Weighers {
 
 impl Queues {
     pub fn start(self, shared: &Arc<Shared>) -> io::Result<()> {
-        self.0.into_iter().enumerate().try_for_each(|(rank, jobs)| {
+        self.0.into_iter().enumerate().try_for_each(|(rank, (jobs, calls))| {
             let (shared, builder) = (shared.clone(), thread::Builder::new().name(format!("weigher-{rank}")));
-            builder.spawn(move || shared.keep_weighing(rank, &jobs)).map(drop)
+            builder.spawn(move || shared.keep_weighing(rank, &jobs, &calls)).map(drop)
         })
     }
 }
 
 impl Shared {
-    fn keep_weighing(&self, rank: usize, jobs: &Receiver<Box<Job>>) {
+    fn keep_weighing(&self, rank: usize, jobs: &Receiver<Box<Job>>, calls: &Receiver<()>) {
         let (mut next_step, mut pressed) = (Instant::now(), Vec::new());
         loop {
             let wait =
                 if pressed.is_empty() { next_step.duration_since(Instant::now()) } else { Duration::ZERO };
-            let (first, began) = (jobs.recv_timeout(wait), Instant::now());
-            for job in first.into_iter().chain(jobs.try_iter()).take(PAGES_PER_TURN) {
+            _ = calls.recv_timeout(wait);
+            let began = Instant::now();
+            for job in jobs.try_iter().take(PAGES_PER_TURN) {
                 let answer = |answer: &[u8]| self.answer(job.answer_to, answer);
                 if let Err(reason) = job.samples.deliver(self.clock.now().mono, answer) {
                     self.metrics.dropped[reason as usize].inc();

@@ -9,7 +9,7 @@ use floodwatch_model::time::Mono;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::carriers::Questions;
-use super::forwarder::TAIL_MS;
+use super::forwarder::{TAIL_MS, is_unhurried};
 use super::holdings::{Holding, Holdings, TAKEOVER_MS};
 use super::order::{Arrival, Order};
 use super::page::{
@@ -48,6 +48,8 @@ pub struct Assembler {
     /// Those whose routers have only learned a little more. They can wait.
     drifted: FxHashSet<Digest>,
     questions: Questions,
+    /// In a large cell, the routers for which one sender suffices, and until when its twin is passed over.
+    leads: FxHashMap<VantageId, (Sender, Ms)>,
     forwarded: Vec<(VantageId, Mono)>,
     deck: Deck,
     /// Runs whose floods ended while the judge heard nothing. They are closed once the tapes have told when.
@@ -70,6 +72,7 @@ impl Assembler {
             revised,
             drifted: FxHashSet::default(),
             questions,
+            leads: FxHashMap::default(),
             forwarded: Vec::new(),
             deck: Deck::default(),
             unheard_ends: Vec::new(),
@@ -130,6 +133,9 @@ impl Assembler {
 
     /// None if it is passed over.
     fn on_excerpt(&mut self, now: Mono, origin: Origin, arrival: Arrival, excerpt: &Excerpt) -> Option<()> {
+        if self.is_spare(origin.sender, origin.at, excerpt.vantage) {
+            return None;
+        }
         let routers = self.tracker.routers_mut(now);
         let index = routers.index_of(excerpt.vantage).filter(|&index| routers[index].is_in_service())?;
         let state = &mut self.routers[usize::from(index)];
@@ -154,7 +160,9 @@ impl Assembler {
         let digest = shard.keys.digester.of(prefix);
         let last = self.keys.get(&digest).and_then(|key| Some(key.get(&index)?.origin));
         let unseen = match last {
-            Some(last) => origin.unseen_since(last, state.kept_up_until(last.at, digest))?,
+            Some(last) => {
+                origin.unseen_since(last, state.kept_up_until(last.at, digest) + state.takeover_ms())?
+            }
             None => (excerpt.baseline.is_some() && state.excerpts.len() < MOST_EXCERPTS)
                 .then_some(Unseen::After(LONG_AGO))?,
         };
@@ -213,13 +221,25 @@ impl Assembler {
         }
     }
 
+    /// Once the lead lapses, what was passed over counts as lost, and is asked for again.
+    fn is_spare(&self, sender: Sender, at: Ms, vantage: VantageId) -> bool {
+        self.leads.get(&vantage).is_some_and(|&(lead, until)| lead != sender && at < until)
+    }
+
     fn on_progress(&mut self, now: Mono, origin: Origin, progress: Progress) {
+        if self.is_spare(origin.sender, origin.at, progress.vantage) {
+            return;
+        }
         let routers = self.tracker.routers_mut(now);
         let Some(index) = routers.index_of(progress.vantage).filter(|&it| routers[it].is_in_service()) else {
             return;
         };
         let state = &mut self.routers[usize::from(index)];
-        state.on_progress(origin.sender, origin.at, progress, &mut routers[index].coverage);
+        state.is_unhurried = is_unhurried(routers) && matches!(origin.sender, Sender::Collector(_));
+        let suffices = state.on_progress(origin.sender, origin.at, progress, &mut routers[index].coverage);
+        if suffices && state.is_unhurried {
+            self.leads.insert(progress.vantage, (origin.sender, origin.at + state.takeover_ms()));
+        }
         self.forwarded.push((progress.vantage, mono(state.forwarded_until)));
     }
 
@@ -232,7 +252,8 @@ impl Assembler {
                 answer.tape = Some(answer.tape.map_or(stage, |other| other.min(stage)));
             } else if let Item::Progress(progress) = item {
                 answer.questions.extend(self.questions.for_router(progress.vantage));
-                let is_lacking = self.holdings(progress.vantage).is_some_and(Holdings::is_lacking);
+                let is_lacking = !self.is_spare(sender, millis(now), progress.vantage)
+                    && self.holdings(progress.vantage).is_some_and(Holdings::is_lacking);
                 answer.lacking.extend(is_lacking.then_some(progress.vantage));
             }
         }

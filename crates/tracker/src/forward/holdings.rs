@@ -16,6 +16,8 @@ use crate::time::{LONG_AGO, Ms};
 
 /// Twins forward the same samples, so each excerpt is taken from one of them, until that has been silent for this long.
 pub const TAKEOVER_MS: Ms = 250;
+/// The same for senders that are [unhurried](super::forwarder::is_unhurried), and tell of their progress less often.
+const UNHURRIED_TAKEOVER_MS: Ms = 3 * TAKEOVER_MS;
 /// By how much twins may differ in dating one datagram. A takeover loses that much, sooner than count it twice.
 pub const TWINS_DIFFER_MS: Ms = 10;
 /// So many excerpts are looked at in a millisecond, at most.
@@ -28,6 +30,7 @@ pub struct Holdings {
     pub senders: BTreeMap<Sender, Follower>,
     /// The latest of theirs.
     pub forwarded_until: Ms,
+    pub is_unhurried: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -39,25 +42,33 @@ pub struct Holding {
 }
 
 impl Holdings {
+    pub fn takeover_ms(&self) -> Ms {
+        if self.is_unhurried { UNHURRIED_TAKEOVER_MS } else { TAKEOVER_MS }
+    }
+
+    /// Says whether the sender leaves nothing for a twin to add: it knows the router, has lately missed none of its
+    /// traffic, and all excerpts have come from it.
     pub fn on_progress(
         &mut self,
         sender: Sender,
         at: Ms,
         progress: Progress,
         coverage: &mut CoverageHistory,
-    ) {
+    ) -> bool {
         // A liar can repeat its progress many times in a page, and each costs a walk through its excerpts.
         let rest_ms = (self.excerpts.len() / EXCERPTS_PER_MS) as Ms;
         let follower = self.senders.entry(sender).or_default();
         if at <= follower.heard_at + rest_ms {
-            return;
+            return false;
         }
+        let mut suffices = progress.is_warm && follower.has_kept_up(&progress);
         follower.add(at, progress);
         let (mut complete_until, mut unbroken) = (Vec::new(), 0);
         // One that is no longer sent must not stand in for one that has been lost.
         for (&(written_at, _), holding) in self.excerpts.iter().filter(|(_, it)| it.lasts_until >= at) {
             let source = self.unbroken_source(holding);
-            unbroken += u32::from(source.is_some_and(|it| at < it.heard_at + TAKEOVER_MS));
+            unbroken += u32::from(source.is_some_and(|it| at < it.heard_at + self.takeover_ms()));
+            suffices &= holding.sender == sender;
             complete_until.push(source.map_or(written_at, |it| it.unbroken_until.max(written_at)));
         }
         let arrived_until = match complete_until.len().checked_sub(progress.excerpts as usize) {
@@ -69,12 +80,13 @@ impl Holdings {
         follower.is_lacking = unbroken < progress.excerpts;
         follower.follow(arrived_until.min(follower.unbroken_until) + TWINS_DIFFER_MS, coverage);
         self.forwarded_until = self.forwarded_until.max(follower.forwarded_until());
+        suffices && !follower.is_lacking
     }
 
     /// Whether none of the senders that are still heard has got all of its excerpts through.
     pub fn is_lacking(&self) -> bool {
         let latest = self.senders.values().map(|follower| follower.heard_at).max().unwrap_or(LONG_AGO);
-        self.senders.values().all(|it| it.is_lacking || it.heard_at + TAKEOVER_MS <= latest)
+        self.senders.values().all(|it| it.is_lacking || it.heard_at + self.takeover_ms() <= latest)
     }
 
     /// Until when the sender of an excerpt is known to have kept it up.

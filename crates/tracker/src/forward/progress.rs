@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use super::forwarder::TAIL_MS;
 use super::page::Progress;
 use crate::coverage::CoverageHistory;
-use crate::time::{LATEST_MS, LONG_AGO, Ms};
+use crate::time::{LATEST_MS, LONG_AGO, Ms, PROMPT_MS};
 
 /// So many words wait for their excerpts. A newer one says all that an older does.
 const MOST_WAITING: usize = 32;
@@ -59,6 +59,14 @@ impl Follower {
         if std::mem::replace(&mut self.serial, last_sent) != last_sent {
             self.losses = self.losses.wrapping_add(1);
         }
+    }
+
+    /// Whether all of the router's traffic has reached the sender since its last word, and promptly.
+    pub fn has_kept_up(&self, next: &Progress) -> bool {
+        let last = self.waiting.back().or(self.followed.as_ref());
+        last.is_some_and(|(_, last)| last.missed_ms == next.missed_ms)
+            && Ms::from(next.lag_ms) <= PROMPT_MS
+            && next.unread_age_ms.is_none()
     }
 
     pub fn add(&mut self, at: Ms, progress: Progress) {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::shape::{CLASSES, Class};
 
-use super::holdings::{TAKEOVER_MS, TWINS_DIFFER_MS};
+use super::holdings::TWINS_DIFFER_MS;
 use super::page::{Compact, Excerpt, KeyBaseline};
 use crate::flood::selector::Selector;
 use crate::intake::Entry;
@@ -48,14 +48,12 @@ pub enum Unseen {
 
 impl Origin {
     /// None if the page is to be passed over.
-    pub fn unseen_since(self, last: Self, kept_up_until: Ms) -> Option<Unseen> {
+    pub fn unseen_since(self, last: Self, takeover_at: Ms) -> Option<Unseen> {
         let (gap_ms, own_gap_ms) =
             (self.at - last.at, Ms::from(self.written_at.wrapping_sub(last.written_at).cast_signed()));
         match self.sender == last.sender && (gap_ms - own_gap_ms).abs() < RESTART_MS {
             true => (own_gap_ms >= 0).then_some(Unseen::SentWithin(own_gap_ms)),
-            false => {
-                (self.at >= kept_up_until + TAKEOVER_MS).then_some(Unseen::After(last.at + TWINS_DIFFER_MS))
-            }
+            false => (self.at >= takeover_at).then_some(Unseen::After(last.at + TWINS_DIFFER_MS)),
         }
     }
 

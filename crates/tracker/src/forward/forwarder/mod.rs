@@ -22,7 +22,7 @@ use super::thinning::Held;
 use crate::chance::{Dice, Digest, Digester};
 use crate::classes::ClassSet;
 use crate::prefix::Prefix;
-use crate::routers::RouterIndex;
+use crate::routers::{RouterIndex, Routers};
 use crate::shard::Context;
 use crate::shard::tap::{RETEST_MS, Tapped};
 use crate::shards::Shards;
@@ -43,9 +43,14 @@ const ROUND_SHARE: usize = 4;
 /// rate is steady are sent only this often.
 const MANY_ROUTERS: usize = 128;
 const STEADY_MS: Ms = 400;
-/// Where more than that many routers may lie, all samples are sent so. A name then takes hundreds of routers' excerpts,
-/// and whole links raise the alarm before it. Each round looks at every router, so rounds are rarer too.
+/// Each round looks at every router, so an unhurried sender has fewer.
 const UNHURRIED_ROUND_MS: Ms = 24;
+
+/// Where hundreds of routers may lie, a name takes hundreds of excerpts, and whole links raise the alarm before it. So all
+/// samples of a wide key are sent as steady ones.
+pub(super) fn is_unhurried(routers: &Routers) -> bool {
+    routers.len() > MANY_ROUTERS && routers.liars() > MANY_ROUTERS
+}
 
 pub struct Forwarder {
     rises: FxHashMap<Digest, Rise>,
@@ -125,7 +130,7 @@ impl Forwarder {
         self.lines.resize_with(tracker.routers_mut(now).len(), Line::default);
         let (context, shards) = tracker.shards();
         let now = context.now;
-        let is_unhurried = context.routers.len() > MANY_ROUTERS && context.routers.liars() > MANY_ROUTERS;
+        let is_unhurried = is_unhurried(context.routers);
         let polled_at = std::mem::replace(&mut self.polled_at, now);
         if (0..now - TAIL_MS).contains(&polled_at) {
             self.backlog = Some(Backlog::of(polled_at..now));

@@ -1,6 +1,6 @@
 //! Words a round's excerpts, and the routers' progress.
 
-use super::{Forwarder, ROUND_SHARE};
+use super::{Forwarder, ROUND_SHARE, STEADY_MS, is_unhurried};
 use crate::forward::excerpt::{self, baseline_of};
 use crate::forward::line::Turn;
 use crate::forward::page::{Excerpt, Item, Progress};
@@ -130,6 +130,10 @@ impl Forwarder {
         let repeat_ms = match is_recent {
             true if self.news_at > self.progress_at || self.is_lossy => {
                 affordable(UNANSWERED_REPEAT_MS, routers.len()).min(REPEAT_MS)
+            }
+            // Calm waits until a progress has shown that the latest news has been sent.
+            true if is_unhurried(routers) && self.progress_at > self.news_at + STEADY_MS + 2 * REPEAT_MS => {
+                3 * REPEAT_MS
             }
             true => REPEAT_MS,
             false => QUIET_REPEAT_MS,
