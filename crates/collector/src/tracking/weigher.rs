@@ -225,6 +225,9 @@ impl Weigher {
 
     /// The judges weigh what is forwarded, so only they know how ripe it is.
     pub fn haste(&self) -> Haste {
+        if !self.decides && self.tracker.as_ref().is_some_and(|it| self.forwarder.can_wait(it)) {
+            return Haste::Calm;
+        }
         let own = self.tracker.as_ref().map_or(Haste::Calm, Tracker::haste);
         if self.forwarder.risen_at().is_some() { own.max(Haste::Keen) } else { own }
     }

@@ -26,6 +26,8 @@ use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, millis, mono};
 use crate::tracker::Tracker;
 
 const UPKEEP_MS: Ms = 100;
+/// With [unhurried](is_unhurried) senders, a poll may add up thousands of baselines. So there is only one in this time.
+const UNHURRIED_POLL_MS: Ms = 45;
 /// How often baselines that have drifted are added up anew. Senders learn every 3 s at most.
 const DRIFT_MS: Ms = 1000;
 /// Each sender says something every second, so a judge that has heard none for this long is deaf.
@@ -55,6 +57,7 @@ pub struct Assembler {
     /// Runs whose floods ended while the judge heard nothing. They are closed once the tapes have told when.
     unheard_ends: Vec<Run>,
     next_upkeep_at: Ms,
+    rests_until: Ms,
     last_page_at: Ms,
     is_deaf: bool,
 }
@@ -77,6 +80,7 @@ impl Assembler {
             deck: Deck::default(),
             unheard_ends: Vec::new(),
             next_upkeep_at: LONG_AGO,
+            rests_until: LONG_AGO,
             last_page_at: LONG_AGO,
             is_deaf: false,
         }
@@ -313,6 +317,10 @@ impl Assembler {
 
     /// In place of [`Tracker::poll`].
     pub fn poll(&mut self, now: Mono, ids: &mut RunIds, mut emit: impl FnMut(Report)) {
+        if millis(now) < self.rests_until && !self.tracker.has_backlog() {
+            return;
+        }
+        self.rests_until = if self.leads.is_empty() { LONG_AGO } else { millis(now) + UNHURRIED_POLL_MS };
         let mut unheard_ends = std::mem::take(&mut self.unheard_ends);
         self.weigh(now, ids, &mut |report| match report {
             Report::Run(run) if run.calm().is_some_and(|calm| run.last_seen_at < calm.from) => {

@@ -5,10 +5,13 @@
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use floodwatch_collector::tracking::Collector;
 use floodwatch_model::time::Now;
 
+/// As often as the daemon's readers usually wake it while a key has risen.
+const GATHER: Duration = Duration::from_millis(4);
 const NO_PANIC: &str = "a collector does not panic";
 
 pub(super) struct Weigher {
@@ -27,6 +30,7 @@ impl Weigher {
             let now = || *own_clock.lock().expect(NO_PANIC);
             for () in woken {
                 while collector.weigh(now, 0, |_, page| _ = sent.send(page.to_vec())) {}
+                thread::sleep(GATHER);
             }
         });
         Self { clock, wakes, pages, thread }

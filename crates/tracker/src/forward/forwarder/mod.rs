@@ -116,6 +116,11 @@ impl Forwarder {
         (self.polled_at < self.live_until).then(|| mono(self.news_at))
     }
 
+    /// Whether its tracker needs a turn no more often than in a calm.
+    pub fn can_wait(&self, tracker: &Tracker) -> bool {
+        is_unhurried(tracker.routers()) && self.next_round_at > self.polled_at + ROUND_MS
+    }
+
     /// A judge adopts the floods of a guard that reaches beyond this cell, and must then hear of its calm.
     pub fn on_handover(&mut self, tracker: &mut Tracker, handover: &Handover) {
         let (context, _) = tracker.shards();
