@@ -165,6 +165,20 @@ fn twins_count_once_and_either_is_enough() {
 }
 
 #[test]
+fn in_a_large_cell_either_twin_may_die_before_or_during_a_flood() {
+    let scene = Scene::new(42.0).servers(1).routers(520).tolerating(130).sampling(0..520, 16_384);
+    let scene = scene.layout(Layout::Scattered).with(flood(Vector::Syn, HOST, 1e8).during(WARM..36.0));
+    for from_s in [WARM - 0.1, 32.0] {
+        for dead in [[0, 2, 4, 6], [1, 3, 5, 7]] {
+            let kill = |scene: Scene, it| scene.fault(from_s..42.0, Fault::Kill(Collectors(it..it + 1)));
+            let outcome = dead.into_iter().fold(scene.clone(), kill).checked_every(2000).run();
+            outcome.assert_one(HOST, WARM..31.8, 38.0..40.0);
+            assert_peak(&outcome, 1e8, 0.3);
+        }
+    }
+}
+
+#[test]
 fn twins_that_are_both_cold_for_a_new_prefix_still_name_a_flood_on_it() {
     let scene = Scene::new(45.0).servers(1).layout(Layout::Scattered).listing([listing("10.0.0.0/16")]);
     let scene = scene.change(28.0, Change::Relist(vec![listing("10.0.0.0/15")])).with(narrow_flood());
