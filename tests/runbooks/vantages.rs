@@ -33,7 +33,7 @@ pub struct Vantages(Arc<Mutex<Orders>>);
 /// The kinds and bodies of the pages by which a vantage shows that no victim has been flooded since `from`.
 fn calm_victims(core: &Collector, key: &SenderKey, from: Mono, now: Now) -> Vec<(Kind, Vec<u8>)> {
     let samples = &traffic(now.mono.since(from), false, &mut rand::random());
-    core.on_counted(0, 0, &Delivery { from, to: now.mono, samples, is_slow: false }, None);
+    core.on_counted(0, &[(0, Delivery { from, to: now.mono, samples, is_slow: false }, None)]);
     let mut bodies = Vec::new();
     core.poll(now, |_, page| {
         let page = Some(Envelope::parse(page).unwrap()).filter(|page| page.header.kind == Kind::Samples);

@@ -72,7 +72,7 @@ impl Fleet {
                 for (place, (vantage, socket, key)) in vantages.iter_mut().enumerate() {
                     let is_flooded = shared.is_flooded || shared.is_first_flooded && place == 0;
                     let samples = &traffic(to.since(from), is_flooded, &mut random);
-                    vantage.on_counted(0, 0, &Delivery { from, to, samples, is_slow: false }, None);
+                    vantage.on_counted(0, &[(0, Delivery { from, to, samples, is_slow: false }, None)]);
                     while let Ok((len, judge)) = socket.recv_from(&mut buffer) {
                         let answer = Envelope::parse(&buffer[..len]).unwrap();
                         if answer.header.kind == Kind::Note {

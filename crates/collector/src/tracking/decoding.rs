@@ -14,7 +14,6 @@ use floodwatch_tracker::Intake;
 
 use super::expected::Expectations;
 use super::exporter::{Arrival, SharedExporter};
-use super::meter::Meter;
 use super::queue::{Event, Queue};
 use crate::links::LinkNews;
 
@@ -109,7 +108,6 @@ impl Decoding {
     }
 
     pub fn on_counted(&mut self, router: usize, delivery: &Delivery, counts: Option<&Counts>) {
-        self.exporters[router].lock().meter.get_or_insert(Meter::new(delivery.from)).on_delivery(delivery);
         self.harvest.add(router, delivery.to, delivery, counts);
     }
 }

@@ -4,11 +4,9 @@ use std::time::Duration;
 
 use floodwatch_flow::{Router, prefetch};
 use floodwatch_model::link::Abstention;
-use floodwatch_model::sample::Coverage;
 use floodwatch_model::time::Mono;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::meter::Meter;
 use crate::bucket::Bucket;
 
 /// A datagram that waited this long shows that reading is behind. Only then is a router held to its share.
@@ -63,15 +61,13 @@ pub(super) struct Exporter {
     cut_at: Option<Mono>,
     pub over_share: u64,
     pub decoder: Router,
-    /// It stands in for the decoder if the sender counts the packets itself.
-    pub meter: Option<Meter>,
 }
 
 impl Exporter {
     /// `share_per_s` is how many samples are its own while reading is behind.
     pub fn new(decoder: Router, share_per_s: u32) -> Self {
         let share = Bucket::new(share_per_s.into(), LEAST_BURST.max(share_per_s / 2));
-        Self { has_cache: false, share, cut_at: None, over_share: 0, decoder, meter: None }
+        Self { has_cache: false, share, cut_at: None, over_share: 0, decoder }
     }
 
     /// Takes all but the share from the same router, of the revision before.
@@ -107,16 +103,9 @@ impl Exporter {
         }
     }
 
-    pub fn poll_coverage(&mut self, now: Mono) -> Option<Coverage> {
-        match &mut self.meter {
-            Some(meter) => meter.poll_coverage(now),
-            None => self.decoder.poll_coverage(now),
-        }
-    }
-
     /// The time up to which its deliveries would have shown a flood, or why their calm proves nothing.
     pub fn known_until(&self, now: Mono) -> Result<Mono, Abstention> {
-        match self.meter.as_ref().map_or_else(|| self.decoder.known_until(now), |it| it.known_until(now)) {
+        match self.decoder.known_until(now) {
             // A slow router leaves the quorum for clear only since its floods will show in the end.
             Err(Abstention::Slow) if self.cut_at.is_some_and(|at| now.since(at) < LONGEST_TIMEOUT) => {
                 Err(Abstention::NoSamples)

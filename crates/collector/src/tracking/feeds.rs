@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_flow::{Habits, Router, TunnelEnds};
-use floodwatch_model::link::LinkReport;
+use floodwatch_model::link::{Abstention, LinkReport};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::BatchId;
 use floodwatch_model::time::{Mono, Now, TICK};
@@ -13,6 +13,7 @@ use floodwatch_tracker::Haste;
 
 use super::decoding::Harvest;
 use super::exporter::{Exporter, SharedExporter};
+use super::meter::Meter;
 use super::queue::{Event, Queue};
 use super::stall::Stall;
 use super::weigher::{Notice, Weigher};
@@ -27,6 +28,8 @@ const CALM_SAMPLES: usize = 4096;
 
 pub(super) struct Feeds {
     pub exporters: Arc<[SharedExporter]>,
+    /// By router. One stands in for the decoder if the sender counts the packets itself.
+    pub meters: Vec<Option<Meter>>,
     pub links: Links,
     tunnel_ends: Arc<TunnelEnds>,
     /// When the oldest datagram arrived, of each batch that is being decoded.
@@ -58,6 +61,7 @@ impl Feeds {
         };
         Self {
             exporters: cell.exports.iter().map(exporter).collect(),
+            meters: cell.exports.iter().map(|_| None).collect(),
             links: Links::new(cell.routers.clone(), cell.roster, plan.budget, MAX_HEAD_BYTES, seed),
             tunnel_ends: plan.tunnel_ends.clone(),
             in_hand: Vec::new(),
@@ -83,6 +87,7 @@ impl Feeds {
     /// Takes a router's decoder and link from a cell of the revision before.
     pub fn take_router(&mut self, place: usize, home: &mut Self, from: usize) {
         self.links.take_router(place, &mut home.links, from);
+        self.meters[place] = home.meters[from].take();
         let own = &mut *self.exporters[place].lock();
         let export = own.decoder.export();
         own.succeed(&mut home.exporters[from].lock());
@@ -157,8 +162,12 @@ impl Feeds {
         // A stall may hold several stretches of one router.
         let stretches = 1 + now.since(self.next_tick).div_duration_f32(TICK) as usize;
         self.next_tick = now + TICK;
-        for (router, mut exporter) in self.exporters.iter().map(SharedExporter::lock).enumerate() {
-            let complete = std::iter::from_fn(|| exporter.poll_coverage(now)).take(stretches);
+        for (router, (meter, exporter)) in self.meters.iter_mut().zip(&*self.exporters).enumerate() {
+            let next = || match meter {
+                Some(meter) => meter.poll_coverage(now),
+                None => exporter.lock().decoder.poll_coverage(now),
+            };
+            let complete = std::iter::from_fn(next).take(stretches);
             complete.for_each(|it| self.queue.push(router, Event::Coverage(it)));
         }
         self.notices.push(Notice::Tick(now));
@@ -168,7 +177,7 @@ impl Feeds {
     pub fn report(&mut self, now: Now, channel: &mut Channel, send: impl FnMut(&[u8])) {
         let passed_on_until = self.passed_on_until(now.mono);
         let report = |router: usize, vantage: &Vantage| {
-            let decoded_until = self.exporters[router].lock().known_until(now.mono);
+            let decoded_until = known_until(now.mono, &self.meters[router], &self.exporters[router]);
             vantage.report(now.mono, decoded_until.map(|until| until.min(passed_on_until)), now.mono)
         };
         let head = &mut [0; MAX_HEAD_BYTES];
@@ -198,6 +207,11 @@ impl Feeds {
 
     /// What a router's vantage says, and how old that is.
     pub fn link_report(&self, now: Mono, router: usize) -> (Duration, LinkReport) {
-        self.links.vantages[router].report(now, self.exporters[router].lock().known_until(now), now)
+        let known = known_until(now, &self.meters[router], &self.exporters[router]);
+        self.links.vantages[router].report(now, known, now)
     }
+}
+
+fn known_until(now: Mono, meter: &Option<Meter>, exporter: &SharedExporter) -> Result<Mono, Abstention> {
+    meter.as_ref().map_or_else(|| exporter.lock().known_until(now), |meter| meter.known_until(now))
 }

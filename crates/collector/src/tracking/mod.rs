@@ -50,6 +50,7 @@ use rand::{RngCore, SeedableRng};
 pub use self::baselines::{Baselines, Normals, Saved, are_enough_answers};
 use self::cell::TrackedCell;
 pub use self::exporter::Arrival;
+use self::meter::Meter;
 pub use self::plan::{CellPlan, Plan, Threads};
 use self::region::Region;
 pub use self::survey::RouterFigures;
@@ -119,20 +120,21 @@ impl Collector {
         feeds.lock().end_batch(oldest, &mut decoding.harvest);
     }
 
-    /// For a sender that counts packets itself. It gives `counts` if the samples describe only some of them.
-    pub fn on_counted(&self, cell: usize, router: usize, delivery: &Delivery, counts: Option<&Counts>) {
+    /// For a sender that counts packets itself. Each delivery comes with its router, and with counts if its samples
+    /// describe only some of the packets.
+    pub fn on_counted(&self, cell: usize, batch: &[(usize, Delivery, Option<&Counts>)]) {
         let mut decoding = self.cells[cell].free_decoding();
-        decoding.on_counted(router, delivery, counts);
-        self.cells[cell].feeds.lock().take(&mut decoding.harvest);
+        batch.iter().for_each(|(router, delivery, counts)| decoding.on_counted(*router, delivery, *counts));
+        let mut feeds = self.cells[cell].feeds.lock();
+        for (router, delivery, _) in batch {
+            feeds.meters[*router].get_or_insert(Meter::new(delivery.from)).on_delivery(delivery);
+        }
+        feeds.take(&mut decoding.harvest);
     }
 
     /// Such a sender can count nothing at present.
     pub fn on_blind(&self, cell: usize, router: usize) {
-        self.cells[cell].feeds.lock().exporters[router]
-            .lock()
-            .meter
-            .iter_mut()
-            .for_each(|meter| meter.on_blind());
+        self.cells[cell].feeds.lock().meters[router].iter_mut().for_each(|meter| meter.on_blind());
     }
 
     /// Replaces all that it knows of the traffic that operators expect.

@@ -209,9 +209,7 @@ impl Bench {
                     (0..count).map(|it| self.sample(if it < 2 { 0 } else { victims })).collect();
                 self.collector.on_counted(
                     0,
-                    router,
-                    &Delivery { from, to, samples: &samples, is_slow: false },
-                    None,
+                    &[(router, Delivery { from, to, samples: &samples, is_slow: false }, None)],
                 );
             }
             self.step();

@@ -78,7 +78,7 @@ fn stray_packets_on_a_dead_mirror_vouch_for_nothing() {
         for step in 0..6000 {
             let (from, samples) = (bench.now.mono, vec![sample; if step % 200 == 0 { packets } else { 0 }]);
             let delivery = Delivery { from, to: from + STEP, samples: &samples, is_slow: false };
-            bench.collector.on_counted(0, 0, &delivery, None);
+            bench.collector.on_counted(0, &[(0, delivery, None)]);
             bench.step();
         }
         let report = bench.collector.link_report(bench.now.mono, 0, 0);

@@ -1,5 +1,6 @@
 //! The real collector's cores, as one lone vantage or as a pair of collectors that hear the same routers.
 
+mod batch;
 mod runs;
 mod twin;
 mod weigher;
@@ -21,7 +22,7 @@ pub(crate) trait Senders: Send {
     fn poll(&mut self, now: Now, send: &mut dyn FnMut(Sender, &[u8]));
     /// From now on they weigh on a thread of their own, and must be polled in every millisecond.
     fn weigh_apart(&mut self);
-    fn link_report(&self, now: Mono, router: usize) -> LinkReport;
+    fn link_report(&mut self, now: Mono, router: usize) -> LinkReport;
     /// Like the daemon, they come back knowing nothing but what they saved.
     fn restart(&mut self, now: Now, plan: &Plan);
     /// The plan may lack the last routers of the one before.

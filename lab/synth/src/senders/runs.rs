@@ -14,11 +14,13 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::Senders;
+use super::batch::Batch;
 use super::twin::Twin;
 use super::weigher::Weigher;
 
 pub(super) struct Pair {
     first: Arc<Collector>,
+    batch: Batch,
     weighs_apart: bool,
     /// It starts with the first poll that needs it.
     weigher: Option<Weigher>,
@@ -32,13 +34,21 @@ impl Pair {
         let mut seeds = SmallRng::seed_from_u64(seed);
         let twin = twin.map(|twin| Twin::new([plan.key.clone(), twin]));
         let first = Collector::new(plan, now, seeds.random()).into();
-        Self { first, weighs_apart: false, weigher: None, sender: plan.key.sender, twin, seeds }
+        Self {
+            first,
+            batch: Batch::default(),
+            weighs_apart: false,
+            weigher: None,
+            sender: plan.key.sender,
+            twin,
+            seeds,
+        }
     }
 }
 
 impl Senders for Pair {
     fn on_counts(&mut self, router: usize, delivery: &Delivery, counts: &Counts) {
-        self.first.on_counted(0, router, delivery, Some(counts));
+        self.batch.push(router, delivery, counts);
     }
 
     fn on_answer(&mut self, now: Now, _: Sender, datagram: &[u8]) {
@@ -53,6 +63,7 @@ impl Senders for Pair {
     }
 
     fn poll(&mut self, now: Now, send: &mut dyn FnMut(Sender, &[u8])) {
+        self.batch.empty_into(&self.first);
         let mut send = |_: &[usize], page: &[u8]| {
             send(self.sender, page);
             self.twin.iter().for_each(|twin| send(twin.sender(), twin.copy(page, &mut [0; MAX_LEN])));
@@ -71,7 +82,8 @@ impl Senders for Pair {
         self.weighs_apart = true;
     }
 
-    fn link_report(&self, now: Mono, router: usize) -> LinkReport {
+    fn link_report(&mut self, now: Mono, router: usize) -> LinkReport {
+        self.batch.empty_into(&self.first);
         self.first.link_report(now, 0, router)
     }
 
