@@ -38,6 +38,8 @@ pub struct Turn {
 pub struct Line {
     places: FxHashMap<Digest, Place>,
     lanes: [BTreeSet<(Ms, Digest)>; 4],
+    /// Each round asks every line for these, and most lines have nothing ready.
+    first_ranks: [Option<Ms>; 4],
     /// When those of the last lane are sent.
     steady_due: Ms,
     turn: usize,
@@ -110,7 +112,7 @@ impl Line {
 
     /// How many are ready to be sent, counting no further than `most` in each lane.
     pub fn ready(&self, now: Ms, gathered_until: Ms, most: usize) -> usize {
-        let count = |lane| self.ready_in(lane, now, gathered_until).take(most).count();
+        let count = |lane| self.ready_in(lane, now, gathered_until).map_or(0, |keys| keys.take(most).count());
         count(Lane::News).max(count(Lane::Unsent)).max(count(Lane::Repeats)).max(count(Lane::Steady))
     }
 
@@ -118,7 +120,7 @@ impl Line {
     pub fn next_turn(&mut self, now: Ms, gathered_until: Ms) -> Option<Turn> {
         let mut turns = (1..=TURNS.len()).map(|step| (self.turn + step) % TURNS.len());
         let (turn, key) =
-            turns.find_map(|turn| Some((turn, self.ready_in(TURNS[turn], now, gathered_until).next()?)))?;
+            turns.find_map(|turn| Some((turn, self.ready_in(TURNS[turn], now, gathered_until)?.next()?)))?;
         self.turn = turn;
         Some(self.turn_of(key, TURNS[turn]))
     }
@@ -155,30 +157,37 @@ impl Line {
         let place = self.places.remove(&key).unwrap_or_default();
         self.announced -= usize::from(place.is_announced);
         self.lacked -= usize::from(place.is_lacked);
-        for (lane, rank) in self.lanes.iter_mut().zip(place.ranks) {
-            rank.into_iter().for_each(|rank| _ = lane.remove(&(rank, key)));
+        for (lane, rank) in place.ranks.into_iter().enumerate() {
+            self.move_in(lane, key, rank, None);
         }
     }
 
     fn first_rank(&self, lane: Lane) -> Option<Ms> {
-        self.lanes[lane as usize].first().map(|&(rank, _)| rank)
+        self.first_ranks[lane as usize]
     }
 
-    fn ready_in(&self, lane: Lane, now: Ms, gathered_until: Ms) -> impl Iterator<Item = Digest> {
+    fn ready_in(&self, lane: Lane, now: Ms, gathered_until: Ms) -> Option<impl Iterator<Item = Digest>> {
         let latest = match lane {
             Lane::Unsent => gathered_until,
             Lane::Steady if now < self.steady_due => Ms::MIN,
             _ => now,
         };
-        self.lanes[lane as usize].iter().take_while(move |(rank, _)| *rank <= latest).map(|&(_, key)| key)
+        self.first_rank(lane).filter(|&rank| rank <= latest)?;
+        Some(self.lanes[lane as usize].iter().take_while(move |(rank, _)| *rank <= latest).map(|it| it.1))
     }
 
     fn rank(&mut self, key: Digest, lane: Lane, change: impl FnOnce(Option<Ms>) -> Option<Ms>) {
         let rank = &mut self.places.entry(key).or_default().ranks[lane as usize];
-        let before = std::mem::replace(rank, change(*rank));
-        if before != *rank {
-            before.into_iter().for_each(|before| _ = self.lanes[lane as usize].remove(&(before, key)));
-            self.lanes[lane as usize].extend(rank.map(|rank| (rank, key)));
+        let after = change(*rank);
+        let before = std::mem::replace(rank, after);
+        self.move_in(lane as usize, key, before, after);
+    }
+
+    fn move_in(&mut self, lane: usize, key: Digest, before: Option<Ms>, after: Option<Ms>) {
+        if before != after {
+            before.into_iter().for_each(|rank| _ = self.lanes[lane].remove(&(rank, key)));
+            self.lanes[lane].extend(after.map(|rank| (rank, key)));
+            self.first_ranks[lane] = self.lanes[lane].first().map(|&(rank, _)| rank);
         }
     }
 }

@@ -46,7 +46,8 @@ impl<F: FnMut(Outgoing)> Pager<F> {
             self.finish();
         }
         if self.body.is_empty() {
-            self.body = SamplesPage::head(self.now, self.number);
+            self.body.reserve(MAX_BODY);
+            self.body.extend(SamplesPage::head(self.now, self.number));
             self.number = self.number.wrapping_add(1);
         }
         self.body.extend_from_slice(bytes);
@@ -63,7 +64,8 @@ impl<F: FnMut(Outgoing)> Pager<F> {
         if !self.body.is_empty() {
             let [is_urgent, asks_for_answer] =
                 [&mut self.is_urgent, &mut self.asks_for_answer].map(std::mem::take);
-            (self.send)(Outgoing { body: &std::mem::take(&mut self.body), is_urgent, asks_for_answer });
+            (self.send)(Outgoing { body: &self.body, is_urgent, asks_for_answer });
+            self.body.clear();
             self.sent += 1;
             self.asked += usize::from(asks_for_answer);
         }
