@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::ops::Range;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
@@ -125,7 +125,7 @@ pub fn run(shared: &Shared, stage: Stage, share: Range<usize>, linger: Duration)
 
 /// A datagram that has yet to arrive.
 enum Travelling {
-    Page { server: usize, port: usize, bytes: Vec<u8> },
+    Page { server: usize, port: usize, bytes: Arc<[u8]> },
     Note { server: usize, bytes: Vec<u8> },
 }
 
@@ -138,6 +138,8 @@ struct Network {
     servers: Vec<SocketAddr>,
     wires: Vec<Wire>,
     travelling: BTreeMap<UnixMs, Vec<Travelling>>,
+    /// A page is posted to each judge in turn, and those share one copy.
+    last_page: Arc<[u8]>,
     /// Whether the next arrival is sooner than the sending thread knows.
     has_new_first: bool,
     /// Those that have arrived, and are yet to be heeded.
@@ -158,6 +160,7 @@ impl Player {
             wires: (0..PORTS.min(share.len())).map(|_| Wire::towards(&servers)).collect::<Result<_>>()?,
             servers,
             travelling: BTreeMap::new(),
+            last_page: Arc::default(),
             has_new_first: false,
             notes: Vec::new(),
             delay: stage.added_delay(),
@@ -228,8 +231,14 @@ impl Network {
     /// Each page waits until its true time, however early it is made.
     fn post(&mut self, Datagram { from, server, bytes, sent, delay }: Datagram) {
         let (Sender::Vantage(VantageId(number)) | Sender::Collector(CollectorId(number))) = from;
-        let page =
-            Travelling::Page { server, port: number as usize % self.wires.len(), bytes: bytes.to_vec() };
+        if *self.last_page != *bytes {
+            self.last_page = bytes.into();
+        }
+        let page = Travelling::Page {
+            server,
+            port: number as usize % self.wires.len(),
+            bytes: self.last_page.clone(),
+        };
         self.add(sent + delay + self.delay, page);
     }
 
