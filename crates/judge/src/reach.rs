@@ -7,7 +7,7 @@ use std::sync::Arc;
 use floodwatch_model::groups::{Guard, PrefixList};
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::time::{Mono, UnixMs};
+use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_rule::trim::honest_most;
 use rustc_hash::FxHashMap;
 
@@ -16,6 +16,9 @@ use crate::weighing::Advance;
 
 /// Every link report looks its router up, and a page lists routers in order. So this many lie together in memory.
 const NEIGHBOURS: u32 = 32;
+
+/// Their monotonic times, in nanoseconds.
+type Neighbours = [u64; NEIGHBOURS as usize];
 
 #[derive(Default)]
 pub(crate) struct Reach {
@@ -30,7 +33,36 @@ pub(crate) struct Reach {
 #[derive(Default)]
 struct Progress {
     weighed_until: Mono,
-    forwarded_until: FxHashMap<u32, [Mono; NEIGHBOURS as usize]>,
+    forwarded_until: FxHashMap<u32, Neighbours>,
+}
+
+/// Up to when the rises of a cell's routers have arrived. It is quickest when asked in their order.
+pub(crate) struct Arrivals<'a> {
+    wall: UnixMs,
+    mono_ns: u64,
+    progress: Option<&'a Progress>,
+    /// Those that were last looked up, and their key.
+    near: (u32, Option<&'a Neighbours>),
+}
+
+impl<'a> Arrivals<'a> {
+    pub fn new(reach: Option<&'a Reach>, now: Now, cell: CellId) -> Self {
+        let progress = reach.and_then(|reach| reach.of(cell).next());
+        Self { wall: now.wall, mono_ns: now.mono.0.as_nanos() as u64, progress, near: (u32::MAX, None) }
+    }
+
+    /// How far a router's calm counts while its sender has a key that rose at `risen_at`. Once that rise has arrived,
+    /// one more lease may pass before the next of its pages must.
+    #[inline]
+    pub fn calm_until(&mut self, VantageId(number): VantageId, risen_at: UnixMs) -> UnixMs {
+        let key = number / NEIGHBOURS;
+        if self.near.0 != key {
+            self.near = (key, self.progress.and_then(|it| it.forwarded_until.get(&key)));
+        }
+        let until_ns = self.near.1.map_or(0, |it| it[(number % NEIGHBOURS) as usize]);
+        let until = UnixMs(self.wall.0.saturating_sub(self.mono_ns.saturating_sub(until_ns) / 1_000_000));
+        if until >= risen_at { until + LEASE } else { until }
+    }
 }
 
 impl Reach {
@@ -42,7 +74,7 @@ impl Reach {
             progress.weighed_until = weighed_until;
             for (VantageId(number), until) in forwarded_until {
                 progress.forwarded_until.entry(number / NEIGHBOURS).or_default()
-                    [(number % NEIGHBOURS) as usize] = until;
+                    [(number % NEIGHBOURS) as usize] = until.0.as_nanos() as u64;
             }
         }
     }
@@ -56,13 +88,6 @@ impl Reach {
         self.of(cell).map(|it| it.weighed_until).fold(now, Mono::min)
     }
 
-    /// Up to when the rises of one of the cell's routers have arrived.
-    pub fn forwarded_until(&self, cell: CellId, vantage: VantageId) -> Mono {
-        let neighbours =
-            self.of(cell).next().and_then(|it| it.forwarded_until.get(&(vantage.0 / NEIGHBOURS)));
-        neighbours.map(|it| it[(vantage.0 % NEIGHBOURS) as usize]).unwrap_or_default()
-    }
-
     fn of(&self, cell: CellId) -> impl Iterator<Item = &Progress> {
         [Some(cell), None].into_iter().filter_map(|key| self.all.get(&key))
     }
@@ -71,9 +96,11 @@ impl Reach {
     pub fn could_confirm_since(
         &mut self,
         assignment: &Assignment,
-        routers: &BTreeMap<VantageId, UnixMs>,
+        routers: &FxHashMap<VantageId, UnixMs>,
     ) -> Option<UnixMs> {
-        routers.first_key_value()?;
+        if routers.is_empty() {
+            return None;
+        }
         let (listed, guards) = self.guards.get_or_insert_default();
         let former = std::mem::replace(listed, assignment.prefixes.clone());
         let differences = former.diff(listed);

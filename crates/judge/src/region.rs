@@ -23,6 +23,7 @@ use floodwatch_model::wire::{self, DropReason, Kind};
 use self::forwarded::Tracking;
 pub use self::tracked::Vouched;
 use crate::assignment::{Source, Span};
+use crate::reach::Arrivals;
 use crate::replays::Window;
 use crate::unconfirmed::Sightings;
 use crate::{Assignment, Entrances, Verified, links};
@@ -141,20 +142,26 @@ impl RegionJudge {
     }
 
     /// A sender's roster can be a revision ahead of ours or behind, so vantages that are not its own are skipped.
-    /// No calm counts beyond the vantage's `calm_until`.
+    /// No calm counts beyond `looked_until`, or beyond a rise at `risen_at` that has yet to arrive.
     fn on_links(
         &mut self,
         now: Now,
         place: usize,
         stamp: UnixMs,
-        calm_until: impl Fn(&Tracking, VantageId) -> UnixMs,
+        looked_until: UnixMs,
+        risen_at: Option<UnixMs>,
         body: &[u8],
     ) -> Result<(), DropReason> {
         let source = &self.assignment.sources[place];
         let (links, mut span) = (&mut self.links[source.cell], Span::default());
+        let quiet_until = self.sources[place].vouched.quiet_until;
+        let mut arrivals = Arrivals::new(self.tracking.reach(), now, self.assignment.cell_ids[source.cell]);
+        let mut calm_until = |vantage| {
+            let forwarded_until = risen_at.map(|at| arrivals.calm_until(vantage, at));
+            looked_until.min(quiet_until.max(forwarded_until.unwrap_or_default()))
+        };
         if self.acquainted > Some(now.mono) {
-            let is_unvouched =
-                |&&vantage: &&VantageId| calm_until(&self.tracking, vantage) + TICK * 2 < stamp;
+            let is_unvouched = |&&vantage: &&VantageId| calm_until(vantage) + TICK * 2 < stamp;
             self.sources[place].unvouched = source.vantages.iter().filter(is_unvouched).count();
         }
         let level = wire::links::read(body, |vantage, age_ms, report| {
@@ -164,8 +171,7 @@ impl RegionJudge {
             });
             if let Some(seat) = seat {
                 let end = UnixMs(stamp.0.saturating_sub(age_ms));
-                let calm_until = calm_until(&self.tracking, vantage);
-                links.on_vouched_report(now, span.copy.into(), seat, end, report, calm_until);
+                links.on_vouched_report(now, span.copy.into(), seat, end, report, calm_until(vantage));
             }
         })?;
         if let Some((vantage, level)) = level.filter(|it| source.span_near(it.0).seat(it.0).is_some()) {

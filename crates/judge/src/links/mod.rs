@@ -135,7 +135,11 @@ impl Judge {
     }
 
     fn seat_of(&self, vantage: VantageId) -> Option<usize> {
-        self.vantages.binary_search(&vantage).ok()
+        // Most rosters are numbered without a gap, and a search of a large one waits for memory at each step.
+        let guess = vantage.0.wrapping_sub(self.vantages.first()?.0) as usize;
+        (self.vantages.get(guess) == Some(&vantage))
+            .then_some(guess)
+            .or_else(|| self.vantages.binary_search(&vantage).ok())
     }
 
     pub fn on_level(&mut self, vantage: VantageId, level: Level) {

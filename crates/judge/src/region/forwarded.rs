@@ -1,20 +1,17 @@
 //! Pages of samples, from the senders that hear only a part of some group.
 
-use std::collections::BTreeMap;
 use std::sync::MutexGuard;
 
-use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
-use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Handover, TrackerNews};
 use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
 use floodwatch_model::wire::DropReason;
 use floodwatch_rule::trim::honest_most;
+use rustc_hash::FxHashMap;
 
-use super::{RegionJudge, SourceState};
-use crate::assignment::Source;
-use crate::reach::Reach;
+use super::{RegionJudge, Vouched};
+use crate::reach::{Arrivals, Reach};
 use crate::trackers::Trackers;
 use crate::weighing::{Samples, SharedTrackers, Turn, Weighed};
 use crate::{Assignment, Verified};
@@ -28,14 +25,6 @@ pub(super) enum Tracking {
 }
 
 impl Tracking {
-    /// How far a router's calm counts while its sender has a key that rose at `risen_at`. Once that rise has arrived,
-    /// one more lease may pass before the next of its pages must.
-    pub fn forwarded_until(&self, now: Now, cell: CellId, vantage: VantageId, risen_at: UnixMs) -> UnixMs {
-        let until = self.reach().map(|reach| reach.forwarded_until(cell, vantage)).unwrap_or_default();
-        let until = now.wall - now.mono.since(until);
-        if until >= risen_at { until + LEASE } else { until }
-    }
-
     pub fn lock(&self) -> Option<MutexGuard<'_, Trackers>> {
         self.trackers().map(SharedTrackers::lock)
     }
@@ -44,7 +33,7 @@ impl Tracking {
         if let Self::Active(trackers, _) = self { Some(trackers) } else { None }
     }
 
-    fn reach(&self) -> Option<&Reach> {
+    pub fn reach(&self) -> Option<&Reach> {
         if let Self::Active(_, reach) = self { Some(reach) } else { None }
     }
 
@@ -112,22 +101,31 @@ impl RegionJudge {
         }
         let sources = self.assignment.sources.iter().zip(&self.sources);
         let heard = sources.filter(|(_, state)| now.wall.since(state.vouched.last_rise.0) < LEASE);
-        let arrived_until = |(source, state): (&Source, &SourceState), vantage| {
-            let cell = self.assignment.cell_ids[source.cell];
-            let until =
-                |at| self.tracking.forwarded_until(now, cell, vantage, at).max(state.vouched.quiet_until);
-            state.vouched.last_rise.1.map_or(now.wall, until)
+        let arrivals =
+            |cell: usize| Arrivals::new(self.tracking.reach(), now, self.assignment.cell_ids[cell]);
+        let arrived_until = |arrivals: &mut Arrivals, vouched: &Vouched, vantage| {
+            vouched
+                .last_rise
+                .1
+                .map_or(now.wall, |at| arrivals.calm_until(vantage, at).max(vouched.quiet_until))
         };
-        let mut lacking = BTreeMap::new();
-        for sender in heard.clone().filter(|(_, state)| state.vouched.last_rise.1.is_some()) {
-            let each = sender.0.vantages.iter().map(|&vantage| (vantage, arrived_until(sender, vantage)));
+        let mut lacking = FxHashMap::default();
+        for (source, state) in heard.clone().filter(|(_, state)| state.vouched.last_rise.1.is_some()) {
+            let mut arrivals = arrivals(source.cell);
+            let each =
+                source.vantages.iter().map(|&it| (it, arrived_until(&mut arrivals, &state.vouched, it)));
             lacking.extend(each.filter(|&(_, until)| until < now.wall));
         }
         // One twin is enough.
-        for sender in heard.filter(|(source, _)| matches!(source.sender, Sender::Collector(_))) {
-            let own =
-                lacking.iter_mut().filter(|(vantage, _)| sender.0.vantages.binary_search(vantage).is_ok());
-            own.for_each(|(&vantage, until)| *until = arrived_until(sender, vantage).max(*until));
+        let lacks_any = !lacking.is_empty();
+        for (source, state) in heard.filter(|(it, _)| lacks_any && matches!(it.sender, Sender::Collector(_)))
+        {
+            let mut arrivals = arrivals(source.cell);
+            for &vantage in source.vantages.iter() {
+                if let Some(until) = lacking.get_mut(&vantage) {
+                    *until = arrived_until(&mut arrivals, &state.vouched, vantage).max(*until);
+                }
+            }
         }
         lacking.retain(|_, until| *until < now.wall);
         let reach = self.tracking.reach_mut()?;

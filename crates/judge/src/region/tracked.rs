@@ -10,7 +10,6 @@ use floodwatch_model::wire::runs::{News, RunsPage};
 use floodwatch_model::wire::{DropReason, Kind};
 
 use super::RegionJudge;
-use super::forwarded::Tracking;
 use crate::Verified;
 
 /// How far one sender's calm counts.
@@ -101,13 +100,8 @@ impl RegionJudge {
         let weighed_until = self.weighed_until(now, place);
         let vouched = &mut self.sources[place].vouched;
         let looked_until = vouched.on_page(stamp, calm, is_held).min(weighed_until);
-        let (risen_at, quiet_until) = (vouched.risen_at(stamp, calm), vouched.quiet_until);
-        let cell = self.assignment.cell_ids[self.assignment.sources[place].cell];
-        let calm_until = |tracking: &Tracking, vantage| {
-            let forwarded_until = risen_at.map(|at| tracking.forwarded_until(now, cell, vantage, at));
-            looked_until.min(quiet_until.max(forwarded_until.unwrap_or_default()))
-        };
-        self.on_links(now, place, stamp, calm_until, links)?;
+        let risen_at = vouched.risen_at(stamp, calm);
+        self.on_links(now, place, stamp, looked_until, risen_at, links)?;
         self.answer(now, page, answer);
         Ok(None)
     }

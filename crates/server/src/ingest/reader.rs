@@ -206,12 +206,13 @@ impl Shared {
         page: &Verified,
         answer_to: Option<Origin>,
     ) -> Result<Option<RunsPage>, DropReason> {
-        let (region, held) = (judge.assignment().region.clone(), self.owners.held.lock().clone());
+        let region = judge.assignment().region.clone();
         if page.has_samples() {
             let job = |samples| Job { region, samples, is_urgent: page.is_urgent(), answer_to };
             let queued = judge.admit_samples(now, page)?.map(|samples| self.weighers.queue(job(samples)));
             return queued.transpose().map(|_| None);
         }
+        let held = self.owners.held.lock().clone();
         let answer = |note: &[u8]| self.answer(answer_to, note);
         let runs = judge.on_page(now, page, |batch| held.holds(&region, batch), answer)?;
         // A collector that has left a region may empty its outbox there, but none may speak for a strange one.
