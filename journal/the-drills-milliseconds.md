@@ -48,6 +48,11 @@ On 32 cores that drill now starts, and then collapses: the generator took 12.5 c
 | Steady samples go every 400 ms. Where over 128 routers may lie, all of a wide key's samples do, which names its victim 0.2 to 0.5 s later | 92 to 121 ms; 98 to 99.6% |
 | Pages are parsed by the thread that frees them, since the readers had waited for the allocator and lost up to a sixth | 89 ms; 99.3%, and no loss |
 
+We suspected the 64 regions, 15 servers and 1,000 readers, which the model lacks. With those and only 3,000 routers, the nodes and recorders took 1.9 cores and the streams 1.0, against
+2.2 and 0.8 in 0.5.0. Both runs were short of cores, so that is weak evidence, but we left those parts alone. Huge pages gained the servers nothing.
+Judging links did cost more, since each report looked up how far its router's samples had come. With one look-up for 32 routers, and no tree of those that lag,
+the model's report readers took 0.43 cores against 0.55. That was one run each, of builds with different profiles, and an earlier run of the old code took 0.46.
+
 The model also showed that a thin /20 was never named among 980 routers. Each /24 had to show at over 245 of them, and had about 230. But liars cannot have added all of the parts:
 if each router divides one vote among the parts that it shows, those that only liars show have f votes at most. With that bound the carpet is named in about 150 ms.
 
