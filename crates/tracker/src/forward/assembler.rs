@@ -399,10 +399,11 @@ impl Assembler {
             for ((_, digest), _) in state.excerpts.extract_if(..(until, 0), |_, _| true) {
                 let key = self.keys.get_mut(&digest).expect("each excerpt is held by its key");
                 key.remove(&index);
+                let can_wait = state.is_unhurried && !key.is_empty();
                 if key.is_empty() {
                     self.keys.remove(&digest);
                 }
-                self.revised.insert(digest);
+                if can_wait { &mut self.drifted } else { &mut self.revised }.insert(digest);
             }
         }
     }
