@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::Duration;
 
@@ -125,8 +125,14 @@ pub fn run(shared: &Shared, stage: Stage, share: Range<usize>, linger: Duration)
 
 /// A datagram that has yet to arrive.
 enum Travelling {
-    Page { server: usize, port: usize, bytes: Arc<[u8]> },
+    Page { server: usize, page: Page },
     Note { server: usize, bytes: Vec<u8> },
+}
+
+struct Page {
+    port: usize,
+    to: SocketAddr,
+    bytes: Arc<[u8]>,
 }
 
 struct Player {
@@ -136,7 +142,7 @@ struct Player {
 
 struct Network {
     servers: Vec<SocketAddr>,
-    wires: Vec<Wire>,
+    wires: Arc<[Wire]>,
     travelling: BTreeMap<UnixMs, Vec<Travelling>>,
     /// A page is posted to each judge in turn, and those share one copy.
     last_page: Arc<[u8]>,
@@ -184,10 +190,12 @@ impl Player {
             return clock::block_until(end);
         }
         let lock = || self.network.lock().expect("a panic ends the process");
+        let wires = lock().wires.clone();
         thread::scope(|scope| {
             let courier = scope.spawn(|| {
                 while clock::now() < end {
-                    let next = lock().deliver(clock::now().into()).map_or(end, |next| end.min(next.into()));
+                    let next =
+                        deliver(lock, &wires, clock::now().into()).map_or(end, |next| end.min(next.into()));
                     thread::park_timeout(next.since(clock::now()));
                 }
             });
@@ -234,41 +242,46 @@ impl Network {
         if *self.last_page != *bytes {
             self.last_page = bytes.into();
         }
-        let page = Travelling::Page {
-            server,
-            port: number as usize % self.wires.len(),
-            bytes: self.last_page.clone(),
-        };
-        self.add(sent + delay + self.delay, page);
+        let port = number as usize % self.wires.len();
+        let page = Page { port, to: self.servers[server], bytes: self.last_page.clone() };
+        self.add(sent + delay + self.delay, Travelling::Page { server, page });
     }
 
-    /// Gives the time of the next arrival.
-    fn deliver(&mut self, now: UnixMs) -> Option<UnixMs> {
-        while let Some(arrived) = self.travelling.first_entry().filter(|entry| *entry.key() <= now) {
-            let (due, arrived) = arrived.remove_entry();
-            let mut has_sent = false;
-            for datagram in arrived {
-                let is_free = |server, faults| self.plan.until(server, faults, now.into()).is_none();
-                match datagram {
-                    Travelling::Page { server, port, bytes } if is_free(server, DEAFENS) => {
-                        let is_sent = self.wires[port].send(&bytes, self.servers[server]);
-                        self.tally.datagrams += u64::from(is_sent);
-                        self.tally.unsent += u64::from(!is_sent);
-                        has_sent = true;
-                    }
-                    Travelling::Note { server, bytes } if is_free(server, &[Action::Isolate]) => {
-                        self.tally.notes += 1;
-                        self.notes.push(bytes);
-                    }
-                    _ => {}
+    /// Takes the first datagrams that are due. It keeps the notes, and gives the pages with their time.
+    fn take_due(&mut self, now: UnixMs) -> Option<(UnixMs, Vec<Page>)> {
+        let (due, arrived) =
+            self.travelling.first_entry().filter(|entry| *entry.key() <= now)?.remove_entry();
+        let is_free = |server, faults| self.plan.until(server, faults, now.into()).is_none();
+        let mut pages = Vec::with_capacity(arrived.len());
+        for datagram in arrived {
+            match datagram {
+                Travelling::Page { server, page } if is_free(server, DEAFENS) => pages.push(page),
+                Travelling::Note { server, bytes } if is_free(server, &[Action::Isolate]) => {
+                    self.tally.notes += 1;
+                    self.notes.push(bytes);
                 }
-            }
-            if has_sent {
-                _ = self.lag_us.record(clock::now().since(due.into()).as_micros() as u64);
+                _ => {}
             }
         }
-        self.travelling.keys().next().copied()
+        Some((due, pages))
     }
+}
+
+/// Gives the time of the next arrival. It sends without the lock, or the fleet would wait for the kernel.
+fn deliver<'a>(lock: impl Fn() -> MutexGuard<'a, Network>, wires: &[Wire], now: UnixMs) -> Option<UnixMs> {
+    let mut network = lock();
+    while let Some((due, pages)) = network.take_due(now) {
+        if pages.is_empty() {
+            continue;
+        }
+        drop(network);
+        let sent = pages.iter().filter(|page| wires[page.port].send(&page.bytes, page.to)).count();
+        network = lock();
+        network.tally.datagrams += sent as u64;
+        network.tally.unsent += (pages.len() - sent) as u64;
+        _ = network.lag_us.record(clock::now().since(due.into()).as_micros() as u64);
+    }
+    network.travelling.keys().next().copied()
 }
 
 #[cfg(test)]
