@@ -286,6 +286,12 @@ impl Routers {
         self.tolerance.liars(self.roster)
     }
 
+    /// Where hundreds of routers may lie, a name takes the samples of hundreds more, and whole links raise the alarm first.
+    pub fn has_many_liars(&self) -> bool {
+        const MANY: usize = 128;
+        self.liars() > MANY
+    }
+
     /// The most exposure that any router has. A liar cannot lower it.
     pub fn exposure_ms(&self) -> Ms {
         self.all.get(self.eldest).map_or(0, |eldest| eldest.exposure_ms)

@@ -152,6 +152,11 @@ impl Key {
         self.claims.first().into_iter().for_each(|claim| prefetch_read_data::<_, 0>(claim));
     }
 
+    /// Hundreds of liars can keep a rise up for good, and it is costly to weigh.
+    pub fn has_stale_rise(&self, now: Ms, routers: &Routers) -> bool {
+        self.rise.is_old(now) && routers.has_many_liars()
+    }
+
     /// Whether its baselines say anything.
     pub fn is_warm(&self, routers: &Routers) -> bool {
         routers.is_warm() && self.baselines.is_warm()

@@ -135,6 +135,11 @@ impl Rise {
         self.turn == Turn::Idle && now > self.latest_at + OVER_MS
     }
 
+    /// Whether an abrupt flood would have been named by now.
+    pub fn is_old(&self, now: Ms) -> bool {
+        !self.is_over(now) && now >= self.since + 2 * WINDOWS_MS[1]
+    }
+
     pub fn fills_all_windows(&self, now: Ms) -> bool {
         now >= self.since + LONGEST_WINDOW_MS
     }

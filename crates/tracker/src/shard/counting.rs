@@ -197,7 +197,7 @@ impl Shard {
         let entry = Entry { weight, ..entry };
         key.log.push(entry, is_late, &mut self.room);
         if has_risen {
-            if !key.is_cold_block(routers) {
+            if !key.is_cold_block(routers) && !routers.has_many_liars() {
                 self.signs.on_rise(now, &mut key.rise);
             }
             key.rise.add(now, &entry).into_iter().for_each(|due| self.to_weigh.add(due, digest));

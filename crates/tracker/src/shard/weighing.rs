@@ -233,7 +233,8 @@ impl Shard {
             key.rise.was_suspect = true;
             self.doubts.suspect(now);
         }
-        let rest_ms = match key.is_cold_block(context.routers) || key.log.late().len() > WORK_PER_REST_MS {
+        let can_wait = key.is_cold_block(context.routers) || key.has_stale_rise(now, context.routers);
+        let rest_ms = match can_wait || key.log.late().len() > WORK_PER_REST_MS {
             true if outcome.unripe_ms.is_none() => UNHURRIED_REST_MS,
             _ => ((outcome.work / WORK_PER_REST_MS) as Ms).min(LONGEST_REST_MS),
         };

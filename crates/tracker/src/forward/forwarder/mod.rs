@@ -46,10 +46,9 @@ const STEADY_MS: Ms = 400;
 /// Each round looks at every router, so an unhurried sender has fewer.
 const UNHURRIED_ROUND_MS: Ms = 24;
 
-/// Where hundreds of routers may lie, a name takes hundreds of excerpts, and whole links raise the alarm before it. So all
-/// samples of a wide key are sent as steady ones.
+/// Whether all samples of a wide key are sent as steady ones.
 pub(super) fn is_unhurried(routers: &Routers) -> bool {
-    routers.len() > MANY_ROUTERS && routers.liars() > MANY_ROUTERS
+    routers.len() > MANY_ROUTERS && routers.has_many_liars()
 }
 
 pub struct Forwarder {
