@@ -48,6 +48,7 @@ pub use intake::{Intake, Summary, Survivor};
 pub use key::baselines::RISE;
 pub use prefix::Prefix;
 pub use report::{Report, UnconfirmedFlood};
+pub use routers::MANY_LIARS;
 pub use shard::haste::Haste;
 pub use shards::{Job, Spread};
 pub use snapshot::{Cursor, Snapshot, Unreadable};

@@ -15,6 +15,8 @@ pub type RouterIndex = u16;
 
 /// A baseline's recent mean is that of about this long.
 pub const MEMORY_MS: Ms = 300_000;
+/// Where more routers may lie, a name takes the samples of hundreds, and whole links raise the alarm first.
+pub const MANY_LIARS: usize = 128;
 /// A router's baselines say something once this much of its time has been learned.
 const WARM_MS: Ms = 6400;
 /// A key with enough traffic to pass for a flood is picked within this long.
@@ -286,10 +288,8 @@ impl Routers {
         self.tolerance.liars(self.roster)
     }
 
-    /// Where hundreds of routers may lie, a name takes the samples of hundreds more, and whole links raise the alarm first.
     pub fn has_many_liars(&self) -> bool {
-        const MANY: usize = 128;
-        self.liars() > MANY
+        self.liars() > MANY_LIARS
     }
 
     /// The most exposure that any router has. A liar cannot lower it.

@@ -44,6 +44,8 @@ pub(crate) struct Links {
     pub roster: usize,
     /// The datagrams a second that the snapshots leave of the budget.
     pub spare_per_s: f64,
+    /// Among hundreds of liars, one is always a new witness. Then only a wave of them is news, and others wait for a snapshot.
+    pub waits_for_waves: bool,
     pages: Vec<Page>,
     period: Duration,
     /// When the next snapshot is due. Pages take turns, so that they leave evenly.
@@ -62,6 +64,8 @@ struct Page {
     next_news: Option<Mono>,
     /// The witnesses that are new since it last went as news.
     unsent: usize,
+    /// And since its last snapshot.
+    wave: usize,
 }
 
 /// What the pages of one poll say.
@@ -75,7 +79,8 @@ pub(crate) struct Contents<'a> {
 impl Links {
     /// Each page leaves `head_bytes` of room for its head.
     pub fn new(routers: Vec<VantageId>, roster: usize, budget: Budget, head_bytes: usize, seed: u64) -> Self {
-        let page = |routers| Page { routers, news_until: Mono::default(), next_news: None, unsent: 0 };
+        let page =
+            |routers| Page { routers, news_until: Mono::default(), next_news: None, unsent: 0, wave: 0 };
         let pages: Vec<_> = links::pages_after(head_bytes, &routers).into_iter().map(page).collect();
         let budget = f64::from(budget.per_second());
         let snapshots = SNAPSHOTS_PER_S.min(budget * SNAPSHOT_SHARE);
@@ -85,6 +90,7 @@ impl Links {
             routers,
             roster,
             spare_per_s: (budget - snapshots) * pages.len() as f64,
+            waits_for_waves: false,
             pages,
             period,
             next_snapshot: None,
@@ -135,7 +141,13 @@ impl Links {
         if vantage.link.on_counts(from, to, counts) {
             let place = self.pages.partition_point(|page| page.routers.end <= router);
             let page = &mut self.pages[place];
-            (page.news_until, page.unsent) = (to + NEWS_LASTS, page.unsent + 1);
+            page.wave += 1;
+            if !self.waits_for_waves || page.wave * NEWS_STEPS >= page.routers.len() {
+                page.news_until = to + NEWS_LASTS;
+            } else if to >= page.news_until {
+                return;
+            }
+            page.unsent += 1;
             if page.next_news.is_none() || page.unsent * NEWS_STEPS >= page.routers.len() {
                 page.next_news = Some(to);
             }

@@ -9,7 +9,7 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::run::BatchId;
 use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::wire::calm::{Calm, MAX_HEAD_BYTES};
-use floodwatch_tracker::Haste;
+use floodwatch_tracker::{Haste, MANY_LIARS};
 
 use super::decoding::Harvest;
 use super::exporter::{Exporter, SharedExporter};
@@ -59,10 +59,12 @@ impl Feeds {
             decoder.set_export(export);
             SharedExporter::new(Exporter::new(decoder, share_per_s))
         };
+        let mut links = Links::new(cell.routers.clone(), cell.roster, plan.budget, MAX_HEAD_BYTES, seed);
+        links.waits_for_waves = plan.tolerance.liars(cell.roster) > MANY_LIARS;
         Self {
             exporters: cell.exports.iter().map(exporter).collect(),
             meters: cell.exports.iter().map(|_| None).collect(),
-            links: Links::new(cell.routers.clone(), cell.roster, plan.budget, MAX_HEAD_BYTES, seed),
+            links,
             tunnel_ends: plan.tunnel_ends.clone(),
             in_hand: Vec::new(),
             queue: Queue::default(),
