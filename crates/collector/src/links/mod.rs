@@ -205,6 +205,7 @@ impl Links {
             send(
                 header.seal(&channel.key, &mut [0; wire::MAX_LEN], |body| self.write(place, contents, body)),
             );
+            self.pages[place].wave = 0;
             (self.snapshots, due) = (self.snapshots + 1, due + self.period);
         }
         self.next_snapshot = Some(due);
