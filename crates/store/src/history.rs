@@ -36,6 +36,11 @@ impl Store {
         lost
     }
 
+    /// Whether no server has that slot.
+    pub fn is_lost(&self, number: u64) -> bool {
+        self.lost().iter().any(|gap| (gap.first..=gap.last.number).contains(&number))
+    }
+
     /// Whether no other server has more of the history up to this disk's head.
     pub fn has_all_that_is_left(&self) -> bool {
         let lost = self.lost();

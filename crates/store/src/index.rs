@@ -4,7 +4,8 @@
 //! and each answer is read from a slot. So a damaged or stale row can cost time, but cannot give a wrong verdict.
 //!
 //! It waits at a gap that is being filled, and goes past one that is not. That leaves a *hole*: whatever may have been
-//! in it is refused, and the index starts again if any of it turns up.
+//! in it is refused, and the index starts again if any of it turns up. A slot that is lost after it was indexed keeps
+//! its rows, and readers pass over them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -80,7 +80,10 @@ impl Store {
         }
         let (table, indexed) = (self.0.index.verdicts(region)?, mark.seqs.get(region).copied().unwrap_or(0));
         // Only a later verdict leaves rows for those before it.
-        let is_lost = |before: &u64| *before >= indexed || table.row(before + 1).whole() == Some(LOST);
+        let is_lost = |before: &u64| {
+            *before >= indexed
+                || table.row(before + 1).whole().is_some_and(|row| row == LOST || self.is_lost(row[0]))
+        };
         Ok((after..head).take(MOST_VERDICTS).take_while(is_lost).count() as u64)
     }
 
@@ -129,13 +132,20 @@ impl<'a> Reader<'a> {
         Self { store, last: None, decoded: BTreeMap::new(), decoded_attacks: 0, bytes: 0 }
     }
 
-    /// The attack with that number in the index.
-    pub fn numbered(&mut self, number: u64) -> Result<Attack> {
+    /// The attack with that number in the index, unless no server has the slot that began it.
+    pub fn numbered(&mut self, number: u64) -> Result<Option<Attack>> {
         let index = &self.store.0.index;
         let [slot, place, nth] = index.begins.row(number).whole().ok_or_else(|| index.on_damage())?;
-        let began = self.record(slot, place)?;
+        let Some(began) = self.record_unless_lost(slot, place)? else { return Ok(None) };
         let id = Key { seq: began.seq, place: nth as u32 }.id(&began.region);
-        self.attack(&id, &began, number)?.ok_or_else(|| index.on_damage())
+        self.attack(&id, &began, number)?.ok_or_else(|| index.on_damage()).map(Some)
+    }
+
+    fn record_unless_lost(&mut self, number: u64, place: u64) -> Result<Option<Rc<Record>>> {
+        match self.record(number, place) {
+            Err(StoreError::Incomplete) if self.store.is_lost(number) => Ok(None),
+            record => record.map(Some),
+        }
     }
 
     fn record(&mut self, number: u64, place: u64) -> Result<Rc<Record>> {
@@ -164,7 +174,7 @@ impl<'a> Reader<'a> {
 
     fn attack(&mut self, id: &AttackId, began: &Record, number: u64) -> Result<Option<Attack>> {
         let ended = match self.store.0.index.ends.row(number) {
-            Row::Whole([slot, place]) => Some(self.record(slot, place)?),
+            Row::Whole([slot, place]) => self.record_unless_lost(slot, place)?,
             Row::Blank => None,
             Row::Damaged => return Err(self.store.0.index.on_damage()),
         };

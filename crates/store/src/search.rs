@@ -92,7 +92,7 @@ impl Store {
         if hole == Some(end) {
             return Err(StoreError::Incomplete);
         }
-        let start = end;
+        let (start, mut has_passed_a_loss) = (end, false);
         let last = end.saturating_sub(MOST_ROWS).max(hole.unwrap_or(0));
         'rows: while end > last {
             let first = end.saturating_sub(ROWS_AT_ONCE).max(last);
@@ -103,20 +103,25 @@ impl Store {
                         break 'rows;
                     }
                     match reader.numbered(number)? {
-                        attack if search.matches(&attack) => attacks.push(attack),
-                        _ => misses += 1,
+                        Some(attack) if search.matches(&attack) => attacks.push(attack),
+                        Some(_) => misses += 1,
+                        None => has_passed_a_loss = true,
                     }
                 }
                 end = number;
             }
         }
-        let next = (end > 0 || hole.is_some()).then(|| reader.numbered(end)).transpose()?;
+        let last_read = || {
+            let found = (end..start).find_map(|number| reader.numbered(number).transpose());
+            found.unwrap_or(Err(StoreError::Incomplete))
+        };
+        let next = (end > 0 || hole.is_some()).then(last_read).transpose()?;
         // The attacks were numbered anew meanwhile.
         if index.mark.lock().holes != holes {
             return Err(StoreError::Incomplete);
         }
-        let is_incomplete =
-            holes.iter().any(|hole| !may_be_filled(&hole) && (end..=start).contains(&hole.begun));
+        let is_incomplete = has_passed_a_loss
+            || holes.iter().any(|hole| !may_be_filled(&hole) && (end..=start).contains(&hole.begun));
         Ok(Found { attacks, next: next.map(|attack| attack.id), is_incomplete })
     }
 }

@@ -93,12 +93,7 @@ impl Upkeep {
             |hole: &Hole| held.gap_at(hole.first).is_some_and(|gap| gap.last.number >= hole.last);
         // Past a hole attacks get other numbers, so rows cannot be mended in place.
         let cannot_rewrite = self.rewriting.as_ref().and_then(lasting_gap_after).is_some();
-        // Nor can a search follow the rows of a slot that is lost.
-        let has_rows = |gap: &Gap| {
-            let is_passed = |hole: &Hole| hole.first <= gap.first && gap.last.number <= hole.last;
-            gap.first <= mark.link.number && !mark.holes.iter().any(is_passed)
-        };
-        if cannot_rewrite || self.store.lost().iter().any(has_rows) || !mark.holes.iter().all(is_missing) {
+        if cannot_rewrite || !mark.holes.iter().all(is_missing) {
             (*mark, self.rewriting, self.scrub, self.saved) = Default::default();
             self.store.damage().count_repairs(index.is_damaged.swap(false, SeqCst).into());
         } else if let Some(gap) = lasting_gap_after(&mark) {

@@ -36,7 +36,7 @@ impl Archive {
 
     /// Whether every server lacks that slot.
     pub fn is_lost(&self, slot: u64) -> bool {
-        self.store.lost().iter().any(|gap| (gap.first..=gap.last.number).contains(&slot))
+        self.store.is_lost(slot)
     }
 
     /// Runs one of the store's queries. Any error means that another server should be asked.

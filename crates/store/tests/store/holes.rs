@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use floodwatch_ledger::{Gap, Slot};
 use floodwatch_model::mitigation::OrderKind;
 use floodwatch_model::verdict::Ruling;
 use floodwatch_record::{Entry, Given, Record};
-use floodwatch_store::{Backup, Founding, Store};
+use floodwatch_store::{Backup, Founding, Store, Upkeep};
 use tempfile::{NamedTempFile, TempDir, tempdir};
 
 use crate::backups::backup_of;
@@ -196,14 +197,26 @@ fn a_search_goes_past_a_slot_that_was_lost_after_it_was_indexed_and_says_so() {
     let dir = tempdir().unwrap();
     stop(Server::with(dir.path(), 30));
     let mut server = Server::with(dir.path(), 0);
-    let hole = Gap { first: 12, last: slot(&server.store, 12).link() };
-    server.ledger.on_damaged(hole);
+    // A begin, and the end of other attacks.
+    let holes = [12, 21].map(|first| Gap { first, last: slot(&server.store, first).link() });
+    holes.into_iter().for_each(|hole| server.ledger.on_damaged(hole));
     server.tick().unwrap();
-    server.store.on_lost(&[hole]);
-    keep_up(&server.store).unwrap();
-    let search = |limit| server.store.search(&Default::default(), None, limit).unwrap();
-    let pages = [4, 100].map(search).map(|found| (found.attacks.len(), found.is_incomplete));
-    assert_eq!(pages, [(4, false), (56, true)]);
+    let (store, began) = (&server.store, Instant::now());
+    store.on_lost(&holes);
+    let (mut upkeep, mut now) = (Upkeep::new(store.clone(), began), began);
+    while now < began + Duration::from_secs(10) {
+        let pages = [4, 36, 100].map(|limit| store.search(&Default::default(), None, limit).unwrap());
+        let sizes = pages.each_ref().map(|found| (found.attacks.len(), found.is_incomplete));
+        assert_eq!(sizes, [(4, false), (36, false), (56, true)]);
+        assert_eq!(
+            store.search(&Default::default(), pages[1].next.as_ref(), 100).unwrap().attacks,
+            pages[2].attacks[36..]
+        );
+        assert_eq!(pages[2].attacks.iter().filter(|attack| attack.ended_ms.is_none()).count(), 4);
+        let lost = [9, 10, 19].map(|after| store.lost_verdicts(&region("r0"), after, (30, 0)).unwrap());
+        assert_eq!(lost, [0, 1, 1]);
+        now = upkeep.step(now).unwrap();
+    }
 }
 
 #[test]
