@@ -11,7 +11,7 @@ use reqwest::Method;
 use reqwest::blocking::RequestBuilder;
 
 use crate::site::{Site, TRIO};
-use crate::support::wait_for;
+use crate::support::{eventually, wait_for};
 
 const ORDER: &str = r#"{"kind": "divert", "prefix": "203.0.113.0/24", "by": "mallory"}"#;
 
@@ -237,8 +237,10 @@ fn a_prefix_list_reaches_a_reader_though_its_answer_is_larger_than_any_file() {
     site.start(&TRIO);
     wait_for("the first version", || site.metric(0, "config_version") > Some(0.0));
     let client = floodwatch_client::Client::new(&[site.api(0).into()], Some(&site.token), None).unwrap();
-    let page = tokio::runtime::Runtime::new().unwrap().block_on(client.fetch::<PrefixPage>("/v1/prefixes"));
-    assert_eq!(page.unwrap().prefixes.unwrap().len(), COUNT as usize);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    // A busy machine may take longer to write 70 MB than a client waits. No other try cures an answer that is too long.
+    let page = eventually("the list", || runtime.block_on(client.fetch::<PrefixPage>("/v1/prefixes")).ok());
+    assert_eq!(page.prefixes.unwrap().len(), COUNT as usize);
 }
 
 #[test]
