@@ -1,9 +1,10 @@
 # Journal
 
-Some entries describe work that waits for [the switch](the-switch.md), and is not in this tree.
+Some entries describe work that waits for [the switch](the-switch.md), and is not in this tree. Among them are [a-tracker-short-of-time](a-tracker-short-of-time.md), [expected-traffic](expected-traffic.md), [rare-false-attacks](rare-false-attacks.md) and [the-drills-milliseconds](the-drills-milliseconds.md).
+The text that moved from the manual to [drill](drill.md), [independent-check](independent-check.md), [ledger-format-2](ledger-format-2.md), [one-log](one-log.md), [simulator](simulator.md) and [whole-links](whole-links.md) was written beside that work, as were the latest parts of [manual](manual.md), [controller-follows-changes](controller-follows-changes.md) and [one-configuration](one-configuration.md). Runs, outboxes and the fold belong to the unreleased pipeline.
 
 One file for each key decision: the problem, the options and their numbers, and what went wrong. Figures, file names and words are as they
-were at the time. [The manual](../README.md) has the present ones.
+were at the time. [The manual](../docs/README.md) has the present ones.
 
 [`bugs/`](bugs/) has a file for each bug of 0.4.0 that has been worked on, and [limits-of-the-ledger](limits-of-the-ledger.md) says why some of the ledger's stay.
 
@@ -27,7 +28,9 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [notifications](notifications.md) | Telling people |
 | [trial](trial.md) | A trial that writes its own roster |
 | [a-cell-on-many-cores](a-cell-on-many-cores.md) | What a sample costs, and one cell on many cores |
+| [a-tracker-short-of-time](a-tracker-short-of-time.md) | Floods that overload lost, and the targets for campaigns that are still missed |
 | [what-calm-and-haste-cost](what-calm-and-haste-cost.md) | What the tracker cost in time and work, and what was won back |
+| [the-drills-milliseconds](the-drills-milliseconds.md) | Keeping the log free for alarms, and what a large split cell costs |
 | [zones-and-hubs](zones-and-hubs.md) | Zones and hubs |
 | [moving-a-region](moving-a-region.md) | Moving a region between zones |
 | [telemetry](telemetry.md) | Profiles, traffic graphs and outbound floods, beside the ledger |
@@ -38,6 +41,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [limits-challenged](limits-challenged.md) | Which proposed limits are bugs |
 | [names-from-the-tree](names-from-the-tree.md) | Names from the address tree |
 | [parts-of-a-carpet](parts-of-a-carpet.md) | Parts of a carpet that got names of their own |
+| [rare-false-attacks](rare-false-attacks.md) | False attacks that take days to show |
 | [naming-carpets](naming-carpets.md) | A name is as narrow as its flood |
 | [one-configuration](one-configuration.md) | One configuration, kept by the ledger |
 | [one-rig](one-rig.md) | One rig, and the gate between claims and runs |
@@ -147,7 +151,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [packed-fleet](packed-fleet.md) | Playing counters through collectors | 0.4 |
 | [simulating-attacks](simulating-attacks.md) | Simulating attacks, members and machines, and what that found | 0.4 |
 | [upgrade-rehearsal](upgrade-rehearsal.md) | An upgrade in mid-flood, and a deployment from the docs | 0.4 |
-| [manual](manual.md) | Every command of the manual tried, and its rewriting | 0.4 |
+| [manual](manual.md) | Every command of the manual tried, and its two rewritings | 0.4, 0.6 |
 | [traffic-model](traffic-model.md) | What the generator of counters makes | 0.1 to 0.3 |
 | [drill-lag](drill-lag.md) | Why the counter drills were late, and four faults behind them | 0.4 |
 | [miscompiled-comparison](miscompiled-comparison.md) | A release build that never read clear | 0.4 |

@@ -58,7 +58,7 @@ A tracker has a shard for each core, by /16. In calm one thread polls them all, 
 
 The /24s had been lost since a block's weighing cost more the longer it waited, and was charged up to 64 times its work. A flooded block is now weighed on a stride of its samples.
 
-The three floods were probably refused room. The carpets' 128,000 hosts ask for keys, and each shard gave the reserve for victims out at the whole cell's pace. A small test showed such a delay, and passes since that was fixed. **The storm was not run again.**
+The three floods were probably refused room. The carpets' 128,000 hosts ask for keys, and each shard gave the reserve for victims out at the whole cell's pace. A small test showed such a delay, and passes since that was fixed. The storm still lost them, until [keys were given out of turn](a-tracker-short-of-time.md).
 
 What is left: readers take any lane, so a router's state moves between cores, and they lose datagrams while two cores are idle. A sample of an unnamed flood takes over 1 µs, since it goes into four logs.
 We did not build the other design, in which one shard has only its weighings spread. It would suit a storm within one /16.

@@ -49,7 +49,26 @@ One thread for requests cut the CPU of a start on 1,000 routes from 1.58 to 1.08
 Later the pooling client gave way to hyper on a plain socket, and a single prefix no longer went through the library's aggregation, which was 8% of the plan's instructions.
 On a rig cut down to eight cores, the old release build took 167 and 159 ms, and the new dev build 120, 197 and, under the profiler, 149. **The target is still missed.** The storm needs 9,000 routes a second for 0.4 s.
 Each costs about 245 µs on two cores: 105 in the kernel for its connection, and a quarter of all in waking threads. So on two cores there is now one thread for requests, and the list for the servers waits up to 500 ms while routes do.
-Those two changes have not been measured in the storm.
+With those two changes, the full storm on an idle machine took 220 ms, and 957 ms with 10,000 victims.
+
+The other half of the CPU can wait until the routes are out. I tried that against a played server, which sends 3,000 attacks in half a second to a controller on two cores, with the storm's receiver on a third. The machine was very busy, so compare the rows only with each other. Each has five runs, taken in turn.
+
+| change | median p99, ms | range |
+|---|---|---|
+| None | 433 | 335 to 1,031 |
+| A: the handshake's last ACK goes with the request | 388 | 356 to 541 |
+| B: a sliced verdict's attacks are not planned a second time | 361 | 305 to 427 |
+| C: sizes wait while routes do | 334 | 174 to 567 |
+| D: the state folder waits while routes do | 178 | 160 to 478 |
+| E: two threads for requests | 370 | 187 to 422 |
+| A to D, and the list waits 2 s | 131 | 122 to 229 |
+| The same with E | 177 | 87 to 219 |
+| The same with 32 requests at once, and without E | 128 | 119 to 368 |
+
+Only D stands out from the noise by itself: the writer had synced two files for every few routes. A to D were built, with a wait of 1 s at most. A route that the ledger cannot give back ends the wait, and all others were already safe to send unsaved.
+At first the routes' turn came again only when every size had been planned. With 10,000 growing attacks new sizes kept coming, so the other work now gets one tick.
+
+10,000 victims stay out of reach while each event is a connection. At 80 µs each, the requests alone take 0.4 s of both cores.
 
 ## Growth
 

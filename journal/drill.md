@@ -126,3 +126,45 @@ No wrong verdict.
 
 A clean run proves little if the faults do nothing, so tests show that each fault, on every server at once, holds an
 alarm back, and that wiping or rolling back every disk is caught as a lost verdict.
+
+## The checks and faults of 0.6
+
+Reader k follows servers k and k + 1. Besides the readers, the drill polls every server 20 times a second,
+carries one cursor from server to server, and at the end reads every server's history.
+
+| check | broken by |
+|---|---|
+| shown verdicts last | one `seq` in two forms; an epoch that does not rise; a shown verdict that is missing from a history; a status that contradicts its verdict |
+| readers only go forward | a stream that skips, repeats or steps back; a read that is behind what anyone was shown before it began |
+| attacks begin, change and end in order | a second attack on a victim that an open one covers; a change or an end of one that is not open; a peak that falls; a `status` or `targets` that the open attacks do not bear out |
+| no false alarm | an attack with no flood, or after it; a victim that no flood hit, or more than 4 bits wider than one and wider than /24 or /48 |
+| no false clear | clear a second into a flood, a silence or a server's being cut off; a lease of over a second; an attack that ends in the middle of a plain flood |
+| floods are flagged in time | a victim that is named later than its table says; an alarm after 150 ms + 10 ms + 4 round trips, or with no target for a flood that has one |
+| attacks are described rightly | for a plain flood: a vector that it lacks, a date over a second before its onset, or a peak that is over twice its size, or under half of what it is without its loudest routers |
+| readers are served | over 1% of unknown with no cause; an attack that is still open 10 s after a plain `[[attack]]`, 23 s after another, or 5 s after a `[[flood]]`; a clear shown 2 s after its epoch while no server is faulty; a read that takes over 1 s; a stream that never catches up |
+
+A *plain* flood is one that chance cannot hide: a steady `[[attack]]` that gives 40 samples a second without its group's
+loudest routers, or a `[[flood]]` with a deadline.
+
+The first five are the safety checks, and always apply. The others are waived during an outage, and for 3 s afterwards. An outage is the loss of both collectors of a region, or two faulty servers (three with five members). With one or two members, a member that cannot vote is also an outage, as is any fault of a sole member.
+
+A restarted process counts as faulty for 2 s more, and a wiped collector for `warm_up_s` beyond that. With five members, a reader whose two servers are both faulty is owed no service meanwhile, or for 3 s afterwards, but still counts in the summary.
+
+### How faults are played
+
+| fault | how |
+|---|---|
+| `kill`, `pause` | `SIGKILL` and a restart on the same ports, of a server or a collector; `SIGSTOP` and `SIGCONT` |
+| `wipe`, `rollback` | `kill`, with the data folder removed, or replaced by a copy taken just before t0 |
+| `power-cut` | `kill`, and the server's [own file system](#power-cuts) drops what was not synced |
+| `split`, `isolate`, `cut`, `rtt_ms` | A proxy on each directed link between servers, and on each API. A cut sends no reset, and held data arrives once it heals. |
+| `deaf`, and the UDP side of `isolate` and `rtt_ms` | The vantage processes drop or hold the datagrams. Real collectors send through a relay that does. |
+| `clock-step`, `slow-disk`, `full-disk` | The real server runs on a faulty clock and storage backend. A full disk fails every write with `ENOSPC`. |
+| `junk` | A process for each server. A lookalike is a collector's page with a wrong authenticator. |
+
+### Power cuts
+
+Each server keeps its data on an ext4 image, `deployment/data/sK.ext4`. A cut shuts that file system down without flushing its log, so the server loses what was only in the kernel's cache.
+This needs root, loop devices, `mkfs.ext4` and `mount`. The mounts end with the drill, even after `kill -9`.
+
+Torn sectors are left to [the store's own test](simulator.md#what-it-does-not-cover). The server's connections close at once, so add `isolate` for the silence of a dead machine.

@@ -53,12 +53,34 @@ The other run of `kinds-and-liars` missed one deadline of 84, by under a millise
 **A failed judge.** The fold waits 5 s for a silent owner. That suits a collector, but judges fail with their servers, so one cut-off server held every attack open.
 Faster heartbeats would have cost log entries all the time. In place of that, a judge's close gives the other judges one lease in which to object. They read that in their own copies of the ledger.
 
+That broke the promise of 5 s, since the silent judge might hear routers that the other did not. So a close now says whether its judge heard all but f routers of the whole group, and only such a close shortens the wait.
+We did not compare the two runs' witnesses: those lists are cut short, and a flood can move to new routers. The rule's first test had passed for another reason, since its silent judge was not in the configuration.
+
 **Shuffled pages.** A server reads a collector's pages from eight sockets in turn. So on real processes nearly every round looked like a loss, and senders were repairing all the time: 90% of their bytes in calm.
 Neither virtual rig shuffles pages. We made three changes on guesses, for 1.4 points in all, before we counted a real sender's excerpts by their reason. That count showed the cause at once.
 A page now waits up to 30 ms for those before it, but its samples are taken without waiting. The extra turns for the router furthest behind gained nothing by themselves, and we did not measure them again afterwards.
 
 **Detection.** `unguarded.toml` with 24 routers, 32 floods and one fresh seed, against the tables of 0.5.0: lone vantages caught 65.6% (62.5%), a split cell 75.0% (68.8%), and four pairs of collectors with 95% lost 71.9% (62.5%). None had a false attack.
-The split cell's median was 4.6 s, against 3.2 s for the tables and 2.9 s for an earlier build, and it sized 67% rightly against 83%. The sender's higher threshold is not the cause, and we did not find what is.
+The split cell's median was 4.6 s, against 3.2 s for the tables and 2.9 s for an earlier build, and it sized 67% rightly against 83%. The sender's higher threshold is not the cause.
+With 316 floods on nine seeds from 880011, each of 300 s, the gap is gone. A third of those floods are too thin to be named within seconds, so the median of 32 says little. Each cell gives the tables, then forwarding. No run had a false attack.
+
+| layout | caught | median | sized | faults in the record |
+|---|---|---|---|---|
+| split | 79.4, 81.0% | 1,391, 1,404 ms | 64, 68% | 29, 1 |
+| four pairs | 76.6, 79.1% | 1,454, 1,282 ms | 58, 66% | 30, 0 |
+| lone | 73.1, 74.4% | 1,783, 1,803 ms | 62, 66% | 23, 0 |
+
+## Cells of thousands
+
+A drill with a split cell of 2,900 routers never read clear. We first blamed the budget, but senders and judges were out of CPU. The figures are from one cell of 2,010 routers in virtual time, of which a quarter forge a flood.
+
+| cause | change | gain |
+|---|---|---|
+| Where 500 may lie, every baseline of a seldom seen key could be a liar's, so the key always seemed to have risen | A flood needs over f samples, so a sender waits for half of its share of those | At most 74 keys rose in a cold start, down from 1,720 |
+| A judge searched a key's whole log once for each liar, and a router's senders for each link report | Skip the first, and keep the answer to the second | Those were 15% and 10% of all CPU |
+| Each router's excerpt went 8 times a second or more, for as long as a forgery lasted | With over 128 routers on a key, a steady one goes every 400 ms | Two senders and three judges took 2.6 cores, down from 4.3, on a busy machine and with 480 ms |
+
+The first change has a price. A sender's part of a flood is not forwarded if it has fewer samples than that in 10 s, which is 125 here. So a very uneven flood with barely over f witnesses is named later or not at all, and a small forgery is not listed.
 
 ## What failed
 

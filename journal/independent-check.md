@@ -467,3 +467,44 @@ An independent test, run by a model, played three campaigns of 8 minutes on a re
 | Floods are rightly described | 108 wrong details, such as floods joined across an outage. On equal seeds, an earlier build had 68 and 0.5.0 had 74 |
 
 An upgrade from 0.5.0 with 67 routes in force changed none of them. It tried no wrong clocks, liars, damaged files, slow links, cached flows or large fleets.
+
+## Running the black-box check
+
+`python3 -m lab.blackbox FILE` plays each scenario as a drill, reads it through the API, the commands and a controller, and checks the record against the promises. Meanwhile it freezes a `watch`, keeps killing the controller, and makes one output refuse a third of its deliveries.
+Each check is also run on a corrupted copy of the record, to show that it can fail. Allow four idle cores for each job, and over eight for `*full-size`.
+
+A name in place of a file plays a **story**, in which an operator follows this manual during floods. Most commands are run twice, and first in the wrong order.
+
+| stories | subject |
+|---|---|
+| `members`, `ghosts`, `bereaved` | Members are added, replaced, killed, and booted from snapshots |
+| `damage`, `losses`, `restores`, `recovery` | Files are damaged, disks are lost, and backups are restored |
+| `rolling`, `tokens`, `maintenance`, `orders` | Routine commands are given while servers are down |
+| `clocks`, `gaps`, `formats`, `lone` | Clocks are wrong, a collector loses its exporters, routers send IPFIX and NetFlow, and a flood enters by one router |
+| `bgp` | Routes reach BIRD through ExaBGP while each is killed. It needs both programs |
+
+```sh
+python3 -m lab.blackbox.draw target/drawn --first 0 --count 20 --routers --power-cuts
+python3 -m lab.blackbox --jobs 3 --out /dev/shm/blackbox target/drawn/*.toml
+```
+
+This draws scenarios whose faults strike as alarms are being agreed. `--routers` uses real sFlow and fails collectors too. Keep `--out` in memory, because a busy disk can stall every server's sync at once and break the deadline.
+
+With `--peer-loss PERCENT`, as root, it plays a drill on counters in a private network, with TLS and tokens, and drops that share of the packets
+between servers. `lab/scenarios/mixed/large/` needs about 8 cores, and `lab/scenarios/mixed/root/`, which
+[cuts power](drill.md#power-cuts), needs root.
+
+Records and logs stay in `target/blackbox/`; name a run's folder to judge it again. `lab/scenarios/mixed/limits/` holds scenarios
+that go beyond [what is promised](../docs/promises.md#what-is-not-promised), and may fail. Lint with `ruff check lab` and `mypy --strict lab/blackbox`.
+
+### Zones
+
+`lab/hubs` plays hubs and moving readers in virtual time, under random cuts, kills, lost disks, destroyed zones and regions that move. In one test, a zone is a whole cluster of the simulator. `SEEDS=0..1000` plays more.
+As root, `python3 -m lab.blackbox.continents BINARY` times alarms from 10,000 routers on three continents, with real packets between network namespaces.
+
+### Provisioning and upgrades
+
+```sh
+python3 -m lab.blackbox.provisioning target/release/floodwatch            # times changes of a million prefixes
+python3 -m lab.blackbox.upgrading OLD_BINARY target/release/floodwatch    # from 0.4.0 or 0.5.0, during an attack
+```

@@ -69,3 +69,20 @@ as stuck, but for a trivial reason (a vote before a majority has joined), so I d
 | `FirstHandClocks` | A server judges a peer's clock only by what it heard itself. | no |
 
 The four that only a written schedule finds show the searches' limit: they are evidence, not a proof.
+
+## Running the searches
+
+```sh
+cargo run --release -p floodwatch-modelcheck --example check -- exhaustive
+cargo run --release -p floodwatch-modelcheck --example check -- wander --members 5 --seeds 40000
+cargo run --release -p floodwatch-modelcheck --example check -- dig --members 5 --seeds 100
+cargo run --release -p floodwatch-modelcheck --example check -- dig-changes --members 4 --seeds 100
+```
+
+`--first SEED --trace` prints the steps of one run.
+
+- `exhaustive` uses [stateright](https://www.stateright.rs) to try every order of a few rival proposals, crashes, wipes, rollbacks and fences among three to five members, with messages lost and reordered. `bounds.rs` has its bounds, and the largest set has about 9 million states.
+- `wander` plays long random runs with any number of faults and changes of members. A bare majority must commit and read at 30 points of each, and the ledger must heal at the end.
+- `dig` stays in one slot and resumes from each distinct state that it has reached, which finds deeper bugs. `dig-changes` does so over three slots that fence, readmit and add a member.
+
+`lab/modelcheck/tests/planted.rs` plants thirteen bugs behind the cargo feature `planted`, and `--plant NAME` tries one in any search.

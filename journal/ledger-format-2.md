@@ -53,7 +53,7 @@ A test counts the syncs.
 
 ## Results
 
-[The runbooks](../docs/ledger.md#on-disk) have the table: 0.03 s from a start to the first history request with 1,000 verdicts and with 22 million, which is
+[A later section](#starting-with-a-long-history) has the table: 0.03 s from a start to the first history request with 1,000 verdicts and with 22 million, which is
 as many as the room for the trial held. A test shows the reason: a start reads no more bytes of a long history than of a short one.
 What does add to a start is the checkpoint and up to 2 MB of slots after it, which these histories lacked.
 
@@ -91,3 +91,19 @@ trace them. Checkpoints four times as often would cut that replay, and cost four
 ## Not done
 
 There is no retention. If no server and no backup has some slot, the index stops there for good on a server that had not passed it: alarms go on, and that server answers 503 for later history.
+
+## Starting with a long history
+
+Neither the time to start nor memory grows with the history:
+
+| verdicts | start until ready, cold cache | a wiped member votes | it has all history | its peak memory meanwhile |
+|---|---|---|---|---|
+| 1,000 | 0.03 s | 0.04 s | at once | 17 MB |
+| 1 million | 0.03 s | 0.04 s | 6 s | 54 MB |
+| 7 million | 0.03 s | 0.10 s | 26 s | 56 MB |
+| 100 million, in 200 regions | 0.17 s | 0.13 s | 9 minutes, at 640 new verdicts a second | 83 MB with no new verdicts |
+
+Both grow with the checkpoint, which also holds recently ended attacks. With 4,096 of those in each of 200 regions it was 16 MB: a start took 0.5 to 2.4 s, a wiped member voted after 1.2 to 1.9 s, and a server used about 320 MB, with peaks of 450.
+
+These are from loopback on a busy AMD EPYC VM, of 32 cores or, for the last row, 8. Each slot had one verdict, and starts are medians of seven. To make such a history, run
+`cargo run --release -p floodwatch-repair --example preload -- server-s0.toml 7000000` for each member.

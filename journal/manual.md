@@ -112,3 +112,30 @@ The times run from the end of `apply`, which itself took 0.1 s and 3 s. There wa
 ### `init`
 
 With 100,000 routers on 80 collectors, 20,000 guards and 200,000 prefixes, `init` took 7 s of one core, `--update` 9 s and `check` 2 s, in 500 MB at most. Each collector's file was then 7 MB.
+
+## The second rewriting, for 0.6
+
+By 0.6 the manual had 59,500 words, by `wc -w`, which also counts the bars of tables. Each fix had left its corner case on a user's page, and each attempt to stay short had taken out nouns and verbs instead of facts. The aim was 35,000. A model rewrote every page but the promises and the four pages of bugs, limits and measurements.
+
+| option | for and against |
+|---|---|
+| Tighten the sentences | That had been tried, and it is where riddles such as "no hold keeps what only an order has put in force" came from. |
+| Move detail to deeper pages | That was the first rewriting, which saved 1,600 words in all. |
+| **State each rule once, in a full sentence, and drop its corner cases** | Chosen. Those pages went from 52,500 words to about 29,500. The cost is that rare behaviour, such as what a collector does with another collector's state file, is now stated only by its test. |
+
+| pages | before | after | what went |
+|---|---|---|---|
+| the API | 5,500 | 3,100 | A table of paths that repeated the sections, and examples that repeated the tables of fields |
+| the ledger, testing, drills and scenarios | 9,300 | 3,650 | Timings, lists of checks, and descriptions of how the tools work |
+| detection and whole links | 5,800 | 3,000 | Worked examples, and the figures of 0.5.0 |
+| runbooks, operations and provisioning | 4,300 | 2,250 | What the servers do unasked. Every step that a person takes stayed |
+
+About 3,500 of the 23,000 words were moved rather than deleted: to [one-log](one-log.md#commit-times), [ledger-format-2](ledger-format-2.md#starting-with-a-long-history), [ledger-checking](ledger-checking.md#running-the-searches), [simulator](simulator.md#what-a-seed-plays-and-checks-in-06), [drill](drill.md#the-checks-and-faults-of-06), [independent-check](independent-check.md#running-the-black-box-check), [real-machines](real-machines.md#running-the-checks-on-several-machines) and [whole-links](whole-links.md#the-evaluation-of-050).
+
+Three checks guarded against losing what a user needs:
+
+- A script listed each identifier that the old pages had in code type and the new ones lacked. It showed that the first draft had dropped `/v1/growth`, `[voucher]` and pmacct's settings, which went back in.
+- The deployment page was followed, without systemd or routers, on three servers and a collector in a network namespace. The example lists and rules were cut from the pages themselves, and some 30 of the manual's commands were run. All worked.
+- Every path in that cluster's `/openapi.json` and every metric that it served was looked up in the new pages.
+
+One guess was wrong. The page on whole links said that its figures from 0.5.0 still held, since the test was the same. Playing the study of loss again gave nearly the same times, except that with 95% lost, the slowest alarm in a cell of 12 took 245 ms instead of 134. That is one seed, and its cause was not traced. The table of how soon each flood is named was also stale: at 1,000 samples a second it read 0.08 s, and now reads 0.06.

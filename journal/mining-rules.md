@@ -63,6 +63,10 @@ How many samples it needs, over the busy victims:
 
 The table above is the second row. **The 1% is not kept with 400 calm samples**: 2 of the 45 pairs had a run above it. There the miner has just stopped sparing ordinary traffic, and the samples can still miss a small service.
 
+The 2.23% had another cause. That service had been sampled, but all of its sights lay at the one router that was then overruled. Any of the four routers could have been that one, so the chance was far above that of no sight at all.
+Overruling without sparing ordinary traffic now takes 300 more samples. With 400 and 450 calm samples the most harm in 900 runs fell to 1.24%, and the mean dropped stayed at 97.8%. With seven other counts from 250 to 1,000 it is at most 0.87%.
+The 1.24% is a web server's SYNs to port 80, which are 1% of its packets. 400 samples miss so small a share once in 55 times. Asking for 500 everywhere would instead hold the mixed SYN flood to 61% on more victims.
+
 ## Liars
 
 The searching liar sees the honest samples, and climbs on harm or on the share that gets through. It beat these designs of mine:

@@ -149,3 +149,4 @@ Each version now names the regions whose cells it changes. A new prefix or key t
 The folder now signs the revision, the server and its host, with a key that no server has. A retired server's voucher is older than the revision that removed it, so it counts for nothing there.
 
 **The members' agreement on an old ledger** is in `crates/migrate` after all, behind a trait for the store and a function that asks a peer.
+What is left outside gives a decoded value to a crate's private types. The store's part is now one file, `backup/migration.rs`. The node's `folding/migration.rs` stays, since a region's move uses it too, and in `migrate` it would make the tracker depend on the fold.

@@ -76,3 +76,35 @@ A checkpoint cannot be checked against our own head. In a test, a learner that h
 
 The copy runs backwards, since a hash vouches only for what precedes it. It first waited a second for each request to a dead peer: 22 MB took 5.6 s on 100 Mbit/s and 65 ms. Turning away
 from a peer after 300 ms of silence made that 2.6 s, against 1.8 for the bytes alone.
+
+## Commit times
+
+The table counts round trips from the first proposal until the last server has the slot, when every member proposes something different within one round trip of 65 ms. Each figure is from 20,000 commits in virtual time:
+`cargo run --release -p floodwatch-modelcheck --example check -- latency`.
+
+| one member | 3 members: p50, p99, max | 5 members: p50, p99, max |
+|---|---|---|
+| is healthy, like the rest | 1.1, 2.0, 2.1 | 1.7, 2.0, 3.1 |
+| the same, but all propose one of three slots at once, and links vary by a quarter | 0.9, 1.5, 1.6 | 1.0, 1.5, 3.4 |
+| is dead, paused or cut off | 1.6, 2.0, 2.1 | 1.6, 2.1, 2.6 |
+| the same, and the other links lose a tenth of their messages | 1.6, 2.2, 2.7 | 1.7, 2.2, 2.8 |
+| takes 500 ms to sync | 1.6, 2.0, 2.1 | 1.6, 2.1, 2.6 |
+| dies in the middle of the commit | 1.6, 3.3, 3.6 | 1.6, 2.1, 3.6 |
+| the same, with delays from a fifth to nearly twice the usual | 1.1, 2.5, 3.8 | 1.2, 2.4, 4.1 |
+| dies in the middle of the commit, and of five a second member too | 1.6, 3.3, 3.6 | 1.6, 2.1, 3.8 |
+| has each link, each way, cut or not at random | 1.6, 2.6, 3.1 | 1.6, 3.6, 5.3 |
+| the same from the middle of the commit, and of five a second member too | 1.5, 3.0, 3.6 | 1.6, 3.2, 10.1 |
+
+Two members that die in one commit can cost 50 ms, however short the round trip.
+
+In a busy log, a new verdict waits up to a round trip more for the slot in flight. These are p50 and p99 in milliseconds, with three members and a sync of 0.5 to 1 ms (`check -- busy`, 2,000 trials each, or 500 with large batches):
+
+| round trip | batch | conditions | idle log | always busy |
+|---|---|---|---|---|
+| 0.5 ms | 300 bytes | | 2.9, 4.0 | 4.2, 6.9 |
+| 0.5 ms | 300 bytes | one member dead, a tenth lost | 4.3, 24 | 7.7, 33 |
+| 65 ms | 300 bytes | | 98, 132 | 121, 197 |
+| 65 ms | 300 bytes | one member dead, a tenth lost | 106, 139 | 130, 187 |
+| 65 ms | 16 KB | one member dead, a tenth lost | 118, 202 | 141, 222 |
+
+A batch of over 48 KB takes up to two round trips more on lossy links, since its lost pieces have to be asked for.

@@ -68,7 +68,7 @@ That scene is now `rig gate ramps`. On 18 seeds, 24 of 1,080 ramps had other int
 
 So the 4 was probably luck, and about half of the fault is left. The changes were not measured singly. Smooth fading makes the sample that picks a key the same for twins, also in a backlog. We took it out again, because a tracker whose room was full then named a flood after 4.7 s, where its test allows 4.
 
-Of the 12, we read these causes from the figures. None of the cures is built.
+Of the 12, we read these causes from the figures. [The third look](#a-third-look) says what became of them.
 
 | ramps | cause | cure |
 |---|---|---|
@@ -83,6 +83,59 @@ The ramps showed two more faults:
 
 - DNS answers that doubled every 90 s were never named. Their later fragments could be learned up to the ceiling, and each answer of under 1,200 bytes excused the growth of three large ones.
 - After an outage, two cells' runs came together, and the earlier date won. With no outage the run that is confirmed first gives the date. Now it does in both cases.
+
+### A third look
+
+Removing accidents one at a time had stopped paying, so we asked what the rule reads that a fault can change. There were three things. For a host and a shape that is never learned, each is now replaced by a function of the samples.
+
+| what differed between twins | what replaces it |
+|---|---|
+| The sample that picked the key, which began its log | A *trail* keeps the last 9.6 s of such samples for the hosts that are not followed. The log begins with those |
+| The baseline, and the doubt about it | While they are slight, they count as a constant of about an eighth of the floor. Where samples are fine enough, no unexplained growth is learned |
+| The windows that were weighed | All windows end at each sample's own time, in order, also in a backlog. The first that passes dates the flood |
+
+A twin that has heard less must also be no more eager than one that has heard all. The runs of `rig gate ramps` showed where the design still leaked.
+
+| build, each on top of the last | seeds | ramps that differ | cause of those |
+|---|---|---|---|
+| Before | 92001 to 92018 | 15 of 1,080 | |
+| The three replacements | 92004 to 92018 | 14 of 900, and one peak under half | 12: a backlog was learned while its key waited for the watermarks, so a ramp seemed sudden. 1: the decoder took a lone sample's rate for refuted, and each twin thinned it by its own dice. 1: as below |
+| Those two causes cured, and a cheap test before each weighing | 92004 to 92013 | 1 of 600 | A restarted twin's doubt made level traffic pass for new, which allows luck |
+| Doubt only raises what is expected | 92012 to 92031 | 0 of 1,200 | |
+| A lower constant for coarse routers | 94001 to 94016, which were fresh | 0 of 960 | |
+
+The three replacements were not measured singly. Two stories of an hour kept all their intervals too.
+
+A constant baseline costs sensitivity. We played 400 floods of those shapes from an outside generator, of 0.1 to 1 Gbit/s, and of 0.3 to 3 for the coarse routers. Each figure is one seed.
+
+| caught | guarded | unguarded | 1 in 32,768 |
+|---|---|---|---|
+| Claims | 89.0% | 66.5% | 82.0% |
+| Before | 90.0% | 65.8% | 81.8% |
+| An eighth of the floor | 83.0% | 63.5% | 81.5% |
+| **An eighth of what the floor gives beyond four samples in 9.6 s** | 89.8% | 65.8% | 81.8% |
+
+We had guessed that the trail's extra samples would pay for the constant. But coarse samples pick a key at once, so the trail adds nothing where samples are scarce.
+
+On the rig's own scenarios, cut to 32 routers and about 125 floods a seed, runs caught 71.9 and 81.1% of `unguarded`, and claims 71.9 and 78.7%. Both caught 92.6 and 91.8% of `coarse`. The runs of `guarded` did not finish.
+
+Weighing at every sample took 59 s of CPU for one seed of ramps. So a moment is weighed only if its plain counts could pass, which gave about 39 s. We first held that against 20 s for the old rule, but that was a release build. These figures are from one build, with the new rule off and on:
+
+| | off | on |
+|---|---|---|
+| The tracker's instructions in a calm minute, with its cold start | 1,758 million | 1,804 million |
+| The collectors' CPU in `unguarded`, which has liars. One run each, on a busy machine | 215 s | 242 s |
+| The last of 3,000 victims is named; a large flood among them | 785; 65 ms | 575; 65 ms |
+
+| option not built | why |
+|---|---|
+| A restarted twin copies its live twin's state | It needs a protocol between collectors, and does nothing for a pause or for twins' own schedules |
+| Name nothing by luck | A sure rate from four samples is seven times the floor, so thin floods would be lost (argued) |
+| One seed and smooth fading for the counters | A restarted twin's counters still lack their past |
+| Coarse steps of the baseline | A ramp's own past crosses each step, at another time in each twin |
+
+Carpets, shapes that services have, busy hosts, flow caches and judges keep the learned rule. So does a flood of four or five coarse samples, whose name still depends on the doubt.
+The rig gives twins the same arrival times. Real ones differ by their jitter, which can move a sample across a window's edge. We did not measure that.
 
 ## A stall
 

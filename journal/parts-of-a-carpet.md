@@ -15,6 +15,10 @@ A scene of nothing but /26s, with liars that hide and forge, showed it for about
 | A host was named again 1.9 s after its carpet stopped | Its long window was held against the carpet's latest rate, which was zero | Each window is held against the rate of its own time |
 | A /26 was first named as a /25 | A lucky half beat the /26, and lost to the /25, whose other half only liars showed | Each half of a name needs a sample that outlasts the trimming |
 | A restarted judge named /24s of an open /22, in 21 of 72 carpets | It got the /24s' backlog 0.7 s before it had enough fresh samples of the block | The fold takes such a run for an alias, if another owner followed the carpet and named no such part. None of the 72 has one now |
+| A /24 was named 60 ms before its /23 | Its block weighed only the shortest window, and forgot what a longer one had left undecided | Only a weighing that reaches back to the onset can decide a prefix |
+| The same, with 28 of the first 35 samples in one half | The block was undecided about that half alone, and the half's own key got its next sample first | If the other half has samples too, the undecided prefix is the whole |
+| A denser /24 in an open /22 was named as two /25s, in about 37 of 400 | The luckier /25 stood out first, and was released alone | A release takes in a sibling that has over half as many samples. None of the 400 is split now |
+| A carpet returned for the time of a later flood on one host, after a collector had paused for 75 s | Over the whole backlog, that host was under its floor, so it was not released | A backlog is also reviewed in slices of 2.5 s |
 
 We did not make every host wait for its block, since that would slow campaigns. A host with most of its block's rise never waits, and in a thin block one waits only for its sixth or seventh sample.
 We did not make a restarted judge wait for its blocks either. If the flood has stopped, their samples never come.

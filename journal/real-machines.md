@@ -144,3 +144,22 @@ Between the rounds we tried the pause on one busy machine, in network namespaces
 
 From this we called the collapse cured, too soon. The last row showed that reports can starve the links between servers, which [the detour](full-links.md) fixed.
 On a link that a flood filled, alarms came as fast with the pause as without. Behind a queue that counts packets, with over 97% lost, neither build carried the region.
+
+## Running the checks on several machines
+
+The black-box check plays random faults and changes of members on eight machines: five for servers, two for collectors, and one with four cores for the routers and
+clients. Their clocks must agree to within 20 ms. It takes ten minutes.
+
+```sh
+python3 -m lab.blackbox.hosts prepare run --servers 192.0.2.{1..5} --collectors 192.0.2.{8,9} --clients 192.0.2.10
+T=$(( $(date +%s%3N) + 60000 ))    # copy run/ and this to every machine; run/ holds secrets
+
+python3 -m lab.blackbox.hosts machine run --t0-ms $T --host 192.0.2.1 --data /var/tmp/disk --out logs    # on each of the seven
+python3 -m lab.blackbox.hosts record run --t0-ms $T --host 192.0.2.10
+
+python3 -m lab.blackbox.hosts gather run gathered/    # with every machine's logs/ under gathered/
+python3 -m lab.blackbox run
+```
+
+The machines kill, pause, wipe and roll back their own daemons by a timetable, and the members change every 54 s. Cut power and the network yourself, at any
+time in the first 540 s. After a power cut, run the machine's command again; `--out` must survive it. Deadlines bind only after those 540 s.

@@ -183,3 +183,38 @@ votes as well. If the peer is heard and has no backing, the slow clock still win
 Seeds 60,000,000 to 60,699,999 on 735ea31 played 6,286,872 faults, 809,766 timed floods and 2,798,880 verdicts. None was lost, changed, false or late.
 Seed 60484568 fails: a reader showed unknown for 70 ms that the audit finds no cause for, in a storm that left it almost no unexcused time. One member is paused at the
 start, and another is wiped 0.18 s later. The cause was found later: see [the second simulator](simulating-attacks.md#seed-60484568).
+
+## What a seed plays and checks in 0.6
+
+The simulator runs the shipped code from the collectors' outboxes to the client. One seed in about 20 also runs real collectors and judges on generated packets, with liars; `--real` does so wherever possible. The other seeds script what the collectors report.
+
+A seed draws 2 to 6 servers, one or two cells, round trips of 0.2 to 65 ms, 1.5 to 5 s of floods, and these faults:
+
+| part | faults |
+|---|---|
+| machines | crashes, stopped processes, pauses, and restores from a snapshot |
+| clocks | steps of 0.3 s to a year |
+| disks | lost writes, failing syncs, and disks that are slow, empty, rolled back or damaged |
+| network | loss, duplication, reordering, full queues, and partitions in either direction |
+| operators | rolling restarts, changes of members, and repeated `apply`, `relearn` and `start-without` |
+
+In 40% of the seeds the faults are within what the cluster tolerates, and every promise must hold. In the rest, any faults may come at once, and the cluster must stay safe and heal afterwards. At least half of the members always keep their disks, and every slot keeps a readable copy.
+
+Once the faults are undone, every server must be ready within 2 s. Within 5 s it must have the right members and the whole history, and have told every stream that all regions are clear. Real judges get 15 s to end a flood, whose onset, vectors and peak are then not checked.
+
+Besides the [drill's checks](drill.md#the-checks-and-faults-of-06), the simulator checks the cluster's inner state:
+
+- There is one chain of slots, and each slot that was shown is always on a majority of its voters' disks.
+- Every flood that a judge reported is recorded, unless its server lost it within 0.6 s, lost its disk, or had been removed.
+- Each attack is dated to a real flood, and ends only after calm. It neither repeats a flood nor merges two that a server saw apart.
+- No server or reader shows a status whose lease has expired, beyond the time that a paused machine lost.
+
+`lab/sim/tests/sabotage.rs` shows that each checker can fail, by planting mistakes such as showing a verdict before its sync. Those inside the product need the cargo feature `planted`, which the `floodwatch` binary does not use.
+
+### What it does not cover
+
+- **The ledger's subtlest mistakes,** which need many steps in one exact order, and **copying a long history.** `lab/modelcheck` covers both.
+- **The real store.** A simulated write lands whole or not at all. `crates/store/tests` shows that the real store does that.
+- **Sockets, threads, TLS, HTTP and load.** Computing takes no virtual time. Drills cover these.
+- **Large cells, sampling and weak floods,** which the rig covers.
+- **The servers' side of `apply`,** which the simulator imitates, and backups, `recover` and upgrades. `tests/runbooks` plays those on real processes.

@@ -32,7 +32,27 @@ About 90 of each split run's wrong details are prefix lengths. Most come from on
 - **Giving the played runs the judge's ordinary ids.** The fold adds up an owner's runs, so a flood that outlasted the outage read 2.2 times its size. Each playback now has a series of its own.
 - **Taping a backlog from the forwarded samples.** Those leave out what is old enough to be learned, which was the first pulse.
 
+## Restarts, and what a returning judge makes of the past
+
+An independent test, run by a model, lost 3 of 296 floods when collectors restarted while all servers were down. Tapes are now appended to a file, in the outbox's frames.
+A judge releases a tape only after 5 s with a quorum, since a lone server may never come back. Random, damaged tapes from liars gave no run and no panic.
+
+The other faults came from the live tracker, which is sent the last 10 s, thinned. Each figure is from one seed in the rig, in three layouts, with the only server killed for 6 to 10 s.
+
+| fault | cause | change | wrong before | with all changes | with all but this one |
+|---|---|---|---|---|---|
+| 36 dense carpets were named as hosts and /24s | Each part passes the rule as soon as it arrives | For its first 350 ms of hearing, a judge names nothing old but a host that stands apart in its block | 84 | 0 | 40 |
+| | We guessed that a carpet over 4 s old no longer waits for samples | Count its age from when the judge heard it. Dropped | 84 | 0 | 0 |
+| 36 pairs of pulses were joined or misdated | Heavy, merged samples looked like a thin flood, which may pause for 15 s | Judge a pause by the routers' own sampling | 20 | 4 | 18 |
+| | A key that had once been answered kept few old samples | Thin evenly whenever no judge answers | 20 | 4 | 8 |
+
+The four that are left lay 3 s apart. On real processes, one run of the split campaign with six outages, two of them with restarts of the collectors, then lost none of 199 floods, and gave no wrong prefix length.
+It still had 22 wrong details. Seven came from one pause: the judges woke, heard calm, and closed their runs at their last sight. Such a close now waits for the tapes, as a handover does. That was tested only in the rig.
+
 ## What is left
 
-A tape is in memory, so a sender that restarts in the outage loses it. A judge releases a tape 5 s after weighing it, and not on the ledger's word. Whole links have no tape.
-A flood that began over 10 s before the judges' return, and goes on, is dated only 10 s back. Its alarm comes before the tapes are weighed, and recording the earlier part made a second attack. A liar's malformed tapes have not been tried.
+A judge releases a tape by time, and not on the ledger's word. So a flood is lost if no member can sync for 5 s although they answer, and the judges then crash. Whole links have no tape.
+
+A flood that began over 10 s before the judges' return, and goes on, is dated only 10 s back, since its alarm comes before the tapes are weighed.
+Recording the earlier part made a second attack, and we took that back a second time. Holding the alarm for the tapes would cost 2 s, in which the links would raise one with no victim.
+A sender could say when its key rose, but a block's key holds many floods, and would misdate the later ones.

@@ -46,6 +46,9 @@ A browser test removes each server's files in turn, and still finds the profile,
 A rule of their own, such as "many UDP flows to one address", would take a media server for a botnet. A second, small tracker weighs the outbound picks instead. So they inherit the inbound rule, also its demand for several sources below the ceiling.
 It has been tried only on the unit tests' floods and services, and its rate of false reports is not measured.
 
+The links still count such a flood, so it can raise an attack with no victim, or take their quorum. We tried leaving out the samples from a listed source to an unlisted destination.
+An independent review, run by a model, showed that an inbound flood on unlisted addresses could then hide by forging listed sources. A wrong clear is worse than a nameless alarm, so we took it back. A cure needs the direction of each interface.
+
 ## What the tests found
 
 - A first report reached back a second before the onset, so calm packets took about half of its room.

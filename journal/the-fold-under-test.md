@@ -119,10 +119,42 @@ Two more were faults of the simulator itself: its scripted owner never went idle
 Each row follows the fixes for the row above. A core plays about 25 seeds a second, so the
 aim of a million takes 11 core-hours, and has not been met.
 
+## Wrong records through faults
+
+Independent tests of the daemons, run by a model, and `rig gate faults` found these. Each cause has a test that failed before its fix.
+
+| wrong record | cause | cure |
+|---|---|---|
+| An attack on whole links, of no length, when the servers return | The links wait for a victim only if the region has one. That was asked of the state before the fold, so victims that came in the same fold did not count | Count them |
+| The same when all collectors die in a large flood: 5 of 6 tries | The victim explained the links only until its last heartbeat, but link reports go on until the death | It explains them while its owner counted as live |
+| The same when a region returns from another zone | Copied attacks do not keep their number of routers | They explain the links anyway, since that zone had its own judges |
+| A service is named after both collectors lose their disks: probably 3 of 24 stories | A server with an empty disk answered first, and that settled the baselines. The daemon asks all, but did the same if the others were out of reach | Only a majority can say that there are none |
+| Clear in a flood while 95% of the exports are lost | Single fresh datagrams renewed the lease | See below |
+| An end is dated when silent routers return | Two samples from before the silence were divided by the first 60 ms after it | Old samples begin no run |
+| A cached flood is split at its second vector, after an outage | Another victim's end was unacknowledged, so none of the sender's runs was presumed to go on | A run that has just been sent is |
+| A hole of 1.5 s before a twin's attack | A killed collector's last sight is a guess | It reaches an attack that follows within 2 s |
+
+`rig gate faults` failed in 5 of 24 fresh stories of 20 minutes. After the fixes for the links, the baselines and the loss, it failed in 2 of at most 60 others; that run was cut short.
+One of each set is left. A restarted collector could not see a queue, which is a limit, and a carpet took the first fragments of a flood on one of its hosts.
+
+For the loss, a carpet was played 20 times in each case, with routers that flush after 20 ms and after 150 ms.
+
+| a router abstains | reads clear, with 95% lost | with 90% | calm reads unknown, with 90% lost | with 80% |
+|---|---|---|---|---|
+| Never | 18, 11 | 0, 5 | 0, 2% | 0, 0% |
+| From a datagram that stands for eight times its samples, until one stands for twice | 2, 0 | 0, 0 | 44, 81% | 0, 3% |
+| Chosen: from such a one after a pause, until one follows no loss, or for 3 s | 0, 0 | 0, 0 | 64, 90% | 0, 12% |
+
+One cure was taken back. A wrong clock is not corrected for the runs of an earlier boot that was never told the time. So the next boot made them its own, if its clock seemed to have run on.
+Simulator seed 14001233 then recorded two false attacks: a right clock had been stepped by 2 s across a restart. The file and the new clock are the same in both cases.
+
+The two things that the fold reads [beside the ledger](runs-and-one-fold.md) stay. None of these faults came from them, and each way to do without them delays ends or adds slots.
+
 ## Wrong guesses
 
 - **The late end came from forwarding.** A test had been written around that reading. The cause was the tracker's clock.
 - **A run on whole links that nobody owns should keep its waiting time.** It mended one test and broke others.
+- **After an outage the victims' runs came too late for the links.** Three longer waits were designed. One scene in the rig showed that both were recorded in the same step.
 - **The old tests that the fold failed were out of date.** See above.
 
 ## Still on the consensus thread

@@ -79,3 +79,81 @@ A vantage cannot know that it is looking at a flood, least of all with no normal
 About one simulated run in 100,000 had a carpet of 5x in a cell of five flagged late or never. With no floor both such runs pass. The floor is shared out equally, so a quiet link's
 fivefold can stay under its 80,000 packets a second, and such a cell needs three witnesses. A collector could lower each link's part by its size against the median link's. We did not build that: a
 small service on two quiet links would then alarm beside one liar, and lone vantages know no median.
+
+## The evaluation of 0.5.0
+
+These figures are from `floodwatch evaluate`, and stood in the manual of 0.5.0.
+
+### Harmless traffic
+
+These events come from an independent sFlow generator, through the real decoder. Each was judged with no liars, and with a quarter of the routers claiming a flood.
+
+| events | cells | count | alarms | with liars |
+|---|---|---|---|---|
+| crowds, downloads, streams, reroutes, failovers, new services and forgeries | 12 and 32 routers | 235 | 0 | 0 |
+| up to 2.5 times the packets, bursts of 30x, services with a fifth of all packets | 12 and 32 | 84 | 0 | 0 |
+| the first set again | 4 routers of 0.2 Gbit/s | 47 | 0 | 1 |
+
+On generated counts, with every tolerated liar claiming a flood, `calm` raised no alarm in 2.5 cell-days. Nor did the 60 largest shared `spikes` of 310 cell-days.
+
+### Late exports
+
+The table counts false alarms in 169 runs of `stalls`, which plays real sFlow. All 12 routers of a cell are up to 2 s late at once, and catch up at 1.2 to 30 times the usual speed.
+In half of the runs, a quarter of them claim a flood. The first figure of a pair is for exporters whose uptime field gives the time of sampling, and the second for those whose field gives the time of sending.
+
+| the exports | no crowd | a crowd of 2x | 2.5x | 2.7x |
+|---|---|---|---|---|
+| are on time | 0 | 0 | 0 | 76 |
+| stall once | 0, 0 | 0, 0 | 0, 1 | 88, 55 |
+| fall behind slowly | 0, 0 | 0, 38 | 1, 66 | 94, 116 |
+
+### The smallest flood
+
+The table gives the least rise in packets that raises an alarm, in a cell of 1,250 routers of which a quarter deny the flood (`smallest`). The median link carries 200,000 packets a second.
+
+| | within 2 s: exact | 1 in 1,000 | on half the links | within 150 ms: exact | 1 in 100 | 1 in 1,000 |
+|---|---|---|---|---|---|---|
+| udp | +40% | +50% | +70% | +50% | +70% | +125% |
+| syn | +30% | +40% | +40% | +40% | +40% | +125% |
+| amplification | +40% | +50% | +100% | +100% | +100% | +300% |
+| carpet | +40% | +50% | +70% | +50% | +70% | +125% |
+| mimic | +200% | +200% | none | +300% | +300% | +700% |
+
+### Loss
+
+The slowest alarm for a UDP flood of 5x, with a quarter lying (`loss`). The cell of 12 waits 40 ms for a victim. The cell had a finding all of the time.
+
+| datagrams lost | cell of 12 | cell of 100 | cell of 1250 |
+| --- | --- | --- | --- |
+| 0% | 115 ms | 67 ms | 66 ms |
+| 80% | 117 ms | 67 ms | 67 ms |
+| 90% | 132 ms | 71 ms | 69 ms |
+| 95% | 134 ms | 85 ms | 69 ms |
+
+### Against other ways to merge a cell
+
+The least share of liars tried that forces a wrong verdict, in a cell of 1,250 that tolerates 25% (`breakdown`):
+
+| honest vantages silent | 0% | 30% | 50% | 70% | 95% |
+| --- | --- | --- | --- | --- | --- |
+| mean | 35% | 28% | 25% | 15% | 5% |
+| coordinate median | never | 45% | 35% | 25% | 5% |
+| trimmed mean | 45% | 35% | 28% | 20% | 5% |
+| geometric median alone | never | 45% | 35% | 25% | 5% |
+| cross-cell minimax | never | 45% | 35% | 25% | 5% |
+| Floodwatch's rules | 32% | 32% | 32% | 32% | 32% |
+
+![Verdicts of six methods, by the share of liars and of silent vantages](whole-links-breakdown.svg)
+
+### Cost
+
+A judge takes about 11 ns for each report, so 100,000 vantages cost it about 0.12 cores. The examples `cost` in `floodwatch-score` and `links_cost` in `floodwatch-judge` measure that.
+
+### Misses
+
+- In cells of 12, a flood of 2x with half of the honest vantages silent, or of 5x sampled at 1 in 1,000, sometimes takes 150 to 300 ms.
+- A burst of normal traffic in a weak flood's first 100 ms delays it, to 260 ms at most.
+- A sampled flood of exactly 3x with the normal mix can take over 2 s. It can be missed in a cell of 12, or where a third lie.
+- A sampled carpet of short UDP at +50% can take over 2 s, or be missed in a cell of 12.
+- In cells of 12, a carpet is often not named, and only the attack on whole links is recorded. A /12 or a /29 can go unnamed in larger cells too.
+- When nearly half of a cell's routers hand over all their traffic, the region can read unknown. If the others triple and liars join them, they can be most of the cell and raise an alarm, though no run has shown that.
