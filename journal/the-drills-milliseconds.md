@@ -56,6 +56,43 @@ the model's report readers took 0.43 cores against 0.55. That was one run each, 
 The model also showed that a thin /20 was never named among 980 routers. Each /24 had to show at over 245 of them, and had about 230. But liars cannot have added all of the parts:
 if each router divides one vote among the parts that it shows, those that only liars show have f votes at most. With that bound the carpet is named in about 150 ms.
 
-**What is left.** The model takes 7.3 busy cores, so the drill needs more than 32. The judges' trackers take 2.3, the collectors' trackers and sending 2.2, and making the traffic 1.7.
-No function has over 5%. A judge handles each router's progress eight times a second, and each excerpt, from both twins. Taking only one twin's pages, and one progress for all routers
-that are level, should remove most of its part (argued). In one of two tries, a carpet in a split cell was also named over 2 s late.
+**The full drill still fails.** Each row is one run on 32 cores, and the changes add up. "Wait" is how long the host kept those cores waiting, so only rows with little of it compare well.
+
+| code | p50 / p99, ms | available | cores: servers; generator | generator's lag | wait |
+|---|---|---|---|---|---|
+| 0.5.0 | 100 / 121 | | 5.5; 11.2 | 0.1 s | little |
+| 0.5.0 on a noisy host, with 72 floods late | 111 / 314 | 99.5% | 5.6; 11.8 | 0.5 s | 249 s |
+| The changes above | 215 / 1,392 | 87% | 15.7; 13.7 | 20 s | little |
+| One twin, rarer progress and polls | 191 / 1,298 | 90.4% | 15.5; 13.9 | 23 s | 2 s |
+| Batched deliveries and look-ups | 141 / 775 | 97.5% | 14.8; 12.3 | 2.6 s | 27 s |
+| Baselines added up less often | 261 / 920 | 90.6% | 14.7; 12.3 | 18 s | 157 s |
+| Resting rises, idle rises, the weighers' locks | 162 / 1,091 | 96.4% | 14.4; 11.5 | 6.6 s | 202 s |
+| Only a wave of witnesses is news | 168 / 1,167 | 96.4% | 15.1; 12.7 | 3.2 s | 28 s |
+
+The last five had 11 to 18 wrong verdicts each; those that we read were attacks that began after their floods. The last two include changes that were not merged, so the merged code itself was never run at full size. Three runs were only for diagnosis:
+
+| change | p50 / p99, ms | available | cores: servers; generator | broken | wait |
+|---|---|---|---|---|---|
+| Cells are split only above 4,500 routers | 118 / 162 | 99.9% | 7.9; 11.0 | 9 of 512 floods late, by 7 ms at most | 117 s |
+| No cell is split | 117 / 151 | 99.9% | 6.4; 10.7 | 5 late, by 7 ms at most | 87 s |
+| The usual cells, and the servers' weighers at idle priority | 121 / 1,131 | 95.5% | 13.9; 13.1 | 31 late in place of 265, but 27 wrong verdicts, and late ends | 3 s |
+
+So split cells are the cause: the judges' trackers take 7.0 to 7.6 cores with them, and 0.4 without. The servers' main threads and readers take about 2 each, as in 0.5.0.
+
+| idea | in the model, from single noisy runs | merged |
+|---|---|---|
+| A judge passes one twin over, and progress goes every 360 ms. The twin takes over after 750 ms, not 250 | 7.3 cores became 5.3 | yes |
+| Trackers are polled every 45 ms, and baselines that run out are added up once a second | No gain shown | yes |
+| Batched deliveries, meters outside the decoders' locks, cached heads of lanes | 13% of the generator's profile went, but its total stayed at 4.1 cores | yes |
+| A page's routers are looked up together | Readers take 0.43 cores, not about 0.5 | yes |
+| Only a wave of witnesses is news, old rises rest 100 ms, and the generator sends outside its lock | 38,000 datagrams a second became 24,900, and 6.1 cores 5.3. The median rose from 92 to 102 ms, which may be noise | yes |
+| A rise that has named nothing for 2 s goes every 2.4 s, and holds no watermark back | Liars' steady pages fell to about a quarter. The full drill gained nothing, and a flood that spreads slowly can be named 2.4 s later | no: branch `drills-idle-rises` |
+| A weigher locks only its own judges, and a router's senders are kept inline | 1.67 cores against 1.63 | no: branch `forward` |
+
+The model sends 15,400 datagrams a second in a calm, 22,000 with floods, 46,200 with liars and 37,800 with both. Its weighers take 0.24 cores in a calm, and 1.04 with both.
+A model of the two largest regions twice failed to start on a loaded machine, and has named a carpet 1.9 s late.
+
+**Our mistake** was to trust the model: its gains did not move the full drill's weighers at all. We have no profile of the full drill, since `perf` recorded nothing there in two tries.
+
+**What is next.** Get that profile, and count the full drill's excerpts by their reason. We suspect that overload and the drill's killed servers cause takeovers and whole repeats, which cause more overload (not shown).
+Untried: one progress for all routers that are level, a judge that only counts a key's routers until more than f show it, a twin that is told to stop, and `sendmmsg`.

@@ -1,8 +1,43 @@
 # The switch from claims to runs, and why it was taken back
 
-Runs have twice been made the only pipeline, and twice failed [the gate](one-rig.md). Each time one commit put the claims back. The second is "Keep claims again, since runs still fail their gate".
-**Its parent holds the switch and all that is built on it,** which is also the branch `next`: profiles, mined rules, traffic, customers, moving a region, and a cell on many cores. Reverting it brings all of that back.
-Where claims are the default, `FLOODWATCH_PIPELINE=runs` selects the runs of the first try.
+Runs have three times been made the only pipeline, and each time failed [the gate](one-rig.md). Each time one commit put the claims back. The third is the merge "Keep claims, since runs fail the largest drill".
+**Its first parent holds the switch and all that is built on it,** which is also the branch `next`: profiles, mined rules, traffic, customers, moving a region, and a cell on many cores. `git revert -m 1` of that merge brings all of it back.
+Where claims are the default, `FLOODWATCH_PIPELINE=runs` selects the runs of the first try. The two trees store runs differently under the same unreleased format numbers, so if one is released, the other needs new numbers and a migration.
+
+## The third try
+
+**Two things fail.**
+
+| what fails | figures | next step |
+|---|---|---|
+| The drill of 100,000 vantages, most of them in split cells | Median 141 to 261 ms and p99 775 to 1,392, with 11 to 18 wrong verdicts, in six runs of six builds. 0.5.0 takes 100 and 121. The servers need 15 cores, not 5.5 | [Profile the full drill](the-drills-milliseconds.md#100000-vantages). The judges' trackers take half of that CPU |
+| A restart adds no wrong record | 3 surplus attacks inside carpets, in two of seven two-hour stories: `rig gate intervals --seed 850003` and `850008`. No address had other intervals. That build lacked a fix for a carpet's backlog, and the seeds were not replayed with it | Replay them |
+
+The rest held as far as it was run. These are single runs, on several commits before the last changes for large split cells.
+
+| what holds | runs | claims or 0.5.0 |
+|---|---|---|
+| Outside scripts | 180 of 184 right. Two need their reviewed copies, and two had not finished. Some 20 had first failed or stalled on an overloaded machine, and were run again. Only 39 controls were run to a result | 176 of 184 |
+| A kill at each onset: median; p99 | 66; 69 ms | 66; 71 ms |
+| The drills `first`, `junk`, `breakdown`, `wan` and `kestrel`: p99 | 73, 76, 79, 165, 82 ms, on 16 cores and with a changed generator | 75, 94, 81, 164, 81 ms, on 8 cores |
+| False attacks | None in 6.8 region-days, nor among the services of 15 more in `calm-dense` | 0.4.0 had none in 32 |
+| Caught in `unguarded`, `guarded` and `coarse`, one seed | 82.4, 86.5, 91.1%; no wrong record | 81.8, 86.5, 91.7%; 10 wrong records |
+| Liars, in eight two-hour stories | No failure in 3,172 floods | |
+| Slow ramps on hosts with other dates after a restart | 0 of 960; it was 15 of 1,080. Ramps of carpets can still differ | |
+| 10,000 victims: the last is named; a large new flood among them, at worst | 1.6 s; 123 ms | Most are never recorded |
+| An independent test of the daemons, run by a model | No verdict or flood lost in 130 faults and 6,856 floods; 52 wrong details | |
+
+The ten populations on real processes were void again, because the host took the cores away.
+
+**The wrong guess** was again that we knew what was left. We had run three of the nine large drills, and spent our effort on their last milliseconds. The two largest did not even start.
+The first try had already taught us to make the dearest check runnable first.
+
+**We did not change the drill.** It halves large cells only to spare its own threads, and the manual recommends whole cells. With whole cells it took 117 and 151 ms on a noisy host, with 5 of 512 floods late.
+But an independent review, run by a model, ruled that this removes the very load that has regressed. So the choice is between claims, which collapse under 10,000 victims, and runs, which collapse with 100,000 routers in split cells on one machine.
+Most carriers would probably prefer runs. The gate was agreed beforehand, though, so setting it aside is a decision for those who agreed it.
+
+One fault that the stories found has no other entry. A host's flood that began 2 s after its carpet's end dated that end, if a review fell among its first few samples. They were too few to set the host apart, but enough for a sight of the carpet.
+We first blamed stray fragments. Such samples now wait for the next review.
 
 ## The second try
 
