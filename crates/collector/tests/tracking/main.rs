@@ -3,7 +3,6 @@
 mod bench;
 mod calm;
 mod exports;
-mod formats;
 mod links;
 mod pages;
 mod quorum;

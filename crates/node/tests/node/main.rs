@@ -8,7 +8,6 @@ mod covered;
 mod dates;
 mod folding;
 mod growth;
-mod haste;
 mod holds;
 mod judge;
 mod kept;

@@ -2,6 +2,4 @@
 
 mod bounds;
 mod cell;
-mod overload;
 mod snapshots;
-mod stalls;
