@@ -11,20 +11,20 @@ Where claims are the default, `FLOODWATCH_PIPELINE=runs` selects the runs of the
 | what fails | figures | next step |
 |---|---|---|
 | The drill of 100,000 vantages, most of them in split cells | Median 141 to 261 ms and p99 775 to 1,392, with 11 to 18 wrong verdicts, in six runs of six builds. 0.5.0 takes 100 and 121. The servers need 15 cores, not 5.5 | [Profile the full drill](the-drills-milliseconds.md#100000-vantages). The judges' trackers take half of that CPU |
-| A restart adds no wrong record | 3 surplus attacks inside carpets, in two of seven two-hour stories: `rig gate intervals --seed 850003` and `850008`. No address had other intervals. That build lacked a fix for a carpet's backlog, and the seeds were not replayed with it | Replay them |
+| A restart adds no wrong record | 3 surplus attacks inside carpets and one wrong vector, in three of eight two-hour stories: `rig gate intervals --seed 850003`, `850008` and `850004`. No address had other intervals. That build lacked a fix for a carpet's backlog, and the seeds were not replayed with it | Replay them |
 
 The rest held as far as it was run. These are single runs, on several commits before the last changes for large split cells.
 
 | what holds | runs | claims or 0.5.0 |
 |---|---|---|
-| Outside scripts | 180 of 184 right. Two need their reviewed copies, and two had not finished. Some 20 had first failed or stalled on an overloaded machine, and were run again. Only 39 controls were run to a result | 176 of 184 |
+| Outside scripts | 182 of 184 right. The other two need their reviewed copies, which were not run. Some 20 had first failed or stalled on an overloaded machine, and were run again. Only 39 controls were run to a result | 176 of 184 |
 | A kill at each onset: median; p99 | 66; 69 ms | 66; 71 ms |
 | The drills `first`, `junk`, `breakdown`, `wan` and `kestrel`: p99 | 73, 76, 79, 165, 82 ms, on 16 cores and with a changed generator | 75, 94, 81, 164, 81 ms, on 8 cores |
 | False attacks | None in 6.8 region-days, nor among the services of 15 more in `calm-dense` | 0.4.0 had none in 32 |
 | Caught in `unguarded`, `guarded` and `coarse`, one seed | 82.4, 86.5, 91.1%; no wrong record | 81.8, 86.5, 91.7%; 10 wrong records |
 | Liars, in eight two-hour stories | No failure in 3,172 floods | |
 | Slow ramps on hosts with other dates after a restart | 0 of 960; it was 15 of 1,080. Ramps of carpets can still differ | |
-| 10,000 victims: the last is named; a large new flood among them, at worst | 1.6 s; 123 ms | Most are never recorded |
+| 10,000 victims: the last is named; a large new flood among them, at worst | 1.6 s; 123 ms | With claims, 309 are never recorded, and the region reads unknown for 25 s |
 | An independent test of the daemons, run by a model | No verdict or flood lost in 130 faults and 6,856 floods; 52 wrong details | |
 
 The ten populations on real processes were void again, because the host took the cores away.
@@ -33,7 +33,11 @@ The ten populations on real processes were void again, because the host took the
 The first try had already taught us to make the dearest check runnable first.
 
 **We did not change the drill.** It halves large cells only to spare its own threads, and the manual recommends whole cells. With whole cells it took 117 and 151 ms on a noisy host, with 5 of 512 floods late.
-But an independent review, run by a model, ruled that this removes the very load that has regressed. So the choice is between claims, which collapse under 10,000 victims, and runs, which collapse with 100,000 routers in split cells on one machine.
+But an independent review, run by a model, ruled that this removes the very load that has regressed.
+
+**This tree's claims fail that drill too,** which we learned only after going back to them. Two runs took 181 and 385 ms, and 154 and 329, and were 88 and 90% available. The second had no wrong verdict.
+Its servers took 6.3 cores, but the generator and its collectors took 17.5, where 0.5.0's took 12.4, and fell 18 s behind. That is not traced.
+
 Most carriers would probably prefer runs. The gate was agreed beforehand, though, so setting it aside is a decision for those who agreed it.
 
 One fault that the stories found has no other entry. A host's flood that began 2 s after its carpet's end dated that end, if a review fell among its first few samples. They were too few to set the host apart, but enough for a sight of the carpet.
