@@ -1,8 +1,5 @@
 # Journal
 
-Some entries describe work that waits for [the switch](the-switch.md), and is not in this tree. Among them are [a-tracker-short-of-time](a-tracker-short-of-time.md), [expected-traffic](expected-traffic.md), [rare-false-attacks](rare-false-attacks.md) and [the-drills-milliseconds](the-drills-milliseconds.md).
-The text that moved from the manual to [drill](drill.md), [independent-check](independent-check.md), [ledger-format-2](ledger-format-2.md), [one-log](one-log.md), [simulator](simulator.md) and [whole-links](whole-links.md) was written beside that work, as were the latest parts of [manual](manual.md), [controller-follows-changes](controller-follows-changes.md) and [one-configuration](one-configuration.md). Runs, outboxes and the fold belong to the unreleased pipeline.
-
 One file for each key decision: the problem, the options and their numbers, and what went wrong. Figures, file names and words are as they
 were at the time. [The manual](../docs/README.md) has the present ones.
 

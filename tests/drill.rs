@@ -341,7 +341,7 @@ fn not_even_a_paused_server_outlives_a_killed_drill() {
 fn the_demo_tells_a_flood_from_a_vpn_and_a_lie_and_leaves_nothing_at_ctrl_c() {
     let folder = Folder::with_scenario("");
     let output = fs::File::create(folder.path("output")).unwrap();
-    let mut demo = Process::start(folder.command("demo").stdout(output));
+    let mut demo = Process::start(folder.command("demo").stdin(Stdio::piped()).stdout(output));
     let output = || fs::read_to_string(folder.path("output")).unwrap();
     for expected in [
         "http://127.0.0.1:",
@@ -349,7 +349,8 @@ fn the_demo_tells_a_flood_from_a_vpn_and_a_lie_and_leaves_nothing_at_ctrl_c() {
         "ATTACK on 10.8.113.77/32 (customer-8): syn",
         "by lon-peer",
         "  syn on 10.8.113.77/32 (customer-8), ",
-        "would divert 10.8.113.0/24",
+        "controller: divert 10.8.113.0/24",
+        "controller: filter 10.",
         "the new VPN at 10.4.0.10/32 was left alone",
         "UNCONFIRMED",
         "the claim on 10.20.100.9/32 was left unconfirmed",
@@ -357,6 +358,19 @@ fn the_demo_tells_a_flood_from_a_vpn_and_a_lie_and_leaves_nothing_at_ctrl_c() {
         eventually(expected, || output().contains(expected).then_some(()));
     }
     assert!(!output().contains("FALSE ALARM"), "{}", output());
+
+    let api = format!("http://{}", output().split_once("http://").unwrap().1.split('/').next().unwrap());
+    for is_up in [false, true] {
+        std::io::Write::write_all(demo.0.stdin.as_mut().unwrap(), b"0\n").unwrap();
+        let answers = || folder.run(&format!("attacks --server {api}")).status.success();
+        eventually("the server to stop or start", || (answers() == is_up).then_some(()));
+    }
+    assert!(output().contains("you have stopped server 0"));
+    let config = output().split_once("Commands take ").unwrap().1.lines().next().unwrap().to_owned();
+    eventually("an order to be carried out", || {
+        let answer = folder.run(&format!("divert 10.99.0.0/24 {config}")).stdout;
+        String::from_utf8(answer).unwrap().contains("announced").then_some(())
+    });
     signal(demo.0.id().into(), Signal::SIGINT);
     assert!(demo.0.wait().unwrap().success());
     assert!(folder.processes().is_empty());
@@ -369,7 +383,8 @@ fn the_demo_with_zones_shows_a_flood_that_began_while_its_zone_was_cut_off() {
     let output = fs::File::create(folder.path("output")).unwrap();
     let mut demo = Process::start(folder.command("demo --zones 3").stdout(output));
     let output = || fs::read_to_string(folder.path("output")).unwrap();
-    for expected in ["would divert 10.8.113.0/24", "r1      UNKNOWN", "would divert 10.4.7.0/24"] {
+    for expected in ["controller: divert 10.8.113.0/24", "r1      UNKNOWN", "controller: divert 10.4.7.0/24"]
+    {
         eventually(expected, || output().contains(expected).then_some(()));
     }
     signal(demo.0.id().into(), Signal::SIGINT);

@@ -5,29 +5,22 @@ use std::path::Path;
 use std::process::Command;
 
 /// The exit code, and all that it printed.
-fn floodwatch() -> Command {
-    Command::new(env!("CARGO_BIN_EXE_floodwatch"))
-}
-
-fn evaluate(mut command: Command, folder: &Path, arguments: &[&str]) -> (i32, String) {
+fn evaluate(folder: &Path, arguments: &[&str]) -> (i32, String) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_floodwatch"));
     let output = command.arg("evaluate").args(arguments).current_dir(folder).output().unwrap();
     (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
 }
 
 fn play(scenario: &str) -> (i32, String) {
-    play_by(floodwatch(), scenario)
-}
-
-fn play_by(command: Command, scenario: &str) -> (i32, String) {
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("it.toml"), scenario).unwrap();
-    evaluate(command, folder.path(), &["--scenario", "it.toml"])
+    evaluate(folder.path(), &["--scenario", "it.toml"])
 }
 
 #[test]
 fn a_shipped_scenario_plays_clean() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let (code, printed) = evaluate(floodwatch(), root, &["--scenario", "lab/scenarios/laptop.toml"]);
+    let (code, printed) = evaluate(root, &["--scenario", "lab/scenarios/laptop.toml"]);
     // Its SYN flood hits one host in 2001:db8:44::/48, in two regions.
     let named = printed.lines().filter(|line| line.contains("syn 2001:db8:44:") && line.ends_with("/128 |"));
     assert!(code == 0 && named.count() == 2, "{printed}");
@@ -47,32 +40,26 @@ fn a_miss_exits_1_and_a_bad_file_2() {
 }
 
 /// The flood ends at 2 s, which its sender knows 2 s later. The first page that gets through takes 0.9 s.
-fn opens_an_attack(pipeline: &str, lost_for_s: f64) -> bool {
-    let mut command = floodwatch();
-    command.env("FLOODWATCH_PIPELINE", pipeline);
-    let (_, printed) = play_by(
-        command,
-        &format!(
-            "duration_s = 7
+fn opens_an_attack(lost_for_s: f64) -> bool {
+    let (_, printed) = play(&format!(
+        "duration_s = 7
         fleet = {{regions = 1, vantages = 200}}
         flood = [{{regions = 'all', at_s = 1, for_s = 1, kind = 'udp', intensity = 5}}]
         drowning = [{{regions = 'all', at_s = 0.9, for_s = {lost_for_s}, fraction = 1, loss = 1}},
                     {{regions = 'all', at_s = 2, for_s = 4, fraction = 1, delay_ms = [900, 950]}}]"
-        ),
-    );
+    ));
     printed.contains("/32")
 }
 
 #[test]
 fn late_pages_open_no_attack_for_a_flood_that_their_sender_has_heard_end() {
-    assert_eq!([1.5, 3.0].map(|lost_for_s| opens_an_attack("claims", lost_for_s)), [true, false]);
-    assert_eq!([1.5, 3.5].map(|lost_for_s| opens_an_attack("runs", lost_for_s)), [true, false]);
+    assert_eq!([1.5, 3.5].map(opens_an_attack), [true, false]);
 }
 
 #[test]
 #[should_panic(expected = "it is opened")]
-fn known_bug_with_runs_a_late_page_opens_an_attack_almost_three_seconds_after_its_flood() {
-    assert!(!opens_an_attack("runs", 3.0), "it is opened");
+fn known_bug_a_late_page_opens_an_attack_almost_three_seconds_after_its_flood() {
+    assert!(!opens_an_attack(3.0), "it is opened");
 }
 
 #[test]
@@ -128,7 +115,7 @@ fn a_carpet_on_part_of_a_large_cell_is_named() {
 #[test]
 fn a_study_writes_its_table_and_plot() {
     let folder = tempfile::tempdir().unwrap();
-    let (code, printed) = evaluate(floodwatch(), folder.path(), &["--quick", "loss", "--out", "results"]);
+    let (code, printed) = evaluate(folder.path(), &["--quick", "loss", "--out", "results"]);
     let read = |name| fs::read_to_string(folder.path().join("results").join(name)).unwrap();
     assert!(code == 0 && printed.contains(&read("loss.md")), "{printed}");
     assert!(read("loss.svg").contains("cell of 100"));

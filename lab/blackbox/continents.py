@@ -1,14 +1,19 @@
-"""Times alarms on three continents, in zones or under one ledger, with a member killed at each onset.
+"""Times alarms on three continents, in zones and under one ledger, with a member killed at each onset.
 
-    python3 -m lab.blackbox.continents target/release/floodwatch --loss-percent 10
-    python3 -m lab.blackbox.continents target/release/floodwatch --one-ledger
+    cargo build --release -p floodwatch -p floodwatch-routers
+    python3 -m lab.blackbox.continents target/release/floodwatch
 
-Each continent has three sites, a region of eight routers, two collectors and a reader. The hubs are in Europe and America.
-Every reader is a `floodwatch watch`. It exits 1 if one misses a flood, or gets a verdict twice or out of order.
+That needs root and 32 idle cores, and takes nine minutes. `--routers 2500` fits 8 cores.
+
+Each continent has three sites. Each site has a region of routers, their two collectors, and a `floodwatch watch`.
+A quarter of the routers hide the floods. The hubs are in Europe and America, each with a reader of its own.
+It exits 1 if a reader misses a flood, is told of one that there was not, or gets a verdict twice or out of order.
 """
 
 import argparse
+import csv
 import json
+import math
 import multiprocessing
 import random
 import subprocess
@@ -17,163 +22,260 @@ import tempfile
 import threading
 import time
 from contextlib import ExitStack
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from . import routers, sites
+from . import sites
 
 CONTINENTS = ["eu", "us", "ap"]
+# Site k is on continent k // 3, and has region rk.
+SITES, HUB_SITES = range(9), [0, 3]
 # Round trips in milliseconds, between two sites of one continent and between two continents.
 NEAR_MS = {(0, 1): 8, (0, 2): 10, (1, 2): 15}
 FAR_MS = {(0, 1): 80, (0, 2): 160, (1, 2): 220}
-ROUTERS, ROUND_S, FLOOD_S, DOWN_S = 8, 4.0, 1.0, 0.8
+GUARD, LOSS = 4, 0.1
+WARM_UP_S, SETTLE_S, FLOOD_S = 35, 3, 1.5
 
 
-def address(continent: int, site: int) -> str:
-    return f"192.168.{continent}.{site + 1}"
+def address(site: int) -> str:
+    return f"192.168.0.{site + 1}"
 
 
-def place(of: str) -> tuple[int, int]:
-    return int(of.split(".")[2]), int(of.split(".")[3]) - 1
+def far_ms(site: int, other: int) -> int:
+    return FAR_MS.get((min(site, other) // 3, max(site, other) // 3), 0)
+
+
+def round_trip_ms(site: int, other: int) -> int:
+    return far_ms(site, other) or NEAR_MS.get((min(site, other) % 3, max(site, other) % 3), 0)
+
+
+@dataclass
+class Round:
+    """A flood on each continent, and the members that die as those begin."""
+
+    at_s: float
+    victims: dict[int, str]
+    doomed: list[int]
+
+
+@dataclass
+class Phase:
+    name: str
+    is_delayed: bool = True
+    loss: float = 0
+    rounds: list[Round] = field(default_factory=list)
 
 
 class Reader:
-    """Notes when each victim is first named, and for how long each region has read unknown."""
+    """Notes when each victim is first named, and when a region has read unknown."""
 
     def __init__(self, watch: "subprocess.Popen[str]") -> None:
         self.named, self.seqs, self.faults = dict[str, float](), dict[str, int](), list[str]()
-        self.reads, self.unknown_s = dict[str, tuple[str, float]](), dict[str, float]()
+        self.unknown = dict[str, list[list[float]]]()
         threading.Thread(target=self.follow, args=(watch,), daemon=True).start()
 
     def follow(self, watch: "subprocess.Popen[str]") -> None:
         for line in watch.stdout or []:
             now, event = time.time(), json.loads(line)
-            region = event["region"]
+            region = event.get("region")
             if event["event"] == "status":
-                status, since = self.reads.get(region, ("", now))
-                self.unknown_s[region] = self.unknown_s.get(region, 0) + (now - since) * (status == "unknown")
-                self.reads[region] = (event["status"], now)
+                spells = self.unknown.setdefault(region, [])
+                for last in spells[-1:]:
+                    last[1] = min(last[1], now)
+                spells += [[now, math.inf]] if event["status"] == "unknown" else []
             elif event["event"] == "verdict" and event["seq"] == self.seqs.get(region, event["seq"] - 1) + 1:
                 self.seqs[region] = event["seq"]
-                self.named |= {it["victim"]: now for it in event["began"] if it["victim"] not in self.named}
+                self.faults += [line for it in event["began"] if it["victim"] and it["victim"] in self.named]
+                self.named = {it["victim"]: now for it in event["began"] if it["victim"]} | self.named
             else:
                 self.faults.append(line)
 
+    def unknown_share(self, start: float, end: float) -> float:
+        spells = (spell for own in self.unknown.values() for spell in own)
+        total = sum(max(0, min(end, until) - max(start, since)) for since, until in spells)
+        return total / (end - start) / len(self.unknown) if self.unknown else 1
+
 
 class World:
-    def __init__(self, exits: ExitStack, options: argparse.Namespace) -> None:
-        self.exits, self.options = exits, options
+    def __init__(self, exits: ExitStack, options: argparse.Namespace, has_zones: bool) -> None:
+        self.exits, self.options, self.has_zones = exits, options, has_zones
+        self.members = list(SITES if has_zones else SITES[::3])
+        # A member takes longer to join again across continents.
+        self.round_s, self.down_s = (2.0, 0.5) if has_zones else (4.0, 1.0)
         self.folder = Path(exits.enter_context(tempfile.TemporaryDirectory(prefix="floodwatch-continents-")))
-        self.sites = {(it, site): sites.Site(address(it, site)) for it in range(3) for site in range(3)}
-        self.loss = multiprocessing.Value("d", 0, lock=False)
-        sites.join(exits, list(self.sites.values()), self.path)
-        self.running = dict[str, subprocess.Popen[str]]()
+        self.sites = [sites.Site(address(site)) for site in SITES]
+        self.loss, self.is_delayed = (multiprocessing.Value("d", 0, lock=False) for _ in range(2))
+        sites.join(exits, self.sites, self.path)
+        self.servers = dict[int, subprocess.Popen[str]]()
 
     def path(self, source: str, destination: str) -> float | None:
-        (here, site), (there, other) = sorted([place(source), place(destination)])
-        if here != there and random.random() < self.loss.value:
-            return None
-        round_trip_ms = NEAR_MS[site, other] if here == there else FAR_MS[here, there]
-        return 0 if self.options.no_delay else round_trip_ms / 2000
+        here, there = int(source[-1]) - 1, int(destination[-1]) - 1
+        is_lost = far_ms(here, there) and random.random() < self.loss.value
+        return None if is_lost else self.is_delayed.value * round_trip_ms(here, there) / 2000
 
-    def start(self, site: tuple[int, int], command: str, **options: Any) -> "subprocess.Popen[str]":
-        with self.sites[site].entered(), (self.folder / "log").open("a") as log:
+    def run(self, program: str, command: str) -> None:
+        subprocess.run([program, *command.split()], cwd=self.folder, check=True, stdout=subprocess.DEVNULL)
+
+    def start(self, site: int, command: str, **options: Any) -> "subprocess.Popen[str]":
+        log_path = (self.options.logs or self.folder) / f"{command.split()[0]}-{site}.log"
+        with self.sites[site].entered(), log_path.open("a") as log:
             arguments = [self.options.binary, *command.split()]
             process = subprocess.Popen(arguments, cwd=self.folder, stderr=log, text=True, **options)
         self.exits.callback(process.wait)
         self.exits.callback(process.kill)
-        self.running[command] = process
         return process
 
-    def of(self, continent: int) -> str:
-        return "." if self.options.one_ledger else CONTINENTS[continent]
+    def deployment(self, site: int) -> str:
+        return f"prod/{CONTINENTS[site // 3]}" if self.has_zones else "prod"
 
-    def server(self, continent: int, site: int) -> str:
-        return f"server --config {self.of(continent)}/server-s{continent if self.options.one_ledger else site}.toml"
+    def start_server(self, site: int) -> None:
+        number = site % 3 if self.has_zones else site // 3
+        self.servers[site] = self.start(site, f"server --config {self.deployment(site)}/server-s{number}.toml")
 
-    def found(self) -> None:
-        rows = ["vantage,region,zone,exporter,agent,collectors"]
-        for number in range(1, 3 * ROUTERS + 1):
-            it = (number - 1) // ROUTERS
-            zone, to = "" if self.options.one_ledger else CONTINENTS[it], f"{address(it, 1)}:6343 {address(it, 2)}:6343"
-            rows.append(f"{number},{CONTINENTS[it]},{zone},{address(it, 0)},{routers.address(number)},{to}")
-        (self.folder / "roster.csv").write_text("\n".join(rows))
-        hosts = [f"--hub-hosts={address(0, 0)},{address(1, 0)}"]
-        hosts += [f"--zone-hosts={CONTINENTS[it]}={','.join(address(it, k) for k in range(3))}" for it in range(3)]
-        hosts = [f"--hosts={','.join(address(it, 0) for it in range(3))}"] if self.options.one_ledger else hosts
-        command = [self.options.binary, "init", ".", "--roster=roster.csv", "--tolerated-liars=0.25", *hosts]
-        subprocess.run(command, cwd=self.folder, check=True, stdout=subprocess.DEVNULL)
-        for it in range(3):
-            for site in range(1 if self.options.one_ledger else 3):
-                self.start((it, site), self.server(it, site))
-            for site in (1, 2):
-                self.start((it, site), f"collector --config {self.of(it)}/collectors/{address(it, site)}-6343.toml")
-        for hub in range(0 if self.options.one_ledger else 2):
-            self.start((hub, 0), f"hub --config hub-h{hub}.toml")
+    def write_scenario(self, phases: list[Phase]) -> None:
+        """It also gives each phase its rounds."""
+        draw, at_s, tables = random.Random(self.options.seed), 0.0, list[str]()
+        customers = max(1, round(self.options.routers / len(SITES) / GUARD / 10))
+        entrances = math.ceil(self.options.routers / len(SITES)) - customers * GUARD
+        for phase in phases:
+            at_s += SETTLE_S
+            for number in range(self.options.rounds if self.has_zones else self.options.rounds // 3):
+                flooded, onset_s, victims = SITES[number % 3 :: 3], at_s + draw.random() * 0.05, {}
+                for site in flooded:
+                    customer = site * customers + draw.randrange(customers)
+                    victims[site] = f"10.{customer}.{len(tables) % 256}.{77 + len(tables) // 256}/32"
+                    tables.append(
+                        f"[[attack]]\nregions = ['r{site}']\nvictim = '{victims[site]}'\nat_s = {onset_s}\n"
+                        f"for_s = {FLOOD_S}\nvectors = ['{draw.choice(['syn', 'rst', 'udp', 'icmp'])}']\n"
+                        f"packet_bytes = [40, 84]\ngbps = {10 * 4 ** draw.random()}\nskew = 1.0\nlie = 'hide'\n"
+                        f"entrances = {math.ceil(entrances * 0.05 ** draw.random())}\n"
+                    )
+                # One ledger can spare only one member, whichever continents are flooded.
+                phase.rounds.append(Round(onset_s, victims, self.members[draw.randrange(3) :: 3]))
+                at_s += self.round_s
+        (self.folder / "scenario.toml").write_text(
+            f"seed = {self.options.seed}\nduration_s = {at_s}\n"
+            f"[fleet]\nregions = {len(SITES)}\nvantages = {entrances * len(SITES)}\n"
+            f"[routers]\ncustomers = {customers}\nguards = {GUARD}\nliars = 0.25\ncollectors = {2 * len(SITES)}\n"
+            f"median_gbps = 1.0\nsamples_per_s = 140.0\nlimit = 10000.0\nwarm_up_s = {WARM_UP_S}\n{''.join(tables)}"
+        )
 
-    def start_routers(self, it: int) -> Any:
-        numbers = dict.fromkeys(range(it * ROUTERS + 1, (it + 1) * ROUTERS + 1), it)
-        with self.sites[it, 0].entered():
-            return routers.start(self.exits, numbers, [(address(it, k), 6343) for k in (1, 2)], {}, address(it, 0))
+    def write_deployment(self) -> list[int]:
+        """Gives each router's site."""
+        self.run(self.options.generator, "dump scenario.toml . --no-datagrams")
+        rows = list(csv.DictReader((self.folder / "roster.csv").read_text().splitlines()))
+        homes = [int(row["region"][1:]) for row in rows]
 
-    def start_readers(self) -> dict[str, Reader]:
-        """Each follows the two servers that are nearest, or both hubs."""
-        commands = {}
-        for it, name in enumerate(CONTINENTS):
-            nearest = [address(k, 0) for k in sorted(range(3), key=lambda k: k != it)] * self.options.one_ledger
-            servers = "".join(f" --server https://{server}:7401" for server in nearest)
-            commands[name] = (it, f"watch --json --config {self.of(it)}/reader.toml{servers}")
-        commands |= {} if self.options.one_ledger else {"hubs, from eu": (0, "watch --json --config reader.toml")}
-        return {name: Reader(self.start((it, 0), line, stdout=subprocess.PIPE)) for name, (it, line) in commands.items()}
+        def init(folder: str, has_zones: bool, hosts: str) -> None:
+            for row, site in zip(rows, homes, strict=True):
+                row["collectors"] = f"{address(site)}:6343 {address(site)}:6344"
+                row["zone"] = CONTINENTS[site // 3] if has_zones else ""
+            lines = [",".join(rows[0]), *(",".join(row.values()) for row in rows)]
+            (self.folder / "roster.csv").write_text("\n".join(lines))
+            lists = "--roster roster.csv --prefixes prefixes.csv --tolerated-liars 0.25"
+            self.run(self.options.binary, f"init {folder} {lists} {hosts}")
+
+        one = f"--hosts {','.join(map(address, SITES[::3]))}"
+        zones = [f"--zone-hosts {CONTINENTS[k // 3]}={','.join(map(address, SITES[k : k + 3]))}" for k in SITES[::3]]
+        zones.append(f"--hub-hosts {','.join(map(address, HUB_SITES))}")
+        init("prod", self.has_zones, " ".join(zones) if self.has_zones else one)
+        # This one runs nowhere. It tells the drill's routers where to send.
+        init("deployment", False, one)
+        (self.folder / "scenario.toml").rename(self.folder / "deployment/scenario.toml")
+        return homes
+
+    def start_all(self, homes: list[int]) -> float:
+        """Gives the time from which the rounds count."""
+        for site in self.members:
+            self.start_server(site)
+        for hub, site in enumerate(HUB_SITES if self.has_zones else []):
+            self.start(site, f"hub --config prod/hub-h{hub}.toml")
+        t0_ms = int((time.time() + WARM_UP_S) * 1000)
+        for site in SITES:
+            for port in (6343, 6344):
+                self.start(site, f"collector --config {self.deployment(site)}/collectors/{address(site)}-{port}.toml")
+        firsts = [k for k, site in enumerate(homes) if k == 0 or homes[k - 1] != site]
+        for first, end in zip(firsts, [*firsts[1:], len(homes)], strict=True):
+            for part in range(first, end, 500):
+                routers = f"--range {part}-{min(part + 500, end) - 1}"
+                self.start(homes[first], f"drill-part routers --dir . --out . --t0-ms {t0_ms} {routers}")
+        return t0_ms / 1000
+
+    def start_reader(self, site: int, at_hub: bool) -> Reader:
+        """One that reads no hub begins with the two nearest members."""
+        members = sorted(self.members, key=lambda member: round_trip_ms(site, member))[:3]
+        apis = [f"{address(site)}:7451"] if at_hub else [f"{address(member)}:7401" for member in members]
+        command = f"watch --json --config {'prod' if at_hub else self.deployment(site)}/reader.toml"
+        servers = "".join(f" --server https://{api}" for api in apis)
+        return Reader(self.start(site, command + servers, stdout=subprocess.PIPE))
+
+    def play(self, phase: Phase, t0: float) -> None:
+        self.loss.value, self.is_delayed.value = phase.loss, phase.is_delayed
+        for each in phase.rounds:
+            time.sleep(max(0, t0 + each.at_s - time.time()))
+            for site in each.doomed:
+                self.servers[site].kill()
+            time.sleep(self.down_s)
+            for site in each.doomed:
+                self.servers[site].wait()
+                self.start_server(site)
+        time.sleep(self.round_s - self.down_s)
 
 
-def play(world: World) -> tuple[dict[str, Reader], list[tuple[int, str, float]]]:
-    """Gives the readers, and each flood's continent, victim and onset."""
-    world.found()
-    pipes, onsets = [world.start_routers(it) for it in range(3)], []
-    time.sleep(20)
-    readers = world.start_readers()
-    time.sleep(4)
-    world.loss.value = world.options.loss_percent / 100
-    for reader in readers.values():
-        reader.unknown_s.clear()
-    for number in range(world.options.rounds):
-        time.sleep(random.random() * 0.2)
-        # One ledger can spare only one member, whichever continent is flooded.
-        doomed = [number % 3] if world.options.one_ledger else range(3)
-        for it in range(3):
-            victim, entrances = f"10.{it}.{number}.77", list(range(it * ROUTERS + 1, (it + 1) * ROUTERS + 1))
-            onsets.append((it, f"{victim}/32", time.time()))
-            pipes[it].send(routers.Flood(victim, "syn", entrances, time.time() + FLOOD_S))
-            if it in doomed:
-                world.running[world.server(it, 0)].kill()
-        time.sleep(DOWN_S)
-        for it in doomed:
-            world.start((it, 0), world.server(it, 0))
-        time.sleep(ROUND_S - DOWN_S)
-    return readers, onsets
+def spread(times_ms: list[float]) -> str:
+    ranked = sorted(times_ms)
+    return "".join(f"{ranked[math.ceil(len(ranked) * share) - 1]:6.0f}" if ranked else " " * 6 for share in (0.5, 0.99, 1))
+
+
+def measure(options: argparse.Namespace, has_zones: bool, phases: list[Phase]) -> list[str]:
+    """Prints a line for each phase, and gives the faults."""
+    with ExitStack() as exits:
+        world = World(exits, options, has_zones)
+        world.write_scenario(phases)
+        t0 = world.start_all(world.write_deployment())
+        time.sleep(WARM_UP_S / 2)
+        near = {site: world.start_reader(site, False) for site in SITES}
+        hubs = {site: world.start_reader(site, True) for site in HUB_SITES if has_zones}
+        for phase in phases:
+            world.play(phase, t0)
+        time.sleep(1)
+    readers, faults = [*near.values(), *hubs.values()], list[str]()
+    for phase in phases:
+        near_ms, hubs_ms = list[float](), list[float]()
+        for each in phase.rounds:
+            for site, victim in each.victims.items():
+                took = {reader: 1000 * (reader.named.get(victim, math.inf) - t0 - each.at_s) for reader in readers}
+                near_ms.append(max(took[reader] for own, reader in near.items() if not far_ms(own, site)))
+                hubs_ms += sorted(took[reader] - far_ms(own, site) / 2 for own, reader in hubs.items())[-1:]
+                faults += [f"{phase.name}: {victim} was missed"] if math.inf in near_ms[-1:] + hubs_ms[-1:] else []
+        start, end = t0 + phase.rounds[0].at_s, t0 + phase.rounds[-1].at_s + world.round_s
+        unknown = max(reader.unknown_share(start, end) for reader in readers)
+        print(f"{phase.name:22}{len(near_ms):6}  {spread(near_ms)}  {spread(hubs_ms)}{unknown:9.2%}", flush=True)
+    victims = {victim for phase in phases for each in phase.rounds for victim in each.victims.values()}
+    faults += {f"{victim} had no flood" for reader in readers for victim in reader.named.keys() - victims}
+    return faults + sorted({fault[:300] for reader in readers for fault in reader.faults})
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("binary", type=lambda path: str(Path(path).resolve()))
-    parser.add_argument("--rounds", type=int, default=50, help="each has a flood on every continent")
-    parser.add_argument("--loss-percent", type=float, default=0, help="of the packets between continents, each way")
-    parser.add_argument("--no-delay", action="store_true", help="as on loopback")
-    parser.add_argument("--one-ledger", action="store_true", help="with a member on each continent, and no zones")
+    parser.add_argument("binary", type=lambda path: Path(path).resolve())
+    parser.add_argument("--generator", type=lambda path: Path(path).resolve(), help="default: `routers`, beside it")
+    parser.add_argument("--routers", type=int, default=10_000, help="10,000 at most")
+    parser.add_argument("--rounds", type=int, default=48, help="of each phase; one ledger gets a third as many")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--only", choices=["zones", "one-ledger"])
+    parser.add_argument("--logs", type=Path, help="a folder in which the daemons' logs are kept")
     options, faults = parser.parse_args(), []
-    with ExitStack() as exits:
-        readers, onsets = play(World(exits, options))
-    print("reader         flood in   median   p90   slowest ms   unknown")
-    for name, reader in readers.items():
-        faults += reader.faults
-        for it, region in ((it, own) for it, own in enumerate(CONTINENTS) if name in (own, "hubs, from eu")):
-            own = [(victim, onset) for continent, victim, onset in onsets if continent == it]
-            faults += [f"{name} has missed {victim}" for victim, _ in own if victim not in reader.named]
-            times = sorted(1000 * (reader.named.get(victim, float("inf")) - onset) for victim, onset in own)
-            median, p90, share = times[len(times) // 2], times[len(times) * 9 // 10], reader.unknown_s.get(region, 0)
-            print(f"{name:14} {region:8} {median:8.0f} {p90:5.0f} {times[-1]:12.0f} {share / len(own) / ROUND_S:9.2%}")
-    sys.exit("\n".join(faults) or None)
+    options.generator = options.generator or options.binary.with_name("routers")
+    print("Milliseconds from onset to the continent's slowest reader, and to the slower hub less half its round trip")
+    print(f"{'':22}floods     p50   p99  most     p50   p99  most  unknown")
+    if options.only != "one-ledger":
+        phases = [Phase("zones, no delay", is_delayed=False), Phase("zones"), Phase("zones, 10% loss", loss=LOSS)]
+        faults += measure(options, True, phases)
+    if options.only != "zones":
+        faults += measure(options, False, [Phase("one ledger"), Phase("one ledger, 10% loss", loss=LOSS)])
+    sys.exit("\n".join([f"{len(faults)} faults, such as:", *faults[:2]]) if faults else None)
 
 
 if __name__ == "__main__":

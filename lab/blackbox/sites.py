@@ -1,6 +1,6 @@
 """Sites on one machine: a network namespace for each, joined by links that delay and lose real IP packets.
 
-Each site has one address on a TUN device, and a process carries the packets between those. It needs root, and no netem.
+Each site has one address on a TUN device, and a process that carries its packets to the others. It needs root, and no netem.
 """
 
 import ctypes
@@ -54,14 +54,14 @@ class Site:
                 checked(LIBC.setns(home.fileno(), CLONE_NEWNET))
 
 
-def carry(sites: list[Site], path: Path) -> None:
+def carry(own: Site, sites: list[Site], path: Path) -> None:
     random.seed()
     devices, order = {site.address: site.device for site in sites}, itertools.count()
     in_flight = list[tuple[float, int, int, bytes]]()
     while True:
         rest = max(0.0, in_flight[0][0] - time.monotonic()) if in_flight else None
-        for device in select.select(list(devices.values()), [], [], rest)[0]:
-            packet = os.read(device, 2048)
+        if select.select([own.device], [], [], rest)[0]:
+            packet = os.read(own.device, 2048)
             source, destination = socket.inet_ntoa(packet[12:16]), socket.inet_ntoa(packet[16:20])
             if packet[0] >> 4 == 4 and destination in devices and (delay := path(source, destination)) is not None:
                 heapq.heappush(in_flight, (time.monotonic() + delay, next(order), devices[destination], packet))
@@ -71,6 +71,7 @@ def carry(sites: list[Site], path: Path) -> None:
 
 
 def join(exits: ExitStack, sites: list[Site], path: Path) -> None:
-    carrier = multiprocessing.Process(target=carry, args=(sites, path))
-    carrier.start()
-    exits.callback(carrier.kill)
+    for site in sites:
+        carrier = multiprocessing.Process(target=carry, args=(site, sites, path))
+        carrier.start()
+        exits.callback(carrier.kill)

@@ -60,6 +60,22 @@ tests:
               summary: "No server that is scraped has a ledger quorum, so none can raise an alarm"
               action: "Start the members that `floodwatch status` names, or mend their links"
               runbook_url: file:///usr/share/doc/floodwatch/docs/runbooks.md#runbooks
+  - name: a zone that is ready hides no other's lost quorum
+    interval: 1m
+    input_series:
+      - {series: 'floodwatch_ready{instance="a"}', values: 0+0x10}
+      - {series: 'floodwatch_cluster_info{instance="a",name="eu"}', values: 1+0x10}
+      - {series: 'floodwatch_ready{instance="b"}', values: 1+0x10}
+      - {series: 'floodwatch_cluster_info{instance="b",name="us"}', values: 1+0x10}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: FloodwatchNoServerReady
+        exp_alerts:
+          - exp_labels: {severity: critical, name: eu}
+            exp_annotations:
+              summary: "No server of eu that is scraped has a ledger quorum, so none can raise an alarm"
+              action: "Start the members that `floodwatch status` names, or mend their links"
+              runbook_url: file:///usr/share/doc/floodwatch/docs/runbooks.md#runbooks
   - name: a target's own region label hides no region
     interval: 1m
     input_series:

@@ -41,11 +41,14 @@ groups:
           action: "`floodwatch status` names the victim. If the flood is real, run `floodwatch divert`"
           runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#during-an-attack
       - alert: FloodwatchNoServerReady
-        expr: max(floodwatch_ready) == 0
+        # A server that does not name its cluster, as in releases up to 0.5.0, counts too.
+        expr: >
+          max by (name) (floodwatch_ready * on (job, instance) group_left (name) floodwatch_cluster_info
+            or on (job, instance) floodwatch_ready) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No server that is scraped has a ledger quorum, so none can raise an alarm"
+          summary: "No server{{ with $labels.name }} of {{ . }}{{ end }} that is scraped has a ledger quorum, so none can raise an alarm"
           action: "Start the members that `floodwatch status` names, or mend their links"
           runbook_url: file:///usr/share/doc/floodwatch/docs/runbooks.md#runbooks
       - alert: FloodwatchNotScraped
@@ -105,11 +108,15 @@ groups:
           action: "Read either log, which names the difference and the fix"
           runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#troubleshooting
       - alert: FloodwatchRevisionsDiffer
-        expr: max(floodwatch_config_revision) != min(floodwatch_config_revision)
+        expr: >
+          max by (name) (floodwatch_config_revision * on (job, instance) group_left (name) floodwatch_cluster_info
+            or on (job, instance) floodwatch_config_revision)
+          != min by (name) (floodwatch_config_revision * on (job, instance) group_left (name) floodwatch_cluster_info
+            or on (job, instance) floodwatch_config_revision)
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "The servers run with different revisions"
+          summary: "The servers{{ with $labels.name }} of {{ . }}{{ end }} run with different revisions"
           action: "Run `floodwatch apply`. If that does not help, read the log of the server that is behind"
           runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#changing-the-cluster
       - alert: FloodwatchDiskFull

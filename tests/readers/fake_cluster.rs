@@ -211,7 +211,12 @@ impl World {
             unconfirmed: self.unconfirmed.clone(),
         });
         let regions = regions.filter(|status| !self.lacks_r0[server] || status.region.as_str() != "r0");
-        Statuses { regions: regions.collect(), now_ms, ledger: Some(self.identity.to_string()) }
+        Statuses {
+            regions: regions.collect(),
+            now_ms,
+            ledger: Some(self.identity.to_string()),
+            ..Statuses::default()
+        }
     }
 }
 

@@ -4,7 +4,9 @@ use std::fs;
 use std::time::Duration;
 
 use floodwatch_client::{Client, Error, Follower};
+use floodwatch_ledger::Write;
 use floodwatch_model::status::{Status, Statuses, VerdictPage};
+use floodwatch_store::{Folder, Store, Upkeep};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -20,9 +22,15 @@ fn edit(site: &Site, k: usize, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
 /// Stopped, with old verdicts that the journal no longer replays.
 fn settled() -> (Site, Vec<floodwatch_model::verdict::Verdict>) {
     let (mut site, past) = Site::with_history();
-    wait_for("the upkeep", || TRIO.iter().all(|&k| site.data(k).join("log/index").exists()));
     let past = site.alarm_after(&past);
     site.kill(&TRIO);
+    for k in TRIO {
+        let folder = Folder::writable(&site.data(k)).unwrap();
+        let (store, stored) = Store::open(folder, &"floodwatch".parse().unwrap()).unwrap();
+        Upkeep::finish(&store).unwrap();
+        // Only a later write tells the journal what is settled.
+        store.write(&Write { meta: stored.meta.unwrap(), checkpoint: None, slots: Vec::new() }).unwrap();
+    }
     (site, past)
 }
 

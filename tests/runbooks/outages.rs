@@ -7,11 +7,10 @@ use floodwatch_model::status::Status;
 
 use crate::network::{Network, SETTLE};
 use crate::site::{Site, TRIO};
-use crate::support::{use_runs, wait_for};
+use crate::support::wait_for;
 
 #[test]
 fn a_flood_and_the_baselines_outlast_the_loss_of_every_process() {
-    use_runs();
     let mut network = Network::start("http");
     let has_files = |folder| fs::read_dir(folder).into_iter().flatten().flatten().any(is_whole);
     wait_for("baselines on a server's disk", || has_files(network.site.data(0).join("baselines")));

@@ -12,7 +12,7 @@ use nix::sched::{CloneFlags, unshare};
 
 use crate::network::{Network, SETTLE};
 use crate::site::{Site, TRIO, server};
-use crate::support::{run, use_runs, wait_for};
+use crate::support::{run, wait_for};
 
 const CALM: &str = r#"cell_vantages{region="r0",cell="c0",state="calm"}"#;
 
@@ -430,7 +430,6 @@ fn flood_briefly(network: &Network) {
 
 #[test]
 fn a_flood_is_recorded_though_only_a_server_with_an_empty_disk_was_up() {
-    use_runs();
     let mut network = Network::start("http");
     network.site.kill(&TRIO);
     network.site.wipe(&[0]);
@@ -442,7 +441,6 @@ fn a_flood_is_recorded_though_only_a_server_with_an_empty_disk_was_up() {
 
 #[test]
 fn a_flood_that_was_reported_with_a_withdrawn_key_is_recorded_once_its_collector_has_the_new_one() {
-    use_runs();
     let mut network = Network::start("http");
     wait_until_parts_are_kept(&network);
     wait_for("s0 to save its revision", || SavedVersions::peek(&network.site.data(0)).is_some());

@@ -280,6 +280,17 @@ fn under_a_companys_authority_members_with_no_quorum_take_a_member_on_another_ho
 }
 
 #[test]
+fn under_a_companys_authority_a_certificate_without_the_fleet_secret_is_taken_on_no_new_host() {
+    let (mut site, company, host) = under_a_company();
+    move_s2(&mut site, &company, &host);
+    let mut file: ServerFile = read_toml(&site.path("server-s2.toml")).unwrap();
+    file.fleet_secret.0[0] ^= 1;
+    write_toml(&site.path("server-s2.toml"), &file).unwrap();
+    site.start(&[2]);
+    site.wait_until_logged(1, "its fleet_secret differs");
+}
+
+#[test]
 fn under_a_companys_authority_a_servers_file_and_any_certificate_do_not_move_that_server() {
     let (mut site, company, host) = under_a_company();
     let mut leaked: ServerFile = read_toml(&site.path("server-s2.toml")).unwrap();

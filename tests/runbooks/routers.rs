@@ -11,8 +11,8 @@ use floodwatch_model::time::LEASE;
 use nix::sys::signal::Signal;
 
 use crate::network::{Network, SETTLE, WARM_UP};
-use crate::site::{Site, server};
-use crate::support::{Process, floodwatch, wait_for};
+use crate::site::{Site, TRIO, server};
+use crate::support::{Process, floodwatch, private_address, wait_for};
 
 #[test]
 fn routers_are_added_moved_and_removed() {
@@ -99,6 +99,7 @@ fn old_judges_are_reported_to_until_a_slow_new_one_has_taken_over() {
     });
     network.site.start(&[3]);
     network.change("");
+    network.stop_collectors();
     Site::copy(network.site.path("collectors"), network.site.path("far"));
     network.restart_collectors();
     sleep(SETTLE);
@@ -167,9 +168,28 @@ fn a_lone_vantage_with_a_file_of_0_3_0_takes_a_new_key_and_a_new_judge() {
 }
 
 #[test]
+fn a_lone_vantage_that_knows_no_server_is_invited_by_the_new_ones() {
+    let (mut site, at) = (Site::write("http"), private_address());
+    fs::write(
+        site.path("roster.csv"),
+        format!("vantage,region,exporter,lone_vantage_at\n21,r0,192.0.2.1,{at}\n"),
+    )
+    .unwrap();
+    site.run("init . --update --roster roster.csv", 0);
+    fs::copy(site.path("vantages/21.toml"), site.path("own.toml")).unwrap();
+    site.revise(|file| file.servers = TRIO.map(|k| server(k, "http")).into());
+    site.start(&TRIO);
+    let _vantage =
+        Process::start(&mut floodwatch(site.path(""), &format!("vantage --config own.toml --sflow {at}")));
+    wait_for("a quorum", || site.get(0, "/readyz").is_some());
+    wait_for("it to be heard", || site.run("vantages --config reader.toml", 0).contains("source is silent"));
+}
+
+#[test]
 fn a_collector_that_starts_on_a_file_that_was_never_applied_goes_back() {
     let mut network = Network::start("http");
     network.site.revise(|file| file.tolerated_liars = 0.2);
+    network.stop_collectors();
     Site::copy(network.site.path("collectors"), network.site.path("far"));
     network.restart_collectors();
     wait_for("the ledger's revision", || network.collector_log(0).contains("revision 2 is in force"));

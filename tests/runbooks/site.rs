@@ -223,7 +223,7 @@ impl Site {
     /// Replaces a folder with a copy of another.
     pub fn copy(from: PathBuf, to: PathBuf) {
         _ = fs::remove_dir_all(&to);
-        crate::support::run("cp", &format!("-a {} {}", from.display(), to.display()));
+        crate::support::run("cp", &format!("-aT {} {}", from.display(), to.display()));
     }
 }
 

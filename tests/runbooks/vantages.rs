@@ -7,8 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Instant, SystemTime};
 
-use floodwatch_daemon::{Pipeline, pipeline};
-use floodwatch_model::claim::{Claim, RosterTag, Writer};
+use floodwatch_collector::tracking::Collector;
 use floodwatch_model::keys::SenderKey;
 use floodwatch_model::link::{Axis, LinkReport};
 use floodwatch_model::names::VantageId;
@@ -17,7 +16,7 @@ use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::wire::{self, Envelope, Header, Kind};
 use floodwatch_setup::Deployment;
 
-use crate::support::vantage::{Vantage, link_page, traffic};
+use crate::support::vantage::{collector, link_page, traffic};
 
 #[derive(Clone, Copy, Default)]
 pub struct Orders {
@@ -31,36 +30,12 @@ pub struct Orders {
 /// They stop when this is dropped.
 pub struct Vantages(Arc<Mutex<Orders>>);
 
-fn claim_calm(vantage: VantageId, body: &mut [u8]) -> usize {
-    let mut page = Writer::new(body, RosterTag::of([vantage]), &[]).unwrap();
-    page.push(&Claim {
-        key: "10.3.1.0/24".parse().unwrap(),
-        calm_ms: 60_000,
-        flooded_ms: None,
-        carpets: Vec::new(),
-        is_cold: false,
-        parts: Vec::new(),
-    });
-    page.written()
-}
-
 /// The kinds and bodies of the pages by which a vantage shows that no victim has been flooded since `from`.
-fn calm_victims(
-    core: &mut Vantage,
-    key: &SenderKey,
-    vantage: VantageId,
-    from: Mono,
-    now: Now,
-) -> Vec<(Kind, Vec<u8>)> {
-    if pipeline() == Pipeline::Claims {
-        let body = &mut [0; wire::MAX_BODY];
-        let len = claim_calm(vantage, body);
-        return vec![(Kind::Claims, body[..len].to_vec())];
-    }
+fn calm_victims(core: &Collector, key: &SenderKey, from: Mono, now: Now) -> Vec<(Kind, Vec<u8>)> {
     let samples = &traffic(now.mono.since(from), false, &mut rand::random());
-    core.on_delivery(&Delivery { from, to: now.mono, samples, is_slow: false });
+    core.on_counted(0, &[(0, Delivery { from, to: now.mono, samples, is_slow: false }, None)]);
     let mut bodies = Vec::new();
-    core.poll(now, |page| {
+    core.poll(now, |_, page| {
         let page = Some(Envelope::parse(page).unwrap()).filter(|page| page.header.kind == Kind::Samples);
         bodies.extend(page.map(|page| (Kind::Samples, page.open(key).unwrap().to_vec())));
     });
@@ -81,15 +56,7 @@ impl Vantages {
                 let (anomalous, scores) = if orders.flooded { (Axis::Syn.bit(), 0xf0) } else { (0, 0) };
                 let (kind, cell, stamp) = (Kind::Links, Default::default(), SystemTime::now().into());
                 let now = Now { wall: stamp, mono: Mono(started.elapsed()) };
-                let header = Header {
-                    kind,
-                    cell,
-                    stamp,
-                    sequence,
-                    is_urgent: false,
-                    asks_for_note: false,
-                    is_claiming: false,
-                };
+                let header = Header { kind, cell, stamp, sequence, is_urgent: false, asks_for_note: false };
                 for vantage in (1..=20).map(VantageId) {
                     let key: SenderKey = secret.key(vantage, orders.generation).into();
                     let page = link_page(header, &key, vantage, LinkReport::Voting { anomalous, scores });
@@ -97,8 +64,8 @@ impl Vantages {
                     if orders.old_victim_is_calm {
                         let core = cores
                             .entry(vantage)
-                            .or_insert_with(|| Vantage::new(&topology, key.clone(), vantage.0));
-                        let bodies = calm_victims(core, &key, vantage, before, now);
+                            .or_insert_with(|| collector(&topology, key.clone(), vantage.0));
+                        let bodies = calm_victims(core, &key, before, now);
                         for ((kind, bytes), sequence) in bodies.into_iter().zip(sequence + 1..) {
                             let mut buffer = [0; wire::MAX_LEN];
                             let page =

@@ -16,7 +16,7 @@ use floodwatch_model::wire::{self, CellTag, Envelope, Header, Kind};
 
 use crate::cluster::Cluster;
 pub use crate::support::vantage::VICTIM;
-use crate::support::vantage::{SAMPLING, VANTAGES, Vantage, link_page, traffic};
+use crate::support::vantage::{SAMPLING, VANTAGES, collector, link_page, traffic};
 
 const STEP: Duration = Duration::from_millis(10);
 
@@ -41,15 +41,7 @@ pub fn key(cluster: &Cluster, vantage: u32) -> SenderKey {
 
 pub fn header_now(sequence: u32) -> Header {
     let (cell, stamp) = (CellTag::default(), SystemTime::now().into());
-    Header {
-        kind: Kind::Links,
-        cell,
-        stamp,
-        sequence,
-        is_urgent: false,
-        asks_for_note: true,
-        is_claiming: false,
-    }
+    Header { kind: Kind::Links, cell, stamp, sequence, is_urgent: false, asks_for_note: true }
 }
 
 /// A page in which one vantage is calm.
@@ -66,7 +58,7 @@ impl Fleet {
         let vantage = |number| {
             let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
             socket.set_nonblocking(true).unwrap();
-            (Vantage::new(topology, key(cluster, number), number), socket, key(cluster, number))
+            (collector(topology, key(cluster, number), number), socket, key(cluster, number))
         };
         let (mut vantages, judges): (Vec<_>, _) = ((1..=VANTAGES).map(vantage).collect(), judges(cluster));
         let fleet = Self(Arc::default());
@@ -80,16 +72,17 @@ impl Fleet {
                 for (place, (vantage, socket, key)) in vantages.iter_mut().enumerate() {
                     let is_flooded = shared.is_flooded || shared.is_first_flooded && place == 0;
                     let samples = &traffic(to.since(from), is_flooded, &mut random);
-                    vantage.on_delivery(&Delivery { from, to, samples, is_slow: false });
+                    vantage.on_counted(0, &[(0, Delivery { from, to, samples, is_slow: false }, None)]);
                     while let Ok((len, judge)) = socket.recv_from(&mut buffer) {
                         let answer = Envelope::parse(&buffer[..len]).unwrap();
                         if answer.header.kind == Kind::Note {
                             let note = Note::read(answer.open(key).unwrap()).unwrap();
                             shared.told_to_relearn_by.extend(note.relearn.map(|_| judge));
                         }
-                        vantage.on_answer(now, &buffer[..len]);
+                        _ = vantage.on_answer(now, &buffer[..len]);
                     }
-                    vantage.poll(now, |page| judges.iter().for_each(|judge| _ = socket.send_to(page, judge)));
+                    vantage
+                        .poll(now, |_, page| judges.iter().for_each(|judge| _ = socket.send_to(page, judge)));
                 }
                 drop(shared);
                 from = to;

@@ -4,7 +4,6 @@
 
 pub mod vantage;
 
-use std::cell::Cell;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::process::{Child, Command};
@@ -18,18 +17,10 @@ pub const FLOODWATCH: &str = env!("CARGO_BIN_EXE_floodwatch");
 pub const PATIENCE: Duration = Duration::from_secs(90);
 pub const PAUSE: Duration = Duration::from_millis(20);
 
-thread_local!(static USES_RUNS: Cell<bool> = const { Cell::new(false) });
-
-/// The daemons that this test starts use the pipeline of runs.
-pub fn use_runs() {
-    USES_RUNS.set(true);
-}
-
 /// With these space-separated arguments, in `dir`. `TESTED_BINARY` names another build, such as the packaged one.
 pub fn floodwatch(dir: impl AsRef<Path>, arguments: &str) -> Command {
     let mut command = Command::new(std::env::var_os("TESTED_BINARY").unwrap_or(FLOODWATCH.into()));
     command.current_dir(dir).args(arguments.split(' '));
-    command.envs(USES_RUNS.get().then_some(("FLOODWATCH_PIPELINE", "runs")));
     command
 }
 

@@ -5,17 +5,14 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use floodwatch_collector::tracking::{CellPlan, Collector, Plan};
-use floodwatch_collector::{Reporter, Setup};
-use floodwatch_daemon::{Pipeline, pipeline};
 use floodwatch_model::keys::SenderKey;
 use floodwatch_model::link::LinkReport;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::sample::{Delivery, Sample};
+use floodwatch_model::sample::Sample;
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::calm::Calm;
 use floodwatch_model::wire::{self, CellTag, Header};
-use floodwatch_victims::Prefixes;
 
 pub const VICTIM: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 77);
 pub const VANTAGES: u32 = 20;
@@ -23,10 +20,7 @@ pub const SAMPLING: u32 = 1000;
 
 /// A lone vantage's page with one report, and with no key that has risen.
 pub fn link_page(header: Header, key: &SenderKey, vantage: VantageId, report: LinkReport) -> Vec<u8> {
-    let head = match pipeline() {
-        Pipeline::Claims => Vec::new(),
-        Pipeline::Runs => Calm::Forwarded { age_ms: 0, risen_ms: None }.write(&mut [0; _]).to_vec(),
-    };
+    let head = Calm::Forwarded { age_ms: 0, risen_ms: None }.write(&mut [0; _]).to_vec();
     let write = |body: &mut [u8]| {
         let (start, rest) = body.split_at_mut(head.len());
         start.copy_from_slice(&head);
@@ -66,56 +60,25 @@ pub fn traffic(span: Duration, is_flooded: bool, random: &mut u32) -> Vec<Sample
     (0..if is_flooded { 5 * count } else { count }).map(sample).collect()
 }
 
-pub enum Vantage {
-    Claims(Box<Reporter>),
-    Runs(Box<Collector>),
-}
-
-impl Vantage {
-    pub fn new(topology: &Topology, key: SenderKey, number: u32) -> Self {
-        let (routers, roster, seed) = (vec![VantageId(number)], VANTAGES as usize, number.into());
-        let (tolerance, budget, tag) = (topology.tolerance(), topology.budget(), CellTag::default());
-        if pipeline() == Pipeline::Claims {
-            let prefixes = Prefixes::new(topology.prefixes()).into();
-            return Self::Claims(
-                Reporter::new(Setup { key, cell: tag, routers, roster, tolerance, prefixes, budget, seed })
-                    .into(),
-            );
-        }
-        let (id, exports) = (topology.cell_id(&topology.cells()[0].name), vec![Default::default()]);
-        let plan = Plan {
-            version: topology.version(),
-            key,
-            budget,
-            tolerance,
-            prefixes: topology.prefixes().clone(),
-            tunnel_ends: Arc::default(),
-            reading_threads: 1,
-            cells: vec![CellPlan { id, tag, region: None, roster, routers, exports, judges: vec![0] }],
-        };
-        Self::Runs(
-            Collector::new(&plan, Now { wall: SystemTime::now().into(), mono: Mono::default() }, seed).into(),
-        )
-    }
-
-    pub fn on_delivery(&mut self, delivery: &Delivery) {
-        match self {
-            Self::Claims(reporter) => reporter.on_delivery(0, delivery),
-            Self::Runs(collector) => collector.on_counted(0, 0, delivery, None),
-        }
-    }
-
-    pub fn on_answer(&mut self, now: Now, datagram: &[u8]) {
-        match self {
-            Self::Claims(reporter) => _ = reporter.on_note(now, datagram),
-            Self::Runs(collector) => _ = collector.on_answer(now, datagram),
-        }
-    }
-
-    pub fn poll(&mut self, now: Now, mut send: impl FnMut(&[u8])) {
-        match self {
-            Self::Claims(reporter) => reporter.poll(now, |_| Ok(now.mono), send),
-            Self::Runs(collector) => collector.poll(now, |_, page| send(page)),
-        }
-    }
+pub fn collector(topology: &Topology, key: SenderKey, number: u32) -> Collector {
+    let cell = CellPlan {
+        id: topology.cell_id(&topology.cells()[0].name),
+        tag: CellTag::default(),
+        region: None,
+        roster: VANTAGES as usize,
+        routers: vec![VantageId(number)],
+        exports: vec![Default::default()],
+        judges: vec![0],
+    };
+    let plan = Plan {
+        version: topology.version(),
+        key,
+        budget: topology.budget(),
+        tolerance: topology.tolerance(),
+        prefixes: topology.prefixes().clone(),
+        tunnel_ends: Arc::default(),
+        threads: Default::default(),
+        cells: vec![cell],
+    };
+    Collector::new(&plan, Now { wall: SystemTime::now().into(), mono: Mono::default() }, number.into())
 }

@@ -6,7 +6,6 @@ use std::process::Stdio;
 use std::time::{Duration, Instant, SystemTime};
 
 use floodwatch_config::{VantageFile, write_toml};
-use floodwatch_daemon::{Pipeline, pipeline};
 use floodwatch_model::keys::SenderKey;
 use floodwatch_model::link::{Abstention, Alarm, LinkReport};
 use floodwatch_model::time::{LEASE, UnixMs};
@@ -92,7 +91,7 @@ impl Rig {
             let fresh = |age, link| {
                 (age < LEASE.as_millis() as u64).then(|| Report { end: UnixMs(header.stamp.0 - age), link })
             };
-            let body = if pipeline() == Pipeline::Runs { Calm::read(body).unwrap().1 } else { body };
+            let body = Calm::read(body).unwrap().1;
             links::read(body, |_, age, link| report = fresh(age, link)).unwrap();
         }
         Some(report)

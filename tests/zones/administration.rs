@@ -13,7 +13,7 @@ fn routes(fleet: &Fleet) -> String {
     column(&fleet.get(HUBS[1], "/v1/diversions").1["diversions"], "prefix")
 }
 
-fn start_controller(fleet: &mut Fleet) {
+pub fn start_controller_of(fleet: &mut Fleet, folder: &str) {
     fleet.write("obey.sh", "#!/bin/sh\ncat >/dev/null\n");
     fs::set_permissions(fleet.path("obey.sh"), fs::Permissions::from_mode(0o755)).unwrap();
     let output = "[output.log]\nkind = 'command'\nprogram = 'obey.sh'\n";
@@ -21,7 +21,13 @@ fn start_controller(fleet: &mut Fleet) {
         "rules.toml",
         &format!("allow = ['203.0.113.0/24', '198.51.100.0/24']\nhold_s = 0.2\n{output}"),
     );
-    fleet.spawn("controller", "controller --config reader.toml --rules rules.toml --state-dir state");
+    let name = format!("controller{}", folder.trim_matches('.'));
+    fleet.spawn(
+        &name,
+        &format!(
+            "controller --config {folder}/reader.toml --rules rules.toml --state-dir {name} --name {name}"
+        ),
+    );
 }
 
 #[test]
@@ -33,7 +39,7 @@ fn a_controller_goes_on_while_the_hubs_have_unequal_copies_of_a_zone_that_is_cut
     fleet.cut_us(true);
     fleet.start_hub(0);
     HUBS.iter().for_each(|hub| fleet.until_reading(hub, "clear clear unknown"));
-    start_controller(&mut fleet);
+    start_controller_of(&mut fleet, ".");
     fleet.flood("ams", "198.51.100.1");
     wait_for("both routes", || routes(&fleet) == "198.51.100.0/24 203.0.113.0/24");
     fleet.calm();
@@ -43,7 +49,7 @@ fn a_controller_goes_on_while_the_hubs_have_unequal_copies_of_a_zone_that_is_cut
 #[test]
 fn an_order_that_misses_a_zone_says_so_and_never_arrives_late() {
     let mut fleet = Fleet::start();
-    start_controller(&mut fleet);
+    start_controller_of(&mut fleet, ".");
     fleet.flood("nyc", "203.0.113.1");
     wait_for("the diversion", || routes(&fleet) == "203.0.113.0/24");
 
@@ -130,4 +136,29 @@ fn changes_go_to_every_zone_and_a_token_that_one_has_revoked_is_refused() {
     wait_for("the zone's own refusal", || relearn(US) == 401);
     fleet.insist("export .");
     assert!(fs::read_to_string(fleet.path("us/cluster.toml")).unwrap().contains("192.0.2.0/24"));
+}
+
+#[test]
+fn while_a_zone_is_cut_off_a_new_token_works_and_its_routes_stay_listed_also_after_a_hubs_restart() {
+    let mut fleet = Fleet::start();
+    start_controller_of(&mut fleet, "us");
+    fleet.flood("nyc", "203.0.113.1");
+    let saved = || fs::read_to_string(fleet.path("data/h1/us/diversions.json")).unwrap_or_default();
+    wait_for("the hub to save the route", || saved().contains("203.0.113.0/24"));
+    fleet.cut_us(true);
+    let status = |fleet: &Fleet, file: &str| {
+        let token = ClientFile::load(&fleet.path(file)).unwrap().token.unwrap();
+        let request =
+            fleet.http.post(format!("{}/v1/admin/cells/ams/relearn", HUBS[1])).bearer_auth(token.expose());
+        request.send().map_or(0, |answer| answer.status().as_u16())
+    };
+    fleet.run("token add eu local --role operator", 0);
+    fleet.run("token add . alice --role operator", 0);
+    wait_for("one zone to take it", || fleet.run("apply .", 2).contains("these zones were missed: us."));
+    for _ in 0..2 {
+        wait_for("the new token", || status(&fleet, "tokens/alice.toml") == 202);
+        assert_eq!(status(&fleet, "eu/tokens/local.toml"), 401, "one zone has let somebody into the hubs");
+        assert_eq!(routes(&fleet), "203.0.113.0/24");
+        fleet.start_hub(1);
+    }
 }

@@ -68,6 +68,8 @@ pub struct AttackFeed {
     /// While one is being fetched, the streams serve only the board.
     snapshot: JoinSet<(Duration, Snapshot)>,
     told: Told,
+    /// The highest count of moves that the statuses had given when the last snapshot was asked for.
+    moves: u32,
 }
 
 #[derive(Default)]
@@ -92,7 +94,7 @@ impl AttackFeed {
 
     /// For a reader that saw these verdicts before a restart, and must be told if the ledger has lost one.
     pub fn knowing(client: &Client, seen: impl IntoIterator<Item = Seen>) -> Self {
-        let mut board = Board::default();
+        let mut board = Board::strict();
         seen.into_iter().for_each(|seen| board.on_seen(seen));
         let (open, ages, applied, streams, behind_since, patience, snapshot, told) = Default::default();
         let (subscription, client) = (Subscription::knowing(client, board), client.clone());
@@ -107,6 +109,7 @@ impl AttackFeed {
             patience,
             snapshot,
             told,
+            moves: 0,
         };
         feed.fetch_snapshot(Duration::ZERO);
         feed
@@ -192,7 +195,7 @@ impl AttackFeed {
         let is_fetching = !self.snapshot.is_empty();
         match event {
             Event::Restored(gone) => {
-                self.open = None;
+                (self.open, self.moves) = (None, 0);
                 self.fetch_snapshot(Duration::ZERO);
                 Some(AttackUpdate::Restored(gone))
             }
@@ -204,6 +207,11 @@ impl AttackFeed {
                 self.told.if_new(error).map(AttackUpdate::Trouble)
             }
             Event::Orders(orders) => Some(AttackUpdate::Orders(orders)),
+            Event::Statuses(statuses) if statuses.moves > self.moves => {
+                self.moves = statuses.moves;
+                self.fetch_snapshot(Duration::ZERO);
+                Some(AttackUpdate::Statuses)
+            }
             Event::Statuses(_) if is_fetching => Some(AttackUpdate::Statuses),
             _ if is_fetching => None,
             Event::Connected(_) => {

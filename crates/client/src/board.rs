@@ -5,7 +5,7 @@
 //! The page's `board.js` follows the same rules, and `tests/cases.json` holds both to them.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::names::RegionName;
@@ -21,8 +21,12 @@ pub(crate) const CLOCKS_DISAGREE: &str = "this clock and the servers' disagree: 
 /// One reader's knowledge. A `server` is any number that tells one stream from another.
 #[derive(Clone, Debug, Default)]
 pub struct Board {
-    /// The identity within which each `seq` counts.
+    /// The identity of the hubs that it follows, or else of the servers.
     ledger: Option<String>,
+    /// The ledgers within which its `seq`s count: one, or those of all zones once it has heard a hub.
+    scope: BTreeSet<String>,
+    /// It takes hubs and a zone's servers for two ledgers.
+    is_strict: bool,
     regions: BTreeMap<RegionName, Region>,
     streams: BTreeMap<usize, Stream>,
     vouched: Floor,
@@ -51,6 +55,8 @@ struct Stream {
     next_clock: Option<StreamClock>,
     heard: Mono,
     ledger: Option<String>,
+    /// Empty while it has no ledger.
+    scope: BTreeSet<String>,
     has_quorum: bool,
 }
 
@@ -60,6 +66,11 @@ pub fn is_confirmed(status: &RegionStatus) -> bool {
 }
 
 impl Board {
+    /// For a reader of attacks and orders. A zone has fewer attacks than its hubs, and other numbers for its orders.
+    pub(crate) fn strict() -> Self {
+        Self { is_strict: true, ..Self::default() }
+    }
+
     /// A new connection to `server`, requested at `asked`, starts its sense of that server's time afresh.
     pub fn on_connected(&mut self, server: usize, asked: Mono) {
         let stream = self.streams.entry(server).or_default();
@@ -76,12 +87,17 @@ impl Board {
         stream.clock.observe(now.mono, statuses);
         self.vouched.vouch(now, statuses);
         stream.ledger.clone_from(&statuses.ledger);
+        let is_hub = !statuses.zone_ledgers.is_empty() && statuses.ledger.is_some() && !self.is_strict;
+        let scope = if is_hub { &statuses.zone_ledgers[..] } else { statuses.ledger.as_slice() };
+        stream.scope = scope.iter().cloned().collect();
         (stream.heard, stream.has_quorum) = (now.mono, statuses.regions.iter().any(is_confirmed));
         let gone = self.settle_ledger(now, server);
-        // What a server said long ago would keep a region listed after the cluster has dropped it.
-        let recent = |other: usize| now.mono.since(self.streams[&other].heard) < 2 * LEASE;
+        // What a server said long ago would keep a region listed after the cluster has dropped it. But one zone
+        // cannot speak for the others, whose regions read unknown while no hub is heard.
+        let counts =
+            |other: &Stream| now.mono.since(other.heard) < 2 * LEASE || !is_hub && other.scope.len() > 1;
         for region in self.regions.values_mut() {
-            region.said.retain(|&other, _| other != server && recent(other));
+            region.said.retain(|&other, _| other != server && counts(&self.streams[&other]));
         }
         let is_followed = self.follows(server);
         for status in statuses.regions.iter().filter(|_| is_followed) {
@@ -100,16 +116,24 @@ impl Board {
     /// A ledger with a quorum takes the place of one without. Two with a quorum must not take turns.
     fn settle_ledger(&mut self, now: Now, server: usize) -> Option<Vec<Seen>> {
         let stream = &self.streams[&server];
-        let stands =
-            |other: &Stream| other.ledger == self.ledger && other.has_quorum && other.is_talking(now);
         if stream.ledger.is_none() || !stream.has_quorum {
             return None;
         }
-        if self.ledger.is_some() && self.streams.values().any(stands) {
+        let mut standing = self.streams.values().filter(|other| other.has_quorum && other.is_talking(now));
+        if stream.scope.is_subset(&self.scope) {
+            if stream.scope.len() > 1 && stream.scope == self.scope
+                || !standing.any(|other| other.ledger == self.ledger)
+            {
+                self.ledger.clone_from(&stream.ledger);
+            }
             return None;
         }
-        let replaced = std::mem::replace(&mut self.ledger, stream.ledger.clone());
-        let gone = replaced.map(|_| self.seen())?;
+        if standing.any(|other| other.scope.is_subset(&self.scope) && !other.scope.is_subset(&stream.scope)) {
+            return None;
+        }
+        self.ledger.clone_from(&stream.ledger);
+        let before = std::mem::replace(&mut self.scope, stream.scope.clone());
+        let gone = (!before.is_subset(&self.scope)).then(|| self.seen())?;
         self.regions.clear();
         Some(gone)
     }
@@ -131,8 +155,8 @@ impl Board {
 
     /// Whether the server's verdicts are those of the board's ledger, as far as it has said.
     pub fn follows(&self, server: usize) -> bool {
-        let theirs = self.streams.get(&server).and_then(|stream| stream.ledger.as_ref());
-        theirs.zip(self.ledger.as_ref()).is_none_or(|(theirs, ours)| theirs == ours)
+        self.scope.is_empty()
+            || self.streams.get(&server).is_none_or(|stream| stream.scope.is_subset(&self.scope))
     }
 
     /// Returns whether the verdict is newer than every verdict of its region that came before.

@@ -15,11 +15,26 @@ pub enum Error {
     /// No usable answer, this time.
     #[error("{server}: {why}")]
     Unavailable { server: String, why: String },
-    #[error("no server could answer:{}", .0.iter().map(|error| format!("\n  {error}")).collect::<String>())]
+    #[error("{}", summary(.0))]
     AllFailed(Vec<Error>),
     /// The history goes on after them.
     #[error("every server has lost {count} of the verdicts of {region}, after number {after}")]
     Lost { region: RegionName, after: u64, count: u64 },
+}
+
+/// A refusal on which all servers agree is said once.
+fn summary(errors: &[Error]) -> String {
+    let refusal =
+        |error: &Error| if let Error::Refused { message, .. } = error { Some(message.clone()) } else { None };
+    match errors {
+        [first @ Error::Refused { .. }, rest @ ..] if rest.iter().all(|it| refusal(it) == refusal(first)) => {
+            first.to_string()
+        }
+        _ => format!(
+            "no server could answer:{}",
+            String::from_iter(errors.iter().map(|error| format!("\n  {error}")))
+        ),
+    }
 }
 
 impl Error {

@@ -146,7 +146,9 @@ impl Feed {
                     self.older = Some((older.cloned().collect(), statuses.now_ms.epoch()));
                 }
                 for status in &statuses.regions {
-                    if self.older.as_ref().is_some_and(|(older, _)| !older.contains(&status.region)) {
+                    if self.older.as_ref().is_some_and(|(older, since)| {
+                        !older.contains(&status.region) && status.epoch.is_none_or(|last| last >= *since)
+                    }) {
                         self.progress(&status.region, 0);
                     }
                     if let Some(seq) = status.seq {

@@ -147,14 +147,19 @@ impl Subscription {
         };
         // The statuses go to the board first, since they say whose ledger the rest is of.
         if let Some(statuses) = &statuses {
+            let followed = self.board.ledger().cloned();
             if let Some(gone) = self.board.on_statuses(at, server, statuses) {
                 return self.start_over(gone);
             }
+            self.orders.take_if(|_| followed.as_ref() != self.board.ledger());
             self.trade_an_idle_server(at);
         }
         if !self.board.follows(server) {
             return;
         }
+        // Hubs and a zone's servers number their orders differently.
+        let orders =
+            orders.filter(|_| statuses.as_ref().is_some_and(|it| it.ledger.as_ref() == self.board.ledger()));
         if let (Some(statuses), Some(_)) = (&statuses, &orders) {
             self.orders_stamp = (statuses.now_ms, at.mono);
         }

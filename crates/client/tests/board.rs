@@ -34,7 +34,7 @@ fn statuses(ms: u64, seq: u64, clock_error: i64) -> Statuses {
         cached_only: false,
         unconfirmed: Vec::new(),
     };
-    Statuses { regions: vec![status], now_ms: at(ms, clock_error).wall, ledger: None }
+    Statuses { regions: vec![status], now_ms: at(ms, clock_error).wall, ..Statuses::default() }
 }
 
 fn cut_off(ms: u64) -> Statuses {

@@ -37,6 +37,7 @@ fn statuses(step: &Value, said: &Value) -> Statuses {
         "regions": Vec::from_iter(said.as_object().unwrap().iter().map(|(region, text)| status(region, text))),
         "now_ms": T0 + written + step["clock_error"].as_i64().unwrap_or(0),
         "ledger": step["ledger"].as_str().unwrap_or("a"),
+        "zone_ledgers": step["zones"].as_array().cloned().unwrap_or_default(),
     }))
     .unwrap()
 }

@@ -30,6 +30,11 @@ impl Bucket {
         self.full_at.since(now) + self.cost * (tokens + 1) <= self.cost * self.size
     }
 
+    /// Whether it holds over three quarters of its size.
+    pub(crate) fn is_nearly_full(&self, now: Mono) -> bool {
+        self.has_more_than(self.size - self.size / 4, now)
+    }
+
     pub(crate) fn spend(&mut self, now: Mono) {
         self.spend_many(1, now);
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use floodwatch_model::keys::SenderKey;
-use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::time::Now;
 use floodwatch_model::wire::{CellTag, DropReason, Envelope, Header, Kind};
 
 use crate::bucket::Bucket;
@@ -21,14 +21,12 @@ pub(crate) struct Channel {
     pub sequence: u32,
     /// What the rhythm of the link pages leaves of the budget.
     pub spare: Bucket,
-    /// Until then every page says that the sender has evidence which only a judge can add up.
-    pub claiming_until: Mono,
 }
 
 impl Channel {
     pub fn new(key: SenderKey, cell: CellTag, spare_per_s: f64) -> Self {
         let spare = Bucket::new(spare_per_s, ((spare_per_s * BURST_S) as u32).clamp(BURST.start, BURST.end));
-        Self { key, cell, sequence: 0, spare, claiming_until: Mono::default() }
+        Self { key, cell, sequence: 0, spare }
     }
 
     /// The header of the next page.
@@ -41,7 +39,6 @@ impl Channel {
             sequence: self.sequence,
             is_urgent: false,
             asks_for_note: false,
-            is_claiming: now.mono < self.claiming_until,
         }
     }
 

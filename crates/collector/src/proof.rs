@@ -23,21 +23,28 @@ impl Proof {
         self.packets >= PACKETS
     }
 
-    /// `packets` is not called once there is proof.
     #[inline]
-    pub(crate) fn add(&mut self, at: Mono, packets: impl FnOnce() -> f32) {
+    pub(crate) fn add(&mut self, at: Mono, packets: f32) {
         if !self.is_given() {
-            self.packets = (self.packets - at.since(self.at).as_secs_f32()).max(0.0) + packets();
+            self.packets = (self.packets - at.since(self.at).as_secs_f32()).max(0.0) + packets;
             self.at = self.at.max(at);
         }
     }
 }
 
-/// The packets to addresses that a router would forward to.
+/// The packets to addresses that a router would forward to, counted until they are proof.
+#[inline]
 pub(crate) fn routed(samples: &[Sample]) -> f32 {
     let is_routed = |address| match address {
         IpAddr::V4(it) => !(it.is_multicast() || it.is_broadcast() || it.is_link_local()),
         IpAddr::V6(it) => !(it.is_multicast() || it.is_unicast_link_local()),
     };
-    samples.iter().filter(|it| it.address().is_some_and(is_routed)).map(|it| it.weight as f32).sum()
+    let mut packets = 0.0;
+    for sample in samples.iter().filter(|it| it.address().is_some_and(is_routed)) {
+        packets += sample.weight as f32;
+        if packets >= PACKETS {
+            break;
+        }
+    }
+    packets
 }

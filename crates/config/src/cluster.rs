@@ -13,7 +13,7 @@ use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::CollectorId;
 use floodwatch_model::names::{CellName, ClusterName, RegionName, ServerName, VantageId, check_label};
 use floodwatch_model::topology::{
-    COLLECTORS_PER_ROUTER, Cell, Collector, DEFAULT_TOLERATED_LIARS, MAX_VANTAGES, Parts, Seat, Server,
+    COLLECTORS_PER_ROUTER, Cell, Collector, DEFAULT_TOLERATED_LIARS, MAX_VANTAGES, Move, Parts, Seat, Server,
     Topology,
 };
 use ipnet::IpNet;
@@ -21,7 +21,9 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use url::Url;
 
-use crate::{Address, ClusterVersion, Dscp, SecretMark, TokenEntry, VantageIds, prefixes, tokens};
+use crate::{
+    Address, ClusterVersion, Dscp, ProfileSettings, SecretMark, TokenEntry, VantageIds, prefixes, tokens,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -48,6 +50,8 @@ pub struct ClusterFile {
     /// Only `seeds.toml` has them, in place of cells. A server reads unknown for these until it has a configuration.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub regions: Vec<RegionName>,
+    #[serde(default, skip_serializing_if = "ProfileSettings::is_default")]
+    pub profiles: ProfileSettings,
     #[serde(rename = "server")]
     pub servers: Vec<ServerEntry>,
     #[serde(rename = "token", default, skip_serializing_if = "Vec::is_empty")]
@@ -60,6 +64,9 @@ pub struct ClusterFile {
     /// The ids of the cells whose ids do not follow from their names, because they were renamed.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub cell_ids: BTreeMap<CellName, CellIdEntry>,
+    /// The regions that have changed their zone. `init --update` keeps this.
+    #[serde(rename = "move", default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub moves: BTreeMap<RegionName, Move>,
     #[serde(rename = "key", default, skip_serializing_if = "Vec::is_empty")]
     pub keys: Vec<KeyEntry>,
     #[serde(rename = "collector", default, skip_serializing_if = "Vec::is_empty")]
@@ -173,6 +180,8 @@ pub struct RouterEntry {
     pub sampling_rate: Option<NonZeroU32>,
     pub active_timeout_s: Option<NonZeroU16>,
     pub direction: Option<Direction>,
+    /// Where it sends, if that is to a lone vantage. Servers that the vantage does not know can then reach it.
+    pub lone_vantage_at: Option<SocketAddr>,
 }
 
 impl RouterEntry {
@@ -191,7 +200,16 @@ impl From<&Seat> for RouterEntry {
     fn from(seat: &Seat) -> Self {
         let &Seat { vantage, ref name, exporter, agent, export, .. } = seat;
         let ExportSettings { sampling_rate, active_timeout_s, direction } = export;
-        Self { vantage, name: name.clone(), exporter, agent, sampling_rate, active_timeout_s, direction }
+        Self {
+            vantage,
+            name: name.clone(),
+            exporter,
+            agent,
+            sampling_rate,
+            active_timeout_s,
+            direction,
+            lone_vantage_at: None,
+        }
     }
 }
 
@@ -249,11 +267,13 @@ impl ClusterFile {
             secret_mark: None,
             ca: None,
             regions: Vec::new(),
+            profiles: ProfileSettings::default(),
             servers,
             tokens: Vec::new(),
             cells,
             kept_judges: BTreeMap::new(),
             cell_ids: BTreeMap::new(),
+            moves: BTreeMap::new(),
             keys: Vec::new(),
             collectors: Vec::new(),
             routers: Vec::new(),
@@ -268,7 +288,12 @@ impl ClusterFile {
 
     /// Raises `version` if the roster now needs that.
     pub fn fit_version(&mut self) {
-        if !self.cell_ids.is_empty() || self.routers.iter().any(|it| it.export() != ExportSettings::default())
+        if !self.cell_ids.is_empty()
+            || !self.moves.is_empty()
+            || self
+                .routers
+                .iter()
+                .any(|it| it.export() != ExportSettings::default() || it.lone_vantage_at.is_some())
         {
             self.version = self.version.max(ClusterVersion::WithCellIds);
         }
@@ -301,7 +326,7 @@ impl ClusterFile {
             "a file with `regions` is a seeds.toml, which is only for starting a server: use the deployment's cluster.toml"
         );
         let cell_ids = self.cell_ids.iter().map(|(name, id)| (name.clone(), CellId(id.0))).collect();
-        Ok(Topology::try_from(self.parts()?)?.with_cell_ids(cell_ids)?)
+        Ok(Topology::try_from(self.parts()?)?.with_cell_ids(cell_ids)?.with_moves(self.moves.clone())?)
     }
 
     pub(crate) fn parts(&self) -> Result<Parts> {

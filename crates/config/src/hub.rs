@@ -6,16 +6,29 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_model::names::{ClusterName, RegionName, ServerName, ZoneName};
+use floodwatch_model::names::{ClusterName, RegionName, ServerName, ZoneName, list};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-use crate::{Address, CertificateFiles, Identity, InitialTokens, Secret, Version, folder_of, read_toml};
+use crate::{
+    Address, CertificateFiles, ClusterFile, Identity, InitialTokens, Secret, TokenEntry, Version, folder_of,
+    read_toml,
+};
 
 /// On a hub's answer: the zones whose news it may lack.
 pub const MISSED_HEADER: &str = "floodwatch-missed";
 /// The id of an order at a hub has six bits for its zone.
 pub const MAX_ZONES: usize = 64;
+
+/// Followed by a zone's name, it takes [`OwedTokens`].
+pub const OWED_TOKENS_PATH: &str = "/v1/replica/tokens/";
+
+/// The tokens of a revision that `apply` could not bring to a zone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OwedTokens {
+    pub revision: u64,
+    pub tokens: Vec<TokenEntry>,
+}
 
 /// Paths are relative to the file's own folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,10 +73,24 @@ pub struct ZoneEntry {
     pub regions: Vec<RegionName>,
     /// The APIs of the zone's members. The hub follows all of them.
     pub servers: Vec<Url>,
+    /// The zone's revision that those come from. Once it has members with another mark, the hub follows these instead.
+    pub revision: u64,
+    pub members_mark: String,
     /// It has the role `hub`.
     pub token: Secret,
     /// PEM text of an authority to trust besides the system's.
     pub ca: Option<String>,
+}
+
+impl ClusterFile {
+    pub fn members_apis(&self) -> impl Iterator<Item = &Url> {
+        self.servers.iter().filter(|server| server.member).map(|server| &server.api)
+    }
+
+    /// It stands for [`Self::members_apis`] in a hub's file, where an operator may have put other ways to them.
+    pub fn members_mark(&self) -> String {
+        hex::encode(&blake3::hash(list(self.members_apis()).as_bytes()).as_bytes()[..8])
+    }
 }
 
 impl HubEntry {

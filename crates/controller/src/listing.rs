@@ -4,57 +4,81 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use floodwatch_model::controller_report::ListRow;
+use floodwatch_model::flowspec::Treatment;
 use floodwatch_model::mitigation::{Action, Diversion, DiversionState};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
-use floodwatch_routes::Match;
 use foldhash::HashMap;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::event::{Cause, Measure, Route, Target};
+use crate::event::{Cause, Measure, Route, Target, rule};
 use crate::planner::Source;
 use crate::state::MOST_PAST;
 
 /// What a row does not say of a route that an output may have. The servers keep it, so it outlasts the state folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Memo {
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub filter: Option<Match>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub rate_bps: Option<u64>,
+    #[serde(flatten)]
+    pub then: Treatment,
     pub cause: Cause,
     /// The hold of that cause does not end before this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub held_until: Option<UnixMs>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_mined: bool,
+    /// Whether its receiver is a BGP peer, which drops it with the session.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_at_peer: bool,
 }
 
 /// A route in a controller's last report.
 #[derive(Clone, Debug)]
 pub struct ReportedRoute {
-    /// Stands for where its output led.
+    pub output: SmolStr,
+    /// Stands for where that led.
     pub receiver: SmolStr,
     pub route: Route,
     pub state: DiversionState,
     pub since_ms: UnixMs,
     pub held_until: Option<UnixMs>,
+    pub is_mined: bool,
+    pub takes_events: bool,
+}
+
+/// By receiver, the oldest controller that is up, unless that is this one.
+pub type Seniors = BTreeMap<SmolStr, Senior>;
+
+#[derive(Clone, Debug)]
+pub struct Senior {
+    /// Whether it has no trouble, and its output to that receiver is not failing.
+    pub is_working: bool,
+    /// How many routes or messages wait at that output.
+    pub queued: usize,
+    pub heard_ms: UnixMs,
+    /// What it has there. They are read only while a budget is full.
+    pub routes: Option<Vec<ReportedRoute>>,
 }
 
 impl ReportedRoute {
     /// `receivers` are that report's.
     pub fn of(row: &ListRow, receivers: &BTreeMap<SmolStr, SmolStr>) -> Option<Self> {
-        let Memo { filter, rate_bps, cause, held_until } = serde_json::from_str(row.memo.as_ref()?).ok()?;
-        let Diversion { prefix, action, state, output, attacks, customer, by, since_ms, .. } =
+        let Memo { then, cause, held_until, is_mined, is_at_peer } =
+            serde_json::from_str(row.memo.as_ref()?).ok()?;
+        let Diversion { prefix, action, filter, state, output, attacks, customer, by, since_ms, .. } =
             Diversion::clone(&row.diversion);
-        let (target, measure) = (Target { prefix, filter }, Measure { action, rate_bps });
+        let (target, measure) = (Target { prefix, filter }, Measure { action, then });
         let route = Route { target, measure, cause, attacks, customer, by };
         Some(Self {
-            receiver: receivers.get(&output?)?.clone(),
+            receiver: receivers.get(output.as_ref()?)?.clone(),
+            output: output?,
+            takes_events: !is_at_peer,
             route,
             state,
             since_ms: since_ms?,
             held_until,
+            is_mined,
         })
     }
 }
@@ -136,6 +160,30 @@ impl Listing {
         }
     }
 
+    pub fn set_stranded(&mut self, output: &SmolStr, ReportedRoute { route, since_ms, .. }: &ReportedRoute) {
+        let diversion = Diversion {
+            reason: Some("the address of its receiver is lost".into()),
+            since_ms: Some(*since_ms),
+            ..self.row_of(output, route, DiversionState::Withdrawing)
+        };
+        let (held_until, is_mined, is_at_peer) = Default::default();
+        let memo =
+            Memo { then: route.measure.then, cause: route.cause.clone(), held_until, is_mined, is_at_peer };
+        self.set_route(output, route.target, Some((diversion, Some(memo))));
+    }
+
+    pub fn row_of(&self, output: &SmolStr, route: &Route, state: DiversionState) -> Diversion {
+        Diversion {
+            rule: rule(route.target, route.measure),
+            filter: route.target.filter,
+            output: Some(output.clone()),
+            attacks: route.attacks.clone(),
+            customer: route.customer.clone(),
+            by: route.by.clone(),
+            ..self.blank_row(route.target.prefix, route.measure.action, state)
+        }
+    }
+
     /// Each new note is logged too.
     pub fn set_notes(&mut self, source: Source, notes: Vec<Diversion>) {
         let (mut old, mut rows) = (self.notes.remove(&source).unwrap_or_default(), Vec::new());
@@ -188,6 +236,7 @@ impl Listing {
             prefix,
             action,
             rule: None,
+            filter: None,
             state,
             reason: None,
             controller: self.controller.clone(),
@@ -197,6 +246,7 @@ impl Listing {
             by: None,
             since_ms: None,
             withdrawn_ms: None,
+            held_until_ms: None,
         }
     }
 }

@@ -88,13 +88,21 @@ pub async fn connect(address: &Address) -> io::Result<TcpStream> {
 
 /// The same, and neither end sends a TCP segment of over `most` bytes.
 pub async fn connect_in_segments(address: &Address, most: Option<u32>) -> io::Result<TcpStream> {
-    race(lookup(address).await?, most).await
+    race(lookup(address).await?, |socket| most.map_or(Ok(()), |bytes| socket.set_tcp_mss(bytes))).await
 }
 
-async fn race(addresses: Vec<SocketAddr>, segment: Option<u32>) -> io::Result<TcpStream> {
+/// For a caller that writes at once. The handshake's last ACK goes with its first bytes, which saves a packet and a wake-up.
+pub async fn connect_to_write(address: &Address) -> io::Result<TcpStream> {
+    race(lookup(address).await?, |socket| socket.set_tcp_quickack(false)).await
+}
+
+async fn race(
+    addresses: Vec<SocketAddr>,
+    prepare: impl Fn(SockRef) -> io::Result<()> + Copy,
+) -> io::Result<TcpStream> {
     let attempt = |address: SocketAddr| async move {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        segment.map(|bytes| SockRef::from(&socket).set_tcp_mss(bytes)).transpose()?;
+        prepare(SockRef::from(&socket))?;
         socket.connect(address).await
     };
     let (mut untried, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
@@ -260,7 +268,10 @@ mod tests {
         let deaf = tokio::net::TcpSocket::new_v4().unwrap();
         deaf.bind("127.0.0.1:0".parse().unwrap()).unwrap();
         let (open, closed) = (listener.local_addr().unwrap(), deaf.local_addr().unwrap());
-        assert_eq!(race(vec![closed, open], None).await.unwrap().peer_addr().unwrap(), open);
-        assert_eq!(race(vec![closed], None).await.unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
+        assert_eq!(race(vec![closed, open], |_| Ok(())).await.unwrap().peer_addr().unwrap(), open);
+        assert_eq!(
+            race(vec![closed], |_| Ok(())).await.unwrap_err().kind(),
+            io::ErrorKind::ConnectionRefused
+        );
     }
 }

@@ -6,10 +6,8 @@ pub mod dns;
 pub mod health;
 pub mod log;
 pub mod parts;
-mod pipeline;
 pub mod probes;
+pub mod sealed;
 pub mod shelf;
 pub mod signals;
 pub mod systemd;
-
-pub use pipeline::{Pipeline, pipeline};

@@ -4,6 +4,7 @@
 //! But traffic to many destinations does not all stop just as a few others take over its volume.
 
 use floodwatch_model::sample::Sample;
+use serde::{Deserialize, Serialize};
 
 use crate::timing::{MAX_GAP, MILLISECOND, Micros, seconds};
 
@@ -25,10 +26,15 @@ pub struct Background {
     latest: Micros,
     samples: u32,
     packets: [f32; GROUPS],
-    /// Packets a second: of the background, and in all. And the seconds that those rest on.
-    usual: [f32; 2],
-    learned_s: f32,
+    pub usual: Usual,
     pub is_crowded_out: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usual {
+    /// Of the background, and in all.
+    pps: [f32; 2],
+    learned_s: f32,
 }
 
 impl Background {
@@ -52,15 +58,15 @@ impl Background {
         let (mut packets, samples) = (std::mem::take(&mut self.packets), std::mem::take(&mut self.samples));
         packets.sort_unstable_by(f32::total_cmp);
         let [background, all] = [&packets[..GROUPS / 2], &packets].map(|it| it.iter().sum::<f32>() / length);
-        let [usual_background, usual] = self.usual;
+        let [usual_background, usual] = self.usual.pps;
         // Once it is gone, sampling noise must not bring it back.
         let slack = if self.is_crowded_out { 0.6 } else { 1.0 };
         self.is_crowded_out = slack * background < GONE * usual_background
             && all >= slack * usual
             && samples as f32 * usual_background / all >= slack * ENOUGH_SAMPLES;
-        self.learned_s = (self.learned_s + length).min(MEMORY_S.max(length));
-        let gain = length / if self.is_crowded_out { LASTING_S.max(length) } else { self.learned_s };
-        self.usual =
+        self.usual.learned_s = (self.usual.learned_s + length).min(MEMORY_S.max(length));
+        let gain = length / if self.is_crowded_out { LASTING_S.max(length) } else { self.usual.learned_s };
+        self.usual.pps =
             [(usual_background, background), (usual, all)].map(|(usual, now)| usual + gain * (now - usual));
     }
 }
@@ -68,6 +74,10 @@ impl Background {
 /// By the /24 or the /48, so that a carpet falls into few.
 #[inline(always)]
 pub fn group(destination: u128) -> usize {
-    let block = if destination >> 64 == 0 { destination as u64 >> 8 } else { (destination >> 80) as u64 };
-    (block.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - GROUPS.ilog2())) as usize
+    group_of(if destination >> 64 == 0 { destination as u64 >> 8 } else { (destination >> 80) as u64 })
+}
+
+#[inline(always)]
+pub fn group_of(value: u64) -> usize {
+    (value.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - GROUPS.ilog2())) as usize
 }

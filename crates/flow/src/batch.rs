@@ -22,6 +22,6 @@ pub struct Batch {
     pub unread: u32,
     /// Samples that were lost or dropped, and that the weights make up for.
     pub made_up: f32,
-    /// Datagrams that its numbers show to have been lost just before it.
-    pub lost_datagrams: u32,
+    /// Whether it ends a silence that held nothing back: its sender is new, or what it sent meanwhile was lost.
+    pub has_no_backlog: bool,
 }

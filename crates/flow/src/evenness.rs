@@ -3,11 +3,15 @@
 //! Samples are taken at random, so their number in a window varies by its square root at least. At a cap they
 //! come like clockwork. A router that samples every Nth packet of steady traffic always does, and shows nothing.
 
+use serde::{Deserialize, Serialize};
+
 use crate::timing::{MAX_GAP, MILLISECOND, Micros, seconds};
 
-/// A window has at least this length, and so many samples.
-const WINDOW: Micros = 100 * MILLISECOND;
-const WINDOW_SAMPLES: f32 = 16.0;
+/// Shows a cap within half a second.
+pub type Quick = Evenness<20, 10>;
+/// Shows one too that lets its samples through in batches, or whose datagrams jitter on their way.
+pub type Slow = Evenness<100, 16>;
+
 const WINDOWS: usize = 16;
 /// Dispersions are 1 for random samples. Those fall under the first in fewer than one window of a million.
 const CAPPED: f32 = 0.075;
@@ -17,26 +21,32 @@ const RANDOM: f32 = 0.5;
 const RISE: f32 = 1.1;
 /// A router that owns up to this share of drops is not hiding them.
 const OWNED_UP: f32 = 0.05;
-/// What is usual is that of about so many windows.
-const MEMORY: f32 = 600.0;
+/// What is usual is that of about this time, or longer if samples are few.
+const MEMORY_MS: u64 = 60_000;
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usual {
+    /// How many windows it rests on.
+    windows: f32,
+    samples_per_s: f32,
+    dispersion: f32,
+}
+
+/// A window has at least this length, and so many samples.
 #[derive(Default)]
-pub struct Evenness {
+pub struct Evenness<const WINDOW_MS: u64, const WINDOW_SAMPLES: u8> {
     from: Micros,
     latest: Micros,
     samples: f32,
     made_up: f32,
-    /// How many windows have been followed, up to `MEMORY`.
-    followed: f32,
-    /// Samples a second, and the dispersion.
-    usual: [f32; 2],
+    pub usual: Usual,
     pub is_capped: bool,
     /// The samples and seconds of the latest windows, and in how many of them in a row nothing was made up.
     windows: [[f32; 2]; WINDOWS],
     plain: usize,
 }
 
-impl Evenness {
+impl<const WINDOW_MS: u64, const WINDOW_SAMPLES: u8> Evenness<WINDOW_MS, WINDOW_SAMPLES> {
     #[inline]
     pub fn on_samples(&mut self, now: Micros, samples: usize, made_up: f32) {
         if samples == 0 {
@@ -46,7 +56,7 @@ impl Evenness {
             return (self.from, self.samples, self.made_up) = (now, 0.0, 0.0);
         }
         (self.samples, self.made_up) = (self.samples + samples as f32, self.made_up + made_up);
-        if self.samples >= WINDOW_SAMPLES && now >= self.from + WINDOW {
+        if self.samples >= f32::from(WINDOW_SAMPLES) && now >= self.from + WINDOW_MS * MILLISECOND {
             self.end_window(now);
         }
     }
@@ -63,17 +73,17 @@ impl Evenness {
         let [samples, length] = [0, 1].map(|part| self.windows.iter().map(|it| it[part]).sum::<f32>());
         let rate = samples / length;
         let dispersion = self.windows.iter().map(|it| (it[0] - rate * it[1]).powi(2)).sum::<f32>() / samples;
-        let [usual_rate, usual_dispersion] = self.usual;
+        let usual = &mut self.usual;
         let (most, rise) = if self.is_capped { (RELEASED, 1.0) } else { (CAPPED, RISE) };
         self.is_capped = dispersion < most
-            && usual_dispersion > RANDOM
-            && self.followed >= 3.0 * WINDOWS as f32
-            && rate >= rise * usual_rate;
+            && usual.dispersion > RANDOM
+            && usual.windows >= 3.0 * WINDOWS as f32
+            && rate >= rise * usual.samples_per_s;
         if !self.is_capped {
-            self.followed = (self.followed + 1.0).min(MEMORY);
+            usual.windows = (usual.windows + 1.0).min((MEMORY_MS / WINDOW_MS) as f32);
+            usual.samples_per_s += (rate - usual.samples_per_s) / usual.windows;
             // A step in the traffic is no randomness.
-            self.usual = [(usual_rate, rate), (usual_dispersion, dispersion.min(1.0))]
-                .map(|(usual, now)| usual + (now - usual) / self.followed);
+            usual.dispersion += (dispersion.min(1.0) - usual.dispersion) / usual.windows;
         }
     }
 }

@@ -8,24 +8,13 @@ use crate::batch::Batch;
 pub const MAX_PLAIN_RATE: u32 = 1 << 17;
 /// The shares are those of about this many samples.
 const MEMORY: f32 = 128.0;
-/// What a datagram counts as in the share that is lost.
-const DATAGRAM_SAMPLES: u32 = 8;
-/// So many lost datagrams are an outage, however many more there were.
-pub const MOST_LOST: u32 = 64;
 
 #[derive(Default)]
 pub struct Quality {
     unreadable: Share,
     unrated: Share,
-    lost: Share,
-    /// The datagrams that were lost, and that no weights make up for.
-    short: Share,
-    /// Whether the latest datagram had records with no template, or the recent ones lack rates.
-    pub is_impaired: bool,
     /// Whether records with no template have come since this was last taken, or many with no rate.
     pub was_impaired: bool,
-    /// The datagrams that were lost just before the latest.
-    pub just_lost: u32,
 }
 
 #[derive(Default)]
@@ -40,17 +29,7 @@ impl Quality {
         self.unreadable.add(batch.unreadable, batch.read, 0.5);
         // A record with no rate or no template may stand for any number of packets.
         self.unrated.add(batch.unrated + batch.unread, batch.read + batch.unread, 0.125);
-        let lost = batch.lost_datagrams.min(MOST_LOST);
-        self.just_lost = lost;
-        self.lost.add(DATAGRAM_SAMPLES * lost, DATAGRAM_SAMPLES * (lost + 1), 0.5);
-        let short = lost * u32::from(batch.made_up == 0.0);
-        self.short.add(DATAGRAM_SAMPLES * short, DATAGRAM_SAMPLES * (lost + 1), 0.25);
-        self.is_impaired = batch.unread > 0 || self.unrated.is_high;
         self.was_impaired |= batch.unread > 0 || batch.unrated > 0 && self.unrated.is_high;
-    }
-
-    pub fn kept_in_loss(&self) -> Option<f32> {
-        self.lost.is_high.then_some(if self.short.is_high { 0.0 } else { 1.0 - self.lost.share })
     }
 
     /// The share of the recent records that had a template, a rate and a destination.
@@ -92,7 +71,7 @@ mod tests {
         for (unrated, is_impaired) in [(1, false), (50, true)] {
             let mut quality = Quality::default();
             (0..1000).for_each(|_| quality.on_batch(&Batch { read: 100, unrated, ..Batch::default() }));
-            assert_eq!((quality.is_impaired, quality.check().is_err()), (is_impaired, is_impaired));
+            assert_eq!((quality.was_impaired, quality.check().is_err()), (is_impaired, is_impaired));
         }
     }
 }

@@ -13,16 +13,16 @@ use smallvec::SmallVec;
 
 use crate::background::Background;
 use crate::batch::Batch;
-use crate::evenness::Evenness;
+use crate::habits::{Clocks, Habits, OwnClock};
 use crate::headers::TunnelEnds;
 use crate::health::{Counters, Description, Format, Refused};
 use crate::prefetch::prefetch;
 use crate::quality::Quality;
 use crate::scratch::Scratch;
 use crate::settings::Settings;
-use crate::timing::{Dating, Micros, Pace, SECOND, micros, mono};
+use crate::timing::{Micros, Pace, SECOND, micros, mono};
 use crate::watermark::{MAJOR_SHARE, Sender, Watermark};
-use crate::{netflow, sflow};
+use crate::{evenness, netflow, sflow};
 
 /// Twice the longest timeout of a flow cache. A tunnel that has not shown by then carries no standing traffic.
 const TUNNELS_SHOW_WITHIN: Micros = 120 * SECOND;
@@ -37,9 +37,14 @@ pub struct Router {
     settings: Settings,
     /// The latest time that it was handed, so that it never sees time run backwards.
     now: Micros,
+    /// A recent reading of our own clocks.
+    clock: Now,
+    checked_clock: Option<Now>,
+    /// Its senders' clocks as of before a restart, for as long as those are needed.
+    former_clocks: Option<Box<Clocks>>,
     quality: Quality,
     background: Background,
-    evenness: Evenness,
+    evenness: (evenness::Quick, evenness::Slow),
     /// Apart, since it is larger than all the rest, and a fleet's state must stay in few pages.
     netflow: Option<Box<netflow::Feed>>,
     sflow: sflow::Feed,
@@ -50,6 +55,7 @@ pub struct Router {
     retunnelled_at: Option<Micros>,
     /// Whether its latest datagram was the first in which those gave a packet another victim.
     has_new_tunnel: bool,
+    has_no_backlog: bool,
 }
 
 /// A change of the roster's sampling rate makes all that was learned wrong, if the exports state no rate themselves.
@@ -66,8 +72,11 @@ impl Router {
     pub fn new(tunnels: Arc<TunnelEnds>) -> Self {
         let (quality, background, evenness, netflow, sflow, counters) = Default::default();
         Self {
-            settings: Settings { tunnels, roster: ExportSettings::default(), dating: Dating::default() },
+            settings: Settings { tunnels, roster: ExportSettings::default() },
             now: 0,
+            clock: Now::default(),
+            checked_clock: None,
+            former_clocks: None,
             quality,
             background,
             evenness,
@@ -78,12 +87,8 @@ impl Router {
             rescaling: Rescaling::None,
             retunnelled_at: None,
             has_new_tunnel: false,
+            has_no_backlog: false,
         }
-    }
-
-    pub fn with_dating(mut self, dating: Dating) -> Self {
-        self.settings.dating = dating;
-        self
     }
 
     /// What the roster says of it. Whatever the exports state themselves comes first.
@@ -108,9 +113,17 @@ impl Router {
     /// A recent reading of our own clocks, by which an exporter's clock that has been corrected is told from a queue.
     #[inline]
     pub fn set_clock(&mut self, clock: Now) {
+        self.clock = clock;
         if let Some(feed) = &mut self.netflow {
             feed.clock = clock;
         }
+    }
+
+    /// A reading of our own clocks that a server has borne out. Without one, no [habits](Self::habits) show a queue
+    /// at another machine, or after a boot.
+    #[inline]
+    pub fn set_checked_clock(&mut self, clock: Option<Now>) {
+        self.checked_clock = clock;
     }
 
     /// Asks for the state that this datagram will need. Call it a datagram or two ahead.
@@ -180,7 +193,16 @@ impl Router {
         } else {
             self.sflow.on_datagram(now, bytes, settings, scratch, counters, &mut batch)
         };
+        self.former_clocks.take_if(|former| {
+            let netflow = self.netflow.iter_mut().flat_map(|feed| feed.timings());
+            !former.resume(
+                now,
+                OwnClock::new(self.clock, self.checked_clock),
+                self.sflow.timings().chain(netflow),
+            )
+        });
         self.quality.on_batch(&batch);
+        self.has_no_backlog = batch.has_no_backlog;
         let has_differed = self.settings.tunnels.has_differed();
         self.has_new_tunnel = has_differed == Some(true);
         if has_differed
@@ -197,7 +219,8 @@ impl Router {
             feed.coverage.on_batch(now, &batch, self.quality.is_unscaled());
         }
         self.background.on_samples(now, &scratch.samples);
-        self.evenness.on_samples(now, scratch.samples.len(), batch.made_up);
+        self.evenness.0.on_samples(now, scratch.samples.len(), batch.made_up);
+        self.evenness.1.on_samples(now, scratch.samples.len(), batch.made_up);
         counters.datagrams += 1;
         counters.samples += u64::from(batch.read);
         if batch.unreadable + batch.unrated > 0 {
@@ -231,8 +254,8 @@ impl Router {
         if known != Err(Abstention::NoSamples) {
             self.quality.check()?;
         }
-        let is_short =
-            || self.background.is_crowded_out || self.evenness.is_capped || self.sflow.is_outrun(now);
+        let is_capped = self.evenness.0.is_capped || self.evenness.1.is_capped;
+        let is_short = || self.background.is_crowded_out || is_capped || self.sflow.is_outrun(now);
         if known.is_ok() && is_short() { Err(Abstention::NoRate) } else { known.map(mono) }
     }
 
@@ -265,13 +288,6 @@ impl Router {
             .chain(self.netflow.iter().flat_map(|it| it.paces()))
     }
 
-    /// Whether the flow records from this UDP port have been coming at once. A cache that shows itself now then holds
-    /// no backlog.
-    #[inline]
-    pub fn is_prompt(&self, now: Mono, port: u16) -> bool {
-        self.netflow.as_ref().is_some_and(|feed| feed.is_prompt(micros(now), port))
-    }
-
     /// Whether much of its traffic has lately been missing from its deliveries, for want of a template or a rate.
     /// What was learned from them would then make a flood of the whole.
     #[inline]
@@ -287,22 +303,21 @@ impl Router {
             || self.netflow.as_ref().is_some_and(|feed| feed.coverage.has_grown)
     }
 
-    /// Whether a flood could now go on without showing in its deliveries, for want of a template or a rate.
+    /// Whether its latest datagram ended a silence that no backlog can follow.
     #[inline]
-    pub fn is_impaired(&self) -> bool {
-        self.quality.is_impaired
+    pub fn has_no_backlog(&self) -> bool {
+        self.has_no_backlog
     }
 
-    /// While most of its datagrams are lost: the share that comes, or zero unless their weights make up for the rest.
-    #[inline]
-    pub fn kept_in_loss(&self) -> Option<f32> {
-        self.quality.kept_in_loss()
+    /// As its sFlow counters or its options records give it.
+    pub fn interface_name(&self, ifindex: u32) -> Option<String> {
+        self.sflow.names.get(ifindex).or_else(|| self.netflow.as_ref()?.decoder.names.get(ifindex))
     }
 
-    /// How many datagrams were lost just before its latest.
-    #[inline]
-    pub fn just_lost(&self) -> u32 {
-        self.quality.just_lost
+    /// Whether its export can say that a packet was dropped. sFlow always can.
+    pub fn marks_discards(&self) -> bool {
+        self.sflow.paces().next().is_some()
+            || self.netflow.as_ref().is_some_and(|it| it.decoder.marks_discards)
     }
 
     pub fn counters(&self) -> &Counters {
@@ -325,6 +340,28 @@ impl Router {
             });
         let cache = self.describe_cache(now);
         at_once.filter(|_| cache.is_none() || MAJOR_SHARE * volume(at_once) > volume(cache)).or(cache)
+    }
+
+    /// `None` for a router that has never been heard.
+    pub fn habits(&self) -> Option<Habits> {
+        let own = OwnClock::new(self.clock, self.checked_clock);
+        let marks = self.sflow.marks().chain(self.netflow.iter().flat_map(|feed| feed.marks()));
+        let heard = || (self.counters.datagrams > 0).then(|| Clocks::new(own, marks.collect()));
+        Some(Habits {
+            clocks: self.former_clocks.as_deref().cloned().or_else(heard)?,
+            background: self.background.usual,
+            rhythms: [self.evenness.0.usual, self.evenness.1.usual],
+            sides: self.sflow.samplers.known_sides(),
+        })
+    }
+
+    /// Takes back what [`Self::habits`] gave, here or at another collector.
+    pub fn restore_habits(&mut self, habits: &Habits) {
+        // The first offer is the collector's own, which needs no checked clock.
+        self.former_clocks.get_or_insert_with(|| habits.clocks.clone().into());
+        self.background.usual = habits.background;
+        [self.evenness.0.usual, self.evenness.1.usual] = habits.rhythms;
+        self.sflow.samplers.recall_sides(&habits.sides);
     }
 
     /// Its templates and sampling rates, which a router may take half an hour to repeat. `None` if it has none.

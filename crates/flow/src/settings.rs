@@ -5,10 +5,8 @@ use std::sync::Arc;
 use floodwatch_model::export::ExportSettings;
 
 use crate::headers::TunnelEnds;
-use crate::timing::Dating;
 
 pub struct Settings {
     pub tunnels: Arc<TunnelEnds>,
     pub roster: ExportSettings,
-    pub dating: Dating,
 }

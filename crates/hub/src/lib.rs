@@ -87,14 +87,19 @@ pub fn run(path: &Path, file: HubFile) -> Result<()> {
 fn reload(path: &Path, hub: &Hub, certificate: &mut Option<Arc<Renewable>>) {
     let mut load = || {
         let file = HubFile::load(path)?;
-        if (&file.zones, &file.hubs) != (&hub.file.zones, &hub.file.hubs) {
-            warn!("the zones or the hubs in {} have changed, which takes a restart", path.display());
+        if !file.zones.iter().map(|zone| &zone.name).eq(hub.zones.iter().map(|zone| &zone.name))
+            || file.hubs != hub.file.hubs
+        {
+            warn!("{} lists other zones or hubs, which takes a restart", path.display());
+        }
+        for zone in &hub.zones {
+            zone.reroute(file.zones.iter().find(|entry| entry.name == zone.name))?;
         }
         load_certificate(&file, certificate, &hub.metrics)
     };
     match load() {
-        Ok(()) => info!("the certificate has been read again"),
-        Err(why) => error!("the old certificate stays: {why:#}"),
+        Ok(()) => info!("{} has been read again", path.display()),
+        Err(why) => error!("the old settings stay: {why:#}"),
     }
 }
 

@@ -1,7 +1,6 @@
 //! What one server judges of one region, and who reports on it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use floodwatch_model::groups::{PrefixList, Tolerance};
@@ -9,7 +8,6 @@ use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{RegionName, ServerName, VantageId};
 use floodwatch_model::topology::{Cell, Topology};
-use rustc_hash::FxBuildHasher;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Assignment {
@@ -21,10 +19,6 @@ pub struct Assignment {
     pub(crate) cell_ids: Vec<CellId>,
     /// The cells that share a guard with another.
     pub(crate) joined: BTreeSet<CellId>,
-    /// The vantages of the region's other cells.
-    pub(crate) elsewhere: BTreeSet<VantageId>,
-    /// See [`floodwatch_model::attack::CellSize::division`].
-    pub(crate) division: u32,
     pub(crate) sources: Vec<Source>,
     pub(crate) tolerance: Tolerance,
     pub(crate) prefixes: Arc<PrefixList>,
@@ -37,7 +31,7 @@ pub(crate) struct Source {
     pub(crate) generations: Vec<u16>,
     pub(crate) cell: usize,
     /// Sorted.
-    pub(crate) vantages: Vec<VantageId>,
+    pub(crate) vantages: Arc<Vec<VantageId>>,
     /// The same vantages, in the same order.
     spans: Vec<Span>,
 }
@@ -66,15 +60,8 @@ impl Source {
         self.spans[self.spans.partition_point(|span| span.first <= vantage.0).saturating_sub(1)]
     }
 
-    /// Each of its vantages' place on the roster, and which copy it has.
-    pub(crate) fn seats(&self) -> impl Iterator<Item = (usize, usize)> {
-        self.spans.iter().flat_map(|span| {
-            (span.first_seat..span.first_seat + span.len).map(|seat| (seat as usize, span.copy.into()))
-        })
-    }
-
     fn push(&mut self, vantage: VantageId, seat: u32, copy: u8) {
-        self.vantages.push(vantage);
+        Arc::make_mut(&mut self.vantages).push(vantage);
         match self.spans.last_mut() {
             Some(span) if (vantage.0 - span.first, span.copy) == (span.len, copy) => span.len += 1,
             _ => self.spans.push(Span { first: vantage.0, len: 1, first_seat: seat, copy }),
@@ -100,10 +87,6 @@ impl Assignment {
             let cell_ids: Vec<_> = cells.iter().map(|cell| topology.cell_id(&cell.name)).collect();
             let sources =
                 cells.iter().enumerate().flat_map(|cell| sources(topology, &collectors, cell)).collect();
-            let others = topology.cells_of(region).filter(|cell| !cell.judges.contains(server));
-            let elsewhere = others.flat_map(|cell| &cell.roster).map(|seat| seat.vantage).collect();
-            let rosters = topology.cells_of(region).map(|cell| cell.roster.iter().map(|seat| seat.vantage));
-            let division = FxBuildHasher.hash_one(Vec::from_iter(rosters.map(Vec::from_iter))) as u32;
             let (tolerance, prefixes) = (topology.tolerance(), topology.prefixes().clone());
             (!cells.is_empty()).then(|| Self {
                 region: region.clone(),
@@ -111,8 +94,6 @@ impl Assignment {
                 joined: cell_ids.iter().copied().filter(|id| joined.contains(id)).collect(),
                 cells,
                 cell_ids,
-                elsewhere,
-                division,
                 sources,
                 tolerance,
                 prefixes,
@@ -133,7 +114,7 @@ fn sources(
         let mut add = |sender, generations: &[u16], copy| {
             let source = sources.entry(sender).or_insert_with(|| {
                 let generations = generations.to_vec();
-                Source { sender, generations, cell, vantages: Vec::new(), spans: Vec::new() }
+                Source { sender, generations, cell, vantages: Arc::default(), spans: Vec::new() }
             });
             source.push(seat.vantage, place, copy);
         };

@@ -65,6 +65,10 @@ impl Verified<'_> {
         self.holder.region as usize
     }
 
+    pub fn has_samples(&self) -> bool {
+        self.header.kind == Kind::Samples
+    }
+
     /// Whether the judge should be polled now, and not at its next step.
     pub fn is_urgent(&self) -> bool {
         self.header.is_urgent
@@ -99,7 +103,7 @@ impl Authenticator {
         let holder = self.holders.get(&(sender, generation, header.cell)).ok_or(DropReason::UnknownKey)?;
         let body = envelope.open(&holder.key)?;
         // A note that is sent back to a judge has a right tag.
-        matches!(header.kind, Kind::Links | Kind::Claims | Kind::Runs | Kind::Samples)
+        matches!(header.kind, Kind::Links | Kind::Runs | Kind::Samples)
             .then_some(Verified { holder, header, body, judges_seed: self.judges_seed })
             .ok_or(DropReason::Malformed)
     }

@@ -20,17 +20,6 @@ impl Judges {
         Self { authenticator, regions: assignments.into_iter().map(RegionJudge::new).collect() }
     }
 
-    /// `answer` may be given a note for the sender.
-    pub fn on_datagram(
-        &mut self,
-        now: Now,
-        datagram: &[u8],
-        answer: impl FnOnce(&[u8]),
-    ) -> Result<(), DropReason> {
-        let (page, judge) = self.open(datagram)?;
-        judge.on_page(now, &page, answer)
-    }
-
     /// The page in a datagram, and the judge that it is for.
     pub fn open<'a>(
         &'a mut self,

@@ -1,24 +1,25 @@
-//! Decides from reports and claims whether a flood is real. Nothing here does I/O or reads a clock.
+//! Decides from reports and samples whether a flood is real. Nothing here does I/O or reads a clock.
 //!
-//! An [`Authenticator`] turns datagrams into [`Verified`] pages, and each goes to its region's
-//! [`RegionJudge`]. That holds two tests: [`victims`] for floods on one address or prefix, and [`links`] for
-//! floods that move a cell's whole links, and for the quorum that a clear needs.
+//! An [`Authenticator`] turns datagrams into [`Verified`] pages, and each goes to its region's [`RegionJudge`].
+//! That holds the test of whole [`links`], which also gives the quorum that a clear needs, and a tracker for each
+//! group that no one collector hears.
 
 mod assignment;
 mod authenticator;
 mod entrances;
 mod judges;
 pub mod links;
+mod reach;
 mod region;
 mod replays;
 mod trackers;
-mod twins;
 mod unconfirmed;
-mod unheard;
-pub mod victims;
+mod weighing;
 
 pub use assignment::Assignment;
 pub use authenticator::{Authenticator, Reply, Verified};
 pub use entrances::Entrances;
 pub use judges::Judges;
 pub use region::{Output, RegionJudge, Vouched};
+pub use replays::Window as ReplayWindow;
+pub use weighing::{Samples, Turn, Weighed};

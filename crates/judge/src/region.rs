@@ -3,47 +3,45 @@
 mod forwarded;
 mod tracked;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Bound;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_model::attack::{Flood, Recorded, VictimNews};
+use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::link::Alarm;
-use floodwatch_model::names::{CellName, VantageId};
-use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use floodwatch_model::names::{CellName, RegionName, VantageId};
+use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedSighting;
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::{CellView, VantageState, VantageView};
 use floodwatch_model::wire::budget::Budget;
-use floodwatch_model::wire::note::{IN_TURN, Kinds, MAX_OUT, MAX_VICTIMS, Maintenance, Note, Relearn};
+use floodwatch_model::wire::expected::{Expected, ExpectedPart};
+use floodwatch_model::wire::note::{MAX_LEVELS, MAX_OUT, Maintenance, Note, Relearn};
 use floodwatch_model::wire::{self, DropReason, Kind};
-use ipnet::IpNet;
 
 use self::forwarded::Tracking;
 pub use self::tracked::Vouched;
 use crate::assignment::{Source, Span};
+use crate::reach::Arrivals;
 use crate::replays::Window;
-use crate::twins::Twins;
 use crate::unconfirmed::Sightings;
-use crate::unheard::Unheard;
-use crate::{Assignment, Entrances, Verified, links, victims};
+use crate::{Assignment, Entrances, Verified, links};
 
 /// How far ahead of a judge's clock a page may be stamped.
 const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
 /// How long notes repeat an order to relearn.
 const ORDER_LASTS: Duration = Duration::from_secs(10);
-/// Senders repeat their claims within this time. Until then a new judge would take a known victim's flood for one on
-/// whole links.
-const CLAIMS_AWAITED: Duration = Duration::from_millis(450);
-const NEWEST: usize = MAX_VICTIMS - IN_TURN;
+/// Senders repeat their samples and runs within this time. A new judge that has yet to get them would take a known
+/// victim's flood for one on whole links.
+const VICTIMS_AWAITED: Duration = Duration::from_millis(450);
 
 /// What a judge tells its server's node.
 #[derive(Debug)]
 pub enum Output {
     Finding(Finding),
-    Victims(VictimNews),
+    /// The best-supported floods that too few routers confirm. It replaces the region's last list.
+    Unconfirmed(RegionName, Vec<Unconfirmed>),
 }
 
 pub struct RegionJudge {
@@ -51,11 +49,8 @@ pub struct RegionJudge {
     /// In the order of the assignment's cells.
     links: Vec<links::Judge>,
     orders: Vec<Option<(Relearn, Mono)>>,
-    unheard: Vec<Unheard>,
-    twins: Twins,
     entrances: Entrances,
     unconfirmed: Sightings,
-    victims: victims::Judge,
     tracking: Tracking,
     /// In the order of the assignment's sources.
     sources: Vec<SourceState>,
@@ -63,93 +58,63 @@ pub struct RegionJudge {
     acquainted: Option<Mono>,
     /// What the ledger holds.
     alarm: Option<Alarm>,
-    open: BTreeMap<IpNet, Kinds>,
     /// Whether that may be out of date.
     is_cut_off: bool,
-    /// The last to be opened, which every note lists.
-    newest: VecDeque<IpNet>,
+    expected: Arc<[Expected]>,
 }
 
 struct SourceState {
     window: Window,
     /// Twice what any budget allows it, since a queue can bunch its pages.
     most_per_second: u32,
-    /// The last victim that a note told it of.
-    told: Option<IpNet>,
     /// Its vantages that are in maintenance, and where the next note starts among them.
     out: BTreeSet<VantageId>,
     out_from: VantageId,
     /// The place among its vantages at which the next note's levels start.
     levels_from: usize,
+    /// Levels and expectations do not fit in one note, so they take turns.
+    had_levels: bool,
+    expected_from: u64,
     vouched: Vouched,
     last_stamp: UnixMs,
+    /// How many of its vantages may see a victim that this judge has yet to hear of. It is kept only while the judge is new.
+    unvouched: usize,
 }
 
 impl RegionJudge {
     pub fn new(assignment: Assignment) -> Self {
-        let Assignment { region, cells, elsewhere, division, sources, tolerance, prefixes, .. } = &assignment;
+        let Assignment { cells, sources, tolerance, .. } = &assignment;
         let state = |source: &Source| SourceState {
             window: Window::default(),
             most_per_second: 2
                 * Budget::MOST.per_second()
                 * wire::links::pages(&source.vantages).len() as u32,
-            told: None,
             out: BTreeSet::new(),
             out_from: VantageId::default(),
             levels_from: 0,
+            had_levels: false,
+            expected_from: 0,
             vouched: Vouched::default(),
             last_stamp: UnixMs(0),
+            unvouched: 0,
         };
-        let by_reference: Vec<_> = cells.iter().collect();
         Self {
             links: cells.iter().map(|cell| links::Judge::new(cell, *tolerance)).collect(),
             orders: vec![None; cells.len()],
-            unheard: cells.iter().map(|_| Unheard::default()).collect(),
-            twins: Twins::new(sources.len()),
             entrances: Entrances::default(),
             unconfirmed: Sightings::default(),
-            victims: victims::Judge::new(region.clone(), &by_reference, *tolerance, prefixes.clone())
-                .beside(elsewhere.clone(), *division),
             tracking: Tracking::Unused,
             sources: sources.iter().map(state).collect(),
             acquainted: None,
             alarm: None,
-            open: BTreeMap::new(),
             is_cut_off: false,
-            newest: VecDeque::new(),
+            expected: Arc::default(),
             assignment,
         }
     }
 
     pub fn assignment(&self) -> &Assignment {
         &self.assignment
-    }
-
-    /// `page` must be for this region. If it asks for a note, `answer` is given one, to send back the way it came.
-    pub fn on_page(
-        &mut self,
-        now: Now,
-        page: &Verified,
-        answer: impl FnOnce(&[u8]),
-    ) -> Result<(), DropReason> {
-        let (header, place) = (&page.header, page.holder.source as usize);
-        if matches!(header.kind, Kind::Runs | Kind::Samples) {
-            return Err(DropReason::Malformed);
-        }
-        let stamp = self.admit(now, page)?;
-        let Source { vantages, cell, .. } = &self.assignment.sources[place];
-        if header.is_claiming {
-            self.unheard[*cell].on_claiming(now.mono, vantages);
-        }
-        if header.kind == Kind::Claims {
-            self.unheard[*cell].on_claims(now.mono, vantages);
-            let taken = self.victims.on_page(now, place as u64, vantages, stamp, page.body);
-            taken.map_err(|_| DropReason::Malformed)?;
-        } else {
-            self.on_links(now, place, stamp, |_, _| stamp, page.body)?;
-        }
-        self.answer(now, page, answer);
-        Ok(())
     }
 
     /// Lets a fresh page count once, and gives the time from which it does.
@@ -164,7 +129,7 @@ impl RegionJudge {
         let state = &mut self.sources[place];
         state.window.admit(now.mono, header, state.most_per_second)?;
         state.last_stamp = header.stamp;
-        self.acquainted.get_or_insert(now.mono + CLAIMS_AWAITED);
+        self.acquainted.get_or_insert(now.mono + VICTIMS_AWAITED);
         // A page from a clock that is a little ahead counts from its arrival.
         Ok(header.stamp.min(now.wall))
     }
@@ -177,17 +142,28 @@ impl RegionJudge {
     }
 
     /// A sender's roster can be a revision ahead of ours or behind, so vantages that are not its own are skipped.
-    /// No calm counts beyond the vantage's `calm_until`.
+    /// No calm counts beyond `looked_until`, or beyond a rise at `risen_at` that has yet to arrive.
     fn on_links(
         &mut self,
         now: Now,
         place: usize,
         stamp: UnixMs,
-        calm_until: impl Fn(&Tracking, VantageId) -> UnixMs,
+        looked_until: UnixMs,
+        risen_at: Option<UnixMs>,
         body: &[u8],
     ) -> Result<(), DropReason> {
         let source = &self.assignment.sources[place];
         let (links, mut span) = (&mut self.links[source.cell], Span::default());
+        let quiet_until = self.sources[place].vouched.quiet_until;
+        let mut arrivals = Arrivals::new(self.tracking.reach(), now, self.assignment.cell_ids[source.cell]);
+        let mut calm_until = |vantage| {
+            let forwarded_until = risen_at.map(|at| arrivals.calm_until(vantage, at));
+            looked_until.min(quiet_until.max(forwarded_until.unwrap_or_default()))
+        };
+        if self.acquainted > Some(now.mono) {
+            let is_unvouched = |&&vantage: &&VantageId| calm_until(vantage) + TICK * 2 < stamp;
+            self.sources[place].unvouched = source.vantages.iter().filter(is_unvouched).count();
+        }
         let level = wire::links::read(body, |vantage, age_ms, report| {
             let seat = span.seat(vantage).or_else(|| {
                 span = source.span_near(vantage);
@@ -195,8 +171,7 @@ impl RegionJudge {
             });
             if let Some(seat) = seat {
                 let end = UnixMs(stamp.0.saturating_sub(age_ms));
-                let calm_until = calm_until(&self.tracking, vantage);
-                links.on_vouched_report(now, span.copy.into(), seat, end, report, calm_until);
+                links.on_vouched_report(now, span.copy.into(), seat, end, report, calm_until(vantage));
             }
         })?;
         if let Some((vantage, level)) = level.filter(|it| source.span_near(it.0).seat(it.0).is_some()) {
@@ -206,14 +181,6 @@ impl RegionJudge {
     }
 
     fn note(&mut self, now: Now, source: usize) -> Note {
-        let told = &mut self.sources[source].told;
-        let after = self.open.range((told.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        let in_turn = after.chain(&self.open).take(IN_TURN.min(self.open.len()));
-        let mut victims: Vec<_> = in_turn.map(|(&victim, &kinds)| (victim, kinds)).collect();
-        *told = victims.last().map(|last| last.0);
-        if victims.len() < self.open.len() {
-            victims.extend(self.newest.iter().filter_map(|victim| Some((*victim, *self.open.get(victim)?))));
-        }
         let cell = self.assignment.sources[source].cell;
         // An order may have waited for this server. The page's stamp has just vouched for the time.
         let is_recent = |(order, came): &(Relearn, Mono)| {
@@ -225,25 +192,17 @@ impl RegionJudge {
         let out = out.range(*out_from..).take(MAX_OUT).copied().collect();
         let maintenance = Maintenance { from: *out_from, out };
         *out_from = maintenance.next().unwrap_or_default();
-        let (open, is_behind) = (self.open.len() as u32, alarm.is_none() || self.victims.has_unrecorded());
-        let (hold_ms, has_twin) = (self.victims.hold_ms(), self.twins.has(now.mono, source));
-        let (is_cut_off, levels) = (self.is_cut_off || alarm.is_none(), Vec::new());
-        let mut note = Note {
-            alarm,
-            relearn,
-            victims,
-            open,
-            hold_ms,
-            is_behind,
-            is_cut_off,
-            has_twin,
-            maintenance,
-            levels,
-        };
-        if alarm == Some(Alarm::Volume) {
+        let is_cut_off = self.is_cut_off || alarm.is_none();
+        let mut note = Note { alarm, relearn, is_cut_off, maintenance, ..Note::default() };
+        let SourceState { had_levels, expected_from, .. } = &mut self.sources[source];
+        *had_levels = alarm == Some(Alarm::Volume) && (self.expected.is_empty() || !*had_levels);
+        if !*had_levels {
+            *expected_from =
+                note.expected.insert(ExpectedPart::of(&self.expected, *expected_from)).next().unwrap_or(0);
+        } else {
             let (vantages, from) =
                 (&self.assignment.sources[source].vantages, &mut self.sources[source].levels_from);
-            let turn = vantages.iter().skip(*from).take(note.room_for_levels());
+            let turn = vantages.iter().skip(*from).take(MAX_LEVELS);
             *from = Some(*from + turn.len()).filter(|&next| next < vantages.len()).unwrap_or(0);
             note.levels = turn.filter_map(|&it| Some((it, self.links[cell].level(it)?))).collect();
         }
@@ -252,42 +211,27 @@ impl RegionJudge {
 
     /// Call it after each batch of pages, and at least every 10 ms.
     pub fn poll(&mut self, now: Now, mut each: impl FnMut(Output)) {
-        // First, so that a flood that both tests show is recorded with its victim.
-        self.victims.poll(now).map(Output::Victims).into_iter().for_each(&mut each);
-        if let unconfirmed @ Some(_) = self.unconfirmed.poll(now.mono) {
-            let (region, (floods, calms, holds)) = (self.assignment.region.clone(), Default::default());
-            each(Output::Victims(VictimNews { region, floods, calms, holds, unconfirmed }));
+        if let Some(list) = self.unconfirmed.poll(now.mono) {
+            each(Output::Unconfirmed(self.assignment.region.clone(), list));
         }
-        self.twins.poll(now, &self.assignment.sources, &self.links);
-        let cells = self.links.iter_mut().zip(&mut self.unheard).zip(&self.assignment.cells);
-        for ((judge, unheard), cell) in cells {
-            let liars = self.assignment.tolerance.liars(cell.roster.len());
-            let is_due = |finding: &Finding| match finding.ruling {
-                Ruling::Attack => self.acquainted <= Some(now.mono),
-                // With an attack open, calm renews no clear.
-                Ruling::Clear => !self.open.is_empty() || unheard.count(now.mono) <= liars,
-            };
-            judge.poll(now).filter(is_due).map(Output::Finding).into_iter().for_each(&mut each);
+        for cell in 0..self.links.len() {
+            let finding = self.links[cell]
+                .poll(now)
+                .filter(|it| it.ruling == Ruling::Clear || self.knows_victims(now.mono, cell));
+            finding.map(Output::Finding).into_iter().for_each(&mut each);
         }
+    }
+
+    /// Whether every victim that the cell's senders had found when this judge began has reached it or the ledger.
+    fn knows_victims(&self, now: Mono, cell: usize) -> bool {
+        let own = self.assignment.sources.iter().zip(&self.sources).filter(|(source, _)| source.cell == cell);
+        let liars = self.assignment.tolerance.liars(self.assignment.cells[cell].roster.len());
+        self.acquainted <= Some(now) || own.map(|(_, state)| state.unvouched).sum::<usize>() <= liars
     }
 
     /// When a finding about links is next due. A flood that is held back should not wait for a later call.
     pub fn next_poll(&self) -> Mono {
         self.links.iter().map(links::Judge::next_poll).min().expect("an assignment has a cell")
-    }
-
-    pub fn on_recorded(&mut self, recorded: &Recorded) {
-        self.victims.on_recorded(recorded);
-        match recorded {
-            &Recorded::Open(Flood { victim: Some(victim), ref vectors, .. })
-                if self.open.insert(victim, Kinds::of(vectors)).is_none() =>
-            {
-                self.newest.push_front(victim);
-                self.newest.truncate(NEWEST);
-            }
-            Recorded::Open(_) => {}
-            Recorded::Ended { victim, .. } => _ = self.open.remove(victim),
-        }
     }
 
     /// What the ledger holds about attacks on whole links. No cold vantage learns until this has been said.
@@ -305,11 +249,18 @@ impl RegionJudge {
         self.is_cut_off = is_cut_off;
     }
 
+    /// They are sorted by order. Each sender hears of the newest first.
+    pub fn set_expected(&mut self, expected: &Arc<[Expected]>) {
+        self.expected = expected.clone();
+        self.sources
+            .iter_mut()
+            .for_each(|state| state.expected_from = expected.last().map_or(0, |own| own.order));
+    }
+
     /// Takes these vantages out of service, and brings all others back.
     pub fn set_maintenance(&mut self, out: &Arc<BTreeSet<VantageId>>) {
         self.links.iter_mut().for_each(|judge| judge.set_maintenance(|vantage| out.contains(&vantage)));
-        self.victims.set_maintenance(out.clone());
-        self.tracking.get_mut().into_iter().for_each(|trackers| trackers.set_maintenance(out));
+        self.tracking.lock().into_iter().for_each(|mut trackers| trackers.set_maintenance(out));
         for (state, source) in self.sources.iter_mut().zip(&self.assignment.sources) {
             state.out = source.vantages.iter().filter(|vantage| out.contains(vantage)).copied().collect();
         }
@@ -318,7 +269,6 @@ impl RegionJudge {
     /// As [`links::Judge::set_joining`].
     pub fn set_joining(&mut self, until: impl Fn(VantageId) -> Option<Mono>) {
         self.links.iter_mut().for_each(|judge| judge.set_joining(&until));
-        self.victims.set_joining(until);
     }
 
     /// As [`links::Judge::joining`].
@@ -326,10 +276,8 @@ impl RegionJudge {
         self.links.iter().flat_map(links::Judge::joining).collect()
     }
 
-    /// As [`victims::Judge::succeed`].
+    /// Takes over from the judge of the revision before.
     pub fn succeed(&mut self, old: &mut Self) {
-        self.victims.succeed(&mut old.victims);
-        self.victims.recall(old.assignment.sources.iter().map(|source| &source.vantages[..]));
         self.acquainted = old.acquainted;
         self.take_trackers(old);
         self.links.iter_mut().for_each(|judge| old.links.iter().for_each(|old| judge.succeed(old)));
@@ -344,11 +292,10 @@ impl RegionJudge {
                     prefixes: next.prefixes.clone(),
                     version: next.version,
                     ..self.assignment.clone()
-                }
-            && self.victims.relist(&next.prefixes);
+                };
         if can {
             (self.assignment.prefixes, self.assignment.version) = (next.prefixes.clone(), next.version);
-            self.tracking.get_mut().into_iter().for_each(|it| it.set_prefixes(Mono::default(), next));
+            self.tracking.lock().into_iter().for_each(|mut it| it.set_prefixes(Mono::default(), next));
         }
         can
     }
@@ -362,26 +309,20 @@ impl RegionJudge {
 
     pub fn views(&mut self, now: Now) -> impl Iterator<Item = CellView> {
         for judge in self.links.iter_mut() {
-            judge.excuse(|vantage| {
-                self.victims.may_be_entrance(vantage) || self.entrances.may_contain(vantage)
-            });
+            judge.excuse(|vantage| self.entrances.may_contain(vantage));
         }
         self.links.iter_mut().map(move |judge| judge.view(now))
     }
 
     pub fn unconfirmed_sightings(&self) -> Vec<UnconfirmedSighting> {
-        self.victims.unconfirmed_sightings().into_iter().chain(self.unconfirmed.iter().cloned()).collect()
+        self.unconfirmed.iter().cloned().collect()
     }
 
     /// For each cell, its vantages' states in the order of its roster.
     pub fn states(&self, now: Now) -> impl Iterator<Item = (CellName, Vec<VantageView>)> {
         self.assignment.cells.iter().zip(&self.links).map(move |(cell, judge)| {
             let states = judge.states(now).zip(&cell.roster).map(|(state, seat)| match state {
-                VantageState::Calm
-                    if self.victims.is_witness(seat.vantage) || self.entrances.contains(seat.vantage) =>
-                {
-                    VantageState::Witness
-                }
+                VantageState::Calm if self.entrances.contains(seat.vantage) => VantageState::Witness,
                 state => state,
             });
             let view = |(seat, state)| VantageView {

@@ -2,25 +2,23 @@
 //!
 //! Their senders forward the keys that rise. The runs go to this server's outbox.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_model::groups::{Guard, PrefixList};
 use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{
     Boot, Handover, Incarnation, JudgeId, Owner, RunIds, SizeNow, TrackerNews, Versions,
 };
-use floodwatch_model::time::{Mono, Now, UnixMs};
-use floodwatch_rule::trim::honest_most;
+use floodwatch_model::time::{Mono, Now};
 use floodwatch_tracker::{Assembler, Duty, Report, Roster, SamplesPage, Settings, Tracker, WeighedPage};
 use rustc_hash::FxBuildHasher;
 
 use crate::Assignment;
+use crate::weighing::Advance;
 
 /// It holds only the keys that have risen, and their thinned samples.
 const MEMORY_BYTES: usize = Tracker::DEFAULT_MEMORY_BYTES / 2;
@@ -38,10 +36,6 @@ pub(crate) struct Trackers {
     reports: Vec<Report>,
     /// The last size of a run that is still active, and when it was last given out.
     last_size: Option<(SizeNow, Mono)>,
-    /// Every guard that the list has had, as of this version of it. They are only listed once they are needed.
-    guards: Option<(Arc<PrefixList>, BTreeSet<Guard>)>,
-    /// When the judge last looked at which rises it lacks, and since when those were too many.
-    pub lack: (Mono, Option<UnixMs>),
 }
 
 impl Trackers {
@@ -56,8 +50,6 @@ impl Trackers {
             ids,
             reports: Vec::new(),
             last_size: None,
-            guards: None,
-            lack: Default::default(),
         };
         trackers.revise(now.mono, assignment);
         trackers
@@ -84,7 +76,6 @@ impl Trackers {
         for mut assembler in former.into_values() {
             assembler.tracker.abandon(now, &mut self.ids, |report| self.reports.push(report));
         }
-        self.guards = None;
         self.set_prefixes(now, assignment);
     }
 
@@ -109,56 +100,41 @@ impl Trackers {
     }
 
     /// None if the page has not `asked` for one, and the trackers have no question for its sender.
-    pub fn answer(&mut self, cell: CellId, page: &SamplesPage, asked: bool) -> Option<WeighedPage> {
+    pub fn answer(
+        &mut self,
+        now: Mono,
+        cell: CellId,
+        sender: Sender,
+        page: &SamplesPage,
+        asked: bool,
+    ) -> Option<WeighedPage> {
         let mut answer = WeighedPage::default();
-        self.of(cell).for_each(|assembler| assembler.ask(page, &mut answer));
+        self.of(cell).for_each(|assembler| assembler.ask(now, sender, page, &mut answer));
         (asked || answer.has_questions()).then(|| {
             self.of(cell).for_each(|assembler| assembler.answer(page, &mut answer));
             answer
         })
     }
 
-    /// Up to when all that has come from the cell has been weighed, and nothing is in doubt.
-    pub fn weighed_until(&mut self, now: Mono, cell: CellId) -> Mono {
-        self.of(cell).map(|it| it.tracker.calm_until().unwrap_or_default()).fold(now, Mono::min)
-    }
-
-    /// Up to when the rises of one of the cell's routers have arrived.
-    pub fn forwarded_until(&self, cell: CellId, vantage: VantageId) -> Mono {
-        let assembler = self.all.get(&Some(cell)).or(self.all.get(&None));
-        assembler.map(|it| it.forwarded_until(vantage)).unwrap_or_default()
-    }
-
-    /// Each of the routers has a time. Gives the first by which they are more of some cell or guard than may lie.
-    pub fn could_confirm_since(
-        &mut self,
-        assignment: &Assignment,
-        routers: &BTreeMap<VantageId, UnixMs>,
-    ) -> Option<UnixMs> {
-        routers.first_key_value()?;
-        let (listed, guards) = self.guards.get_or_insert_default();
-        let former = std::mem::replace(listed, assignment.prefixes.clone());
-        let differences = former.diff(listed);
-        for guard in differences.iter().filter_map(|it| listed.get(it.net)).flat_map(|row| &row.guards) {
-            if !guards.contains(guard) {
-                guards.insert(guard.clone());
-            }
-        }
-        let since = |members: &mut dyn ExactSizeIterator<Item = VantageId>| {
-            let liars = assignment.tolerance.liars(members.len());
-            honest_most(members.filter_map(|member| routers.get(&member)).map(Reverse), liars).map(|it| *it.0)
+    pub fn take_advances(&mut self) -> Vec<Advance> {
+        let advance = |(&cell, assembler): (_, &mut Assembler)| Advance {
+            cell,
+            weighed_until: assembler.tracker.calm_until().unwrap_or_default(),
+            forwarded_until: assembler.take_forwarded(),
         };
-        let cells =
-            assignment.cells.iter().map(|cell| since(&mut cell.roster.iter().map(|seat| seat.vantage)));
-        cells.chain(guards.iter().map(|guard| since(&mut guard.vantages.iter().copied()))).flatten().min()
+        self.all.iter_mut().map(advance).collect()
     }
 
     pub fn adopt(&mut self, now: Mono, handover: &Handover) {
         for (cell, assembler) in &mut self.all {
             if cell.is_some() || matches!(handover.group, GroupId::Guard(_)) {
-                assembler.tracker.adopt(now, handover);
+                assembler.adopt(now, handover);
             }
         }
+    }
+
+    pub fn on_cut_off(&mut self, now: Mono) {
+        self.all.values_mut().for_each(|assembler| assembler.on_cut_off(now));
     }
 
     pub fn has_backlog(&self) -> bool {

@@ -336,12 +336,18 @@ fn known_bug_in_a_small_cell_a_service_on_two_links_and_a_liar_raise_an_alarm() 
 }
 
 #[test]
-#[should_panic(expected = "read clear")]
-fn known_bug_a_ramp_that_wavers_just_under_its_limit_closes_its_alarm() {
+fn a_ramp_that_wavers_keeps_its_alarm_and_a_flood_that_ends_in_a_crowd_does_not() {
     let level = |score: u32| LinkReport::Voting { anomalous: 0, scores: score };
-    let mut court = Court::of_100();
-    assert_eq!(court.hear(0..100, level(10)).ruling(), Some(Ruling::Attack));
-    assert_ne!(court.hear(0..100, level(8)).ruling(), Some(Ruling::Clear), "a ramp read clear");
+    for (peak, later, ruling) in
+        [(10, 8, Ruling::Attack), (10, 7, Ruling::Attack), (10, 6, Ruling::Clear), (12, 8, Ruling::Clear)]
+    {
+        let mut court = Court::of_100();
+        assert_eq!(court.hear(0..100, level(peak)).ruling(), Some(Ruling::Attack));
+        for _ in 0..100 {
+            court.hear(0..25, witness(Axis::Packets)).hear(25..100, level(later));
+            assert_eq!(court.ruling(), Some(ruling), "from {peak} to {later}");
+        }
+    }
 }
 
 /// With one liar tolerated and a margin of seven, twenty honest witnesses are more than f + e.

@@ -29,6 +29,8 @@ pub struct Chain {
     head: Link,
     members: Option<Members>,
     checkpoint: Option<Checkpoint>,
+    /// The checkpoint that is being made.
+    awaited: Option<(Link, Members)>,
     recent: VecDeque<Slot>,
     weight_since_checkpoint: usize,
     /// Replaces the rule by weight, so that a checker meets checkpoints early.
@@ -69,6 +71,7 @@ impl Chain {
     pub fn jump(&mut self, checkpoint: Checkpoint) {
         (self.head, self.members) = (checkpoint.link, Some(checkpoint.members.clone()));
         self.recent.clear();
+        (self.weight_since_checkpoint, self.awaited) = (0, None);
         self.set_checkpoint(checkpoint);
     }
 
@@ -81,20 +84,21 @@ impl Chain {
 
     /// Names the checkpoint to take now, if one is due. It is not due again until as much more has come.
     pub fn take_due_checkpoint(&mut self) -> Option<Link> {
+        let members = self.members.as_ref().filter(|_| self.awaited.is_none())?;
         let is_due = match (&self.checkpoint, self.slots_per_checkpoint) {
-            _ if self.weight_since_checkpoint == 0 || self.members.is_none() => false,
+            _ if self.weight_since_checkpoint == 0 => false,
             (None, _) => true,
             (Some(last), Some(slots)) => self.head.number - last.link.number >= slots,
             (Some(last), None) => self.weight_since_checkpoint >= CHECKPOINT_WEIGHT.max(last.state.len()),
         };
         is_due.then(|| {
-            self.weight_since_checkpoint = 0;
+            (self.weight_since_checkpoint, self.awaited) = (0, Some((self.head, members.clone())));
             self.head
         })
     }
 
     pub fn on_checkpoint(&mut self, link: Link, state: Bytes) {
-        let Some(members) = self.members.clone().filter(|_| link == self.head) else { return };
+        let Some((_, members)) = self.awaited.take_if(|(awaited, _)| *awaited == link) else { return };
         let before = self.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.link.number);
         self.recent.retain(|slot| slot.number() > before);
         self.set_checkpoint(Checkpoint { link, members, state });
@@ -102,19 +106,19 @@ impl Chain {
 
     fn set_checkpoint(&mut self, checkpoint: Checkpoint) {
         self.checkpoint = Some(checkpoint);
-        self.weight_since_checkpoint = 0;
         self.is_checkpoint_unwritten = true;
     }
 
     /// Call it after each checkpoint. Gives what will now never be written.
     pub fn shed(&mut self) -> Option<Gap> {
-        let is_covered = self.checkpoint.as_ref()?.link == self.head;
-        if self.unwritten_weight <= MAX_UNWRITTEN || !is_covered {
+        let last = self.checkpoint.as_ref()?.link.number;
+        let covered = self.unwritten.iter().take_while(|slot| slot.number() <= last).count();
+        if self.unwritten_weight <= MAX_UNWRITTEN || covered == 0 {
             return None;
         }
         // Our last vote may have counted towards the first, and the next write replaces that vote.
-        let dropped = self.unwritten.split_off(1);
-        self.unwritten_weight = weight(&self.unwritten[0]);
+        let dropped = Vec::from_iter(self.unwritten.drain(1..covered));
+        self.unwritten_weight = self.unwritten.iter().map(weight).sum();
         Some(Gap { first: dropped.first()?.number(), last: dropped.last()?.link() })
     }
 

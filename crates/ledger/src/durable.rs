@@ -82,10 +82,6 @@ impl Meta {
     pub fn bodies(&self) -> &[Slot] {
         &self.bodies
     }
-
-    pub fn is_joined(&self) -> bool {
-        self.joined
-    }
 }
 
 /// What a start reads. The default is an empty disk. Leave out whatever is damaged.

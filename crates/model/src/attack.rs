@@ -12,8 +12,7 @@ use utoipa::ToSchema;
 
 use crate::names::{CellName, RegionName, VantageId};
 use crate::run::Size;
-use crate::time::{LEASE, UnixMs};
-use crate::wire::CellTag;
+use crate::time::UnixMs;
 
 /// Names an attack by the verdict that began it, and its place there: `r3-8-1`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -268,127 +267,11 @@ impl Entrance {
     }
 }
 
-/// What enters through one cell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct CellSize {
-    /// The first vantage on its roster.
-    pub cell: VantageId,
-    /// A hash of how the region's routers are divided into cells. Only the cells of one division share no packet.
-    pub division: u32,
-    pub rate: Rate,
-    pub routers: u32,
-    /// When the flood was first and last seen there.
-    pub since: UnixMs,
-    pub seen: UnixMs,
-}
-
-/// By how much two cells can differ in dating one moment.
-const DATING_ERROR: Duration = Duration::from_millis(100);
-
-impl CellSize {
-    /// The rates and the routers of the largest set that was flooded at once. A cell's figure outlasts its flood,
-    /// which may have moved on to another.
-    pub fn sum<'a>(cells: impl IntoIterator<Item = &'a Self, IntoIter: Clone>) -> (Rate, u32) {
-        let cells = cells.into_iter();
-        let beside = |last: &Self| Self::add(cells.clone().filter(|cell| cell.was_flooded_at(last.since)));
-        cells.clone().map(beside).max().unwrap_or_default()
-    }
-
-    /// Whether its flood began about then, or lasted through it.
-    fn was_flooded_at(&self, at: UnixMs) -> bool {
-        self.since <= at && (at <= self.since + DATING_ERROR || at + DATING_ERROR < self.seen)
-    }
-
-    fn add<'a>(cells: impl Iterator<Item = &'a Self>) -> (Rate, u32) {
-        cells.fold(Default::default(), |(Rate { pps, bps }, routers), cell| {
-            let rate =
-                Rate { pps: pps.saturating_add(cell.rate.pps), bps: bps.saturating_add(cell.rate.bps) };
-            (rate, cell.routers.saturating_add(routers))
-        })
-    }
-}
-
 /// The most entrances that a flood lists, loudest first.
 pub const MAX_ENTRANCES: usize = 32;
 
-/// A flood that a judge has confirmed. Its times come from the senders' stamps, at a rank that the
-/// tolerated liars cannot move, and never from a server's clock.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Flood {
-    /// None if the basis is `Links`.
-    pub victim: Option<IpNet>,
-    pub customer: Option<SmolStr>,
-    /// Sorted, without repeats.
-    pub vectors: Vec<Vector>,
-    /// The source ports of the reflectors among `vectors`.
-    pub source_ports: Vec<u16>,
-    pub basis: Basis,
-    /// How many routers see it.
-    pub routers: u32,
-    pub entrances: Vec<Entrance>,
-    /// The best estimate of its size now.
-    pub rate: Rate,
-    /// The parts of that which may be added to those of other cells.
-    pub cells: Vec<CellSize>,
-    /// Whether only cached flows show it.
-    pub is_slow: bool,
-    /// When it began.
-    pub since: UnixMs,
-    /// The end of the newest evidence.
-    pub seen: UnixMs,
-}
-
-/// A judge's word that an open attack may end: its groups' quorums were heard and showed no flood,
-/// for as long as an end needs.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Calm {
-    pub victim: IpNet,
-    /// The attack's date. A judge that is cut off may still speak of the last attack on that victim.
-    pub began: UnixMs,
-    /// When the flood was last seen, or when this judge began to watch.
-    pub since: UnixMs,
-    /// Whether this judge saw the flood, or a collector remembers it.
-    pub was_seen: bool,
-    /// The end of the newest evidence.
-    pub seen: UnixMs,
-    /// The cells in which it knows better than a judge that holds the attack.
-    pub vouches: Vec<Vouch>,
-    /// Whether it has only given up waiting for the witnesses. It may not know how lately others saw the flood.
-    pub is_lapsed: bool,
-}
-
 /// For how long silent witnesses hold an attack open.
 pub const SILENCE_HOLDS: Duration = Duration::from_secs(600);
-
-/// A judge's word that an open attack must not end, since too many of its witnesses are not heard to be calm.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Hold {
-    pub victim: IpNet,
-    /// The attack's date.
-    pub began: UnixMs,
-    /// Where they are.
-    pub cell: CellTag,
-    /// When the first of them to fall silent carried the flood. None unless this judge has seen it.
-    pub carried: Option<UnixMs>,
-}
-
-/// A judge has heard calm from those in a cell who carried a flood.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Vouch {
-    pub cell: CellTag,
-    /// From when until when it saw who did. None if it hears nearly the whole cell, and need not know.
-    pub watched: Option<(UnixMs, UnixMs)>,
-}
-
-impl Vouch {
-    /// Whether the judge that holds the attack must be deaf, and not its witnesses silent.
-    pub fn lifts(&self, hold: &Hold) -> bool {
-        let knows = |((from, until), carried): ((UnixMs, UnixMs), UnixMs)| {
-            from <= carried + LEASE && carried <= until + LEASE
-        };
-        self.cell == hold.cell && self.watched.zip(hold.carried).is_none_or(knows)
-    }
-}
 
 /// A flood that is there only with its group's loudest routers. Liars can make one, so it is never recorded.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
@@ -398,30 +281,4 @@ pub struct Unconfirmed {
     /// How many routers see it.
     pub vantages: u32,
     pub bps: u64,
-}
-
-/// What a judge has to say about one region's victims since it last spoke.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct VictimNews {
-    pub region: RegionName,
-    /// A new flood or vector at once, and again in each tick until it is recorded. After that about
-    /// twice a second, for as long as it lasts.
-    pub floods: Vec<Flood>,
-    /// As soon as one holds, and then about four times a second until the attack has ended.
-    pub calms: Vec<Calm>,
-    /// As often, from soon after a flood was last seen.
-    pub holds: Vec<Hold>,
-    /// The best-supported ones, about four times a second. None leaves the last list standing.
-    pub unconfirmed: Option<Vec<Unconfirmed>>,
-}
-
-/// What the ledger holds about a victim, as the node tells its judges.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Recorded {
-    /// An attack is open, with this as its latest record. Said again when that changes.
-    Open(Flood),
-    Ended {
-        victim: IpNet,
-        at: UnixMs,
-    },
 }

@@ -9,7 +9,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::ids::{CustomerId, GuardId};
+use crate::ids::GuardId;
 use crate::names::{VantageId, check_label};
 
 /// How many members of a cell or a guard may lie.
@@ -130,10 +130,6 @@ impl Terms {
 
     pub fn is_guard(&self, vantage: VantageId) -> bool {
         self.guards.iter().any(|guard| guard.vantages.binary_search(&vantage).is_ok())
-    }
-
-    pub fn customer_id(&self) -> Option<CustomerId> {
-        self.customer.as_deref().map(CustomerId::of)
     }
 }
 

@@ -12,6 +12,7 @@ use smol_str::SmolStr;
 use utoipa::ToSchema;
 
 use crate::attack::AttackId;
+use crate::flowspec::{Match, Rule};
 use crate::names::{RegionName, ZoneName};
 use crate::time::UnixMs;
 
@@ -59,6 +60,35 @@ pub enum OrderKind {
     /// Withdraw everything, and let no policy act.
     Pause,
     Resume,
+    /// Put a Flowspec `rule` in force for `prefix`, attacked or not.
+    Filter,
+    /// The traffic to `prefix` that the `rule` matches is no attack. Detection ignores it.
+    Expect,
+    /// `attack` is a false alarm. If it is open, its traffic is expected too.
+    Dismiss,
+    /// A `note` on `attack`, open or ended.
+    Note,
+}
+
+impl OrderKind {
+    pub fn has_rule(self) -> bool {
+        matches!(self, Self::Filter | Self::Expect)
+    }
+
+    /// Whether it belongs to an attack's record, and so may come after that has ended.
+    pub fn is_remark(self) -> bool {
+        matches!(self, Self::Dismiss | Self::Note)
+    }
+
+    /// What it puts in force by itself.
+    pub fn action(self) -> Option<Action> {
+        match self {
+            Self::Divert => Some(Action::Divert),
+            Self::Blackhole => Some(Action::Blackhole),
+            Self::Filter => Some(Action::Flowspec),
+            _ => None,
+        }
+    }
 }
 
 /// The body of `POST /v1/admin/orders`.
@@ -70,7 +100,9 @@ pub struct NewOrder {
     #[schema(value_type = Option<String>)]
     pub prefix: Option<IpNet>,
     pub attack: Option<AttackId>,
-    /// How long it stands. By default a diversion or blackhole until it is released, and a release or pause an hour.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rule: Option<Rule>,
+    /// How long it stands. By default a diversion, blackhole or filter until it is released, and a release or pause an hour.
     pub for_s: Option<u32>,
     /// Who gives it.
     pub by: Option<String>,
@@ -94,6 +126,8 @@ pub struct Order {
     #[schema(value_type = Option<String>)]
     pub prefix: Option<IpNet>,
     pub attack: Option<AttackId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rule: Option<Rule>,
     #[schema(value_type = String)]
     pub by: SmolStr,
     pub note: Option<String>,
@@ -127,6 +161,15 @@ pub struct OrderPage {
     /// The cluster's time, by which they stand.
     #[serde(default)]
     pub now_ms: Option<UnixMs>,
+    /// With `all=true`: every attack that has been dismissed, however long ago.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub dismissed: Vec<AttackId>,
+}
+
+/// A ledger counts its orders. A hub makes an order's id from its date in milliseconds, which no count reaches.
+pub fn is_hubs_id(id: u64) -> bool {
+    id >= 1 << 40
 }
 
 impl OrderPage {
@@ -137,7 +180,7 @@ impl OrderPage {
         let newest: BTreeMap<_, _> = routes.map(|order| (order.prefix, order.id)).collect();
         let is_on_top = |order: &Order| !is_route(order) || newest.get(&order.prefix) == Some(&order.id);
         let (orders, replaced) = standing.into_iter().partition(is_on_top);
-        Self { orders, replaced, now_ms: Some(now) }
+        Self { orders, replaced, now_ms: Some(now), dismissed: Vec::new() }
     }
 }
 
@@ -169,6 +212,8 @@ pub struct Diversion {
     pub action: Action,
     /// What a Flowspec rule matches and does, in words.
     pub rule: Option<String>,
+    #[serde(rename = "match", default, skip_serializing_if = "Option::is_none")]
+    pub filter: Option<Match>,
     pub state: DiversionState,
     /// Why it waits, or was withdrawn.
     pub reason: Option<String>,
@@ -187,6 +232,9 @@ pub struct Diversion {
     /// When it was first sent.
     pub since_ms: Option<UnixMs>,
     pub withdrawn_ms: Option<UnixMs>,
+    /// If it is `held`, its hold does not end before this. It ends later by as long as it has stood still.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held_until_ms: Option<UnixMs>,
 }
 
 impl DiversionState {
@@ -247,6 +295,37 @@ pub struct DiversionPage {
     pub past: Vec<Arc<Diversion>>,
     pub orders: Vec<Order>,
     pub controllers: Vec<ControllerStatus>,
+}
+
+/// The answer to `GET /v1/filter-preview`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FilterPreview {
+    /// The largest open attacks on the prefix.
+    pub attacks: Vec<AttackId>,
+    /// Their floods.
+    pub flood: MatchedTraffic,
+    /// The prefix's own traffic.
+    pub calm: MatchedTraffic,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct MatchedTraffic {
+    /// How much of it the rule matches. Null if there are no samples.
+    pub share: Option<f64>,
+    pub pps: f64,
+    pub samples: usize,
+}
+
+impl std::iter::Sum for MatchedTraffic {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        let (mut matched_pps, mut pps, mut samples) = (0.0, 0.0, 0);
+        for part in parts {
+            matched_pps += part.share.unwrap_or(0.0) * part.pps;
+            pps += part.pps;
+            samples += part.samples;
+        }
+        Self { share: (pps > 0.0).then(|| matched_pps / pps), pps, samples }
+    }
 }
 
 /// The answer to `GET /v1/release-preview`.

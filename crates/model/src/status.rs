@@ -41,7 +41,7 @@ pub struct RegionStatus {
 }
 
 /// The answer to `GET /v1/regions`, and the data of a `status` event.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Statuses {
     pub regions: Vec<RegionStatus>,
     /// The server's clock when it wrote this, for readers that cannot trust their own.
@@ -50,6 +50,18 @@ pub struct Statuses {
     /// Null until the server has joined a ledger.
     #[serde(default)]
     pub ledger: Option<String>,
+    /// At a hub, the `ledger` of each zone. A reader that goes between the hub and one of those forgets nothing.
+    #[serde(default)]
+    pub zone_ledgers: Vec<String>,
+    /// At a zone's server, it rises when a region leaves or arrives with its open attacks. Fetch those again then.
+    #[serde(default)]
+    pub moves: u32,
+}
+
+impl Statuses {
+    pub fn with_regions(&self, regions: Vec<RegionStatus>) -> Self {
+        Self { regions, ledger: self.ledger.clone(), zone_ledgers: self.zone_ledgers.clone(), ..*self }
+    }
 }
 
 /// A page of a region's history, oldest first.

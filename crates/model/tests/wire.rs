@@ -7,7 +7,7 @@ use floodwatch_model::link::{Abstention, Alarm, LinkReport};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::wire::budget::{Budget, SERVER_DATAGRAMS_PER_S};
-use floodwatch_model::wire::note::{Kinds, MAX_OUT, MAX_VICTIMS, Maintenance, Note, Relearn};
+use floodwatch_model::wire::note::{MAX_LEVELS, MAX_OUT, Maintenance, Note, Relearn};
 use floodwatch_model::wire::{self, CellTag, DropReason, Envelope, Header, Kind, links};
 use proptest::prelude::*;
 
@@ -19,15 +19,7 @@ fn key() -> SenderKey {
 
 fn header() -> Header {
     let (cell, stamp) = (CellTag::of(&"edge".parse().unwrap()), UnixMs(1_800_000_000_123));
-    Header {
-        kind: Kind::Links,
-        cell,
-        stamp,
-        sequence: 77,
-        is_urgent: true,
-        asks_for_note: false,
-        is_claiming: false,
-    }
+    Header { kind: Kind::Links, cell, stamp, sequence: 77, is_urgent: true, asks_for_note: false }
 }
 
 fn sealed() -> Vec<u8> {
@@ -66,7 +58,7 @@ fn a_page_opens_only_whole_and_under_its_own_key() {
 
 #[test]
 fn a_report_of_an_earlier_release_is_refused_by_its_version() {
-    for magic in [b"FWR\x01", b"FWR\x02"] {
+    for magic in [b"FWR\x01", b"FWR\x02", b"FWR\x03"] {
         let old = [&magic[..], &[0; 98]].concat();
         assert_eq!(open(&old, &key()), Err(DropReason::Version));
     }
@@ -75,28 +67,16 @@ fn a_report_of_an_earlier_release_is_refused_by_its_version() {
 #[test]
 fn the_fullest_note_fits() {
     let note = Note {
+        expected: None,
         maintenance: Maintenance { from: VantageId(u32::MAX), out: vec![VantageId(u32::MAX); MAX_OUT] },
         alarm: Some(Alarm::Volume),
         relearn: Some(Relearn { at: UnixMs(u64::MAX), is_forced: true }),
-        victims: vec![
-            ("ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff/128".parse().unwrap(), Kinds::of(&[]));
-            MAX_VICTIMS
-        ],
-        open: u32::MAX,
-        hold_ms: u16::MAX,
-        is_behind: true,
         is_cut_off: true,
-        has_twin: true,
-        levels: Vec::new(),
+        levels: vec![(VantageId(u32::MAX), floodwatch_model::link::Level(u8::MAX)); MAX_LEVELS],
     };
-    for victims in 0..=MAX_VICTIMS {
-        let mut note = Note { victims: note.victims[..victims].to_vec(), ..note.clone() };
-        note.levels =
-            vec![(VantageId(u32::MAX), floodwatch_model::link::Level(u8::MAX)); note.room_for_levels()];
-        let mut body = [0; wire::MAX_BODY];
-        let len = note.write(&mut body);
-        assert_eq!(Note::read(&body[..len]), Ok(note));
-    }
+    let mut body = [0; wire::MAX_BODY];
+    let len = note.write(&mut body);
+    assert_eq!(Note::read(&body[..len]), Ok(note));
 }
 
 #[test]
@@ -148,4 +128,19 @@ proptest! {
         prop_assert!(count <= bytes.len());
         prop_assert!(open(&[&wire::MAGIC[..], &bytes].concat(), &key()).is_err());
     }
+}
+
+#[test]
+fn the_longest_expectations_fit_in_a_note() {
+    use floodwatch_model::wire::expected::{Expected, ExpectedPart};
+
+    let filter = serde_json::json!({"protocol": "icmp", "source_port": "10000-20000", "destination_port": "10000-20000",
+        "longer_than": 10_000, "shorter_than": 20_000, "tcp_flags": "only-fin-syn-rst-psh-ack", "first_fragment": true});
+    let (prefix, filter) = ("2001:db8::1/128".parse().unwrap(), serde_json::from_value(filter).unwrap());
+    let all = [Expected { order: u64::MAX, prefix, filter, until: UnixMs(u64::MAX) }; 9];
+    let maintenance = Maintenance { from: VantageId(u32::MAX), out: vec![VantageId(u32::MAX); MAX_OUT] };
+    let note = Note { maintenance, expected: Some(ExpectedPart::of(&all, u64::MAX)), ..Note::default() };
+    let body = &mut [0; floodwatch_model::wire::MAX_BODY];
+    let length = note.write(body);
+    assert_eq!(Note::read(&body[..length]), Ok(note));
 }

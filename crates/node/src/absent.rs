@@ -1,55 +1,21 @@
-//! Holds a flood against the maintenance that its judges did not know of, because their servers were cut off.
+//! Holds a finding against the maintenance that its judge did not know of, because its server was cut off.
 
-use std::collections::BTreeSet;
-
-use floodwatch_model::attack::{Basis, Flood};
 use floodwatch_model::finding::Finding;
-use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::topology::{Cell, Topology};
 use floodwatch_model::verdict::Ruling;
 use floodwatch_record::State;
 
-use crate::region::{Episode, Source, episode_of};
-
-pub(crate) fn flood_counts(
-    topology: &Topology,
-    state: &State,
-    region: &RegionName,
-    flood: &Flood,
-    source: Source,
-) -> bool {
-    state.maintenance().number == 0 || counts(topology, state, region, &Episode::of(flood, source))
-}
-
+/// Whether it has more witnesses in service than may lie. It does not say which they are, so they may be any of the
+/// region's routers whose absence `schedule` lacks.
 pub(crate) fn finding_counts(topology: &Topology, state: &State, finding: &Finding, schedule: u64) -> bool {
-    finding.ruling == Ruling::Clear
-        || state.maintenance().number == 0
-        || counts(topology, state, &finding.region, &episode_of(finding, schedule))
-}
-
-/// Whether more routers in service show it than may lie. Those that it does not list may be any of their cell whose
-/// absence its judges did not know of.
-pub(crate) fn counts(topology: &Topology, state: &State, region: &RegionName, episode: &Episode) -> bool {
-    let Episode { begin, seen, schedule, .. } = episode;
-    let (routers, listed) = (begin.profile.routers as usize, &begin.profile.entrances);
-    let absence = |vantage| state.absences().of(vantage, begin.began.min(*seen), *seen);
-    let cell_of = |vantage: VantageId| topology.seat(vantage).map(|(cell, _)| cell);
-    let mut out: Vec<_> = listed.iter().copied().filter(|&it| absence(it).is_some()).collect();
-    if routers > listed.len() && *schedule < state.maintenance().number {
-        let cells: BTreeSet<_> = listed.iter().filter_map(|&it| Some(&cell_of(it)?.name)).collect();
-        let is_near =
-            |cell: &Cell| cell.region == *region && (listed.is_empty() || cells.contains(&cell.name));
-        let unknown = state.absences().vantages().filter(|&it| absence(it) > Some(*schedule));
-        let others = unknown.filter(|it| !listed.contains(it) && cell_of(*it).is_some_and(is_near));
-        out.extend(others.take(routers - listed.len()));
-    }
-    if out.is_empty() {
+    if finding.ruling == Ruling::Clear || schedule >= state.maintenance().number {
         return true;
     }
-    let guards = episode.guards(topology.prefixes()).map(|guard| &guard.vantages);
-    let roster = match begin.basis {
-        Basis::Guard => guards.filter(|guard| listed.iter().any(|it| guard.contains(it))).map(Vec::len).min(),
-        Basis::Cell | Basis::Links => out.iter().filter_map(|&it| Some(cell_of(it)?.roster.len())).min(),
-    };
-    routers.saturating_sub(out.len()) > topology.tolerance().liars(roster.unwrap_or(0))
+    let (absences, witnesses) = (state.absences(), finding.evidence.witnesses as usize);
+    let is_unknown =
+        |&it: &_| absences.of(it, finding.since.min(finding.seen), finding.seen) > Some(schedule);
+    let homes = absences.vantages().filter(is_unknown).filter_map(|it| Some(topology.seat(it)?.0));
+    let homes: Vec<&Cell> = homes.filter(|cell| cell.region == finding.region).take(witnesses).collect();
+    let roster = homes.iter().map(|cell| cell.roster.len()).min();
+    roster.is_none_or(|roster| witnesses - homes.len() > topology.tolerance().liars(roster))
 }

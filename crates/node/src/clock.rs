@@ -52,6 +52,8 @@ pub struct Time {
     pub best: UnixMs,
     /// The last known time, carried on by the monotonic clock. It is behind if the machine has been paused since.
     pub(crate) carried: Option<UnixMs>,
+    /// Whether this machine is known to have been paused or restored since the process started.
+    pub(crate) has_stood_still: bool,
 }
 
 impl Time {
@@ -63,16 +65,6 @@ impl Time {
     /// Whether a majority's clocks are heard, though they may disagree.
     pub fn is_heard(self) -> bool {
         self.earliest > UnixMs(0)
-    }
-
-    /// Whether the time is known, and a right clock can have made `stamp`.
-    pub(crate) fn allows(self, stamp: UnixMs) -> bool {
-        self.is_known() && !self.is_future(stamp)
-    }
-
-    /// Whether either a wrong clock made `stamp`, or this machine stood still, which only a known time can tell.
-    pub(crate) fn is_ahead_of_carried(self, stamp: UnixMs) -> bool {
-        !self.is_known() && self.carried.is_some_and(|carried| stamp > carried + MAX_AHEAD)
     }
 
     /// The latest that it can be, if no member remembers a known time.
@@ -148,6 +140,7 @@ pub(crate) struct Clock {
     carried: Option<i64>,
     last_read: Moment,
     doubted_since: Option<i64>,
+    has_stood_still: bool,
     peers: BTreeMap<ServerName, Peer>,
 }
 
@@ -218,6 +211,7 @@ impl Clock {
             carried: None,
             last_read: Moment::default(),
             doubted_since: None,
+            has_stood_still: false,
             peers: BTreeMap::new(),
         }
     }
@@ -298,7 +292,7 @@ impl Clock {
     pub(crate) fn start_again(&mut self, salt: u32) {
         self.life = self.life.wrapping_add(salt | 1);
         self.peers.clear();
-        (self.doubted_since, self.carried) = (None, None);
+        (self.doubted_since, self.carried, self.has_stood_still) = (None, None, true);
     }
 
     /// Whether the next messages may yet show that this machine stood still.
@@ -312,7 +306,8 @@ impl Clock {
     }
 
     /// The interval, and whether the clocks agree as they stand. When they do not, they are asked again without
-    /// their recent steps. That settles a tie between two in favour of the one that ran steadily.
+    /// their recent steps. That settles a tie between two in favour of the one that ran steadily. Nor does a step back count
+    /// if it is outvoted, or it could hand the middle place to another slow clock, and so revive a lease.
     fn interval<'a>(
         &self,
         now: Now,
@@ -321,17 +316,22 @@ impl Clock {
         bounds: impl Fn(&Peer) -> (i64, Option<i64>),
     ) -> ((i64, i64), bool) {
         let wall = now.wall.0 as i64;
-        let interval = |undo: i64| {
+        let interval = |is_undone: &dyn Fn(i64, Option<i64>) -> bool| {
             majority(members.clone().map(|member| {
                 let peer = self.heard(now.mono, member).map(|peer| (bounds(peer), peer.newest.stepped));
                 let own = (member == me).then_some(((wall, Some(wall)), self.stepped));
                 let ((low, high), stepped) = own.or(peer)?;
-                Some((low - undo * stepped, high.map(|high| high - undo * stepped)))
+                let undone = if is_undone(stepped, high) { stepped } else { 0 };
+                Some((low - undone, high.map(|high| high - undone)))
             }))
         };
-        let plain = interval(0);
-        let steady = || Some(interval(1)).filter(is_narrow);
-        (Some(plain).filter(is_narrow).or_else(steady).unwrap_or(plain), is_narrow(&plain))
+        let plain = interval(&|_, _| false);
+        if self.stepped == 0 && self.peers.values().all(|peer| peer.newest.stepped == 0) {
+            return (plain, is_narrow(&plain));
+        }
+        let is_outvoted = |high: Option<i64>| high.is_some_and(|high| high < plain.0);
+        let steady = interval(&|stepped, high| !is_narrow(&plain) || stepped < 0 && is_outvoted(high));
+        (Some(steady).filter(is_narrow).unwrap_or(plain), is_narrow(&plain))
     }
 
     fn heard(&self, now: Mono, member: &ServerName) -> Option<&Peer> {
@@ -376,7 +376,14 @@ impl Clock {
         let carried = theirs.chain(self.carried.map(|carried| carried + mono)).max();
         let best = if low > 0 { carried.unwrap_or(low).min(high).max(low) } else { wall };
         let [earliest, latest, best] = [low, high, best].map(|ms| UnixMs(ms.max(0) as u64));
-        Time { mono: now.mono, earliest, latest, best, carried: carried.map(|ms| UnixMs(ms.max(0) as u64)) }
+        Time {
+            mono: now.mono,
+            earliest,
+            latest,
+            best,
+            carried: carried.map(|ms| UnixMs(ms.max(0) as u64)),
+            has_stood_still: self.has_stood_still,
+        }
     }
 }
 

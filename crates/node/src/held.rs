@@ -36,11 +36,26 @@ impl HeldBatches {
     pub fn holds(&self, region: &RegionName, batch: BatchId) -> bool {
         let region = self.0.get(region);
         let marks = region.and_then(|region| region.marks.get(&batch.sender).copied());
-        marks.unwrap_or_default().have_passed(batch) && !region.is_some_and(|region| region.is_alarm_owed)
+        let marks = marks.unwrap_or_default();
+        // A round begins with all of its sender's runs. If it has had none, the ledger lacks none, even if it cannot fold.
+        let is_empty_round = batch.round > marks.round && batch.number == 0;
+        (is_empty_round || marks.have_passed(batch)) && !region.is_some_and(|region| region.is_alarm_owed)
     }
 
     /// Whether the owner has spoken for the region lately, under any boot.
     pub fn knows(&self, region: &RegionName, owner: Owner) -> bool {
         self.0.get(region).is_some_and(|region| region.marks.keys().any(|sender| sender.owner == owner))
     }
+}
+
+#[test]
+fn a_collector_that_comes_from_another_ledger_with_no_runs_is_calm_before_any_fold() {
+    use floodwatch_model::run::{Boot, Lane};
+
+    let sender = Incarnation { owner: Owner::Collector(Default::default()), boot: Boot(1) };
+    let holds = |number| {
+        HeldBatches::default()
+            .holds(&"r".parse().unwrap(), BatchId { sender, round: 3, lane: Lane::New, number })
+    };
+    assert_eq!([0, 1].map(holds), [true, false]);
 }

@@ -14,21 +14,12 @@ use crate::status::{Lease, Reason};
 /// length of a commit.
 const RECORDING_GRACE: Duration = Duration::from_millis(500);
 
-/// What a region's lease must know of its floods.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Debt {
-    /// Since when a flood has been known that no verdict has.
-    pub owed_since: Option<Mono>,
-    /// The end of the newest evidence of a flood on a victim.
-    pub flooded_at: UnixMs,
-}
-
 /// What the node knows of a region beside the ledger. Its size does not depend on the number of floods.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Grounds {
     pub links: Links,
-    /// By the recorder's last outcome.
-    debt: Debt,
+    /// Since when a flood has been known that no verdict has, by the recorder's last outcome.
+    owed_since: Option<Mono>,
     /// The newest evidence that the node itself has seen go by. An alarm's lease rests on it while the recorder is behind.
     flooded_at: UnixMs,
     /// When the first news came that may be of an unrecorded flood: of that which waits for the recorder's next round,
@@ -47,12 +38,8 @@ impl Grounds {
         self.in_round_since = self.waiting_since.take();
     }
 
-    pub(crate) fn on_outcome(&mut self, debt: Debt) {
-        (self.debt, self.in_round_since) = (debt, None);
-    }
-
-    pub(crate) fn flooded_at(&self) -> UnixMs {
-        self.flooded_at
+    pub(crate) fn on_outcome(&mut self, owed_since: Option<Mono>) {
+        (self.owed_since, self.in_round_since) = (owed_since, None);
     }
 
     pub(crate) fn on_flooded(&mut self, at: UnixMs) {
@@ -70,7 +57,7 @@ impl Grounds {
     }
 
     pub(crate) fn owed_since(&self) -> Option<Mono> {
-        [self.debt.owed_since, self.in_round_since, self.waiting_since].into_iter().flatten().min()
+        [self.owed_since, self.in_round_since, self.waiting_since].into_iter().flatten().min()
     }
 
     /// The ledger's majority vouches for the head for `confirmed_for`. An open alarm stands on calm findings too, until
@@ -88,10 +75,7 @@ impl Grounds {
         }
         let calm = self.links.calm_lease(time);
         let until = if state.is_alarm_open() {
-            let seen = [self.flooded_at, self.debt.flooded_at]
-                .into_iter()
-                .filter(|&seen| !time.is_future(seen))
-                .max();
+            let seen = Some(self.flooded_at).filter(|&seen| !time.is_future(seen));
             let flooded = self.links.flood_lease(time).max(seen.map(|seen| seen + LEASE));
             match flooded.filter(|&until| until > time.latest) {
                 Some(flooded) => flooded.max(calm.unwrap_or(flooded)),

@@ -2,7 +2,8 @@
 //!
 //! [`Node`] combines what the judges of all servers say, proposes verdicts to the log and keeps each
 //! region's lease. What readers may be told leaves it as a [`Feed`], from which each [`Subscriber`] draws
-//! its stream. The work that grows with the number of floods is its [`Recorder`]'s. Nothing here does I/O or reads a clock.
+//! its stream. The work that grows with the number of floods is its [`Recorder`]'s and its [`Scribe`]'s.
+//! Nothing here does I/O or reads a clock.
 
 mod absent;
 mod action;
@@ -26,16 +27,17 @@ mod planted;
 mod publisher;
 mod quorum;
 mod recorder;
-mod region;
+mod rest;
+mod scribe;
 mod shipment;
+mod sizes;
 mod standing_orders;
 mod status;
 mod subscriber;
-mod trust;
 mod unwatched;
 mod views;
 
-pub use action::Action;
+pub use action::{Action, KeptWrite};
 pub use attacks::{OpenAttacks, Sort};
 pub use backlog::Backlog;
 pub use clock::Time;
@@ -50,6 +52,8 @@ pub use node::{Node, OrderError, REVISION_GRACE, RelearnError, Start};
 pub use planted::Bug;
 pub use quorum::Ticket;
 pub use recorder::{Outcome, Recorder, Round};
+pub use scribe::{Scribe, ScribeTask};
 pub use shipment::{Shipment, Shipper, ShipperStep};
+pub use sizes::SizesNow;
 pub use standing_orders::StandingOrders;
 pub use subscriber::{Step, Subscriber};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwatch_model::attack::{Basis, Flood, Rate, Vector};
+use floodwatch_model::attack::Vector;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::link::Alarm;
@@ -11,7 +11,7 @@ use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
-use floodwatch_record::{Begin, Head, RegionState};
+use floodwatch_record::RegionState;
 
 use crate::clock::Time;
 
@@ -27,12 +27,8 @@ pub(crate) struct Links {
     renamed: BTreeMap<CellName, CellId>,
     /// Each cell's newest attack finding. It counts even in a cell that is not configured here yet.
     floods: BTreeMap<CellName, Finding>,
-    /// The cells that have shown a flood, and no long calm since.
-    unsettled: BTreeSet<CellName>,
     /// The cells that have shown a flood in the present attack on whole links.
     hit: BTreeSet<CellName>,
-    /// The cells that have no finding only because their routers export cached flows. No end waits for them.
-    cached: BTreeSet<CellName>,
 }
 
 impl Links {
@@ -53,30 +49,22 @@ impl Links {
         self.calm.values_mut().for_each(|calm| *calm = None);
     }
 
-    pub(crate) fn set_cached(&mut self, is_cached: impl Fn(&CellName) -> bool) {
-        let silent = self.calm.iter().filter(|(_, calm)| calm.is_none()).map(|(cell, _)| cell);
-        self.cached = silent.filter(|cell| is_cached(cell)).cloned().collect();
-    }
-
     pub(crate) fn has_cells(&self) -> bool {
         !self.calm.is_empty()
     }
 
-    /// Returns the region's flood, if the finding is of one.
-    pub(crate) fn on_finding(&mut self, finding: &Finding) -> Option<Flood> {
+    pub(crate) fn on_finding(&mut self, finding: &Finding) {
         let cell = self.renamed.get(&finding.cell).map_or(&finding.cell, |id| &self.names[id]);
         match (finding.ruling, self.calm.get_mut(cell)) {
-            (Ruling::Attack, _) => return self.add_flood(finding),
+            (Ruling::Attack, _) => self.add_flood(finding),
             (Ruling::Clear, Some(Some(calm))) => extend_calm(calm, finding),
             (Ruling::Clear, Some(calm)) => *calm = Some(finding.clone()),
             (Ruling::Clear, None) => {}
         }
-        None
     }
 
     /// Within a tick the judge that hears most is believed, and one that names a kind before one that does not.
-    fn add_flood(&mut self, finding: &Finding) -> Option<Flood> {
-        self.unsettled.insert(finding.cell.clone());
+    fn add_flood(&mut self, finding: &Finding) {
         self.hit.insert(finding.cell.clone());
         let held = self.floods.entry(finding.cell.clone()).or_insert_with(|| finding.clone());
         let (seen, valid_until) = (held.seen.max(finding.seen), held.valid_until.max(finding.valid_until));
@@ -85,8 +73,6 @@ impl Links {
             *held = finding.clone();
         }
         held.valid_until = valid_until;
-        let cells = self.floods.values().filter(|other| other.cell != finding.cell && near(other, finding));
-        flood_of(cells.chain([finding]))
     }
 
     /// Drops the leases that have run out, so that no clock can revive them, and what was stamped before
@@ -103,9 +89,9 @@ impl Links {
         self.floods.values().filter(move |flood| flood.seen + STOPPED_AFTER > time.best)
     }
 
-    /// The flood that is going on now, summed over its cells.
-    pub(crate) fn flood(&self, time: Time) -> Option<Flood> {
-        flood_of(self.flooded(time))
+    /// Whether a flood is going on now.
+    pub(crate) fn is_flooded(&self, time: Time) -> bool {
+        self.flooded(time).next().is_some()
     }
 
     /// The figures of the flooded cells, or of all if none is.
@@ -128,72 +114,33 @@ impl Links {
         })
     }
 
-    /// Whether every cell has a finding of either kind.
-    pub(crate) fn are_heard(&self, time: Time) -> bool {
-        let is_fresh = |finding: &Finding| finding.valid_until > time.latest;
-        let is_heard = |(cell, calm): (_, &Option<_>)| calm.iter().chain(self.floods.get(cell)).any(is_fresh);
-        self.has_cells() && self.calm.iter().all(is_heard)
-    }
-
-    /// Until when the cells that last showed a flood have been calm, if for long enough. All must be if it is not
-    /// known which those were. It needs no time, so that a server which is alone can tell that a kept flood is over.
-    pub(crate) fn settle(&mut self) -> Option<UnixMs> {
-        let counts = |cell: &CellName| {
-            self.unsettled.is_empty() && !self.cached.contains(cell) || self.unsettled.contains(cell)
-        };
-        let until = self.calm.iter().filter(|(cell, _)| counts(cell)).map(|(cell, calm)| {
-            let since = calm.as_ref()?.since.max(self.floods.get(cell).map_or(UnixMs(0), |flood| flood.seen));
-            Some(calm.as_ref()?.seen).filter(|&seen| seen >= since + CALM_BEFORE_CLEAR)
-        });
-        let until = until.min().flatten();
-        if until.is_some() || !self.calm.keys().any(counts) {
-            self.unsettled.clear();
-        }
-        until
-    }
-
     /// Call it while no attack on whole links is open.
     pub(crate) fn forget_hits(&mut self) {
         self.hit.retain(|cell| self.floods.contains_key(cell));
     }
 
-    /// Since when the cells that were hit have been calm, if it is known which, and that is long enough.
-    pub(crate) fn over_since(&self, time: Time) -> Option<UnixMs> {
-        Some(self.calm_of(time, |cell| self.hit.contains(cell))?.0)
-    }
-
     /// What the judges of the links must know of the ledger. A cell with no baseline cannot be calm before it may learn
     /// one. So it may, as soon as the flood is over where it was.
     pub(crate) fn alarm(&self, state: &RegionState, time: Time) -> Alarm {
-        let key = state.key_of(None).filter(|_| self.over_since(time).is_none());
+        let key = state.key_of(None).filter(|_| !self.is_over(time));
         key.map_or(Alarm::Closed, |key| Alarm::of(FloodKind::of(None, &state.open()[&key].profile.vectors)))
     }
 
-    /// When the flood was over, and until when every cell was calm, if that was long enough for an end.
-    pub(crate) fn long_calm(&self, time: Time) -> Option<(UnixMs, UnixMs)> {
-        let (since, until) =
-            self.calm_of(time, |cell| !self.cached.contains(cell) || self.hit.contains(cell))?;
-        Some((self.over_since(time).unwrap_or(since), until))
-    }
-
-    /// Any judge's attack finding restarts the wait, so one that hears less overrules no one.
-    fn calm_of(&self, time: Time, counts: impl Fn(&CellName) -> bool) -> Option<(UnixMs, UnixMs)> {
-        let cells = self.calm.iter().filter(|(cell, _)| counts(cell));
+    /// Whether it is known which cells were hit, and those have been calm for long enough. Any judge's attack finding
+    /// restarts the wait, so one that hears less overrules no one.
+    fn is_over(&self, time: Time) -> bool {
+        let cells = self.calm.iter().filter(|(cell, _)| self.hit.contains(*cell));
         let cells = cells.map(|(_, calm)| calm.as_ref().filter(|calm| is_leased(calm, time)));
-        let seen = cells.clone().map(|calm| Some(calm?.seen)).min()??;
+        let seen = cells.clone().map(|calm| Some(calm?.seen)).min().flatten();
         let since = cells.flatten().map(|calm| calm.since);
-        let since = since.chain(self.floods.values().map(|flood| flood.seen)).max()?;
-        (seen >= since + CALM_BEFORE_CLEAR).then_some((since, seen))
+        let since = since.chain(self.floods.values().map(|flood| flood.seen)).max();
+        seen.zip(since).is_some_and(|(seen, since)| seen >= since + CALM_BEFORE_CLEAR)
     }
 }
 
 /// The time can come back between two ticks, before `expire` has seen it.
 fn is_leased(calm: &Finding, time: Time) -> bool {
     calm.valid_until > time.latest && !time.is_future(calm.seen)
-}
-
-fn near(a: &Finding, b: &Finding) -> bool {
-    a.seen <= b.seen + STOPPED_AFTER && b.seen <= a.seen + STOPPED_AFTER
 }
 
 /// Calm that leases cover without a gap is one stretch, whichever judges found it.
@@ -218,43 +165,11 @@ fn sum<'a>(cells: impl Iterator<Item = &'a Finding> + Clone) -> Evidence {
     })
 }
 
-fn flood_of<'a>(cells: impl Iterator<Item = &'a Finding> + Clone) -> Option<Flood> {
-    let since = cells.clone().map(|cell| cell.since).min()?;
-    let seen = cells.clone().map(|cell| cell.seen).max()?;
-    Some(Flood { since, seen, ..flood_from(&sum(cells)) })
-}
-
-/// A flood with no victim and no dates.
-pub(crate) fn flood_from(evidence: &Evidence) -> Flood {
-    let vector = evidence.kind.map(|kind| match kind {
+pub(crate) fn vector_of(kind: FloodKind) -> Vector {
+    match kind {
         FloodKind::Udp | FloodKind::Carpet => Vector::Udp,
         FloodKind::Syn => Vector::Syn,
         FloodKind::Amplification => Vector::Reflection,
         FloodKind::Volume => Vector::Volume,
-    });
-    Flood {
-        victim: None,
-        customer: None,
-        vectors: vector.into_iter().collect(),
-        source_ports: Vec::new(),
-        basis: Basis::Links,
-        routers: evidence.witnesses,
-        entrances: Vec::new(),
-        rate: Rate { pps: evidence.pps, bps: evidence.bps },
-        cells: Vec::new(),
-        is_slow: false,
-        since: UnixMs(0),
-        seen: UnixMs(0),
     }
-}
-
-/// Each target of an alarm that format 1 left open becomes an attack, which its judges can then end.
-pub(crate) fn attacks_of_format_1(head: &Head, now: UnixMs) -> Vec<Begin> {
-    let evidence = Evidence::from(head.summary.clone());
-    let whole = Flood { since: head.epoch.start().min(now), ..flood_from(&evidence) };
-    let parts = evidence.targets.len().max(1) as u64;
-    let rate = Rate { pps: evidence.pps / parts, bps: evidence.bps / parts };
-    let part = |&target| Flood { victim: Some(target), basis: Basis::Cell, rate, ..whole.clone() };
-    let floods = evidence.targets.iter().map(part).chain(evidence.targets.is_empty().then(|| whole.clone()));
-    floods.map(|flood| Begin::of(&flood)).collect()
 }

@@ -2,19 +2,16 @@
 
 use std::sync::Arc;
 
-use floodwatch_model::attack::{Calm, Flood, Hold, Unconfirmed};
+use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::time::UnixMs;
-use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::CellView;
 use floodwatch_model::wire::runs::RunsPage;
-use floodwatch_record::{ConfigVersion, Given, Key};
+use floodwatch_record::{ConfigVersion, Given};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Stamp;
-use crate::kept::Peak;
-use crate::region::Episode;
 use crate::views::States;
 
 /// What the items of one message may weigh. With the rest it then fits a datagram of 1,200 bytes.
@@ -63,18 +60,18 @@ pub(crate) struct Page {
     pub items: Arc<[Item]>,
 }
 
+/// When a server passed on its judge's word, and which schedule of maintenance it knew.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Source {
+    pub said: UnixMs,
+    pub schedule: u64,
+}
+
 /// Each stands alone, and whatever matters is said again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Item {
     Finding(Finding),
-    Flood(RegionName, Flood),
-    Calm(RegionName, Calm),
-    Hold(RegionName, Hold),
     Unconfirmed(RegionName, Vec<Unconfirmed>),
-    /// A flood that is owed a verdict, from any server that knows of it.
-    Pending(RegionName, Episode),
-    /// The sender's word that these attacks may end, and how many ticks ago each flood was last seen.
-    Word(RegionName, Vec<(Key, u32)>),
     View(CellView),
     /// One of the equal parts of a cell's roster, by its number.
     States(CellName, u32, States),
@@ -86,7 +83,6 @@ pub(crate) enum Item {
     Given(Given),
     /// Likewise, a new schedule.
     Maintenance(floodwatch_record::Schedule),
-    Peaks(RegionName, Vec<Peak>),
     /// An owner's page with its stamp, for the servers that may not hear that owner.
     Runs(UnixMs, RunsPage),
 }
@@ -94,17 +90,7 @@ pub(crate) enum Item {
 impl Item {
     /// Whether it counts only if its judge knew the routers and keys that are in force.
     pub(crate) fn rests_on_a_roster(&self) -> bool {
-        self.is_flood() || matches!(self, Self::Calm(..) | Self::Finding(_))
-    }
-
-    pub(crate) fn is_flood(&self) -> bool {
-        matches!(
-            self,
-            Self::Flood(..)
-                | Self::Runs(..)
-                | Self::Pending(..)
-                | Self::Finding(Finding { ruling: Ruling::Attack, .. })
-        )
+        matches!(self, Self::Runs(..) | Self::Finding(_))
     }
 }
 

@@ -52,7 +52,7 @@ impl Mirror {
         let shown = |entry: &Entry| entry.verdict().map(|record| Shared::new(record.to_verdict()));
         let entries: Vec<_> = entries.iter().map(shown).collect();
         let verdicts = entries.iter().flatten().cloned().collect();
-        self.publisher.tail().push(ShownSlot { entries, slot: slot.clone() });
+        self.publisher.tail().push(ShownSlot { entries, slot: slot.clone() }, &self.state);
         self.head = slot.link();
         Ok(verdicts)
     }
@@ -60,6 +60,10 @@ impl Mirror {
     /// The status of a region for which nobody vouches.
     pub fn unvouched(&self, region: &RegionName, why: &str) -> RegionStatus {
         status::unconfirmed(region, self.state.region(region).is_alarm_open(), &Reason::Ledger(why.into()))
+    }
+
+    pub fn moving(&self, region: &RegionName) -> RegionStatus {
+        status::unconfirmed(region, self.state.region(region).is_alarm_open(), &Reason::Moving)
     }
 
     /// A feed with these statuses, if subscribers should be sent one now. Otherwise try again by [`Self::due`].
@@ -70,7 +74,8 @@ impl Mirror {
         now_ms: UnixMs,
         is_confirmed: bool,
     ) -> Option<Arc<Feed>> {
-        let statuses = Statuses { regions, now_ms, ledger: self.ledger.map(|id| id.to_string()) };
+        let statuses =
+            Statuses { regions, now_ms, ledger: self.ledger.map(|id| id.to_string()), ..Statuses::default() };
         let feed =
             self.publisher.feed(now, statuses, self.ledger, is_confirmed, self.state.version().unwrap_or(0));
         self.publisher.admit(feed)
@@ -80,10 +85,10 @@ impl Mirror {
         self.publisher.due()
     }
 
-    /// As the ledger holds them, with no size now.
+    /// As the ledger holds them, with no size now. Those of sealed regions are among them.
     pub fn open_attacks(&self) -> Option<OpenAttacks> {
         let cursor = Cursor { ledger: self.ledger?, place: Place::after_slot(self.head.number) };
-        Some(OpenAttacks::of(cursor, &self.state, |_, _| None))
+        Some(OpenAttacks::of_regions(cursor, self.state.regions()))
     }
 
     pub fn unwatched(&self, topology: &Topology, now: UnixMs) -> Vec<Unwatched> {
@@ -99,8 +104,7 @@ impl Feed {
         let doubt =
             |own: &RegionStatus| status::unconfirmed(&own.region, own.alarm_open == Some(true), &reason);
         let regions = self.statuses.regions.iter().map(doubt).collect();
-        let statuses =
-            Statuses { regions, now_ms: self.statuses.now_ms, ledger: self.statuses.ledger.clone() };
+        let statuses = self.statuses.with_regions(regions);
         Self { confirmed: false, tail: self.tail.clone(), statuses: Shared::new(statuses), ..*self }
     }
 

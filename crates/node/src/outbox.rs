@@ -46,7 +46,7 @@ impl Outbox {
 
     /// For news that has missed its tick.
     pub(crate) fn add_to_digest(&mut self, news: &[Item]) {
-        self.late.extend(news.iter().filter(|item| !matches!(item, Item::Word(..))).cloned());
+        self.late.extend_from_slice(news);
     }
 
     /// Two ticks' news as one, in every second tick. Learners decide nothing by it, and in a large cluster most
@@ -61,10 +61,7 @@ impl Outbox {
             _ => None,
         };
         let renewed: BTreeSet<_> = news.iter().filter_map(series).collect();
-        // A word counts its ticks back from when it is sent.
-        items.retain(|item| {
-            !matches!(item, Item::Word(..)) && series(item).is_none_or(|it| !renewed.contains(&it))
-        });
+        items.retain(|item| series(item).is_none_or(|it| !renewed.contains(&it)));
         items.extend_from_slice(news);
         items.append(&mut self.late);
         Some(items)

@@ -11,8 +11,6 @@ pub enum Bug {
     Log(floodwatch_ledger::Bug),
     /// A clear finding's lease never runs out.
     EndlessLease,
-    /// One member's word ends an attack.
-    LoneEnd,
 }
 
 pub(crate) fn bend(bug: Option<Bug>, finding: &Finding) -> Cow<'_, Finding> {

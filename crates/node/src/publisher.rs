@@ -126,8 +126,11 @@ mod tests {
                 cached_only: false,
                 unconfirmed: Vec::new(),
             };
-            let statuses =
-                Statuses { regions: (0..64).map(status).collect(), now_ms: UnixMs(ms), ledger: None };
+            let statuses = Statuses {
+                regions: (0..64).map(status).collect(),
+                now_ms: UnixMs(ms),
+                ..Statuses::default()
+            };
             let feed = publisher.feed(Mono(Duration::from_millis(ms)), statuses, None, true, 0);
             match publisher.admit(feed) {
                 Some(_) => (sent, events) = (ms, events + 1),

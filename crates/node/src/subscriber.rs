@@ -53,6 +53,8 @@ struct Stream {
     /// None until a confirmed feed says where "now" is. An unconfirmed one may be far in the past.
     cursor: Option<Cursor>,
     only: Option<BTreeSet<RegionName>>,
+    /// It waits before this slot.
+    barrier: Option<u64>,
     page: VecDeque<Slot>,
     /// The version of the feed with which the store was last asked in vain.
     starved_at: Option<u64>,
@@ -81,6 +83,7 @@ impl Subscriber {
         let stream = Stream {
             cursor: cursor.or(end),
             only: None,
+            barrier: None,
             page: VecDeque::new(),
             starved_at: None,
             starved_since: None,
@@ -96,6 +99,11 @@ impl Subscriber {
     /// Leaves out the verdicts and statuses of all other regions.
     pub fn only(&mut self, regions: BTreeSet<RegionName>) {
         self.stream.only = Some(regions);
+    }
+
+    /// The stream does not enter that slot, until the next call.
+    pub fn wait_before(&mut self, slot: Option<u64>) {
+        self.stream.barrier = slot;
     }
 
     /// The `id` of the event that `step` last returned. None before the stream has a position: send no `id`.
@@ -168,7 +176,7 @@ impl Stream {
 
     fn next_verdict(&mut self, feed: &Feed) -> Option<Step> {
         let place = &mut self.cursor.as_mut()?.place;
-        while place.slot <= feed.tail.head {
+        while place.slot <= feed.tail.head && Some(place.slot) != self.barrier {
             let is_wanted = |region: &RegionName| self.only.as_ref().is_none_or(|only| only.contains(region));
             while self.page.pop_front_if(|slot| slot.number() < place.slot).is_some() {}
             let entry = match (feed.tail.slot(place.slot), self.page.front()) {
@@ -206,13 +214,13 @@ impl Stream {
             let newest = feed.tail.regions.get(region).map(|&(_, after)| after).unwrap_or_default();
             place.is_some_and(|place| place < newest || place > Place::after_slot(feed.tail.head))
         };
-        let Statuses { regions, now_ms, ledger } = &**feed.statuses;
+        let regions = &feed.statuses.regions;
         let wanted =
             regions.iter().filter(|s| self.only.as_ref().is_none_or(|only| only.contains(&s.region)));
         let regions = wanted.map(|own| match is_astray(&own.region) {
             true => status::unconfirmed(&own.region, own.alarm_open == Some(true), &Reason::CatchingUp),
             false => own.clone(),
         });
-        Shared::new(Statuses { regions: regions.collect(), now_ms: *now_ms, ledger: ledger.clone() })
+        Shared::new(feed.statuses.with_regions(regions.collect()))
     }
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use floodwatch_model::attack::Unconfirmed;
-use floodwatch_model::link::Abstention;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::time::Mono;
 use floodwatch_model::topology::Topology;
@@ -138,12 +137,6 @@ impl Views {
         lists.add(now, judge, judge.clone(), list.len(), list.to_vec());
     }
 
-    /// Whether cached flows are all that keeps the cell from calm.
-    pub(crate) fn is_cached(&self, now: Mono, cell: &CellName) -> bool {
-        let is_slow = |view: &CellView| view.abstaining.is_some_and(|some| some.why == Abstention::Slow);
-        self.view(now, cell).is_some_and(|view| view.calm_or_cached && is_slow(view))
-    }
-
     pub(crate) fn view(&self, now: Mono, cell: &CellName) -> Option<&CellView> {
         self.cells.get(now, cell)
     }
@@ -202,10 +195,9 @@ fn heard(view: &CellView) -> u32 {
 #[test]
 fn states_are_unpacked_as_they_were_however_many_kinds_there_are() {
     use VantageState::*;
-    use floodwatch_model::link::Abstention;
     let kind = |k: usize| VantageView {
         state: [Calm, Witness, Late, Silent, Abstaining, Maintenance][k % 6],
-        why: (k >= 12).then_some(Abstention::Slow),
+        why: (k >= 12).then_some(floodwatch_model::link::Abstention::Slow),
         is_suspect: k / 6 % 2 == 1,
     };
     for kinds in 1..=24 {

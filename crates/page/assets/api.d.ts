@@ -59,6 +59,68 @@ interface Sizes {
   reported_pps: (number | null)[];
   reported_bps: (number | null)[];
   entrances: Entrance[];
+  before?: TrafficSeries;
+}
+
+type TrafficSeries = Pick<Sizes, "from_ms" | "step_ms" | "pps" | "bps">;
+
+interface CustomerAttack extends Attack {
+  mitigation: { action: string; prefix: string; rule: string | null; since_ms: number | null; in_force: boolean }[];
+  matched_share: number | null;
+  discarded_share: number | null;
+}
+
+interface AttackProfile {
+  samples: number;
+  sources: { prefix: string; share: number }[];
+  asns: { asn: number; share: number }[];
+  protocols: { protocol: number; share: number }[];
+  source_ports: { port: number; share: number }[];
+  destination_ports: { port: number; share: number }[];
+  lengths: { from: number; to: number; share: number }[];
+  tcp_flags: { flags: string; share: number }[];
+  interfaces?: { vantage: number; router: string | null; ifindex: number; name: string | null; share: number }[];
+  fragment_share: number;
+  matched_share: number | null;
+  discarded_share: number | null;
+}
+
+interface OutboundFlood {
+  customer: string | null;
+  sources: { prefix: string; share: number }[];
+  victim: string;
+  vectors: string[];
+  began_ms: number;
+  ended_ms: number | null;
+  peak_reported_pps: number;
+  peak_reported_bps: number;
+}
+
+interface TopRow {
+  prefix: string | null;
+  customer: string | null;
+  pps: number;
+  bps: number;
+}
+
+interface Top {
+  hosts: TopRow[];
+  prefixes: TopRow[];
+  customers: TopRow[];
+}
+
+interface Explanation {
+  reason: string;
+  attacks: string[];
+  prefix: string | null;
+  customer: string | null;
+  pps: number;
+  bps: number;
+  baseline_pps: number | null;
+  floor: { pps: number; bps: number };
+  ceiling: { pps: number; bps: number };
+  routers: number;
+  kinds: { kind: string; pps: number; bps: number; baseline_pps: number | null }[];
 }
 
 interface Verdict {
@@ -104,6 +166,7 @@ interface Statuses {
   regions: RegionStatus[];
   now_ms: number;
   ledger?: string | null;
+  zone_ledgers?: string[];
 }
 
 interface OrderChanges {
@@ -135,13 +198,30 @@ interface Vantage {
 
 type Coverage = Record<"roster" | "late" | "silent" | "abstaining" | "maintenance" | "suspect", number>;
 
-type OrderKind = "divert" | "blackhole" | "release" | "confirm" | "acknowledge" | "pause" | "resume";
+type OrderKind = "divert" | "blackhole" | "release" | "confirm" | "acknowledge" | "pause" | "resume" | "filter" | "expect" | "dismiss" | "note";
+
+interface Rule {
+  match: Record<string, string | number | boolean | null | undefined>;
+  then: Record<string, string | number>;
+}
+
+interface MatchedTraffic {
+  share: number | null;
+  samples: number;
+}
+
+interface FilterPreview {
+  attacks: string[];
+  flood: MatchedTraffic;
+  calm: MatchedTraffic;
+}
 
 interface Order {
   id: number;
   kind: OrderKind;
   prefix: string | null;
   attack: string | null;
+  rule?: Rule;
   by: string;
   note: string | null;
   given_ms: number;
@@ -155,6 +235,7 @@ interface Diversion {
   prefix: string;
   action: "divert" | "blackhole" | "flowspec";
   rule: string | null;
+  match?: Rule["match"];
   state: string;
   reason: string | null;
   controller: string;
@@ -164,6 +245,7 @@ interface Diversion {
   by: string | null;
   since_ms: number | null;
   withdrawn_ms: number | null;
+  held_until_ms?: number;
 }
 
 interface Controller {

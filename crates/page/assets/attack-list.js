@@ -28,7 +28,7 @@ export function showAttackList(floor, selected) {
   if (pager.first >= all.length) pager.first = 0;
   const open = pager.rows([...first, ...rest]);
   const range = all.length > ROWS && el("span", { class: "quiet" }, `${words.number(pager.first + 1)} to ${words.number(pager.first + open.length)}`);
-  const title = `${words.count(shown.length, "open attack")}${selected && ` in ${selected}`}`;
+  const title = `${words.count(all.length, "open attack")}${selected && ` in ${selected}`}`;
   const stale = !attacks.isFresh && el("span", { class: "stale" }, "No server gives the list, so it may be out of date.");
   byId("attacks").hidden = byId("to-attacks").hidden = !open.length && !stale;
   show(byId("attacks-title"), open.length ? title : "Open attacks", range, stale);

@@ -7,7 +7,8 @@ import { diversionTable } from "./mitigation-view.js";
 import { extent, newestReports } from "./mitigation.js";
 import { orderButton } from "./order.js";
 import { Poll } from "./poll.js";
-import { sizeChart } from "./size-chart.js";
+import { percent, profileSection } from "./profile.js";
+import { chartWidth, sizeChart } from "./size-chart.js";
 import { totalPeak } from "./totals.js";
 import * as words from "./words.js";
 
@@ -23,6 +24,8 @@ export class AttackView {
   #done;
   /** @type {Sizes | undefined} */
   #sizes;
+  /** @type {AttackProfile | undefined} */
+  #profile;
   #error = "";
   #poll = new Poll();
   #floor;
@@ -65,6 +68,7 @@ export class AttackView {
     const keepIfFuller = (sizes) => (this.#sizes = !this.#sizes || known(sizes) >= known(this.#sizes) ? sizes : this.#sizes);
     // No poll waits for a server that is out of reach.
     if (!this.#error) cluster.getEach(`/v1/attacks/${id}/sizes`, SERVERS_FOR_SIZES, keepIfFuller);
+    if (!this.#error) cluster.get(`/v1/attacks/${id}/profile`).then((profile) => (this.#profile = profile ?? this.#profile));
     await this.#poll.rest(this.#error ? undefined : 1);
   }
 
@@ -80,13 +84,14 @@ export class AttackView {
     const flood = attack.ended_ms === null ? { id: attack.id, extent: extent(attack, now) } : undefined;
     const isKnown = this.#isLive && done.controllers.length > 0;
     const doubt = el("p", { class: "quiet" }, "Not known.", this.#isLive && " No controller has reported.");
-    const mitigation = !isKnown ? doubt : now.length > 0 && diversionTable(this.#floor, now, flood);
+    const mitigation = !isKnown ? doubt : now.length > 0 && diversionTable(this.#floor, now, flood, attack.customer);
     return [
       el("div", {}, error),
       this.#actions(attack, done),
       this.#facts(attack),
       el("div", { class: "pair" }, ...this.#charts(attack, done)),
       el("section", { id: "mitigation-now" }, mitigation && el("h3", {}, "Mitigation now"), mitigation),
+      profileSection(attack, this.#profile),
       el(
         "div",
         { class: "pair" },
@@ -108,12 +113,15 @@ export class AttackView {
     const [widest] = routes.concat((routes.length > 0 && attack.victim) || []).sort((a, b) => words.length(a) - words.length(b));
     const isProposed = waiting.some(({ state, attacks }) => state === "proposed" && attacks.includes(attack.id));
     /** @type {(OrderKind | false)[]} */
-    const kinds = isOpen ? [!acknowledged && "acknowledge", isProposed && "confirm", "divert", "blackhole"] : [];
+    const kinds = isOpen ? [!acknowledged && "acknowledge", isProposed && "confirm", "filter", "divert", "blackhole"] : [];
+    const dismissed = orders.findLast(({ kind }) => kind === "dismiss");
+    kinds.push((isOpen || !dismissed) && "dismiss", "note");
     return el(
       "p",
       { class: "actions" },
       el("span", { class: `badge ${isOpen ? "attack" : "clear"}`, "data-key": "state" }, !isOpen ? "✓ ended" : this.#isLive ? "▲ open" : "▲ open when last heard"),
       acknowledged && el("span", { "data-key": "acknowledged" }, `Acknowledged by ${acknowledged.by}`),
+      dismissed && el("span", { "data-key": "dismissed" }, `A false alarm, says ${dismissed.by}`),
       ...kinds.map((kind) => kind && el("span", { "data-key": kind }, orderButton(kind, attack))),
       widest && el("span", { "data-key": "release" }, orderButton("release", { id: attack.id, victim: widest, meant: attack.victim })),
     );
@@ -133,6 +141,8 @@ export class AttackView {
     /** @param {Record<string, string>} query @param {string} text */
     const search = (query, text) => el("a", { href: `#/search?${new URLSearchParams(query)}`, title: "Search for its other attacks" }, text);
     const elsewhere = ended_ms === null && victim ? this.#floor.attacks.list().filter((other) => other.victim === victim && other.id !== id) : [];
+    /** @param {number | null | undefined} part */
+    const share = (part) => typeof part === "number" && (ended_ms !== null || this.#isLive ? percent(part) : "?");
     /** @type {[string, import("./dom.js").Child][]} */
     const facts = [
       ["Victim", victim ? search({ prefix: victim }, victim) : "None: whole links show the flood"],
@@ -144,9 +154,12 @@ export class AttackView {
       ["Peak", victim && unbroken(words.bothSizes(this.#peak(attack)))],
       ["Vectors", words.vectors(attack)],
       ["Source ports", source_ports.join(", ") || "No reflector's"],
+      ["Matched by rules", share(this.#profile?.matched_share)],
+      ["Discarded by routers", share(this.#profile?.discarded_share)],
       ["Confirmed by", `${BASES[attack.basis]}${attack.slow ? ", from cached flows: the times are coarse" : ""}`],
       ["Region", el("a", { href: `#${region}` }, region)],
       ["Also attacked in", elsewhere.length > 0 && regionLinks(elsewhere)],
+      ["Report", customer && el("a", { href: `#/report?${new URLSearchParams({ customer, attack: id })}` }, "For the customer")],
       ["Id", id],
     ];
     return el("dl", {}, ...facts.map(([name, fact]) => fact && el("div", { "data-key": name }, el("dt", {}, name), el("dd", {}, fact))));
@@ -167,7 +180,7 @@ export class AttackView {
     const steps = Math.ceil(((attack.ended_ms ?? Infinity) - sizes.from_ms) / sizes.step_ms) + 1;
     const shown = { ...sizes, pps: sizes.reported_pps.slice(0, steps), bps: sizes.reported_bps.slice(0, steps) };
     const marks = [...diversions, ...past].flatMap(({ since_ms }) => since_ms ?? []);
-    const width = byId("view-body").querySelector("figure")?.clientWidth ?? 600;
+    const width = chartWidth(byId("view-body"));
     return /** @type {const} */ (["bps", "pps"]).map((key) => sizeChart(shown, key, marks, width));
   }
 

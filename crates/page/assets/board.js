@@ -6,7 +6,7 @@ import { Floor, LEASE_MS, StreamClock } from "./stream-clock.js";
 const CLOCKS_DISAGREE = "this clock and the servers' disagree: waiting for newer reports";
 
 /** @typedef {{seq: number, epoch: number | null, alarmOpen: boolean, said: Map<string, RegionStatus>}} Region */
-/** @typedef {{clock: StreamClock, next?: StreamClock, heard: number, ledger: string | null, hasQuorum: boolean}} Stream */
+/** @typedef {{clock: StreamClock, next?: StreamClock, heard: number, scope: string[], hasQuorum: boolean}} Stream */
 /** @typedef {{region: string, seq: number, epoch: number | null}} Seen */
 
 /** @param {RegionStatus} status */
@@ -22,9 +22,15 @@ export function isDisproved({ region, seq, epoch }, answer) {
   return status !== undefined && ((status.seq ?? 0) < seq || (status.seq === seq && status.epoch !== epoch));
 }
 
+/**
+ * @param {string[]} part
+ * @param {string[]} whole
+ */
+const isWithin = (part, whole) => part.every((ledger) => whole.includes(ledger));
+
 export class Board {
-  /** @type {string | null} */
-  #ledger = null;
+  /** @type {string[]} the ledgers within which each seq counts: one, or those of all zones once a hub has been heard */
+  #scope = [];
   /** @type {Map<string, Region>} */
   #regions = new Map();
   /** @type {Map<string, Stream>} */
@@ -53,15 +59,22 @@ export class Board {
     this.#vouched.vouch(now, statuses);
     const stream = this.#stream(server);
     const hasQuorum = statuses.regions.some(isConfirmed);
-    Object.assign(stream, { clock: stream.next ?? stream.clock, next: undefined, heard: mono, ledger: statuses.ledger ?? null, hasQuorum });
+    const { ledger, zone_ledgers = [] } = statuses;
+    const isHub = Boolean(ledger) && zone_ledgers.length > 0;
+    const scope = isHub ? zone_ledgers : ledger ? [ledger] : [];
+    Object.assign(stream, { clock: stream.next ?? stream.clock, next: undefined, heard: mono, scope, hasQuorum });
     // A ledger with a quorum takes the place of one without. Two with a quorum must not take turns.
-    const stands = [...this.#streams.values()].some((other) => other.ledger === this.#ledger && other.hasQuorum && mono - other.heard < LEASE_MS);
-    if (stream.ledger && hasQuorum && !(this.#ledger && stands)) {
-      if (this.#ledger) [...this.#regions.keys()].forEach((name) => this.forget(name));
-      this.#ledger = stream.ledger;
+    const standing = [...this.#streams.values()].filter((other) => other.hasQuorum && mono - other.heard < LEASE_MS);
+    const isOpposed = standing.some((other) => isWithin(other.scope, this.#scope) && !isWithin(other.scope, scope));
+    if (hasQuorum && !isOpposed && !isWithin(scope, this.#scope)) {
+      if (!isWithin(this.#scope, scope)) [...this.#regions.keys()].forEach((name) => this.forget(name));
+      this.#scope = scope;
     }
+    // One zone cannot speak for the others, whose regions read unknown while no hub is heard.
+    /** @param {Stream} other */
+    const counts = (other) => mono - other.heard < 2 * LEASE_MS || (!isHub && other.scope.length > 1);
     for (const { said } of this.#regions.values()) {
-      for (const other of said.keys()) if (other === server || mono - this.#stream(other).heard >= 2 * LEASE_MS) said.delete(other);
+      for (const other of said.keys()) if (other === server || !counts(this.#stream(other))) said.delete(other);
     }
     for (const status of this.follows(server) ? statuses.regions : []) {
       const region = this.#region(status.region);
@@ -75,8 +88,7 @@ export class Board {
 
   /** @param {string} server */
   follows(server) {
-    const { ledger } = this.#stream(server);
-    return !ledger || !this.#ledger || ledger === this.#ledger;
+    return this.#scope.length === 0 || isWithin(this.#stream(server).scope, this.#scope);
   }
 
   /**
@@ -160,7 +172,7 @@ export class Board {
   /** @param {string} server */
   #stream(server) {
     /** @type {Stream} */
-    const stream = this.#streams.get(server) ?? { clock: new StreamClock(), heard: -Infinity, ledger: null, hasQuorum: false };
+    const stream = this.#streams.get(server) ?? { clock: new StreamClock(), heard: -Infinity, scope: [], hasQuorum: false };
     this.#streams.set(server, stream);
     return stream;
   }

@@ -37,6 +37,8 @@ export class ZonesMissed extends Error {}
 
 export class Cluster {
   token = "";
+  /** @type {(token: string) => void} called when the token turns out to be a customer's */
+  onCustomer = () => {};
   /** @type {ClusterView | undefined} unset while no server answers */
   view;
   /** @type {Map<string, string>} each server's name by its base URL */
@@ -125,6 +127,19 @@ export class Cluster {
     const up = this.#bases.filter((base) => this.view?.servers.some(({ name, reachable }) => reachable && name === this.#servers.get(base)));
     const others = await Promise.all(up.map((base) => this.#json(base, path).catch(() => first)));
     return [first, ...others];
+  }
+
+  /**
+   * Saves the first server's answer as a file. A plain link could not carry the token.
+   * @param {string} path
+   * @param {string} name
+   */
+  async download(path, name) {
+    const headers = this.token ? { Authorization: `Bearer ${this.token}` } : undefined;
+    for (const base of this.#bases) {
+      const response = await fetch(base + path, { headers, signal: AbortSignal.timeout(BODY_MS) }).catch(() => undefined);
+      if (response?.ok) return Object.assign(document.createElement("a"), { href: URL.createObjectURL(await response.blob()), download: name }).click();
+    }
   }
 
   get #bases() {
@@ -240,8 +255,10 @@ export class Cluster {
     // While the token is being changed, one server at a time, a prompt would cover a wall that still works.
     if (response.status === 401 && !post && token === this.token && !this.#live.size) this.#onRefused();
     // What a proxy refuses is no JSON, and so no `Refusal`.
-    if (response.status >= 400 && response.status < 500) throw new Refusal(response.status, (await response.json()).error);
-    const { code, error } = response.status === 503 && post ? await response.json() : {};
+    const isRefusal = response.status >= 400 && response.status < 500;
+    const { code, error } = isRefusal || (response.status === 503 && post) ? await response.json() : {};
+    if (code === "not-for-customers" && !post) this.onCustomer(token);
+    if (isRefusal) throw new Refusal(response.status, error);
     if (code === "zones-missed") throw new ZonesMissed(error);
     if (!response.ok) throw new Error(`${path}: ${response.status}`);
     return response;

@@ -6,6 +6,7 @@ import { Attacks } from "./attacks.js";
 import { Board } from "./board.js";
 import { now, sleep } from "./clock.js";
 import { Cluster } from "./cluster.js";
+import { CustomerView, serveCustomer } from "./customer-view.js";
 import { byId, show } from "./dom.js";
 import { showAlerts, showCluster, showSummary } from "./header.js";
 import { MitigationView } from "./mitigation-view.js";
@@ -17,7 +18,8 @@ import { RegionPanel } from "./region.js";
 import { RoutersView } from "./routers-view.js";
 import { Routers } from "./routers.js";
 import { SearchView } from "./search-view.js";
-import { offerRoster, pollTrial } from "./trial.js";
+import { TrafficView } from "./traffic-view.js";
+import { pollTrial } from "./trial.js";
 import { UnconfirmedList } from "./unconfirmed-list.js";
 import { showWall } from "./wall.js";
 
@@ -52,6 +54,8 @@ function chosenView() {
   const query = new URLSearchParams(search);
   if (name === "attack") return new AttackView(floor, id);
   if (name === "search") return new SearchView(floor, query);
+  if (name === "report" && query.get("customer")) return new CustomerView(query);
+  if (name === "traffic") return new TrafficView(query);
   if (name === "unconfirmed") return new UnconfirmedList(floor, query);
   if (name === "routers") return new RoutersView(floor, query.get("region"));
   return name === "mitigation" ? new MitigationView(floor) : undefined;
@@ -61,6 +65,7 @@ function chosenView() {
 async function turn(movesFocus) {
   const view = (floor.view = chosenView());
   [byId("floor").hidden, byId("view").hidden, byId("search").hidden] = [Boolean(view), !view, !(view instanceof SearchView)];
+  byId("traffic").hidden = !(view instanceof TrafficView);
   for (const link of byId("views").querySelectorAll("a")) {
     link.ariaCurrent = String(link.hash ? location.hash.startsWith(link.hash) : !view);
   }
@@ -122,6 +127,7 @@ byId("newer").addEventListener("click", () => panel?.turn(1, newestSeq));
 byId("to-attacks").addEventListener("click", () => byId("attacks").focus());
 document.addEventListener("click", ({ target }) => {
   if (!(target instanceof HTMLElement)) return;
+  if (target.dataset["download"]) cluster.download(target.dataset["download"], target.dataset["name"] ?? "");
   if (panel) panel.cell = target.dataset["cell"] ?? panel.cell;
   if (floor.view instanceof SearchView && byId("view").contains(target)) floor.view.pager.turn(target);
 });
@@ -129,26 +135,39 @@ document.addEventListener("keydown", ({ key, target }) => {
   if (document.querySelector("dialog[open]") || target instanceof HTMLInputElement) return;
   if (key === "Escape" && location.hash) location.hash = "";
 });
-document.addEventListener("visibilitychange", draw);
-byId("floor").addEventListener("focusin", ({ target }) => (place = /** @type {HTMLElement} */ (target)));
-addEventListener("hashchange", () => turn(true));
-takeOrders(cluster, floor);
-offerRoster(cluster);
-setInterval(draw, DRAW_MS);
-setInterval(drawLists, 250);
-turn(true);
+if (cluster.token && cluster.token === sessionStorage.getItem("customer's token")) {
+  login.addEventListener("submit", () => location.reload());
+  serveCustomer(cluster);
+} else {
+  serveOperator();
+}
 
-every(1000, () => cluster.refreshView());
-every(1000, () => pollTrial(cluster));
-every(2000, () => cluster.checkLedger());
-every(100, () => attacks.poll(cluster));
-every(1000, () => attacks.pollLargest(cluster));
-every(100, () => floor.mitigation.poll(cluster));
-every(1000, () => floor.routers.pollUnheard(cluster));
-every(1000, () => floor.routers.pollCoverage(cluster));
-every(250, () => floor.routers.pollNames(cluster));
-every(100, () => panel?.pollVantages(cluster));
-every(250, () => panel?.pollGauges(cluster));
-every(100, () => panel?.pollHistory(cluster, newestSeq));
-cluster.follow(0);
-cluster.follow(1);
+function serveOperator() {
+  cluster.onCustomer = (own) => {
+    sessionStorage.setItem("customer's token", own);
+    cluster.onCustomer = () => {};
+    location.reload();
+  };
+  document.addEventListener("visibilitychange", draw);
+  byId("floor").addEventListener("focusin", ({ target }) => (place = /** @type {HTMLElement} */ (target)));
+  addEventListener("hashchange", () => turn(true));
+  takeOrders(cluster, floor);
+  setInterval(draw, DRAW_MS);
+  setInterval(drawLists, 250);
+  turn(true);
+
+  every(1000, () => cluster.refreshView());
+  every(1000, () => pollTrial(cluster));
+  every(2000, () => cluster.checkLedger());
+  every(100, () => attacks.poll(cluster));
+  every(1000, () => attacks.pollLargest(cluster));
+  every(100, () => floor.mitigation.poll(cluster));
+  every(1000, () => floor.routers.pollUnheard(cluster));
+  every(1000, () => floor.routers.pollCoverage(cluster));
+  every(250, () => floor.routers.pollNames(cluster));
+  every(100, () => panel?.pollVantages(cluster));
+  every(250, () => panel?.pollGauges(cluster));
+  every(100, () => panel?.pollHistory(cluster, newestSeq));
+  cluster.follow(0);
+  cluster.follow(1);
+}

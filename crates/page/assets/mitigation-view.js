@@ -31,7 +31,7 @@ export class MitigationView {
       el("section", {}, el("h3", {}, `${title} (${isSure ? words.number(count) : "not known"})`), count > 0 && body());
     const doubt = isFresh ? "No controller has reported. One that is down withdraws nothing." : "No server answers. This is what was last heard.";
     return [
-      el("p", { class: "actions" }, orderButton("divert"), orderButton("release"), (!all || !pause) && orderButton("pause"), (!all || pause) && orderButton("resume")),
+      el("p", { class: "actions" }, orderButton("filter"), orderButton("divert"), orderButton("release"), orderButton("expect"), (!all || !pause) && orderButton("pause"), (!all || pause) && orderButton("resume")),
       el("div", {}, !isKnown && el("p", { class: "advisory" }, doubt)),
       section("Controllers", page.controllers.length, isKnown, () => controllers(page.controllers, this.#floor.time(), isFresh)),
       section("Waiting", page.waiting.length, isKnown, () => diversionTable(this.#floor, page.waiting)),
@@ -51,7 +51,7 @@ function controllers(all, time, isFresh) {
     const state = !isFresh ? "not known" : up ? (trouble ?? "up") : `down for ${words.age(time - heard_ms)}`;
     const head = () => [name, el("span", { class: state === "up" ? "chip done" : "chip waits" }, state)];
     /** @param {number} used @param {number} most */
-    const budget = (used, most) => (most < 1e9 ? `${words.number(used)} of ${words.number(most)}` : words.number(used));
+    const budget = (used, most) => (!most && !used ? "-" : most < 1e9 ? `${words.number(used)} of ${words.number(most)}` : words.number(used));
     const own = outputs.map(({ name, kind, routes, max_routes, rules, max_rules, queued, session, error }) => [
       ...head(),
       `${name} (${kind})`,
@@ -70,17 +70,18 @@ function controllers(all, time, isFresh) {
  * @param {Floor} floor
  * @param {Diversion[]} all
  * @param {Parameters<typeof chip>[2]} [flood]
+ * @param {string | null} [customer] whose attack the table is shown for
  */
-export function diversionTable(floor, all, flood) {
+export function diversionTable(floor, all, flood, customer) {
   const shown = all.slice(0, ROWS);
   const rows = shown.map((done) => {
     const attack = done.attacks.at(-1);
     const order = done.state === "proposed" && attack ? orderButton("confirm", { id: attack, victim: done.prefix }) : orderButton("release", { victim: done.prefix });
     return [
       el("b", {}, done.prefix),
-      done.customer,
+      customer && done.customer && done.customer !== customer ? `${customer}, shared with ${done.customer}` : done.customer,
       chip(floor, done, flood),
-      [done.rule, done.reason].filter(Boolean).join(": "),
+      [done.rule, done.reason, done.held_until_ms && words.hold(done.held_until_ms - floor.time())].filter(Boolean).join(": "),
       [done.controller, done.output].filter(Boolean).join(" → "),
       done.by ?? "policy",
       done.since_ms !== null && el("time", {}, words.date(done.since_ms)),

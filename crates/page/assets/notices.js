@@ -37,9 +37,9 @@ export function showNotices({ mitigation }) {
  * @param {import("./mitigation.js").Mitigation} mitigation
  * @returns {Outcome}
  */
-function outcomeOf({ kind, prefix, attack, by }, mitigation) {
+function outcomeOf({ kind, prefix, attack, by, rule }, mitigation) {
   const { page, isKnown } = mitigation;
-  if (kind === "acknowledge") return { look: "plain", text: "" };
+  if (["acknowledge", "expect", "dismiss", "note"].includes(kind)) return { look: "plain", text: "" };
   if (!page || !isKnown) return { look: "waits", text: "What came of it is not known." };
   if (!page.controllers.some(({ up }) => up)) return { look: "waits", text: "No controller is up to carry it out." };
   const net = prefix ? bits(prefix) : "";
@@ -57,8 +57,10 @@ function outcomeOf({ kind, prefix, attack, by }, mitigation) {
     return why.length ? { look: "waits", text: `It is ${why.join("; ")}.` } : { look: "plain", text: "" };
   }
   if (kind === "resume") return { look: "plain", text: "" };
-  const routes = page.diversions.filter((done) => done.action === kind && done.state !== "withdrawing" && isInside(done));
-  const waiting = page.waiting.filter((done) => done.action === kind && done.by === by && !done.attacks.length && isInside(done));
+  /** @param {Diversion} done */
+  const isOrdered = (done) => (rule ? JSON.stringify(done.match) === JSON.stringify(rule.match) : done.action === kind);
+  const routes = page.diversions.filter((done) => isOrdered(done) && done.state !== "withdrawing" && isInside(done));
+  const waiting = page.waiting.filter((done) => isOrdered(done) && done.by === by && !done.attacks.length && isInside(done));
   const why = reasons(waiting);
   const isWhole = isCovered(net, routes.map((done) => bits(done.prefix)));
   const text = `It is ${[isWhole ? "in force" : routes.length > 0 && "in force in part", ...why].filter(Boolean).join("; ") || "not in force yet"}.`;

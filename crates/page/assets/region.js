@@ -13,6 +13,8 @@ const STALE_MS = 1500;
 const TROUBLES = ["silent", "late", "abstaining", "suspect", "maintenance"];
 const NAMES = 20;
 const GROUPS = /** @type {const} */ (["calm", "anomalous", "late", "silent"]);
+/** A judge's gauges count the routers that abstain as silent. */
+const HEADINGS = ["cell", "", "calm", "anomalous", "late", "silent or abstaining", "to clear"];
 
 export class RegionPanel {
   /** @type {{at: number, cells: CellView[]}[]} oldest first */
@@ -90,7 +92,7 @@ export class RegionPanel {
     show(byId("region-name"), this.region);
     show(byId("region-status"), el("span", { class: `badge ${words.look(reading)}` }, words.state(reading)));
     show(byId("region-facts"), unknown(reading), unconfirmed(reading, floor), ...cells.map(advisory));
-    show(byId("cells"), cells.length ? table(["cell", "", ...GROUPS, "to clear"], cells.map(cellRow)) : "No judge's gauges are arriving.");
+    show(byId("cells"), cells.length ? table(HEADINGS, cells.map(cellRow)) : "No judge's gauges are arriving.");
     show(byId("charts"), ...this.#charts());
     show(byId("suspects"), ...TROUBLES.map((trouble) => isInContact() && troubled(trouble, this.#vantages)));
     const rows = this.#history.toReversed().map(verdictRow);

@@ -32,6 +32,26 @@ function unixMs(text) {
   return new Date(time).getUTCFullYear() < 10_000 ? Math.max(0, time) : undefined;
 }
 
+/**
+ * The API takes only a customer's whole name.
+ * @param {import("./cluster.js").Cluster} cluster
+ * @param {string} [part] in lower case
+ */
+async function namesakes(cluster, part) {
+  if (!part) return [];
+  /** @type {{prefixes: {customer?: string | null}[]} | undefined} */
+  const list = await cluster.get("/v1/prefixes");
+  const names = list && [...new Set(list.prefixes.map(({ customer }) => customer ?? ""))];
+  return names?.filter((name) => name.length > part.length && name.toLowerCase().includes(part)).sort();
+}
+
+/** @param {string[]} customers */
+function otherSearches(customers) {
+  const query = Object.fromEntries(new URLSearchParams(location.hash.split("?")[1]));
+  const items = customers.slice(0, ROWS).map((customer) => el("li", {}, el("a", { href: `#/search?${new URLSearchParams({ ...query, customer })}` }, customer)));
+  return items.length ? [el("p", {}, `That is a part of the name of ${words.count(customers.length, "customer")}:`), el("ul", {}, ...items)] : [];
+}
+
 export class SearchView {
   title = "Search";
   /** @type {Attack[]} */
@@ -45,6 +65,8 @@ export class SearchView {
   #lack = "";
   /** @type {Unwatched[]} */
   #unwatched = [];
+  /** @type {string[] | undefined} the listed customers whose names contain the one that found nothing */
+  #namesakes;
   #query = new URLSearchParams();
   #floor;
   #unconfirmed;
@@ -96,6 +118,7 @@ export class SearchView {
       }
     }
     await this.#unconfirmed.poll(cluster);
+    if (!this.#found.length) this.#namesakes ??= await namesakes(cluster, this.#query.get("customer")?.toLowerCase());
     // What was open when it was found has grown since, and only the ledger knows how it ended.
     for (const attack of this.pager.rows(this.#found).filter(({ ended_ms }) => ended_ms === null)) {
       const latest = this.#floor.attacks.get(attack.id) ?? (await cluster.get(`/v1/attacks/${attack.id}`));
@@ -112,6 +135,7 @@ export class SearchView {
     const rows = rowsOf(this.pager.rows(this.#found)).map((parts) => this.#row(parts));
     return [
       el("p", { role: "status", class: this.#error || caveat ? "advisory" : "quiet" }, status + caveat),
+      el("div", { id: "namesakes" }, ...otherSearches(this.#namesakes ?? [])),
       el("div", { id: "unwatched" }, ...this.#gaps()),
       el("div", {}, rows.length > 0 && table(HEADINGS, rows)),
       this.pager.buttons("Newer", rows.length > 0 && (Boolean(this.#next) || this.#found.length > this.#wanted) && "Older"),

@@ -1,7 +1,7 @@
 // What a trial shows under its wall: each exporter's traffic, and what is wrong with its export.
 
 import { byId, el, show, table } from "./dom.js";
-import { sizeChart } from "./size-chart.js";
+import { chartWidth, sizeChart } from "./size-chart.js";
 import * as words from "./words.js";
 
 const FORMATS = { sflow: "sFlow", ipfix: "IPFIX", netflow5: "NetFlow 5", netflow9: "NetFlow 9" };
@@ -14,14 +14,6 @@ export async function pollTrial(cluster) {
   const trial = cluster.view?.cluster === "trial" ? await cluster.get("/v1/trial") : undefined;
   byId("trial").hidden = !trial;
   if (trial) showTrial(trial);
-}
-
-/** @param {import("./cluster.js").Cluster} cluster */
-export function offerRoster(cluster) {
-  byId("trial-roster").addEventListener("click", async () => {
-    const response = await fetch("v1/trial/roster.csv", { headers: cluster.token ? { Authorization: `Bearer ${cluster.token}` } : {} });
-    if (response.ok) el("a", { href: URL.createObjectURL(await response.blob()), download: "roster.csv" }).dispatchEvent(new MouseEvent("click"));
-  });
 }
 
 /** @param {Trial} trial */
@@ -46,7 +38,7 @@ function showTrial({ listen, exporters, ignored_datagrams: ignored, traffic }) {
 function charts({ from_ms, step_ms, pps, bps }) {
   const before = Array(Math.max(0, LEAST_STEPS - pps.length)).fill(null);
   const padded = { from_ms: from_ms - before.length * step_ms, step_ms, pps: [...before, ...pps], bps: [...before, ...bps] };
-  const width = byId("trial-body").querySelector("figure")?.clientWidth ?? 600;
+  const width = chartWidth(byId("trial-body"));
   return /** @type {const} */ (["bps", "pps"]).map((key) => sizeChart(padded, key, [], width));
 }
 

@@ -3,6 +3,8 @@
 const TICK_MS = 50;
 const SIGNS = { attack: "▲", clear: "✓", unknown: "?" };
 const DONE = { divert: "diverted", blackhole: "blackholed", flowspec: "filtered" };
+/** @type {Partial<Record<OrderKind, string>>} */
+const ORDERS = { acknowledge: "Acknowledged", confirm: "Confirmed", expect: "Expected:", dismiss: "Marked as a false alarm", note: "Noted" };
 const PLAIN_VECTORS = ["other", "fragment", "volume", "reflection", "chargen", "portmap", "memcached", "ubiquiti"];
 
 /** @param {Status} status */
@@ -86,11 +88,19 @@ export const time = ({ epoch }) => date(epoch * TICK_MS, true).slice(5, -1);
 /** @param {string} prefix */
 export const length = (prefix) => Number(prefix.split("/")[1]);
 
-/** @param {Diversion} diversion */
-export const mitigation = ({ action, state }) => (state === "announced" ? DONE[action] : `${action} ${state}`);
+/** @param {Diversion} diversion which the API also calls refused if a person's order holds it back */
+export function mitigation({ action, state, reason }) {
+  const overruled = state === "refused" && reason?.match(/^(released|paused) by /)?.[1];
+  return state === "announced" ? DONE[action] : `${action} ${overruled || state}`;
+}
+
+/** @param {number} ms until a hold ends, unless it has stood still */
+export const hold = (ms) => (ms > 0 ? `${age(ms, true)} left of its hold` : "its hold is ending, or has stood still");
 
 /** @param {Order} order */
-export function order({ kind, prefix, attack, note }) {
-  const what = kind === "acknowledge" ? "Acknowledged" : kind === "confirm" ? "Confirmed" : `Ordered: ${kind}`;
-  return `${what}${prefix && !attack ? ` ${prefix}` : ""}${note ? ` (“${note}”)` : ""}`;
+export function order({ kind, prefix, attack, rule, note }) {
+  const terms = Object.entries({ ...rule?.match, ...rule?.then }).filter(([, value]) => value || value === 0);
+  const detail = terms.map(([name, value]) => `, ${name.replace("_", " ")}${value === true ? "" : ` ${value}`}`).join("");
+  const what = ORDERS[kind] ?? `Ordered: ${kind}`;
+  return `${what}${prefix && !attack ? ` ${prefix}` : ""}${detail}${note ? ` (“${note}”)` : ""}`;
 }

@@ -21,7 +21,7 @@ for (const { name, clock_error, steps } of JSON.parse(readFileSync(new URL("../.
     for (const step of steps) {
       const [now, server] = [{ mono: step.at, wall: T0 + step.at + clock_error }, String(step.server)];
       const now_ms = T0 + (step.written ?? step.at) + (step.clock_error ?? 0);
-      const statuses = (said) => ({ regions: Object.entries(said).map(status), now_ms, ledger: step.ledger ?? "a" });
+      const statuses = (said) => ({ regions: Object.entries(said).map(status), now_ms, ledger: step.ledger ?? "a", zone_ledgers: step.zones });
       if ("connects" in step) board.onConnected(String(step.connects), step.at);
       else if (step.says) board.onStatuses(now, server, statuses(step.says));
       else if (step.answer) board.seen().forEach((seen) => isDisproved(seen, statuses(step.answer)) && board.forget(seen.region));

@@ -114,6 +114,34 @@ test("the page says what the router has", { timeout: 900_000 }, async (t) => {
     site.floods.delete(own);
   });
 
+  await step("a false alarm ends with its route, hides no other flood, and takes a note", async () => {
+    site.floods.clear();
+    await go("");
+    await reads(page, "ams", "clear");
+    flood("ntp", "10.0.3.7");
+    await openAttack("10.0.3.7");
+    await routerHas("10.0.3.0/24");
+    await give(/^False alarm/);
+    await shows("#view .actions", /ended.*A false alarm, says noor/);
+    await routerHas("10.0.3.0/24", false);
+    await page.getByRole("button", { name: /^Add a note/ }).click();
+    await page.fill("#order-note", "<b>a test</b>");
+    await page.fill("#order-token", site.noorsToken);
+    await page.click("#order-give");
+    await shows("#timeline tr", /Noted \(“<b>a test<\/b>”\).*noor/);
+    await go("#/mitigation");
+    await shows("#view tr", /Expected: 10\.0\.3\.7\/32, protocol udp, \w+ port/);
+
+    flood("syn", "10.0.3.7");
+    await routerHas("10.0.3.0/24");
+    await page.getByRole("button", { name: /^Expect/ }).click();
+    await page.fill("#order-prefix", "10.0.3.0/24");
+    await page.fill("#rule-protocol", "tcp");
+    await page.fill("#order-token", site.noorsToken);
+    await page.click("#order-give");
+    await routerHas("10.0.3.0/24", false);
+  });
+
   await step("rules mitigate only the flood that they match", async () => {
     await go("");
     const ntp = flood("ntp", "10.0.2.7");
@@ -121,6 +149,9 @@ test("the page says what the router has", { timeout: 900_000 }, async (t) => {
     await routerHas("sport 123");
     site.floods.clear();
     await reads(page, "ams", "clear");
+    await go("#/mitigation");
+    await shows("#view tr", /port 123.* min \d+ s left of its hold/);
+    await go("");
     flood("syn", "10.0.2.7");
     await shows("#attacks tr", /10\.0\.2\.7.*SYN.*flowspec refused/);
     await shows(".tile", /1 attack.*not mitigated/);
@@ -131,6 +162,30 @@ test("the page says what the router has", { timeout: 900_000 }, async (t) => {
     site.floods.add(ntp);
     await shows("#attacks tr", /10\.0\.2\.7.*filtered, in part/);
     await shows(".tile", "0 of 1 mitigated, 1 in part");
+  });
+
+  await step("an operator's rule is previewed before it can be given", async () => {
+    await openAttack("10.0.2.7");
+    await page.getByRole("button", { name: /^Filter/ }).click();
+    await page.fill("#order-token", site.noorsToken);
+    await page.fill("#rule-protocol", "udq");
+    await page.click("#order-give");
+    await shows("#order-error", /^a protocol is tcp/);
+    await page.fill("#rule-protocol", "gre");
+    await page.click("#order-give");
+    await shows("#order-preview", /match 0% of the flood/);
+    await page.fill("#rule-protocol", "tcp");
+    await page.selectOption("#rule-action", "mark");
+    await page.fill("#rule-value", "8");
+    await page.getByRole("button", { name: "Preview" }).click();
+    await shows("#order-preview", /match [1-9]\d% of the flood/);
+    await routerHas("proto 6", false);
+    await page.click("#order-give");
+    await shows("#notice .done", /Filter 10\.0\.2\.7.*in force/);
+    await shows("#view tr", /mark tcp with DSCP 8.*noor/);
+    await routerHas("proto 6");
+    await go("#/mitigation");
+    await shows("#view tr", /filter 10\.0\.2\.7\/32, protocol tcp, mark 8/);
   });
 
   await step("a flood whose collector is dead has not stopped", async () => {

@@ -122,7 +122,7 @@ test("a flood that is not seen has stopped only if its routers are heard", limit
 });
 
 test("every page of the open attacks is read", limit, async (t) => {
-  const answer = ({ searchParams }) => (searchParams.get("before") === ATTACK.id ? { attacks: [{ ...ATTACK, id: "eu-1-0" }] } : { next: ATTACK.id });
+  const answer = ({ searchParams }) => (searchParams.get("before") === ATTACK.id ? { attacks: [{ ...ATTACK, id: "eu-1-0", victim: "192.0.2.200/32" }] } : { next: ATTACK.id });
   await (await start(t, { answer })).shows("#attacks-title", "2 open attacks");
 });
 
@@ -316,4 +316,50 @@ test("an ended attack's page takes its reported peak from the chart", limit, asy
   world.answer = ({ pathname }) => ({ "/v1/attacks/eu-1-1": { ...ATTACK, ended_ms: SERVER_TIME + 900 }, "/v1/attacks/eu-1-1/sizes": sizes })[pathname];
   await go("#/attack/eu-1-1");
   await shows("[data-key=Peak]", "5 Gbit/s (1 Gbit/s sure), 5 Mpps");
+});
+
+test("a part of a customer's name leads to its attacks, with their ends and rounded durations", limit, async (t) => {
+  const ended = { ...ATTACK, customer: "Acme Hosting", ended_ms: SERVER_TIME + 5990 };
+  const answer = ({ searchParams }) => (searchParams.get("customer") === ended.customer ? { attacks: [ended] } : undefined);
+  const { page, shows, go } = await start(t, { attacks: [], prefixes: [{ customer: ended.customer }, { customer: "shop" }, {}], answer });
+  await go("#/search?customer=acme");
+  await shows("#namesakes", /1 customer:Acme Hosting$/);
+  await page.click("#namesakes a");
+  await shows("#view tr", /Acme Hosting.*08:00:056 s/);
+});
+
+test("the summary counts regions, and a released attack reads as released", limit, async (t) => {
+  const { page, shows } = await start(t, { waiting: [{ ...ROUTE, attacks: [ATTACK.id], state: "refused", reason: "released by noc (order 1)" }] });
+  assert.match(await page.innerText("#summary"), /2 regions under attack/i);
+  await shows("[data-key=eu-1-1] .chip", /^divert released$/);
+});
+
+test("a region's panel does not call a router silent that abstains", limit, async (t) => {
+  const cell = { cell: "ams", roster: 4, calm: 3, anomalous: 0, late: 0, silent: 1, clear_quorum: 3, witnesses: 0, witnesses_needed: 2, distance: 0, distance_threshold: null };
+  const { shows, go } = await start(t, { cells: [cell] });
+  await go("#eu");
+  await shows("#cells [data-heading='silent or abstaining']", /^1$/);
+});
+
+test("an attack's page has shared routes and those ordered by hand, and its charts need no mouse", limit, async (t) => {
+  const diversions = [{ ...ROUTE, attacks: ["eu-1-9", ATTACK.id], customer: "shop" }, { ...ROUTE, prefix: ATTACK.victim, action: "blackhole", by: "noc" }];
+  const sizes = { from_ms: SERVER_TIME, step_ms: 1000, pps: [1, 1, 1], bps: [1, 1, 1], reported_pps: [1e6, 2e6, 3e6], reported_bps: [1e9, 2e9, 3e9] };
+  const answer = ({ pathname }) => ({ "/v1/attacks/eu-1-1": { ...ATTACK, customer: "acme" }, "/v1/attacks/eu-1-1/sizes": sizes, "/v1/attacks/eu-1-1/profile": 404 })[pathname];
+  const { page, shows, go } = await start(t, { diversions, answer });
+  await go("#/attack/eu-1-1");
+  await shows("#mitigation-now", /acme, shared with shop.*blackholed.*noc/);
+  await page.locator(".sizes svg").first().focus();
+  for (const [key, told] of [["ArrowLeft", "08:00:02: 3 Gbit/s"], ["Home", "08:00:00: 1 Gbit/s"], ["ArrowRight", "08:00:01: 2 Mpps"]]) {
+    await page.keyboard.press(key);
+    await shows(".sizes figcaption", told);
+  }
+  await page.locator(".sizes rect").last().dispatchEvent("click");
+  await shows(".sizes figcaption", "3 Mpps");
+});
+
+test("an ended attack's page says when no server has its chart", limit, async (t) => {
+  const answer = ({ pathname }) => (pathname === "/v1/attacks/eu-1-1" ? { ...ATTACK, ended_ms: SERVER_TIME + 900 } : undefined);
+  const { shows, go } = await start(t, { attacks: [], answer });
+  await go("#/attack/eu-1-1");
+  await shows("#view", /Peak.*No server in reach holds this attack's chart/);
 });

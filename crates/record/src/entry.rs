@@ -11,6 +11,7 @@ use crate::folded::Fold;
 use crate::maintenance::Schedule;
 use crate::orders::Given;
 use crate::record::Record;
+use crate::transfer::Transfer;
 use crate::version::ConfigVersion;
 
 /// The first byte of an [`Entry::Folded`].
@@ -37,6 +38,8 @@ pub enum Entry {
     Configured(ConfigVersion, UnixMs),
     /// What the fold made of some batches of runs, with the verdict if there is one.
     Folded(Box<Fold>),
+    /// A step of a region's move between zones.
+    Transferred(Box<Transfer>),
 }
 
 /// A configuration that is put in force. The file itself, which names keys, stays out of the log.
@@ -61,6 +64,14 @@ impl Entry {
         decode(bytes)
     }
 
+    /// For a state that has [forgotten its runs](crate::State::forget_runs).
+    pub fn decode_without_runs(bytes: &[u8]) -> Result<Self, BadBytes> {
+        match bytes.split_first() {
+            Some((&FOLDED, fold)) => Ok(Self::Folded(Fold::outline_in(fold).ok_or(BadBytes)?.into())),
+            _ => decode(bytes),
+        }
+    }
+
     pub fn into_verdict(self) -> Option<Record> {
         match self {
             Self::Verdict(record) => Some(record),
@@ -69,11 +80,18 @@ impl Entry {
         }
     }
 
-    /// Reads no more of an entry than its verdict. The rest of a fold is five times as long.
+    /// Reads no more of an entry than its verdict. The rest of a fold is five times as long. This is for the history, so
+    /// unlike the other ways to a verdict it also gives one that another ledger has decided.
     pub fn verdict_in(bytes: &[u8]) -> Option<Record> {
         match bytes.split_first()? {
             (&FOLDED, fold) => Fold::verdict_in(fold),
-            _ => Self::decode(bytes).ok()?.into_verdict(),
+            _ => match Self::decode(bytes).ok()? {
+                Self::Transferred(transfer) => match *transfer {
+                    Transfer::Copied(copied) => Some(copied.0),
+                    _ => None,
+                },
+                entry => entry.into_verdict(),
+            },
         }
     }
 

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use ipnet::IpNet;
+use smallvec::SmallVec;
 
 /// Prefixes have no host bits.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NetIndex<T> {
-    items: BTreeMap<IpNet, Vec<T>>,
+    items: BTreeMap<IpNet, SmallVec<[T; 1]>>,
     /// How many prefixes have each family and length. Few are in use, so a search tries only those.
     lengths: BTreeMap<(bool, u8), usize>,
 }

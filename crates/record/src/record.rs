@@ -1,6 +1,6 @@
 //! A verdict as it is stored, and its conversion to what readers are sent.
 
-use floodwatch_model::attack::{Attack, AttackId, Basis, Entrance, Flood, Rate, Vector};
+use floodwatch_model::attack::{Attack, AttackId, Basis, Rate, Vector};
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{MAX_SOURCE_PORTS, Size};
 use floodwatch_model::time::{Epoch, UnixMs};
@@ -199,37 +199,6 @@ impl Record {
 }
 
 impl Begin {
-    pub fn of(flood: &Flood) -> Self {
-        Self {
-            victim: flood.victim,
-            customer: flood.customer.clone(),
-            basis: flood.basis,
-            is_slow: flood.is_slow,
-            began: flood.since,
-            profile: Profile::of(flood),
-            within: None,
-        }
-    }
-
-    /// For a judge that was restarted. The entrances' own rates are not recorded, and read zero.
-    pub fn to_flood(&self) -> Flood {
-        let Profile { vectors, source_ports, routers, entrances, peak, .. } = self.profile.clone();
-        Flood {
-            victim: self.victim,
-            customer: self.customer.clone(),
-            vectors,
-            source_ports,
-            basis: self.basis,
-            routers,
-            entrances: entrances.into_iter().map(|vantage| Entrance { vantage, pps: 0, bps: 0 }).collect(),
-            rate: peak,
-            cells: Vec::new(),
-            is_slow: self.is_slow,
-            since: self.began,
-            seen: self.began,
-        }
-    }
-
     /// As readers are sent it, but without a size now.
     pub fn to_attack(&self, id: AttackId, profile: Profile, ended_ms: Option<UnixMs>) -> Attack {
         let reported_peak = profile.peaks().reported;
@@ -261,13 +230,6 @@ impl Begin {
 }
 
 impl Profile {
-    pub fn of(flood: &Flood) -> Self {
-        let mut profile = Self::default();
-        let entrances = || flood.entrances.iter().map(|entrance| entrance.vantage).collect();
-        profile.add(&flood.vectors, &flood.source_ports, flood.rate, flood.routers, entrances);
-        profile
-    }
-
     /// Adds the other's vectors, and takes its size and entrances if it is at a new peak.
     pub fn merge(&mut self, other: &Self) {
         self.add(&other.vectors, &other.source_ports, other.peak, other.routers, || other.entrances.clone());
@@ -297,15 +259,6 @@ impl Profile {
 
     pub fn raise(&mut self, rate: Rate) {
         self.peak = Rate { pps: self.peak.pps.max(rate.pps), bps: self.peak.bps.max(rate.bps) };
-    }
-
-    /// Whether it is worth a record after `recorded`: a new vector or port, or twice the peak.
-    pub fn outgrows(&self, recorded: &Self) -> bool {
-        let doubled = |now: u64, then: u64| now / 2 >= then.max(1);
-        self.vectors.len() > recorded.vectors.len()
-            || self.source_ports.len() > recorded.source_ports.len()
-            || doubled(self.peak.pps, recorded.peak.pps)
-            || doubled(self.peak.bps, recorded.peak.bps)
     }
 }
 

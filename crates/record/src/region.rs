@@ -16,6 +16,7 @@ use crate::folded::{Fold, FoldState, OpenIndex};
 use crate::net_index::NetIndex;
 use crate::record::{Begin, End, Key, Record, Summary};
 use crate::targets::target_of;
+use crate::transfer::Tenure;
 
 /// How many ended attacks are remembered, so that a judge that was cut off does not begin them again.
 pub const MAX_SPANS: usize = 4096;
@@ -73,11 +74,12 @@ pub struct RegionState {
     victims: NetIndex<Key>,
     without_victim: Option<Key>,
     spans: NetIndex<Span>,
-    by_target: BTreeMap<IpNet, BTreeSet<Key>>,
+    by_target: BTreeSet<(IpNet, Key)>,
     /// Each target, under its oldest open attack.
     targets: BTreeMap<Key, IpNet>,
     open_index: OpenIndex,
     pub(crate) folds: FoldState,
+    pub(crate) tenure: Arc<Tenure>,
 }
 
 impl From<Core> for RegionState {
@@ -116,6 +118,10 @@ impl RegionState {
         &self.folds
     }
 
+    pub fn tenure(&self) -> &Arc<Tenure> {
+        &self.tenure
+    }
+
     /// The open attack on exactly this victim.
     pub fn key_of(&self, victim: Option<IpNet>) -> Option<Key> {
         victim.map_or(self.without_victim, |victim| self.victims.at(victim).next())
@@ -131,12 +137,7 @@ impl RegionState {
         self.victims.inside(victim)
     }
 
-    /// The remembered attacks on `victim`, or on a prefix that holds it.
-    pub fn spans_around(&self, victim: IpNet) -> impl Iterator<Item = Span> {
-        self.spans.around(victim)
-    }
-
-    /// The attacks on exactly this victim that ended before the region's first fold.
+    /// The attacks on exactly this victim that no fold of this ledger has ended.
     pub fn spans_on(&self, victim: Option<IpNet>) -> impl Iterator<Item = Span> {
         let of_links =
             self.spans().take_while(move |_| victim.is_none()).filter(|span| span.victim.is_none());
@@ -146,21 +147,6 @@ impl RegionState {
     /// All the remembered attacks, the last to end first.
     pub fn spans(&self) -> impl Iterator<Item = Span> {
         self.core.spans.iter().rev().copied()
-    }
-
-    /// Nothing can tell whether a flood from before this was recorded.
-    pub fn horizon(&self) -> UnixMs {
-        self.core.horizon
-    }
-
-    /// How many attacks have ended, from some start that is the same on every server.
-    pub fn ends(&self) -> u64 {
-        self.core.ends
-    }
-
-    /// Whether it remembers every attack that has ended since there were so many `ends`.
-    pub fn remembers_since(&self, ends: u64) -> bool {
-        self.core.ends.saturating_sub(ends) <= MAX_SPANS as u64
     }
 
     pub(crate) fn to_ends(&self) -> Ends {
@@ -174,8 +160,7 @@ impl RegionState {
         let opening: Vec<_> = opening.map(target_of).collect();
         let opened = BTreeSet::from_iter(&opening);
         let stays = |target: &IpNet| {
-            self.by_target.get(target).is_some_and(|keys| keys.iter().any(|key| !ending.contains(key)))
-                || opened.contains(target)
+            self.on_target(*target).any(|key| !ending.contains(&key)) || opened.contains(target)
         };
         let listed = self.head().map_or(&[][..], |head| head.summary.targets());
         let mut targets: BTreeSet<_> = listed.iter().copied().filter(stays).collect();
@@ -223,7 +208,7 @@ impl RegionState {
         assert_eq!(self.is_alarm_open(), !self.open().is_empty());
     }
 
-    /// For a verdict from before the folds, which remember their own ended attacks.
+    /// For a verdict that no fold of this ledger has made. Folds remember their own ended attacks.
     pub(crate) fn apply(&mut self, record: &Record, is_format_3: bool) {
         self.apply_begins(record);
         record.ended.iter().for_each(|end| self.end(end, is_format_3));
@@ -254,11 +239,16 @@ impl RegionState {
             return;
         };
         self.victims.insert(victim, key);
-        let keys = self.by_target.entry(target_of(victim)).or_default();
-        if keys.is_empty() {
+        if self.on_target(target_of(victim)).next().is_none() {
             self.targets.insert(key, target_of(victim));
         }
-        keys.insert(key);
+        self.by_target.insert((target_of(victim), key));
+    }
+
+    /// The open attacks with this target, oldest first.
+    fn on_target(&self, target: IpNet) -> impl Iterator<Item = Key> {
+        let later = self.by_target.range((target, Key::default())..);
+        later.take_while(move |(own, _)| *own == target).map(|&(_, key)| key)
     }
 
     fn index_span(&mut self, span: Span) {
@@ -300,12 +290,9 @@ impl RegionState {
     fn forget_victim(&mut self, key: Key, victim: IpNet) {
         self.victims.remove(victim, key);
         let target = target_of(victim);
-        let keys = self.by_target.entry(target).or_default();
-        keys.remove(&key);
+        self.by_target.remove(&(target, key));
         self.targets.remove(&key);
-        match keys.first() {
-            Some(&oldest) => _ = self.targets.insert(oldest, target),
-            None => _ = self.by_target.remove(&target),
-        }
+        let oldest = self.on_target(target).next();
+        self.targets.extend(oldest.map(|oldest| (oldest, target)));
     }
 }

@@ -1,7 +1,7 @@
 //! What the whole log adds up to, and its checkpoint.
 
 use std::collections::BTreeMap;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::names::RegionName;
@@ -15,6 +15,8 @@ use crate::maintenance::{Absences, Schedule};
 use crate::orders::{Notes, Orders};
 use crate::record::Key;
 use crate::region::{Core, Ends, RegionState};
+use crate::transfer::Tenure;
+use crate::version::{ConfigVersion, Touched};
 
 /// Equal logs give equal checkpoints, byte for byte.
 #[derive(Clone, Debug, Default)]
@@ -23,6 +25,8 @@ pub struct State {
     /// The number of the version in force, or 0.
     version: u64,
     revised: Option<Revised>,
+    /// None if the version in force has touched every region.
+    touched: Option<Touched>,
     regions: BTreeMap<RegionName, RegionState>,
     orders: Orders,
     maintenance: Schedule,
@@ -56,6 +60,9 @@ enum Part<C, F> {
     Version(u64),
     /// What a region's folds add up to, and the new fields of each of its open attacks.
     Folds(RegionName, F, Vec<BeginExtras>),
+    Tenure(RegionName, Arc<Tenure>),
+    Touched(Touched),
+    Dismissed(Vec<AttackId>),
 }
 
 impl State {
@@ -65,6 +72,9 @@ impl State {
                 self.regions.entry(record.region.clone()).or_default().apply(record, self.is_format_3)
             }
             Entry::Folded(fold) => self.regions.entry(fold.region.clone()).or_default().apply_fold(fold),
+            Entry::Transferred(transfer) => {
+                self.regions.entry(transfer.region().clone()).or_default().apply_transfer(transfer)
+            }
             Entry::Order(given) if self.is_format_3 => {
                 self.orders.apply(given, |id| is_open(&self.regions, id))
             }
@@ -81,23 +91,29 @@ impl State {
                 self.maintenance.windows.retain(|window| *at < window.until);
             }
             Entry::Format3 => self.is_format_3 = true,
-            Entry::Revision(revision) => self.revise(revision.number, revision, None),
-            Entry::Revised(revision, at) => self.revise(revision.number, revision, Some(*at)),
-            Entry::Configured(version, at) => self.revise(version.number, &version.revision, Some(*at)),
+            Entry::Revision(revision) => self.revise(&revision.clone().into(), None),
+            Entry::Revised(revision, at) => self.revise(&revision.clone().into(), Some(*at)),
+            Entry::Configured(version, at) => self.revise(version, Some(*at)),
         }
     }
 
-    fn revise(&mut self, version: u64, revision: &Revision, at: Option<UnixMs>) {
+    fn revise(&mut self, next: &ConfigVersion, at: Option<UnixMs>) {
         // A number is recorded twice only to date it, or by a recovery of a release up to 0.5.0.
-        if version >= self.version {
+        if next.number >= self.version {
+            self.touched = Touched::after(self.touched.take(), self.version, next);
             self.revised = at.map(|at| Revised { at, from: self.version() });
-            (self.version, self.revision) = (version, Some(revision.clone()));
+            (self.version, self.revision) = (next.number, Some(next.revision.clone()));
         }
     }
 
     /// The number of the configuration's version in force. None until one has been recorded.
     pub fn version(&self) -> Option<u64> {
         self.revision().map(|_| self.version)
+    }
+
+    /// Whether a server that runs this earlier version has the tokens in force, and the cells of that region.
+    pub fn is_untouched_since(&self, version: u64, region: Option<&RegionName>) -> bool {
+        self.touched.as_ref().is_some_and(|touched| touched.last(region) <= version)
     }
 
     /// None for a revision with no date.
@@ -147,6 +163,11 @@ impl State {
         self.regions.iter()
     }
 
+    /// Drops the held runs and the ended attacks. What is left serves statuses and orders, but no fold or checkpoint.
+    pub fn forget_runs(&mut self) {
+        self.regions.values_mut().for_each(|region| region.folds.keep_only_outline());
+    }
+
     /// After slots were lost, the held runs and the open attacks may disagree. The next folds then look at every victim.
     pub fn on_slots_lost(&mut self) {
         self.regions.values_mut().for_each(|region| region.folds.make_all_due());
@@ -155,6 +176,8 @@ impl State {
     pub fn checkpoint(&self) -> Vec<u8> {
         let regions = self.regions.iter().map(|(name, region)| Part::Region(name.clone(), &region.core));
         let orders = (!self.orders.is_empty()).then(|| Part::Orders(self.orders.clone()));
+        let dismissed =
+            self.orders.dismissed.first().map(|_| Part::Dismissed(self.orders.dismissed().collect()));
         let maintenance = (self.maintenance.number > 0).then(|| Part::Maintenance(self.maintenance.clone()));
         let format_3 = self.is_format_3.then(|| Part::Format3 {
             ends: self.regions.iter().map(|(name, region)| (name.clone(), region.to_ends())).collect(),
@@ -163,7 +186,11 @@ impl State {
         });
         let version =
             self.revision().filter(|it| it.number != self.version).map(|_| Part::Version(self.version));
-        let folded = self.regions.iter().filter(|(_, region)| region.folds().position().number > 0);
+        let folded = self
+            .regions
+            .iter()
+            .filter(|(_, region)| region.folds().position().number > 0 || region.tenure.progress() > 0);
+        let moved = self.regions.iter().filter(|(_, region)| region.tenure.progress() > 0);
         let folds =
             folded.map(|(name, region)| Part::Folds(name.clone(), region.folds(), region.to_extras()));
         entry::encode(
@@ -175,6 +202,9 @@ impl State {
                 .chain(self.revised.map(Part::Revised))
                 .chain(version)
                 .chain(folds)
+                .chain(moved.map(|(name, region)| Part::Tenure(name.clone(), region.tenure.clone())))
+                .chain(self.touched.clone().map(Part::Touched))
+                .chain(dismissed)
                 .collect::<Vec<_>>(),
         )
     }
@@ -190,7 +220,10 @@ impl State {
                 Part::Folds(name, folds, extras) => {
                     state.regions.get_mut(&name).ok_or(BadBytes)?.restore_folds(folds, extras)
                 }
+                Part::Tenure(name, tenure) => state.regions.get_mut(&name).ok_or(BadBytes)?.tenure = tenure,
+                Part::Touched(touched) => state.touched = Some(touched),
                 Part::Orders(orders) => state.orders = orders,
+                Part::Dismissed(ids) => state.orders.dismissed = Arc::new(ids.into_iter().collect()),
                 Part::Maintenance(schedule) => state.maintenance = schedule,
                 Part::Revision(revision) => {
                     (state.version, state.revision) = (revision.number, Some(revision))
@@ -212,5 +245,7 @@ impl State {
 }
 
 fn is_open(regions: &BTreeMap<RegionName, RegionState>, attack: &AttackId) -> bool {
-    regions.get(&attack.region).is_some_and(|region| region.open().contains_key(&Key::of(attack)))
+    regions
+        .get(&attack.region)
+        .is_some_and(|region| !region.tenure.is_sealed() && region.open().contains_key(&Key::of(attack)))
 }

@@ -80,9 +80,7 @@ pub fn recover(config: &ServerConfig, from_nothing: bool, accepted: bool) -> Res
         Holds::Nothing => Founding::anew(&store)?,
         Holds::Old(old) => {
             let mut founding = Founding::anew(&store)?;
-            let votes = old.summary().tips.values().flat_map(|tip| &tip.vote);
-            let voted: Vec<_> = votes.map(|vote| vote.ballot.verdict.clone()).collect();
-            old.verdicts_with(&voted).try_for_each(|verdict| founding.push(&verdict?.into_entry()))?;
+            old.verdicts_with(&old.voted()).try_for_each(|verdict| founding.push(&verdict?.into_entry()))?;
             founding
         }
     };
@@ -136,7 +134,8 @@ fn found(config: &ServerConfig, store: &Store, mut founding: Founding, known: Kn
     if founding.state().revision() != Some(&revision) || founding.state().revised().is_none() {
         let change =
             ConfigChange { by: format!("a recovery on {me}"), summary: vec!["founds a new ledger".into()] };
-        let version = ConfigVersion { number: configuration.version(), revision, changes: vec![change] };
+        let version =
+            ConfigVersion { touched: None, number: configuration.version(), revision, changes: vec![change] };
         founding.end_slot()?;
         // With a date, so that no server's file takes its place. With an old one, so that its routers are not new.
         founding.push(&Entry::Configured(version, UnixMs(0)))?;

@@ -51,3 +51,25 @@ fn a_difference_says_less_the_shorter_the_baseline() {
 pub fn by_chance(expected: f32) -> f32 {
     (expected + 3.0 * expected.sqrt() - 0.75).max(0.0)
 }
+
+/// The share of a measured rate that is sure to so many `deviations`, if its relative deviation is `noise`.
+///
+/// A count's cube root is nearly normal (Wilson and Hilferty, 1931), while a small count itself is far from it.
+pub fn sure_share(noise: f32, deviations: f32) -> f32 {
+    (1.0 - deviations * noise / 3.0).max(0.0).powi(3)
+}
+
+#[test]
+fn the_sure_share_of_a_rate_is_as_sure_for_four_samples_as_for_a_thousand() {
+    for samples in [4.0f32, 10.0, 40.0, 1000.0] {
+        let share = sure_share(samples.sqrt().recip(), 4.0);
+        let deviations = (2.0 * samples * (share - 1.0 - share.ln())).sqrt();
+        assert!((3.95..4.35).contains(&deviations), "{deviations} for {samples}");
+    }
+}
+
+/// The share of some samples that came evenly, given their `counts` in times of one length. The lowest is low by chance too.
+pub fn even_share(counts: &[f32]) -> f32 {
+    let fewest = counts.iter().copied().fold(f32::INFINITY, f32::min) + 1.0;
+    (counts.len() as f32 * (fewest + fewest.sqrt()) / counts.iter().sum::<f32>()).min(1.0)
+}

@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use floodwatch_model::claim::Class::{self, *};
-use floodwatch_model::claim::{CLASSES, Shape};
+use floodwatch_model::shape::Class::{self, *};
+use floodwatch_model::shape::{CLASSES, Shape};
 use rustc_hash::FxHashMap;
 
 use crate::survey::{Header, Recurrence, Survey};
@@ -21,7 +21,7 @@ const NTP: u16 = 123;
 /// which is how rate-limited reflectors answer. A longer one has over 512 bytes of DNS, like an amplifier's smallest.
 const PLAIN_DNS: Range<u16> = 84..579;
 /// The most large answers and fragments that a resolver gets for each plain answer, once chance plays no part.
-const LARGE_FOR_EACH_PLAIN: f32 = 0.25;
+pub const LARGE_FOR_EACH_PLAIN: f32 = 0.25;
 /// Peers that run one program take their ports from one range, which is no wider than this.
 const PEERS_RANGE: u16 = 64;
 

@@ -4,10 +4,10 @@
 //! what such senders do: a scan or a test stays near the ceiling, a tunnel has a few ends, and a transfer keeps its
 //! connections.
 
-use floodwatch_model::claim::Class::*;
-use floodwatch_model::claim::Shape;
+use floodwatch_model::shape::Class::*;
+use floodwatch_model::shape::Shape;
 
-use crate::tiers::Demand;
+use crate::tiers::{BEYOND_AN_UPLOAD, Demand};
 
 /// A scan of a prefix can come from up to this many more sources than a test of a host.
 const MORE_FOR_PREFIXES: f32 = 8.0;
@@ -25,6 +25,8 @@ pub struct Traffic {
     pub ceilings: f32,
     /// How many of its samples have a source and ports that no other sample has. Zero if that was not counted.
     pub lone_connections: f32,
+    /// How many of its samples no other traffic explains.
+    pub unexplained: f32,
 }
 
 /// The harmless senders that a shape from few sources could be.
@@ -47,9 +49,19 @@ impl Traffic {
             _ if demand.is_certain && self.is_to_host && self.ceilings >= 1.0 => 0.0,
             Senders::Probe => fewer,
             Senders::Tunnel => fewer.max(TUNNEL_ENDS),
-            Senders::Upload if self.lone_connections >= TRANSFER_CONNECTIONS => fewer,
+            Senders::Upload if !self.may_be_a_transfer() => fewer,
+            // Uploads from a few dozen servers are common, and some begin with a long run of segments without a push.
+            Senders::Upload if self.shape == Shape::Only(Bulk) => {
+                many * (2.0 * demand.samples / self.unexplained).max(1.0)
+            }
             Senders::Upload | Senders::Download => many,
         }
+    }
+
+    /// A transfer over very many connections shows only by its pushes, and its first samples may lack those by chance.
+    fn may_be_a_transfer(&self) -> bool {
+        self.lone_connections < TRANSFER_CONNECTIONS
+            || self.shape == Shape::Only(Bulk) && self.unexplained < BEYOND_AN_UPLOAD
     }
 }
 

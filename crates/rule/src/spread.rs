@@ -22,6 +22,8 @@ use crate::trim::trimmed;
 
 /// The most often that k victims of one size pass for more than k.
 const FALSE_CARPET_CHANCE: f64 = 1e-4;
+/// The most often that chance repeats rule an even carpet out, so that a lucky part of it can be named first.
+const SPLIT_CARPET_CHANCE: f64 = 0.02;
 /// The multiples of k that are tested for. The largest is quickest for an even carpet, and the smallest bears the
 /// repeats of an uneven one.
 const ALTERNATIVES: [f64; 3] = [2.0, 4.0, 16.0];
@@ -31,6 +33,8 @@ pub const DENSE_SHARE: f64 = 0.125;
 const FEW_HOSTS: f64 = 16.0;
 /// A part is hit if it has this share of the flooded hosts of a typical part.
 const SHARE_OF_TYPICAL_PART: f64 = 0.25;
+/// With more, each part of a carpet can take seconds to show at more routers than may lie.
+const MANY_LIARS: usize = 32;
 
 /// The length of the parts of a wide IPv4 carpet: the narrowest prefix that can be diverted.
 pub const PART_LENGTH_V4: u8 = 24;
@@ -93,7 +97,11 @@ impl Candidate {
         if self.address_bits <= self.part_bits {
             return true;
         }
-        let parts = Tally::of(hits_by_part(hits, self.part_bits, liars), liars);
+        let hits = Vec::from_iter(hits_by_part(hits, self.part_bits, liars));
+        if liars > MANY_LIARS && least_honest_destinations(&hits, liars) > self.most_scattered_parts() {
+            return true;
+        }
+        let parts = Tally::of(hits.into_iter(), liars);
         evidence(burden.samples(parts), parts.distinct, self.most_scattered_parts(), self.parts())
             >= burden.nats()
     }
@@ -104,7 +112,7 @@ impl Candidate {
 pub enum Burden {
     /// Scattered victims are ruled out.
     Sure,
-    /// A carpet is at least as likely as they are. Here the liars' repeats count for nothing.
+    /// A carpet is not ruled out. Here the liars' repeats count for nothing.
     Likely,
 }
 
@@ -112,7 +120,7 @@ impl Burden {
     fn nats(self) -> f64 {
         match self {
             Self::Sure => -FALSE_CARPET_CHANCE.ln(),
-            Self::Likely => 0.0,
+            Self::Likely => SPLIT_CARPET_CHANCE.ln(),
         }
     }
 
@@ -148,6 +156,27 @@ fn hits_by_part(hits: &[Hit], part_bits: u8, liars: usize) -> impl Iterator<Item
     let least_hosts = SHARE_OF_TYPICAL_PART * typical(hosts.clone());
     let hit_parts = parts.zip(hosts).filter_map(move |(part, hosts)| (hosts >= least_hosts).then_some(part));
     hit_parts.flatten().map(move |hit| Hit { address: hit.address >> part_bits, ..*hit })
+}
+
+/// A lower bound on the destinations that honest routers show.
+///
+/// Each router divides one vote among the destinations that it shows. Those that only liars show then have f votes at
+/// most between them.
+fn least_honest_destinations(hits: &[Hit], liars: usize) -> f64 {
+    let (mut shown, mut counts) = (hits.to_vec(), FxHashMap::<u32, f64>::default());
+    shown.sort_unstable();
+    shown.dedup();
+    shown.iter().for_each(|hit| *counts.entry(hit.router).or_default() += 1.0);
+    let votes_of = |same: &[Hit]| same.iter().map(|hit| counts[&hit.router].recip()).sum();
+    let mut votes: Vec<f64> = shown.chunk_by(|a, b| a.address == b.address).map(votes_of).collect();
+    votes.sort_unstable_by(f64::total_cmp);
+    // The half allows for rounding.
+    let mut forgeable = liars as f64 + 0.5;
+    let could_be_forged = |votes: &f64| {
+        forgeable -= votes;
+        forgeable >= 0.0
+    };
+    votes.into_iter().skip_while(could_be_forged).count() as f64
 }
 
 /// The median of the counts, each weighted by itself.
@@ -252,6 +281,21 @@ mod tests {
 
     fn one_of_parts(rng: &mut SmallRng, parts: u128) -> u128 {
         (rng.random_range(0..parts) * (256 / parts)) << 8 | rng.random_range(0..256)
+    }
+
+    #[test]
+    fn hundreds_of_liars_neither_delay_a_thin_carpet_nor_add_parts_to_a_narrower_one() {
+        let passes = |honest_parts, forged_each| {
+            let (mut rng, mut hits) = (SmallRng::seed_from_u64(1), Vec::new());
+            for router in 0..1000 {
+                let (count, parts) = if router < 250 { (forged_each, 8..16) } else { (4, 0..honest_parts) };
+                let addresses = parts.start << 8..parts.end << 8;
+                hits.extend((0..count).map(|_| Hit { address: rng.random_range(addresses.clone()), router }));
+            }
+            hits.sort();
+            Candidate { address_bits: 12, ..LOUD }.has_enough_parts(&hits, 250, Burden::Sure)
+        };
+        assert_eq!([passes(16, 0), passes(8, 1), passes(8, 4), passes(8, 50)], [true, false, false, false]);
     }
 
     #[test]

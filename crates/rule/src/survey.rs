@@ -1,6 +1,6 @@
 //! What the samples of one victim have in common: the ports and lengths from which a shape takes its bearings.
 
-use floodwatch_model::claim::Class;
+use floodwatch_model::shape::Class;
 use rustc_hash::FxHashMap;
 
 use crate::trim::{share_out, trimmed};

@@ -5,10 +5,12 @@
 //! looks like some service, the more samples it needs: that is the price of telling them apart.
 
 use floodwatch_model::attack::Vector;
-use floodwatch_model::claim::Class::{self, *};
-use floodwatch_model::claim::{FULL_SEGMENT, Shape, Size};
 use floodwatch_model::groups::Limits;
+use floodwatch_model::shape::Class::{self, *};
+use floodwatch_model::shape::{FULL_SEGMENT, Shape, Size};
 use ipnet::IpNet;
+
+use crate::poisson::sure_share;
 
 /// A hostile shape is an attack from here.
 pub const FLOOR: Size = Size { pps: 20e3, bps: 30e6 };
@@ -23,10 +25,13 @@ const STRANGER: f32 = 0.125;
 
 /// The log-likelihood ratio that a rise must reach. Calm traffic does that once in e^NATS windows, at the most.
 const NATS: f32 = 18.0;
-/// For a shape that calm traffic seldom has, so that far fewer windows get the chance.
+/// For a shape that calm traffic seldom has, so that far fewer windows get the chance. Handshakes are
+/// not among those, since every server has them all day.
 const RARE_NATS: f32 = 11.0;
 /// In deviations of sampling.
 const DOUBT: f32 = 2.0;
+/// The rate is all that marks a flood in the shape of a service.
+const SERVICE_DOUBT: f32 = 3.5;
 /// So many samples with nothing else among them are reason to wait for more before anyone says calm.
 const SUSPECT: f32 = 16.0;
 /// How many times its normal a host's own service may add to the ceiling.
@@ -35,6 +40,10 @@ const SURGE: f32 = 20.0;
 const CALL_PPS: f32 = 50.0;
 /// So many calls are ruled out at any rate. It takes 134 samples, so a flood that has begun has some to spare.
 const FEWEST_CALLS: f32 = 500.0;
+/// A tunnel with five full packets in six has so many unexplained ones once in e^NATS tries.
+const BEYOND_A_TUNNEL: f32 = 192.0;
+/// And so has an upload that pushes once in 64 KB.
+pub(crate) const BEYOND_AN_UPLOAD: f32 = 1536.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Demand {
@@ -73,17 +82,13 @@ impl Demand {
             stranger: STRANGER,
             repeat: 0.0,
             sources,
-            // The rate is all that marks a flood in the shape of a service.
-            doubt: if is_service(shape) { 2.0 * DOUBT } else { DOUBT },
+            doubt: DOUBT,
             kin,
         };
-        let certain = |samples, sources, kin| Self {
-            is_certain: true,
-            nats: RARE_NATS,
-            ..likely(samples, sources, kin)
-        };
+        let certain = |samples, sources, kin| Self { is_certain: true, ..likely(samples, sources, kin) };
         // The floor of amplifiers' answers marks what is too small to matter, and keeps no service out.
-        let amplified = |kin| Self { stranger: STRANGER / 4.0, doubt: 0.0, ..certain(4.0, 4.0, kin) };
+        let amplified =
+            |kin| Self { nats: RARE_NATS, stranger: STRANGER / 4.0, doubt: 0.0, ..certain(4.0, 4.0, kin) };
         // It takes some 200 samples to see that a few thousand connections repeat.
         let connected =
             |samples, kin| Self { samples_if_small: 192.0, is_connected: true, ..likely(samples, 16.0, kin) };
@@ -149,15 +154,25 @@ impl Demand {
         })
     }
 
+    /// For full packets that are known to come with others. Their windows are so many tries at a lucky run of them.
+    pub fn beyond_luck(self, shape: Shape) -> Self {
+        let samples = if shape == Shape::Only(Bulk) { BEYOND_AN_UPLOAD } else { BEYOND_A_TUNNEL };
+        Self { samples, samples_if_small: samples, ..self }
+    }
+
     /// How many unexplained samples show that `pps` are no calls, if the shape could be those. Among n samples of N
     /// calls none comes twice with a chance of e^(-n² / 2N), which must be as small as that of a false rise.
     pub fn samples_against_calls(&self, pps: f32) -> f32 {
         if self.repeat > 0.0 { (2.0 * NATS * (pps / CALL_PPS).max(FEWEST_CALLS)).sqrt() } else { 0.0 }
     }
 
-    /// A floor that the operator has set is always meant to keep something out.
-    pub fn doubt(&self, limits: &Limits) -> f32 {
-        if limits.floor_pps.or(limits.floor_bps).is_some() { self.doubt.max(DOUBT) } else { self.doubt }
+    /// How many times its limit a measured rate must be, if its relative deviation is `noise`.
+    pub fn margin(&self, shape: Shape, limits: &Limits, noise: f32) -> f32 {
+        if is_service(shape) {
+            return sure_share(noise, SERVICE_DOUBT).recip();
+        }
+        // A floor that the operator has set is always meant to keep something out.
+        1.0 + noise * if limits.floor_pps.or(limits.floor_bps).is_some() { DOUBT } else { self.doubt }
     }
 
     pub fn explained_by(&self, class: Class) -> f32 {
@@ -178,6 +193,11 @@ pub fn is_harmless(class: Class) -> bool {
 /// Whether only a ceiling makes the shape an attack.
 pub fn is_service(shape: Shape) -> bool {
     matches!(shape, Shape::Surge | Shape::Only(Quic | Request | Download | Other) | Shape::Volume)
+}
+
+/// Whether the floor alone decides the shape, however slowly it has grown.
+pub fn is_never_learned(shape: Shape) -> bool {
+    Demand::of(shape).is_certain || shape == Shape::Only(Icmp)
 }
 
 /// The rate up to which `shape` may be a standing service, for all that a router with no normal knows.
@@ -258,5 +278,24 @@ pub fn vector(shape: Shape) -> Vector {
         Shape::Spray(_) | Shape::Scatter | Shape::Surge => Vector::Udp,
         Shape::OnePort(_) => Vector::Reflection,
         Shape::Volume => Vector::Volume,
+    }
+}
+
+/// If e^(tilt x) has a mean of at most one over a walk's steps x, the walk reaches h once in e^(tilt h) tries (Wald).
+#[test]
+fn a_full_tunnel_passes_for_one_size_no_more_often_than_calm_does_for_a_rise() {
+    let shape = Shape::OneSize(Udp, 1400);
+    let demand = Demand::of(shape).beyond_luck(shape);
+    let (tilt, full) = (NATS / demand.samples, 5.0 / 6.0);
+    assert!(full * tilt.exp() + (1.0 - full) * (-tilt * demand.explained_by(Udp)).exp() <= 1.0);
+}
+
+#[test]
+fn a_service_at_its_ceiling_passes_it_no_more_often_with_few_samples_than_with_many() {
+    for samples in [8.0f32, 32.0, 1000.0] {
+        let margin =
+            Demand::of(Shape::Surge).margin(Shape::Surge, &Limits::default(), samples.sqrt().recip());
+        let nats = samples * (margin.recip() - 1.0 + margin.ln());
+        assert!((6.0..6.5).contains(&nats), "{nats} for {samples}");
     }
 }

@@ -1,9 +1,19 @@
 //! Sums that f liars cannot raise.
 
-use floodwatch_model::claim::Size;
+use floodwatch_model::shape::Size;
 
 /// Where too few routers carry a flood for a sure size, one may carry this many times as much as the honest ones.
 const UNEVEN: f32 = 4.0;
+
+/// As `collect`, but with room for all that a filter may pass. A list that grows is moved again and again, which took a
+/// third of the time that ends a campaign.
+#[inline]
+pub fn listed<T>(items: impl Iterator<Item = T>) -> Vec<T> {
+    let (least, most) = items.size_hint();
+    let mut list = Vec::with_capacity(most.unwrap_or(least));
+    list.extend(items);
+    list
+}
 
 /// The sum without the `liars` largest. It is never more than the honest values' sum, and never less than
 /// that sum without its own `liars` largest.
@@ -17,7 +27,7 @@ pub fn trimmed(values: impl Iterator<Item = f32>, liars: usize) -> f32 {
 /// The sum of values that may be negative, without the `loudest` largest, and with the `liars` lowest raised
 /// to `-least`. So a liar can take no more than `least` away, whatever normal it claims.
 pub fn excess(values: impl Iterator<Item = f32>, loudest: usize, liars: usize, least: f32) -> f32 {
-    let mut values: Vec<f32> = values.collect();
+    let mut values = listed(values);
     let mut split = 0;
     for at in 0..values.len() {
         let is_above = values[at] > 0.0;
@@ -39,7 +49,7 @@ pub fn excess(values: impl Iterator<Item = f32>, loudest: usize, liars: usize, l
 
 /// The largest value that more than `liars` of them reach.
 pub fn honest_most<T: Ord + Copy>(values: impl Iterator<Item = T>, liars: usize) -> Option<T> {
-    let mut values: Vec<T> = values.collect();
+    let mut values = listed(values);
     let place = values.len().checked_sub(liars + 1)?;
     Some(*values.select_nth_unstable(place).1)
 }

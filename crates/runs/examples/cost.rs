@@ -14,7 +14,7 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{OwnerClock, Period, Run, RunId, RunState, Witness};
 use floodwatch_model::time::{Now, TICK_MS};
 use floodwatch_model::wire::runs::encoded_len;
-use floodwatch_record::Entry;
+use floodwatch_record::{Entry, State};
 use floodwatch_runs::{Inbox, Outbox, Write, fold};
 
 use crate::parts::{Ledger, ROSTER, collector, date, mono, run, time};
@@ -25,6 +25,8 @@ struct Cost {
     inbox: Duration,
     fold: Duration,
     apply: Duration,
+    /// On the thread of consensus.
+    outline: Duration,
     longest_fold: Duration,
     sent_bytes: usize,
     written_bytes: usize,
@@ -46,6 +48,7 @@ struct Campaign {
     outboxes: Vec<Outbox>,
     inbox: Inbox,
     ledger: Ledger,
+    without_runs: State,
 }
 
 impl Campaign {
@@ -72,6 +75,7 @@ impl Campaign {
             Entry::decode(&bytes).inspect(|entry| self.ledger.state.apply(entry)).unwrap()
         });
         timed(&mut cost.inbox, || self.inbox.prune(now, self.ledger.folds()));
+        timed(&mut cost.outline, || self.without_runs.apply(&Entry::decode_without_runs(&bytes).unwrap()));
         cost.stored_bytes += bytes.len();
         cost.largest_entry_bytes = cost.largest_entry_bytes.max(bytes.len());
         if let Some(record) = entry.verdict() {
@@ -93,12 +97,12 @@ impl Campaign {
         } else {
             (self.victims, "victim")
         };
-        let [outbox, inbox, fold, apply] =
-            [cost.outbox, cost.inbox, cost.fold, cost.apply].map(|total| total / count);
+        let [outbox, inbox, fold, apply, outline] =
+            [cost.outbox, cost.inbox, cost.fold, cost.apply, cost.outline].map(|total| total / count);
         let [sent, written, stored] =
             [cost.sent_bytes, cost.written_bytes, cost.stored_bytes].map(|total| total / count as usize);
         println!(
-            "{name}, for each {each}: outboxes {outbox:.1?}, inbox {inbox:.1?}, fold {fold:.1?}, apply {apply:.1?}"
+            "{name}, for each {each}: outboxes {outbox:.1?}, inbox {inbox:.1?}, fold {fold:.1?}, apply {apply:.1?}, or {outline:.1?} without runs"
         );
         println!("    bytes sent {sent}, written by the owners {written}, stored {stored}");
         let (took_ms, largest_kib) =
@@ -150,7 +154,13 @@ fn main() {
         || (0..owners as usize).flat_map(|owner| (0..victims).map(move |number| run_of(owner, number)));
     let clock = OwnerClock::new(Now { wall: date(0), mono: mono(0) });
     let outboxes = (0..owners as usize).map(|owner| Outbox::new(collector(owner, 1), clock)).collect();
-    let mut campaign = Campaign { victims, outboxes, inbox: Inbox::default(), ledger: Ledger::default() };
+    let mut campaign = Campaign {
+        victims,
+        outboxes,
+        inbox: Inbox::default(),
+        ledger: Ledger::default(),
+        without_runs: State::default(),
+    };
     let calm = Period { from: date(2 * PHASE_MS - 1900), until: date(2 * PHASE_MS + 100) };
     let close =
         |(owner, run)| (owner, Run { last_seen_at: calm.from, state: RunState::Closed { calm }, ..run });

@@ -113,6 +113,14 @@ impl Inbox {
         self.senders.contains_key(&sender)
     }
 
+    /// The senders whose batches wait, and are still being repeated.
+    pub fn heard_lately(&self, now: Mono) -> impl Iterator<Item = Incarnation> {
+        self.senders
+            .iter()
+            .filter(move |(_, waiting)| now.since(waiting.heard_at) < LEASE)
+            .map(|(&sender, _)| sender)
+    }
+
     /// The batches of new runs that could be folded now.
     pub fn new_batches<'a>(&'a self, state: &'a FoldState) -> impl Iterator<Item = &'a Batch> {
         self.ready(state, Lane::New).flatten().map(|arrival| &arrival.batch)

@@ -10,6 +10,7 @@
 //! entry of the log. Any server may run it, since a proposal is chosen only on top of the state that it was made from.
 
 mod fold;
+pub mod frames;
 mod inbox;
 mod outbox;
 mod priority;
@@ -19,7 +20,7 @@ use std::time::Duration;
 
 pub use fold::{Context, FoldTime, VERDICT_BYTES, add_up, fold, former_release, next_fold_at};
 pub use inbox::Inbox;
-pub use outbox::{BadOutbox, Outbox, Write};
+pub use outbox::{BadOutbox, Outbox, Write, patience_with_set_back};
 pub use priority::Priority;
 pub use roster::Roster;
 

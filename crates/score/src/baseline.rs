@@ -12,7 +12,7 @@ use crate::confirm::lanes;
 const GROWTH: f32 = 3.0;
 /// The part of all packets that a class may have on top of its growth. A fresh mix, as on a standby
 /// that takes over, has no class this large. Games and calls are short UDP too, so that class has more.
-const SHARES: f32x8 = f32x8::new([0.0, 0.2, 0.2, 0.2, 0.2, 0.2, 0.2, 0.25]);
+pub(crate) const SHARES: f32x8 = f32x8::new([0.0, 0.2, 0.2, 0.2, 0.2, 0.2, 0.2, 0.25]);
 /// A smaller rise in a whole cell is left to the test for victims, which can tell a service from a
 /// flood. One download triples a quiet link.
 pub(crate) const CELL_FLOOR_PPS: f32 = 400_000.0;
@@ -22,6 +22,12 @@ pub(crate) const CELL_FLOOR_PPS: f32 = 400_000.0;
 pub struct Baseline {
     /// In the order of [`Axis`].
     pub(crate) pps: [f32; AXES],
+}
+
+impl From<[f32; AXES]> for Baseline {
+    fn from(pps: [f32; AXES]) -> Self {
+        Self { pps }
+    }
 }
 
 impl Baseline {

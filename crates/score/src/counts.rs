@@ -1,8 +1,8 @@
 //! Samples, added up by axis.
 
-use floodwatch_model::claim::Class;
 use floodwatch_model::link::{AXES, Axis};
 use floodwatch_model::sample::Sample;
+use floodwatch_model::shape::Class;
 
 /// UDP below this length carries no video, and amplifies nothing.
 const SMALL_BYTES: u16 = 200;

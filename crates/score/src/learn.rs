@@ -9,7 +9,8 @@ use floodwatch_model::link::{AXES, Alarm, Axis};
 use floodwatch_model::time::Mono;
 use wide::{CmpGt, f32x8};
 
-use crate::baseline::{Limits, all_of, unclassed};
+use crate::baseline::{Limits, SHARES, all_of, unclassed};
+use crate::confirm::lanes;
 
 /// The length of a lesson, and so how long a link with no baseline abstains.
 pub const WARM_UP: Duration = Duration::from_secs(3);
@@ -87,6 +88,8 @@ pub(crate) struct Learner {
     /// The short UDP that its first normal left out, until that flood has gone.
     left_out_pps: f32,
     is_ordered: bool,
+    /// Each class against the ordinary packets, in the last normal that was accepted whole.
+    mix: f32x8,
     /// The packets a second of a normal that it has lost, if its judges know.
     pub former_pps: f32,
 }
@@ -112,8 +115,14 @@ impl Learner {
     }
 
     /// The last lesson, flood or not.
-    pub fn latest(&self) -> Option<f32x8> {
-        self.last.map(|(lesson, _)| lesson.as_normal())
+    pub fn latest(&mut self) -> Option<f32x8> {
+        self.last.map(|(lesson, _)| self.accept(lesson.as_normal()))
+    }
+
+    /// Takes a normal as it is, whatever its mix.
+    pub fn accept(&mut self, normal_pps: f32x8) -> f32x8 {
+        self.mix = normal_pps / ordinary(normal_pps).max(1.0);
+        normal_pps
     }
 
     /// Gives the next normal, at the end of a lesson that changes it.
@@ -146,9 +155,9 @@ impl Learner {
             // The lesson before this one, since a flood may have begun too lately for the judges to say so.
             Some((before, Alarm::Closed)) if self.is_ordered && is_heard => {
                 self.is_ordered = false;
-                Some(before.as_normal())
+                Some(self.accept(before.as_normal()))
             }
-            _ => Some(follow(limits, &lesson)),
+            _ => Some(follow(limits, &lesson, self.mix)),
         }
     }
 
@@ -161,7 +170,7 @@ impl Learner {
     fn first_normal(&mut self, lesson: &Sum, alarm: Alarm) -> Option<f32x8> {
         self.peak_pps = self.peak_pps.max(all_of(lesson.pps()));
         match alarm {
-            Alarm::Closed => Some(lesson.as_normal()),
+            Alarm::Closed => Some(self.accept(lesson.as_normal())),
             Alarm::Class => Some(lesson.without_classes(SMALL_UDP).as_normal()),
             Alarm::SmallUdp => {
                 self.left_out_pps = lesson.small_udp_pps();
@@ -175,10 +184,19 @@ impl Learner {
     }
 }
 
-fn follow(limits: &Limits, lesson: &Sum) -> f32x8 {
+/// The packets of the kinds that services have.
+fn ordinary(packets: f32x8) -> f32 {
+    unclassed(packets) + packets.as_array_ref()[Axis::SmallUdp as usize]
+}
+
+/// A day changes a link's volume far more than its mix. So a hostile class is followed only up to its share of the
+/// ordinary packets, or what it has in `mix`, and no ramp of it is slow enough to be learned.
+fn follow(limits: &Limits, lesson: &Sum, mix: f32x8) -> f32x8 {
     let (normal, seen) = (limits.normal_pps, lesson.pps());
     let is_suspect = (seen - normal).cmp_gt((limits.over(1.0, all_of(seen)) - normal) * SUSPECT).any();
     let speed = if is_suspect || all_of(seen) < OUTAGE * all_of(normal) { WARY_SPEED } else { SPEED };
     let step = limits.step(speed * lesson.seconds);
-    seen.min(normal + step).max(normal - step)
+    let most =
+        mix.max(SHARES) * ordinary(seen) + lanes(Axis::Packets.bit() | Axis::SmallUdp.bit(), f32::MAX, 0.0);
+    seen.min(most.max(normal)).min(normal + step).max(normal - step)
 }

@@ -11,7 +11,6 @@ mod backlog;
 mod baseline;
 mod confirm;
 mod counts;
-pub mod format1;
 mod learn;
 mod link;
 

@@ -58,7 +58,9 @@ impl Link {
     pub fn new(saved: Option<Baseline>, roster: usize) -> Self {
         let limits = Limits { floor_pps: CELL_FLOOR_PPS / roster.max(1) as f32, ..Limits::default() };
         let mut link = Self { limits, weight: 1.0, ..Self::default() };
-        link.adopt(saved.filter(Baseline::is_sound).map(|baseline| baseline.pps.into()));
+        let normal =
+            saved.filter(Baseline::is_sound).map(|baseline| link.learner.accept(baseline.pps.into()));
+        link.adopt(normal);
         link
     }
 
@@ -166,6 +168,11 @@ impl Link {
         }
     }
 
+    /// The silence that has just ended held nothing back, so it excuses no traffic.
+    pub fn forget_backlog(&mut self) {
+        self.backlog = Backlog::default();
+    }
+
     /// What to say at `now`, up to which the router's traffic is known.
     pub fn report(&self, now: Mono) -> LinkReport {
         let quiet = now.since(self.alive);
@@ -220,7 +227,8 @@ impl Link {
 
     /// Takes the last lesson as normal at once, on an operator's word that the open alarm is false.
     pub fn force_relearn(&mut self) {
-        self.adopt(self.learner.latest());
+        let normal = self.learner.latest();
+        self.adopt(normal);
     }
 
     /// What its judges keep for it. None while it is learning.

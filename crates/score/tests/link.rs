@@ -7,7 +7,7 @@ use floodwatch_model::link::{
 };
 use floodwatch_model::sample::Sample;
 use floodwatch_model::time::Mono;
-use floodwatch_score::{Baseline, Counts, Link, format1};
+use floodwatch_score::{Baseline, Counts, Link};
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -172,9 +172,12 @@ fn a_flood_that_comes_in_one_lump_is_suspected_until_calm_samples_follow() {
 }
 
 /// Whether a flood of 2 s scores in full, if it comes so long after a silence.
-fn is_flagged_after(sampling: f64, silence_ms: u64, calm_ms: u64) -> bool {
+fn is_flagged_after(sampling: f64, silence_ms: u64, was_lost: bool, calm_ms: u64) -> bool {
     let mut player = Player::warm(sampling, 10);
     player.ms += silence_ms;
+    if was_lost {
+        player.link.forget_backlog();
+    }
     player.play(calm_ms, CALM);
     player.play(2000, (6.0, 0.0));
     matches!(player.report(), LinkReport::Voting { scores, .. } if unpack_scores(scores)[Axis::Packets as usize] == FULL_SCORE)
@@ -183,14 +186,21 @@ fn is_flagged_after(sampling: f64, silence_ms: u64, calm_ms: u64) -> bool {
 #[test]
 fn a_silence_excuses_no_flood_once_the_link_has_only_kept_up_for_a_while() {
     for (sampling, silence_ms) in [1.0, 2048.0].into_iter().flat_map(|it| [(it, 3000), (it, 60_000)]) {
-        assert!(is_flagged_after(sampling, silence_ms, 3000), "1 in {sampling}, {silence_ms} ms");
+        assert!(is_flagged_after(sampling, silence_ms, false, 3000), "1 in {sampling}, {silence_ms} ms");
+    }
+}
+
+#[test]
+fn a_silence_in_which_the_exports_were_lost_excuses_no_flood() {
+    for (sampling, calm_ms) in [(1.0, 0), (1.0, 1000), (2048.0, 0), (2048.0, 1000)] {
+        assert!(is_flagged_after(sampling, 3000, true, calm_ms), "1 in {sampling}, {calm_ms} ms later");
     }
 }
 
 #[test]
 #[should_panic(expected = "taken for a backlog")]
-fn known_bug_a_short_flood_of_the_usual_mix_just_after_a_silence_is_missed() {
-    assert!(is_flagged_after(1.0, 3000, 1000), "it is taken for a backlog");
+fn limit_a_short_flood_of_the_usual_mix_just_after_a_silence_with_no_loss_is_missed() {
+    assert!(is_flagged_after(1.0, 3000, false, 1000), "it is taken for a backlog");
 }
 
 #[test]
@@ -368,10 +378,9 @@ fn a_link_with_no_baseline_waits_for_a_judges_word() {
 
 #[test]
 fn a_baseline_of_format_1_opens_and_sees_a_flood() {
-    // The magic and a hash come first, and then the vantage's number.
-    let body = &include_bytes!("fixtures/v1.baseline")[36..];
-    let (_, saved): (u32, Option<format1::Baseline>) = postcard::from_bytes(body).unwrap();
-    let baseline = saved.unwrap().migrate();
+    // The magic, the version and a hash come first.
+    let body = &include_bytes!("../../collector/tests/fixtures/v1.baseline")[36..];
+    let baseline = Baseline::from(floodwatch_migrate::baselines::read(1, body).unwrap().cells[0].links[0].1);
     assert_eq!([Axis::Packets, Axis::Syn].map(|axis| baseline.pps(axis).round()), [200_000.0, 4000.0]);
     let mut player = Player::cold(1.0, 10);
     player.restart(Some(baseline));
@@ -414,8 +423,29 @@ proptest! {
 }
 
 #[test]
+fn no_ramp_of_a_hostile_class_is_slow_enough_to_be_learned() {
+    for minutes in [300, 3000] {
+        let mut player = Player::warm(1000.0, 1000);
+        (0..minutes)
+            .for_each(|minute| _ = player.play(60_000, (1.0, 1.3 * f64::from(minute) / f64::from(minutes))));
+        assert!(player.is_witness(), "it was learned in {minutes} minutes");
+    }
+}
+
+#[test]
+fn a_link_that_has_always_been_mostly_of_one_class_follows_its_day() {
+    let mut player = Player::cold(1000.0, 1000);
+    player.play(8000, (1.0, 2.0));
+    player.restart(player.link.baseline());
+    for times in (0..6 * 60).map(|minute| 1.0 + f64::from(minute) / 90.0) {
+        assert!(!player.play(60_000, (times, 2.0 * times)).contains(&true));
+    }
+    assert!(f64::from(player.link.baseline().unwrap().pps(Axis::Syn)) > 9.0 * PPS);
+}
+
+#[test]
 #[should_panic(expected = "was learned")]
-fn known_bug_a_flood_that_grows_by_half_a_per_cent_a_minute_is_learned() {
+fn limit_a_flood_of_the_usual_mix_that_grows_by_half_a_per_cent_a_minute_is_learned() {
     let mut player = Player::warm(1000.0, 100);
     (0..330).for_each(|minute| _ = player.play(60_000, (1.005f64.powi(minute), 0.0)));
     assert!(player.is_witness(), "five times the packets was learned");
@@ -446,7 +476,7 @@ fn known_bug_a_flood_that_is_most_of_a_cold_links_packets_is_learned() {
 
 #[test]
 #[should_panic(expected = "never learns")]
-fn known_bug_a_link_whose_judges_have_lost_its_level_too_misses_the_floods_end_for_good() {
+fn limit_a_link_whose_judges_have_lost_its_level_too_cannot_tell_that_the_flood_has_ended() {
     let mut player = Player { word: Some(Alarm::Volume), ..Player::cold(1000.0, 100) };
     player.play(3_600_000, CALM);
     assert!(player.is_calm(), "it never learns");

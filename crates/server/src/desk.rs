@@ -4,23 +4,23 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use floodwatch_node::Feed;
-use floodwatch_store::Store;
 use floodwatch_tables::LoadError;
 use tokio::sync::watch;
 
 use crate::api::Controllers;
 use crate::peers::{Desk, Errand, Outcome};
 use crate::revisions::Revisions;
+use crate::telemetry::Telemetry;
 use crate::unconfirmed::SharedHistory;
 use crate::upgrade::Upgrade;
 
 pub fn desk(
-    store: Store,
     revisions: Arc<Revisions>,
     upgrade: Arc<Upgrade>,
     feeds: watch::Receiver<Option<Arc<Feed>>>,
     unconfirmed: SharedHistory,
     controllers: Arc<Controllers>,
+    telemetry: Arc<Telemetry>,
 ) -> impl Desk {
     move |errand| {
         Ok(match errand {
@@ -47,13 +47,10 @@ pub fn desk(
             Errand::NameRevision => Outcome::Running(revisions.config().cluster.revision),
             Errand::FetchUnconfirmed(mark) => Outcome::Unconfirmed(unconfirmed.lock().changes_for_peer(mark)),
             Errand::FetchLastReport(known) => Outcome::LastReport(controllers.later_than(&known)),
-            Errand::DescribeDisk => upgrade.describe(),
-            Errand::FetchOld { region, after } => Outcome::Old(upgrade.old_page(&region, after)?),
-            Errand::FetchSlots(last) => Outcome::Slots(store.load(1..=last)),
-            Errand::FetchVerdict { region, seq } => {
-                let verdict = store.verdicts(&region, seq.saturating_sub(1), 1)?.pop();
-                Outcome::Verdict(verdict.as_ref().map(serde_json::to_string).transpose()?)
+            Errand::Telemetry(lookup) => {
+                Outcome::Telemetry(telemetry.archive.look_up(telemetry.clock.now().wall, lookup))
             }
+            Errand::Upgrade(question) => Outcome::Upgrade(upgrade.answer(question)?),
         })
     }
 }

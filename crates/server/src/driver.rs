@@ -8,7 +8,7 @@ use floodwatch_config::{ServerConfig, ServerFile};
 use floodwatch_daemon::systemd::Pulse;
 use floodwatch_model::names::CellName;
 use floodwatch_model::time::{Now, TICK, UnixMs};
-use floodwatch_node::{Action, Feed, Node, Ticket};
+use floodwatch_node::{Action, Feed, Node, Round, Ticket};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
@@ -22,8 +22,8 @@ use crate::ingest::Ingest;
 use crate::input::Input;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
-use crate::recorder::RecorderHandle;
 use crate::revisions::Revisions;
+use crate::scribe::ScribeHandle;
 use crate::wakes::Wakes;
 
 pub const QUEUE: usize = 4096;
@@ -42,7 +42,7 @@ type Call = Box<dyn FnOnce(&mut Node, Now) + Send>;
 #[derive(Clone)]
 pub struct NodeHandle {
     pub requests: mpsc::Sender<Request>,
-    pub recorder: RecorderHandle,
+    pub scribe: ScribeHandle,
     /// Empty only before the node's first tick.
     pub feeds: watch::Receiver<Option<Arc<Feed>>>,
 }
@@ -68,7 +68,8 @@ impl NodeHandle {
 
 pub struct Driver {
     pub node: Node,
-    pub recorder: RecorderHandle,
+    pub recorder: std::sync::mpsc::Sender<Round>,
+    pub scribe: ScribeHandle,
     pub clock: Clock,
     pub cluster_clock: ClusterClock,
     pub wakes: Wakes,
@@ -123,7 +124,7 @@ impl Driver {
                 self.act(action);
             }
             if let Some(round) = self.node.take_round() {
-                self.recorder.run(round);
+                _ = self.recorder.send(round);
             }
             self.ingest.set_held(self.node.held_batches());
             self.revisions.on_logged(&self.node);
@@ -155,7 +156,7 @@ impl Driver {
         let now = self.clock.now();
         match input {
             Input::Finding(finding) => self.node.on_finding(now, finding),
-            Input::Victims(news) => self.node.on_victims(now, news),
+            Input::Unconfirmed(region, list) => self.node.on_unconfirmed(now, region, list),
             Input::Tracked(news) => self.node.on_tracked(now, news),
             Input::Runs(stamp, page) => self.node.on_runs(now, stamp, page),
             Input::View(view) => {
@@ -171,9 +172,9 @@ impl Driver {
                 }
                 self.node.on_states(now, &cell, &states);
             }
+            Input::Checkpoint(link, state) => self.node.on_checkpoint(link, state),
             Input::Outcome(outcome) => self.node.on_outcome(now, *outcome),
             Input::Disk(DiskEvent::Synced) => self.node.on_synced(),
-            Input::Disk(DiskEvent::Kept(bytes)) => self.node.on_kept(&bytes),
             Input::Disk(DiskEvent::Loaded(to, range, slots)) => self.node.on_loaded(&to, range, slots),
             Input::Disk(DiskEvent::Damaged(gap)) => self.node.on_damaged(gap),
             Input::Disk(DiskEvent::Failed(error)) => return Err(error),
@@ -199,7 +200,8 @@ impl Driver {
             Action::Send { to, message } => self.peers.send(&to, message),
             Action::Write(write) => self.disk.write(write),
             Action::Load { to, range } => self.disk.load(to, range),
-            Action::Keep(bytes) => self.disk.keep(bytes),
+            Action::Scribe(task) => self.scribe.run(task),
+            Action::Keep(write) => self.disk.keep(write),
             Action::Publish(feed) => self.publish(feed),
             Action::Answer { up_to, feed } => {
                 while let Some((_, reply)) = self.reads.pop_front_if(|(ticket, _)| *ticket <= up_to) {
@@ -210,7 +212,6 @@ impl Driver {
                 info!("an operator has told cell {cell} to relearn");
                 self.ingest.relearn(&cell, order);
             }
-            Action::Recorded(region, recorded) => self.ingest.on_recorded(&region, recorded),
             Action::Alarm(region, alarm) => self.ingest.set_alarm(&region, alarm),
             Action::Revision(revision) => {
                 self.ingest.expect_revision(revision.number);
@@ -225,6 +226,8 @@ impl Driver {
         self.metrics.recorder_busy_seconds.set(busy_for.as_secs_f64());
         self.metrics.recorder_dropped.inc_by(dropped_items - self.metrics.recorder_dropped.get());
         self.disk.store().on_lost(self.node.lost_slots());
+        // First, since senders believe the list of a server that has a quorum.
+        self.node.take_expected().into_iter().for_each(|expected| self.ingest.set_expected(expected));
         self.ingest.set_cut_off(!feed.is_confirmed());
         self.ingest.confirm_revision(feed.is_confirmed().then(|| feed.config_version()));
         self.pulse.beat(trouble(&feed));

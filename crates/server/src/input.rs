@@ -1,8 +1,8 @@
 //! What the node's thread is told by the server's other threads.
 
-use floodwatch_model::attack::VictimNews;
+use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::finding::Finding;
-use floodwatch_model::names::{CellName, ServerName};
+use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::run::TrackerNews;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::view::{CellView, VantageView};
@@ -19,7 +19,7 @@ use crate::disk::DiskEvent;
 )]
 pub enum Input {
     Finding(Finding),
-    Victims(VictimNews),
+    Unconfirmed(RegionName, Vec<Unconfirmed>),
     Tracked(TrackerNews),
     /// With the stamp in its header.
     Runs(UnixMs, RunsPage),
@@ -29,6 +29,7 @@ pub enum Input {
     /// With the turn that it waited for, if it did.
     Message(ServerName, Message, Option<OwnedSemaphorePermit>),
     Disk(DiskEvent),
+    Checkpoint(floodwatch_ledger::Link, bytes::Bytes),
     Outcome(Box<Outcome>),
 }
 
@@ -38,11 +39,12 @@ impl Input {
             Self::Message(_, message, _) => message.is_for_the_log(),
             Self::Disk(_) => true,
             Self::Finding(_)
-            | Self::Victims(_)
+            | Self::Unconfirmed(..)
             | Self::Tracked(_)
             | Self::Runs(..)
             | Self::View(_)
             | Self::States(..)
+            | Self::Checkpoint(..)
             | Self::Outcome(_) => false,
         }
     }

@@ -1,14 +1,14 @@
 //! The server daemon: sockets, threads and HTTP around a node.
 //!
 //! ```text
-//!                               recorder
+//!                           recorder, scribe
 //!                                   |
 //! reports -> ingest -- findings --> driver <--> peers
 //!                                   |    \-- feeds --> api -> readers
 //!                                  disk ---- pages ----^
 //! ```
 //!
-//! Ingest, the recorder, the disk and the API each have their own threads, and every queue between them is bounded.
+//! Ingest, the recorder, the scribe, the disk and the API each have their own threads, and every queue between them is bounded.
 
 mod api;
 mod backlog;
@@ -31,8 +31,10 @@ mod priority;
 mod recorder;
 mod revisions;
 mod rota;
+mod scribe;
 pub mod shared;
 mod space;
+mod telemetry;
 mod tls;
 mod unconfirmed;
 mod upgrade;
@@ -43,9 +45,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use floodwatch_config::ServerConfig;
+use floodwatch_daemon::dns;
 use floodwatch_daemon::signals::{Signal, Signals};
 use floodwatch_daemon::systemd::{Pulse, bad_configuration};
-use floodwatch_daemon::{Pipeline, dns, pipeline};
 use floodwatch_ledger::LedgerId;
 use floodwatch_node::{Node, Start};
 use tokio::sync::{mpsc, watch};
@@ -61,6 +63,7 @@ use crate::ingest::Ingest;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
 use crate::revisions::{Follower, Revisions};
+use crate::telemetry::Telemetry;
 use crate::upgrade::Upgrade;
 use crate::wakes::Wakes;
 
@@ -72,12 +75,12 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
 
 /// As [`run`]. Whoever may read the API may also ask for these paths.
 pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Router) -> Result<()> {
-    let (host, metrics) = (Arc::new(host), Arc::new(Metrics::new()));
+    let (host, metrics) = (Arc::new(host), Arc::new(Metrics::new(config.topology.cluster().as_str())));
     let mut signals = Signals::listen()?;
     let (clock, cluster_clock) = (Clock::of(host.clone()), ClusterClock::default());
     let (inputs, inbox) = mpsc::channel(QUEUE);
     let (requests, asked) = mpsc::channel(QUEUE);
-    let (recorder, recorder_thread) = recorder::channel(inputs.clone());
+    let ((scribe, scribe_thread), to_node) = (scribe::channel(), inputs.clone());
     let (publish, feeds) = watch::channel(None);
 
     memory::keep_trimming()?;
@@ -107,15 +110,16 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
         Arc::new(Revisions::open(config, disk.store().clone(), &stored).map_err(bad_configuration)?);
     let (unconfirmed, sightings) = unconfirmed::Keeper::open(&revisions.config().data_dir);
     let controllers = Arc::new(api::Controllers::open(&revisions.config().data_dir));
+    let (telemetry, telemetry_events) = Telemetry::open(revisions.watch(), cluster_clock.over(clock.clone()));
     let (config, desk) = (
         revisions.config(),
         desk::desk(
-            disk.store().clone(),
             revisions.clone(),
             upgrade.clone(),
             feeds.clone(),
             unconfirmed.history.clone(),
             controllers.clone(),
+            telemetry.clone(),
         ),
     );
     let links = revisions.links();
@@ -127,7 +131,9 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
         metrics.ingest.clone(),
         inputs.clone(),
         sightings,
+        telemetry.events.clone(),
     )?;
+    telemetry.start_thread(ingest.port(), telemetry_events)?;
     let peers = Peers::start(
         revisions.watch_links(),
         revisions.logged(),
@@ -137,7 +143,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
         inputs,
     )?;
     priority::wake_promptly();
-    let handle = NodeHandle { requests, recorder: recorder.clone(), feeds };
+    let handle = NodeHandle { requests, scribe: scribe.clone(), feeds };
     let api = api::start(
         revisions.clone(),
         peers.clone(),
@@ -145,7 +151,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
         ingest.clone(),
         disk.archive(),
         metrics.clone(),
-        (unconfirmed, controllers, routes),
+        (unconfirmed, controllers, telemetry, routes),
     )?;
     let (name, listen) = (config.name.clone(), &config.listen);
     info!(reports = %listen.reports, peers = %listen.peer, api = %listen.api, "server {name} is listening");
@@ -171,21 +177,20 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
         let token = config.file.founding_token.as_ref().map(|token| LedgerId(token.0));
         let start = Start {
             stored: upgrade.finish(&links, &peers, stored).await?,
-            kept: disk.store().kept().into(),
+            kept: disk.store().kept(),
             token: token.filter(|_| upgrade.is_blank()),
             nonce: rand::random(),
         };
-        let new_node = match pipeline() {
-            Pipeline::Claims => Node::new,
-            Pipeline::Runs => Node::folding,
-        };
-        let mut node = new_node(Arc::new(config.topology.clone()), name, start, clock.now());
+        let mut node = Node::new(Arc::new(config.topology.clone()), name, start, clock.now());
         node.learn_also_from(links.peers.keys().cloned());
         let (unspent, reads, feeds) = (token.map(|_| config), VecDeque::new(), publish);
-        recorder_thread.start(node.detach_recorder().expect("the node is new"), ingest.clone())?;
+        scribe_thread.start(node.detach_scribe().expect("the node is new"), to_node.clone())?;
+        let recorder =
+            recorder::start(node.detach_recorder().expect("the node is new"), to_node, ingest.clone())?;
         let driver = Driver {
             node,
             recorder,
+            scribe,
             clock,
             cluster_clock,
             wakes: Wakes::open(),

@@ -112,9 +112,14 @@ pub struct LinkMetrics {
 }
 
 impl Metrics {
-    pub fn new() -> Self {
+    pub fn new(cluster: &str) -> Self {
         let mut registry = Registry::with_prefix("floodwatch");
         let r = &mut registry;
+        let named: Gauge = get(
+            &add(r, "cluster_info", "The name in cluster.toml, which tells zones apart"),
+            &[("name", cluster)],
+        );
+        named.set(1);
         let revision: Gauge = add(r, "config_revision", "The revision of cluster.toml in use");
         let version: Gauge = add(r, "config_version", "The version of the configuration in use");
         let open = add(r, "connections", "Open incoming TCP connections");
@@ -392,7 +397,9 @@ fn a_clear_from_before_a_pause_is_scraped_as_unknown() {
     let region = serde_json::json!({"region": "r0", "status": "clear", "valid_until_ms": 2000});
     let statuses = serde_json::from_value(serde_json::json!({"regions": [region], "now_ms": 1100})).unwrap();
     let is_clear = |now| {
-        Metrics::new().scrape(Some(&statuses), Some((UnixMs(now), true))).contains(r#"status="clear"} 1"#)
+        Metrics::new("test")
+            .scrape(Some(&statuses), Some((UnixMs(now), true)))
+            .contains(r#"status="clear"} 1"#)
     };
     assert_eq!([1999, 2000].map(is_clear), [true, false]);
 }

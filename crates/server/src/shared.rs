@@ -1,6 +1,6 @@
 //! The parts that a hub shares with a server: the listener, access, refusals, the stream's text, and the disk.
 
-pub use crate::api::access::{Admission, NOT_AFTER, Permit, cors_for, guard, large_body};
+pub use crate::api::access::{Admission, FromPortal, NOT_AFTER, Permit, cors_for, guard, large_body};
 pub use crate::api::apply::MAX_SUBMISSION_BYTES;
 pub use crate::api::attacks::{DatedAttack, Selection as AttackSelection, as_of, newest_gaps, search_open};
 pub use crate::api::callers::Callers;
@@ -10,6 +10,7 @@ pub use crate::api::events::EventWriter;
 pub use crate::api::growth::{GrowthLog, Selection as GrowthSelection};
 pub use crate::api::maintenance::{MaintenanceChange, MaintenancePage, page as maintenance_page};
 pub use crate::api::orders::read_order;
+pub use crate::api::portal::with_portal;
 pub use crate::api::prefixes::Selection as PrefixSelection;
 pub use crate::api::provision::{
     MAX_BODY_BYTES as MAX_EDIT_BYTES, read_body as read_edit, request as edit_request,
@@ -18,6 +19,8 @@ pub use crate::api::regions::{Range, page_of_verdicts};
 pub use crate::api::replica::{self, Head, Skip};
 pub use crate::api::serve::listen;
 pub use crate::api::stream::{Asked, REPLAY_BYTES, Selection as StreamSelection, event_stream, lost_cursor};
+pub use crate::api::traffic::TopSelection;
+pub use crate::api::transfer::PATH as TRANSFER_PATH;
 pub use crate::api::unconfirmed::{page_len as unconfirmed_page_len, rank_text};
 pub use crate::api::vantages::count_coverage;
 pub use crate::api::{no_parameters, with_common_routes};

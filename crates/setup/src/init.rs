@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{CellEntry, ClusterFile, WholeList, read_text};
+use floodwatch_config::{CellEntry, ClusterFile, KeyEntry, WholeList, read_text};
 use floodwatch_model::groups::PrefixList;
-use floodwatch_model::names::{ClusterName, VantageId, list};
-use floodwatch_model::topology::{MAX_REGIONS, MAX_SERVERS, MAX_VANTAGES};
+use floodwatch_model::names::{ClusterName, RegionName, VantageId, list};
+use floodwatch_model::topology::{MAX_REGIONS, MAX_SERVERS, MAX_VANTAGES, Move};
 
 use crate::bounds::Groups;
 use crate::changes::{changes, ranges, some_of};
@@ -42,7 +42,7 @@ pub struct Args {
     #[arg(long, default_value_t = 3, conflicts_with = "hosts", value_parser = up_to(MAX_SERVERS))]
     pub(crate) servers: u32,
     /// A CSV file with the columns vantage, region and, optionally, cell, name, exporter, agent, collectors,
-    /// sampling_rate, active_timeout_s, direction and zone
+    /// sampling_rate, active_timeout_s, direction, lone_vantage_at and zone
     #[arg(long, value_name = "FILE")]
     roster: Option<PathBuf>,
     /// A CSV file with the column prefix and, optionally, customer, vantages (a guard), floor_pps, floor_bps,
@@ -76,19 +76,26 @@ fn up_to(most: usize) -> clap::builder::RangedI64ValueParser<u32> {
 }
 
 /// What the files that were given say about one cluster.
+#[derive(Default)]
 pub(crate) struct Inputs {
     pub routers: Option<Vec<Router>>,
     /// Unless a zone has its share of the list here, `--prefixes` is read once the roster is known.
     pub prefixes: Option<PrefixList>,
+    pub moves: Vec<(RegionName, Move)>,
+    /// Of the routers that come from another zone.
+    pub revoked: Vec<KeyEntry>,
 }
 
 pub fn run(args: &Args) -> Result<()> {
     let roster = args.roster.as_deref().map(|path| import(path, roster::import)).transpose()?;
-    if roster.as_ref().is_some_and(|it| !it.zones.is_empty()) || ZonedFolder::open(&args.dir)?.is_some() {
+    if roster.as_ref().is_some_and(|it| !it.zones.is_empty())
+        || ZonedFolder::open(&args.dir)?.is_some()
+        || args.zones.adopts()
+    {
         return zones::init::run(args, roster);
     }
-    ensure!(args.zones.is_empty(), "--zone-hosts needs a roster with the column zone");
-    let inputs = Inputs { routers: roster.map(|roster| roster.routers), prefixes: None };
+    ensure!(args.zones.is_empty(), "--zone-hosts and --hub-hosts need a roster with the column zone");
+    let inputs = Inputs { routers: roster.map(|roster| roster.routers), ..Inputs::default() };
     let _turn = args.update.then(|| take_turn(&args.dir)).transpose()?;
     // Printed last, so that a closed pipe cannot leave the folder half written.
     let mut said = Vec::new();
@@ -203,8 +210,9 @@ impl Args {
     }
 
     pub(crate) fn revise(&self, dir: &Path, inputs: Inputs, said: &mut impl Write) -> Result<Deployment> {
+        let changes_prefixes = self.prefixes.is_some() || inputs.prefixes.is_some();
         let change = |cluster: &mut _, in_force: &_| self.change(inputs, cluster, in_force);
-        let scope = Scope { rebalances: self.rebalance, changes_prefixes: self.prefixes.is_some() };
+        let scope = Scope { rebalances: self.rebalance, changes_prefixes };
         let Revised { deployment, before, has_all_prefixes } = Deployment::revise(dir, scope, change)?;
         if self.prefixes.is_some() {
             WholeList { after_revision: before.revision() }.note(dir)?;
@@ -220,6 +228,9 @@ impl Args {
 
     fn change(&self, inputs: Inputs, cluster: &mut ClusterFile, in_force: &ClusterFile) -> Result<()> {
         cluster.ca = self.ca.as_deref().map(read_authorities).transpose()?.or(cluster.ca.take());
+        cluster.moves.extend(inputs.moves);
+        cluster.keys.retain(|key| inputs.revoked.iter().all(|revoked| revoked.vantage != key.vantage));
+        cluster.keys.extend(inputs.revoked);
         inputs.routers.iter().for_each(|routers| roster::correct(cluster, in_force, routers));
         if let Some(prefixes) = inputs.prefixes {
             cluster.prefixes = Arc::new(prefixes);

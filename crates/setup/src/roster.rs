@@ -14,7 +14,7 @@ use floodwatch_model::topology::{COLLECTORS_PER_ROUTER, Topology};
 use crate::table::{self, Column, Row, is_digits, optional, whole};
 use crate::{cell_ids, judges};
 
-pub(crate) const COLUMNS: [Column; 11] = [
+pub(crate) const COLUMNS: [Column; 12] = [
     Column { name: "vantage", is_required: true, mistaken_for: &[], joins: None },
     Column { name: "region", is_required: true, mistaken_for: &[], joins: None },
     Column {
@@ -35,6 +35,7 @@ pub(crate) const COLUMNS: [Column; 11] = [
     Column { name: "sampling_rate", is_required: false, mistaken_for: &[], joins: Some(is_one_number) },
     Column { name: "active_timeout_s", is_required: false, mistaken_for: &[], joins: Some(is_one_number) },
     Column { name: "direction", is_required: false, mistaken_for: &[], joins: None },
+    Column { name: "lone_vantage_at", is_required: false, mistaken_for: &[], joins: None },
     Column { name: "zone", is_required: false, mistaken_for: &[], joins: None },
 ];
 
@@ -69,7 +70,7 @@ pub(crate) fn import(text: &str) -> Result<(Roster, Vec<String>)> {
 /// One row of a region is enough to give its zone.
 pub(crate) fn named_zones(
     noun: &str,
-    rows: &[Row<11>],
+    rows: &[Row<12>],
     routers: &[Router],
 ) -> Result<HashMap<RegionName, ZoneName>> {
     let mut zones = HashMap::new();
@@ -86,12 +87,12 @@ pub(crate) fn named_zones(
     Ok(zones)
 }
 
-pub(crate) fn read_table(text: &str) -> Result<table::Table<11>> {
+pub(crate) fn read_table(text: &str) -> Result<table::Table<12>> {
     table::read(text, &COLUMNS, |field| vantage(field.trim()).is_ok(), &|_| false)
 }
 
 /// `noun` is what an error calls a row.
-pub(crate) fn of_rows(noun: &str, rows: &[Row<11>]) -> Result<Vec<Router>> {
+pub(crate) fn of_rows(noun: &str, rows: &[Row<12>]) -> Result<Vec<Router>> {
     let (mut routers, mut line_of, mut homes) = (Vec::new(), HashMap::new(), HashMap::new());
     for Row { line, fields } in rows {
         let router = Router::read(fields).with_context(|| format!("{noun} {line}"))?;
@@ -143,14 +144,22 @@ fn direction(field: &str) -> Result<Direction> {
 }
 
 impl Router {
-    fn read(fields: &[String; 11]) -> Result<Self> {
-        let [number, region, cell, name, exporter, agent, collectors, rate, timeout, side, _zone] = fields;
+    fn read(fields: &[String; 12]) -> Result<Self> {
+        let [number, region, cell, name, exporter, agent, collectors, rate, timeout, side, lone, _zone] =
+            fields;
         let address = |column, field| {
             optional(field, |field| {
                 let address = field.parse::<IpAddr>().ok();
                 address.with_context(|| {
                     format!("{column} is {field:?}: write one IP address, such as 192.0.2.1")
                 })
+            })
+        };
+        let destination = |column, text: &str| {
+            let address =
+                text.parse::<SocketAddr>().ok().filter(|at| at.port() != 0 && !at.ip().is_unspecified());
+            address.with_context(|| {
+                format!("{column} holds {text:?}: write the ip:port that the router sends to, such as 192.0.2.9:6343")
             })
         };
         let entry = RouterEntry {
@@ -161,17 +170,12 @@ impl Router {
             sampling_rate: optional(rate, sampling_rate)?,
             active_timeout_s: optional(timeout, active_timeout_s)?,
             direction: optional(side, direction)?,
-        };
-        let collector = |text: &str| {
-            let address =
-                text.parse::<SocketAddr>().ok().filter(|at| at.port() != 0 && !at.ip().is_unspecified());
-            address.with_context(|| {
-                format!("collectors holds {text:?}: write the ip:port that the router sends to, such as 192.0.2.9:6343")
-            })
+            lone_vantage_at: optional(lone, |text| destination("lone_vantage_at", text))?,
         };
         let parts =
             collectors.split(|c: char| c.is_whitespace() || ",;".contains(c)).filter(|part| !part.is_empty());
-        let mut collectors: Vec<_> = parts.map(collector).collect::<Result<_>>()?;
+        let mut collectors: Vec<_> =
+            parts.map(|text| destination("collectors", text)).collect::<Result<_>>()?;
         collectors.sort();
         ensure!(
             collectors.len() <= COLLECTORS_PER_ROUTER && collectors.windows(2).all(|pair| pair[0] != pair[1]),

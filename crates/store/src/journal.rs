@@ -81,12 +81,12 @@ impl Journal {
     /// files. It is called only if that is not yet so for records that are about to be overwritten.
     pub fn append(
         &mut self,
-        write: &Write,
+        Write { meta, slots, .. }: &Write,
+        checkpoint: Option<&floodwatch_ledger::Checkpoint>,
         settled: u64,
         settle: impl FnOnce() -> Result<()>,
     ) -> Result<u64> {
         let number = self.newest[self.current] + 1;
-        let Write { meta, checkpoint, slots } = write;
         let mut bytes = frame::twice_escaped(&encode(&Record { number, settled, meta, checkpoint, slots }));
         bytes.resize(bytes.len().next_multiple_of(PAGE), 0);
         let (mut file, mut offset) = (self.current, self.offset);

@@ -3,14 +3,12 @@
 use std::collections::BTreeMap;
 
 use floodwatch_ledger::{Gap, Slot};
-use floodwatch_migrate::ledger::{ORDERS, Order};
 use floodwatch_model::names::RegionName;
 use floodwatch_record::{Record, State};
 
 use crate::error::{Result, StoreError};
 use crate::index::records;
-use crate::packer::Packer;
-use crate::{Backup, Founding, Store, Upkeep};
+use crate::{Backup, Founding, Store};
 
 type Seqs = BTreeMap<RegionName, u64>;
 
@@ -33,11 +31,10 @@ fn first_seqs_after(store: &Store, mut slot: u64) -> Seqs {
 impl Backup {
     /// The start of a new ledger on a disk that has never belonged to one.
     pub fn found(&mut self, store: &Store) -> Result<Founding> {
-        let mut founding = Founding::anew(store)?;
         if self.ledger.is_none() {
-            self.entries(ORDERS[0])?.try_for_each(|entry| founding.push(&entry?))?;
-            return Ok(founding);
+            return self.found_from_old(store);
         }
+        let mut founding = Founding::anew(store)?;
         self.slots()?.try_for_each(|slot| founding.write(slot?.0))?;
         founding.go_through(self.restored()?, None)
     }
@@ -93,57 +90,5 @@ impl Backup {
         }
         self.given_up = refused;
         Ok((added, last))
-    }
-
-    /// The slots that a conversion makes of a backup that has none.
-    fn old_slots(&self, order: Order) -> Result<impl Iterator<Item = Result<Slot>>> {
-        let mut entries = self.entries(order)?;
-        let mut packer = Packer::default();
-        Ok(std::iter::from_fn(move || {
-            let filled = entries.find_map(|it| it.map(|entry| packer.push(&entry)).transpose());
-            filled.or_else(|| packer.end_slot().map(Ok))
-        }))
-    }
-
-    /// The disk's history may have had later verdicts in the last of those slots. So they count as far as it vouches.
-    fn mend_from_old(&mut self, store: &Store) -> Result<(u64, u64)> {
-        let (mut added, mut last, mut fitting) = (0, 0, ORDERS[0]);
-        for order in ORDERS {
-            for slot in self.old_slots(order)? {
-                let link = slot?.link();
-                if link.number > last && store.vouches_for(link) {
-                    (last, fitting) = (link.number, order);
-                }
-            }
-        }
-        for slot in self.old_slots(fitting)?.take(last as usize) {
-            let slot = slot?;
-            if store.slot(slot.number()).is_err() {
-                store.0.archive.put(&[slot])?;
-                added += 1;
-            }
-        }
-        if added == 0 {
-            self.compare_verdicts(store)?;
-        }
-        store.0.archive.sync().map(|()| (added, last))
-    }
-
-    fn compare_verdicts(&mut self, store: &Store) -> Result<()> {
-        Upkeep::finish(store)?;
-        let mut page = Vec::new().into_iter();
-        for verdict in self.verdicts()? {
-            let verdict = verdict?;
-            if page.next().is_none_or(|own| own != verdict) {
-                page =
-                    store.verdicts(&verdict.region, verdict.seq.saturating_sub(1), usize::MAX)?.into_iter();
-                if page.next().is_none_or(|own| own != verdict) {
-                    let why =
-                        format!("this disk does not hold its verdict {} of {}", verdict.seq, verdict.region);
-                    return Err(StoreError::Foreign(why));
-                }
-            }
-        }
-        Ok(())
     }
 }

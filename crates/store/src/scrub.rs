@@ -5,8 +5,9 @@ use floodwatch_model::names::RegionName;
 use crate::archive::Reading;
 use crate::error::Result;
 use crate::index::{MARK, Mark};
+use crate::kept::KEPT;
 use crate::label::LABEL;
-use crate::store::{CHECKPOINT, KEPT, LEDGER};
+use crate::store::{CHECKPOINT, LEDGER};
 use crate::table::{Row, Table};
 use crate::{Store, revisions};
 

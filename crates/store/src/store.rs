@@ -19,11 +19,12 @@ use crate::folder::Folder;
 use crate::held::Held;
 use crate::index::Index;
 use crate::journal::Journal;
+use crate::kept::Sequel;
 use crate::label;
+use crate::spare::{Checkpoints, follows};
 
 pub(crate) const CHECKPOINT: &str = "checkpoint";
 pub(crate) const LEDGER: &str = "ledger";
-pub(crate) const KEPT: &str = "kept";
 /// Stands for the identity of a disk that has had a ledger, and can no longer say which.
 const UNREADABLE: LedgerId = LedgerId([0; 16]);
 
@@ -39,6 +40,8 @@ pub(crate) struct Opened {
     pub held: Mutex<Held>,
     /// The gaps that every server was last known to have.
     pub lost: Mutex<Vec<Gap>>,
+    pub checkpoints: Checkpoints,
+    pub sequel: Mutex<Sequel>,
     journal: Mutex<Journal>,
     ledger: Mutex<Option<LedgerId>>,
     unsettled: Mutex<Unsettled>,
@@ -72,12 +75,18 @@ impl Store {
             unsettled.checkpoint = record.checkpoint.map(|new| (record.number, new)).or(unsettled.checkpoint);
             (unsettled.newest, settled, meta) = (record.number, record.settled, Some(record.meta));
         }
+        // A spare checkpoint may have been saved after the journal's last write.
+        unsettled
+            .checkpoint
+            .take_if(|(_, old)| folder.load(CHECKPOINT).is_some_and(|saved| follows(&saved, old)));
         let store = Self(Arc::new(Opened {
             cluster: cluster.clone(),
             archive,
             index: Index::open(&folder)?,
             held: Mutex::default(),
             lost: Mutex::default(),
+            checkpoints: Checkpoints::default(),
+            sequel: Mutex::default(),
             journal: journal.into(),
             ledger: folder.load(LEDGER).or(folder.path_of(LEDGER).exists().then_some(UNREADABLE)).into(),
             unsettled: unsettled.into(),
@@ -92,12 +101,12 @@ impl Store {
         } else if store.ledger().is_some() {
             store.damage().count(format_args!("the journal is lost, so this disk counts as an empty one"));
         }
-        let checkpoint = store.checkpoint();
+        let checkpoint = store.checkpoint().inspect(|found| store.0.checkpoints.on_durable(found));
         let tail = checkpoint.as_ref().map(|checkpoint| store.tail(checkpoint)).unwrap_or_default();
         Ok((store, Stored { meta, checkpoint, tail }))
     }
 
-    /// The last that was written.
+    /// The last that a start would find.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         let unsettled = self.0.unsettled.lock().checkpoint.clone();
         unsettled.map(|(_, checkpoint)| checkpoint).or_else(|| self.0.folder.load(CHECKPOINT))
@@ -120,14 +129,19 @@ impl Store {
         runs(&write.slots).try_for_each(|run| self.0.archive.put(run))?;
         // They are chosen, so readers need not wait for this disk's sync.
         self.hold(&write.meta);
-        let number = journal.append(write, self.0.settled.load(SeqCst), || self.settle())?;
+        let checkpoints = &self.0.checkpoints;
+        let spare = write.checkpoint.as_ref().filter(|new| checkpoints.is_spare(new, &write.meta));
+        let needed = write.checkpoint.as_ref().filter(|_| spare.is_none());
+        let number = journal.append(write, needed, self.0.settled.load(SeqCst), || self.settle())?;
         {
             let mut unsettled = self.0.unsettled.lock();
             (unsettled.newest, unsettled.due) = (number, journal.due());
-            if let Some(checkpoint) = &write.checkpoint {
+            if let Some(checkpoint) = needed {
+                checkpoints.on_durable(checkpoint);
                 unsettled.checkpoint = Some((number, checkpoint.clone()));
             }
         }
+        spare.into_iter().for_each(|checkpoint| checkpoints.on_spare(number, checkpoint.clone()));
         for run in runs(&write.slots) {
             self.damage().on_stored(run[0].number()..=run[run.len() - 1].number());
         }
@@ -165,20 +179,11 @@ impl Store {
         let Unsettled { newest, checkpoint, .. } = self.0.unsettled.lock().clone();
         if newest > self.0.settled.load(SeqCst) {
             self.0.archive.sync().inspect_err(|_| *has_failed = true)?;
-            checkpoint.iter().try_for_each(|(_, checkpoint)| self.0.folder.save(CHECKPOINT, checkpoint))?;
+            checkpoint.iter().try_for_each(|(write, checkpoint)| self.save_checkpoint(*write, checkpoint))?;
             self.0.unsettled.lock().checkpoint.take_if(|(number, _)| *number <= newest);
             self.0.settled.store(newest, SeqCst);
         }
         Ok(())
-    }
-
-    /// Durably replaces the bytes that this server keeps for itself, outside the log.
-    pub fn keep(&self, bytes: &[u8]) -> Result<()> {
-        self.0.folder.save(KEPT, bytes)
-    }
-
-    pub fn kept(&self) -> Vec<u8> {
-        self.0.folder.load(KEPT).unwrap_or_default()
     }
 
     pub fn damage(&self) -> &Damage {

@@ -54,6 +54,7 @@ impl Upkeep {
         if self.store.must_settle() {
             self.store.settle()?;
         }
+        self.store.save_spare_checkpoint()?;
         self.mind_gaps(now);
         let is_idle = unless_waiting(self.store.follow())? & unless_waiting(self.rewrite_index())?;
         if now >= self.save_at {
@@ -75,6 +76,7 @@ impl Upkeep {
     pub fn finish(store: &Store) -> Result<()> {
         let mut upkeep = Self::new(store.clone(), Instant::now());
         while !unless_waiting(store.follow())? {}
+        store.save_spare_checkpoint()?;
         upkeep.save()
     }
 

@@ -1,14 +1,26 @@
 //! A set of classes of packet in one word.
 
-use std::ops::{BitAnd, BitOr, BitOrAssign};
+use std::ops::{BitAnd, BitOr, BitOrAssign, Sub};
 
-use floodwatch_model::claim::{CLASSES, Class};
+use floodwatch_model::shape::{CLASSES, Class};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct ClassSet(u32);
 
 impl ClassSet {
     pub const ALL: Self = Self((1 << CLASSES) - 1);
+    /// Those of the shapes that are [never learned](floodwatch_rule::tiers::is_never_learned).
+    pub const NEVER_LEARNED: Self = {
+        use Class::*;
+        Self::of(&[Syn, SynAck, Rst, OddFlags, Icmp, Amplified, Tail])
+    };
+
+    const fn of(classes: &[Class]) -> Self {
+        match classes {
+            [] => Self(0),
+            [first, rest @ ..] => Self(1 << *first as u32 | Self::of(rest).0),
+        }
+    }
 
     #[inline]
     pub fn has(self, class: Class) -> bool {
@@ -48,6 +60,14 @@ impl BitOr for ClassSet {
 impl BitOrAssign for ClassSet {
     fn bitor_assign(&mut self, other: Self) {
         self.0 |= other.0;
+    }
+}
+
+impl Sub for ClassSet {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
     }
 }
 

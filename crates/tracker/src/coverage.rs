@@ -26,7 +26,10 @@ impl Gap {
     }
 }
 
+#[repr(C)]
 pub struct CoverageHistory {
+    /// Nothing has been missed since then. It spares a search of the gaps, which are seldom in the cache.
+    unbroken_since: Ms,
     /// From the first stretch to the watermark.
     known: Range<Ms>,
     /// Oldest first.
@@ -42,6 +45,7 @@ pub struct CoverageHistory {
 impl Default for CoverageHistory {
     fn default() -> Self {
         Self {
+            unbroken_since: LONG_AGO,
             known: LONG_AGO..LONG_AGO,
             gaps: VecDeque::new(),
             longest_hole_ms: 0,
@@ -56,11 +60,10 @@ impl CoverageHistory {
     /// Moves the watermark to the end of `stretch`. Any time that was skipped was not heard.
     pub fn record(&mut self, stretch: Range<Ms>, share: f32) {
         if self.known.end == LONG_AGO {
-            self.known = stretch.start..stretch.start;
+            (self.known, self.unbroken_since) = (stretch.start..stretch.start, stretch.start);
         }
         self.advance(stretch.start, 0.0);
         self.advance(stretch.end, share);
-        while self.gaps.pop_front_if(|gap| gap.span.end < stretch.end - REMEMBERED_MS).is_some() {}
     }
 
     fn advance(&mut self, until: Ms, share: f32) {
@@ -69,6 +72,8 @@ impl CoverageHistory {
         if until <= from || share >= 1.0 {
             return;
         }
+        self.unbroken_since = until;
+        while self.gaps.pop_front_if(|gap| gap.span.end < until - REMEMBERED_MS).is_some() {}
         let missed_ms = (until - from) as f32 * (1.0 - share.max(0.0));
         self.all_missed_ms += f64::from(missed_ms);
         match self.gaps.back_mut() {
@@ -106,6 +111,9 @@ impl CoverageHistory {
         if until <= from {
             return 0;
         }
+        if from >= self.unbroken_since {
+            return until - from;
+        }
         let missed =
             |gap: &Gap| (gap.span.end.min(until) - gap.span.start.max(from)) as f32 * gap.missed_share();
         let missed_ms: f32 = self.gaps_after(from).take_while(|gap| gap.span.start < until).map(missed).sum();
@@ -131,9 +139,11 @@ impl CoverageHistory {
 
     /// Whether a sample of that time lies in time that was counted as heard, or still may be. One from a backlog
     /// may not.
+    #[inline]
     pub fn was_heard_at(&self, at: Ms) -> bool {
         let is_silence = |gap: &Gap| gap.span.start < at && gap.missed_share() >= 1.0;
-        self.known.start < at && !self.gaps_after(at - 1).next().is_some_and(is_silence)
+        self.unbroken_since < at
+            || self.known.start < at && !self.gaps_after(at - 1).next().is_some_and(is_silence)
     }
 
     fn gaps_after(&self, time: Ms) -> impl Iterator<Item = &Gap> {

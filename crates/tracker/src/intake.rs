@@ -1,14 +1,19 @@
 //! The first stage, which works by router: it dates, classifies and thins each sample.
 //!
-//! It keeps nothing about any destination, so each reading thread can have its own. What it gives out is sharded by
-//! [`Observation::shard_block`], so that all routers' samples of a victim meet and the trimming stays exact.
+//! It keeps nothing about any destination, so each reading thread has its own. Three in four calm samples end here,
+//! while they are still in that thread's cache. Passing one to another core costs more than all of this.
 
-use floodwatch_model::claim::{Class, FULL_SEGMENT};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use floodwatch_model::groups::PrefixList;
 use floodwatch_model::sample::{Delivery, Sample};
+use floodwatch_model::shape::{Class, FULL_SEGMENT};
 use floodwatch_rule::survey::Header;
 use rustc_hash::FxHashMap;
 
 use crate::chance::{Dice, Digest, Digester};
+use crate::duty::Duty;
 use crate::listings::{Listed, Listings};
 use crate::prefix::Prefix;
 use crate::routers::RouterIndex;
@@ -21,7 +26,7 @@ const LONGEST_DATAGRAM_MS: Ms = 2000;
 const CACHED_BLOCKS: usize = 100_000;
 
 /// A sample, as the tracker keeps it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Entry {
     pub destination: u128,
     /// It had surely passed by then,
@@ -60,7 +65,82 @@ impl Entry {
     }
 }
 
-/// A sample that has outlasted the thinning, on its way to its shard.
+/// A sample that has outlasted the thinning, on its way to its tracker.
+#[derive(Clone, Copy, Debug)]
+pub struct Survivor {
+    /// With its router's weight, and without its router.
+    entry: Entry,
+    /// One roll of the dice decides all of its thinning, so what a block keeps is a part of what its hosts keep.
+    roll: f32,
+    /// As in [`Listed`].
+    fineness: f32,
+}
+
+impl Survivor {
+    /// What it would be if its router sampled so many times more coarsely.
+    pub fn coarser(self, factor: f32) -> Option<Self> {
+        let entry = Entry { weight: self.entry.weight * factor, ..self.entry };
+        Some(Self { entry, roll: self.roll * factor, ..self }).filter(|it| it.packets() > 0.0)
+    }
+
+    pub fn destination(&self) -> u128 {
+        self.entry.destination
+    }
+
+    /// How many it stands for.
+    #[inline]
+    pub fn packets(&self) -> f32 {
+        self.weight_for(Breadth::Host)
+    }
+
+    /// Zero if it is thinned out.
+    #[inline]
+    fn weight_for(&self, breadth: Breadth) -> f32 {
+        let Entry { class, weight, .. } = self.entry;
+        let thinned = SamplingPolicy { breadth, fineness: self.fineness, share: 1.0 }.thinned(class, weight);
+        if self.roll * thinned < weight { thinned } else { 0.0 }
+    }
+}
+
+/// What a delivery says of its router, apart from any destination.
+#[derive(Clone, Copy, Debug)]
+pub struct Summary {
+    pub(crate) at: Ms,
+    /// That of its first sample.
+    pub(crate) weight: f32,
+    pub(crate) packets: f32,
+    /// Whether it comes from a flow cache.
+    pub is_slow: bool,
+    /// None if it has no TCP.
+    pub(crate) lacks_flags: Option<bool>,
+    /// Whether overload has made its weight larger than the router's.
+    pub(crate) is_thinned: bool,
+}
+
+impl Summary {
+    /// None if it has no samples.
+    #[inline]
+    pub fn of(&Delivery { to, samples, is_slow, .. }: &Delivery) -> Option<Self> {
+        let weight = samples.first()?.weight as f32;
+        let tcp = samples.iter().find(|sample| sample.protocol == Sample::TCP);
+        let lacks_flags = tcp.map(|tcp| tcp.flags & Sample::GUESSED != 0);
+        Some(Self {
+            at: millis(to),
+            weight,
+            packets: weight * samples.len() as f32,
+            is_slow,
+            lacks_flags,
+            is_thinned: false,
+        })
+    }
+
+    /// As [`Survivor::coarser`].
+    pub fn coarser(self, factor: f32) -> Self {
+        Self { weight: self.weight * factor, is_thinned: self.is_thinned || factor > 1.0, ..self }
+    }
+}
+
+/// A sample on its way to its shard.
 #[derive(Clone, Copy, Debug)]
 pub struct Observation {
     /// With the weight that it has for its host.
@@ -72,57 +152,58 @@ pub struct Observation {
     pub is_slow: bool,
 }
 
-impl Observation {
-    /// The widest block that it can count for: its /16, or in IPv6 its /32.
-    #[inline]
-    pub fn shard_block(&self) -> Prefix {
-        Prefix::host(self.entry.destination).widest_block()
-    }
-}
-
 /// The listing of a whole block.
 #[derive(Clone, Copy)]
 enum BlockListing {
     Whole(Listed),
     Unprotected,
-    /// Its addresses differ.
-    Divided,
+    /// Its addresses differ. Its parts of this length are looked up next.
+    Divided(u8),
 }
 
 pub struct Intake {
     listings: Listings,
-    /// A /24 is in here only if its /16 is divided, so for most lists it fits the processor's cache.
+    /// A block is in here only if a wider one is divided, so for most lists it fits the processor's cache.
     cache: FxHashMap<Digest, BlockListing>,
     digester: Digester,
     dice: Dice,
 }
 
 impl Intake {
-    pub fn new(listings: Listings, seed: u64) -> Self {
+    /// `seed` must be secret.
+    pub fn new(list: Arc<PrefixList>, seed: u64) -> Self {
         Self {
-            listings,
+            listings: Listings { list, duty: Duty::Decide, routers: Arc::default() },
             cache: FxHashMap::default(),
             digester: Digester { seed },
             dice: Dice { state: seed },
         }
     }
 
+    /// Call it before the tracker is given them, so that a new prefix misses none of the samples that it learns from.
+    pub fn set_prefixes(&mut self, list: Arc<PrefixList>) {
+        self.listings.list = list;
+        self.cache.clear();
+    }
+
     /// It must then [forget](Self::forget) each prefix that has changed.
-    pub fn set_listings(&mut self, listings: Listings) {
+    pub(crate) fn set_listings(&mut self, listings: Listings) {
         self.listings = listings;
     }
 
-    pub fn forget(&mut self, prefix: Prefix) {
-        let blocks @ [_, narrow] = cached_blocks(prefix.first());
-        match narrow.contains(prefix) {
-            true => blocks.into_iter().for_each(|block| _ = self.cache.remove(&self.digester.of(block))),
+    pub(crate) fn forget(&mut self, prefix: Prefix) {
+        let lengths = cached_lengths(prefix.first());
+        match prefix.length() >= *lengths.end() {
+            true => lengths
+                .for_each(|it| _ = self.cache.remove(&self.digester.of(Prefix::new(prefix.first(), it)))),
             false => self.cache = FxHashMap::default(),
         }
     }
 
+    /// Adds the samples that any key has a use for.
     #[inline]
-    pub fn observe(&mut self, now: Ms, router: RouterIndex, delivery: &Delivery, out: &mut Vec<Observation>) {
-        let until = millis(delivery.to).min(now);
+    pub fn thin(&mut self, delivery: &Delivery, out: &mut Vec<Survivor>) {
+        let until = millis(delivery.to);
         let span_ms = (until - millis(delivery.from)).max(0);
         let is_spread = delivery.is_slow || span_ms > LONGEST_DATAGRAM_MS;
         // The copies of one cached flow share the whole span. A datagram's samples all do.
@@ -130,52 +211,59 @@ impl Intake {
             let apart_ms = span_ms as f32 / run.len() as f32;
             let phase = if is_spread { self.dice.roll() } else { 0.5 };
             for (place, sample) in run.iter().enumerate() {
-                let lead_ms = (((run.len() - place) as f32 - phase) * apart_ms) as Ms;
-                let Some(mut observation) = self.thin(router, sample, delivery.is_slow) else { continue };
-                let entry = &mut observation.entry;
+                let Some(mut kept) = self.keep(sample, delivery.is_slow) else { continue };
+                let (entry, lead_ms) =
+                    (&mut kept.entry, (((run.len() - place) as f32 - phase) * apart_ms) as Ms);
                 (entry.at, entry.span_ms, entry.lead_ms) =
                     if is_spread { (until - lead_ms, 0, 0) } else { (until, span_ms as u16, lead_ms as u16) };
-                if entry.at > now - LATEST_MS {
-                    out.push(observation);
-                }
+                out.push(kept);
             }
         }
     }
 
     /// None if the sample is thinned out, or is not for a protected address. The rest is not dated yet.
     #[inline]
-    fn thin(&mut self, router: RouterIndex, sample: &Sample, is_slow: bool) -> Option<Observation> {
-        let listed = self.listed(sample.destination).filter(|_| sample.destination != 0)?;
-        let class = if is_slow { class_of_flow(sample) } else { Class::of(sample) };
-        let (weight, roll) = (sample.weight as f32, self.dice.roll());
-        let [host_weight, block_weight] = [Breadth::Host, Breadth::Block].map(|breadth| {
-            let thinned =
-                SamplingPolicy { breadth, fineness: listed.fineness, share: 1.0 }.thinned(class, weight);
-            if roll * thinned < weight { thinned } else { 0.0 }
-        });
+    fn keep(&mut self, sample: &Sample, is_slow: bool) -> Option<Survivor> {
+        let fineness = self.listed(sample.destination).filter(|_| sample.destination != 0)?.fineness;
         let entry = Entry {
             destination: sample.destination,
             at: 0,
             span_ms: 0,
             lead_ms: 0,
-            router,
-            weight: host_weight,
-            class,
+            router: 0,
+            weight: sample.weight as f32,
+            class: if is_slow { class_of_flow(sample) } else { Class::of(sample) },
             length: sample.length,
             source: (sample.source_digest().wrapping_mul(0x9e37_79b1) >> 16) as u16,
             source_port: sample.source_port,
             destination_port: sample.destination_port,
         };
-        (host_weight > 0.0).then_some(Observation { entry, block_weight, listed, is_slow })
+        Some(Survivor { entry, roll: self.dice.roll(), fineness }).filter(|kept| kept.packets() > 0.0)
     }
 
+    /// None if the sample is too old, or its address is no longer protected.
     #[inline]
-    pub fn listed(&mut self, address: u128) -> Option<Listed> {
-        for block in cached_blocks(address) {
+    pub(crate) fn observe(
+        &mut self,
+        now: Ms,
+        router: RouterIndex,
+        kept: &Survivor,
+        is_slow: bool,
+    ) -> Option<Observation> {
+        let listed = self.listed(kept.destination()).filter(|_| kept.entry.at > now - LATEST_MS)?;
+        let entry = Entry { router, weight: kept.packets(), at: kept.entry.at.min(now), ..kept.entry };
+        Some(Observation { entry, block_weight: kept.weight_for(Breadth::Block), listed, is_slow })
+    }
+
+    #[inline(always)]
+    pub(crate) fn listed(&mut self, address: u128) -> Option<Listed> {
+        let mut length = *cached_lengths(address).start();
+        while length < 128 {
+            let block = Prefix::new(address, length);
             match self.cache.get(&self.digester.of(block)).copied().unwrap_or_else(|| self.look_up(block)) {
                 BlockListing::Whole(listed) => return Some(listed),
                 BlockListing::Unprotected => return None,
-                BlockListing::Divided => {}
+                BlockListing::Divided(next) => length = next,
             }
         }
         self.listings.listed(Prefix::host(address))
@@ -183,9 +271,11 @@ impl Intake {
 
     #[cold]
     fn look_up(&mut self, block: Prefix) -> BlockListing {
-        let listing = match self.listings.is_divided(block) {
-            true => BlockListing::Divided,
-            false => self.listings.listed(block).map_or(BlockListing::Unprotected, BlockListing::Whole),
+        let narrowest = *cached_lengths(block.first()).end();
+        let listing = match self.listings.first_within(block) {
+            Some(_) if block.length() == narrowest => BlockListing::Divided(128),
+            Some(part) => BlockListing::Divided(part.length().next_multiple_of(4).min(narrowest)),
+            None => self.listings.listed(block).map_or(BlockListing::Unprotected, BlockListing::Whole),
         };
         if self.cache.len() >= CACHED_BLOCKS {
             self.cache.clear();
@@ -195,11 +285,10 @@ impl Intake {
     }
 }
 
-/// The /16 and the /24, or in IPv6 the /32 and the /48.
+/// From the /16 to the /24, or in IPv6 from the /32 to the /48.
 #[inline]
-fn cached_blocks(address: u128) -> [Prefix; 2] {
-    let host = Prefix::host(address);
-    [host.widest_block(), Prefix::new(address, if host.is_v4() { 120 } else { 48 })]
+fn cached_lengths(address: u128) -> RangeInclusive<u8> {
+    if Prefix::host(address).is_v4() { 112..=120 } else { 32..=48 }
 }
 
 /// One push among a flow's full segments marks its whole record, so there it says nothing.

@@ -4,9 +4,9 @@
 
 use std::sync::Arc;
 
-use floodwatch_model::claim::Size;
 use floodwatch_model::groups::{self, Limits, PrefixList};
 use floodwatch_model::names::VantageId;
+use floodwatch_model::shape::Size;
 use floodwatch_rule::tiers::{self, CEILING, FLOOR};
 use ipnet::IpNet;
 
@@ -38,7 +38,7 @@ impl Listed {
         let defaults = [FLOOR.pps, FLOOR.bps, CEILING.pps, CEILING.bps / 4.0];
         let shares = own.into_iter().zip(defaults).filter_map(|(own, default)| Some(own? as f32 / default));
         let volume_ceiling =
-            tiers::limit(floodwatch_model::claim::Shape::Volume, Prefix::host(0).into(), limits);
+            tiers::limit(floodwatch_model::shape::Shape::Volume, Prefix::host(0).into(), limits);
         Self {
             length,
             fineness: shares.fold(1.0, f32::min).max(LEAST_FINENESS),
@@ -104,10 +104,10 @@ impl Listings {
         })
     }
 
-    /// Whether the addresses of `block` have different longest prefixes.
-    pub fn is_divided(&self, block: Prefix) -> bool {
+    /// None if all addresses of `block` have the same longest prefix.
+    pub fn first_within(&self, block: Prefix) -> Option<Prefix> {
         let net = IpNet::from(block);
-        self.list.within(net).any(|row| row.net != net)
+        self.list.within(net).find(|row| row.net != net).map(|row| row.net.into())
     }
 
     /// The prefixes whose rows differ in `next`.

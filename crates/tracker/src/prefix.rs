@@ -46,6 +46,11 @@ impl Prefix {
         self.first() | host_mask(self.length)
     }
 
+    /// The other half of the prefix that is one bit wider.
+    pub fn sibling(self) -> Self {
+        Self::new(self.first() ^ 1 << (128 - self.length().max(1)), self.length())
+    }
+
     #[inline]
     pub fn length(self) -> u8 {
         self.length

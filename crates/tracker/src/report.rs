@@ -1,9 +1,9 @@
 //! What a tracker gives out.
 
 use floodwatch_model::attack::{Entrance, Rate};
-use floodwatch_model::claim::Size;
 use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::run::{MAX_WITNESSES, OwnerClock, Period, Run, RunIds, SizeNow, Versions};
+use floodwatch_model::shape::Size;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::unconfirmed::UnconfirmedSighting;
 use ipnet::IpNet;

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use branches::prefetch_read_data;
+
 use crate::chance::{Dice, Digest, mix};
 use crate::intake::Entry;
 use crate::prefix::Prefix;
@@ -12,6 +14,8 @@ use crate::time::{LONG_AGO, Ms};
 const KEY_BYTES: usize = 2048;
 /// A key that turns out to be idle is given up after about this long.
 const SHORTEST_KEY_MS: Ms = 13_000;
+/// A host with this many times the count that picks a key gets a router's first key out of turn.
+const FIRST_OUT_OF_TURN: f32 = 4.0;
 const MOST_REFUSED_BLOCKS: usize = 1 << 16;
 /// A router's samples of one key and class are counted afresh in each stretch of this length.
 const EPOCH_MS: Ms = 128;
@@ -32,6 +36,19 @@ pub struct Usage {
     pub entries: u32,
 }
 
+impl Usage {
+    fn sum(each: impl Iterator<Item = Self>) -> Self {
+        each.fold(Self::default(), |sum, it| Self {
+            keys: sum.keys + it.keys,
+            entries: sum.entries + it.entries,
+        })
+    }
+
+    fn without(self, part: Self) -> Self {
+        Self { keys: self.keys - part.keys, entries: self.entries - part.entries }
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 struct EpochCount {
     epoch: u16,
@@ -45,14 +62,19 @@ pub enum Payer {
     Router(RouterIndex),
     /// The room that the router keeps for victims, which is only lent.
     Reserve(RouterIndex),
+    /// A loan beyond the router's quota.
+    OutOfTurn(RouterIndex),
 }
 
 /// A victim has only just become busy.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 pub enum Urgency {
     Standing,
     SuddenBlock,
-    SuddenHost,
+    /// It has lately had `count` times the samples that pick a key.
+    SuddenHost {
+        count: f32,
+    },
 }
 
 /// When a key was last refused in each /16 or /32. If those are too many, the whole address space stands for them.
@@ -78,18 +100,26 @@ pub struct Room {
     refused_blocks: RefusedBlocks,
     /// When each router may next have a key beyond two thirds of its quota.
     turns_at: Vec<f64>,
+    /// How many keys each router holds out of turn.
+    out_of_turn: Vec<u32>,
     /// Each router's even share of half of the memory. The other half is for whoever asks first.
     quota: Usage,
     common: Usage,
     /// The keys in the common room, and all samples.
     total: Usage,
+    /// What the cell's other shards have of those, and of each router's quota, as of the last poll.
+    others_total: Usage,
+    others_usage: Vec<Usage>,
+    shards: usize,
     counts: Vec<EpochCount>,
+    /// When a sample last came from a router that had more than its room.
+    pub overflowed_at: Ms,
     dice: Dice,
 }
 
 impl Room {
     /// A quarter of the memory is for keys, and the rest for their logs.
-    pub fn new(memory_bytes: usize, seed: u64) -> Self {
+    pub fn new(memory_bytes: usize, shards: usize, seed: u64) -> Self {
         let half = |bytes: usize, each: usize| u32::try_from(bytes / 2 / each).unwrap_or(u32::MAX / 2);
         // A log's capacity is about twice its length.
         let common = Usage {
@@ -102,10 +132,15 @@ impl Room {
             refused_at: Vec::new(),
             refused_blocks: RefusedBlocks::default(),
             turns_at: Vec::new(),
+            out_of_turn: Vec::new(),
             quota: common,
             common,
             total: Usage::default(),
+            others_total: Usage::default(),
+            others_usage: Vec::new(),
+            shards,
             counts,
+            overflowed_at: LONG_AGO,
             dice: Dice { state: !seed },
         }
     }
@@ -113,8 +148,10 @@ impl Room {
     /// `indices` is how many routers have ever had an index, and `present` how many share the memory now.
     pub fn set_routers(&mut self, indices: usize, present: usize) {
         self.usage.resize(indices, Usage::default());
+        self.others_usage.resize(indices, Usage::default());
         self.refused_at.resize(indices, LONG_AGO);
         self.turns_at.resize(indices, f64::MIN);
+        self.out_of_turn.resize(indices, 0);
         let share = |all: u32| (all / present.max(1) as u32).max(1);
         self.quota = Usage { keys: share(self.common.keys), entries: share(self.common.entries) };
     }
@@ -123,8 +160,22 @@ impl Room {
         &self.usage
     }
 
+    /// A cell's shards have one room between them, however unevenly they fill it.
+    pub fn compare_notes(rooms: &mut [&mut Self]) {
+        let (total, common) = (Usage::sum(rooms.iter().map(|room| room.total)), rooms[0].common);
+        rooms.iter_mut().for_each(|room| room.others_total = total.without(room.total));
+        let do_quotas_count = total.keys >= common.keys || total.entries > common.entries;
+        for router in (0..rooms[0].usage.len()).take_while(|_| do_quotas_count) {
+            let all = Usage::sum(rooms.iter().map(|room| room.usage[router]));
+            rooms.iter_mut().for_each(|room| room.others_usage[router] = all.without(room.usage[router]));
+        }
+    }
+
     /// A router's quota has a third for each [`Urgency`]. The last is given out so slowly that it lasts until keys are
     /// free again. Each goes to whichever sample comes next, so the largest floods get theirs first.
+    ///
+    /// In a storm, even a large flood has few of a router's samples, and can miss every turn. So a host can also have a
+    /// key out of turn. Each such key needs twice the count of the last, so they are few, and no crowd uses them up.
     pub fn ask_for_key(
         &mut self,
         now: Ms,
@@ -132,27 +183,33 @@ impl Room {
         key: Prefix,
         urgency: Urgency,
     ) -> Option<Payer> {
-        if self.total.keys < self.common.keys {
+        if self.total.keys + self.others_total.keys < self.common.keys {
             return Some(self.hold_key(Payer::Common));
         }
         let (place, third) = (usize::from(router), self.quota.keys.div_ceil(3));
-        let has_room = match self.usage[place].keys / third {
-            0 => true,
-            1 => urgency >= Urgency::SuddenBlock,
-            2 => urgency == Urgency::SuddenHost && self.is_turn_of(now, place, third),
-            _ => false,
+        let keys = self.usage[place].keys + self.others_usage[place].keys;
+        // The shards can overdraw the rest in one poll, which must not use up the last third.
+        let has_last_third = self.usage[place].keys < 3 * third;
+        let payer = match (keys / third, urgency) {
+            (0, _) => Some(Payer::Router(router)),
+            (_, Urgency::Standing) | (2.., Urgency::SuddenBlock) => None,
+            (1, _) => Some(Payer::Reserve(router)),
+            _ if has_last_third && self.is_turn_of(now, place, third) => Some(Payer::Reserve(router)),
+            (_, Urgency::SuddenHost { count }) => {
+                let needed = FIRST_OUT_OF_TURN * (self.out_of_turn[place] as f32).exp2();
+                (count >= needed).then_some(Payer::OutOfTurn(router))
+            }
         };
-        if !has_room {
+        if payer.is_none() {
             self.refused_at[place] = now;
             self.refused_blocks.note(now, key.widest_block());
         }
-        let payer = if self.usage[place].keys < third { Payer::Router } else { Payer::Reserve };
-        has_room.then(|| self.hold_key(payer(router)))
+        payer.map(|payer| self.hold_key(payer))
     }
 
     /// The key has had the time to show a flood. Returns whether it may stay without one.
     pub fn recall_loan(&mut self, now: Ms, key: Prefix, payer: &mut Option<Payer>) -> bool {
-        let Some(Payer::Reserve(router)) = *payer else { return true };
+        let Some(Payer::Reserve(router) | Payer::OutOfTurn(router)) = *payer else { return true };
         self.release_key(*payer);
         *payer = self.ask_for_key(now, router, key, Urgency::Standing);
         payer.is_some()
@@ -168,25 +225,25 @@ impl Room {
         let turn_at = self.turns_at[place].max((now - SHORTEST_KEY_MS / 8) as f64);
         let is_turn = turn_at <= now as f64;
         if is_turn {
-            self.turns_at[place] = turn_at + SHORTEST_KEY_MS as f64 / f64::from(keys);
+            self.turns_at[place] = turn_at + self.shards as f64 * SHORTEST_KEY_MS as f64 / f64::from(keys);
         }
         is_turn
     }
 
-    /// How many routers have been refused a key within a baseline's memory.
-    pub fn refused_routers(&self, now: Ms) -> usize {
-        self.refused_at.iter().filter(|&&at| now < at + MEMORY_MS).count()
+    /// The last refusal of each router that has had one within a baseline's memory.
+    pub fn refusals(&self, now: Ms) -> impl Iterator<Item = Ms> {
+        self.refused_at.iter().copied().filter(move |at| now < at + MEMORY_MS)
     }
 
     /// Whether the key may have been busy for long, and refused by honest routers.
     pub fn may_have_refused(&self, now: Ms, key: Prefix, liars: usize) -> bool {
         [key.widest_block(), Prefix::default()].iter().any(|block| self.refused_blocks.has(now, block))
-            && self.refused_routers(now) > liars
+            && self.refusals(now).nth(liars).is_some()
     }
 
     /// Prefixes that contain all such keys.
     pub fn overrun_blocks(&self, now: Ms, liars: usize) -> impl Iterator<Item = Prefix> {
-        let is_overrun = self.refused_routers(now) > liars;
+        let is_overrun = self.refusals(now).nth(liars).is_some();
         self.refused_blocks
             .0
             .keys()
@@ -206,6 +263,7 @@ impl Room {
     fn keys_of(&mut self, payer: Payer) -> &mut u32 {
         match payer {
             Payer::Common => &mut self.total.keys,
+            Payer::OutOfTurn(router) => &mut self.out_of_turn[usize::from(router)],
             Payer::Router(router) | Payer::Reserve(router) => &mut self.usage[usize::from(router)].keys,
         }
     }
@@ -226,11 +284,22 @@ impl Room {
     /// settles where as many samples come as leave, and no log goes blind for a while.
     #[inline]
     fn overflow(&self, router: RouterIndex) -> f32 {
-        if self.total.entries <= self.common.entries {
+        let (place, total) = (usize::from(router), self.total.entries + self.others_total.entries);
+        if total <= self.common.entries {
             return 0.0;
         }
-        let own = self.usage[usize::from(router)].entries as f32 / self.quota.entries as f32;
-        (own.min(self.total.entries as f32 / self.common.entries as f32) - 1.0).max(0.0)
+        let own =
+            (self.usage[place].entries + self.others_usage[place].entries) as f32 / self.quota.entries as f32;
+        (own.min(total as f32 / self.common.entries as f32) - 1.0).max(0.0)
+    }
+
+    /// Asks for what [`Self::admit`] will need.
+    #[inline]
+    pub fn prefetch(&self, key: Digest, entry: &Entry, log_len: usize) {
+        prefetch_read_data::<_, 0>(&self.usage[usize::from(entry.router)]);
+        prefetch_read_data::<_, 0>(
+            &self.counts[usize::from(log_len >= SHORT_LOG) * epoch_counter(key, entry)],
+        );
     }
 
     /// The weight with which a sample goes into a log of that length, or None if it is thinned out.
@@ -244,8 +313,10 @@ impl Room {
         if overflow == 0.0 && log_len < SHORT_LOG {
             return Some(entry.weight);
         }
-        let place = mix(key ^ u64::from(entry.router) << 8 ^ entry.class as u64, 0x9e37_79b9_7f4a_7c15);
-        let (count, epoch) = (&mut self.counts[place as usize % EPOCH_COUNTERS], (now / EPOCH_MS) as u16);
+        if overflow > 0.0 {
+            self.overflowed_at = self.overflowed_at.max(now);
+        }
+        let (count, epoch) = (&mut self.counts[epoch_counter(key, entry)], (now / EPOCH_MS) as u16);
         *count = EpochCount {
             epoch,
             samples: if count.epoch == epoch { count.samples.saturating_add(1) } else { 1 },
@@ -255,4 +326,10 @@ impl Room {
         let factor = f32::from(count.samples) * halvings.exp2() / KEPT_IN_FULL;
         (factor <= 1.0 || self.dice.roll() * factor < 1.0).then(|| entry.weight * factor.max(1.0))
     }
+}
+
+#[inline]
+fn epoch_counter(key: Digest, entry: &Entry) -> usize {
+    mix(key ^ u64::from(entry.router) << 8 ^ entry.class as u64, 0x9e37_79b9_7f4a_7c15) as usize
+        % EPOCH_COUNTERS
 }

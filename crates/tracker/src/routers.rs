@@ -1,23 +1,26 @@
 //! What the tracker knows about each router of its cell, apart from any destination.
 
+use branches::prefetch_read_data;
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::sample::{Delivery, Sample};
 use rustc_hash::FxHashMap;
 
 use crate::coverage::{Caches, CoverageHistory};
+use crate::intake::Summary;
 use crate::sampling::FINEST_WEIGHT;
-use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, millis, seconds};
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, PROMPT_MS, seconds};
 
 /// A router's place in [`Routers`]. It stays the same when the roster changes.
 pub type RouterIndex = u16;
 
 /// A baseline's recent mean is that of about this long.
 pub const MEMORY_MS: Ms = 300_000;
+/// Where more routers may lie, a name takes the samples of hundreds, and whole links raise the alarm first.
+pub const MANY_LIARS: usize = 128;
 /// A router's baselines say something once this much of its time has been learned.
 const WARM_MS: Ms = 6400;
 /// A key with enough traffic to pass for a flood is picked within this long.
-const PICKING_MS: Ms = 5000;
+pub const PICKING_MS: Ms = 5000;
 /// For how many seconds back a key can ask how much of a router's time had been learned.
 const LEARNING_HISTORY: usize = 64;
 /// A packet counts in a router's load for about this long, which is enough to quiet the noise of sampling.
@@ -32,10 +35,11 @@ pub enum Standing {
     Departed,
 }
 
+// What a delivery touches lies in the first cache line, and so does what learning asks of a sample's router.
+#[repr(C, align(64))]
 pub struct Router {
     pub vantage: VantageId,
     pub standing: Standing,
-    pub coverage: CoverageHistory,
     /// The usual weight of its latest samples, or zero before the first.
     pub weight: f32,
     /// Its samples for each packet, as a mean that is as slow as a baseline.
@@ -48,10 +52,14 @@ pub struct Router {
     load_at: Ms,
     /// Its samples up to here are complete and have left the longest window, so they may be learned.
     pub learnable_until: Ms,
-    /// How much heard time lay before that, at each of the last seconds. Only differences count.
-    learnable_ms: [Ms; LEARNING_HISTORY],
+    /// When that last took in any heard time.
+    learned_at: Ms,
     /// How much of its time its baselines cover, in this run and those before.
     pub exposure_ms: Ms,
+    pub coverage: CoverageHistory,
+    /// When overload last thinned its samples, and the most weight that they had in that overload.
+    thinned_at: Ms,
+    thinned_weight: f32,
 }
 
 impl Router {
@@ -67,13 +75,20 @@ impl Router {
             load_packets: 0.0,
             load_at: 0,
             learnable_until: LONG_AGO,
-            learnable_ms: [0; LEARNING_HISTORY],
+            learned_at: LONG_AGO,
             exposure_ms: 0,
+            thinned_at: LONG_AGO,
+            thinned_weight: 0.0,
         }
     }
 
     pub fn is_in_service(&self) -> bool {
         self.standing == Standing::InService
+    }
+
+    /// Whether its samples arrive on time now.
+    pub fn is_prompt(&self, now: Ms) -> bool {
+        !self.is_slow && self.load_at >= now - PROMPT_MS
     }
 
     pub fn is_warm(&self) -> bool {
@@ -107,22 +122,36 @@ impl Router {
         1.0 / self.weight.max(FINEST_WEIGHT)
     }
 
+    /// Asks for what a delivery or a watermark will change.
     #[inline]
-    pub fn on_delivery(&mut self, delivery: &Delivery) {
-        let Some(first) = delivery.samples.first() else { return };
-        let (weight, at) = (first.weight as f32, millis(delivery.to));
+    pub fn prefetch(&self) {
+        prefetch_read_data::<_, 0>(&self.weight);
+        prefetch_read_data::<_, 0>(&self.coverage.longest_hole_ms);
+    }
+
+    #[inline]
+    pub fn on_delivery(
+        &mut self,
+        Summary { at, weight, packets, is_slow, lacks_flags, is_thinned }: Summary,
+    ) {
         if self.weight == 0.0 {
             self.set_weight(weight);
         }
         self.weight += (weight - self.weight) / 16.0;
-        self.is_slow = delivery.is_slow;
-        if let Some(tcp) = delivery.samples.iter().find(|sample| sample.protocol == Sample::TCP) {
-            self.lacks_flags = tcp.flags & Sample::GUESSED != 0;
+        if is_thinned {
+            self.thinned_weight = self.weight.max(self.thinned_weight_since(at - LONGEST_WINDOW_MS));
+            self.thinned_at = self.thinned_at.max(at);
         }
-        if !delivery.is_slow {
-            self.load_packets = self.load(at) + weight * delivery.samples.len() as f32;
+        (self.is_slow, self.lacks_flags) = (is_slow, lacks_flags.unwrap_or(self.lacks_flags));
+        if !is_slow {
+            self.load_packets = self.load(at) + packets;
             self.load_at = self.load_at.max(at);
         }
+    }
+
+    /// The most weight that overload has given its samples since then, or zero.
+    pub fn thinned_weight_since(&self, time: Ms) -> f32 {
+        if self.thinned_at > time { self.thinned_weight } else { 0.0 }
     }
 
     pub fn set_load(&mut self, packets: f32, at: Ms) {
@@ -158,6 +187,12 @@ pub struct Routers {
     eldest: usize,
     /// How much time could be learned from some router, at each of the last seconds.
     learnable_ms: [Ms; LEARNING_HISTORY],
+    /// The same for each router. These wrap. A key asks for all its routers at two seconds, so each second lies together.
+    each_learnable_ms: Vec<Vec<u32>>,
+    /// Where that time ends. It counts once, in whichever second each router's watermark passes it.
+    learnable_until: Ms,
+    /// The same on average, over the routers that have lately been heard.
+    mean_learnable_ms: [Ms; LEARNING_HISTORY],
     /// The median of the routers' sampling weights.
     pub typical_weight: f32,
     /// How many times more samples the same traffic gives now than while it was learned. It is at least 1.
@@ -168,6 +203,8 @@ pub struct Routers {
     pub caches: Caches,
     /// Whether the tracker has stalled, and no watermark has moved since.
     pub are_marks_stale: bool,
+    /// Since when a judge has heard its senders. Of the time before, they send it only a few samples.
+    pub heard_since: Ms,
 }
 
 impl Routers {
@@ -183,11 +220,15 @@ impl Routers {
             second: 0,
             eldest: 0,
             learnable_ms: [0; LEARNING_HISTORY],
+            each_learnable_ms: vec![Vec::new(); LEARNING_HISTORY],
+            learnable_until: LONG_AGO,
+            mean_learnable_ms: [0; LEARNING_HISTORY],
             typical_weight: FINEST_WEIGHT,
             refinement: 1.0,
             all_complete_until: LONG_AGO,
             caches: Caches::default(),
             are_marks_stale: false,
+            heard_since: LONG_AGO,
         }
     }
 
@@ -203,13 +244,17 @@ impl Routers {
                         router.standing = Standing::InService;
                     }
                 }
-                Err(_) => *router = Router { standing: Standing::Departed, ..Router::new(router.vantage) },
+                Err(_) => {
+                    *router = Router { standing: Standing::Departed, ..Router::new(router.vantage) };
+                    self.each_learnable_ms.iter_mut().for_each(|second| second[index] = 0);
+                }
             }
         }
         for (index, &vantage) in indices.iter_mut().zip(vantages).filter(|(index, _)| index.is_none()) {
             *index = RouterIndex::try_from(self.all.len()).ok();
             self.all.extend(index.map(|_| Router::new(vantage)));
         }
+        self.each_learnable_ms.iter_mut().for_each(|second| second.resize(self.all.len(), 0));
         self.indices = self.iter().map(|(index, router)| (router.vantage, index)).collect();
         indices
     }
@@ -232,9 +277,19 @@ impl Routers {
         self.all.iter_mut().filter(|router| router.standing != Standing::Departed)
     }
 
+    /// Whether the tracker hears all of their samples, and decides.
+    #[inline]
+    pub fn are_whole_cell(&self) -> bool {
+        self.senders.is_none() && !self.are_forwarded
+    }
+
     /// How many of the cell's routers may lie.
     pub fn liars(&self) -> usize {
         self.tolerance.liars(self.roster)
+    }
+
+    pub fn has_many_liars(&self) -> bool {
+        self.liars() > MANY_LIARS
     }
 
     /// The most exposure that any router has. A liar cannot lower it.
@@ -264,28 +319,56 @@ impl Routers {
     }
 
     /// How much heard time has become learnable since that second: of one router, or of whichever was heard best.
+    #[inline]
     pub fn learnable_since(&self, second: u32, router: Option<RouterIndex>) -> Ms {
-        let history = router.map_or(&self.learnable_ms, |router| &self[router].learnable_ms);
+        let [then, now] = self.places_since(second);
+        match router.map(usize::from) {
+            Some(router) => {
+                self.each_learnable_ms[now][router].wrapping_sub(self.each_learnable_ms[then][router]).into()
+            }
+            None => self.learnable_ms[now] - self.learnable_ms[then],
+        }
+    }
+
+    /// The same for the average router.
+    pub fn mean_learnable_since(&self, second: u32) -> Ms {
+        let [then, now] = self.places_since(second);
+        self.mean_learnable_ms[now] - self.mean_learnable_ms[then]
+    }
+
+    #[inline]
+    fn places_since(&self, second: u32) -> [usize; 2] {
         let second = second.clamp(self.second.saturating_sub(LEARNING_HISTORY as u32 - 1), self.second);
-        history[self.second as usize % LEARNING_HISTORY] - history[second as usize % LEARNING_HISTORY]
+        [second, self.second].map(|second| second as usize % LEARNING_HISTORY)
     }
 
     /// Counts the second that ended `at` that time.
     pub fn on_second(&mut self, at: Ms) {
         let [last, next] = [0, 1].map(|step| (self.second as usize + step) % LEARNING_HISTORY);
         self.second += 1;
-        let mut most_heard_ms = 0;
-        for router in &mut self.all {
+        let ([mut most_heard_ms, mut all_heard_ms, mut lately_heard], counted_until) =
+            ([0; 3], self.learnable_until);
+        for (index, router) in self.all.iter_mut().enumerate() {
             let until =
                 router.learnable_until.max(router.coverage.complete_until().min(at) - LONGEST_WINDOW_MS);
             let heard_ms = router.coverage.heard_ms(router.learnable_until..until);
+            if let new_ms @ 1.. = router.coverage.heard_ms(router.learnable_until.max(counted_until)..until) {
+                (most_heard_ms, self.learnable_until) =
+                    (most_heard_ms.max(new_ms), self.learnable_until.max(until));
+            }
+            if heard_ms > 0 {
+                router.learned_at = at;
+            }
+            all_heard_ms += heard_ms;
+            lately_heard += Ms::from(at < router.learned_at + MEMORY_MS);
             router.learnable_until = until;
-            router.learnable_ms[next] = router.learnable_ms[last] + heard_ms;
+            self.each_learnable_ms[next][index] =
+                self.each_learnable_ms[last][index].wrapping_add(heard_ms as u32);
             router.exposure_ms += heard_ms;
             let gain = heard_ms as f32 / router.exposure_ms.clamp(1, MEMORY_MS) as f32;
             router.learned_density += (router.density() - router.learned_density) * gain.min(1.0);
-            most_heard_ms = most_heard_ms.max(heard_ms);
         }
+        self.mean_learnable_ms[next] = self.mean_learnable_ms[last] + all_heard_ms / lately_heard.max(1);
         self.learnable_ms[next] = self.learnable_ms[last] + most_heard_ms;
         let watched_s = seconds(MEMORY_MS) * -(-self.learned_ms() as f32 / MEMORY_MS as f32).exp_m1();
         self.doubt_per_s = 2.0 / watched_s.max(2.0);

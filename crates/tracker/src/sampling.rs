@@ -4,7 +4,7 @@
 //! coarsely depends only on the sample and on its own prefix's limits, so neither a liar nor another customer can
 //! change it.
 
-use floodwatch_model::claim::Class::{self, *};
+use floodwatch_model::shape::Class::{self, *};
 use floodwatch_rule::tiers::FLOOR;
 
 /// No flood needs finer samples than this: the floor is 75 of them in a quarter of a second.

@@ -1,4 +1,4 @@
-//! The tracker of one cell: the two stages, joined on one thread.
+//! The tracker of one cell: its routers, and the shards that their samples go to.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,10 +8,10 @@ use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Handover, OwnerClock, RunIds, Versions};
 use floodwatch_model::sample::{Coverage, Delivery};
-use floodwatch_model::time::{LEASE, Mono};
+use floodwatch_model::time::{LEASE, Mono, Now};
 
 use crate::duty::Duty;
-use crate::intake::{Intake, Observation};
+use crate::intake::{Intake, Summary, Survivor};
 use crate::list_digest::ListDigest;
 use crate::listings::Listings;
 use crate::prefix::Prefix;
@@ -19,11 +19,12 @@ use crate::report::{Report, Reporter};
 use crate::routers::{MEMORY_MS, RouterIndex, Routers, Standing};
 use crate::shard::haste::Haste;
 use crate::shard::{Context, Shard};
-use crate::snapshot::Snapshot;
+use crate::shards::{Shards, Spread};
+use crate::snapshot::{Cursor, Snapshot};
 use crate::time::{LONGEST_WINDOW_MS, Ms, WINDOWS_MS, millis, mono};
 
-/// So many samples are counted together.
-const BATCH: usize = 128;
+/// Samples are counted in the next poll, unless so many have gathered for one shard.
+const MOST_GATHERED: usize = 131_072;
 /// After a start or a stall, a flood that is already there may take this long to show.
 const WAKING_MS: Ms = WINDOWS_MS[1];
 const DAY_MS: u64 = 86_400_000;
@@ -92,8 +93,8 @@ pub struct Tracker {
     indices: Vec<Option<RouterIndex>>,
     list_digest: ListDigest,
     intake: Intake,
-    batch: Vec<Observation>,
-    shard: Shard,
+    shards: Shards,
+    memory_bytes: usize,
     /// None until a router has been heard.
     polled_at: Option<Ms>,
     next_second_at: Ms,
@@ -104,11 +105,19 @@ impl Tracker {
     /// Enough for 100,000 keys and 7 million samples.
     pub const DEFAULT_MEMORY_BYTES: usize = 1 << 30;
 
-    pub fn new(Settings { cell, roster, prefixes, memory_bytes, seed, clock }: Settings) -> Self {
+    pub fn new(settings: Settings) -> Self {
+        Self::with_shards(settings, 1)
+    }
+
+    /// A storm can keep a thread busy for each shard. A judge's tracker must have only one.
+    pub fn with_shards(
+        Settings { cell, roster, prefixes, memory_bytes, seed, clock }: Settings,
+        shards: usize,
+    ) -> Self {
         let list_digest = ListDigest::of(&prefixes);
         let listings = Listings { list: prefixes, duty: Duty::Decide, routers: Arc::default() };
         let mut tracker = Self {
-            intake: Intake::new(listings.clone(), seed),
+            intake: Intake::new(listings.list.clone(), seed),
             cell: Cell {
                 id: cell,
                 now: 0,
@@ -119,14 +128,19 @@ impl Tracker {
             },
             list_digest,
             indices: Vec::new(),
-            batch: Vec::new(),
-            shard: Shard::new(memory_bytes, seed),
+            shards: Shards::new(shards, memory_bytes, seed),
+            memory_bytes,
             polled_at: None,
             next_second_at: 0,
             work: 0,
         };
         tracker.set_roster(&roster);
         tracker
+    }
+
+    /// Without one, all shards are polled on the caller's thread.
+    pub fn set_spread(&mut self, spread: Option<Spread>) {
+        self.shards.spread = spread;
     }
 
     /// The routers that stay keep all that is known of them. A new one is cold until it has been learned, or
@@ -152,13 +166,13 @@ impl Tracker {
         self.intake.forget(Prefix::default());
         routers.tolerance = roster.tolerance;
         routers.summarize();
-        self.shard.room.set_routers(routers.len(), roster.routers.len());
+        self.shards.all.iter_mut().for_each(|it| it.room.set_routers(routers.len(), roster.routers.len()));
     }
 
     /// It costs as much as the rows that differ, and the keys in those.
     pub fn set_prefixes(&mut self, now: Mono, prefixes: Arc<PrefixList>) {
         self.cell.set_time(now);
-        self.flush();
+        self.shards.flush(self.cell.context());
         let former = self.cell.listings.clone();
         let former_list = std::mem::replace(&mut self.cell.listings.list, prefixes.clone());
         self.intake.set_listings(self.cell.listings.clone());
@@ -168,7 +182,9 @@ impl Tracker {
         changes.extend((former_list.is_empty() != prefixes.is_empty()).then(Prefix::default));
         for prefix in changes {
             self.intake.forget(prefix);
-            self.shard.relist(self.cell.context(), prefix, &former);
+            for shard in self.shards.across(prefix) {
+                shard.relist(self.cell.context(), prefix, &former);
+            }
         }
     }
 
@@ -185,19 +201,35 @@ impl Tracker {
         self.cell.versions = versions;
     }
 
-    /// `router` is a place in the roster.
-    #[inline]
+    /// For an owner with no [`Intake`] of its own. `router` is a place in the roster.
     pub fn on_delivery(&mut self, now: Mono, router: usize, delivery: &Delivery) {
+        let mut kept = Vec::with_capacity(delivery.samples.len());
+        self.intake.thin(delivery, &mut kept);
+        Summary::of(delivery).into_iter().for_each(|summary| self.on_thinned(now, router, summary, &kept));
+    }
+
+    /// Takes what an [`Intake`] has kept of a delivery.
+    #[inline]
+    pub fn on_thinned(&mut self, now: Mono, router: usize, summary: Summary, kept: &[Survivor]) {
         self.cell.set_time(now);
         let Some(index) = self.indices[router].filter(|&it| self.cell.routers[it].is_in_service()) else {
             return;
         };
         self.polled_at.get_or_insert(Ms::MIN);
-        self.cell.routers[index].on_delivery(delivery);
-        self.intake.observe(self.cell.now, index, delivery, &mut self.batch);
-        if self.batch.len() >= BATCH {
-            self.flush();
+        self.cell.routers[index].on_delivery(summary);
+        for kept in kept {
+            let shard = self.shards.of_mut(Prefix::host(kept.destination()));
+            shard.inbox.extend(self.intake.observe(self.cell.now, index, kept, summary.is_slow));
+            if shard.inbox.len() >= MOST_GATHERED {
+                shard.flush(self.cell.context());
+            }
         }
+    }
+
+    /// Asks for a router's state. Call it some deliveries ahead.
+    #[inline]
+    pub fn prefetch(&self, router: usize) {
+        self.indices[router].into_iter().for_each(|index| self.cell.routers[index].prefetch());
     }
 
     /// Moves a router's watermark on. Its samples from that stretch must have been delivered.
@@ -232,31 +264,61 @@ impl Tracker {
         let Some(polled_at) = self.polled_at.as_mut() else { return };
         let is_first = *polled_at == Ms::MIN;
         if std::mem::replace(polled_at, now) <= now - millis(Mono(LEASE)) {
-            self.shard.doubts.be_blind_until(now + WAKING_MS);
+            self.shards.all.iter_mut().for_each(|shard| shard.doubts.be_blind_until(now + WAKING_MS));
             self.cell.routers.are_marks_stale = !is_first;
         }
-        self.flush();
         // A key that was picked just before a stall must find the time of the stall in the seconds that it learns.
         self.next_second_at = self.next_second_at.max(now - if is_first { 0 } else { 2 * LONGEST_WINDOW_MS });
         while now >= self.next_second_at {
+            self.shards.flush(self.cell.context());
             self.cell.routers.on_second(self.next_second_at);
             self.next_second_at += 1000;
         }
         let mut reporter = self.cell.reporter(ids, &mut emit);
-        self.work += self.shard.poll(self.cell.context(), &mut reporter) as u64;
+        self.work += self.shards.poll(self.cell.context(), &mut reporter) as u64;
     }
 
     /// Reports every active run as unheard, with its last sight. It is for a tracker that stops, or loses its cell.
     pub fn abandon(&mut self, now: Mono, ids: &mut RunIds, mut emit: impl FnMut(Report)) {
         self.cell.set_time(now);
         let mut reporter = self.cell.reporter(ids, &mut emit);
-        for (_, flood) in &mut self.shard.floods {
+        for (_, flood) in self.shards.all.iter_mut().flat_map(|shard| &mut shard.floods) {
             flood.abandon(self.cell.now, &self.cell.routers, &mut reporter);
         }
     }
 
+    /// One with the same duty that has seen nothing, and whose monotonic clock reads `ahead_ms` more at the same date.
+    pub(crate) fn blank_copy(&self, ahead_ms: Ms) -> Self {
+        let Cell { id, clock, routers, listings, versions, .. } = &self.cell;
+        let roster = Roster { routers: listings.routers.to_vec(), tolerance: routers.tolerance };
+        let mut copy = Self::new(Settings {
+            cell: *id,
+            roster: roster.clone(),
+            prefixes: listings.list.clone(),
+            memory_bytes: self.memory_bytes,
+            seed: self.shards.digester.seed,
+            clock: OwnerClock::new(Now { wall: clock.date(mono(0)), mono: mono(ahead_ms) }),
+        });
+        copy.set_duty(&roster, listings.duty.clone());
+        copy.set_maintenance(
+            &routers.iter().filter(|(_, it)| !it.is_in_service()).map(|(_, it)| it.vantage).collect(),
+        );
+        copy.set_versions(*versions);
+        copy
+    }
+
+    pub(crate) fn has_flood_on(&self, victim: Prefix) -> bool {
+        self.shards.of(victim).floods_on(self.cell.context(), victim).next().is_some()
+    }
+
+    /// Those of a judge's tracker.
     pub(crate) fn parts(&mut self) -> (Context<'_>, &mut Shard) {
-        (self.cell.context(), &mut self.shard)
+        let [shard] = &mut self.shards.all[..] else { panic!("a judge's tracker has one shard") };
+        (self.cell.context(), shard)
+    }
+
+    pub(crate) fn shards(&mut self) -> (Context<'_>, &mut Shards) {
+        (self.cell.context(), &mut self.shards)
     }
 
     pub(crate) fn routers(&self) -> &Routers {
@@ -268,48 +330,48 @@ impl Tracker {
         &mut self.cell.routers
     }
 
-    fn flush(&mut self) {
-        for batch in self.batch.chunks(2 * BATCH) {
-            self.shard.count(self.cell.context(), batch);
-        }
-        self.batch.clear();
-    }
-
     /// As of the last poll.
     pub fn haste(&self) -> Haste {
-        self.shard.signs.haste(self.cell.now)
+        self.shards.all.iter().map(|shard| shard.signs.haste(self.cell.now)).fold(Haste::Calm, Haste::max)
     }
 
     pub fn has_backlog(&self) -> bool {
-        self.polled_at.is_some() && self.shard.has_backlog(self.cell.now)
+        self.polled_at.is_some() && self.shards.all.iter().any(|shard| shard.has_backlog(self.cell.now))
     }
 
     /// Any flood in the samples that had arrived by then has been reported as a run, or is too thin to be named yet.
     /// None while it cannot tell: just after a start or a stall, or if only the lack of a baseline excuses some traffic.
     pub fn calm_until(&self) -> Option<Mono> {
-        self.shard.calm_until(self.polled_at.filter(|&at| at >= 0)?).map(mono)
+        let at = self.polled_at.filter(|&at| at >= 0)?;
+        self.shards.all.iter().map(|shard| shard.calm_until(at)).min()?.map(mono)
     }
 
     /// Takes up a flood of an open attack that has no live owner, or only a cold one. Repeats change nothing.
     pub fn adopt(&mut self, now: Mono, handover: &Handover) {
         self.cell.set_time(now);
         if let Some(victim) = handover.victim {
-            self.shard.adopt(self.cell.context(), self.cell.id, victim.into(), handover);
+            self.shards.of_mut(victim.into()).adopt(
+                self.cell.context(),
+                self.cell.id,
+                victim.into(),
+                handover,
+            );
         }
     }
 
     /// Whether the address is a victim now, or lies in one.
     #[inline]
     pub fn is_flooded(&mut self, address: u128) -> bool {
+        let shard = self.shards.of(Prefix::host(address));
         if !self.cell.listings.duty.names_floods() {
             let lately = self.cell.now - millis(Mono(LEASE));
             return self
                 .intake
                 .listed(address)
-                .is_some_and(|it| self.shard.was_flooded(address, it.length, lately));
+                .is_some_and(|it| shard.was_flooded(address, it.length, lately));
         }
-        !self.shard.floods.is_empty()
-            && self.intake.listed(address).is_some_and(|listed| self.shard.is_flooded(address, listed.length))
+        !shard.floods.is_empty()
+            && self.intake.listed(address).is_some_and(|listed| shard.is_flooded(address, listed.length))
     }
 
     /// The baselines. They hold no flood, so they can be taken at any time.
@@ -323,19 +385,19 @@ impl Tracker {
 
     /// For an owner that must not keep its samples waiting. Each key stands by itself, so it may poll between the
     /// slices. This gives where the first slice begins.
-    pub fn begin_snapshot(&self) -> (Snapshot, Option<Prefix>) {
+    pub fn begin_snapshot(&self) -> (Snapshot, Option<Cursor>) {
         let snapshot = Snapshot::begin(
             self.cell.context(),
             self.cell.clock.date(mono(self.cell.now)),
             &self.list_digest,
-            &self.shard,
+            &self.shards,
         );
-        (snapshot, Some(Prefix::default()))
+        (snapshot, Some(Cursor::default()))
     }
 
     /// Adds a slice, and gives where the next begins. The snapshot must not be used until that is none.
-    pub fn continue_snapshot(&self, snapshot: &mut Snapshot, first: Prefix) -> Option<Prefix> {
-        snapshot.add_keys(&self.cell.routers, &self.shard, first)
+    pub fn continue_snapshot(&self, snapshot: &mut Snapshot, first: Cursor) -> Option<Cursor> {
+        snapshot.add_keys(&self.cell.routers, &self.shards, first)
     }
 
     /// Takes the baselines of the snapshot's routers, as far as they are in this cell, in place of what it has learned
@@ -343,21 +405,28 @@ impl Tracker {
     pub fn restore(&mut self, now: Mono, snapshot: &Snapshot) {
         self.cell.set_time(now);
         let shares = snapshot.restore_routers(&mut self.cell.routers);
-        snapshot.restore_keys(self.cell.context(), shares, &self.list_digest, &mut self.shard);
+        snapshot.restore_keys(self.cell.context(), shares, &self.list_digest, &mut self.shards);
     }
 
     pub fn statistics(&self) -> Statistics {
+        let each = || self.shards.all.iter();
         Statistics {
-            keys: self.shard.keys.len(),
-            floods: self.shard.floods.len(),
-            logged_samples: self.shard.room.usage().iter().map(|usage| usage.entries as usize).sum(),
-            routers_over_quota: self.shard.room.refused_routers(self.cell.now),
+            keys: each().map(|shard| shard.keys.len()).sum(),
+            floods: each().map(|shard| shard.floods.len()).sum(),
+            logged_samples: each()
+                .flat_map(|shard| shard.room.usage())
+                .map(|usage| usage.entries as usize)
+                .sum(),
+            routers_over_quota: each()
+                .map(|shard| shard.room.refusals(self.cell.now).count())
+                .max()
+                .unwrap_or(0),
             work: self.work,
         }
     }
 
     /// Panics if its state is not one that it should ever be in. It looks at everything, so it is for simulations.
     pub fn check_invariants(&self) {
-        self.shard.check_invariants();
+        self.shards.all.iter().for_each(Shard::check_invariants);
     }
 }

@@ -24,8 +24,16 @@ pub fn as_csv(routers: &[RouterEntry], listen: SocketAddr) -> Vec<u8> {
     let mut write = || {
         csv.write_record(COLUMNS)?;
         routers.iter().try_for_each(|it| {
-            let RouterEntry { vantage, name, exporter, agent, sampling_rate, active_timeout_s, direction } =
-                it;
+            let RouterEntry {
+                vantage,
+                name,
+                exporter,
+                agent,
+                sampling_rate,
+                active_timeout_s,
+                direction,
+                ..
+            } = it;
             let collector = exporter.and_then(|exporter| as_seen_from(exporter, listen));
             csv.serialize((
                 vantage,

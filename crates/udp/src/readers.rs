@@ -18,6 +18,8 @@ use crate::batch::{BATCH, Batch, Datagram};
 
 /// A backlog that lasts this long is more than one burst.
 const RELIEF_AFTER: Duration = Duration::from_millis(3);
+/// Half of what a lane holds under Linux's default limit on socket buffers.
+const SAFELY_GATHERED: u32 = 90;
 
 /// What one thread does with its datagrams.
 pub trait Reader: Send + 'static {
@@ -30,9 +32,9 @@ pub trait Reader: Send + 'static {
     /// Timed work. Only the first thread does it, about every [`Rhythm::step`].
     fn step(&mut self);
 
-    /// Cuts the next [`Rhythm::gather`] to a quarter.
-    fn is_hurried(&self) -> bool {
-        false
+    /// For how long the next datagrams can wait, in place of [`Rhythm::gather`]. Busy lanes are read sooner.
+    fn patience(&self) -> Option<Duration> {
+        None
     }
 
     /// Brings the next step forward to this.
@@ -99,6 +101,8 @@ struct Sweeper<'a, R> {
 impl<R: Reader> Sweeper<'_, R> {
     fn lead(mut self, rhythm: Rhythm) {
         let (mut next_step, mut fullest) = (Instant::now(), 0);
+        // When the lanes were last empty, and how many datagrams the fullest has had since.
+        let (mut emptied_at, mut gathered) = (next_step, 0);
         loop {
             let began = Instant::now();
             fullest = self.sweep(began >= next_step || fullest == BATCH);
@@ -108,6 +112,7 @@ impl<R: Reader> Sweeper<'_, R> {
             }
             next_step = self.reader.due().map_or(next_step, |due| due.min(next_step));
             let until = |time: Instant| time.saturating_duration_since(Instant::now());
+            gathered += fullest;
             if fullest == BATCH {
                 continue;
             }
@@ -116,7 +121,10 @@ impl<R: Reader> Sweeper<'_, R> {
                 let mut any = [PollFd::new(self.waking.0.as_fd(), PollFlags::POLLIN)];
                 _ = ppoll(&mut any, Some(until(next_step).into()), None);
             }
-            thread::sleep(until(began + rhythm.gather / if self.reader.is_hurried() { 4 } else { 1 }));
+            let filling = (began - std::mem::replace(&mut emptied_at, began)) * SAFELY_GATHERED
+                / std::mem::take(&mut gathered).max(1) as u32;
+            let gather = self.reader.patience().map_or(rhythm.gather, |it| it.min(filling));
+            thread::sleep(until(began + gather));
         }
     }
 

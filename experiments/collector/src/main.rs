@@ -1,4 +1,6 @@
 //! What a sample costs a collector. journal/collector-speed.md has the results.
+//!
+//! It times the detector of 0.5.0, which has since been replaced. So it is outside the workspace: build it at 0112be3.
 
 mod dump;
 mod memory;

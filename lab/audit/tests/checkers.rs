@@ -169,6 +169,8 @@ impl Run {
     fn record(&self, reader: u32) -> Record {
         let mut record = Record::default();
         let body = |status: &RegionStatus| Statuses {
+            zone_ledgers: Vec::new(),
+            moves: 0,
             regions: vec![status.clone()],
             now_ms: UnixMs(0),
             ledger: None,

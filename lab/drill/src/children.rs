@@ -31,7 +31,6 @@ pub fn floodwatch(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Com
     {
         command.env_remove(name);
     }
-    command.envs(std::env::vars_os().filter(|(name, _)| name == "FLOODWATCH_PIPELINE"));
     command
 }
 
@@ -64,10 +63,6 @@ impl Child {
 
     pub fn pid(&self) -> u32 {
         self.process.id()
-    }
-
-    pub fn stdout(&mut self) -> Option<std::process::ChildStdout> {
-        self.process.stdout.take()
     }
 
     /// Does nothing once the process has ended, when its id may be another's.

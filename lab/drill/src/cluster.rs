@@ -7,7 +7,7 @@ mod zoned;
 
 use std::fs::File;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -64,6 +64,7 @@ pub fn until_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<Opt
 pub struct Cluster {
     pub stage: Stage,
     pub client: Client,
+    pub admin_file: PathBuf,
     pub servers: Vec<Daemon>,
     pub collectors: Vec<Daemon>,
     /// Or routers, and any hubs.
@@ -123,6 +124,7 @@ impl Cluster {
             warm: clock::now() + Duration::from_secs_f64(carrier.map_or(0.0, |it| it.table.warm_up_s)),
             collectors_plan: Plan::default(),
             client: stage.client()?,
+            admin_file: stage.deployment.dir().join("admin.toml"),
             stage,
             plan: network.plan,
             _ports: ports.into_iter().chain(inlets).collect(),

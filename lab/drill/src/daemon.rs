@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -25,6 +26,8 @@ enum State {
     Running,
     Paused,
     Down,
+    /// A person has stopped it, so its plan does not start it again.
+    Stopped,
 }
 
 pub struct Daemon {
@@ -38,6 +41,8 @@ pub struct Daemon {
     /// Only in a scenario that cuts power.
     disk: Option<Disk>,
     state: State,
+    /// Whether a person may stop it from outside. Otherwise that fails the run, as a crash always does.
+    pub may_be_stopped: bool,
     /// When the process was started.
     started: UnixUs,
     /// Of its former processes.
@@ -89,7 +94,20 @@ impl Daemon {
         let process = spawn(&name, command(), &log)?;
         let (state, started, former, latest) =
             (State::Running, UnixUs(0), Usage::default(), Usage::default());
-        Ok(Self { name, number, command, log, data_dir, process, disk: None, state, started, former, latest })
+        Ok(Self {
+            name,
+            number,
+            command,
+            log,
+            data_dir,
+            process,
+            disk: None,
+            state,
+            may_be_stopped: false,
+            started,
+            former,
+            latest,
+        })
     }
 
     pub fn process(&mut self) -> &mut Child {
@@ -135,7 +153,13 @@ impl Daemon {
 
     /// After `kill_if_due`, does the rest of what the plan says for `now`. Fails if it has crashed.
     pub fn follow(&mut self, plan: &Plan, now: UnixUs) -> Result<()> {
-        if let Some(status) = self.process.ended().filter(|_| self.state != State::Down) {
+        if let Some(status) =
+            self.process.ended().filter(|_| !matches!(self.state, State::Down | State::Stopped))
+        {
+            if self.may_be_stopped && (status.success() || status.signal() == Some(Signal::SIGKILL as i32)) {
+                self.state = State::Stopped;
+                return Ok(());
+            }
             let log = fs::read_to_string(&self.log).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();
             // A backtrace would push the panic's own words out of view.
@@ -157,6 +181,15 @@ impl Daemon {
             _ => {}
         }
         Ok(())
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.state == State::Stopped
+    }
+
+    /// Stops it, or leaves it to its plan again.
+    pub fn toggle(&mut self) {
+        self.turn(if self.is_stopped() { State::Down } else { State::Stopped }, Signal::SIGKILL);
     }
 
     fn turn(&mut self, state: State, signal: Signal) {

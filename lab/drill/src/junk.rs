@@ -109,15 +109,8 @@ impl Aim {
             let (collector, cell) = self.senders[rng.random_range(0..self.senders.len())];
             let key = CollectorKey { collector, generation: 0, secret: rng.random() }.into();
             let (stamp, sequence) = (now.into(), rng.random());
-            let header = Header {
-                kind: Kind::Links,
-                cell,
-                stamp,
-                sequence,
-                is_urgent: true,
-                asks_for_note: true,
-                is_claiming: false,
-            };
+            let header =
+                Header { kind: Kind::Links, cell, stamp, sequence, is_urgent: true, asks_for_note: true };
             bytes.copy_from_slice(header.seal_in_place(&key, &mut [0; wire::MAX_LEN], LEN - wire::MIN_LEN));
         }
         bytes

@@ -70,8 +70,7 @@ pub struct Stage {
 
 impl Stage {
     pub fn open(dir: &Path) -> Result<Self> {
-        let mut world = World::new(&Scenario::load(&dir.join(SCENARIO))?);
-        world.pipeline = floodwatch_daemon::pipeline();
+        let world = World::new(&Scenario::load(&dir.join(SCENARIO))?);
         Ok(Self { dir: dir.into(), world, deployment: Deployment::open(&dir.join(DEPLOYMENT))? })
     }
 

@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -94,25 +96,26 @@ pub fn run(shared: &Shared, stage: Stage, share: Range<usize>, linger: Duration)
         }
     };
     player.fleet.set_t0(t0.into());
-    player.plan = Plan::new(&stage.world, stage.topology(), t0).only(DEAFENS);
+    player.network().plan = Plan::new(&stage.world, stage.topology(), t0).only(DEAFENS);
     let run = Span::new(t0, t0 + Duration::from_secs_f64(stage.scenario().duration_s));
     drop(stage);
 
     player.play_until(run.start);
     let cpu_s = || Usage::of(std::process::id()).cpu_s;
-    player.tally = Generated {
+    player.network().tally = Generated {
         vantages: player.fleet.vantage_count(),
         processes: 1,
         cpu_s: -cpu_s(),
         ..Generated::default()
     };
-    player.lag_us.reset();
+    player.network().lag_us.reset();
     player.play_until(run.end);
+    let Network { tally, lag_us, .. } = player.network();
     let generated = Generated {
-        cpu_s: player.tally.cpu_s + cpu_s(),
-        lag_p99_ms: player.lag_us.value_at_quantile(0.99) as f64 / 1e3,
-        lag_max_ms: player.lag_us.max() as f64 / 1e3,
-        ..player.tally
+        cpu_s: tally.cpu_s + cpu_s(),
+        lag_p99_ms: lag_us.value_at_quantile(0.99) as f64 / 1e3,
+        lag_max_ms: lag_us.max() as f64 / 1e3,
+        ..*tally
     };
     let name = format!("vantages-{}", share.start);
     RecordFile { t0, part: Part::Vantages(generated) }.write(&shared.records(), &name)?;
@@ -122,15 +125,31 @@ pub fn run(shared: &Shared, stage: Stage, share: Range<usize>, linger: Duration)
 
 /// A datagram that has yet to arrive.
 enum Travelling {
-    Page { server: usize, port: usize, bytes: Vec<u8> },
+    Page { server: usize, page: Page },
     Note { server: usize, bytes: Vec<u8> },
+}
+
+struct Page {
+    port: usize,
+    to: SocketAddr,
+    bytes: Arc<[u8]>,
 }
 
 struct Player {
     fleet: Fleet,
+    network: Mutex<Network>,
+}
+
+struct Network {
     servers: Vec<SocketAddr>,
-    wires: Vec<Wire>,
+    wires: Arc<[Wire]>,
     travelling: BTreeMap<UnixMs, Vec<Travelling>>,
+    /// A page is posted to each judge in turn, and those share one copy.
+    last_page: Arc<[u8]>,
+    /// Whether the next arrival is sooner than the sending thread knows.
+    has_new_first: bool,
+    /// Those that have arrived, and are yet to be heeded.
+    notes: Vec<Vec<u8>>,
     delay: Duration,
     plan: Plan,
     tally: Generated,
@@ -143,82 +162,126 @@ impl Player {
         if stage.scenario().fleet.vantages >= LARGE_FLEET {
             children::give_way();
         }
-        Ok(Self {
+        let network = Network {
             wires: (0..PORTS.min(share.len())).map(|_| Wire::towards(&servers)).collect::<Result<_>>()?,
-            fleet: Fleet::with_a_past(&stage.world, stage.topology(), secret, share, clock::now().into()),
             servers,
             travelling: BTreeMap::new(),
+            last_page: Arc::default(),
+            has_new_first: false,
+            notes: Vec::new(),
             delay: stage.added_delay(),
             plan: Plan::default(),
             tally: Generated::default(),
             lag_us: Histogram::new(2)?,
-        })
+        };
+        let mut fleet =
+            Fleet::caught_up(&stage.world, stage.topology(), secret, share, || clock::now().into());
+        fleet.weigh_apart();
+        Ok(Self { fleet, network: network.into() })
     }
 
+    fn network(&mut self) -> &mut Network {
+        self.network.get_mut().expect("a panic ends the process")
+    }
+
+    /// A second thread sends what is due while this one weighs a flood, as a collector's reader does.
     fn play_until(&mut self, end: UnixUs) {
         if self.fleet.vantage_count() == 0 {
             return clock::block_until(end);
         }
-        while clock::now() < end {
-            let now = UnixMs::from(clock::now());
-            self.deliver(now);
-            // A millisecond at a time, so that it sends as it goes.
-            if self.fleet.next_due() <= now + AHEAD {
-                self.take_notes(now);
-                self.generate(self.fleet.next_due());
-            } else {
-                let arrival = self.travelling.keys().next().copied().unwrap_or(UnixMs(u64::MAX));
-                clock::block_until(arrival.min(now + AHEAD / 4).into());
+        let lock = || self.network.lock().expect("a panic ends the process");
+        let wires = lock().wires.clone();
+        thread::scope(|scope| {
+            let courier = scope.spawn(|| {
+                while clock::now() < end {
+                    let next =
+                        deliver(lock, &wires, clock::now().into()).map_or(end, |next| end.min(next.into()));
+                    thread::park_timeout(next.since(clock::now()));
+                }
+            });
+            while clock::now() < end {
+                let now = UnixMs::from(clock::now());
+                if self.fleet.next_due() > now + AHEAD {
+                    clock::block_until(end.min((now + AHEAD / 4).into()));
+                    continue;
+                }
+                lock().take_notes(now);
+                let notes = std::mem::take(&mut lock().notes);
+                notes.iter().for_each(|note| self.fleet.on_note(note));
+                self.fleet.step(self.fleet.next_due(), |page| lock().post(page));
+                if std::mem::take(&mut lock().has_new_first) {
+                    courier.thread().unpark();
+                }
             }
-        }
+        });
+    }
+}
+
+impl Network {
+    fn add(&mut self, due: UnixMs, datagram: Travelling) {
+        self.has_new_first |= self.travelling.keys().next().is_none_or(|&first| due < first);
+        self.travelling.entry(due).or_default().push(datagram);
     }
 
     /// Notes are never urgent, so it looks on one port at a time.
     fn take_notes(&mut self, now: UnixMs) {
         let (mut buffer, wire) = ([0; MAX_LEN], &self.wires[now.0 as usize / 7 % self.wires.len()]);
+        let mut notes = Vec::new();
         while let Some((bytes, from)) = wire.receive(&mut buffer) {
             if let Some(server) = self.servers.iter().position(|&server| server == from) {
                 let note = Travelling::Note { server, bytes: bytes.to_vec() };
-                self.travelling.entry(now + self.delay).or_default().push(note);
+                notes.push(note);
             }
         }
+        notes.into_iter().for_each(|note| self.add(now + self.delay, note));
     }
 
     /// Each page waits until its true time, however early it is made.
-    fn generate(&mut self, until: UnixMs) {
-        self.fleet.step(until, |Datagram { from, server, bytes, sent, delay }| {
-            let (Sender::Vantage(VantageId(number)) | Sender::Collector(CollectorId(number))) = from;
-            let page =
-                Travelling::Page { server, port: number as usize % self.wires.len(), bytes: bytes.to_vec() };
-            self.travelling.entry(sent + delay + self.delay).or_default().push(page);
-        });
+    fn post(&mut self, Datagram { from, server, bytes, sent, delay }: Datagram) {
+        let (Sender::Vantage(VantageId(number)) | Sender::Collector(CollectorId(number))) = from;
+        if *self.last_page != *bytes {
+            self.last_page = bytes.into();
+        }
+        let port = number as usize % self.wires.len();
+        let page = Page { port, to: self.servers[server], bytes: self.last_page.clone() };
+        self.add(sent + delay + self.delay, Travelling::Page { server, page });
     }
 
-    fn deliver(&mut self, now: UnixMs) {
-        while let Some(arrived) = self.travelling.first_entry().filter(|entry| *entry.key() <= now) {
-            let (due, arrived) = arrived.remove_entry();
-            let mut has_sent = false;
-            for datagram in arrived {
-                let is_free = |server, faults| self.plan.until(server, faults, now.into()).is_none();
-                match datagram {
-                    Travelling::Page { server, port, bytes } if is_free(server, DEAFENS) => {
-                        let is_sent = self.wires[port].send(&bytes, self.servers[server]);
-                        self.tally.datagrams += u64::from(is_sent);
-                        self.tally.unsent += u64::from(!is_sent);
-                        has_sent = true;
-                    }
-                    Travelling::Note { server, bytes } if is_free(server, &[Action::Isolate]) => {
-                        self.tally.notes += 1;
-                        self.fleet.on_note(&bytes);
-                    }
-                    _ => {}
+    /// Takes the first datagrams that are due. It keeps the notes, and gives the pages with their time.
+    fn take_due(&mut self, now: UnixMs) -> Option<(UnixMs, Vec<Page>)> {
+        let (due, arrived) =
+            self.travelling.first_entry().filter(|entry| *entry.key() <= now)?.remove_entry();
+        let is_free = |server, faults| self.plan.until(server, faults, now.into()).is_none();
+        let mut pages = Vec::with_capacity(arrived.len());
+        for datagram in arrived {
+            match datagram {
+                Travelling::Page { server, page } if is_free(server, DEAFENS) => pages.push(page),
+                Travelling::Note { server, bytes } if is_free(server, &[Action::Isolate]) => {
+                    self.tally.notes += 1;
+                    self.notes.push(bytes);
                 }
-            }
-            if has_sent {
-                _ = self.lag_us.record(clock::now().since(due.into()).as_micros() as u64);
+                _ => {}
             }
         }
+        Some((due, pages))
     }
+}
+
+/// Gives the time of the next arrival. It sends without the lock, or the fleet would wait for the kernel.
+fn deliver<'a>(lock: impl Fn() -> MutexGuard<'a, Network>, wires: &[Wire], now: UnixMs) -> Option<UnixMs> {
+    let mut network = lock();
+    while let Some((due, pages)) = network.take_due(now) {
+        if pages.is_empty() {
+            continue;
+        }
+        drop(network);
+        let sent = pages.iter().filter(|page| wires[page.port].send(&page.bytes, page.to)).count();
+        network = lock();
+        network.tally.datagrams += sent as u64;
+        network.tally.unsent += (pages.len() - sent) as u64;
+        _ = network.lag_us.record(clock::now().since(due.into()).as_micros() as u64);
+    }
+    network.travelling.keys().next().copied()
 }
 
 #[cfg(test)]

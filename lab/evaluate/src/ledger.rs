@@ -29,7 +29,7 @@ impl Ledger {
     ) -> Result<(), DropReason> {
         let (page, judge) = judges.open(datagram)?;
         let is_held = |id: BatchId| self.marks.get(&id.sender).is_some_and(|marks| marks.have_passed(id));
-        let Some(runs) = judge.on_tracked_page(now, &page, is_held, &mut answer)? else { return Ok(()) };
+        let Some(runs) = judge.on_page(now, &page, is_held, &mut answer)? else { return Ok(()) };
         let (to, region) = (runs.sender(), runs.region);
         let marks = self.marks.entry(to).or_default();
         if let News::Batch(batch) = runs.news

@@ -1,19 +1,16 @@
 //! Plays a scenario's fleet to its judges. No server ever fails here, and what the judges say is recorded at once.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwatch_daemon::{Pipeline, pipeline};
 use floodwatch_judge::{Judges, Output};
-use floodwatch_model::attack::{Recorded, VictimNews};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::link::{Alarm, LinkReport};
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::run::{Run, RunId, TrackerNews};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, UnixMs};
-use floodwatch_model::topology::{JUDGES_PER_CELL, Topology};
+use floodwatch_model::topology::Topology;
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::CellView;
 use floodwatch_model::wire::{self, Envelope, Kind};
@@ -66,8 +63,6 @@ pub struct Court {
 #[derive(Default)]
 struct Attack {
     cells: BTreeSet<usize>,
-    /// The servers whose last word on it was calm.
-    calm: BTreeSet<usize>,
     /// Its active runs. A judge's is known by its server too.
     runs: BTreeSet<(Option<usize>, RunId)>,
 }
@@ -82,8 +77,7 @@ impl Rig {
     }
 
     pub fn new(scenario: &Scenario, tests: Tests) -> Self {
-        let mut world = World::new(scenario);
-        world.pipeline = pipeline();
+        let world = World::new(scenario);
         let topology = world.topology(1).expect("a checked scenario has a valid topology");
         let start = Self::start(scenario.seed);
         let t0 = start + Self::LEAD;
@@ -152,18 +146,15 @@ impl Rig {
 
     /// True if a page was urgent.
     fn deliver(&mut self) -> bool {
-        let Self { world, fleet, servers, ledger, in_flight, heard, time, one_way, .. } = self;
+        let Self { fleet, servers, ledger, in_flight, heard, time, one_way, .. } = self;
         let (mut notes, mut is_urgent) = (Vec::new(), false);
         let mut hear = |server: usize, page: &[u8]| {
             let header = Envelope::parse(page).expect("even liars send whole pages").header;
             let (judges, answer) = (&mut servers[server], |note: &[u8]| notes.push(note.to_vec()));
-            let taken = match world.pipeline {
-                Pipeline::Claims => judges.on_datagram(true_clocks(*time), page, answer),
-                Pipeline::Runs => ledger.on_datagram(judges, true_clocks(*time), page, answer),
-            };
+            let taken = ledger.on_datagram(judges, true_clocks(*time), page, answer);
             is_urgent |= header.is_urgent;
             if server == 0 && header.kind == Kind::Links && taken.is_ok() {
-                overhear(heard, header.stamp, parts_of_link_page(world.pipeline, page).1);
+                overhear(heard, header.stamp, parts_of_link_page(page).1);
             }
         };
         fleet.step(*time, |datagram| match *time + (*one_way + datagram.delay) {
@@ -191,7 +182,7 @@ impl Rig {
         for (server, output) in outputs {
             match output {
                 Output::Finding(finding) => self.on_finding(server, finding),
-                Output::Victims(news) => self.on_victims(server, news),
+                Output::Unconfirmed(..) => {}
             }
         }
         self.courts.iter_mut().for_each(|court| court.trace.expire(self.time));
@@ -233,34 +224,6 @@ impl Rig {
         match attack.runs.is_empty() {
             true => attack.cells.into_iter().for_each(|cell| self.courts[cell].trace.on_end(self.time)),
             false => _ = self.open.insert(key, attack),
-        }
-    }
-
-    /// Any judge begins an attack, and two end it.
-    fn on_victims(&mut self, server: usize, VictimNews { region, floods, calms, .. }: VictimNews) {
-        let mut records = Vec::new();
-        for flood in floods {
-            let Some(victim) = flood.victim else { continue };
-            let attack = self.open.entry((region.clone(), victim)).or_default();
-            attack.calm.remove(&server);
-            for (cell, _) in flood.entrances.iter().filter_map(|it| self.topology.place_of(it.vantage)) {
-                self.courts[cell].trace.on_flood(self.time, victim, flood.seen, attack.cells.insert(cell));
-            }
-            records.push(Recorded::Open(flood));
-        }
-        let majority = self.servers.len().min(JUDGES_PER_CELL) / 2 + 1;
-        for calm in calms {
-            let Entry::Occupied(mut attack) = self.open.entry((region.clone(), calm.victim)) else {
-                continue;
-            };
-            attack.get_mut().calm.insert(server);
-            if attack.get().calm.len() >= majority {
-                attack.remove().cells.into_iter().for_each(|cell| self.courts[cell].trace.on_end(self.time));
-                records.push(Recorded::Ended { victim: calm.victim, at: calm.seen });
-            }
-        }
-        for judge in self.servers.iter_mut().filter_map(|judges| judges.region(&region)) {
-            records.iter().for_each(|record| judge.on_recorded(record));
         }
     }
 }

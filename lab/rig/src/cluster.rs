@@ -1,6 +1,7 @@
 //! Collectors and servers, joined in memory, on a clock that jumps from step to step.
 
 mod network;
+mod tape;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,9 +14,10 @@ use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
 use self::network::{Letter, Network};
+pub(crate) use self::tape::Tape;
 use crate::history::Reader;
-use crate::program::{Config, Disk, Machine, Program, Shell};
-use crate::{Change, Deployment, Fault, History, Pipeline, Plot};
+use crate::program::{Collector, Config, Disk, Machine, Program, Server, Shell};
+use crate::{Change, Deployment, Fault, History, Plot};
 
 /// The true time at the start of the warm-up. The generator's routers keep the same time.
 const START: UnixMs = UnixMs(1_800_000_000_000);
@@ -27,7 +29,6 @@ const SWEEP: usize = 64;
 const SOCKET_ROOM: usize = 28_000;
 
 pub struct Cluster {
-    pipeline: Pipeline,
     deployment: Deployment,
     config: Config,
     plot: Plot,
@@ -41,6 +42,7 @@ pub struct Cluster {
     elapsed: Duration,
     work: Vec<Work>,
     checked_every: u32,
+    pub(crate) tape: Option<Tape>,
 }
 
 /// The CPU time that the programs took in one tick of virtual time. It alone does not follow from the seed.
@@ -56,6 +58,19 @@ impl Work {
     /// The place of the tick that begins `elapsed_s` after the start of the warm-up.
     pub fn tick_at(elapsed_s: f64) -> usize {
         (elapsed_s / TICK.as_secs_f64()).round() as usize
+    }
+
+    /// Callgrind knows where a tick ends only by the name of a function that is called there.
+    fn mark_end(&self) {
+        #[inline(never)]
+        fn end_of_idle_tick() {
+            std::hint::black_box("idle");
+        }
+        #[inline(never)]
+        fn end_of_busy_tick() {
+            std::hint::black_box("busy");
+        }
+        if self.has_logged { end_of_busy_tick() } else { end_of_idle_tick() }
     }
 }
 
@@ -74,13 +89,7 @@ struct Host {
 }
 
 impl Cluster {
-    pub fn new(
-        pipeline: Pipeline,
-        mut deployment: Deployment,
-        mut plot: Plot,
-        warm_up_s: f64,
-        seed: u64,
-    ) -> Self {
+    pub fn new(mut deployment: Deployment, mut plot: Plot, warm_up_s: f64, seed: u64) -> Self {
         plot.changes.sort_by(|a, b| b.0.total_cmp(&a.0));
         for (_, change) in &plot.changes {
             if let Change::Move { collectors, .. } = change {
@@ -93,7 +102,6 @@ impl Cluster {
         let machines = (0..deployment.servers).map(Machine::Server).chain((0..senders).map(Machine::Sender));
         let mut rng = SmallRng::seed_from_u64(seed);
         Self {
-            pipeline,
             config: config(&deployment, 1),
             plot,
             hosts: machines.map(|machine| Host::new(machine, &mut rng)).collect(),
@@ -105,6 +113,7 @@ impl Cluster {
             elapsed: Duration::ZERO,
             work: Vec::new(),
             checked_every: 1,
+            tape: None,
         }
     }
 
@@ -128,6 +137,7 @@ impl Cluster {
     }
 
     /// What the reader saw, and the work of each tick from the start of the warm-up.
+    #[inline(never)]
     pub fn finish(self) -> (History, Vec<Work>) {
         (self.reader.history, self.work)
     }
@@ -135,27 +145,41 @@ impl Cluster {
     fn step(&mut self) {
         let at_s = self.elapsed.as_secs_f64() - self.warm_up_s;
         self.reader.advance(at_s);
-        self.work.resize(self.elapsed.as_millis() as usize / TICK_MS as usize + 1, Work::default());
+        if self.work.len() <= self.elapsed.as_millis() as usize / TICK_MS as usize {
+            self.work.last().into_iter().for_each(Work::mark_end);
+            self.work.push(Work::default());
+        }
         self.follow_plot(at_s);
         self.deliver();
-        let (servers, began) = (self.deployment.servers, cpu_time());
-        (servers..self.hosts.len()).for_each(|host| self.run(host));
+        let began = cpu_time();
+        self.run_senders();
         let between = cpu_time();
-        self.deliver();
-        (0..servers).for_each(|host| self.run(host));
-        // With no delay between them, servers finish a whole exchange within the step.
-        while self.deliver() {
-            for host in 0..servers {
-                if !self.hosts[host].inbox.is_empty() {
-                    self.run(host);
-                }
-            }
-        }
-        let work = self.work.last_mut().expect("it has just been resized");
+        self.run_servers();
+        let work = self.work.last_mut().expect("each step has its tick");
         work.collectors += between - began;
         work.servers += cpu_time() - between;
         if self.elapsed.as_millis().is_multiple_of((STEP * self.checked_every).as_millis()) {
             self.hosts.iter().flat_map(|host| &host.program).for_each(|program| program.check_invariants());
+        }
+    }
+
+    /// `count-work.sh` counts the instructions of this function and the next.
+    #[inline(never)]
+    fn run_senders(&mut self) {
+        (self.deployment.servers..self.hosts.len()).for_each(|host| self.run(host));
+    }
+
+    #[inline(never)]
+    fn run_servers(&mut self) {
+        self.deliver();
+        (0..self.deployment.servers).for_each(|host| self.run(host));
+        // With no delay between them, servers finish a whole exchange within the step.
+        while self.deliver() {
+            for host in 0..self.deployment.servers {
+                if !self.hosts[host].inbox.is_empty() {
+                    self.run(host);
+                }
+            }
         }
     }
 
@@ -204,13 +228,15 @@ impl Cluster {
     }
 
     fn start(&mut self, host: usize) {
-        let (pipeline, seed) = (self.pipeline, self.rng.next_u64());
+        let seed = self.rng.next_u64();
         self.hosts[host].revision = self.config.topology.revision();
         self.hosts[host].program = match self.hosts[host].machine {
-            Machine::Server(_) => Some(self.in_shell(host, |shell| pipeline.start_server(shell, seed))),
+            Machine::Server(_) => Some(self.in_shell(host, |shell| Box::new(Server::start(shell, seed)))),
             Machine::Sender(place) => {
                 let sender = self.deployment.sender(place);
-                sender.map(|sender| self.in_shell(host, |shell| pipeline.start_sender(sender, shell, seed)))
+                sender.map(|sender| {
+                    self.in_shell(host, |shell| Box::new(Collector::start(sender, shell, seed))) as _
+                })
             }
         };
     }
@@ -246,7 +272,10 @@ impl Cluster {
             reader: &mut self.reader,
             work: self.work.last_mut().expect("each step has its tick"),
         });
-        sent.drain(..).for_each(|(to, message)| self.network.send(self.elapsed, Some(*machine), to, message));
+        for (to, message) in sent.drain(..) {
+            self.tape.iter_mut().for_each(|tape| tape.record(self.elapsed, to, &message));
+            self.network.send(self.elapsed, Some(*machine), to, message);
+        }
         result
     }
 }

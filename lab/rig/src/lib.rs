@@ -10,7 +10,7 @@
 //! let outcome = Scene::new(45.0)
 //!     .with(flood(Vector::Syn, "10.1.2.3", 2e6).through(1..4).during(WARM..35.0))
 //!     .fault(WARM..33.0, Fault::Kill(Collectors(0..1)))
-//!     .run(Pipeline::Runs);
+//!     .run();
 //! outcome.assert_right().assert_one("10.1.2.3", WARM..30.2, 37.0..38.0);
 //! ```
 //!
@@ -33,7 +33,6 @@ pub use deployment::{Deployment, Layout, Placement};
 pub use fault::{Change, Fault, Machines, Plot};
 pub use history::{Attack, History};
 pub use outcome::Outcome;
-pub use program::Pipeline;
 pub use scene::{Scene, WARM};
 
 /// What a test of behaviour needs.
@@ -48,5 +47,5 @@ pub mod prelude {
 
     pub use crate::Machines::{Collectors, Servers};
     pub use crate::deployment::{guard, listing};
-    pub use crate::{Attack, Change, Fault, Layout, Outcome, Pipeline, Scene, WARM};
+    pub use crate::{Attack, Change, Fault, Layout, Outcome, Scene, WARM};
 }

@@ -16,7 +16,7 @@ use crate::{Attack, History, Plot, Work};
 const LISTED: usize = 20;
 
 pub struct Outcome {
-    /// Its pipeline, layout and seed.
+    /// Its layout and seed.
     pub title: String,
     /// The truth.
     pub script: Arc<Script>,

@@ -1,7 +1,6 @@
 //! What runs on a machine of the rig, and all that it can reach.
 
-mod claims;
-mod runs;
+mod collector;
 mod server;
 
 use std::any::Any;
@@ -17,34 +16,12 @@ use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::topology::{Cell, Topology};
 use floodwatch_model::wire::CellTag;
 
+pub(crate) use self::collector::Collector;
+pub(crate) use self::server::Server;
 use crate::Work;
 use crate::history::Reader;
 
 pub(crate) const SECRET: FleetSecret = FleetSecret([7; 32]);
-
-/// Which design finds the victims and records them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Pipeline {
-    /// What the daemons run: collectors claim floods, and judges confirm them.
-    Claims,
-    /// A tracker in each collector decides, and the fold records its runs.
-    Runs,
-}
-
-impl Pipeline {
-    pub const ALL: [Self; 2] = [Self::Claims, Self::Runs];
-
-    pub(crate) fn start_sender(self, sender: Sender, shell: &mut Shell, seed: u64) -> Box<dyn Program> {
-        match self {
-            Self::Claims => Box::new(claims::Collector::start(sender, shell, seed)),
-            Self::Runs => Box::new(runs::Collector::start(sender, shell, seed)),
-        }
-    }
-
-    pub(crate) fn start_server(self, shell: &mut Shell, seed: u64) -> Box<dyn Program> {
-        Box::new(server::Server::start(self, shell, seed))
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Machine {
@@ -58,7 +35,7 @@ pub(crate) enum Message {
     Export { vantage: VantageId, bytes: Rc<[u8]> },
     /// A sender's page, or a judge's answer.
     Datagram { from: Machine, bytes: Rc<[u8]> },
-    /// Whatever else the programs of one pipeline tell each other.
+    /// Whatever else the programs tell each other.
     Own { from: Machine, body: Box<dyn Any> },
 }
 

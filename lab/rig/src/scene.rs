@@ -6,17 +6,16 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use floodwatch_model::groups::{Listing, PrefixList};
 use floodwatch_routers::traffic::Traffic;
-use floodwatch_routers::{BackOff, Carrier, Player, Script};
+use floodwatch_routers::{BackOff, Carrier, Player, SETTLE_S, Script};
 use floodwatch_synth::Scenario;
 use floodwatch_synth::scenario::{Format, Routers};
 
+use crate::cluster::Tape;
 use crate::spans::Span;
-use crate::{Change, Cluster, Deployment, Fault, Layout, Outcome, Pipeline, Plot};
+use crate::{Change, Cluster, Deployment, Fault, Layout, Outcome, Plot};
 
 /// By this second of a [`Scene::new`], every baseline is warm.
 pub const WARM: f64 = 30.0;
-/// The calm after a scenario, in which its last attacks can end. Flow caches add three timeouts.
-const SETTLE_S: f64 = 25.0;
 
 /// Eight like routers, each with 100 calm samples a second, and nothing that stands out.
 const PLAIN: &str = "
@@ -187,25 +186,29 @@ impl Scene {
         Self { checked_every: steps, ..self }
     }
 
-    pub fn run(&self, pipeline: Pipeline) -> Outcome {
-        self.run_each(&[pipeline]).remove(0)
-    }
-
-    /// Gives the same datagrams to each pipeline.
-    pub fn run_each(&self, pipelines: &[Pipeline]) -> Vec<Outcome> {
-        self.run_variants(pipelines.iter().map(|&pipeline| (pipeline, self.plot.clone())).collect())
+    pub fn run(&self) -> Outcome {
+        self.run_variants(vec![self.plot.clone()]).remove(0)
     }
 
     /// Gives the same datagrams to several clusters, each with its own plot in place of the scene's.
-    pub fn run_variants(&self, variants: Vec<(Pipeline, Plot)>) -> Vec<Outcome> {
+    pub fn run_variants(&self, variants: Vec<Plot>) -> Vec<Outcome> {
+        self.play(variants, false).into_iter().map(|(outcome, _)| outcome).collect()
+    }
+
+    /// With no plot. It also gives all that the servers were sent.
+    pub(crate) fn run_taped(&self) -> (Outcome, Tape) {
+        let (outcome, tape) = self.play(vec![Plot::default()], true).remove(0);
+        (outcome, tape.expect("it was taped"))
+    }
+
+    fn play(&self, variants: Vec<Plot>, is_taped: bool) -> Vec<(Outcome, Option<Tape>)> {
         let script = Arc::new(Script::with(&self.scenario, self.build_carrier(), &self.traffic));
         let (deployment, seed) = (self.deployment(&script.carrier), self.scenario.seed);
         let warm_up_s = script.carrier.table.warm_up_s;
-        let cluster = |(pipeline, plot)| {
-            Cluster::new(pipeline, deployment.clone(), plot, warm_up_s, seed)
-                .checked_every(self.checked_every)
-        };
+        let cluster =
+            |plot| Cluster::new(deployment.clone(), plot, warm_up_s, seed).checked_every(self.checked_every);
         let mut clusters: Vec<_> = variants.iter().cloned().map(cluster).collect();
+        clusters[0].tape = is_taped.then(|| Tape::new(deployment, seed));
         let mut player = Player::whole(script.clone());
         while player.clock_s() < warm_up_s + self.until_s {
             player.step(|it| {
@@ -213,16 +216,11 @@ impl Scene {
             });
             clusters.iter_mut().for_each(|cluster| cluster.advance(player.clock_s()));
         }
-        let outcome = |(cluster, (pipeline, plot)): (Cluster, _)| {
-            let (history, work) = cluster.finish();
-            let layout = self.layout.map_or(String::new(), |layout| format!(", {layout:?}"));
-            Outcome {
-                title: format!("{pipeline:?}{layout}, seed {seed}"),
-                script: script.clone(),
-                plot,
-                history,
-                work,
-            }
+        let outcome = |(mut cluster, plot): (Cluster, _)| {
+            let (tape, (history, work)) = (cluster.tape.take(), cluster.finish());
+            let layout = self.layout.map_or(String::new(), |layout| format!("{layout:?}, "));
+            let title = format!("{layout}seed {seed}");
+            (Outcome { title, script: script.clone(), plot, history, work }, tape)
         };
         clusters.into_iter().zip(variants).map(outcome).collect()
     }

@@ -2,8 +2,7 @@
 //!
 //! A [`Carrier`] is the routers and customers of a scenario. A [`Script`] is all the traffic that crosses
 //! them, and the truth about it. A [`Player`] samples that traffic at any range of the routers, and hands
-//! back their datagrams. Nothing here opens a socket, reads a clock, or knows how floods are detected,
-//! but for [`trial`], which plays a script at the shipping detector in virtual time.
+//! back their datagrams. Nothing here opens a socket, reads a clock, or knows how floods are detected.
 
 mod carrier;
 mod draw;
@@ -16,7 +15,6 @@ mod script;
 pub mod shape;
 mod stream;
 pub mod traffic;
-pub mod trial;
 mod truth;
 mod vectors;
 
@@ -25,3 +23,6 @@ pub use draw::Draw;
 pub use player::{Datagram, FRAME_S, Player};
 pub use script::Script;
 pub use truth::{Event, EventKind, TrueAttack};
+
+/// The calm after a scenario, in which its last attacks can end.
+pub const SETTLE_S: f64 = 25.0;

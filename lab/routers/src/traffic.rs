@@ -176,9 +176,4 @@ impl Traffic {
     pub fn discarded(self) -> Self {
         Self { is_discarded: true, ..self }
     }
-
-    /// To miss this flood is not wrong, but whatever is said of it must be right.
-    pub fn may_be_missed(self) -> Self {
-        Self { expect: Owed::Nothing, ..self }
-    }
 }

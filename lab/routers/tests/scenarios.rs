@@ -1,9 +1,8 @@
-//! Scenario files with routers, and the shipping detector's answers to a short one.
+//! Scenario files with routers.
 
 use std::path::Path;
 
 use floodwatch_routers::Script;
-use floodwatch_routers::trial::Trial;
 use floodwatch_synth::Scenario;
 
 const FLEET: &str = "duration_s = 20\nfleet = { regions = 1, vantages = 12, max_liars = 1 }\n";
@@ -40,33 +39,4 @@ fn what_cannot_be_played_is_refused_by_key_and_line() {
         let error = format!("{:#}", Scenario::parse(&format!("{FLEET}{text}")).unwrap_err());
         assert!(error.contains(cause), "{text}: {error}");
     }
-}
-
-#[test]
-fn a_flood_is_named_within_the_deadline_and_a_vpn_and_a_forgery_are_not() {
-    let tables = [
-        table("attack", "vectors = ['ntp']\ngbps = 20\nlie = 'hide'"),
-        table("service", "role = 'vpn'\ngbps = 1.5"),
-        table("forgery", "vector = 'syn'\ngbps = 20"),
-    ];
-    let text = format!("{FLEET}routers = {{ liars = 0.25, warm_up_s = 15 }}\n{}", tables.concat());
-    let trial = Trial::run(&Scenario::parse(&text).unwrap()).unwrap();
-    let [flood, vpn, forgery] = &trial.outcomes[..] else { panic!("{:?}", trial.outcomes) };
-    let victims = trial.attacks.iter().filter(|attack| attack.victim.is_some());
-    assert!(trial.flaws.is_empty() && victims.count() == 1, "{:?} in {:?}", trial.flaws, trial.attacks);
-    assert!(flood.took.unwrap().as_millis() <= 150, "{flood:?}");
-    assert_eq!((vpn.was_listed, forgery.was_listed, trial.known), (false, true, 1.0));
-}
-
-#[test]
-fn a_liar_that_keeps_a_flood_up_holds_no_attack_open() {
-    let attack = |tenth| {
-        let keys = "for_s = 2\nvectors = ['syn']\ngbps = 5\nentrances = 20\nlie = 'hold'";
-        format!("[[attack]]\nregions = 'all'\nat_s = 0.{tenth}13\n{keys}\n")
-    };
-    let fleet = "seed = 1\nduration_s = 8\nfleet = { regions = 1, vantages = 100, max_liars = 1 }\n";
-    let routers = "routers = { samples_per_s = 30, liars = 0.25, warm_up_s = 20 }\n";
-    let text = format!("{fleet}{routers}{}", (0..8).map(attack).collect::<String>());
-    let trial = Trial::run(&Scenario::parse(&text).unwrap()).unwrap();
-    assert!(trial.attacks.len() == 8 && trial.flaws.is_empty(), "{:?}", trial.flaws);
 }

@@ -4,9 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 
-use bytes::Bytes;
 use floodwatch_ledger::{Gap, Link, MemoryStore, Meta, Slot, Write};
 use floodwatch_model::names::ServerName;
+use floodwatch_node::KeptWrite;
 use rand::Rng;
 
 /// Pages are short here, so that a copy or a replay needs several.
@@ -16,9 +16,10 @@ const PAGE: usize = 3;
 pub struct Disk {
     pub store: MemoryStore,
     /// The floods that could not be recorded.
-    pub kept: Bytes,
+    pub kept: Rc<Vec<u8>>,
+    pub unkept: Vec<KeptWrite>,
     /// What made `store`, each with what was kept by then.
-    written: Vec<(Rc<Write>, Bytes)>,
+    written: Vec<(Rc<Write>, Rc<Vec<u8>>)>,
     /// One at most, unless a planted bug does not wait for its syncs.
     in_flight: VecDeque<Rc<Write>>,
     /// Every slot that it has held, if only as a vote.
@@ -59,6 +60,10 @@ impl Disk {
         }
     }
 
+    pub fn sync_kept(&mut self) {
+        self.unkept.drain(..).for_each(|write| write.apply_to(Rc::make_mut(&mut self.kept)));
+    }
+
     fn apply(&mut self, write: Rc<Write>) {
         self.store.write(&write);
         self.held.extend(write.slots.iter().chain(write.meta.voted()).map(Slot::link));
@@ -72,6 +77,7 @@ impl Disk {
             self.sync();
         }
         self.in_flight.clear();
+        self.unkept.clear();
         self.found.clear();
     }
 

@@ -21,10 +21,10 @@ use std::fmt;
 use std::time::Duration;
 
 use floodwatch_audit::{Promise, Record};
-pub use floodwatch_daemon::{Pipeline, pipeline};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+pub use crate::cluster::sight::Sight;
 pub use crate::plan::{is_outage, is_siege};
 
 /// What finds the floods.
@@ -32,7 +32,7 @@ pub use crate::plan::{is_outage, is_siege};
 pub enum Detector {
     /// Collectors and judges, on generated packets.
     Real,
-    /// The judge of whole links on scripted reports, and a stand-in for the judge of victims. It leaves time for
+    /// The judge of whole links on scripted reports, and scripted runs. It leaves time for
     /// more floods, and more kinds of fault.
     Scripted,
 }
@@ -96,8 +96,17 @@ pub struct Outcome {
     pub record: Record,
 }
 
-pub fn run(seed: u64, pipeline: Pipeline, detector: Detector, sabotage: Option<Sabotage>) -> Outcome {
+pub fn run(seed: u64, detector: Detector, sabotage: Option<Sabotage>) -> Outcome {
+    draw(seed, detector, sabotage).run()
+}
+
+/// `observe` is called before each event.
+pub fn run_observed(seed: u64, observe: &mut dyn FnMut(Sight)) -> Outcome {
+    draw(seed, Detector::of(seed), None).run_observed(observe)
+}
+
+fn draw(seed: u64, detector: Detector, sabotage: Option<Sabotage>) -> cluster::Cluster {
     let mut rng = SmallRng::seed_from_u64(seed);
-    let plan = plan::Plan::draw(seed, pipeline, detector, &mut rng);
-    cluster::Cluster::new(plan, rng, sabotage).run()
+    let plan = plan::Plan::draw(seed, detector, &mut rng);
+    cluster::Cluster::new(plan, rng, sabotage)
 }

@@ -5,7 +5,6 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use floodwatch_audit::UnixUs;
 use floodwatch_model::names::ServerName;
 use floodwatch_model::time::{Mono, Now};
@@ -37,7 +36,7 @@ pub enum Input {
 pub enum Own {
     Timer,
     Synced,
-    Kept(Bytes),
+    Kept,
     Loaded(ServerName, RangeInclusive<u64>),
     /// The revision at this place in the plan has been fetched.
     Revised(usize),

@@ -52,7 +52,7 @@ fn main() -> ExitCode {
             Args { scripted: true, .. } => Detector::Scripted,
             _ => Detector::of(seed),
         };
-        let outcome = floodwatch_sim::run(seed, floodwatch_sim::pipeline(), detector, None);
+        let outcome = floodwatch_sim::run(seed, detector, None);
         outcome
             .breaches
             .iter()

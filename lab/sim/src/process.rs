@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_judge::{Judges, Output, Reply};
-use floodwatch_model::attack::Recorded;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::run::{Owner, Run, RunState, TrackerNews};
@@ -16,7 +15,7 @@ use floodwatch_model::wire::{Kind, MAX_LEN};
 use floodwatch_node::{Feed, Node};
 use ipnet::IpNet;
 
-use crate::{Pipeline, script};
+use crate::script;
 
 use crate::sites::{Report, SECRET};
 use crate::time::ms;
@@ -30,7 +29,6 @@ pub enum Detection {
 }
 
 pub struct Process {
-    pipeline: Pipeline,
     pub node: Node,
     /// The last that the node published.
     pub feed: Option<Arc<Feed>>,
@@ -39,8 +37,6 @@ pub struct Process {
     pub sights: Vec<(RegionName, Option<IpNet>, UnixMs)>,
     /// The way back to each real collector.
     replies: BTreeMap<Owner, Reply>,
-    /// For [`crate::Sabotage::Ghosts`].
-    pub saved: BTreeMap<RegionName, Output>,
     /// When the monotonic clock read zero, by a majority's clocks. The judges go by it.
     origin: Option<UnixMs>,
     views_due: Mono,
@@ -48,7 +44,7 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn new(node: Node, me: &ServerName, pipeline: Pipeline, is_scripted: bool) -> Self {
+    pub fn new(node: Node, me: &ServerName, is_scripted: bool) -> Self {
         let detection = if is_scripted {
             let mut judges = script::Judges::default();
             judges.configure(node.topology(), me);
@@ -56,8 +52,8 @@ impl Process {
         } else {
             Detection::Real(Judges::new(node.topology(), me, &SECRET))
         };
-        let (feed, sights, replies, saved, origin, views_due, poll_due) = Default::default();
-        Self { pipeline, node, feed, detection, sights, replies, saved, origin, views_due, poll_due }
+        let (feed, sights, replies, origin, views_due, poll_due) = Default::default();
+        Self { node, feed, detection, sights, replies, origin, views_due, poll_due }
     }
 
     /// None with the real judges, which cannot be copied.
@@ -65,15 +61,7 @@ impl Process {
         let Detection::Scripted(judges) = &self.detection else { return None };
         let (node, feed, detection) =
             (self.node.clone(), self.feed.clone(), Detection::Scripted(judges.clone()));
-        Some(Self {
-            node,
-            feed,
-            detection,
-            sights: Vec::new(),
-            replies: BTreeMap::new(),
-            saved: BTreeMap::new(),
-            ..*self
-        })
+        Some(Self { node, feed, detection, sights: Vec::new(), replies: BTreeMap::new(), ..*self })
     }
 
     /// Only scripted seeds apply revisions to a running server.
@@ -108,11 +96,7 @@ impl Process {
     pub fn on_report(&mut self, now: Now, report: &Report, send_note: impl FnMut(&[u8])) {
         let (own, now) = (now, self.judges_clock(now));
         match (&mut self.detection, report) {
-            (Detection::Real(_), Report::Real(bytes)) if self.pipeline == Pipeline::Runs => {
-                _ = self.on_page(own, bytes, send_note)
-            }
-            (Detection::Real(judges), Report::Real(bytes)) => _ = judges.on_datagram(now, bytes, send_note),
-            (Detection::Scripted(judges), Report::Scripted(report)) => judges.on_report(now, report),
+            (Detection::Real(_), Report::Real(bytes)) => _ = self.on_page(own, bytes, send_note),
             (Detection::Scripted(judges), Report::Owned(page)) => match &page.body {
                 script::Body::Runs(runs) if judges.has(&page.cell) => {
                     self.node.on_runs(own, page.stamp, runs.clone())
@@ -128,23 +112,13 @@ impl Process {
         let Detection::Real(judges) = &mut self.detection else { return None };
         let (page, judge) = judges.open(bytes).ok()?;
         let region = judge.assignment().region.clone();
-        let runs =
-            judge.on_tracked_page(now, &page, |batch| self.node.holds(&region, batch), send_note).ok()??;
+        let runs = judge.on_page(now, &page, |batch| self.node.holds(&region, batch), send_note).ok()??;
         if let News::Batch(batch) = &runs.news {
             self.sights.extend(sights(&region, &batch.runs, |seen| seen));
         }
         self.replies.insert(runs.sender().owner, page.reply());
         self.node.on_runs(own, page.stamp(), runs);
         Some(())
-    }
-
-    pub fn on_recorded(&mut self, region: RegionName, recorded: Recorded) {
-        match &mut self.detection {
-            Detection::Real(judges) => {
-                judges.region(&region).into_iter().for_each(|it| it.on_recorded(&recorded))
-            }
-            Detection::Scripted(judges) => judges.on_recorded(region, recorded),
-        }
     }
 
     /// Passes it on, if it is for a real collector or this server's own trackers.
@@ -174,7 +148,7 @@ impl Process {
     /// Only the checks are told the `true_time`.
     pub fn poll_judges(&mut self, own: Now, true_time: UnixMs) -> Vec<Output> {
         let (now, mut outputs) = (self.judges_clock(own), Vec::new());
-        if let (Detection::Real(judges), Pipeline::Runs) = (&mut self.detection, self.pipeline) {
+        if let Detection::Real(judges) = &mut self.detection {
             for news in judges.regions().iter_mut().filter_map(|judge| judge.poll_trackers(now)) {
                 let date = |seen| true_time - TrackerNews::clock().date(now.mono).since(seen);
                 self.sights.extend(sights(&news.region, &news.runs, date));

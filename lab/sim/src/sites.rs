@@ -3,17 +3,16 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use floodwatch_audit::{Span, UnixUs};
+use floodwatch_audit::UnixUs;
 use floodwatch_judge::Judges;
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::link::Alarm;
-use floodwatch_model::time::TICK;
 use floodwatch_synth::{Fleet, true_clocks};
 use rand::Rng;
 
-use crate::plan::{Plan, Script};
+use crate::plan::Plan;
+use crate::script;
 use crate::time::{T0, ms, unix_ms};
-use crate::{Pipeline, script};
 
 pub const SECRET: FleetSecret = FleetSecret([7; 32]);
 /// How far ahead of the servers the senders are played. A note may take this much longer to act.
@@ -24,54 +23,27 @@ const WARM_UP: Duration = ms(16_500);
 
 pub enum Report {
     Real(Vec<u8>),
-    Scripted(script::Report),
     Owned(Rc<script::Page>),
 }
 
 pub enum Sites {
     Real(Fleet),
-    /// Each cell's next tick, its clock's error, and its judges in any revision.
-    Scripted(Vec<(UnixUs, i64, Vec<usize>)>),
+    /// Each scripted owner sends for itself.
+    Scripted,
 }
 
 impl Sites {
-    pub fn new(plan: &Plan, now: UnixUs, rng: &mut impl Rng) -> Self {
-        if plan.script.is_none() {
-            return Self::Real(warm_fleet(plan, now));
-        }
-        if plan.pipeline == Pipeline::Runs {
-            return Self::Scripted(Vec::new());
-        }
-        let skew_ms = plan.world.scenario().traffic.clock_skew_ms as i64;
-        let site = |cell| {
-            (now + TICK.mul_f64(rng.random()), rng.random_range(-skew_ms..=skew_ms), plan.judges_of(cell))
-        };
-        Self::Scripted(plan.topology.cells().iter().map(site).collect())
+    pub fn new(plan: &Plan, now: UnixUs) -> Self {
+        if plan.script.is_none() { Self::Real(warm_fleet(plan, now)) } else { Self::Scripted }
     }
 
     /// Plays one step, and gives each report with its server and when it leaves.
-    pub fn step(&mut self, plan: &Plan, now: UnixUs, rng: &mut impl Rng) -> Vec<(UnixUs, usize, Report)> {
-        let (step, mut sent) = (Span::new(now, now + STEP), Vec::new());
-        match (self, &plan.script) {
-            (Self::Real(fleet), _) => fleet.step(unix_ms(step.end), |it| {
+    pub fn step(&mut self, now: UnixUs) -> Vec<(UnixUs, usize, Report)> {
+        let mut sent = Vec::new();
+        if let Self::Real(fleet) = self {
+            fleet.step(unix_ms(now + STEP), |it| {
                 sent.push((UnixUs::from(it.sent) + it.delay, it.server, Report::Real(it.bytes.to_vec())));
-            }),
-            (Self::Scripted(sites), Some(script)) => {
-                for (place, (tick, skew_ms, judges)) in sites.iter_mut().enumerate() {
-                    let is_due = step.contains(*tick);
-                    let times = onset(script, place, step).into_iter().chain(is_due.then_some(*tick));
-                    for at in times {
-                        for (rank, &judge) in judges.iter().enumerate() {
-                            let cell = (place, &plan.topology.cells()[place].name);
-                            let report = script::report(script, cell, rank, at, *skew_ms);
-                            let leaves = hindrance(plan, at, rng).map(|delay| at + delay);
-                            sent.extend(leaves.map(|leaves| (leaves, judge, Report::Scripted(report))));
-                        }
-                    }
-                    *tick = *tick + TICK * u32::from(is_due);
-                }
-            }
-            (Self::Scripted(_), None) => unreachable!("scripted sites have a script"),
+            });
         }
         sent
     }
@@ -89,12 +61,6 @@ impl Sites {
             fleet.on_note(note);
         }
     }
-}
-
-/// News does not wait for the tick.
-fn onset(script: &Script, cell: usize, step: Span) -> Option<UnixUs> {
-    let onsets = script.blows.iter().filter(|blow| blow.cell == cell).map(|blow| blow.span.start + blow.lag);
-    onsets.filter(|&at| step.contains(at)).max()
 }
 
 /// How long the scenario's drowning holds a report back. None if it is lost, or its vantages are restarting.
@@ -125,14 +91,7 @@ fn warm_fleet(plan: &Plan, boot: UnixUs) -> Fleet {
         fleet.step((fleet.next_due() + STEP).min(unix_ms(boot)), |it| {
             let (judges, now, answer) =
                 (&mut judges[it.server], true_clocks(it.sent), |note: &[u8]| notes.push(note.to_vec()));
-            match plan.pipeline {
-                Pipeline::Claims => _ = judges.on_datagram(now, it.bytes, answer),
-                Pipeline::Runs => {
-                    _ = judges
-                        .open(it.bytes)
-                        .map(|(page, judge)| judge.on_tracked_page(now, &page, |_| true, answer))
-                }
-            }
+            _ = judges.open(it.bytes).map(|(page, judge)| judge.on_page(now, &page, |_| true, answer));
         });
         notes.iter().for_each(|note| fleet.on_note(note));
     }

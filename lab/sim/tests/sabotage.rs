@@ -3,7 +3,7 @@
 use floodwatch_audit::Promise;
 use floodwatch_ledger::Bug::{NoClockCheck, NoPurge, ShowBeforeSync, StartersVouch};
 use floodwatch_node::Bug;
-use floodwatch_sim::{Detector, Pipeline, Sabotage, is_outage, is_siege, run};
+use floodwatch_sim::{Detector, Sabotage, is_outage, is_siege, run};
 use rayon::prelude::*;
 
 /// Far more than any of these needs. The search stops at the first seed that catches it.
@@ -13,10 +13,7 @@ const SIEGES: usize = 20_000;
 
 fn is_caught_among(seeds: impl Iterator<Item = u64>, sabotage: Sabotage, promise: Promise) {
     let breaks = |seed, sabotage| {
-        run(seed, Pipeline::Runs, Detector::Scripted, sabotage)
-            .breaches
-            .iter()
-            .any(|breach| breach.promise == promise)
+        run(seed, Detector::Scripted, sabotage).breaches.iter().any(|breach| breach.promise == promise)
     };
     let seeds: Vec<_> = seeds.collect();
     let caught = seeds.into_par_iter().any(|seed| breaks(seed, Some(sabotage)) && !breaks(seed, None));

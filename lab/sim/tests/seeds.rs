@@ -1,12 +1,12 @@
 //! The promises hold over a sweep of seeds, and on each seed that once broke one.
 
-use floodwatch_sim::{Detector, Outcome, Pipeline};
+use floodwatch_sim::{Detector, Outcome};
 use rayon::prelude::*;
 
 const SWEEP: u64 = 2000;
 
 fn run(seed: u64) -> Outcome {
-    floodwatch_sim::run(seed, Pipeline::Runs, Detector::of(seed), None)
+    floodwatch_sim::run(seed, Detector::of(seed), None)
 }
 
 #[test]
@@ -32,7 +32,7 @@ fn a_seed_replays_exactly() {
 /// part in a flood of seven times that, while a liar makes it a needed witness.
 #[test]
 #[should_panic(expected = "floods are flagged in time")]
-fn known_bug_a_quiet_link_in_a_small_cell_delays_the_alarm() {
+fn limit_a_quiet_link_in_a_small_cell_delays_the_alarm() {
     let breaches: Vec<_> = run(10_593_373).breaches.iter().map(ToString::to_string).collect();
     assert!(breaches.is_empty(), "{breaches:?}");
 }
@@ -45,22 +45,6 @@ fn known_bug_an_alarm_in_a_small_cell_takes_a_second_and_a_half() {
     assert!(breaches.is_empty(), "{breaches:?}");
 }
 
-/// Its wall clock is set back while it is down, so that it agrees with what it remembers of its peers' clocks.
-#[test]
-#[should_panic(expected = "vouched past the end")]
-fn known_bug_a_server_resumed_from_a_snapshot_shows_an_expired_status_for_a_moment() {
-    let breaches: Vec<_> = run(9_102_300).breaches.iter().map(ToString::to_string).collect();
-    assert!(breaches.is_empty(), "{breaches:?}");
-}
-
-/// Its collector has restarted, and listens for calm only once the ledger has handed the flood back to it.
-#[test]
-#[should_panic(expected = "began after its flood")]
-fn known_bug_a_kept_flood_is_recorded_three_seconds_after_the_servers_return() {
-    let breaches: Vec<_> = run(9_104_375).breaches.iter().map(ToString::to_string).collect();
-    assert!(breaches.is_empty(), "{breaches:?}");
-}
-
 /// A seed fixes the plan, but the course of a run shifts with the code. So each of these bugs also has
 /// a direct test in the crate that had it.
 macro_rules! once_failed {
@@ -68,13 +52,18 @@ macro_rules! once_failed {
         #[test]
         fn $name() {
             for detector in [Detector::Real, Detector::Scripted] {
-                $(assert_eq!(floodwatch_sim::run($seed, Pipeline::Runs, detector, None).breaches, [], "seed {}", $seed);)+
+                $(assert_eq!(floodwatch_sim::run($seed, detector, None).breaches, [], "seed {}", $seed);)+
             }
         }
     )*};
 }
 
 once_failed! {
+    no_flood_waits_long_for_clocks_that_were_ahead_for_a_moment: 12004261, 12005421;
+    a_guest_takes_no_revision_that_is_out_of_force: 12000649;
+    a_judge_that_is_restored_before_it_knew_the_time_redates_no_flood: 625;
+    a_restored_server_whose_clock_is_set_back_revives_no_lease: 9102300;
+    a_restarted_collector_listens_for_its_kept_floods_at_once: 9104375;
     a_judge_dates_samples_from_before_its_start: 341, 100018, 100253, 100347, 100829, 101341, 101365;
     no_end_waits_for_the_judge_on_a_removed_server: 8005241, 8006532;
     a_silence_is_no_part_of_the_calm_that_an_end_needs: 3101018;

@@ -8,7 +8,6 @@ use floodwatch_model::keys::{FleetSecret, Sender, SenderKey};
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::budget::Budget;
-use floodwatch_victims::Prefixes;
 
 use crate::world::World;
 
@@ -17,13 +16,11 @@ pub(crate) struct Common<'a> {
     pub topology: &'a Topology,
     pub secret: &'a FleetSecret,
     pub budget: Budget,
-    pub prefixes: Arc<Prefixes>,
 }
 
 impl<'a> Common<'a> {
     pub fn new(world: &'a World, topology: &'a Topology, secret: &'a FleetSecret) -> Self {
-        let (budget, prefixes) = (topology.budget(), Arc::new(Prefixes::new(topology.prefixes())));
-        Self { world, topology, secret, budget, prefixes }
+        Self { world, topology, secret, budget: topology.budget() }
     }
 
     pub fn plan(&self, key: SenderKey, cell: CellPlan) -> Plan {
@@ -34,7 +31,7 @@ impl<'a> Common<'a> {
             tolerance: self.topology.tolerance(),
             prefixes: self.topology.prefixes().clone(),
             tunnel_ends: Arc::default(),
-            reading_threads: 1,
+            threads: Default::default(),
             cells: vec![cell],
         }
     }

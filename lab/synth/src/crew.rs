@@ -7,6 +7,7 @@ use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{ServerName, VantageId};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Cell;
+use floodwatch_model::wire::Envelope;
 use floodwatch_model::wire::budget::Budget;
 
 use crate::common::{Common, Datagram};
@@ -58,7 +59,7 @@ impl Crew {
             let rng = stream(seed, Purpose::Search, [site.vantages.start, 0]);
             let floods = world.scenario().floods.iter().filter(|flood| site.is_hit_by(flood));
             let kinds = floods.map(|flood| flood.kind.into()).collect();
-            Box::new(Coalition::new(cell, topology.tolerance(), kinds, world.pipeline, rng))
+            Box::new(Coalition::new(cell, topology.tolerance(), kinds, rng))
         };
         (!stations.is_empty()).then_some(())?;
         Some(Self {
@@ -84,6 +85,10 @@ impl Crew {
 
     pub fn retire(&mut self, time: UnixMs, last: VantageId) {
         self.stations.iter_mut().for_each(|station| station.retire(time, last));
+    }
+
+    pub fn weigh_apart(&mut self) {
+        self.stations.iter_mut().for_each(Station::weigh_apart);
     }
 
     pub fn set_budget(&mut self, time: UnixMs, budget: Budget) {
@@ -127,6 +132,12 @@ impl Crew {
             for ((end, report), (_, liar)) in coalition.speak(aim, time, &seats).into_iter().zip(&mut liars) {
                 liar.say(&scene, end, report, send);
             }
+        }
+    }
+
+    pub fn reassure(&mut self, time: UnixMs, page: &Envelope) {
+        if let Some(&station) = self.places.get(&page.sender) {
+            self.stations[station].reassure(time, page);
         }
     }
 

@@ -3,22 +3,19 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use floodwatch_daemon::Pipeline;
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Topology;
-use floodwatch_model::wire::Envelope;
 use floodwatch_model::wire::budget::Budget;
+use floodwatch_model::wire::{Envelope, Kind};
 
 use crate::common::{Common, Datagram};
 use crate::crew::Crew;
 use crate::world::World;
 
 /// The calm that a sender must have seen before it can tell every kind of flood from a service.
-fn past(pipeline: Pipeline) -> Duration {
-    Duration::from_secs(if pipeline == Pipeline::Runs { 20 } else { 14 })
-}
+const PAST: Duration = Duration::from_secs(20);
 
 /// What each sender sends follows from the seed, `start`, t0 and the notes that it gets, however the
 /// world is split into fleets.
@@ -61,12 +58,44 @@ impl Fleet {
         vantages: Range<usize>,
         now: UnixMs,
     ) -> Self {
+        Self::caught_up(world, topology, secret, vantages, || now)
+    }
+
+    /// The same for a clock that runs on while the past is played. That lasts until it has reached the clock.
+    pub fn caught_up(
+        world: &World,
+        topology: &Topology,
+        secret: &FleetSecret,
+        vantages: Range<usize>,
+        clock: impl Fn() -> UnixMs,
+    ) -> Self {
         // Nobody hears their past, so they write as few pages of it as they can.
         let common = Common { budget: Budget::from(0), ..Common::new(world, topology, secret) };
-        let mut fleet = Self::of(&common, vantages, now - past(world.pipeline));
-        fleet.step(now, |_| {});
-        fleet.crews.iter_mut().for_each(|crew| crew.set_budget(now, topology.budget()));
+        let mut fleet = Self::of(&common, vantages, clock() - PAST);
+        while fleet.next <= clock() {
+            fleet.step_unheard();
+        }
+        fleet.crews.iter_mut().for_each(|crew| crew.set_budget(fleet.next, topology.budget()));
         fleet
+    }
+
+    /// Plays a millisecond of the past. Samples are answered, or their senders would take the past for an outage.
+    fn step_unheard(&mut self) {
+        let (time, mut questions) = (self.next, Vec::new());
+        let asks = |page: Envelope| page.header.kind == Kind::Samples && page.header.asks_for_note;
+        self.step(time, |page| {
+            questions.extend(Envelope::parse(page.bytes).is_ok_and(asks).then(|| page.bytes.to_vec()))
+        });
+        questions.dedup();
+        for page in questions.iter().flat_map(|bytes| Envelope::parse(bytes)) {
+            self.crews.iter_mut().for_each(|crew| crew.reassure(time, &page));
+        }
+    }
+
+    /// For a fleet that is played in real time. Large collectors weigh on a thread of their own, as the daemon does, so
+    /// what they send no longer follows from the seed alone.
+    pub fn weigh_apart(&mut self) {
+        self.crews.iter_mut().for_each(Crew::weigh_apart);
     }
 
     /// Has the vantages describe no packets, so that only whole links can show a flood.

@@ -8,7 +8,6 @@ use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::time::Duration;
 
-use floodwatch_daemon::Pipeline;
 use floodwatch_judge::links::MAX_CLOCK_SKEW;
 use floodwatch_model::keys::SenderKey;
 use floodwatch_model::link::LinkReport;
@@ -93,7 +92,6 @@ impl Forgery {
 pub(crate) struct Mouth {
     vantage: VantageId,
     key: SenderKey,
-    pipeline: Pipeline,
     /// That of its reporter's last link page. The pages of its own making begin alike.
     head: Vec<u8>,
     sequence: u32,
@@ -104,11 +102,10 @@ pub(crate) struct Mouth {
 }
 
 impl Mouth {
-    pub fn new(vantage: VantageId, key: SenderKey, pipeline: Pipeline) -> Self {
+    pub fn new(vantage: VantageId, key: SenderKey) -> Self {
         Self {
             vantage,
             key,
-            pipeline,
             head: Vec::new(),
             sequence: 0,
             spoke: UnixMs(0),
@@ -129,7 +126,7 @@ impl Mouth {
         let body = &page[wire::HEADER_LEN..][..page.len() - wire::MIN_LEN];
         let all = 0..plot.judges;
         if header.kind == Page::Links {
-            parts_of_link_page(self.pipeline, page).0.clone_into(&mut self.head);
+            parts_of_link_page(page).0.clone_into(&mut self.head);
         }
         match strategy {
             // These write their own link reports, but need notes to get a baseline.
@@ -201,15 +198,7 @@ impl Mouth {
         let mut body = [0; 16];
         let len = links::write(&mut body, &[self.vantage], |_| (Duration::ZERO, report));
         let (kind, cell) = (Page::Links, CellTag::default());
-        let header = Header {
-            kind,
-            cell,
-            stamp: end,
-            sequence: 0,
-            is_urgent: true,
-            asks_for_note: false,
-            is_claiming: false,
-        };
+        let header = Header { kind, cell, stamp: end, sequence: 0, is_urgent: true, asks_for_note: false };
         self.seal(header, &[&self.head, &body[..len]].concat(), judges, send);
     }
 

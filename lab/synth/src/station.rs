@@ -9,8 +9,9 @@ use floodwatch_model::link::{Abstention, LinkReport};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_model::topology::Cell;
-use floodwatch_model::wire::CellTag;
 use floodwatch_model::wire::budget::Budget;
+use floodwatch_model::wire::{CellTag, Envelope, Header, Kind, MAX_LEN};
+use floodwatch_tracker::{SamplesPage, WeighedPage};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -29,6 +30,8 @@ use crate::traffic::{Link, Load, SLOT_MS, Weather};
 const LEAST_IN_A_PHASE: usize = 4;
 /// Neighbours share a millisecond, in at most this many runs, so that their state is read from memory in order.
 const MOST_RUNS: usize = 160;
+/// A smaller collector weighs an onset in a few milliseconds.
+const LEAST_FOR_A_THREAD: usize = 500;
 
 /// One millisecond in one cell.
 pub(crate) struct Scene<'a> {
@@ -57,7 +60,7 @@ pub(crate) struct Station {
     routers: [Vec<Router>; SLOT_MS as usize],
     feeds: Vec<Feed>,
     held_back: BTreeMap<UnixMs, Vec<Slot>>,
-    skew_ms: i64,
+    clocks: Clocks,
     /// Decides what drowns. Notes change how many datagrams there are, so traffic has its own stream.
     luck: SmallRng,
     is_down: bool,
@@ -73,7 +76,7 @@ impl Station {
                 (seats, key, Some(twin), CellTag::of(&cell.name), None)
             }
             Seats::Lone(seat) => {
-                let mouth = Mouth::new(id(seat), secret.key(id(seat), 0).into(), common.world.pipeline);
+                let mouth = Mouth::new(id(seat), secret.key(id(seat), 0).into());
                 (vec![seat], secret.key(id(seat), 0).into(), None, CellTag::default(), Some((seat, mouth)))
             }
         };
@@ -97,22 +100,16 @@ impl Station {
             judges: Vec::new(),
         };
         let (plan, most_skew_ms) = (common.plan(key, cell), scenario.traffic.clock_skew_ms as i64);
-        let skew_ms = draw(Purpose::Clock).random_range(-most_skew_ms..=most_skew_ms);
+        let clocks = Clocks::draw(&mut draw(Purpose::Clock), most_skew_ms);
         Self {
             twin: twin.as_ref().map(|twin| twin.sender),
-            senders: senders::start(
-                common,
-                &plan,
-                twin,
-                clocks(start, skew_ms),
-                draw(Purpose::Tracker).random(),
-            ),
+            senders: senders::start(&plan, twin, clocks.at(start), draw(Purpose::Tracker).random()),
             plan,
             lone,
             routers,
             feeds: vec![Feed::default(); seats.len()],
             held_back: BTreeMap::new(),
-            skew_ms,
+            clocks,
             luck: draw(Purpose::Luck),
             is_down: false,
         }
@@ -142,7 +139,7 @@ impl Station {
         }
         let was_down = std::mem::replace(&mut self.is_down, scene.plot.script.down);
         match (was_down, self.is_down) {
-            (false, true) => self.restart(clocks(scene.plot.time, self.skew_ms)),
+            (false, true) => self.restart(self.clocks.at(scene.plot.time)),
             (true, true) => {}
             (_, false) => {
                 self.measure(scene, slot);
@@ -157,9 +154,15 @@ impl Station {
         self.held_back.clear();
     }
 
+    pub fn weigh_apart(&mut self) {
+        if self.vantage_count() >= LEAST_FOR_A_THREAD {
+            self.senders.weigh_apart();
+        }
+    }
+
     pub fn set_budget(&mut self, time: UnixMs, budget: Budget) {
         self.plan.budget = budget;
-        self.senders.revise(true_clocks(time).mono, &self.plan);
+        self.senders.revise(self.clocks.at(time).mono, &self.plan);
     }
 
     /// Takes a revision in which the cell lacks its last vantage, as the daemon would.
@@ -170,7 +173,7 @@ impl Station {
         cell.exports.truncate(left);
         cell.roster -= 1;
         if left > 0 {
-            self.senders.revise(true_clocks(time).mono, &self.plan);
+            self.senders.revise(self.clocks.at(time).mono, &self.plan);
         }
         self.feeds.truncate(left);
         self.routers.iter_mut().for_each(|routers| routers.retain(|router| router.place < left));
@@ -179,7 +182,7 @@ impl Station {
 
     fn measure(&mut self, scene: &Scene, slot: &mut Slot) {
         let Plot { time, script, .. } = scene.plot;
-        let (now, mut attacks) = (true_clocks(time).mono, Vec::new());
+        let (now, mut attacks) = (self.clocks.at(time).mono, Vec::new());
         while let Some(arrived) = self.held_back.first_entry().filter(|entry| *entry.key() <= time) {
             for mut slot in arrived.remove() {
                 self.feeds[slot.router].deliver(&mut slot, &mut *self.senders);
@@ -219,7 +222,7 @@ impl Station {
     }
 
     fn report(&mut self, scene: &Scene, send: &mut impl FnMut(Datagram<'_>)) {
-        let now = clocks(scene.plot.time, self.skew_ms);
+        let now = self.clocks.at(scene.plot.time);
         let Self { senders, plan, lone, luck, .. } = self;
         if let Some((seat, mouth)) = lone {
             let strategy = scene.plot.script.lie(*seat).map(|(strategy, _)| strategy);
@@ -249,15 +252,42 @@ impl Station {
         }
     }
 
+    /// Answers one of its own pages as a judge does in a calm.
+    pub fn reassure(&mut self, time: UnixMs, page: &Envelope) {
+        let Plan { key, cells, .. } = &self.plan;
+        let Ok(samples) = page.open(key).and_then(|body| SamplesPage::read(body, &cells[0].routers)) else {
+            return;
+        };
+        let (header, buffer) =
+            (Header { kind: Kind::Weighed, asks_for_note: false, ..page.header }, &mut [0; MAX_LEN]);
+        let answer = header.seal(key, buffer, |body| WeighedPage::harmless(&samples).write(body));
+        self.on_note(time, page.sender, answer);
+    }
+
     pub fn on_note(&mut self, time: UnixMs, to: Sender, bytes: &[u8]) {
         if !self.is_down {
-            self.senders.on_answer(clocks(time, self.skew_ms), to, bytes);
+            self.senders.on_answer(self.clocks.at(time), to, bytes);
         }
     }
 }
 
-fn clocks(time: UnixMs, skew_ms: i64) -> Now {
-    Now { wall: UnixMs(time.0.saturating_add_signed(skew_ms)), ..true_clocks(time) }
+/// Each machine has booted at its own time. With one monotonic clock, all senders' periodic pages would leave together.
+#[derive(Clone, Copy)]
+struct Clocks {
+    skew_ms: i64,
+    head_start: Duration,
+}
+
+impl Clocks {
+    fn draw(rng: &mut SmallRng, most_skew_ms: i64) -> Self {
+        let skew_ms = rng.random_range(-most_skew_ms..=most_skew_ms);
+        Self { skew_ms, head_start: Duration::from_millis(rng.random::<u16>().into()) }
+    }
+
+    fn at(self, time: UnixMs) -> Now {
+        let wall = UnixMs(time.0.saturating_add_signed(self.skew_ms));
+        Now { wall, mono: true_clocks(time).mono + self.head_start }
+    }
 }
 
 /// Sends to a judge, by its rank in the cell. Liars never drown.

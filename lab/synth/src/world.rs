@@ -3,7 +3,6 @@
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
-use floodwatch_daemon::Pipeline;
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::topology::{Cell, Parts, Server, Topology, TopologyError};
@@ -21,8 +20,6 @@ use crate::traffic::{Attack, Link, customers};
 #[derive(Clone, Debug)]
 pub struct World {
     scenario: Arc<Scenario>,
-    /// What its senders report. It is claims unless it is set.
-    pub pipeline: Pipeline,
     pub(crate) sites: Vec<Site>,
     /// For each `[[flood]]` table.
     pub(crate) targets: Vec<Vec<IpNet>>,
@@ -70,7 +67,7 @@ impl World {
         let targets = (scenario.floods.iter().enumerate())
             .map(|(k, flood)| flood.targets.clone().unwrap_or_else(|| draw_targets(scenario.seed, k, flood)))
             .collect();
-        Self { pipeline: Pipeline::Claims, scenario: Arc::new(scenario.clone()), sites, targets }
+        Self { scenario: Arc::new(scenario.clone()), sites, targets }
     }
 
     pub fn scenario(&self) -> &Scenario {

@@ -111,6 +111,17 @@ mod tests {
     use super::*;
     use crate::tests::{diversion, settings};
 
+    #[test]
+    fn tables_of_format_1_open_whole() {
+        let Saved { tables, peers } = Saver::new("tests/fixtures/state-v1".as_ref()).load().unwrap();
+        let targets = tables[&peers[0].address].targets();
+        let targets =
+            Vec::from_iter(targets.map(|it| (it.prefix.to_string(), it.filter.map(|it| it.to_string()))));
+        let rule = "udp from port 123 over 300 bytes";
+        assert_eq!(targets, [("10.1.0.0/24".into(), None), ("10.1.0.7/32".into(), Some(rule.into()))]);
+        assert_eq!(peers[0].peer_as, 64_500);
+    }
+
     #[tokio::test]
     async fn saved_tables_come_back_unless_a_byte_has_changed() {
         let folder = tempfile::tempdir().unwrap();

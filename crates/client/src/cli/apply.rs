@@ -62,7 +62,11 @@ struct Contents {
 }
 
 pub async fn run(Args { dir, dry_run, replace, cluster }: Args) -> Result<()> {
-    cluster.in_folders(&dir, async |dir, client| apply(dir, client, dry_run, replace).await).await
+    let to_one = async |dir: &Path, client| apply(dir, client, dry_run, replace).await;
+    match cluster.whole_folder(&dir)?.filter(|_| !dry_run) {
+        Some((folder, hubs)) => super::apply_zones::run(&folder, &hubs, to_one).await,
+        None => cluster.in_folders(&dir, to_one).await,
+    }
 }
 
 pub async fn apply(dir: &Path, client: Client, dry_run: bool, replace: bool) -> Result<()> {

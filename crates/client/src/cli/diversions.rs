@@ -1,19 +1,24 @@
 //! `floodwatch diversions`.
 
 use std::io::{self, Write};
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_model::attack::AttackId;
+use floodwatch_model::attack::{Attack, AttackId};
+use floodwatch_model::flowspec::Rule;
 use floodwatch_model::mitigation::{
-    ControllerStatus, Diversion, DiversionPage, Order, OutputStatus, is_controller_name,
+    ControllerStatus, Diversion, DiversionPage, DiversionState, Order, OrderKind, OutputStatus,
+    is_controller_name,
 };
 use floodwatch_model::names::list;
 use floodwatch_model::time::UnixMs;
 use futures_util::future::join_all;
 
 use super::{ClusterArgs, write_json_line};
+use crate::clock;
 use crate::table::columns;
-use crate::words::{some_of, timestamp, word};
+use crate::words::{age, some_of, timestamp, word};
 
 #[derive(clap::Args)]
 #[group(id = "diversions")]
@@ -50,7 +55,13 @@ pub async fn run(args: Args) -> Result<()> {
         false => Ok(write!(io::stdout(), "{}", render(&answer))?),
     };
     match client.diversions(&query, true).await {
-        Ok(answer) => print(answer),
+        Ok(mut answer) => {
+            if let Some(id) = args.attack.as_ref().filter(|_| !args.json) {
+                let attack: Attack = client.fetch(&format!("/v1/attacks/{id}")).await?;
+                attack.customer.iter().for_each(|own| name_shared_routes(&mut answer, own));
+            }
+            print(answer)
+        }
         Err(error) if error.is_transient() && args.attack.is_none() => {
             let Ok(routes) = client.diversions(&query, false).await else {
                 return Err(error.into());
@@ -59,6 +70,14 @@ pub async fn run(args: Args) -> Result<()> {
             Err(error).context("the routes are listed, but which orders stand is not known")
         }
         Err(error) => Err(error.into()),
+    }
+}
+
+fn name_shared_routes(page: &mut DiversionPage, customer: &str) {
+    for row in page.diversions.iter_mut().chain(&mut page.waiting).chain(&mut page.past) {
+        if let Some(other) = row.customer.clone().filter(|other| other != customer) {
+            Arc::make_mut(row).customer = Some(format!("{customer}, shared with {other}").into());
+        }
     }
 }
 
@@ -90,6 +109,10 @@ pub(super) fn orders(orders: &[Order]) -> String {
     let row = |order: &Order| {
         let subject = order.attack.as_ref().map(ToString::to_string).or(order.prefix.map(|p| p.to_string()));
         let missed = (!order.missed.is_empty()).then(|| format!("NOT IN ZONE {}", list(&order.missed)));
+        let words = |rule: Rule| match order.kind {
+            OrderKind::Expect => rule.filter.to_string(),
+            _ => rule.to_string(),
+        };
         [
             order.id.to_string(),
             word(&order.kind),
@@ -97,7 +120,8 @@ pub(super) fn orders(orders: &[Order]) -> String {
             order.by.to_string(),
             time(Some(order.given_ms)),
             order.ended_by.map_or_else(|| time(order.expires_ms), |id| format!("order {id}")),
-            Vec::from_iter(missed.into_iter().chain(order.note.clone())).join("; "),
+            Vec::from_iter(missed.into_iter().chain(order.rule.map(words)).chain(order.note.clone()))
+                .join("; "),
         ]
     };
     columns(["ORDER", "KIND", "FOR", "BY", "GIVEN", "UNTIL", "NOTE"], orders.iter().map(row))
@@ -105,12 +129,21 @@ pub(super) fn orders(orders: &[Order]) -> String {
 
 fn row(done: &Diversion) -> [String; 9] {
     let withdrawn = done.withdrawn_ms.map(|at| format!("until {}", time(Some(at))));
-    let notes: Vec<_> = [done.rule.clone(), withdrawn, done.reason.clone()].into_iter().flatten().collect();
+    let held = done.held_until_ms.map(|until| match until.since(clock::now().wall) {
+        Duration::ZERO => "its hold is ending, or has stood still".into(),
+        left => format!("{} left of its hold", age(left)),
+    });
+    let notes: Vec<_> =
+        [done.rule.clone(), withdrawn, held, done.reason.clone()].into_iter().flatten().collect();
+    // The API also calls a route refused if a person's order holds it back.
+    let reason = done.reason.as_deref().filter(|_| done.state == DiversionState::Refused);
+    let overruled =
+        reason.and_then(|it| it.split(" by ").next()).filter(|it| ["released", "paused"].contains(it));
     let attacks = some_of(done.attacks.iter().rev().map(ToString::to_string), done.attacks.len(), 2);
     [
         done.prefix.to_string(),
         done.action.to_string(),
-        word(&done.state),
+        overruled.map_or(word(&done.state), String::from),
         time(done.since_ms),
         done.customer.as_deref().unwrap_or("-").into(),
         if done.attacks.is_empty() { "-".into() } else { attacks },

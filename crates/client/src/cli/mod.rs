@@ -2,17 +2,22 @@
 
 mod admin;
 mod apply;
+mod apply_zones;
 mod attacks;
 mod cluster;
 mod configuration;
 mod csv;
 mod diversions;
+mod filter;
 mod history;
 mod maintenance;
 mod orders;
+mod profile;
 mod provision;
+mod report;
 mod status;
 mod times;
+mod traffic;
 mod unconfirmed;
 mod vantages;
 mod watch;
@@ -64,7 +69,8 @@ Examples:
   floodwatch attacks --config reader.toml --all --limit 20
   floodwatch attacks --config reader.toml --prefix 203.0.113.0/24 --since 7d
   floodwatch attacks --config reader.toml --customer acme --since 2027-01-01 --csv > acme.csv
-  floodwatch attacks --config reader.toml r3-8-1")]
+  floodwatch attacks --config reader.toml r3-8-1
+  floodwatch attacks --config reader.toml r3-8-1 --pcap flood.pcap")]
     Attacks(attacks::Args),
     /// Search the floods of the last 30 days that too few routers showed to rule out a lie
     #[command(after_help = "\
@@ -72,6 +78,14 @@ Examples:
   floodwatch unconfirmed --config reader.toml --prefix 203.0.113.0/24
   floodwatch unconfirmed --config reader.toml --vantage 17 --since 1d")]
     Unconfirmed(unconfirmed::Args),
+    #[command(flatten)]
+    Traffic(traffic::Command),
+    /// Print a customer's attacks, what was done about each, and whether that worked
+    #[command(after_help = "\
+Examples:
+  floodwatch report --config reader.toml --customer acme --since 2027-01-01 --html > acme.html
+  floodwatch report --config reader.toml r3-8-1 --csv")]
+    Report(report::Args),
     /// List the routers, and what their judges make of each
     #[command(after_help = "Example:\n  floodwatch vantages --config reader.toml --trouble")]
     Vantages(vantages::Args),
@@ -154,6 +168,8 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::History(args) => history::run(args).await?,
             Command::Attacks(args) => attacks::run(args).await?,
             Command::Unconfirmed(args) => unconfirmed::run(args).await?,
+            Command::Traffic(command) => traffic::run(command).await?,
+            Command::Report(args) => report::run(args).await?,
             Command::Vantages(args) => vantages::run(args).await?,
             Command::Maintenance(command) => maintenance::run(command).await?,
             Command::Orders(command) => orders::run(command).await?,

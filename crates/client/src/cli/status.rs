@@ -36,7 +36,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.json {
         write_json_line(
             &mut io::stdout(),
-            &Statuses { regions, now_ms: now.wall, ledger: board.ledger().cloned() },
+            &Statuses { regions, now_ms: now.wall, ledger: board.ledger().cloned(), ..Statuses::default() },
         )?;
     } else {
         let mut open = Vec::new();

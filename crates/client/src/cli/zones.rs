@@ -22,6 +22,12 @@ pub struct ZoneArgs {
 }
 
 impl ZoneArgs {
+    /// None unless the folder has zones, and the command is for all of them.
+    pub fn whole_folder(&self, dir: &Path) -> Result<Option<(ZonedFolder, Client)>> {
+        let folder = ZonedFolder::open(dir)?.filter(|_| self.zone.is_none());
+        folder.map(|folder| Ok((folder, self.cluster.client()?))).transpose()
+    }
+
     /// Runs `work` on the folder, or on each zone's if it has zones.
     pub async fn in_folders(
         &self,
@@ -93,7 +99,7 @@ impl ZoneArgs {
 }
 
 /// A zone that fails holds up no other.
-async fn each(zones: Vec<ZoneName>, work: impl AsyncFn(&ZoneName) -> Result<()>) -> Result<()> {
+pub async fn each(zones: Vec<ZoneName>, work: impl AsyncFn(&ZoneName) -> Result<()>) -> Result<()> {
     let mut missed = Vec::new();
     for zone in &zones {
         if let Err(error) = work(zone).await {

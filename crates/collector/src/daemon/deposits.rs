@@ -18,7 +18,7 @@ use super::clock;
 use super::fetch::Fetcher;
 use super::plan::Plan;
 use super::shared::Shared;
-use crate::tracking::{Baselines, Collector};
+use crate::tracking::{Baselines, Collector, are_enough_answers};
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
 /// Baselines change fastest at the start, so the pause between two deposits doubles from the first to the last.
@@ -48,7 +48,9 @@ async fn fetch(shared: &Shared, newer_than: UnixMs) -> Result<Vec<Baselines>> {
     let (plan, judges) = judges(shared);
     let fetchers = judges.into_iter().map(|judge| Fetcher::new(judge, &plan)).collect::<Result<Vec<_>>>()?;
     let answers = join_all(fetchers.iter().map(Fetcher::labels)).await;
-    anyhow::ensure!(answers.iter().any(Result::is_ok), "no judge answers");
+    let (answered, has_any) =
+        (answers.iter().flatten().count(), answers.iter().flatten().any(|it| !it.is_empty()));
+    anyhow::ensure!(are_enough_answers(answered, answers.len(), has_any), "too few judges answer");
     let mut wanted = HashMap::new();
     for (fetcher, labels) in fetchers.iter().zip(answers) {
         let newer = labels.into_iter().flatten().filter(|label| label.learned_until > newer_than);

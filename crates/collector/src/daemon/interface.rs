@@ -28,10 +28,7 @@ pub(super) fn watch(mut capture: Capture, shared: &Arc<Shared>) -> io::Result<()
         });
         let cells = shared.cells();
         match delivery {
-            _ if cells.revision.claims.is_in_use() => {
-                cells.revision.claims.on_captured(delivery.as_ref(), watched_until)
-            }
-            Some(delivery) => cells.collector.on_counted(0, 0, &delivery, None),
+            Some(delivery) => cells.collector.on_counted(0, &[(0, delivery, None)]),
             None => cells.collector.on_blind(0, 0),
         }
         cells.step();

@@ -3,9 +3,10 @@
 //! Traffic has threads of its own, which never wait for a disk, a name server or a reader of the metrics. Those that
 //! read never wait for those that weigh, either.
 
-mod claims;
 mod clock;
+mod crew;
 mod deposits;
+mod expected;
 mod fetch;
 mod follow;
 mod forward;
@@ -15,6 +16,7 @@ mod interface;
 mod kept;
 mod outboxes;
 mod plan;
+mod publish;
 mod receive;
 mod revision;
 mod shared;
@@ -53,7 +55,6 @@ use crate::capture::Capture;
 use crate::tracking::Collector;
 
 const BIND_AGAIN: Duration = Duration::from_secs(1);
-const SAVE_EVERY: Duration = Duration::from_secs(5);
 /// More threads than this only lengthen each sweep of the lanes. They read some 20 million samples a second.
 const MOST_THREADS: usize = 8;
 
@@ -85,18 +86,20 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
     let mut collector = Collector::new(&revision.tracking, clock::now(), rand::random());
     let outboxes = Outboxes::restore(&local.state, &mut collector)?;
     let shared = Arc::new(Shared::new(revision, collector, local.forwarding.start()?, tap));
+    let state_age = state.as_ref().map(State::age);
     *shared.unrestored.lock() = state;
     shared.restore_into(&shared.revision.read());
     let (saving, path) = (shared.clone(), local.state.clone());
     let save = move || {
         let sender = saving.revision.read().plan.key.sender;
         let unrestored = saving.unrestored.lock().clone();
-        unrestored.unwrap_or_else(|| State::of(&saving.cells_for_long())).save(&path, sender)
+        unrestored.unwrap_or_else(|| State::of(&saving.cells_for_long().collector)).save(&path, sender)
     };
     save().context("the baseline needs a writable place: set one with --state")?;
     let stop = outboxes.start(shared.clone())?;
 
     dns::remember_in(local.state.with_added_extension("names"));
+    publish::start(shared.clone())?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let mut tasks = JoinSet::new();
@@ -117,6 +120,7 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
         }
     });
     let ended = runtime.block_on(async {
+        expected::fetch(&shared, state_age).await;
         let start = |source: &Source| start_traffic(source, &shared, most, threads, &mut tasks);
         tokio::select! {
             biased;
@@ -124,14 +128,18 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
             () = async { while signals.next().await == Signal::Reload {} } => return Ok(()),
         }
         let mut health = std::pin::pin!(health::watch(&shared));
-        let mut saves = tokio::time::interval_at(tokio::time::Instant::now() + SAVE_EVERY, SAVE_EVERY);
+        let started = tokio::time::Instant::now();
+        let mut saves = tokio::time::interval_at(started + state::SHORTEST_PAUSE, state::SHORTEST_PAUSE);
         let mut saver = JoinSet::new();
         loop {
             tokio::select! {
                 () = &mut health => {}
                 Some(ended) = tasks.join_next() => return ended?,
                 _ = saves.tick(), if saver.is_empty() => drop(saver.spawn_blocking(save.clone())),
-                Some(Ok(saved)) = saver.join_next() => saved.unwrap_or_else(|error| warn!("{error:#}")),
+                Some(Ok(saved)) = saver.join_next() => match saved {
+                    Ok(bytes) => saves.reset_after(state::pause_after(bytes, started.elapsed())),
+                    Err(error) => warn!("{error:#}"),
+                },
                 signal = signals.next() => match signal {
                     Signal::Stop => break,
                     Signal::Reload => info!("there is nothing to read again: revisions come from the servers"),

@@ -1,4 +1,5 @@
-//! The outboxes' files: one for each region, in a folder beside the baselines.
+//! What the servers lack, in a folder beside the baselines: an outbox for each region, and a tape for each cell that its
+//! judges decide.
 
 use std::fs::{self, File};
 use std::io::Write as _;
@@ -9,7 +10,7 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use floodwatch_config::replace_durably;
-use floodwatch_model::names::RegionName;
+use floodwatch_model::ids::CellId;
 use floodwatch_model::time::TICK;
 use floodwatch_runs::Write;
 use tracing::{error, info, warn};
@@ -18,7 +19,8 @@ use super::clock;
 use super::shared::Shared;
 use crate::tracking::Collector;
 
-const EXTENSION: &str = "runs";
+const RUNS: &str = "runs";
+const TAPE: &str = "tape";
 
 pub(super) struct Outboxes {
     folder: PathBuf,
@@ -30,10 +32,16 @@ impl Outboxes {
         let folder = state.with_added_extension("outbox");
         for entry in folder.is_dir().then(|| fs::read_dir(&folder)).transpose()?.into_iter().flatten() {
             let path = entry?.path();
-            let name = path.file_stem().filter(|_| path.extension().is_some_and(|it| it == EXTENSION));
-            let Some(region) = name.and_then(|name| name.to_str()?.parse().ok()) else { continue };
-            let file = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-            if let Err(why) = collector.restore_outbox(clock::now().mono, &region, &file) {
+            let stem = |extension| path.file_name()?.to_str()?.strip_suffix(extension)?.strip_suffix('.');
+            let read = || fs::read(&path).with_context(|| format!("cannot read {}", path.display()));
+            let restored = if let Some(region) = stem(RUNS).and_then(|name| name.parse().ok()) {
+                collector.restore_outbox(clock::now().mono, &region, &read()?)
+            } else if let Some(cell) = stem(TAPE).and_then(|id| u64::from_str_radix(id, 16).ok()) {
+                collector.restore_tape(clock::now(), CellId(cell.to_be_bytes()), &read()?)
+            } else {
+                continue;
+            };
+            if let Err(why) = restored {
                 let aside = path.with_added_extension("unreadable");
                 fs::rename(&path, &aside).with_context(|| format!("cannot set {} aside", path.display()))?;
                 error!("{why}; moved it to {}", aside.display());
@@ -48,11 +56,14 @@ impl Outboxes {
         let keep = move || {
             let mut is_failing = false;
             while stopped.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout) {
-                self.write_what_is_due(&shared, &mut is_failing);
+                self.write_runs(&shared, &mut is_failing);
+                self.write_tapes(&shared, &mut is_failing);
             }
+            self.write_tapes(&shared, &mut is_failing);
             let cells = shared.cells_for_long();
             let last = cells.collector.stop(clock::now(), cells.revision.sender());
-            last.into_iter().try_for_each(|(region, file)| self.write(&region, &Write::Replace(file)))
+            last.into_iter()
+                .try_for_each(|(region, file)| self.write(region.as_str(), RUNS, &Write::Replace(file)))
         };
         let thread = thread::Builder::new().name("outboxes".into()).spawn(keep)?;
         Ok(move || {
@@ -61,23 +72,29 @@ impl Outboxes {
         })
     }
 
-    fn write_what_is_due(&self, shared: &Shared, is_failing: &mut bool) {
+    fn write_runs(&self, shared: &Shared, is_failing: &mut bool) {
         let writes = shared.cells_for_long().collector.take_writes(clock::now().mono);
         for (region, write) in writes {
-            let result = self.write(&region, &write);
-            match (&result, std::mem::replace(is_failing, result.is_err())) {
-                (Err(why), false) => warn!("a restart would lose the floods that no server has yet: {why:#}"),
-                (Ok(()), true) => info!("the outbox is on disk again"),
-                _ => {}
-            }
-            if result.is_err() {
+            if has_failed(self.write(region.as_str(), RUNS, &write), is_failing) {
                 shared.cells_for_long().collector.on_write_failed(clock::now().mono, &region);
             }
         }
     }
 
-    fn write(&self, region: &RegionName, write: &Write) -> Result<()> {
-        let path = self.folder.join(region.as_str()).with_added_extension(EXTENSION);
+    fn write_tapes(&self, shared: &Shared, is_failing: &mut bool) {
+        let writes = shared.cells_for_long().collector.take_tape_writes();
+        for (cell, write) in writes {
+            if has_failed(
+                self.write(&format!("{:016x}", u64::from_be_bytes(cell.0)), TAPE, &write),
+                is_failing,
+            ) {
+                shared.cells_for_long().collector.on_tape_write_failed(cell);
+            }
+        }
+    }
+
+    fn write(&self, stem: &str, extension: &str, write: &Write) -> Result<()> {
+        let path = self.folder.join(stem).with_added_extension(extension);
         let append = |bytes| {
             let mut file = File::options().append(true).open(&path)?;
             file.write_all(bytes).and_then(|()| file.sync_data())
@@ -91,4 +108,14 @@ impl Outboxes {
             }
         }
     }
+}
+
+/// Logs only the first of many failures.
+fn has_failed(result: Result<()>, is_failing: &mut bool) -> bool {
+    match (&result, std::mem::replace(is_failing, result.is_err())) {
+        (Err(why), false) => warn!("a restart would lose the floods that no server has yet: {why:#}"),
+        (Ok(()), true) => info!("the outbox is on disk again"),
+        _ => {}
+    }
+    *is_failing
 }

@@ -12,15 +12,18 @@ use floodwatch_udp::{Datagram, Port, Rhythm};
 
 use super::shared::{Cells, Shared};
 use super::tap::Heard;
-use super::{claims, clock};
+use super::{clock, crew};
 use crate::Arrival;
 use crate::directory::Place;
+use crate::tracking::Haste;
 
 /// Holds some 3,500 datagrams.
 const LANE_BYTES: usize = 4 << 20;
 /// Each sweep costs a wake-up, a system call for each lane, and a cold cache. A flood must outlast a burst, and
 /// its samples are dated by the kernel, so only its last ones are in a hurry.
+const CALM_GATHER: Duration = Duration::from_millis(9);
 const GATHER: Duration = Duration::from_millis(4);
+const HURRIED_GATHER: Duration = Duration::from_millis(1);
 
 /// The kernel keeps each router to one of the lanes.
 pub(super) fn start(
@@ -37,51 +40,50 @@ pub(super) fn start(
         step: Duration::from_millis(5),
         longest: u16::MAX.into(),
     };
-    let reader = |rank| Reader {
-        is_lead: rank == 0,
+    let reader = |_| Reader {
         shared: shared.clone(),
         port: port.clone(),
         overflowed: 0,
         steps: 0,
-        claims: claims::Poller::default(),
         scratch: Scratch::default(),
         sorted: Vec::new(),
         touched: BTreeSet::new(),
+        haste: Haste::default(),
     };
     floodwatch_udp::start(&port, rhythm, (0..threads).map(reader).collect())?;
     Ok(port.address())
 }
 
 struct Reader {
-    is_lead: bool,
     shared: Arc<Shared>,
     port: Arc<Port>,
     /// The kernel's wrapping count, as last read.
     overflowed: u32,
     steps: u8,
-    claims: claims::Poller,
     scratch: Scratch,
     /// Each datagram's router, and its place in the batch.
     sorted: Vec<(Place, usize)>,
-    /// The cells that have had datagrams in this sweep, or were hurried in the last.
+    /// The cells that have had datagrams in this sweep, or were not calm in the last.
     touched: BTreeSet<usize>,
+    /// The most that any cell has.
+    haste: Haste,
 }
 
 impl Reader {
     fn pass_on(&mut self, is_step: bool) {
         let cells = self.shared.cells();
-        if cells.revision.claims.is_in_use() {
-            if self.is_lead {
-                self.claims.poll(&cells, is_step, &mut self.touched);
-            }
-            return;
-        }
         if is_step {
             cells.step();
             self.touched.extend(0..cells.collector.cell_count());
         }
         // A revision may have taken a cell away since the sweep.
-        self.touched.retain(|&cell| cell < cells.collector.cell_count() && self.shared.attend(&cells, cell));
+        self.touched.retain(|&cell| cell < cells.collector.cell_count());
+        self.haste = Haste::Calm;
+        self.touched.retain(|&cell| {
+            let haste = self.shared.attend(&cells, cell);
+            self.haste = self.haste.max(haste);
+            haste > Haste::Calm
+        });
     }
 }
 
@@ -108,7 +110,6 @@ impl floodwatch_udp::Reader for Reader {
             });
             tap.on_datagrams(clock.now, &mut heard);
         }
-        self.claims.pacer.on_read(clock.now.mono, clock.arrival(datagrams[0].arrived));
         let arrival = |&(place, index): &(Place, usize)| {
             let Datagram { bytes, arrived, origin, .. } = datagrams[index];
             Arrival { router: place.router as usize, at: clock.arrival(arrived), port: origin.port(), bytes }
@@ -123,10 +124,7 @@ impl floodwatch_udp::Reader for Reader {
                 let Datagram { bytes, origin, .. } = &datagrams[run[turn].1];
                 to_forward.extend(shared.forwarder.is_some().then(|| (origin.ip(), bytes.to_vec())));
             };
-            match revision.claims.cells.get(cell) {
-                Some(claims) => claims.state.lock().on_datagrams(clock.now.mono, &arrivals, scratch, on_new),
-                None => collector.on_datagrams(clock.now, cell, &arrivals, scratch, on_new),
-            }
+            crew::with_own_core(|| collector.on_datagrams(clock.now, cell, &arrivals, scratch, on_new));
             touched.insert(cell);
         }
         let count = to_forward.len() as u64;
@@ -139,8 +137,12 @@ impl floodwatch_udp::Reader for Reader {
         self.pass_on(false);
     }
 
-    fn is_hurried(&self) -> bool {
-        self.claims.is_hurried || !self.touched.is_empty()
+    fn patience(&self) -> Option<Duration> {
+        Some(match self.haste {
+            Haste::Calm => CALM_GATHER,
+            Haste::Keen => GATHER,
+            Haste::Hurried => HURRIED_GATHER,
+        })
     }
 
     fn step(&mut self) {

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use floodwatch_config::{Address, RouterEntry};
 use floodwatch_flow::TunnelEnds;
 
-use super::claims::{self, Claims};
 use super::plan::{CellPlan, Plan};
 use super::uplink::Uplink;
 use crate::directory::{Directory, Place};
 use crate::tracking;
+use crate::tracking::Threads;
 
 pub(super) struct Revision {
     pub(super) plan: Arc<Plan>,
@@ -17,20 +17,19 @@ pub(super) struct Revision {
     pub(super) uplinks: Vec<Arc<Uplink>>,
     /// The collector's plan. It names judges by their places among the uplinks.
     pub(super) tracking: tracking::Plan,
-    pub(super) claims: Claims,
 }
 
 /// What a revision passes on to the next.
 #[derive(Default)]
 pub(super) struct Legacy {
-    reading_threads: usize,
+    threads: Threads,
     uplinks: Vec<Arc<Uplink>>,
-    claims: Option<claims::List>,
 }
 
 impl Revision {
-    pub(super) fn first(plan: Plan, reading_threads: usize) -> Self {
-        Self::new(plan, Legacy { reading_threads, ..Legacy::default() })
+    pub(super) fn first(plan: Plan, count: usize) -> Self {
+        let threads = Threads { count, spread: Some(super::crew::spread) };
+        Self::new(plan, Legacy { threads, ..Legacy::default() })
     }
 
     pub(super) fn new(plan: Plan, legacy: Legacy) -> Self {
@@ -60,21 +59,16 @@ impl Revision {
             prefixes: plan.prefixes.clone(),
             tunnel_ends: TunnelEnds::new(plan.tunnel_ends.iter().copied()).into(),
 
-            reading_threads: legacy.reading_threads,
+            threads: legacy.threads,
             cells: plan.cells.iter().map(cell).collect(),
         };
         // Seeds give only the uplinks.
         tracking.cells.retain(|cell| !cell.routers.is_empty());
-        let claims = Claims::take_from(&mut tracking, legacy.claims);
-        Self { directory: directory_of(&plan), plan: plan.into(), uplinks, tracking, claims }
+        Self { directory: directory_of(&plan), plan: plan.into(), uplinks, tracking }
     }
 
     pub(super) fn legacy(&self) -> Legacy {
-        Legacy {
-            reading_threads: self.tracking.reading_threads,
-            uplinks: self.uplinks.clone(),
-            claims: self.claims.list.clone(),
-        }
+        Legacy { threads: self.tracking.threads, uplinks: self.uplinks.clone() }
     }
 
     /// `judges` are places among the uplinks.

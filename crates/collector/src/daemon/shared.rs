@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use floodwatch_config::Address;
 use floodwatch_daemon::parts::Answer;
 use floodwatch_model::groups::PrefixList;
+use floodwatch_model::wire::expected::Expected;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 use super::clock;
@@ -33,6 +34,7 @@ pub(super) struct Shared {
     collector: RwLock<Collector>,
     /// That of the prefix list in use, which may be later than the revision's.
     pub(super) version: AtomicU64,
+    pub(super) prefixes: Mutex<Arc<PrefixList>>,
     pub(super) weighers: Weighers,
     /// What was on disk at the start, for as long as the collector has no routers to give it to.
     pub(super) unrestored: Mutex<Option<State>>,
@@ -60,14 +62,13 @@ impl Cells<'_> {
     /// Takes the judges' answers. The readers call it every few milliseconds, so that no thread wakes for those.
     pub(super) fn step(&self) {
         let Self { revision, collector, .. } = self;
-        let take = |it: &[u8]| revision.claims.on_note(it) || collector.on_answer(clock::now(), it).is_ok();
+        let take = |it: &[u8]| collector.on_answer(clock::now(), it).is_ok();
         revision.uplinks.iter().for_each(|uplink| uplink.read_notes(take));
-        revision.claims.cells.iter().for_each(|cell| cell.poll(revision));
     }
 
     /// The longest that a cell goes between asking for notes.
     pub(super) fn note_period(&self) -> Duration {
-        self.collector.note_period().max(self.revision.claims.note_period())
+        self.collector.note_period()
     }
 }
 
@@ -81,6 +82,7 @@ impl Shared {
         Self {
             long_work: RwLock::default(),
             version: revision.plan.version.into(),
+            prefixes: revision.plan.prefixes.clone().into(),
             revision: revision.into(),
             collector: collector.into(),
             weighers: Weighers::default(),
@@ -122,13 +124,12 @@ impl Shared {
     /// For a plan that differs in nothing else. False if it needs a revision of its own all the same.
     pub(super) fn take_prefixes_of(&self, plan: &Plan) -> bool {
         let Cells { revision, collector, .. } = self.cells();
-        if revision.plan.lacks_prefixes
-            || revision.claims.list.as_ref().is_some_and(|(it, _)| *it != plan.prefixes)
-        {
+        if revision.plan.lacks_prefixes {
             return false;
         }
         collector.set_prefixes(plan.version, &plan.prefixes);
         self.version.store(plan.version, Relaxed);
+        *self.prefixes.lock() = plan.prefixes.clone();
         true
     }
 
@@ -137,9 +138,9 @@ impl Shared {
         let (_no_long_work, began) = (self.long_work.write(), Instant::now());
         let mut current = self.revision.write();
         self.collector.write().revise(clock::now().mono, &next.tracking);
-        next.claims.take_over(&mut current.claims, &next.tracking.tunnel_ends);
         self.restore_into(&next);
         self.version.store(next.plan.version, Relaxed);
+        *self.prefixes.lock() = next.plan.prefixes.clone();
         std::mem::swap(&mut next, &mut current);
         began.elapsed()
     }
@@ -150,11 +151,18 @@ impl Shared {
         if let Some(tap) = self.tap.as_ref().filter(|_| revision.plan.has_routers()) {
             let routers: Vec<_> = revision.plan.cells.iter().flat_map(|cell| &cell.routers).collect();
             let saved = state.as_ref().map(State::templates).unwrap_or_default();
-            let templates = tap.on_roster(clock::now().mono, &routers, saved);
-            self.collector.read().restore_templates(&templates);
-            revision.claims.restore_templates(&templates);
+            self.collector.read().restore_templates(&tap.on_roster(clock::now().mono, &routers, saved));
         }
-        state.into_iter().for_each(|state| state.restore(revision, &self.collector.read()));
+        state.into_iter().for_each(|state| state.restore(&self.collector.read()));
+    }
+
+    /// It replaces the saved state's, also while that waits for a revision with routers.
+    pub(super) fn set_expected(&self, expected: Vec<Expected>) {
+        let cells = self.cells();
+        match cells.revision.plan.has_routers() {
+            true => cells.collector.set_expected(&expected),
+            false => self.unrestored.lock().get_or_insert_default().set_expected(expected),
+        }
     }
 
     /// A datagram from no router of the roster.

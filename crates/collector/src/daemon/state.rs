@@ -6,36 +6,33 @@
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use floodwatch_migrate::baselines as migrate;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::time::UnixMs;
-use floodwatch_model::wire::CellTag;
-use floodwatch_score::format1;
-use serde::{Deserialize, Serialize};
+use floodwatch_model::wire::expected::Expected;
 use tracing::error;
 
 use super::clock;
-use super::revision::Revision;
-use super::shared::Cells;
-use crate::tracking::{Baselines, Collector, Normals, Saved};
+use crate::tracking::{Collector, Saved};
 
 const MAGIC: [u8; 3] = *b"FWB";
+const VERSION: u8 = 3;
 const MAX_FILE_BYTES: u64 = 1 << 30;
+pub(super) const SHORTEST_PAUSE: Duration = Duration::from_secs(5);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// That is 17 GB a day.
+const WRITTEN_BYTES_PER_S: f64 = 200_000.0;
 
-#[derive(Clone, Debug, PartialEq)]
-pub(super) enum State {
-    Format2(Format2),
-    Format3(Saved),
-}
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct State(Saved);
 
-/// What the releases 0.4.0 and 0.5.0 saved.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Format2 {
-    pub(super) at: UnixMs,
-    pub(super) normals: Vec<(CellTag, Normals)>,
-    pub(super) templates: Vec<(VantageId, Vec<u8>)>,
+/// Until the next save. A large file is written less often, except while its baselines are young and change quickly.
+pub(super) fn pause_after(file_bytes: usize, running_for: Duration) -> Duration {
+    let by_size = Duration::from_secs_f64(file_bytes as f64 / WRITTEN_BYTES_PER_S);
+    by_size.min(running_for / 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
 }
 
 /// To be held while the process runs. None if another has it.
@@ -44,29 +41,25 @@ pub(super) fn lock(state: &Path) -> Option<File> {
 }
 
 impl State {
-    pub(super) fn of(Cells { revision, collector, .. }: &Cells) -> Self {
-        match revision.claims.is_in_use() {
-            true => Self::Format2(revision.claims.save(clock::now().wall)),
-            false => Self::Format3(collector.save(clock::now().mono)),
-        }
+    pub(super) fn of(collector: &Collector) -> Self {
+        Self(collector.save(clock::now().mono))
+    }
+
+    pub(super) fn age(&self) -> Duration {
+        clock::now().wall.since(self.0.at)
+    }
+
+    pub(super) fn set_expected(&mut self, expected: Vec<Expected>) {
+        self.0.expected = expected;
     }
 
     pub(super) fn templates(&self) -> &[(VantageId, Vec<u8>)] {
-        match self {
-            Self::Format2(saved) => &saved.templates,
-            Self::Format3(saved) => &saved.templates,
-        }
+        &self.0.templates
     }
 
     /// Before any traffic.
-    pub(super) fn restore(self, revision: &Revision, collector: &Collector) {
-        match self {
-            Self::Format2(saved) if revision.claims.is_in_use() => {
-                revision.claims.restore(&saved, clock::now())
-            }
-            Self::Format2(saved) => collector.restore(clock::now().mono, &saved.migrate()),
-            Self::Format3(saved) => collector.restore(clock::now().mono, &saved),
-        }
+    pub(super) fn restore(self, collector: &Collector) {
+        collector.restore(clock::now().mono, &self.0);
     }
 
     /// None if the file is missing or damaged. Refuses a file that is not this sender's to overwrite.
@@ -94,14 +87,12 @@ impl State {
         Ok(Some(saved))
     }
 
-    /// Atomic, and blocks until it is on the disk.
-    pub(super) fn save(&self, path: &Path, sender: Sender) -> Result<()> {
-        let (version, body) = match self {
-            Self::Format2(saved) => (2, postcard::to_stdvec(&(sender, saved))?),
-            Self::Format3(saved) => (3, postcard::to_stdvec(&(sender, saved))?),
-        };
-        let file = [&MAGIC[..], &[version], blake3::hash(&body).as_bytes(), &body].concat();
-        floodwatch_config::replace_durably(path, &file)
+    /// Atomic, and blocks until it is on the disk. Gives the file's length.
+    pub(super) fn save(&self, path: &Path, sender: Sender) -> Result<usize> {
+        let mut file = postcard::to_extend(&(sender, &self.0), vec![0; MAGIC.len() + 1 + blake3::OUT_LEN])?;
+        let (head, body) = file.split_at_mut(MAGIC.len() + 1 + blake3::OUT_LEN);
+        head.copy_from_slice(&[&MAGIC[..], &[VERSION], blake3::hash(body).as_bytes()].concat());
+        floodwatch_config::replace_durably(path, &file).and(Ok(file.len()))
     }
 
     fn decode(bytes: &[u8]) -> Option<(Sender, Self)> {
@@ -109,57 +100,34 @@ impl State {
         let (hash, body) = rest.split_first_chunk::<{ blake3::OUT_LEN }>()?;
         let decoded = match *version {
             _ if blake3::hash(body) != *hash => return None,
-            1 => postcard::from_bytes(body).map(|(id, it)| (Sender::Vantage(id), Self::from_format1(id, it))),
-            2 => postcard::from_bytes(body).map(|(sender, saved)| (sender, Self::Format2(saved))),
-            3 => postcard::from_bytes(body).map(|(sender, saved)| (sender, Self::Format3(saved))),
-            _ => return None,
+            VERSION => postcard::from_bytes(body).ok(),
+            earlier => migrate::read(earlier, body).map(|state| (state.sender, state.into())),
         };
-        decoded.ok()
-    }
-
-    fn from_format1(vantage: VantageId, baseline: Option<format1::Baseline>) -> Self {
-        let links = baseline.iter().map(|baseline| (vantage, baseline.migrate())).collect();
-        Self::Format2(Format2 {
-            at: baseline.map(|baseline| baseline.measured).unwrap_or_default(),
-            normals: vec![(CellTag::default(), Normals { links, destinations: None })],
-            templates: Vec::new(),
-        })
-    }
-}
-
-impl Format2 {
-    fn migrate(self) -> Saved {
-        let baselines = self.normals.into_iter().map(|(_, normals)| Baselines::migrated(normals, self.at));
-        Saved { at: self.at, baselines: baselines.collect(), templates: self.templates }
+        decoded.map(|(sender, saved)| (sender, Self(saved)))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use floodwatch_model::groups::{PrefixList, Tolerance};
+    use floodwatch_daemon::shelf::Heading;
     use floodwatch_model::keys::CollectorId;
-    use floodwatch_model::time::Mono;
-    use floodwatch_victims::{Prefixes, Tracker};
+    use floodwatch_model::time::UnixMs;
+    use floodwatch_tables::Blob;
 
     use super::*;
+    use crate::tracking::{Baselines, Normals};
 
     const SENDER: Sender = Sender::Collector(CollectorId(3));
 
     fn saved() -> State {
-        let normals =
-            vec![(CellTag::default(), Normals { links: Vec::new(), destinations: Some(vec![1, 2, 3]) })];
-        State::Format3(Format2 { at: UnixMs(5), templates: Vec::new(), normals }.migrate())
-    }
-
-    fn earlier(file: &[u8]) -> (Sender, Format2) {
-        let Some((sender, State::Format2(saved))) = State::decode(file) else { panic!("it does not open") };
-        (sender, saved)
+        State(Saved { at: UnixMs(5), templates: vec![(VantageId(1), vec![1, 2, 3])], ..Saved::default() })
     }
 
     #[test]
     fn a_baseline_of_format_1_is_migrated() {
-        let (sender, saved) = earlier(include_bytes!("../../tests/fixtures/v1.baseline"));
-        let [(vantage, baseline)] = &saved.normals[0].1.links[..] else { panic!("{saved:?}") };
+        let (sender, State(saved)) =
+            State::decode(include_bytes!("../../tests/fixtures/v1.baseline")).unwrap();
+        let [(vantage, baseline)] = &saved.baselines[0].normals.links[..] else { panic!("{saved:?}") };
         assert_eq!(sender, Sender::Vantage(*vantage));
         assert!(saved.at > UnixMs(0) && baseline.pps(floodwatch_model::link::Axis::Packets) > 0.0);
     }
@@ -168,22 +136,31 @@ mod tests {
     #[test]
     fn a_state_of_format_2_opens_whole() {
         let file = include_bytes!("../../tests/fixtures/v2.state");
-        let (sender, saved) = earlier(file);
-        assert!(file.ends_with(&postcard::to_stdvec(&(sender, &saved)).unwrap()));
-        let Normals { links, destinations } = &saved.normals[0].1;
+        let (_, State(saved)) = State::decode(file).unwrap();
+        let Normals { links, destinations, .. } = &saved.baselines[0].normals;
         let routers: Vec<_> = links.iter().map(|(vantage, _)| *vantage).collect();
         assert_eq!(routers, (1..=50).map(VantageId).collect::<Vec<_>>());
         let pps = links[0].1.pps(floodwatch_model::link::Axis::Packets);
         assert!((150e3..250e3).contains(&pps), "{pps}");
 
-        let prefixes = Prefixes::new(&PrefixList::new(Vec::new()).unwrap()).into();
-        let mut tracker = Tracker::new(&routers, 50, Tolerance { share: 0.25, most: Some(1) }, prefixes, 0);
-        tracker.restore(Mono::default(), destinations.as_ref().unwrap()).unwrap();
-
         let snapshot = floodwatch_tracker::Snapshot::from_bytes(destinations.as_ref().unwrap()).unwrap();
         assert!(snapshot.routers().eq(routers.clone()));
         let dated: Vec<_> = routers.into_iter().map(|vantage| (vantage, saved.at)).collect();
-        assert_eq!(saved.migrate().baselines[0].routers, dated);
+        assert_eq!(saved.baselines[0].routers, dated);
+    }
+
+    #[test]
+    fn a_state_of_format_3_and_a_deposit_of_format_1_open_whole() {
+        let (_, State(saved)) = State::decode(include_bytes!("../../tests/fixtures/v3.state")).unwrap();
+        let deposit = Blob::from(include_bytes!("../../tests/fixtures/v1.deposit").to_vec());
+        let (heading, deposited) = deposit.decode::<(Heading, Baselines)>().unwrap();
+        assert_eq!((Heading::of(&deposit), saved.baselines.len()), (Some(heading), 2));
+        for Baselines { routers, normals, .. } in saved.baselines.iter().chain([&deposited]) {
+            let snapshot =
+                floodwatch_tracker::Snapshot::from_bytes(normals.destinations.as_ref().unwrap()).unwrap();
+            assert!(snapshot.routers().eq(routers.iter().map(|(vantage, _)| *vantage)));
+            assert_eq!([routers.len(), normals.links.len()], [5; 2]);
+        }
     }
 
     #[test]

@@ -40,7 +40,6 @@ impl Survey {
     pub(super) fn of(shared: &Shared) -> Self {
         let (mut survey, Cells { revision, collector, .. }) = (Self::default(), shared.cells());
         let entry = |cell: usize, router: usize| &revision.plan.cells[cell].routers[router];
-        revision.claims.survey(|cell, router, figures| survey.add(entry(cell, router), &figures));
         for cell in 0..collector.cell_count() {
             let add = |router, figures: RouterFigures| survey.add(entry(cell, router), &figures);
             let thinned = collector.survey(clock::now().mono, cell, add);

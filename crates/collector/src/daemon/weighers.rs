@@ -21,10 +21,10 @@ impl Default for Weighers {
 }
 
 impl Shared {
-    /// Sends the cell's link pages, and wakes its weigher if that is due. Says whether the cell is hurried.
-    pub(super) fn attend(self: &Arc<Self>, cells: &Cells, cell: usize) -> bool {
+    /// Sends the cell's link pages, and wakes its weigher if that is due.
+    pub(super) fn attend(self: &Arc<Self>, cells: &Cells, cell: usize) -> Haste {
         let haste = cells.collector.report(clock::now, cell, cells.revision.sender());
-        haste.inspect(|_| self.wake_weigher(cell)) == Some(Haste::Hurried)
+        haste.inspect(|_| self.wake_weigher(cell)).unwrap_or(Haste::Calm)
     }
 
     fn wake_weigher(self: &Arc<Self>, cell: usize) {

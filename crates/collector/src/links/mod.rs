@@ -3,24 +3,25 @@
 //! Every page leaves at a fixed rhythm, whatever it says. No loss, flood or note changes that, so overload cannot
 //! feed itself.
 
+mod news;
 mod notes;
 mod vantage;
 
 use std::ops::Range;
 use std::time::Duration;
 
+use floodwatch_flow::prefetch;
 use floodwatch_model::link::{Axis, Level, LinkReport};
 use floodwatch_model::names::VantageId;
-use floodwatch_model::sample::Delivery;
-use floodwatch_model::time::{Mono, Now, TICK};
+use floodwatch_model::time::{LEASE, Mono, Now, TICK};
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::{self, Header, Kind, links};
 use floodwatch_score::{Baseline, Counts, Link};
 
+pub(crate) use self::news::LinkNews;
 use self::notes::Notes;
 pub(crate) use self::vantage::Vantage;
 use crate::channel::Channel;
-use crate::proof;
 
 /// With two copies and 95% lost, a clear quorum needs this many snapshots. More would only cost.
 const SNAPSHOTS_PER_S: f64 = 40.0;
@@ -32,6 +33,8 @@ const NEWS_LASTS: Duration = Duration::from_millis(200);
 /// It goes at once whenever one in so many of its vantages is a new witness, or a quorum would wait for the next turn.
 const NEWS_STEPS: usize = 12;
 const SNAPSHOTS_PER_NOTE: u32 = 10;
+/// A link is fetched from memory this many deliveries before its own.
+const AHEAD: usize = 8;
 
 pub(crate) struct Links {
     /// Sorted. The calls name a router by its place here.
@@ -41,6 +44,8 @@ pub(crate) struct Links {
     pub roster: usize,
     /// The datagrams a second that the snapshots leave of the budget.
     pub spare_per_s: f64,
+    /// Among hundreds of liars, one is always a new witness. Then only a wave of them is news, and others wait for a snapshot.
+    pub waits_for_waves: bool,
     pages: Vec<Page>,
     period: Duration,
     /// When the next snapshot is due. Pages take turns, so that they leave evenly.
@@ -59,6 +64,8 @@ struct Page {
     next_news: Option<Mono>,
     /// The witnesses that are new since it last went as news.
     unsent: usize,
+    /// And since its last snapshot.
+    wave: usize,
 }
 
 /// What the pages of one poll say.
@@ -72,7 +79,8 @@ pub(crate) struct Contents<'a> {
 impl Links {
     /// Each page leaves `head_bytes` of room for its head.
     pub fn new(routers: Vec<VantageId>, roster: usize, budget: Budget, head_bytes: usize, seed: u64) -> Self {
-        let page = |routers| Page { routers, news_until: Mono::default(), next_news: None, unsent: 0 };
+        let page =
+            |routers| Page { routers, news_until: Mono::default(), next_news: None, unsent: 0, wave: 0 };
         let pages: Vec<_> = links::pages_after(head_bytes, &routers).into_iter().map(page).collect();
         let budget = f64::from(budget.per_second());
         let snapshots = SNAPSHOTS_PER_S.min(budget * SNAPSHOT_SHARE);
@@ -82,6 +90,7 @@ impl Links {
             routers,
             roster,
             spare_per_s: (budget - snapshots) * pages.len() as f64,
+            waits_for_waves: false,
             pages,
             period,
             next_snapshot: None,
@@ -103,31 +112,52 @@ impl Links {
         self.vantages[place].link.set_roster(self.roster);
     }
 
-    pub fn on_delivery(&mut self, router: usize, delivery: &Delivery) {
-        self.vantages[router].is_cached = delivery.is_slow;
-        if !delivery.is_slow {
-            self.vantages[router].proof.add(delivery.to, || proof::routed(delivery.samples));
-            self.count(router, delivery, &Counts::of(delivery.samples));
+    /// Each comes with its router's place.
+    pub fn on_news(&mut self, all: &[(usize, LinkNews)]) {
+        all.iter().take(AHEAD).for_each(|&(router, _)| prefetch(&self.vantages[router]));
+        for (place, &(router, news)) in all.iter().enumerate() {
+            all.get(place + AHEAD).into_iter().for_each(|&(soon, _)| prefetch(&self.vantages[soon]));
+            let vantage = &mut self.vantages[router];
+            match news {
+                LinkNews::Traffic { from, to, counts, routed } => {
+                    vantage.is_cached = false;
+                    vantage.proof.add(to, routed);
+                    self.count(router, from, to, &counts);
+                }
+                LinkNews::Cached => vantage.is_cached = true,
+                LinkNews::Partial => vantage.link = Link::new(None, self.roster),
+                LinkNews::NoBacklog => vantage.link.forget_backlog(),
+            }
         }
     }
 
-    /// `counts` are of all the packets in the delivery's time.
-    pub fn count(&mut self, router: usize, delivery: &Delivery, counts: &Counts) {
-        let (vantage, &Delivery { from, to, .. }) = (&mut self.vantages[router], delivery);
+    fn count(&mut self, router: usize, from: Mono, to: Mono, counts: &Counts) {
+        let vantage = &mut self.vantages[router];
+        // A report has the age of the newest traffic, so samples that were overtaken would pass for a flood that goes on.
+        if to + LEASE < vantage.latest {
+            return;
+        }
         vantage.latest = vantage.latest.max(to);
         if vantage.link.on_counts(from, to, counts) {
             let place = self.pages.partition_point(|page| page.routers.end <= router);
             let page = &mut self.pages[place];
-            (page.news_until, page.unsent) = (to + NEWS_LASTS, page.unsent + 1);
+            page.wave += 1;
+            if !self.waits_for_waves || page.wave * NEWS_STEPS >= page.routers.len() {
+                page.news_until = to + NEWS_LASTS;
+            } else if to >= page.news_until {
+                return;
+            }
+            page.unsent += 1;
             if page.next_news.is_none() || page.unsent * NEWS_STEPS >= page.routers.len() {
                 page.next_news = Some(to);
             }
         }
     }
 
-    /// The router's deliveries show only a part of its link.
-    pub fn on_partial(&mut self, router: usize) {
-        self.vantages[router].link = Link::new(None, self.roster);
+    /// Whether [`Self::poll`] has anything to do.
+    pub fn is_due(&self, now: Mono) -> bool {
+        self.next_snapshot.is_none_or(|due| due <= now)
+            || self.pages.iter().any(|page| page.unsent > 0 || page.next_news.is_some_and(|due| due <= now))
     }
 
     /// Sends the pages that are due.
@@ -143,7 +173,11 @@ impl Links {
             let page = &mut self.pages[place];
             // Repeats are against loss, so an alarm that is open has no need of them.
             page.next_news.take_if(|due| *due <= now.mono && is_alarm_open && page.unsent == 0);
-            if page.next_news.is_some_and(|due| due <= now.mono) && channel.spare.has_more_than(2, now.mono) {
+            // Any witness may complete a quorum, so none waits while the budget is hardly used.
+            let can_go_early = page.unsent > 0 && channel.spare.is_nearly_full(now.mono);
+            if (can_go_early || page.next_news.is_some_and(|due| due <= now.mono))
+                && channel.spare.has_more_than(2, now.mono)
+            {
                 page.next_news = Some(now.mono + NEWS_EVERY).filter(|&next| next < page.news_until);
                 let is_repeat = std::mem::take(&mut page.unsent) == 0;
                 let asks_for_note = is_repeat && now.mono >= self.next_question;
@@ -171,6 +205,7 @@ impl Links {
             send(
                 header.seal(&channel.key, &mut [0; wire::MAX_LEN], |body| self.write(place, contents, body)),
             );
+            self.pages[place].wave = 0;
             (self.snapshots, due) = (self.snapshots + 1, due + self.period);
         }
         self.next_snapshot = Some(due);

@@ -4,9 +4,12 @@
 
 use std::collections::BTreeSet;
 
+use floodwatch_flow::Habits;
+use floodwatch_migrate::baselines as migrate;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
+use floodwatch_model::wire::expected::Expected;
 use floodwatch_score::Baseline;
 use floodwatch_tracker::Snapshot;
 use parking_lot::MutexGuard;
@@ -22,26 +25,34 @@ pub struct Baselines {
     pub cell: CellId,
     /// Each of its routers, and how new that which it knows of the router is.
     pub routers: Vec<(VantageId, UnixMs)>,
-    normals: Normals,
+    pub(crate) normals: Normals,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Normals {
     pub(crate) links: Vec<(VantageId, Baseline)>,
+    pub(crate) habits: Vec<(VantageId, Habits)>,
     /// The bytes of a tracker's [`Snapshot`].
+    #[serde(with = "serde_bytes")]
     pub(crate) destinations: Option<Vec<u8>>,
 }
 
-impl Baselines {
-    /// From a file of a release up to 0.5.0, which had one date for all routers.
-    pub(crate) fn migrated(normals: Normals, saved_at: UnixMs) -> Self {
-        let mut routers: BTreeSet<_> = normals.links.iter().map(|&(vantage, _)| vantage).collect();
-        routers.extend(normals.snapshot().iter().flat_map(Snapshot::routers));
-        Self {
-            cell: CellId::default(),
-            routers: routers.into_iter().map(|it| (it, saved_at)).collect(),
-            normals,
-        }
+impl From<migrate::State> for Saved {
+    fn from(migrate::State { at, cells, templates, .. }: migrate::State) -> Self {
+        let baselines = |migrate::Cell { links, destinations }| {
+            let snapshot = destinations.and_then(Snapshot::of_means);
+            let links: Vec<_> = links.into_iter().map(|(vantage, pps)| (vantage, pps.into())).collect();
+            let routers =
+                links.iter().map(|&(vantage, _)| vantage).chain(snapshot.iter().flat_map(Snapshot::routers));
+            let routers = BTreeSet::from_iter(routers).into_iter().map(|vantage| (vantage, at)).collect();
+            let normals = Normals {
+                links,
+                habits: Vec::new(),
+                destinations: snapshot.as_ref().map(Snapshot::to_bytes),
+            };
+            Baselines { cell: CellId::default(), routers, normals }
+        };
+        Self { at, baselines: cells.into_iter().map(baselines).collect(), templates, expected: Vec::new() }
     }
 }
 
@@ -59,6 +70,7 @@ pub struct Saved {
     pub baselines: Vec<Baselines>,
     /// Each router's templates and sampling rates, as its decoder keeps them.
     pub(crate) templates: Vec<(VantageId, Vec<u8>)>,
+    pub(crate) expected: Vec<Expected>,
 }
 
 /// Whether others may know more of a router.
@@ -70,22 +82,33 @@ pub(super) enum Knowledge {
     Interrupted,
 }
 
+/// Whether so many of the judges settle what is known of some routers. A judge that has nothing may have lost its disk,
+/// so it takes a majority to say that there is nothing.
+pub fn are_enough_answers(answered: usize, judges: usize, has_any_baselines: bool) -> bool {
+    has_any_baselines || 2 * answered > judges
+}
+
 impl Collector {
     /// Keep it on disk every few seconds.
     pub fn save(&self, now: Mono) -> Saved {
         let mut saved = Saved { at: self.clock.date(now), ..Saved::default() };
         for cell in &self.cells {
             saved.baselines.push(cell.baselines(now));
-            for (&vantage, exporter) in cell.plan.routers.iter().zip(&cell.feeds.lock().exporters) {
-                saved.templates.extend(exporter.decoder.save().map(|templates| (vantage, templates)));
+            saved.expected.extend(cell.free_decoding().harvest.expected.all());
+            let exporters = cell.feeds.lock().exporters.clone();
+            for (&vantage, exporter) in cell.plan.routers.iter().zip(&*exporters) {
+                saved.templates.extend(exporter.lock().decoder.save().map(|templates| (vantage, templates)));
             }
         }
+        saved.expected.sort_by_key(|own| own.order);
+        saved.expected.dedup();
         saved
     }
 
     /// Call it before any traffic.
     pub fn restore(&self, now: Mono, saved: &Saved) {
         self.offer(now, &saved.baselines);
+        self.set_expected(&saved.expected);
         if self.clock.date(now).since(saved.at) <= Baseline::SHELF_LIFE {
             self.restore_templates(&saved.templates);
         }
@@ -96,7 +119,7 @@ impl Collector {
         for (vantage, templates) in saved {
             if let Some((cell, router)) = self.place_of(*vantage) {
                 // A decoder that cannot read them waits for its router to send them again.
-                _ = self.cells[cell].feeds.lock().exporters[router].decoder.restore(templates);
+                _ = self.cells[cell].feeds.lock().exporters[router].lock().decoder.restore(templates);
             }
         }
     }
@@ -145,7 +168,9 @@ impl TrackedCell {
         let routers = dated.collect();
         drop(weigher);
         let links = self.feeds.lock().links.baselines();
-        let normals = Normals { links, destinations: snapshot.as_ref().map(Snapshot::to_bytes) };
+        let habits_of = |(place, &vantage)| Some((vantage, self.feeds.lock().habits(place)?));
+        let habits = self.plan.routers.iter().enumerate().filter_map(habits_of).collect();
+        let normals = Normals { links, habits, destinations: snapshot.as_ref().map(Snapshot::to_bytes) };
         Baselines { cell: self.plan.id, routers, normals }
     }
 
@@ -166,7 +191,12 @@ impl TrackedCell {
         let links = offered.normals.links.iter().filter(|(vantage, _)| taken.contains(vantage));
         let links: Vec<_> = links.copied().collect();
         match weigher.clock.date(now).since(newest) <= Baseline::SHELF_LIFE {
-            true => self.feeds.lock().links.restore(&links),
+            true => {
+                let mut feeds = self.feeds.lock();
+                feeds.links.restore(&links);
+                let habits = offered.normals.habits.iter().filter(|(vantage, _)| taken.contains(vantage));
+                habits.for_each(|(vantage, habits)| feeds.restore_habits(*vantage, habits));
+            }
             false => self.feeds.lock().links.recall(&links),
         }
         if let Some((tracker, snapshot)) = weigher.tracker.as_mut().zip(offered.normals.snapshot()) {

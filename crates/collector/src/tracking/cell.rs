@@ -5,22 +5,40 @@ use std::sync::Arc;
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::time::Mono;
 use floodwatch_runs::Outbox;
-use floodwatch_tracker::Haste;
-use parking_lot::Mutex;
+use floodwatch_tracker::{Haste, Intake};
+use parking_lot::{Mutex, MutexGuard};
 use rand::RngCore;
 
+use super::decoding::Decoding;
 use super::feeds::Feeds;
 use super::region::{Region, carriers};
 use super::weigher::{Notice, Weigher};
 use super::{CellPlan, Collector, Plan};
 use crate::channel::Channel;
 
-/// Locks are taken in this order: the weigher, then a region or the feeds, then a channel.
+/// Locks are taken in this order: the weigher, the decodings, then a region or the feeds, then a channel.
 pub(super) struct TrackedCell {
     pub plan: CellPlan,
     pub weigher: Mutex<Weigher>,
+    /// One for each thread.
+    pub decodings: Vec<Mutex<Decoding>>,
     pub feeds: Mutex<Feeds>,
     pub channel: Mutex<Channel>,
+}
+
+impl TrackedCell {
+    pub fn free_decoding(&self) -> MutexGuard<'_, Decoding> {
+        self.decodings.iter().find_map(Mutex::try_lock).unwrap_or_else(|| self.decodings[0].lock())
+    }
+
+    /// Until these are dropped, all that has been decoded is in the feeds.
+    pub fn halt_decoding(&self) -> Vec<MutexGuard<'_, Decoding>> {
+        self.decodings.iter().map(Mutex::lock).collect()
+    }
+
+    fn thin_by(&self, prefixes: &Arc<PrefixList>) {
+        self.decodings.iter().for_each(|it| it.lock().harvest.intake.set_prefixes(prefixes.clone()));
+    }
 }
 
 impl Collector {
@@ -54,6 +72,7 @@ impl Collector {
     /// For a version that changes nothing else. Neither reading nor weighing stops for it.
     pub fn set_prefixes(&self, version: u64, prefixes: &Arc<PrefixList>) {
         for cell in &self.cells {
+            cell.thin_by(prefixes);
             cell.feeds.lock().notices.push(Notice::Prefixes(version, prefixes.clone()));
         }
     }
@@ -63,6 +82,7 @@ impl Collector {
         for cell in &self.cells {
             let mut weigher = cell.weigher.lock();
             cell.feeds.lock().notices.retain(|notice| !matches!(notice, Notice::Prefixes(..)));
+            cell.thin_by(prefixes);
             weigher.set_prefixes(now(), version, prefixes.clone());
         }
     }
@@ -91,7 +111,11 @@ impl Collector {
         next: &CellPlan,
         former: &mut [TrackedCell],
     ) -> TrackedCell {
-        let mut feeds = Feeds::new(plan, next, self.rng.next_u64());
+        let seed = self.rng.next_u64();
+        // A new cell goes by what another has been told.
+        let mut expected =
+            former.first().map(|it| it.free_decoding().harvest.expected.clone()).unwrap_or_default();
+        let mut feeds = Feeds::new(plan, next, seed);
         let mut weigher = Weigher::new(self.ids.clone(), self.clock, self.rng.next_u64());
         let mut channel = Channel::new(plan.key.clone(), next.tag, feeds.links.spare_per_s);
         if let Some(before) = former.iter_mut().find(|cell| cell.plan.tag == next.tag) {
@@ -100,6 +124,7 @@ impl Collector {
         }
         if let Some(before) = former.iter_mut().find(|cell| cell.plan.is_continued_by(next)) {
             feeds.succeed(before.feeds.get_mut());
+            expected.clone_from(&before.free_decoding().harvest.expected);
             std::mem::swap(&mut weigher, before.weigher.get_mut());
         }
         weigher.revise(now, plan, next, self.rng.next_u64());
@@ -108,8 +133,13 @@ impl Collector {
                 feeds.take_router(place, former[home].feeds.get_mut(), from);
             }
         }
+        let decoding = |rank: usize| {
+            let intake = Intake::new(plan.prefixes.clone(), seed.rotate_left(rank as u32));
+            Decoding::new(feeds.exporters.clone(), expected.clone(), intake).into()
+        };
         TrackedCell {
             plan: next.clone(),
+            decodings: (0..plan.threads.count).map(decoding).collect(),
             weigher: weigher.into(),
             feeds: feeds.into(),
             channel: channel.into(),

@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use floodwatch_flow::{Router, prefetch};
 use floodwatch_model::link::Abstention;
-use floodwatch_model::sample::Coverage;
 use floodwatch_model::time::Mono;
+use parking_lot::{Mutex, MutexGuard};
 
-use super::meter::Meter;
 use crate::bucket::Bucket;
 
 /// A datagram that waited this long shows that reading is behind. Only then is a router held to its share.
@@ -31,21 +30,44 @@ pub struct Arrival<'a> {
     pub bytes: &'a [u8],
 }
 
+/// Its lock is taken last, and for one datagram at a time.
+#[repr(C, align(64))]
+pub(super) struct SharedExporter {
+    start: (),
+    exporter: Mutex<Exporter>,
+}
+
+impl SharedExporter {
+    pub fn new(exporter: Exporter) -> Self {
+        Self { start: (), exporter: exporter.into() }
+    }
+
+    #[inline]
+    pub fn prefetch_lock(&self) {
+        prefetch(&self.start);
+    }
+
+    #[inline]
+    pub fn lock(&self) -> MutexGuard<'_, Exporter> {
+        self.exporter.lock()
+    }
+}
+
 pub(super) struct Exporter {
+    /// Whether its newest traffic came from a flow cache.
+    pub has_cache: bool,
     share: Bucket,
     /// When a datagram of its flow cache was last left out.
     cut_at: Option<Mono>,
     pub over_share: u64,
     pub decoder: Router,
-    /// It stands in for the decoder if the sender counts the packets itself.
-    pub meter: Option<Meter>,
 }
 
 impl Exporter {
     /// `share_per_s` is how many samples are its own while reading is behind.
     pub fn new(decoder: Router, share_per_s: u32) -> Self {
         let share = Bucket::new(share_per_s.into(), LEAST_BURST.max(share_per_s / 2));
-        Self { share, cut_at: None, over_share: 0, decoder, meter: None }
+        Self { has_cache: false, share, cut_at: None, over_share: 0, decoder }
     }
 
     /// Takes all but the share from the same router, of the revision before.
@@ -62,35 +84,28 @@ impl Exporter {
     /// Whether a datagram is to be decoded. The decoder counts those that are not by the gap in their numbers, and
     /// scales up the rest.
     #[inline]
-    pub fn admit(&mut self, now: Mono, arrived: Mono, has_cache: bool) -> bool {
+    pub fn admit(&mut self, now: Mono, arrived: Mono) -> bool {
         let is_admitted = now.since(arrived) <= BEHIND || self.share.has_more_than(0, arrived);
         if !is_admitted {
             self.over_share += 1;
-            self.cut_at = has_cache.then_some(arrived).or(self.cut_at);
+            self.cut_at = self.has_cache.then_some(arrived).or(self.cut_at);
         }
         is_admitted
     }
 
     /// For a datagram that held so many samples or flows.
     #[inline]
-    pub fn charge(&mut self, arrival: &Arrival, records: u64, has_cache: bool) {
-        let samples = records as usize / if has_cache { FLOWS_PER_SAMPLE } else { 1 };
+    pub fn charge(&mut self, arrival: &Arrival, records: u64) {
+        let samples = records as usize / if self.has_cache { FLOWS_PER_SAMPLE } else { 1 };
         if self.share.has_more_than(0, arrival.at) {
             let cost = samples.max(arrival.bytes.len() / SAMPLE_BYTES).max(LEAST_SAMPLES);
             self.share.spend_many(cost as u32, arrival.at);
         }
     }
 
-    pub fn poll_coverage(&mut self, now: Mono) -> Option<Coverage> {
-        match &mut self.meter {
-            Some(meter) => meter.poll_coverage(now),
-            None => self.decoder.poll_coverage(now),
-        }
-    }
-
     /// The time up to which its deliveries would have shown a flood, or why their calm proves nothing.
     pub fn known_until(&self, now: Mono) -> Result<Mono, Abstention> {
-        match self.meter.as_ref().map_or_else(|| self.decoder.known_until(now), |it| it.known_until(now)) {
+        match self.decoder.known_until(now) {
             // A slow router leaves the quorum for clear only since its floods will show in the end.
             Err(Abstention::Slow) if self.cut_at.is_some_and(|at| now.since(at) < LONGEST_TIMEOUT) => {
                 Err(Abstention::NoSamples)

@@ -3,35 +3,37 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_flow::{Dating, Refused, Router, Scratch, TunnelEnds, prefetch};
-use floodwatch_model::link::{Axis, LinkReport};
+use floodwatch_flow::{Habits, Router, TunnelEnds};
+use floodwatch_model::link::{Abstention, LinkReport};
+use floodwatch_model::names::VantageId;
 use floodwatch_model::run::BatchId;
-use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::wire::calm::{Calm, MAX_HEAD_BYTES};
-use floodwatch_score::Counts;
-use floodwatch_tracker::Haste;
+use floodwatch_tracker::{Haste, MANY_LIARS};
 
-use super::exporter::{Arrival, Exporter};
+use super::decoding::Harvest;
+use super::exporter::{Exporter, SharedExporter};
 use super::meter::Meter;
-use super::queue::Queue;
+use super::queue::{Event, Queue};
 use super::stall::Stall;
 use super::weigher::{Notice, Weigher};
 use super::{CellPlan, Plan};
 use crate::channel::Channel;
 use crate::links::{Contents, Links, Vantage};
 
-/// A router's state is fetched from memory while this many datagrams before its own are read.
-const AHEAD: usize = 4;
-/// In calm, samples gather for this long before they are weighed, or until they are so many. It leaves the larger
-/// part of a burst's length for a flood's first turn.
-const CALM_GATHER: Duration = Duration::from_millis(20);
-const CALM_SAMPLES: usize = 2048;
+/// In calm, samples gather for this long before they are weighed, or until they are so many. That is every second sweep
+/// of the sockets, and leaves the larger part of a burst's length for a flood's first turn.
+const CALM_GATHER: Duration = Duration::from_millis(17);
+const CALM_SAMPLES: usize = 4096;
 
 pub(super) struct Feeds {
-    pub exporters: Vec<Exporter>,
+    pub exporters: Arc<[SharedExporter]>,
+    /// By router. One stands in for the decoder if the sender counts the packets itself.
+    pub meters: Vec<Option<Meter>>,
     pub links: Links,
     tunnel_ends: Arc<TunnelEnds>,
+    /// When the oldest datagram arrived, of each batch that is being decoded.
+    in_hand: Vec<Mono>,
     queue: Queue,
     /// What else the weigher is told in its next turn.
     pub notices: Vec<Notice>,
@@ -51,17 +53,21 @@ pub(super) struct Feeds {
 
 impl Feeds {
     pub fn new(plan: &Plan, cell: &CellPlan, seed: u64) -> Self {
-        let share_per_s = plan.router_share_per_s(cell);
+        let share_per_s = plan.router_share_per_s();
         let exporter = |&export| {
-            let mut decoder = Router::new(plan.tunnel_ends.clone()).with_dating(Dating::Exact);
+            let mut decoder = Router::new(plan.tunnel_ends.clone());
             decoder.set_export(export);
-            Exporter::new(decoder, share_per_s)
+            SharedExporter::new(Exporter::new(decoder, share_per_s))
         };
+        let mut links = Links::new(cell.routers.clone(), cell.roster, plan.budget, MAX_HEAD_BYTES, seed);
+        links.waits_for_waves = plan.tolerance.liars(cell.roster) > MANY_LIARS;
         Self {
             exporters: cell.exports.iter().map(exporter).collect(),
-            links: Links::new(cell.routers.clone(), cell.roster, plan.budget, MAX_HEAD_BYTES, seed),
+            meters: cell.exports.iter().map(|_| None).collect(),
+            links,
             tunnel_ends: plan.tunnel_ends.clone(),
-            queue: Queue::new(seed),
+            in_hand: Vec::new(),
+            queue: Queue::default(),
             notices: Vec::new(),
             weighing_since: None,
             vouched: None,
@@ -83,73 +89,41 @@ impl Feeds {
     /// Takes a router's decoder and link from a cell of the revision before.
     pub fn take_router(&mut self, place: usize, home: &mut Self, from: usize) {
         self.links.take_router(place, &mut home.links, from);
-        let own = &mut self.exporters[place];
+        self.meters[place] = home.meters[from].take();
+        let own = &mut *self.exporters[place].lock();
         let export = own.decoder.export();
-        own.succeed(&mut home.exporters[from]);
+        own.succeed(&mut home.exporters[from].lock());
         own.decoder.set_export(export);
         own.decoder.set_tunnel_ends(&self.tunnel_ends);
     }
 
-    pub fn on_datagrams(
-        &mut self,
-        now: Now,
-        arrivals: &[Arrival],
-        scratch: &mut Scratch,
-        mut on_new: impl FnMut(usize),
-    ) {
-        arrivals.first().into_iter().for_each(|first| self.stall.on_read(now.mono, first.at));
-        arrivals.iter().take(AHEAD).for_each(|next| self.prefetch(next));
-        for (place, arrival) in arrivals.iter().enumerate() {
-            arrivals.get(place + AHEAD).into_iter().for_each(|next| self.prefetch(next));
-            if self.on_datagram(now, arrival, scratch) {
-                on_new(place);
-            }
+    pub fn habits(&self, router: usize) -> Option<Habits> {
+        self.exporters[router].lock().decoder.habits()
+    }
+
+    pub fn restore_habits(&mut self, vantage: VantageId, habits: &Habits) {
+        if let Ok(router) = self.links.routers.binary_search(&vantage) {
+            self.exporters[router].lock().decoder.restore_habits(habits);
         }
     }
 
-    fn prefetch(&self, arrival: &Arrival) {
-        self.exporters[arrival.router].prefetch(arrival.bytes);
-        prefetch(&self.links.vantages[arrival.router]);
+    /// Until it ends, no page vouches for any time after its `oldest` datagram arrived.
+    pub fn begin_batch(&mut self, now: Mono, oldest: Mono) {
+        self.stall.on_read(now, oldest);
+        self.in_hand.push(oldest);
     }
 
-    /// False for a copy of an earlier datagram, and for one beyond its router's share.
-    fn on_datagram(&mut self, now: Now, arrival: &Arrival, scratch: &mut Scratch) -> bool {
-        let Self { links, queue, exporters, .. } = self;
-        let &Arrival { router, at, port, bytes } = arrival;
-        let exporter = &mut exporters[router];
-        if !exporter.admit(now.mono, at, links.vantages[router].is_cached) {
-            return false;
-        }
-        let deliver = |delivery: Delivery| {
-            let is_link_cold = !(delivery.is_slow || links.vantages[router].link.is_warm());
-            queue.push_delivery(router, at, &delivery, is_link_cold);
-            links.on_delivery(router, &delivery);
-        };
-        exporter.decoder.set_clock(now);
-        let records_before = exporter.decoder.counters().samples;
-        let result = exporter.decoder.on_datagram(at, port, bytes, scratch, deliver);
-        let records = exporter.decoder.counters().samples - records_before;
-        exporter.charge(arrival, records, links.vantages[router].is_cached);
-        if exporter.decoder.is_partial() {
-            links.on_partial(router);
-        }
-        if exporter.decoder.has_grown() {
-            queue.push_grown(router);
-        }
-        result != Err(Refused::Duplicate)
+    pub fn end_batch(&mut self, oldest: Mono, harvest: &mut Harvest) {
+        let place = self.in_hand.iter().position(|&at| at == oldest).expect("the batch has begun");
+        self.in_hand.swap_remove(place);
+        self.take(harvest);
     }
 
-    pub fn on_counted(&mut self, router: usize, delivery: &Delivery, counts: Option<&Counts>) {
-        self.exporters[router].meter.get_or_insert(Meter::new(delivery.from)).on_delivery(delivery);
-        let vantage = &mut self.links.vantages[router];
-        self.queue.push_delivery(router, delivery.to, delivery, !vantage.link.is_warm());
-        match counts {
-            Some(counts) => {
-                vantage.proof.add(delivery.to, || counts.on(Axis::Packets));
-                self.links.count(router, delivery, counts);
-            }
-            None => self.links.on_delivery(router, delivery),
-        }
+    /// Empties the harvest.
+    pub fn take(&mut self, Harvest { queue, news, .. }: &mut Harvest) {
+        self.links.on_news(news);
+        news.clear();
+        self.queue.append(queue, |router| self.links.vantages[router].link.is_warm());
     }
 
     /// None while the weigher's next turn can wait.
@@ -178,37 +152,53 @@ impl Feeds {
         }
     }
 
-    /// Moves the routers' watermarks on, once in each tick.
+    pub fn is_tick_due(&mut self, now: Mono) -> bool {
+        !self.stall.is_catching_up(now) && now >= self.next_tick
+    }
+
+    /// Moves the routers' watermarks on, once in each tick. No thread may be decoding meanwhile.
     pub fn tick(&mut self, now: Mono) {
-        if self.stall.is_catching_up(now) || now < self.next_tick {
+        if !self.is_tick_due(now) {
             return;
         }
         // A stall may hold several stretches of one router.
         let stretches = 1 + now.since(self.next_tick).div_duration_f32(TICK) as usize;
         self.next_tick = now + TICK;
-        for (router, exporter) in self.exporters.iter_mut().enumerate() {
-            let complete = std::iter::from_fn(|| exporter.poll_coverage(now)).take(stretches);
-            complete.for_each(|it| self.queue.push_coverage(router, it));
+        for (router, (meter, exporter)) in self.meters.iter_mut().zip(&*self.exporters).enumerate() {
+            let next = || match meter {
+                Some(meter) => meter.poll_coverage(now),
+                None => exporter.lock().decoder.poll_coverage(now),
+            };
+            let complete = std::iter::from_fn(next).take(stretches);
+            complete.for_each(|it| self.queue.push(router, Event::Coverage(it)));
         }
         self.notices.push(Notice::Tick(now));
     }
 
-    /// Sends the link pages that are due.
+    /// Sends the link pages that are due. Other threads may be decoding meanwhile.
     pub fn report(&mut self, now: Now, channel: &mut Channel, send: impl FnMut(&[u8])) {
+        let passed_on_until = self.passed_on_until(now.mono);
         let report = |router: usize, vantage: &Vantage| {
-            vantage.report(now.mono, self.exporters[router].known_until(now.mono), now.mono)
+            let decoded_until = known_until(now.mono, &self.meters[router], &self.exporters[router]);
+            vantage.report(now.mono, decoded_until.map(|until| until.min(passed_on_until)), now.mono)
         };
         let head = &mut [0; MAX_HEAD_BYTES];
         let contents = Contents { head: self.calm(now.mono).write(head), report: &report };
         self.links.poll(now, channel, &contents, send);
     }
 
+    fn passed_on_until(&self, at_most: Mono) -> Mono {
+        self.in_hand.iter().copied().fold(at_most, Mono::min)
+    }
+
     /// A datagram may have waited in its socket since before the tracker's last look, so calm also stops at the
     /// oldest sample that has not been weighed.
     fn calm(&self, now: Mono) -> Calm {
         let Some((looked_until, needs)) = self.vouched else { return Calm::Unknown };
-        let until =
-            [self.queue.since, self.weighing_since].into_iter().flatten().fold(looked_until, Mono::min);
+        let until = [self.queue.since, self.weighing_since]
+            .into_iter()
+            .flatten()
+            .fold(self.passed_on_until(looked_until), Mono::min);
         let risen_ms = self.risen_at.map(|at| now.since(at).as_millis().try_into().unwrap_or(u16::MAX));
         match (now.since(until).as_millis().try_into(), needs) {
             (Ok(age_ms), Some(needs)) => Calm::Tracked { age_ms, needs, risen_ms },
@@ -219,6 +209,11 @@ impl Feeds {
 
     /// What a router's vantage says, and how old that is.
     pub fn link_report(&self, now: Mono, router: usize) -> (Duration, LinkReport) {
-        self.links.vantages[router].report(now, self.exporters[router].known_until(now), now)
+        let known = known_until(now, &self.meters[router], &self.exporters[router]);
+        self.links.vantages[router].report(now, known, now)
     }
+}
+
+fn known_until(now: Mono, meter: &Option<Meter>, exporter: &SharedExporter) -> Result<Mono, Abstention> {
+    meter.as_ref().map_or_else(|| exporter.lock().known_until(now), |meter| meter.known_until(now))
 }

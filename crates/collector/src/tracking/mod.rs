@@ -12,6 +12,8 @@
 
 mod baselines;
 mod cell;
+mod decoding;
+mod expected;
 mod exporter;
 mod feeds;
 mod meter;
@@ -20,19 +22,24 @@ mod queue;
 mod region;
 mod stall;
 mod survey;
+mod tape_files;
+mod taping;
 mod telemetry;
 mod weigher;
 
 use std::collections::BTreeMap;
 
 use floodwatch_flow::Scratch;
+use floodwatch_model::ids::CellId;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{Incarnation, OwnerClock, RunIds};
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::wire::expected::Expected;
 use floodwatch_model::wire::note::Note;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_model::wire::{DropReason, Envelope, Kind};
+use floodwatch_runs::Write;
 use floodwatch_score::Counts;
 pub use floodwatch_tracker::Haste;
 use floodwatch_tracker::{Report, WeighedPage};
@@ -40,10 +47,11 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 
-pub use self::baselines::{Baselines, Normals, Saved};
+pub use self::baselines::{Baselines, Normals, Saved, are_enough_answers};
 use self::cell::TrackedCell;
 pub use self::exporter::Arrival;
-pub use self::plan::{CellPlan, Plan};
+use self::meter::Meter;
+pub use self::plan::{CellPlan, Plan, Threads};
 use self::region::Region;
 pub use self::survey::RouterFigures;
 use self::weigher::{Notice, Outcome, Weigher};
@@ -63,6 +71,7 @@ pub struct Collector {
     /// Those whose last cell has gone. Their outboxes may still hold runs.
     left_regions: Vec<RegionName>,
     places: BTreeMap<VantageId, (usize, usize)>,
+    tape_writes: Mutex<BTreeMap<CellId, Write>>,
     rng: StdRng,
 }
 
@@ -79,6 +88,7 @@ impl Collector {
             regions: BTreeMap::new(),
             left_regions: Vec::new(),
             places: BTreeMap::new(),
+            tape_writes: Mutex::default(),
             rng,
         };
         collector.revise(now.mono, plan);
@@ -103,17 +113,34 @@ impl Collector {
         scratch: &mut Scratch,
         on_new: impl FnMut(usize),
     ) {
-        self.cells[cell].feeds.lock().on_datagrams(now, arrivals, scratch, on_new);
+        let Some(oldest) = arrivals.iter().map(|arrival| arrival.at).min() else { return };
+        let (mut decoding, feeds) = (self.cells[cell].free_decoding(), &self.cells[cell].feeds);
+        feeds.lock().begin_batch(now.mono, oldest);
+        decoding.on_datagrams(now, arrivals, scratch, on_new);
+        feeds.lock().end_batch(oldest, &mut decoding.harvest);
     }
 
-    /// For a sender that counts packets itself. It gives `counts` if the samples describe only some of them.
-    pub fn on_counted(&self, cell: usize, router: usize, delivery: &Delivery, counts: Option<&Counts>) {
-        self.cells[cell].feeds.lock().on_counted(router, delivery, counts);
+    /// For a sender that counts packets itself. Each delivery comes with its router, and with counts if its samples
+    /// describe only some of the packets.
+    pub fn on_counted(&self, cell: usize, batch: &[(usize, Delivery, Option<&Counts>)]) {
+        let mut decoding = self.cells[cell].free_decoding();
+        batch.iter().for_each(|(router, delivery, counts)| decoding.on_counted(*router, delivery, *counts));
+        let mut feeds = self.cells[cell].feeds.lock();
+        for (router, delivery, _) in batch {
+            feeds.meters[*router].get_or_insert(Meter::new(delivery.from)).on_delivery(delivery);
+        }
+        feeds.take(&mut decoding.harvest);
     }
 
     /// Such a sender can count nothing at present.
     pub fn on_blind(&self, cell: usize, router: usize) {
-        self.cells[cell].feeds.lock().exporters[router].meter.iter_mut().for_each(|meter| meter.on_blind());
+        self.cells[cell].feeds.lock().meters[router].iter_mut().for_each(|meter| meter.on_blind());
+    }
+
+    /// Replaces all that it knows of the traffic that operators expect.
+    pub fn set_expected(&self, expected: &[Expected]) {
+        let decodings = self.cells.iter().flat_map(|cell| &cell.decodings);
+        decodings.for_each(|it| it.lock().harvest.expected.edit(|all| *all = expected.into()));
     }
 
     /// Takes a judge's note, or a server's receipt. It waits for no weighing.
@@ -133,6 +160,13 @@ impl Collector {
             cell.feeds.lock().notices.push(Notice::Weighed(page));
         } else {
             let note = Note::read(open(Kind::Note)?)?;
+            for mut decoding in cell.decodings.iter().map(Mutex::lock) {
+                decoding.checked_clock = Some(now);
+                if let Some(part) = note.expected.as_ref().filter(|_| !note.is_cut_off) {
+                    decoding.harvest.expected.edit(|all| part.update(all));
+                    decoding.harvest.expected.expire(now.wall);
+                }
+            }
             let mut feeds = cell.feeds.lock();
             if feeds.links.on_note(now.mono, &note) {
                 feeds.notices.push(Notice::Maintenance(note.maintenance));
@@ -144,17 +178,25 @@ impl Collector {
     /// The readers' timed work: it moves the watermarks on, and sends the link pages. Call it after each batch of
     /// datagrams, and at least every 10 ms. It gives the cell's haste if that is due to be [weighed](Self::weigh).
     pub fn report(&self, clock: impl Fn() -> Now, cell: usize, mut send: impl Uplinks) -> Option<Haste> {
-        let TrackedCell { plan, feeds, channel, .. } = &self.cells[cell];
-        let (mut feeds, now) = (feeds.lock(), clock());
-        feeds.tick(now.mono);
-        feeds.report(now, &mut channel.lock(), |datagram| send(&plan.judges, datagram));
+        let cell = &self.cells[cell];
+        let (mut feeds, mut now) = (cell.feeds.lock(), clock());
+        if feeds.is_tick_due(now.mono) {
+            drop(feeds);
+            let mut halted = cell.halt_decoding();
+            (feeds, now) = (cell.feeds.lock(), clock());
+            halted.iter_mut().for_each(|it| it.harvest.expected.expire(now.wall));
+            feeds.tick(now.mono);
+        }
+        if feeds.links.is_due(now.mono) {
+            feeds.report(now, &mut cell.channel.lock(), |datagram| send(&cell.plan.judges, datagram));
+        }
         feeds.due_turn(now.mono)
     }
 
     /// Weighs what has been read of a cell, and sends its runs. Its work is bounded, and it says whether some is left
     /// for another call at once.
     pub fn weigh(&self, clock: impl Fn() -> Now, cell: usize, mut send: impl Uplinks) -> bool {
-        let TrackedCell { plan, weigher, feeds, channel } = &self.cells[cell];
+        let TrackedCell { plan, weigher, feeds, channel, .. } = &self.cells[cell];
         let weigher = &mut *weigher.lock();
         let is_catching_up = feeds.lock().stall.is_catching_up(clock().mono);
         feeds.lock().hand_over(clock().mono, weigher);
@@ -166,6 +208,9 @@ impl Collector {
         let outcome = weigher.turn(clock().mono);
         self.file(clock().mono, plan, weigher, outcome);
         weigher.forward(clock(), channel, |datagram| send(&plan.judges, datagram));
+        if let Some(unsaved) = weigher.forwarder.take_unsaved_tape() {
+            self.save_tape(clock(), plan.id, unsaved);
+        }
         let (mut needs, mut haste) = (None, weigher.haste());
         if let Some(mut region) = plan.region.as_ref().map(|name| self.regions[name].lock()) {
             region.poll(clock(), &self.cells, &mut send);

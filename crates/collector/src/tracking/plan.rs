@@ -12,6 +12,7 @@ use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{Boot, Incarnation, Owner};
 use floodwatch_model::wire::CellTag;
 use floodwatch_model::wire::budget::Budget;
+use floodwatch_tracker::Spread;
 
 /// What one thread surely decodes. Shared among the routers, it gives each its own part.
 const SAMPLES_PER_THREAD_S: usize = 1_000_000;
@@ -27,8 +28,22 @@ pub struct Plan {
     pub tolerance: Tolerance,
     pub prefixes: Arc<PrefixList>,
     pub tunnel_ends: Arc<TunnelEnds>,
-    pub reading_threads: usize,
+    pub threads: Threads,
     pub cells: Vec<CellPlan>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Threads {
+    /// So many can read one cell at once, and as many can weigh it.
+    pub count: usize,
+    /// None in a shell with one thread.
+    pub spread: Option<Spread>,
+}
+
+impl Default for Threads {
+    fn default() -> Self {
+        Self { count: 1, spread: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,10 +78,10 @@ impl Plan {
         matches!(self.key.sender, Sender::Collector(_)) && cell.routers.len() == cell.roster
     }
 
-    /// How many samples are each router's own while reading is behind. Only one thread at a time reads a cell.
-    pub(super) fn router_share_per_s(&self, cell: &CellPlan) -> u32 {
+    /// How many samples are each router's own while reading is behind.
+    pub(super) fn router_share_per_s(&self) -> u32 {
         let routers: usize = self.cells.iter().map(|cell| cell.routers.len()).sum();
-        let sharers = cell.routers.len().max(routers / self.reading_threads).max(1);
+        let sharers = (routers / self.threads.count).max(1);
         (SAMPLES_PER_THREAD_S / sharers).max(LEAST_SHARE_PER_S) as u32
     }
 

@@ -4,10 +4,9 @@
 //! samples are sampled again, and those that stay weigh as much more. So overload costs precision, but no time and no
 //! size, and a router that sends too much thins only its own samples.
 
-use floodwatch_model::sample::{Coverage, Delivery, Sample};
+use floodwatch_model::sample::{Coverage, Delivery};
 use floodwatch_model::time::Mono;
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use floodwatch_tracker::{Intake, Summary, Survivor};
 
 /// The most samples of one turn. A new flood waits for two turns at most.
 const TURN_SAMPLES: usize = 1 << 16;
@@ -15,87 +14,93 @@ const TURN_SAMPLES: usize = 1 << 16;
 const TURN_FLOWS: usize = 1 << 18;
 /// While the weigher is held up, the reader thins the queue whenever it has reached 64 MB.
 const MOST_HELD: usize = 1 << 20;
+/// A router's state is fetched from memory this many events before its own.
+const AHEAD: usize = 8;
 
 /// What one router has told, in the order in which it did.
-pub(super) enum Event<'a> {
+#[derive(Clone, Copy)]
+pub(super) enum Event {
     Delivery {
-        delivery: Delivery<'a>,
+        summary: Summary,
         /// Such a link must be told how much of its traffic goes to victims.
         is_link_cold: bool,
+        tally: Tally,
     },
     Coverage(Coverage),
     /// Its baselines were learned from only a part of its traffic.
     Grown,
 }
 
-struct Queued {
-    router: usize,
-    /// A delivery's samples lie apart from it.
-    event: Event<'static>,
-    /// How many samples it came with, how many it has now, and one in how many were kept.
+/// How many samples a delivery came with, how many of those the intake kept, and how many it has now.
+#[derive(Clone, Copy)]
+pub(super) struct Tally {
     delivered: u32,
+    kept: u32,
     held: u32,
+    /// How many times coarser overload has made them.
     factor: u32,
 }
 
+#[derive(Default)]
 pub(super) struct Queue {
-    events: Vec<Queued>,
-    samples: Vec<Sample>,
+    /// Each with its router's place.
+    events: Vec<(usize, Event)>,
+    samples: Vec<Survivor>,
     /// When the oldest of the samples arrived.
     pub since: Option<Mono>,
     /// How many samples were thinned out.
     pub thinned: u64,
-    rng: SmallRng,
 }
 
 impl Queue {
-    pub fn new(seed: u64) -> Self {
-        let rng = SmallRng::seed_from_u64(seed);
-        Self { events: Vec::new(), samples: Vec::new(), since: None, thinned: 0, rng }
+    #[inline]
+    pub fn push_delivery(&mut self, intake: &mut Intake, router: usize, arrived: Mono, delivery: &Delivery) {
+        let Some(summary) = Summary::of(delivery) else { return };
+        let before = self.samples.len();
+        intake.thin(delivery, &mut self.samples);
+        let [delivered, kept] = [delivery.samples.len(), self.samples.len() - before].map(|it| it as u32);
+        let tally = Tally { delivered, kept, held: kept, factor: 1 };
+        self.push(router, Event::Delivery { summary, is_link_cold: false, tally });
+        self.since = Some(self.since.map_or(arrived, |since| since.min(arrived)));
     }
 
-    #[inline]
-    pub fn push_delivery(&mut self, router: usize, arrived: Mono, delivery: &Delivery, is_link_cold: bool) {
-        let &Delivery { from, to, samples, is_slow } = delivery;
+    /// Empties `later` into it.
+    pub fn append(&mut self, later: &mut Self, is_warm: impl Fn(usize) -> bool) {
         if self.samples.len() >= MOST_HELD {
             self.thin();
         }
-        let delivery = Delivery { from, to, samples: &[], is_slow };
-        self.push(router, samples.len() as u32, Event::Delivery { delivery, is_link_cold });
-        self.samples.extend_from_slice(samples);
-        self.since = Some(self.since.map_or(arrived, |since| since.min(arrived)));
+        for (router, event) in &mut later.events {
+            if let Event::Delivery { summary, is_link_cold, .. } = event {
+                *is_link_cold = !(summary.is_slow || is_warm(*router));
+            }
+        }
+        self.events.append(&mut later.events);
+        self.samples.append(&mut later.samples);
+        self.since = self.since.into_iter().chain(later.since.take()).min();
     }
 
     pub fn samples(&self) -> usize {
         self.samples.len()
     }
 
-    pub fn push_coverage(&mut self, router: usize, coverage: Coverage) {
-        self.push(router, 0, Event::Coverage(coverage));
-    }
-
-    pub fn push_grown(&mut self, router: usize) {
-        self.push(router, 0, Event::Grown);
-    }
-
     #[inline]
-    fn push(&mut self, router: usize, delivered: u32, event: Event<'static>) {
-        self.events.push(Queued { router, event, delivered, held: delivered, factor: 1 });
+    pub fn push(&mut self, router: usize, event: Event) {
+        self.events.push((router, event));
     }
 
-    /// Empties it, and gives one turn's worth at most. Each event comes with its router's place.
-    pub fn drain(&mut self, mut take: impl FnMut(usize, Event)) {
+    /// Empties it, and gives one turn's worth at most. Each event comes with its router's place, with its samples, and
+    /// with the place of a router that follows soon.
+    pub fn drain(&mut self, mut take: impl FnMut(usize, Event, &[Survivor], usize)) {
         if self.samples.len() > TURN_SAMPLES {
             self.thin();
         }
         let mut rest = &self.samples[..];
-        for Queued { router, event, held, .. } in self.events.drain(..) {
-            let mut event: Event = event;
-            if let Event::Delivery { delivery, .. } = &mut event {
-                (delivery.samples, rest) = rest.split_at(held as usize);
-            }
-            take(router, event);
+        for (place, &(router, event)) in self.events.iter().enumerate() {
+            let held = if let Event::Delivery { tally, .. } = event { tally.held } else { 0 };
+            let samples = rest.split_off(..held as usize).expect("each delivery has its samples");
+            take(router, event, samples, self.events.get(place + AHEAD).map_or(router, |soon| soon.0));
         }
+        self.events.clear();
         self.samples.clear();
         self.samples.shrink_to(TURN_FLOWS);
         self.since = None;
@@ -105,19 +110,18 @@ impl Queue {
     fn thin(&mut self) {
         let factors = [self.factors(false, TURN_SAMPLES), self.factors(true, TURN_FLOWS)];
         let (mut read, mut kept) = (0, 0);
-        for Queued { router, event, held, factor, .. } in &mut self.events {
-            let Event::Delivery { delivery, .. } = event else { continue };
-            let (before, first) = (*factor, kept);
-            *factor = before.max(factors[usize::from(delivery.is_slow)][*router]);
-            for place in read..read + *held as usize {
-                if self.rng.random_ratio(before, *factor) {
-                    let sample = self.samples[place];
-                    self.samples[kept] =
-                        Sample { weight: (sample.weight / before).saturating_mul(*factor), ..sample };
+        for (router, event) in &mut self.events {
+            let Event::Delivery { summary, tally, .. } = event else { continue };
+            let (factor, first) = (tally.factor.max(factors[usize::from(summary.is_slow)][*router]), kept);
+            let step = factor as f32 / tally.factor as f32;
+            for place in read..read + tally.held as usize {
+                if let Some(sample) = self.samples[place].coarser(step) {
+                    self.samples[kept] = sample;
                     kept += 1;
                 }
             }
-            (read, *held) = (read + *held as usize, (kept - first) as u32);
+            read += tally.held as usize;
+            (*summary, tally.held, tally.factor) = (summary.coarser(step), (kept - first) as u32, factor);
         }
         self.thinned += (read - kept) as u64;
         self.samples.truncate(kept);
@@ -125,15 +129,22 @@ impl Queue {
 
     /// For each router, one in how many of its prompt or slow samples stay.
     fn factors(&self, is_slow: bool, room: usize) -> Vec<u32> {
-        let mut counts = Vec::new();
-        for &Queued { router, ref event, delivered, .. } in &self.events {
-            if matches!(event, Event::Delivery { delivery, .. } if delivery.is_slow == is_slow) {
-                counts.resize(counts.len().max(router + 1), 0);
-                counts[router] += delivered as usize;
+        let mut counts: Vec<[usize; 2]> = Vec::new();
+        for &(router, event) in &self.events {
+            if let Event::Delivery { summary, tally, .. } = event
+                && summary.is_slow == is_slow
+            {
+                counts.resize(counts.len().max(router + 1), [0; 2]);
+                counts[router][0] += tally.delivered as usize;
+                counts[router][1] += tally.kept as usize;
             }
         }
-        let share = fair_share(counts.clone(), room);
-        counts.iter().map(|count| count.div_ceil(share).max(1) as u32).collect()
+        let share = fair_share(counts.iter().map(|&[_, kept]| kept).collect(), room);
+        // The intake thins coarse samples less, so only the number that was delivered bounds what stays.
+        counts
+            .iter()
+            .map(|&[delivered, kept]| if kept > share { delivered.div_ceil(share) as u32 } else { 1 })
+            .collect()
     }
 }
 
@@ -154,18 +165,21 @@ fn fair_share(mut counts: Vec<usize>, mut room: usize) -> usize {
 fn overload_keeps_each_routers_packets_and_thins_only_the_loudest() {
     // The longer one also fills the queue while nobody drains it.
     for rounds in [100, 2000] {
-        let (mut queue, samples) = (Queue::new(1), [Sample { weight: 100, ..Sample::default() }; 2000]);
+        let (mut queue, mut intake) = (Queue::default(), Intake::new(Default::default(), 1));
+        let samples =
+            [floodwatch_model::sample::Sample { destination: 1, weight: 100, ..Default::default() }; 2000];
         let sent = [2000, 500, 2];
         for (router, count) in (0..rounds).flat_map(|_| sent.into_iter().enumerate()) {
             let (from, to) = Default::default();
             let delivery = Delivery { from, to, samples: &samples[..count], is_slow: false };
-            queue.push_delivery(router, to, &delivery, false);
+            let mut one = Queue::default();
+            one.push_delivery(&mut intake, router, to, &delivery);
+            queue.append(&mut one, |_| true);
         }
         let (mut counts, mut packets) = ([0; 3], [0.0; 3]);
-        queue.drain(|router, event| {
-            let Event::Delivery { delivery, .. } = event else { unreachable!() };
-            counts[router] += delivery.samples.len();
-            packets[router] += delivery.samples.iter().map(|it| f64::from(it.weight)).sum::<f64>();
+        queue.drain(|router, _, samples, _| {
+            counts[router] += samples.len();
+            packets[router] += samples.iter().map(|it| f64::from(it.packets())).sum::<f64>();
         });
         assert!(counts.iter().sum::<usize>() < TURN_SAMPLES * 21 / 20, "{counts:?}");
         assert_eq!(counts[2], rounds * sent[2]);

@@ -10,6 +10,7 @@ use floodwatch_tracker::Report;
 
 use super::cell::TrackedCell;
 use super::telemetry::Telemetry;
+use super::weigher::Notice;
 use super::{Collector, Uplinks};
 
 pub(super) struct Region {
@@ -42,7 +43,7 @@ impl Region {
     pub fn take(&mut self, now: Mono, report: Report) {
         match report {
             Report::Run(run) => self.outbox.put(now, run),
-            Report::Size(size) => self.telemetry.add_size(size),
+            Report::Size(size) => self.outbox.put_size(now, size),
             Report::Unconfirmed(flood) => self.telemetry.add_sighting(flood.into()),
         }
     }
@@ -61,7 +62,8 @@ impl Region {
             self.telemetry_due = now.mono + TICK;
             // Half of each burst is kept for new runs and new witnesses.
             for _ in 0..self.room(now.mono, cells, |burst| burst / 2) {
-                let Some(news) = self.telemetry.next_page(self.me, self.clock.date(now.mono)) else { break };
+                let (date, sizes) = (self.clock.date(now.mono), || self.outbox.next_sizes(now.mono));
+                let Some(news) = self.telemetry.next_page(self.me, date, sizes) else { break };
                 self.send(now, news, cells, send);
             }
         }
@@ -107,6 +109,9 @@ impl Collector {
     /// Call it before any traffic.
     pub fn restore_outbox(&mut self, now: Mono, name: &RegionName, file: &[u8]) -> Result<(), BadOutbox> {
         let outbox = Outbox::restore(self.me, self.clock, now, file)?;
+        for cell in self.cells.iter().filter(|cell| cell.plan.region.as_ref() == Some(name)) {
+            cell.feeds.lock().notices.extend(outbox.handovers().map(Notice::Handover));
+        }
         self.regions.insert(name.clone(), Region::new(name.clone(), self.me, self.clock, outbox).into());
         self.choose_carriers();
         Ok(())

@@ -23,7 +23,7 @@ impl Collector {
     pub fn survey(&self, now: Mono, cell: usize, mut show: impl FnMut(usize, RouterFigures)) -> u64 {
         let feeds = self.cells[cell].feeds.lock();
         for (router, exporter) in feeds.exporters.iter().enumerate() {
-            let report = feeds.link_report(now, router);
+            let (report, exporter) = (feeds.link_report(now, router), exporter.lock());
             show(
                 router,
                 RouterFigures { decoder: &exporter.decoder, report, over_share: exporter.over_share },

@@ -6,16 +6,12 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Incarnation, SizeNow};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::unconfirmed::UnconfirmedSighting;
-use floodwatch_model::wire::runs::{ITEM_BYTES, News, encoded_len, page_of};
+use floodwatch_model::wire::runs::{ITEM_BYTES, News, encoded_len};
 
-/// A second's sizes of 100,000 runs.
-const MAX_SIZES: usize = 1 << 17;
 const MAX_SIGHTINGS_EACH: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Telemetry {
-    /// Oldest first.
-    sizes: VecDeque<SizeNow>,
     /// By their loudest routers, which take turns, so that a liar crowds out only its own. No queue is empty.
     sightings: BTreeMap<VantageId, VecDeque<UnconfirmedSighting>>,
     turns: VecDeque<VantageId>,
@@ -23,11 +19,6 @@ pub(super) struct Telemetry {
 }
 
 impl Telemetry {
-    pub fn add_size(&mut self, size: SizeNow) {
-        self.sizes.drain(..self.sizes.len().saturating_sub(MAX_SIZES));
-        self.sizes.push_back(size);
-    }
-
     pub fn add_sighting(&mut self, sighting: UnconfirmedSighting) {
         let Some(&loudest) = sighting.entrances.first() else { return };
         let own = self.sightings.entry(loudest).or_default();
@@ -37,11 +28,15 @@ impl Telemetry {
     }
 
     /// The two kinds take turns.
-    pub fn next_page(&mut self, sender: Incarnation, sent_at: UnixMs) -> Option<News> {
-        self.were_sizes_last = !self.sizes.is_empty() && (self.turns.is_empty() || !self.were_sizes_last);
-        if self.were_sizes_last {
-            let sizes = page_of(self.sizes.iter().copied());
-            self.sizes.drain(..sizes.len());
+    pub fn next_page(
+        &mut self,
+        sender: Incarnation,
+        sent_at: UnixMs,
+        next_sizes: impl FnOnce() -> Option<Vec<SizeNow>>,
+    ) -> Option<News> {
+        let sizes = (self.turns.is_empty() || !self.were_sizes_last).then(next_sizes).flatten();
+        self.were_sizes_last = sizes.is_some();
+        if let Some(sizes) = sizes {
             return Some(News::Sizes { sender, sizes });
         }
         let mut room_bytes = ITEM_BYTES;
@@ -78,9 +73,8 @@ fn neither_a_liar_nor_a_campaign_crowds_out_another_routers_sighting() {
     };
     for turn in 0..10_000 {
         telemetry.add_sighting(sighting(if turn == 5000 { 2 } else { 1 }));
-        telemetry.add_size(SizeNow { number: turn, size: Default::default() });
     }
-    let pages = [(); 2].map(|()| telemetry.next_page(sender, UnixMs(3)).unwrap());
+    let pages = [(); 2].map(|()| telemetry.next_page(sender, UnixMs(3), || Some(Vec::new())).unwrap());
     let [News::Sizes { .. }, News::Unconfirmed { sightings, .. }] = pages else { panic!("{pages:?}") };
     assert!(sightings.contains(&sighting(2)));
 }

@@ -28,6 +28,7 @@ pub(super) enum Notice {
     Receipt(RegionName, Receipt),
     Handover(Handover),
     Weighed(WeighedPage),
+    TapeNotSaved,
 }
 
 pub(super) struct Weigher {
@@ -83,7 +84,7 @@ impl Weigher {
             clock,
             watched_until: UnixMs(0),
             heard_until: UnixMs(0),
-            queue: Queue::new(seed),
+            queue: Queue::default(),
             notices: Vec::new(),
             flooded: Vec::new(),
             unplaced: BTreeMap::new(),
@@ -101,18 +102,15 @@ impl Weigher {
         let tracker = self.tracker.get_or_insert_with(|| {
             former.clear();
             self.forwarder = Forwarder::new(seed);
-            Tracker::new(Settings {
-                cell: cell.id,
-                roster: roster.clone(),
-                prefixes,
-                memory_bytes,
-                seed,
-                clock,
-            })
+            Tracker::with_shards(
+                Settings { cell: cell.id, roster: roster.clone(), prefixes, memory_bytes, seed, clock },
+                plan.threads.count,
+            )
         });
         self.decides = plan.decides(cell);
         let duty = if self.decides { Duty::Decide } else { Duty::Forward { cell_routers: cell.roster } };
         tracker.set_duty(&roster, duty);
+        tracker.set_spread(plan.threads.spread);
         let router = |&vantage| match former.binary_search_by_key(&vantage, |it| it.vantage) {
             Ok(place) => former[place],
             Err(_) => WatchedRouter {
@@ -155,6 +153,7 @@ impl Weigher {
                     self.tracker.iter_mut().for_each(|it| self.forwarder.on_handover(it, &handover));
                     self.tracker.iter_mut().for_each(|it| it.adopt(now, &handover));
                 }
+                Notice::TapeNotSaved => self.forwarder.on_tape_not_saved(),
                 Notice::Weighed(page) => {
                     self.tracker.iter_mut().for_each(|it| self.forwarder.on_answer(it, &page))
                 }
@@ -168,20 +167,23 @@ impl Weigher {
 
     pub fn count(&mut self, now: Mono) {
         let Self { queue, tracker, routers, flooded, .. } = self;
-        queue.drain(|router, event| match (&mut *tracker, event) {
-            (None, _) => {}
-            (Some(tracker), Event::Delivery { delivery, is_link_cold }) => {
-                tracker.on_delivery(now, router, &delivery);
-                if is_link_cold {
-                    let to_victims = delivery.samples.iter().filter(|it| tracker.is_flooded(it.destination));
-                    flooded.push((router, to_victims.map(|sample| sample.weight as f32).sum()));
+        queue.drain(|router, event, samples, soon| {
+            let Some(tracker) = tracker else { return };
+            tracker.prefetch(soon);
+            match event {
+                Event::Delivery { summary, is_link_cold, .. } => {
+                    tracker.on_thinned(now, router, summary, samples);
+                    if is_link_cold {
+                        let to_victims = samples.iter().filter(|it| tracker.is_flooded(it.destination()));
+                        flooded.push((router, to_victims.map(|sample| sample.packets()).sum()));
+                    }
                 }
+                Event::Coverage(coverage) => {
+                    routers[router].heard_at = (coverage.share > 0.0).then_some(now);
+                    tracker.on_coverage(router, coverage);
+                }
+                Event::Grown => tracker.make_cold(router),
             }
-            (Some(tracker), Event::Coverage(coverage)) => {
-                routers[router].heard_at = (coverage.share > 0.0).then_some(now);
-                tracker.on_coverage(router, coverage);
-            }
-            (Some(tracker), Event::Grown) => tracker.make_cold(router),
         });
     }
 
@@ -223,6 +225,9 @@ impl Weigher {
 
     /// The judges weigh what is forwarded, so only they know how ripe it is.
     pub fn haste(&self) -> Haste {
+        if !self.decides && self.tracker.as_ref().is_some_and(|it| self.forwarder.can_wait(it)) {
+            return Haste::Calm;
+        }
         let own = self.tracker.as_ref().map_or(Haste::Calm, Tracker::haste);
         if self.forwarder.risen_at().is_some() { own.max(Haste::Keen) } else { own }
     }

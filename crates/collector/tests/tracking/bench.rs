@@ -57,7 +57,7 @@ pub struct Bench {
 #[derive(Default)]
 pub struct Ledger {
     marks: HashMap<Incarnation, Marks>,
-    active: HashSet<RunId>,
+    pub active: HashSet<RunId>,
     /// Those of the last play.
     pub runs: Vec<Run>,
     pub watched: Vec<Period>,
@@ -81,7 +81,7 @@ pub fn plan(routers: u32, budget: Budget) -> Plan {
         tolerance: TOLERANCE,
         prefixes: Arc::default(),
         tunnel_ends: Arc::default(),
-        reading_threads: 1,
+        threads: Default::default(),
         cells: vec![cell],
     }
 }
@@ -134,7 +134,7 @@ impl Ledger {
     ) -> Result<Vec<Vec<u8>>, DropReason> {
         let ((page, judge), mut answers) = (judges.open(datagram)?, Vec::new());
         let is_held = |id: BatchId| self.marks.get(&id.sender).is_some_and(|it| it.of(id.lane) >= id.number);
-        let runs = judge.on_tracked_page(now, &page, is_held, |note| answers.push(note.to_vec()))?;
+        let runs = judge.on_page(now, &page, is_held, |note| answers.push(note.to_vec()))?;
         if let Some((to, RunsPage { region, news: news @ (News::Batch(_) | News::Idle(_)) })) =
             runs.map(|page| (page.sender(), page))
         {
@@ -209,9 +209,7 @@ impl Bench {
                     (0..count).map(|it| self.sample(if it < 2 { 0 } else { victims })).collect();
                 self.collector.on_counted(
                     0,
-                    router,
-                    &Delivery { from, to, samples: &samples, is_slow: false },
-                    None,
+                    &[(router, Delivery { from, to, samples: &samples, is_slow: false }, None)],
                 );
             }
             self.step();

@@ -3,6 +3,7 @@
 mod bench;
 mod calm;
 mod exports;
+mod formats;
 mod links;
 mod pages;
 mod quorum;

@@ -7,6 +7,7 @@ use floodwatch_model::run::{Run, Witness};
 use floodwatch_model::sample::{Delivery, Sample};
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::wire::budget::Budget;
+use floodwatch_model::wire::{Envelope, Kind};
 
 use crate::bench::{Bench, STEP, judges_tolerating};
 
@@ -57,8 +58,7 @@ fn the_entrances_of_a_flood_are_suspects_only_if_too_few_to_confirm_it() {
 }
 
 #[test]
-#[should_panic(expected = "it is late")]
-fn known_bug_a_new_judge_tells_of_flooded_links_only_after_450_ms() {
+fn a_new_judge_tells_of_flooded_links_as_soon_as_the_ledger_holds_their_victims() {
     let mut bench = Bench::new(8, 8, Budget::MOST);
     bench.play(20, 0);
     bench.play(1, 1);
@@ -79,10 +79,31 @@ fn stray_packets_on_a_dead_mirror_vouch_for_nothing() {
         for step in 0..6000 {
             let (from, samples) = (bench.now.mono, vec![sample; if step % 200 == 0 { packets } else { 0 }]);
             let delivery = Delivery { from, to: from + STEP, samples: &samples, is_slow: false };
-            bench.collector.on_counted(0, 0, &delivery, None);
+            bench.collector.on_counted(0, &[(0, delivery, None)]);
             bench.step();
         }
         let report = bench.collector.link_report(bench.now.mono, 0, 0);
         assert_eq!(report != LinkReport::Abstaining(Abstention::NoSamples), is_calm, "{packets} to {to}");
+    }
+}
+
+#[test]
+fn among_hundreds_of_liars_only_a_wave_of_witnesses_is_news() {
+    let has_sent_news = |bench: &Bench| {
+        let mut headers = bench.sent.iter().map(|page| Envelope::parse(page).unwrap().header);
+        headers.any(|header| header.kind == Kind::Links && header.is_urgent)
+    };
+    for (routers, is_one_news) in [(400, true), (600, false)] {
+        let mut bench = Bench::new(routers, routers, Budget::MOST);
+        bench.play(8, 0);
+        for entrances in 1..=24 {
+            bench.entrances = entrances;
+            bench.play_steps(20, 1);
+            assert_eq!(has_sent_news(&bench), is_one_news, "entrance {entrances} of {routers}");
+        }
+        bench.entrances = usize::MAX;
+        bench.play_steps(25, 1);
+        assert!(has_sent_news(&bench));
+        assert!(!bench.ledger.active.is_empty(), "a rise that was old must still be named soon");
     }
 }

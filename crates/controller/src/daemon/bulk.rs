@@ -32,6 +32,10 @@ impl Bulk {
             return None;
         }
         plan.on_began(self.rest.drain(self.rest.len().saturating_sub(SLICE)..), self.verdict.epoch, self.age);
+        if self.rest.is_empty() {
+            plan.on_rest_of_verdict(self.verdict);
+            return None;
+        }
         Some(self)
     }
 }

@@ -8,23 +8,27 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use floodwatch_client::cli::ClusterArgs;
 use floodwatch_client::{AttackFeed, AttackUpdate, Client, Error, PrefixCopy, clock, is_confirmed};
-use floodwatch_model::growth::GrowthPage;
+use floodwatch_model::growth::{Growth, GrowthPage};
 use floodwatch_model::listed::Listed;
 use floodwatch_model::mitigation::OrderPage;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{Statuses, VerdictPage};
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedPage;
+use futures_util::FutureExt;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::bulk::Bulk;
-use super::reported::{Identity, last_routes, senior_routes};
-use crate::listing::ReportedRoute;
+use super::reported::{Identity, last_routes, read_seniors};
+use crate::listing::{ReportedRoute, Seniors};
+use crate::mining::{Finding, Job};
 use crate::plan::Plan;
 use crate::planner::{Clocks, is_watched};
 use crate::sizes::Sizes;
 
+/// A few milliseconds of planning.
+const SIZES_AT_ONCE: usize = 128;
 const SENIORS_EVERY: Duration = Duration::from_secs(1);
 /// A start waits this long to hear what other controllers have chosen.
 const WAIT_FOR_SENIORS: Duration = Duration::from_secs(1);
@@ -39,8 +43,9 @@ pub enum Input {
     Feed(AttackUpdate),
     Past(Option<(OrderPage, Option<UnconfirmedPage>)>),
     Sizes(Option<GrowthPage>),
+    Mined(Job, Option<Finding>),
     LastRoutes(Option<Vec<ReportedRoute>>),
-    SeniorRoutes(Vec<ReportedRoute>),
+    Seniors(Seniors),
     Proof(Clocks, Option<Statuses>),
     /// The copy comes back, with what the policies need of it if it has changed.
     Prefixes(PrefixCopy, Option<Vec<Listed>>),
@@ -79,6 +84,8 @@ pub struct Intake {
     unread: BTreeMap<(RegionName, u64), Instant>,
     is_reading_past_orders: bool,
     sizes: Sizes,
+    /// What the plan has yet to be given of those.
+    grown: Vec<Growth>,
     is_reading_last_routes: bool,
     is_reading_seniors: bool,
     /// Whether the plan has been told what senior controllers have chosen, or that nobody can say.
@@ -95,7 +102,8 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub fn new(args: Arc<ClusterArgs>, me: Identity, client: Client, plan: &Plan) -> Self {
+    pub fn new(args: Arc<ClusterArgs>, me: Identity, client: Client, plan: &mut Plan) -> Self {
+        plan.forget_mining_jobs();
         let client = client.as_controller().following_orders();
         let feed = AttackFeed::knowing(&client, plan.seen());
         let (is_behind, orders_given, tasks, reading, sizes, is_refused) = Default::default();
@@ -113,6 +121,7 @@ impl Intake {
             tasks,
             reading,
             sizes,
+            grown: Vec::new(),
             is_reading_last_routes: false,
             is_reading_seniors: false,
             has_seniors: false,
@@ -128,7 +137,7 @@ impl Intake {
     }
 
     /// From the files as they are now.
-    pub fn renewed(&self, plan: &Plan) -> Result<Self> {
+    pub fn renewed(&self, plan: &mut Plan) -> Result<Self> {
         Ok(Self::new(self.args.clone(), self.me.clone(), self.args.client()?, plan))
     }
 
@@ -167,7 +176,8 @@ impl Intake {
                     plan.on_rewound(&seen.region);
                 }
                 // What is under way may be of the old ledger.
-                (self.tasks, self.reading, self.sizes, self.is_refused) = Default::default();
+                plan.forget_mining_jobs();
+                (self.tasks, self.reading, self.sizes, self.grown, self.is_refused) = Default::default();
                 (self.is_proving, self.is_rereading, self.prefixes) =
                     (false, false, Some(PrefixCopy::default()));
                 (self.is_reading_past_orders, self.is_reading_last_routes, self.is_reading_seniors) =
@@ -181,6 +191,7 @@ impl Intake {
                 }
             }
             Input::Sizes(page) => self.sizes.on_page(page),
+            Input::Mined(job, finding) => plan.on_mined(&job, finding),
             Input::LastRoutes(routes) => {
                 self.is_reading_last_routes = false;
                 if let Some(routes) = routes {
@@ -188,9 +199,9 @@ impl Intake {
                     return Ok(Some(Renewal::Reports));
                 }
             }
-            Input::SeniorRoutes(routes) => {
+            Input::Seniors(seniors) => {
                 (self.is_reading_seniors, self.has_seniors) = (false, true);
-                plan.on_senior_routes(&routes);
+                plan.on_seniors(&seniors);
             }
             Input::Proof(clocks, statuses) => {
                 self.is_proving = false;
@@ -264,12 +275,21 @@ impl Intake {
         if is_current && knows_orders && statuses.iter().any(is_watched) {
             self.in_touch = Instant::now();
         }
-        if is_current {
-            plan.on_growth(&self.sizes.take_known(&statuses));
+        if is_current && self.grown.is_empty() {
+            self.grown = self.sizes.take_known(&statuses);
         }
         self.read_what_is_missing(plan);
         self.read_reports(plan);
+        for job in plan.start_mining() {
+            self.tasks.spawn(job.run(self.client.clone()).map(|(job, finding)| Input::Mined(job, finding)));
+        }
         is_current && plan.read_missed_verdict()
+    }
+
+    /// Gives the plan a few of the attacks that have grown, so that no verdict waits for all. Returns whether more are left.
+    pub fn give_sizes(&mut self, plan: &mut Plan) -> bool {
+        plan.on_growth(&self.grown.split_off(self.grown.len().saturating_sub(SIZES_AT_ONCE)));
+        !self.grown.is_empty()
     }
 
     pub fn trouble(&self) -> Option<String> {
@@ -377,9 +397,10 @@ impl Intake {
                 Input::LastRoutes(routes)
             });
         }
-        if (!self.has_seniors || plan.has_queue()) && !std::mem::replace(&mut self.is_reading_seniors, true) {
-            let (client, me, receivers) =
-                (self.client.clone(), self.me.clone(), plan.receivers().into_values().collect());
+        if !std::mem::replace(&mut self.is_reading_seniors, true) {
+            let (client, me) = (self.client.clone(), self.me.clone());
+            let contested =
+                plan.receivers().into_values().filter(|_| !self.has_seniors || plan.has_queue()).collect();
             let (pause, patience) = if self.has_seniors {
                 (SENIORS_EVERY, Duration::MAX)
             } else {
@@ -387,8 +408,8 @@ impl Intake {
             };
             self.tasks.spawn(async move {
                 sleep(pause).await;
-                let routes = timeout(patience, senior_routes(&client, &me, receivers)).await;
-                Input::SeniorRoutes(routes.ok().and_then(Result::ok).unwrap_or_default())
+                let seniors = timeout(patience, read_seniors(&client, &me, contested)).await;
+                Input::Seniors(seniors.ok().and_then(Result::ok).unwrap_or_default())
             });
         }
     }

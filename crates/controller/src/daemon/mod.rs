@@ -30,7 +30,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use self::dry_run::Tally;
-use self::intake::{Intake, Renewal};
+use self::intake::{Input, Intake, Renewal};
 use self::outputs::{Built, Outputs};
 use self::reported::Identity;
 use self::shared_list::SharedList;
@@ -47,6 +47,9 @@ const TICK: Duration = Duration::from_millis(100);
 /// A new route that the ledger could give back waits this long for its record to be synced. If the disk is slower and the machine then
 /// crashes, the verdict that asked for it is read again, since the mark after it was not saved either.
 const WAIT_FOR_DISK: Duration = Duration::from_millis(2);
+/// While there is a backlog of new routes, the state folder, the servers' list and the attacks' sizes wait this long,
+/// and then get a tick. To the plan that is a slow disk. `journal/controller-follows-changes.md` has the gains.
+const ROUTES_GO_FIRST_FOR: Duration = Duration::from_secs(1);
 const WAIT_AT_EXIT: Duration = Duration::from_secs(2);
 
 pub struct Settings {
@@ -88,6 +91,8 @@ struct Controller {
     memory: Memory,
     status: watch::Sender<Status>,
     list: Arc<Mutex<SharedList>>,
+    /// When it last did the work that a backlog puts off.
+    caught_up_at: Instant,
     reports: JoinSet<()>,
     /// Why the last reload was refused.
     bad_rules: Option<String>,
@@ -122,7 +127,7 @@ pub async fn run(settings: Settings) -> Result<()> {
     let client = settings.cluster.client()?;
     let (rules, built, channels) = settings.load(&outputs, &client)?;
     // A dry run has left nothing behind, so it has no past order to look into.
-    let blank = State { last_order: Some(u64::MAX), ..State::default() };
+    let blank = State { last_order: Some(State::EVERY_ORDER), ..State::default() };
     let state = dir.as_ref().map_or(Ok(blank), |dir| dir.load(&rules))?;
     let mut plan = Plan::new(clock::now(), settings.name.as_str().into(), rules, state.clone());
     outputs.install(built, &plan);
@@ -145,7 +150,7 @@ pub async fn run(settings: Settings) -> Result<()> {
     channels.keys().for_each(|name| tracing::info!("notify.{name} is starting"));
     let me = Identity { name: settings.name.as_str().into(), started_ms: clock::now().wall };
     status.send_modify(|status| status.report.started_ms = me.started_ms);
-    let intake = Intake::new(settings.cluster.clone(), me, client, &plan);
+    let intake = Intake::new(settings.cluster.clone(), me, client, &mut plan);
     let notifications = match &settings.mode {
         Mode::Act { state_dir } => Some(Notifications::start(state_dir, intake.client.clone(), channels)?),
         Mode::DryRun { .. } => None,
@@ -160,6 +165,7 @@ pub async fn run(settings: Settings) -> Result<()> {
         memory,
         status,
         list: Arc::default(),
+        caught_up_at: Instant::now(),
         reports: JoinSet::new(),
         bad_rules: None,
     };
@@ -210,6 +216,9 @@ impl Controller {
                 Some(Signal::Reload) => self.reload(),
                 None => {}
             }
+            if let (Some(Input::Seniors(seniors)), Some(notifications)) = (&input, &self.notifications) {
+                notifications.on_seniors(seniors);
+            }
             match input.map(|input| self.intake.take(input, &mut self.plan)).transpose()?.flatten() {
                 Some(Renewal::Client) => {
                     self.notifications.iter().for_each(|own| own.renew(self.intake.client.clone(), None));
@@ -224,16 +233,26 @@ impl Controller {
             if let Some((speaker, notice)) = notice {
                 self.plan.on_notice(&speaker, notice);
             }
-            let has_more = self.intake.review(&mut self.plan);
+            let has_more = self.intake.review(&mut self.plan)
+                | (!self.do_routes_go_first() && self.intake.give_sizes(&mut self.plan));
             self.act()?;
             if Instant::now() >= tick {
                 tick = Instant::now() + TICK;
                 self.publish();
+                if !self.plan.has_backlog() || self.caught_up_at.elapsed() >= ROUTES_GO_FIRST_FOR + TICK {
+                    self.caught_up_at = Instant::now();
+                }
                 pulse.beat(None);
             }
             let due = self.plan.next_timer().map(|due| Instant::now() + due.since(clock::now().mono));
             wake = if has_more { Instant::now() - TICK } else { due.map_or(tick, |due| due.min(tick)) };
         }
+    }
+
+    fn do_routes_go_first(&self) -> bool {
+        matches!(self.memory, Memory::Disk { .. })
+            && self.plan.has_backlog()
+            && self.caught_up_at.elapsed() < ROUTES_GO_FIRST_FOR
     }
 
     fn act(&mut self) -> Result<()> {
@@ -244,7 +263,7 @@ impl Controller {
         }
         self.speakers.keep(self.plan.speakers());
         self.outputs.on_delivered(delivered);
-        let facts = self.plan.take_facts();
+        let facts = if self.do_routes_go_first() { Vec::new() } else { self.plan.take_facts() };
         let place =
             |fact: &Fact| if let Fact::Route(_, target, Some(_)) = fact { Some(*target) } else { None };
         let placed =
@@ -269,7 +288,7 @@ impl Controller {
 
     fn reload(&mut self) {
         let mut reload = || {
-            let intake = self.intake.renewed(&self.plan)?;
+            let intake = self.intake.renewed(&mut self.plan)?;
             let (rules, built, channels) = self.settings.load(&self.outputs, &intake.client)?;
             self.plan.set_rules(rules);
             self.outputs.install(built, &self.plan);
@@ -311,14 +330,18 @@ impl Controller {
     fn publish(&mut self) {
         let unsaved = if let Memory::Disk { journal, .. } = &self.memory { journal.error() } else { None };
         let mut list = self.list.lock();
-        list.apply(self.plan.take_list_changes());
+        if !self.do_routes_go_first() {
+            list.apply(self.plan.take_list_changes());
+        }
         let counts = list.counts.clone();
         drop(list);
         self.status.send_modify(|Status { at, report, counts: published, deliveries }| {
             let misconfigured = || self.bad_rules.clone().or_else(|| self.intake.misnamed.clone());
-            report.trouble = self.intake.trouble().or(unsaved).or_else(misconfigured);
+            report.trouble =
+                self.intake.trouble().or(unsaved).or_else(misconfigured).or_else(|| self.plan.trouble());
             (report.outputs, report.receivers) = (self.plan.outputs(), self.plan.receivers());
             report.outputs.extend(self.notifications.iter().flat_map(Notifications::statuses));
+            report.receivers.extend(self.notifications.iter().flat_map(Notifications::receivers));
             (*at, *published) = (Some(Instant::now()), counts);
             deliveries.clone_from(&self.outputs.counts);
         });

@@ -19,9 +19,9 @@ use crate::threads;
 
 /// Batches of lines for syslog that may be on their way. It is told of what other outputs did, as well as it can be.
 const MAX_MENTIONS: usize = 1_000;
-/// Each makes some 9,000 requests a second. In a pool whose threads share their work, a request spends a third of its
-/// time waking them.
-const WEBHOOK_THREADS: usize = 2;
+/// Each makes some 10,000 requests a second. In a pool whose threads share their work, a request spends a third of its
+/// time waking them. The plan keeps a core to itself.
+const MOST_WEBHOOK_THREADS: usize = 2;
 
 type Outcome = (Delivery, Result<(), Failure>);
 pub type Built = BTreeMap<SmolStr, Arc<Output>>;
@@ -41,12 +41,13 @@ pub struct Outputs {
 
 impl Outputs {
     pub fn new(folder: PathBuf, prints: Option<bool>) -> Result<Self> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Ok(Self {
             folder,
             prints,
             built: Built::new(),
             flights: JoinSet::new(),
-            webhook_threads: (0..WEBHOOK_THREADS)
+            webhook_threads: (0..(cores - 1).clamp(1, MOST_WEBHOOK_THREADS))
                 .map(|_| threads::dedicated("webhooks"))
                 .collect::<Result<_>>()?,
             mentions: JoinSet::new(),

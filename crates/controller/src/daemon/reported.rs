@@ -7,7 +7,7 @@ use floodwatch_model::controller_report::{ControllerPage, ControllerRoutes, Last
 use floodwatch_model::time::UnixMs;
 use smol_str::SmolStr;
 
-use crate::listing::ReportedRoute;
+use crate::listing::{ReportedRoute, Senior, Seniors};
 
 #[derive(Clone)]
 pub struct Identity {
@@ -24,26 +24,38 @@ pub async fn last_routes(client: &Client, name: &str) -> Result<Vec<ReportedRout
     Ok(client.last_report(name).await?.iter().flat_map(routes_of).collect())
 }
 
-/// At each of these receivers, the routes of the controller that has run longest, unless that is this one.
-pub async fn senior_routes(
+/// It reads their routes only at the `contested` receivers.
+pub async fn read_seniors(
     client: &Client,
     me: &Identity,
-    receivers: BTreeSet<SmolStr>,
-) -> Result<Vec<ReportedRoute>, Error> {
-    let mut routes = Vec::new();
-    for (name, receivers) in seniors(client.fetch("/v1/controllers").await?, me, receivers) {
-        let report = client.fetch(&format!("/v1/controllers/{name}")).await?;
-        routes.extend(routes_of(&report).filter(|route| receivers.contains(&route.receiver)));
+    contested: BTreeSet<SmolStr>,
+) -> Result<Seniors, Error> {
+    let (page, mut all): (ControllerPage, _) = (client.fetch("/v1/controllers").await?, Seniors::new());
+    for (name, receivers) in seniors(page.clone(), me) {
+        let LastReport { heard_ms, report, .. } = &page.controllers[&name];
+        let list = if !receivers.is_disjoint(&contested) {
+            Some(client.fetch(&format!("/v1/controllers/{name}")).await?)
+        } else {
+            None
+        };
+        for receiver in receivers {
+            let output = report.outputs.iter().find(|own| report.receivers.get(&own.name) == Some(&receiver));
+            let senior = Senior {
+                is_working: report.trouble.is_none() && output.is_some_and(|own| own.error.is_none()),
+                queued: output.map_or(0, |own| own.queued),
+                heard_ms: *heard_ms,
+                routes: list
+                    .as_ref()
+                    .map(|list| routes_of(list).filter(|own| own.receiver == receiver).collect()),
+            };
+            all.insert(receiver, senior);
+        }
     }
-    Ok(routes)
+    Ok(all)
 }
 
 /// The receivers at which each other controller leads, by its name.
-fn seniors(
-    page: ControllerPage,
-    me: &Identity,
-    receivers: BTreeSet<SmolStr>,
-) -> BTreeMap<String, BTreeSet<SmolStr>> {
+fn seniors(page: ControllerPage, me: &Identity) -> BTreeMap<String, BTreeSet<SmolStr>> {
     let is_senior = |(name, last): &(String, LastReport)| {
         last.up
             && *name != me.name
@@ -51,15 +63,14 @@ fn seniors(
     };
     let mut others = Vec::from_iter(page.controllers.into_iter().filter(is_senior));
     others.sort_by_key(|(_, last)| last.report.started_ms);
-    let mut seniors = BTreeMap::<_, BTreeSet<_>>::new();
-    for receiver in receivers {
-        if let Some((name, _)) =
-            others.iter().find(|(_, last)| last.report.receivers.values().any(|own| *own == receiver))
-        {
-            seniors.entry(name.clone()).or_default().insert(receiver);
-        }
-    }
-    seniors
+    let mut taken = BTreeSet::new();
+    let leads = |(name, last): (_, LastReport)| {
+        (
+            name,
+            last.report.receivers.into_values().filter(|receiver| taken.insert(receiver.clone())).collect(),
+        )
+    };
+    others.into_iter().map(leads).filter(|(_, receivers): &(_, BTreeSet<_>)| !receivers.is_empty()).collect()
 }
 
 #[cfg(test)]
@@ -74,6 +85,9 @@ fn a_controller_follows_only_the_oldest_that_is_up_and_has_its_receiver() {
         "oldest": other(true, 2, "a"), "elsewhere": other(true, 1, "c"), "younger": other(true, 6, "b"),
     }});
     let me = Identity { name: "me".into(), started_ms: UnixMs(5) };
-    let seniors = seniors(serde_json::from_value(page).unwrap(), &me, ["a".into(), "b".into()].into());
-    assert_eq!(seniors, [("oldest".into(), ["a".into()].into())].into());
+    let seniors = seniors(serde_json::from_value(page).unwrap(), &me);
+    assert_eq!(
+        seniors,
+        [("elsewhere".into(), ["c".into()].into()), ("oldest".into(), ["a".into()].into())].into()
+    );
 }

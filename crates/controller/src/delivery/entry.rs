@@ -29,6 +29,8 @@ pub struct Entry {
     pub retry: Option<Retry>,
     /// It is not announced until so many facts are saved.
     pub waits_for_facts: Option<u64>,
+    /// It is not announced until a senior controller is known to have it too, or to have left room for it.
+    pub waits_for_senior: bool,
 }
 
 /// Whether the output has what is in `sent`.
@@ -160,6 +162,7 @@ impl Entry {
             _ if self.is_leaving(stage) && self.desired.wanted.is_some() => (Urgency::New, at_once),
             _ if self.is_leaving(stage) => (Urgency::Withdraw, at_once),
             _ if self.announceable(stage).is_none() || self.waits_for_facts.is_some() => return None,
+            _ if self.waits_for_senior => return None,
             (_, Receipt::Untouched | Receipt::Unknown) => (Urgency::New, at_once),
             (_, Receipt::Presumed) => (Urgency::Restore, at_once),
             (Some(sent), Receipt::Told(cause, told)) => {
@@ -188,10 +191,11 @@ impl Entry {
     }
 
     /// None unless the output may have a route.
-    pub fn memo(&self) -> Option<Memo> {
-        let Route { target, measure, cause, .. } = &self.sent.as_ref().filter(|sent| !sent.is_refused)?.route;
+    pub fn memo(&self, is_at_peer: bool) -> Option<Memo> {
+        let Route { measure, cause, .. } = &self.sent.as_ref().filter(|sent| !sent.is_refused)?.route;
         let held_until = self.desired.wanted.as_ref().and_then(|wanted| wanted.held_until);
-        Some(Memo { filter: target.filter, rate_bps: measure.rate_bps, cause: cause.clone(), held_until })
+        let is_mined = self.desired.wanted.as_ref().is_some_and(|wanted| wanted.is_mined);
+        Some(Memo { then: measure.then, cause: cause.clone(), held_until, is_mined, is_at_peer })
     }
 
     /// The route to list, its state and the reason for that. It `is_carried` unless its BGP session is down.
@@ -218,6 +222,9 @@ impl Entry {
         match wanted {
             Some(wanted) if is_in_force && !wanted.is_held => Some((route, DiversionState::Announced, None)),
             _ if is_in_force => Some((route, DiversionState::Held, None)),
+            Some(_) if self.waits_for_senior => {
+                Some((route, DiversionState::Sending, Some("an older controller may need its place")))
+            }
             Some(_) => {
                 Some((route, DiversionState::Sending, self.waits_for_facts.map(|_| "it is not saved yet")))
             }

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwatch_model::mitigation::Diversion;
+use floodwatch_model::mitigation::{Diversion, DiversionState};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_routes::Family;
@@ -19,7 +19,7 @@ use super::entry::{Entry, Flight, Receipt, Tenure, Urgency};
 use super::timers::{Retry, Told};
 use super::{Failure, Stage};
 use crate::effects::Effects;
-use crate::event::{Cause, Event, News, Route, Sync, Target, rule};
+use crate::event::{Cause, Event, News, Route, Sync, Target};
 use crate::planner::{Class, Desired, Ground, Rank, Reason};
 use crate::rules::{Budgets, Profile};
 use crate::state::{Fact, Sent};
@@ -47,7 +47,9 @@ pub struct Register {
     jobs: BTreeMap<Urgency, BTreeSet<Job>>,
     places: Budgets<Places>,
     unsaved: BTreeSet<Target>,
-    queued: usize,
+    /// What an older controller was last known to have at the same receiver, if one is up.
+    senior: Option<BTreeSet<Target>>,
+    deferring: BTreeSet<Target>,
     uncarried: usize,
 }
 
@@ -55,6 +57,7 @@ pub struct Register {
 struct Places {
     count: usize,
     used: usize,
+    queued: usize,
     waiting: BTreeSet<(Rank, Reverse<Target>)>,
     /// How many are being withdrawn, unless that has failed.
     freeing: usize,
@@ -100,7 +103,7 @@ impl Register {
         reason: Option<Reason>,
         effects: &mut Effects,
     ) {
-        if desired.queued.is_some() && self.queued == 0 {
+        if desired.queued.is_some() && self.queued() == 0 {
             let key = if target.filter.is_some() { "max_rules" } else { "max_routes" };
             tracing::error!("{} must wait: output {} is at its {key}", target.prefix, self.output);
         }
@@ -208,6 +211,27 @@ impl Register {
         }
     }
 
+    /// `theirs` is what a senior controller has at the receiver, if one is up. While the budget is full the two may choose
+    /// differently, so this one announces only what the receiver has room for beside those.
+    pub fn set_senior(&mut self, theirs: Option<&BTreeSet<Target>>, effects: &mut Effects) {
+        self.senior = theirs.filter(|_| !self.takes_tables()).cloned();
+        let mut taken = self.used();
+        for &target in &self.deferring {
+            *taken.of_mut(target) -= 1;
+        }
+        for &target in theirs.into_iter().flatten() {
+            *taken.of_mut(target) +=
+                usize::from(self.sent(target).is_none() || self.deferring.contains(&target));
+        }
+        for target in self.deferring.clone() {
+            let is_new = theirs.is_some_and(|theirs| !theirs.contains(&target));
+            if !is_new || *taken.of_mut(target) < self.places.of_mut(target).count {
+                *taken.of_mut(target) += usize::from(is_new);
+                self.change(target, effects, |entry| entry.waits_for_senior = false);
+            }
+        }
+    }
+
     /// Gives each free place to the highest rank that waits for one. Call it before looking for jobs.
     pub fn fill_places(&mut self, effects: &mut Effects) {
         while let Some((target, step)) =
@@ -215,15 +239,26 @@ impl Register {
         {
             // The entry's own fact comes next.
             let (now, facts) = (effects.now.wall, (!self.takes_tables()).then(|| effects.fact_count() + 1));
+            let is_contested = self.senior.as_ref().is_some_and(|theirs| !theirs.contains(&target))
+                && self.places.of_mut(target).queued > 0;
             self.change(target, effects, |entry| match step {
                 Step::Place => {
                     entry.place(now);
-                    entry.waits_for_facts = facts;
+                    (entry.waits_for_facts, entry.waits_for_senior) = (facts, is_contested);
                 }
                 Step::Evict => entry.tenure = Tenure::Evicted,
                 Step::Spare => entry.tenure = Tenure::AsDesired,
             });
         }
+    }
+
+    pub fn new_jobs(&self) -> usize {
+        self.jobs.get(&Urgency::New).map_or(0, BTreeSet::len)
+    }
+
+    /// Whether a route cannot be sent until it is saved.
+    pub fn waits_for_disk(&self) -> bool {
+        !self.unsaved.is_empty()
     }
 
     /// When the first job of this urgency is due.
@@ -323,7 +358,11 @@ impl Register {
     }
 
     pub fn queued(&self) -> usize {
-        self.queued
+        self.places.iter().map(|places| places.queued).sum()
+    }
+
+    pub fn is_contested(&self) -> bool {
+        self.queued() > 0 || !self.deferring.is_empty()
     }
 
     /// Whether a route lacks a BGP session for its family.
@@ -353,7 +392,7 @@ impl Register {
         if entry.strays != strays {
             effects.facts.push(Fact::Strays(self.output.clone(), target, entry.strays.clone()));
         }
-        let row = self.row(&entry, effects).map(|row| (row, entry.memo()));
+        let row = self.row(&entry, effects).map(|row| (row, entry.memo(self.takes_tables())));
         effects.listing.set_route(&self.output, target, row);
         let is_in_use = entry.sent.is_some() || !entry.strays.is_empty() || entry.flight != Flight::None;
         if is_in_use || entry.desired != Desired::default() {
@@ -421,8 +460,8 @@ impl Register {
             set(self.jobs.entry(urgency).or_default(), Some(job), is_in);
         }
         set(&mut self.unsaved, entry.waits_for_facts.map(|_| target), is_in);
-        count(&mut self.queued, entry.desired.queued.is_some());
         let places = self.places.of_mut(target);
+        count(&mut places.queued, entry.desired.queued.is_some());
         if entry.sent.is_none() {
             let waiting = entry.announceable(self.stage).map(|wanted| (wanted.rank, Reverse(target)));
             return set(&mut places.waiting, waiting, is_in);
@@ -430,6 +469,7 @@ impl Register {
         count(&mut places.used, true);
         let is_carried = self.repeat.is_some() || self.carried.contains(&target.family());
         count(&mut self.uncarried, !is_carried);
+        set(&mut self.deferring, entry.waits_for_senior.then_some(target), is_in);
         set(&mut places.evicted, (entry.tenure == Tenure::Evicted).then_some(target), is_in);
         if entry.is_leaving(self.stage) {
             count(&mut places.freeing, entry.retry.is_none());
@@ -438,19 +478,25 @@ impl Register {
         }
     }
 
+    /// As the target is listed.
+    pub fn state(&self, target: Target) -> Option<DiversionState> {
+        let entry = self.entries.get(&target)?;
+        entry.row(self.stage, self.is_carried(entry)).map(|(_, state, _)| state)
+    }
+
+    fn is_carried(&self, entry: &Entry) -> bool {
+        !self.takes_tables()
+            || entry.sent.as_ref().is_some_and(|sent| self.carried.contains(&sent.route.target.family()))
+    }
+
     fn row(&self, entry: &Entry, effects: &Effects) -> Option<Diversion> {
-        let is_carried = |sent: &Sent| self.carried.contains(&sent.route.target.family());
-        let is_carried = !self.takes_tables() || entry.sent.as_ref().is_some_and(is_carried);
-        let (route, state, reason) = entry.row(self.stage, is_carried)?;
+        let (route, state, reason) = entry.row(self.stage, self.is_carried(entry))?;
+        let held = entry.desired.wanted.as_ref().filter(|_| state == DiversionState::Held);
         Some(Diversion {
-            rule: rule(route.target, route.measure),
             reason: reason.map(Into::into),
-            output: Some(self.output.clone()),
-            attacks: route.attacks.clone(),
-            customer: route.customer.clone(),
-            by: route.by.clone(),
             since_ms: entry.sent.as_ref().map(|sent| sent.since_ms),
-            ..effects.listing.blank_row(route.target.prefix, route.measure.action, state)
+            held_until_ms: held.and_then(|wanted| wanted.held_until),
+            ..effects.listing.row_of(&self.output, route, state)
         })
     }
 }

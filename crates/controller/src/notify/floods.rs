@@ -6,6 +6,7 @@ use std::time::Duration;
 use floodwatch_client::{AttackFeed, AttackUpdate, Client, begun, clock};
 use floodwatch_model::attack::{Attack, AttackId, Rate};
 use floodwatch_model::growth::GrowthPage;
+use floodwatch_model::outbound::{OutboundFlood, OutboundPage};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::unconfirmed::{UnconfirmedFlood, UnconfirmedPage};
 use floodwatch_model::verdict::Verdict;
@@ -22,7 +23,7 @@ const UNCONFIRMED_SINCE: Duration = Duration::from_secs(30);
 
 pub type Open = HashMap<SmolStr, Flood>;
 
-/// A liar can make up unconfirmed floods, so they are summed up apart, and hide no attack.
+/// A liar can make up unconfirmed and outbound floods, so they are summed up apart, and hide no attack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
     Attacks,
@@ -39,7 +40,7 @@ pub struct Change {
 
 enum Read {
     Sizes(Option<GrowthPage>),
-    Unconfirmed(Option<UnconfirmedPage>),
+    Unconfirmed(Option<Vec<Flood>>),
 }
 
 pub struct Floods {
@@ -47,21 +48,21 @@ pub struct Floods {
     feed: AttackFeed,
     sizes: Sizes,
     with_unconfirmed: bool,
+    with_outbound: bool,
     reads: JoinSet<Read>,
     /// By lane. None until it has been read.
     open: [Option<Open>; 2],
 }
 
 impl Floods {
-    pub fn new(client: Client, with_unconfirmed: bool) -> Self {
+    pub fn new(client: Client, with_unconfirmed: bool, with_outbound: bool) -> Self {
         let (feed, (sizes, reads, open)) = (AttackFeed::new(&client), Default::default());
-        let mut floods = Self { client, feed, sizes, with_unconfirmed, reads, open };
+        let mut floods = Self { client, feed, sizes, with_unconfirmed, with_outbound, reads, open };
         floods.read_sizes();
         floods.read_unconfirmed();
-        if !with_unconfirmed {
+        if !(with_unconfirmed || with_outbound) {
             // Former rules may have had some told of, which must end.
-            let none = UnconfirmedPage { unconfirmed: Vec::new(), next: None };
-            floods.reads.spawn(async { Read::Unconfirmed(Some(none)) });
+            floods.reads.spawn(async { Read::Unconfirmed(Some(Vec::new())) });
         }
         floods
     }
@@ -96,7 +97,8 @@ impl Floods {
     }
 
     fn read_unconfirmed(&mut self) {
-        if !self.with_unconfirmed {
+        let Self { with_unconfirmed, with_outbound, .. } = *self;
+        if !(with_unconfirmed || with_outbound) {
             return;
         }
         let (client, time) = (self.client.clone(), self.feed.cluster_time(clock::now()));
@@ -105,7 +107,21 @@ impl Floods {
             let Some(UnixMs(since)) = time.map(|time| time - UNCONFIRMED_SINCE) else {
                 return Read::Unconfirmed(None);
             };
-            Read::Unconfirmed(client.fetch(&format!("/v1/unconfirmed?since={since}&limit=1000")).await.ok())
+            let read = async {
+                let mut floods = Vec::new();
+                if with_unconfirmed {
+                    let page: UnconfirmedPage =
+                        client.fetch(&format!("/v1/unconfirmed?since={since}&limit=1000")).await.ok()?;
+                    floods.extend(page.unconfirmed.into_iter().map(unconfirmed_flood));
+                }
+                if with_outbound {
+                    let page: OutboundPage =
+                        client.fetch(&format!("/v1/outbound?since={since}")).await.ok()?;
+                    floods.extend(page.outbound.into_iter().filter_map(outbound_flood));
+                }
+                Some(floods)
+            };
+            Read::Unconfirmed(read.await)
         });
     }
 
@@ -153,8 +169,8 @@ impl Floods {
         Change { lane: Lane::Attacks, floods, is_replaced: false }
     }
 
-    fn on_unconfirmed(&mut self, page: UnconfirmedPage) -> Change {
-        let all = page.unconfirmed.into_iter().map(unconfirmed_flood).map(|flood| (flood.key(), flood));
+    fn on_unconfirmed(&mut self, floods: Vec<Flood>) -> Change {
+        let all = floods.into_iter().map(|flood| (flood.key(), flood));
         let (open, mut ended): (Open, Open) = all.rev().partition(|(_, flood)| flood.ended_ms.is_none());
         let was_open = self.open[Lane::Unconfirmed as usize].take().unwrap_or_default();
         ended.retain(|key, _| was_open.contains_key(key) && !open.contains_key(key));
@@ -183,6 +199,7 @@ fn flood_of(attack: &Attack) -> Flood {
     let Rate { pps, bps } = attack.peak().reported.at_least(attack.size().reported);
     Flood {
         id: Some(attack.id.clone()),
+        outbound: false,
         region: attack.region.clone(),
         victim: attack.victim,
         customer: attack.customer.clone(),
@@ -197,6 +214,7 @@ fn flood_of(attack: &Attack) -> Flood {
 fn unconfirmed_flood(flood: UnconfirmedFlood) -> Flood {
     Flood {
         id: None,
+        outbound: false,
         region: flood.region,
         victim: Some(flood.victim),
         customer: flood.customer,
@@ -206,4 +224,19 @@ fn unconfirmed_flood(flood: UnconfirmedFlood) -> Flood {
         peak_pps: flood.peak_reported_pps,
         peak_bps: flood.peak_reported_bps,
     }
+}
+
+fn outbound_flood(flood: OutboundFlood) -> Option<Flood> {
+    Some(Flood {
+        id: None,
+        outbound: true,
+        region: flood.region?,
+        victim: Some(flood.victim),
+        customer: flood.customer,
+        vectors: flood.vectors,
+        began_ms: flood.began_ms,
+        ended_ms: flood.ended_ms,
+        peak_pps: flood.peak_reported_pps,
+        peak_bps: flood.peak_reported_bps,
+    })
 }

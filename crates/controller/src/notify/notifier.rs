@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use floodwatch_model::time::Mono;
+use floodwatch_model::time::{Mono, UnixMs};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
@@ -11,6 +11,7 @@ use super::digest::{Digest, Scale};
 use super::floods::{Change, Lane, Open};
 use super::notice::{Flood, Notice, Step};
 use super::services::Failure;
+use crate::listing::Senior;
 use crate::rules::notify::Common;
 
 /// Slack takes one message a second.
@@ -18,6 +19,8 @@ pub const PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// Hours of a service's outage.
 const MAX_UNSENT: usize = 500;
+/// A senior controller that is in touch with the cluster has made the same notice within so many of its reports.
+const SENIOR_LAG_REPORTS: usize = 3;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Notifier {
@@ -31,6 +34,12 @@ pub struct Notifier {
     next_at: Mono,
     #[serde(skip)]
     pause: Duration,
+    /// When a senior controller that sends the same messages was last heard. Meanwhile this one sends none.
+    #[serde(skip)]
+    senior_heard_ms: Option<UnixMs>,
+    /// How many notices were unsent at each of its last reports, the oldest first.
+    #[serde(skip)]
+    unsent_at_reports: VecDeque<usize>,
     /// Why the last try failed.
     #[serde(skip)]
     pub error: Option<String>,
@@ -66,9 +75,33 @@ impl Notifier {
         has_news
     }
 
+    /// A notice is dropped once the senior has outlived it, and no longer has it waiting. So none is lost if that dies.
+    /// Returns whether there is anything new to save.
+    pub fn on_senior(&mut self, senior: Option<&Senior>) -> bool {
+        let Some(senior) = senior.filter(|own| own.is_working && !self.is_sending) else {
+            (self.senior_heard_ms, self.unsent_at_reports) = Default::default();
+            return false;
+        };
+        if self.senior_heard_ms < Some(senior.heard_ms) {
+            (self.senior_heard_ms, self.error) = (Some(senior.heard_ms), None);
+            self.unsent_at_reports.push_back(self.unsent.len());
+        }
+        let is_due = self.unsent_at_reports.len() > SENIOR_LAG_REPORTS;
+        let outlived = self.unsent_at_reports.pop_front_if(|_| is_due).unwrap_or(0);
+        let sent = outlived.min(self.unsent.len().saturating_sub(senior.queued));
+        self.unsent.drain(..sent);
+        self.unsent_at_reports.iter_mut().for_each(|count| *count = count.saturating_sub(sent));
+        sent > 0
+    }
+
+    pub fn queued(&self) -> usize {
+        self.unsent.len()
+    }
+
     /// Its outcome must be given to `on_outcome`.
     pub fn start(&mut self, now: Mono) -> Option<Notice> {
-        let notice = self.unsent.front().filter(|_| !self.is_sending && now >= self.next_at)?.clone();
+        let is_free = !self.is_sending && now >= self.next_at && self.senior_heard_ms.is_none();
+        let notice = self.unsent.front().filter(|_| is_free)?.clone();
         self.is_sending = true;
         Some(notice)
     }
@@ -101,6 +134,6 @@ fn wants(keys: &Common, flood: &Flood) -> bool {
         || reaches(keys.from_pps, flood.peak_pps)
         || reaches(keys.from_bps, flood.peak_bps);
     is_large
-        && (keys.unconfirmed || flood.id.is_some())
+        && (flood.id.is_some() || if flood.outbound { keys.outbound } else { keys.unconfirmed })
         && keys.customers.as_ref().is_none_or(|names| names.iter().any(is_named))
 }

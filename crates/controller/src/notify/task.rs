@@ -19,6 +19,7 @@ use super::notice::Message;
 use super::notifier::Notifier;
 use super::services::Failure;
 use super::{Channels, customers};
+use crate::listing::Seniors;
 
 const FILE: &str = "notifications";
 const VERSION: u32 = 1;
@@ -28,20 +29,36 @@ const TICK: Duration = Duration::from_millis(100);
 pub struct Notifications {
     settings: watch::Sender<(Client, Channels)>,
     statuses: watch::Receiver<Vec<OutputStatus>>,
+    /// None until the first read, for which messages wait.
+    seniors: watch::Sender<Option<Seniors>>,
 }
 
 impl Notifications {
     pub fn start(state_dir: &Path, client: Client, channels: Channels) -> Result<Self> {
         let (settings, statuses) = (watch::Sender::new((client, channels)), watch::Sender::default());
-        let handle = Self { statuses: statuses.subscribe(), settings };
+        let handle = Self { statuses: statuses.subscribe(), settings, seniors: Default::default() };
         let (file, settings) = (state_dir.join(FILE), handle.settings.subscribe());
-        crate::threads::dedicated("notify")?.spawn(run(file, settings, statuses));
+        crate::threads::dedicated("notify")?.spawn(run(file, settings, statuses, handle.seniors.subscribe()));
         Ok(handle)
     }
 
     /// With no `channels`, those stay as they are.
     pub fn renew(&self, client: Client, channels: Option<Channels>) {
         self.settings.send_modify(|own| *own = (client, channels.unwrap_or_else(|| own.1.clone())));
+    }
+
+    pub fn receivers(&self) -> BTreeMap<SmolStr, SmolStr> {
+        let channels = &self.settings.borrow().1;
+        channels
+            .iter()
+            .filter_map(|(name, channel)| Some((name.clone(), channel.receiver.clone()?)))
+            .collect()
+    }
+
+    pub fn on_seniors(&self, seniors: &Seniors) {
+        let own =
+            self.receivers().into_values().filter_map(|own| Some((own.clone(), seniors.get(&own)?.clone())));
+        self.seniors.send_replace(Some(own.collect()));
     }
 
     pub fn statuses(&self) -> Vec<OutputStatus> {
@@ -71,6 +88,7 @@ async fn run(
     file: PathBuf,
     mut settings: watch::Receiver<(Client, Channels)>,
     statuses: watch::Sender<Vec<OutputStatus>>,
+    seniors: watch::Receiver<Option<Seniors>>,
 ) {
     let notifiers = load(&file).unwrap_or_else(|error| {
         tracing::error!("open attacks are told of again, since {} is unreadable: {error:#}", file.display());
@@ -98,7 +116,7 @@ async fn run(
             Some(change) = async { Some(task.floods.as_mut()?.next().await) } => task.on_change(&change),
             Some(sent) = task.sending.join_next() => task.on_sent(sent.expect("a delivery does not panic")),
             Some(Ok(Err(error))) = saving.join_next() => tracing::warn!("after a restart, messages may be repeated: {error:#}"),
-            _ = ticks.tick(), if task.floods.is_some() => task.on_tick(),
+            _ = ticks.tick(), if task.floods.is_some() => task.on_tick(seniors.borrow().as_ref()),
         }
         statuses.send_replace(task.statuses());
         // No message waits for the disk.
@@ -131,7 +149,8 @@ impl Task {
             notifiers.entry(name.clone()).or_default().retry_now();
         }
         let with_unconfirmed = channels.values().any(|channel| channel.keys.unconfirmed);
-        self.floods = (!channels.is_empty()).then(|| Floods::new(client, with_unconfirmed));
+        let with_outbound = channels.values().any(|channel| channel.keys.outbound);
+        self.floods = (!channels.is_empty()).then(|| Floods::new(client, with_unconfirmed, with_outbound));
         self.channels = channels;
     }
 
@@ -142,7 +161,8 @@ impl Task {
         }
     }
 
-    fn on_tick(&mut self) {
+    fn on_tick(&mut self, seniors: Option<&Seniors>) {
+        let Some(seniors) = seniors else { return };
         let (now, floods) = (clock::now().mono, self.floods.as_ref());
         for (name, notifier) in &mut self.saved.notifiers {
             let channel = self.channels[name].clone();
@@ -151,6 +171,7 @@ impl Task {
                     self.is_unsaved |= notifier.poll(lane, &channel.keys, now);
                 }
             }
+            self.is_unsaved |= notifier.on_senior(channel.receiver.as_ref().and_then(|own| seniors.get(own)));
             if let Some(notice) = notifier.start(now) {
                 let (name, message) = (name.clone(), Message::new(notice, &channel.page_url));
                 self.sending.spawn(async move { (name, channel.send(&message).await) });
@@ -182,10 +203,28 @@ impl Task {
             max_routes: 0,
             rules: 0,
             max_rules: 0,
-            queued: 0,
+            queued: notifier.queued(),
             error: notifier.error.clone().or_else(|| self.misnamed[name].borrow().clone()),
             session: None,
         };
         self.saved.notifiers.iter().map(status).collect()
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn a_state_of_format_1_keeps_its_open_incident_and_its_unsent_message() {
+    use super::notice::Step;
+
+    let mut notifier = load("tests/fixtures/notifications-v1.json".as_ref()).unwrap().remove("noc").unwrap();
+    let (keys, mut now) = Default::default();
+    let all_over = Change { lane: Lane::Attacks, floods: Vec::new(), is_replaced: true };
+    notifier.on_change(&all_over, &Default::default(), &keys, now);
+    notifier.poll(Lane::Attacks, &keys, now);
+    for step in [Step::Began, Step::Ended] {
+        let notice = notifier.start(now).unwrap();
+        assert_eq!((notice.event, notice.floods[0].victim), (step, "10.1.0.7/32".parse().ok()));
+        notifier.on_outcome(Ok(()), now);
+        now = now + super::notifier::PAUSE;
     }
 }

@@ -8,6 +8,7 @@ use super::floods::{Change, Lane, Open};
 use super::notice::{Flood, Message, Notice, Severity, Step};
 use super::notifier::Notifier;
 use super::services::Failure;
+use crate::listing::Senior;
 use crate::rules::notify::Common;
 
 const GIGA: u64 = 1_000_000_000;
@@ -32,6 +33,7 @@ impl Rig {
     fn flood(&self, host: u32, peak_bps: u64) -> Flood {
         Flood {
             id: format!("r0-{}-1", host + 1).parse().ok(),
+            outbound: false,
             victim: Some(std::net::IpAddr::from(std::net::Ipv4Addr::from_bits((10 << 24) + host)).into()),
             customer: Some(format!("c{}", host % 10).into()),
             began_ms: UnixMs(self.now.0.as_millis() as u64),
@@ -221,5 +223,22 @@ fn messages_wait_in_order_for_a_service_that_is_down_unless_it_rejects_them() {
         rig.end(&flood);
         rig.restart();
         assert_eq!(rig.wait(5), expected);
+    }
+}
+
+#[test]
+fn a_junior_controller_sends_only_what_its_senior_may_not_have() {
+    for (queued, lives_s, expected) in [(0, 10, 0), (0, 2, 1), (1, 10, 1)] {
+        let mut rig = Rig::new("");
+        for second in 0..=lives_s {
+            let senior = Senior { is_working: true, queued, heard_ms: UnixMs(second), routes: None };
+            rig.notifier.on_senior(Some(&senior));
+            (second == 0).then(|| rig.set(&rig.flood(1, GIGA)));
+            rig.wait(1);
+        }
+        assert_eq!(rig.tries, 0);
+        rig.notifier.on_senior(None);
+        rig.wait(1);
+        assert_eq!(rig.tries, expected);
     }
 }

@@ -77,7 +77,7 @@ impl HttpEndpoint {
     }
 
     async fn connect(&self) -> std::io::Result<Either<TcpStream, Box<TlsStream<TcpStream>>>> {
-        let tcp = dns::connect(&self.address).await?;
+        let tcp = dns::connect_to_write(&self.address).await?;
         let Some((tls, name)) = &self.tls else { return Ok(Either::Left(tcp)) };
         // The request would otherwise wait until the end of the handshake is acknowledged.
         tcp.set_nodelay(true)?;

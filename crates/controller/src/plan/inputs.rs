@@ -137,6 +137,11 @@ impl Plan {
                 self.begin(&victim, attack, age);
             }
         }
+        self.on_rest_of_verdict(verdict);
+    }
+
+    /// A verdict whose new attacks have all been taken.
+    pub fn on_rest_of_verdict(&mut self, verdict: Verdict) {
         self.take_figures(&verdict);
         for ended in &verdict.ended {
             let known = self.latest(&ended.id, ended.victim).map(|(victim, _)| victim);
@@ -152,6 +157,7 @@ impl Plan {
     /// The orders that the ledger lists as standing, the oldest first, and the cluster's time.
     pub fn on_orders(&mut self, orders: &[Order], time: UnixMs) {
         self.set_cluster_time(time);
+        self.check_numbering(orders);
         self.note_orders(orders);
         // After an outage the ledger lists an order for a moment before it records that the order has expired.
         let stands = |order: &&Order| {
@@ -247,16 +253,10 @@ impl Plan {
         self.history.start = Start::Next;
         self.history.rewind(region, &mut self.effects);
         self.planner.holds.forget_proofs();
-        // Orders may be numbered again too, and any release from now on is newer than these confirmations.
-        self.recovery.last_order = None;
-        for victim in self.planner.victims().select(|_, _| true) {
+        self.forget_order_ids();
+        for victim in self.planner.victims().select(|victim, _| victim.region == *region) {
             self.planner.edit(&victim, |state| {
-                for confirmation in state.attacks_mut().filter_map(|attack| attack.confirmation.as_mut()) {
-                    confirmation.order = 0;
-                }
-                if victim.region == *region {
-                    (state.latest.is_undated, state.latest.is_of_old_ledger) = (false, true);
-                }
+                (state.latest.is_undated, state.latest.is_of_old_ledger) = (false, true);
             });
         }
         self.settle();
@@ -293,6 +293,9 @@ impl Plan {
         }
         if is_in_touch {
             self.note_removed(statuses);
+        }
+        for victim in self.mining.take_blind(is_current && is_in_touch, now) {
+            self.planner.edit(&victim, |state| state.latest.mining.is_blind = true);
         }
         let has_read_all = is_current
             && !statuses.is_empty()

@@ -31,7 +31,12 @@ impl Plan {
         // All step aside first, since one may take the name that another leaves.
         for name in renamed.keys() {
             let outlet = old.get_mut(name).expect("only an outlet has a successor");
-            outlet.configure(former_name(outlet), outlet.profile.clone(), rules.repeat, &mut self.effects);
+            outlet.configure(
+                former_name(name, &outlet.profile.receiver),
+                outlet.profile.clone(),
+                rules.repeat,
+                &mut self.effects,
+            );
         }
         let mut reports = BTreeMap::new();
         for (name, mut outlet) in Vec::from_iter(old.extract_if(.., |name, _| !names.contains_key(name))) {
@@ -84,7 +89,7 @@ impl Plan {
             outlet.register.abandon(&mut self.effects);
             return None;
         }
-        let name = former_name(&outlet);
+        let name = former_name(&outlet.name, &outlet.profile.receiver);
         outlet.configure(name.clone(), outlet.profile.retired(), rules.repeat, &mut self.effects);
         outlet.alerts = None;
         for target in outlet.register.targets() {
@@ -145,6 +150,13 @@ impl Plan {
         {
             successor.register.repeat_now(Some(route.target), &mut self.effects);
         }
+    }
+
+    /// Whether more new routes wait than their output takes at once, and none waits for the disk.
+    pub fn has_backlog(&self) -> bool {
+        let mut outlets = self.outlets.values();
+        outlets.clone().any(|outlet| outlet.register.new_jobs() > outlet.profile.max_parallel)
+            && !outlets.any(|outlet| outlet.register.waits_for_disk())
     }
 
     /// The speakers to keep a connection to.
@@ -233,8 +245,8 @@ fn successors(outlets: &BTreeMap<SmolStr, Outlet>, rules: &Rules) -> BTreeMap<Sm
 }
 
 /// No name in the rules has a dot.
-fn former_name(outlet: &Outlet) -> SmolStr {
-    format_smolstr!("{}.former-{:.6}", base_name(&outlet.name), outlet.profile.receiver)
+pub(super) fn former_name(name: &str, receiver: &str) -> SmolStr {
+    format_smolstr!("{}.former-{receiver:.6}", base_name(name))
 }
 
 /// The name that the output has or had in the rules.

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use floodwatch_model::mitigation::Order;
+use floodwatch_model::mitigation::{Order, is_hubs_id};
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedFlood;
 use smol_str::SmolStr;
@@ -42,6 +42,8 @@ pub struct Recovery {
     missed_orders: Option<Vec<Order>>,
     /// What the last run reported to be in force at BGP peers. None until that has been read.
     pub reported: Option<BTreeMap<Grant, ReportedRoute>>,
+    /// The mined rules that it reported to be in force anywhere.
+    pub mined: Vec<Route>,
     /// The folder is no older than this.
     saved_after: UnixMs,
 }
@@ -74,6 +76,7 @@ impl Plan {
                 &mut effects,
             ),
             outlets: saved_outlets(&rules, &mut state, &mut effects),
+            stranded: BTreeMap::new(),
             links: BTreeMap::new(),
             stage: Stage::Starting,
             recovery: Recovery {
@@ -85,6 +88,7 @@ impl Plan {
                 last_order: state.last_order,
                 missed_orders: None,
                 reported: None,
+                mined: Vec::new(),
                 saved_after: state
                     .marks
                     .values()
@@ -92,6 +96,7 @@ impl Plan {
                     .max()
                     .unwrap_or_default(),
             },
+            mining: Default::default(),
             customers: state.customers.clone(),
             cluster_time: state
                 .skew_ms
@@ -149,7 +154,7 @@ impl Plan {
         }
         self.add_strays_of_orders(&state.orders);
         self.expire_orders();
-        self.alert_all();
+        self.review_attacked();
         for alerts in self.outlets.values_mut().filter_map(|outlet| outlet.alerts.as_mut()) {
             alerts.presume_posted(self.effects.now.wall);
         }
@@ -180,12 +185,33 @@ impl Plan {
 
     /// All the recent orders, whether they stand or not.
     pub fn on_past_orders(&mut self, orders: &[Order]) {
+        self.check_numbering(orders);
         let mut missed =
             Vec::from_iter(orders.iter().filter(|order| Some(order.id) > self.recovery.last_order).cloned());
         self.add_strays_of_orders(&missed);
         missed.retain(|order| !self.planner.orders().has(order.id));
         self.recovery.missed_orders = Some(missed);
         self.note_orders(orders);
+    }
+
+    /// A controller may be moved between a zone and the hubs, which give one order different ids.
+    pub(super) fn check_numbering(&mut self, orders: &[Order]) {
+        let last = self.recovery.last_order.filter(|&last| last != State::EVERY_ORDER);
+        if last.zip(orders.first()).is_some_and(|(last, order)| is_hubs_id(last) != is_hubs_id(order.id)) {
+            self.forget_order_ids();
+        }
+    }
+
+    /// Orders are numbered anew, so any release from now on is newer than the confirmations so far.
+    pub(super) fn forget_order_ids(&mut self) {
+        self.recovery.last_order = None;
+        for victim in self.planner.victims().select(|_, _| true) {
+            self.planner.edit(&victim, |state| {
+                for confirmation in state.attacks_mut().filter_map(|attack| attack.confirmation.as_mut()) {
+                    confirmation.order = 0;
+                }
+            });
+        }
     }
 
     pub(super) fn note_orders(&mut self, orders: &[Order]) {
@@ -228,6 +254,9 @@ impl Plan {
                 missed,
                 &reported,
             );
+            self.settle();
+            let mined = std::mem::take(&mut self.recovery.mined);
+            self.keep_mined(mined);
             self.settle();
             self.stage = Stage::Current;
             self.recovery.former_rules = None;

@@ -6,14 +6,18 @@ use floodwatch_model::mitigation::DiversionState;
 use smol_str::SmolStr;
 
 use super::Plan;
+use super::outlets::{base_name, former_name};
+use crate::delivery::Outlet;
 use crate::event::rule;
-use crate::listing::ReportedRoute;
+use crate::listing::{ReportedRoute, Senior, Seniors};
 use crate::state::{Grant, Sent};
 
 impl Plan {
     /// The receiver of each output that may have routes, by the output's name.
     pub fn receivers(&self) -> BTreeMap<SmolStr, SmolStr> {
-        self.outlets.iter().map(|(name, outlet)| (name.clone(), outlet.profile.receiver.clone())).collect()
+        let own = self.outlets.iter().map(|(name, outlet)| (name, &outlet.profile.receiver));
+        let lost = self.stranded.iter().map(|(name, routes)| (name, &routes[0].receiver));
+        own.chain(lost).map(|(name, receiver)| (name.clone(), receiver.clone())).collect()
     }
 
     /// Until then, no report of this run may replace it.
@@ -23,6 +27,11 @@ impl Plan {
 
     /// The routes that the last run reported, whatever its rules were and whatever has become of its folder.
     pub fn on_last_report(&mut self, routes: Vec<ReportedRoute>) {
+        self.recovery.reported = Some(self.take_reported(routes));
+    }
+
+    /// Returns those that are in force at BGP peers.
+    fn take_reported(&mut self, routes: Vec<ReportedRoute>) -> BTreeMap<Grant, ReportedRoute> {
         let past =
             self.effects.listing.past().map(|row| (row.prefix, row.action, row.rule.clone(), row.since_ms));
         let withdrawn = BTreeSet::from_iter(past);
@@ -37,12 +46,12 @@ impl Plan {
             )) {
                 continue;
             }
+            if last.is_mined && last.state == DiversionState::Announced {
+                self.recovery.mined.push(last.route.clone());
+            }
             let outlets = self.outlets.values_mut().filter(|outlet| outlet.profile.receiver == last.receiver);
             let Some(outlet) = outlets.max_by_key(|outlet| outlet.register.sent(target).is_some()) else {
-                tracing::warn!(
-                    "the last run had {} at a receiver that no output leads to now",
-                    target.prefix
-                );
+                self.strand(last);
                 continue;
             };
             if outlet.profile.peering.is_some() {
@@ -58,21 +67,54 @@ impl Plan {
                 outlet.register.add_stray(Sent::new(last.route, last.since_ms), &mut self.effects);
             }
         }
-        self.recovery.reported = Some(at_peers);
+        at_peers
+    }
+
+    /// Only the rules and the state folder say where an output leads, since that may be a secret. If neither does any more,
+    /// its routes stay in the report, until the output is put back or given up.
+    fn strand(&mut self, last: ReportedRoute) {
+        if last.takes_events && !self.rules().give_up.iter().any(|name| name == base_name(&last.output)) {
+            let name = former_name(&last.output, &last.receiver);
+            self.effects.listing.set_stranded(&name, &last);
+            self.stranded.entry(name).or_default().push(last);
+        }
+    }
+
+    pub(super) fn review_stranded(&mut self) {
+        for (name, routes) in std::mem::take(&mut self.stranded) {
+            routes.iter().for_each(|last| self.effects.listing.set_route(&name, last.route.target, None));
+            self.take_reported(routes);
+        }
+    }
+
+    pub fn trouble(&self) -> Option<String> {
+        let name = base_name(self.stranded.keys().next()?);
+        Some(format!(
+            "routes are left where output {name} used to lead: put it back with actions = [], or add it to give_up"
+        ))
     }
 
     /// Whether a budget is full, so that another controller may have chosen other routes.
     pub fn has_queue(&self) -> bool {
-        self.outlets.values().any(|outlet| outlet.register.queued() > 0)
+        self.outlets.values().any(|outlet| outlet.register.is_contested())
     }
 
-    /// The routes of senior controllers at this one's receivers.
-    pub fn on_senior_routes(&mut self, routes: &[ReportedRoute]) {
+    pub fn on_seniors(&mut self, seniors: &Seniors) {
+        let stays = |own: &&ReportedRoute| own.state != DiversionState::Withdrawing;
+        let at = |outlet: &Outlet| seniors.get(&outlet.profile.receiver);
         for (name, outlet) in &self.outlets {
-            let stays = |own: &&ReportedRoute| {
-                own.receiver == outlet.profile.receiver && own.state != DiversionState::Withdrawing
-            };
-            self.planner.set_senior(name, routes.iter().filter(stays).map(|own| own.route.target).collect());
+            let routes = at(outlet).and_then(|senior| senior.routes.as_ref()).into_iter().flatten();
+            self.planner.set_senior(name, routes.filter(stays).map(|own| own.route.target).collect());
+        }
+        self.settle();
+        for outlet in self.outlets.values_mut() {
+            outlet.register.fill_places(&mut self.effects);
+            let senior = at(outlet).filter(|senior| senior.is_working);
+            let targets =
+                |senior: &Senior| senior.routes.iter().flatten().map(|own| own.route.target).collect();
+            if senior.is_none_or(|senior| senior.routes.is_some()) || !outlet.register.is_contested() {
+                outlet.register.set_senior(senior.map(targets).as_ref(), &mut self.effects);
+            }
         }
     }
 }

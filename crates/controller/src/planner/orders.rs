@@ -1,7 +1,8 @@
 //! The operators' orders that stand, and what they ask for.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{Action, Order, OrderKind};
@@ -15,6 +16,9 @@ use crate::event::{Cause, Measure, Route, Target};
 use crate::rules::{Lengths, PrefixMap, Rules};
 use crate::state::{AttackState, Victim};
 
+/// An attack ends within this of its last sample, however thin it was.
+const ENDS_WITHIN: Duration = Duration::from_secs(20);
+
 #[derive(Debug, Default)]
 pub struct Orders {
     /// Each of the three has the oldest first.
@@ -27,8 +31,8 @@ pub struct Orders {
 #[derive(Debug, Default)]
 pub struct OrderDecision {
     pub requests: Vec<Request>,
-    /// Why the rules refuse a newer order, and who gave that.
-    pub refusal: Option<(Note, SmolStr)>,
+    /// The newer orders that the rules refuse, and why.
+    pub refusals: Vec<(Note, Order)>,
 }
 
 impl Orders {
@@ -52,7 +56,7 @@ impl Orders {
         self.all.binary_search_by_key(&id, |order| order.id).is_ok()
     }
 
-    /// The prefixes that an order diverts or blackholes.
+    /// The prefixes that an order diverts, blackholes or filters.
     pub fn prefixes(&self) -> BTreeSet<IpNet> {
         self.all.iter().filter_map(ordered_route).map(|(prefix, _)| prefix).collect()
     }
@@ -65,20 +69,36 @@ impl Orders {
         self.by_prefix.overlapping(net).flatten()
     }
 
-    /// Of the prefix's orders, the newest that the rules accept counts. When that ends, an earlier diversion
-    /// resumes, but a blackhole that a diversion has replaced does not.
     pub fn decide(&self, prefix: IpNet, rules: &Rules) -> OrderDecision {
+        let mut rivals = BTreeMap::<_, Vec<_>>::new();
+        for order in self.of(prefix) {
+            let acting = order.kind.action().map(|action| (order, action));
+            rivals.entry(order.rule.map(|rule| rule.filter)).or_default().extend(acting);
+        }
         let mut decision = OrderDecision::default();
-        let oldest = self.of(prefix).find(|order| ordered_route(order).is_some()).map_or(0, |order| order.id);
+        rivals.values().for_each(|orders| self.choose(prefix, orders, rules, &mut decision));
+        decision
+    }
+
+    /// Of the orders for one route or rule, the newest that the rules accept counts. When that ends, an earlier diversion
+    /// resumes, but a blackhole that a diversion has replaced does not.
+    fn choose(
+        &self,
+        prefix: IpNet,
+        orders: &[(&Order, Action)],
+        rules: &Rules,
+        decision: &mut OrderDecision,
+    ) {
+        let oldest = orders.first().map_or(0, |(order, _)| order.id);
         let rank = Rank { class: Class::Ordered, weight: u64::MAX - oldest };
-        for order in self.of(prefix).rev() {
-            let Some((_, action)) = ordered_route(order) else { continue };
+        let mut first_refusal = None;
+        for &(order, action) in orders.iter().rev() {
             if order.ended_by.is_some() || self.gives_way(order, rules) {
                 continue;
             }
             let mut routes = routes_of(order, action, rules);
             if routes.is_empty() {
-                decision.refusal.get_or_insert_with(|| (refusal(prefix, action, rules), order.by.clone()));
+                first_refusal.get_or_insert_with(|| (refusal(prefix, action, rules), order.clone()));
                 continue;
             }
             let is_later_release = |other: &&Order| other.kind == OrderKind::Release && other.id > order.id;
@@ -92,12 +112,13 @@ impl Orders {
                 rank,
                 standing,
                 unmatched: None,
+                is_mined: false,
                 held_until: None,
             };
-            decision.requests = routes.into_iter().map(request).collect();
+            decision.requests.extend(routes.into_iter().map(request));
             break;
         }
-        decision
+        decision.refusals.extend(first_refusal);
     }
 
     /// The pauses, and the releases that were given with this attack in view and not taken back since. The newest
@@ -115,7 +136,8 @@ impl Orders {
         };
         let applies = |order: &&Order| {
             let is_taken_back = attack.confirmation.as_ref().is_some_and(|given| given.order > order.id);
-            order.kind == OrderKind::Release && was_in_view(order) && !is_taken_back
+            (order.kind == OrderKind::Release && was_in_view(order) && !is_taken_back)
+                || (!is_open && calls_false(order, attack))
         };
         let mut releases = Vec::from_iter(self.overlapping(victim.net).filter(applies).chain(&self.pauses));
         releases.sort_by_key(|order| Reverse(order.id));
@@ -159,21 +181,30 @@ impl Orders {
     }
 }
 
-/// The prefix and the action of an order to divert or to blackhole.
-pub fn ordered_route(order: &Order) -> Option<(IpNet, Action)> {
+/// Whether the attack has ended because an operator called it a false alarm, so that it gets no hold. One that went on
+/// had another flood in it.
+fn calls_false(order: &Order, attack: &AttackState) -> bool {
+    let Some(ended) = attack.ended.filter(|ended| ended.start() <= order.given_ms + ENDS_WITHIN) else {
+        return false;
+    };
     match order.kind {
-        OrderKind::Divert => Some((order.prefix?.trunc(), Action::Divert)),
-        OrderKind::Blackhole => Some((order.prefix?.trunc(), Action::Blackhole)),
-        _ => None,
+        OrderKind::Dismiss => order.attack == attack.id,
+        OrderKind::Expect => (attack.cause.epoch..=ended).contains(&order.given_ms.epoch()),
+        _ => false,
     }
+}
+
+/// The prefix and the action of an order to divert, blackhole or filter.
+pub fn ordered_route(order: &Order) -> Option<(IpNet, Action)> {
+    Some((order.prefix?.trunc(), order.kind.action()?))
 }
 
 /// The routes that carry out an order, by output. An order names its prefix and its action, so neither is changed.
 pub fn routes_of(order: &Order, action: Action, rules: &Rules) -> Vec<(SmolStr, Route)> {
     let pieces = order.prefix.and_then(|prefix| rules.bounds.prefixes(prefix, Lengths::HOST).ok());
     let route = |&prefix: &IpNet| Route {
-        target: Target::route(prefix),
-        measure: Measure::plain(action),
+        target: Target { prefix, filter: order.rule.map(|rule| rule.filter) },
+        measure: Measure { action, then: order.rule.unwrap_or_default().then },
         cause: Cause::of_order(order.id, order.given_ms),
         attacks: Vec::new(),
         customer: None,

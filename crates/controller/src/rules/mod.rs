@@ -27,7 +27,7 @@ use self::outputs::OutputEntry;
 pub use self::peering::{EVERY_NEIGHBOR, Peering, Speaker};
 pub use self::policy::{Customers, Policies, Policy, Size, Zone};
 pub use self::prefix_map::{PrefixMap, halves, overlaps};
-pub use self::profile::{Budgets, Destination, Hook, Profile, SyslogTarget, Verdicts};
+pub use self::profile::{Budgets, Destination, Hook, Profile, SyslogTarget, Verdicts, digest};
 pub use self::values::hold;
 use self::values::{MONTH_S, check_prefixes, seconds};
 

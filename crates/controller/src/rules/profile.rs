@@ -76,8 +76,12 @@ impl Destination {
             Self::Alertmanager { .. } => json!(["alertmanager"]),
             Self::Syslog { .. } => json!(["syslog"]),
         };
-        blake3::hash(words.to_string().as_bytes()).to_hex()[..16].into()
+        digest(&words.to_string())
     }
+}
+
+pub fn digest(text: &str) -> SmolStr {
+    blake3::hash(text.as_bytes()).to_hex()[..16].into()
 }
 
 /// Which verdicts an output gets.

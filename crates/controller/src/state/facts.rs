@@ -82,6 +82,7 @@ pub struct Mark {
 /// None takes the thing away.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
+#[expect(clippy::large_enum_variant, reason = "most facts are routes")]
 pub enum Fact {
     Victim(Victim, Option<Box<VictimState>>),
     Calm(RegionName, Calm),
@@ -133,6 +134,9 @@ pub struct State {
 }
 
 impl State {
+    /// As `last_order`, it leaves no past order to look into.
+    pub const EVERY_ORDER: u64 = u64::MAX;
+
     /// Any route may be missing from the state, so all of the ledger's recent attacks and orders count as unseen.
     pub fn note_loss(&mut self) {
         (self.is_incomplete, self.last_order) = (true, None);

@@ -3,7 +3,7 @@
 use super::fields::{Field, Fields, TimeUnit, Values};
 use super::long_flows::LEAST_TIMEOUT_MS;
 use super::message::Message;
-use crate::timing::{Dating, MILLISECOND, Micros, SECOND};
+use crate::timing::{MILLISECOND, Micros, SECOND};
 
 const NTP_TO_UNIX_S: i64 = 2_208_988_800;
 /// An estimate rests on the readings of the last one or two of these, so that a bad one is forgotten.
@@ -65,9 +65,9 @@ impl Clock {
     /// A header's Unix time is in whole seconds. The datagram that came soonest after a second began gives the rest.
     /// But a cache may always export at the same point of its second, which is then taken to be the middle.
     #[inline]
-    pub fn on_message(&mut self, now: Micros, message: &Message, dating: Dating) -> ExportTime {
+    pub fn on_message(&mut self, now: Micros, message: &Message) -> ExportTime {
         let unix_ms = self.unix.read(now, i64::from(message.unix_s) * 1000, EXPORT_DOUBT_MS);
-        let doubt_ms = if dating == Dating::Exact { (1000 - self.unix.spread_ms()).max(0) } else { 0 };
+        let doubt_ms = (1000 - self.unix.spread_ms()).max(0);
         ExportTime { unix_ms: unix_ms + doubt_ms / 2, uptime_ms: message.uptime_ms }
     }
 

@@ -15,7 +15,8 @@ use super::template::{FIRST_ID, Template, V5};
 use super::templates::Templates;
 use crate::headers::TunnelEnds;
 use crate::health::{Format, Refused};
-use crate::timing::{Dating, Micros};
+use crate::interfaces::InterfaceNames;
+use crate::timing::Micros;
 
 /// A jumbo datagram of the smallest useful records holds fewer.
 const MAX_RECORDS: u32 = 2048;
@@ -27,11 +28,13 @@ pub struct Decoder {
     pub(super) templates: Templates,
     pub(super) sessions: Sessions,
     pub(crate) roster: ExportSettings,
-    pub(super) dating: Dating,
     /// How long the datagram in hand has been on its way. Its flows' ages count from its export.
     pub(super) transit: Micros,
     /// Changes with anything that a record's rate depends on.
     revision: u64,
+    pub(crate) names: InterfaceNames,
+    /// Whether any record has had a forwarding status.
+    pub(crate) marks_discards: bool,
 }
 
 /// A part of a datagram.
@@ -80,12 +83,12 @@ impl Decoder {
     pub fn decode<'a>(
         &mut self,
         now: Micros,
-        Admitted { place, .. }: Admitted,
+        Admitted { place, is_overtaken, .. }: Admitted,
         message: &Message<'a>,
         tunnels: &TunnelEnds,
         mut each: impl FnMut(Part<'a>),
     ) -> Decoded {
-        let export = self.sessions.all[place].clock.on_message(now - self.transit, message, self.dating);
+        let export = self.sessions.all[place].clock.on_message(now - self.transit, message);
         let mut reading = Reading { now, message, place, export, tunnels, records: 0 };
         let (format, mut rest, mut result) = (message.domain.format, message.body, Ok(()));
         while !is_padding(rest) {
@@ -112,7 +115,10 @@ impl Decoder {
             result = result.and(read);
         }
         let (session, records) = (&mut self.sessions.all[place], result.map(|()| reading.records));
-        let step = session.numbering.on_read(message, records.ok());
+        let step = match is_overtaken {
+            true => session.numbering.on_overtaken(message, records.ok()),
+            false => session.numbering.on_read(message, records.ok()),
+        };
         session.rates.has_lost |= step.follows_loss;
         Decoded { records, step }
     }
@@ -147,6 +153,7 @@ impl Decoder {
         let listed_timeout_ms = roster.active_timeout_s.map(|timeout_s| 1000 * u32::from(timeout_s.get()));
         let timeout_ms = sessions[place].rates.timeout_ms(id).or(listed_timeout_ms);
         let mut values = Values::default();
+        self.marks_discards |= fields.has(Field::Forwarding);
         while set.len() >= min_length && (set.len() > ALIGNMENT || !is_padding(set)) {
             reading.records += 1;
             if reading.records > MAX_RECORDS || template.read(&mut set, &mut values).is_none() {
@@ -154,6 +161,8 @@ impl Decoder {
             }
             let session = &mut sessions[place];
             if template.is_options {
+                self.names
+                    .learn(values[Field::Input].max(values[Field::Output]) as u32, values.interface_name);
                 session.rates.on_options(now, fields, &values);
                 continue;
             }
@@ -190,7 +199,7 @@ impl Decoder {
             flow.rate =
                 if fields.has_any(RATE_FIELDS) { rates::stated(fields, &values) } else { message.rate };
             if flow.rate.is_none() {
-                sessions[place].rates.on_packets(flow.sample.destination, flow.packets);
+                sessions[place].rates.on_packets(&flow.sample, flow.packets);
                 let asked = (*revision, flow.origin);
                 flow.rate = match *found {
                     Some((known, rate)) if known == asked => rate,

@@ -17,10 +17,11 @@ use super::spread::spread;
 use super::stream::Stream;
 use crate::batch::Batch;
 use crate::entrances::Entrances;
+use crate::habits::{SenderName, Timing};
 use crate::health::{Counters, Description, Format, Refused};
 use crate::scratch::Scratch;
 use crate::settings::Settings;
-use crate::timing::{Came, Dating, Departure, MAX_GAP, Micros, Pace};
+use crate::timing::{Came, ClockMark, MAX_GAP, Micros, Pace};
 use crate::watermark::{Sender, without_replaced};
 
 /// A usual length of a record, for sets that cannot be read.
@@ -44,6 +45,14 @@ impl Feed {
         self.streams.iter().map(|stream| (stream.domain.format, &stream.pace))
     }
 
+    pub fn marks(&self) -> impl Iterator<Item = (SenderName, ClockMark)> {
+        self.streams.iter().filter_map(|it| Some(((it.domain.format, it.domain.id), it.clock.mark()?)))
+    }
+
+    pub fn timings(&mut self) -> impl Iterator<Item = Timing<'_>> {
+        self.streams.iter_mut().map(|it| ((it.domain.format, it.domain.id), &mut it.clock, &mut it.pace))
+    }
+
     /// An error may come with the good records of the same datagram.
     pub fn on_datagram(
         &mut self,
@@ -58,7 +67,7 @@ impl Feed {
         lacks.on_datagram(now);
         let message = Message::open(bytes)?;
         let unread = |bytes: &[u8]| bytes.len().div_ceil(RECORD_BYTES) as u32;
-        let admitted = self.decoder.admit(now, port, &message).inspect_err(|_| {
+        let mut admitted = self.decoder.admit(now, port, &message).inspect_err(|_| {
             batch.unread = unread(message.body);
             message.set_ids().for_each(|id| lacks.on_unread(now, message.domain, id));
         })?;
@@ -72,15 +81,12 @@ impl Feed {
                 self.streams.len() - 1
             });
         let stream = &mut self.streams[place];
-        stream.port = port;
+        (stream.port, admitted.is_overtaken) = (port, stream.is_overtaken(now, &message));
         let (mut cached, mut at_once, mut rate) = (Window::default(), 0, 0);
         let mut prompt_ages_ms = None::<[u32; 2]>;
-        let departure = match settings.dating {
-            Dating::Recent => Departure::JustNow,
-            Dating::Exact => stream.departure(now, &message),
-        };
+        let departure = stream.departure(now, &message);
         let (sent, roster) = (departure.at_latest(now), settings.roster);
-        (self.decoder.roster, self.decoder.dating) = (roster, settings.dating);
+        self.decoder.roster = roster;
         self.decoder.transit = now - sent;
         let decoded = self.decoder.decode(
             now,
@@ -127,10 +133,10 @@ impl Feed {
                     counters.seen_twice += 1;
                 } else if is_cached || flow.rate.is_none() {
                     cached.add(&flow, weight);
-                    spread(sent, &flow, weight, settings.dating, scratch);
+                    spread(sent, &flow, weight, scratch);
                 } else {
                     rate = weight;
-                    if let Some([start, end]) = flow.ages_ms.filter(|_| settings.dating == Dating::Exact) {
+                    if let Some([start, end]) = flow.ages_ms {
                         let [oldest, newest] = prompt_ages_ms.unwrap_or([start, end]);
                         prompt_ages_ms = Some([oldest.max(start), newest.min(end)]);
                     }
@@ -139,38 +145,36 @@ impl Feed {
             },
         );
         lacks.on_templates(now, message.domain, |id| self.decoder.templates.has((admitted.id, id)));
-        let (lost, lag) =
-            (stream.lost_before(now, &decoded), stream.lag(now, self.clock, &message, &decoded));
-        batch.lost_datagrams = if decoded.step.follows_loss { decoded.step.lost_datagrams.max(1) } else { 0 };
         let follows_loss = stream.has_skipped || decoded.step.follows_loss;
-        (stream.heard, stream.has_skipped) = (now, follows_loss && batch.read == 0);
-        if at_once > 0 {
-            let samples = at_once as f32 + lost as f32;
-            if lost > 0 {
-                counters.lost += u64::from(lost);
-                batch.made_up = lost as f32;
-                let factor = samples / at_once as f32;
-                scratch
-                    .samples
-                    .iter_mut()
-                    .for_each(|it| it.weight = (it.weight as f32 * factor + 0.5) as u32);
+        let departure = match prompt_ages_ms {
+            Some(ages_ms) => stream.date_by_records(now, departure, ages_ms),
+            None => departure,
+        };
+        if !admitted.is_overtaken {
+            let (left, lag) = (departure.at_latest(now), stream.lag(now, self.clock, &message, &decoded));
+            let is_first_loss = stream.on_next(left, now, &message, &decoded);
+            let lost = Some(stream.lost_before(now, &decoded) as f32)
+                .filter(|&lost| lost > 0.0 && stream.pace.has_room(left..now, lag, lost, is_first_loss));
+            (stream.heard, stream.has_skipped) = (now, follows_loss && batch.read == 0);
+            if at_once > 0 {
+                batch.made_up = lost.unwrap_or(0.0);
+                let samples = at_once as f32 + batch.made_up;
+                if let Some(lost) = lost {
+                    counters.lost += lost as u64;
+                    let factor = samples / at_once as f32;
+                    scratch
+                        .samples
+                        .iter_mut()
+                        .for_each(|it| it.weight = (it.weight as f32 * factor + 0.5) as u32);
+                }
+                let skipped = decoded.step.skipped_datagrams * stream.pace.fill();
+                batch.has_no_backlog = stream.pace.is_silence_explained(left, skipped);
+                let (weight, is_cut) = (rate as f32, follows_loss && lost.is_none());
+                let came = Came { departure, lag, count: at_once, samples, weight, follows_loss, is_cut };
+                batch.span = stream.pace.place(now, came);
             }
-            let departure = match prompt_ages_ms {
-                Some(ages_ms) => stream.date_by_records(now, departure, ages_ms),
-                None => departure,
-            };
-            batch.span = stream.pace.place(
-                now,
-                Came {
-                    departure,
-                    lag,
-                    count: at_once,
-                    samples,
-                    weight: rate as f32,
-                    follows_loss,
-                    is_cut: follows_loss && lost == 0,
-                },
-            );
+        } else if at_once > 0 {
+            batch.span = stream.pace.fill_outage(now, &departure);
         }
         if at_once < batch.read as usize {
             let format = message.domain.format;
@@ -184,11 +188,6 @@ impl Feed {
             cache.on_lost(decoded.step.skipped_datagrams + f32::from(batch.unread > 0));
         }
         decoded.records.map(drop)
-    }
-
-    pub fn is_prompt(&self, now: Micros, port: u16) -> bool {
-        let has_port = |it: &Stream| it.port == port;
-        self.streams.iter().any(has_port) && self.streams.iter().all(|it| !has_port(it) || it.is_prompt(now))
     }
 
     /// Whether its cache's records are being lost, so that they may not show a flood.

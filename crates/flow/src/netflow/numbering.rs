@@ -27,8 +27,6 @@ pub struct Numbering {
 pub struct Step {
     /// Whether datagrams were lost in between.
     pub follows_loss: bool,
-    /// About how many, if so.
-    pub lost_datagrams: u32,
     pub is_overtaken: bool,
     /// By how many full datagrams its number is ahead of what was due. It is negative for one that was overtaken, so
     /// that only losses are left in a sum.
@@ -66,6 +64,14 @@ impl Numbering {
         })
     }
 
+    /// For a datagram that was taken for lost. The next is still expected to follow the one that overtook it.
+    pub fn on_overtaken(&self, message: &Message, records: Option<u32>) -> Step {
+        let counts_records = message.domain.format != Format::Netflow9;
+        let datagrams =
+            records.filter(|_| counts_records).map_or(1.0, |it| it as f32 / self.fill.max(1) as f32);
+        Step { is_overtaken: true, skipped_datagrams: -datagrams, ..Step::default() }
+    }
+
     #[inline]
     pub fn on_read(&mut self, message: &Message, records: Option<u32>) -> Step {
         let is_next = self.is_next(message);
@@ -89,8 +95,6 @@ impl Numbering {
         Step {
             skipped_datagrams: if is_proven && !follows && skipped > -MOST_OVERTAKEN { skipped } else { 0.0 },
             follows_loss: is_proven && !follows && step.cast_signed() > 0,
-            lost_datagrams: (step / if counts_records { before.max(records.unwrap_or(0)).max(1) } else { 1 })
-                .saturating_sub(1),
             is_overtaken,
             skipped_records: Some(step.wrapping_sub(before)),
         }

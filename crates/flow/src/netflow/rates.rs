@@ -1,5 +1,6 @@
 //! The sampling rates and timeouts that one exporting process has announced, and which a record falls under.
 
+use floodwatch_model::sample::Sample;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
@@ -94,8 +95,8 @@ impl Rates {
 
     /// Takes a record that has no rate of its own.
     #[inline]
-    pub fn on_packets(&mut self, destination: u128, packets: u64) {
-        self.volume.add(destination, packets);
+    pub fn on_packets(&mut self, sample: &Sample, packets: u64) {
+        self.volume.add(sample, packets);
     }
 
     pub fn set_timeout(&mut self, template: Option<u16>, seconds: u16) {

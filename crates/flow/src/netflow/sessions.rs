@@ -55,6 +55,8 @@ pub struct Admitted {
     pub(super) id: u32,
     /// Whether the same datagram has just come, perhaps by another way.
     pub is_copy: bool,
+    /// Whether it is known to have been overtaken.
+    pub(super) is_overtaken: bool,
 }
 
 impl Sessions {
@@ -81,7 +83,7 @@ impl Sessions {
             // One process that comes by two ways is one session, or each would take the other's share for lost.
             let twin = own.filter(|&own| own != place).inspect(|&own| drop(self.all.remove(own)));
             let place = place - usize::from(twin.is_some_and(|twin| twin < place));
-            return Ok(Admitted { place, id, is_copy: true });
+            return Ok(Admitted { place, id, is_copy: true, is_overtaken: false });
         }
         let place = match own {
             Some(place) if !self.all[place].has_restarted(now, message) => place,
@@ -94,7 +96,7 @@ impl Sessions {
         }
         (session.port, session.heard, session.uptime_ms) = (Some(port), now, message.uptime_ms);
         session.numbering.remember(fingerprint);
-        Ok(Admitted { place, id: session.id, is_copy: false })
+        Ok(Admitted { place, id: session.id, is_copy: false, is_overtaken: false })
     }
 
     #[cold]

@@ -6,18 +6,18 @@ use floodwatch_model::sample::Sample;
 
 use super::flow::Flow;
 use crate::scratch::Scratch;
-use crate::timing::{Dating, MILLISECOND, Micros, SECOND};
+use crate::timing::{MILLISECOND, Micros, SECOND};
 
 /// A flow of many sampled packets is given as this many samples, since their number is evidence.
 const COPIES: u64 = 16;
-/// With exact dating a longer flow gets one for each second, up to this many, so that any window has some.
+/// A longer flow gets one for each second, up to this many, so that any window has some.
 const MOST_COPIES: u64 = 64;
 /// Flows share a delivery if their times differ by less than this.
 const SAME_TIME: Micros = 20 * MILLISECOND;
 
 /// Adds a flow that was exported at `sent` to the slow deliveries.
 #[inline(always)]
-pub fn spread(sent: Micros, flow: &Flow, rate: u32, dating: Dating, scratch: &mut Scratch) {
+pub fn spread(sent: Micros, flow: &Flow, rate: u32, scratch: &mut Scratch) {
     let [start, end] =
         flow.ages_ms.map_or([SECOND, 0], |ages| ages.map(|age| Micros::from(age) * MILLISECOND));
     let mut packets = flow.packets.saturating_mul(rate.into());
@@ -28,10 +28,7 @@ pub fn spread(sent: Micros, flow: &Flow, rate: u32, dating: Dating, scratch: &mu
     if start > sent {
         packets = (packets as f64 * sent.saturating_sub(end) as f64 / (start - end).max(1) as f64) as u64;
     }
-    let (most_copies, same_time) = match dating {
-        Dating::Recent => (COPIES, SAME_TIME.max((start - end) / COPIES)),
-        Dating::Exact => (((start - end) / SECOND).clamp(COPIES, MOST_COPIES), SAME_TIME),
-    };
+    let most_copies = ((start - end) / SECOND).clamp(COPIES, MOST_COPIES);
     let copies = flow.packets.min(packets).min(most_copies);
     if copies == 0 {
         return;
@@ -42,7 +39,7 @@ pub fn spread(sent: Micros, flow: &Flow, rate: u32, dating: Dating, scratch: &mu
     let mut add = |copies: u64, span: Range<Micros>| {
         scratch.flows.extend(std::iter::repeat_n(sample, copies as usize));
         let is_like = |other: &Range<Micros>| {
-            other.start.abs_diff(span.start).max(other.end.abs_diff(span.end)) < same_time
+            other.start.abs_diff(span.start).max(other.end.abs_diff(span.end)) < SAME_TIME
         };
         match scratch.flow_spans.last_mut() {
             _ if copies == 0 => {}
@@ -51,7 +48,7 @@ pub fn spread(sent: Micros, flow: &Flow, rate: u32, dating: Dating, scratch: &mu
         }
     };
     let (from, until) = (sent.saturating_sub(start), sent - end);
-    if dating == Dating::Exact && is_one_each && copies > 1 && flow.has_packet_times {
+    if is_one_each && copies > 1 && flow.has_packet_times {
         // Spread like the rest, the first and the last would make every flood bulge in its middle.
         add(1, from..from);
         add(copies - 2, from..until);

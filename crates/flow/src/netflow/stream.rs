@@ -6,7 +6,9 @@ use super::decoder::Decoded;
 use super::flow::Flow;
 use super::message::{Domain, Message};
 use crate::health::Format;
-use crate::timing::{Departure, ExportClock, MAX_GAP, MILLISECOND, Micros, Pace, SECOND, micros};
+use crate::timing::{
+    Departure, ExportClock, Holes, MAX_GAP, MILLISECOND, Micros, Pace, SECOND, Stamp, micros,
+};
 
 /// An exporter has no cache once this many records in a row were single, fresh packets.
 const SINGLES: u32 = 64;
@@ -20,6 +22,8 @@ const EXACT_DATAGRAMS: u8 = 8;
 const MAX_LOST_DATAGRAMS: f32 = 128.0;
 /// A record of one packet that is older than this has waited for a sweep, and not just for a full datagram.
 const HELD_BACK: Micros = 500 * MILLISECOND;
+/// Datagrams that are overtaken by no more than this many count as they come.
+const SWAPPED_DATAGRAMS: f32 = 8.0;
 
 pub struct Stream {
     pub session: u32,
@@ -31,7 +35,8 @@ pub struct Stream {
     pub pace: Pace,
     /// Whether datagrams have been lost since its latest records of traffic.
     pub has_skipped: bool,
-    clock: ExportClock,
+    pub clock: ExportClock,
+    holes: Holes,
     singles: u32,
     cached_until: Micros,
     exact: u8,
@@ -55,6 +60,7 @@ impl Stream {
             pace: Pace::default(),
             has_skipped: false,
             clock,
+            holes: Holes::new(now, stamp(message)),
             singles: 0,
             cached_until: 0,
             exact: 0,
@@ -67,6 +73,19 @@ impl Stream {
     #[inline]
     pub fn departure(&self, now: Micros, message: &Message) -> Departure {
         self.clock.departure(now, reading_ms(message))
+    }
+
+    /// Whether the datagram was overtaken by more than a few others. It then says nothing of loss or of the clock.
+    #[inline]
+    pub fn is_overtaken(&self, now: Micros, message: &Message) -> bool {
+        self.holes.hold(now, stamp(message))
+    }
+
+    /// Takes any other datagram, which left at `sent`. True if it is the first in a while to skip more than a few.
+    #[inline]
+    pub fn on_next(&mut self, sent: Micros, now: Micros, message: &Message, decoded: &Decoded) -> bool {
+        let is_far = decoded.step.skipped_datagrams > SWAPPED_DATAGRAMS || self.pace.gap(sent) > HELD_BACK;
+        self.holes.on_next(now, stamp(message), decoded.step.follows_loss && is_far)
     }
 
     /// Records that have waited, in a backlog or for a sweep, are dated better by their own times than by their
@@ -110,11 +129,6 @@ impl Stream {
         now < self.cached_until || (1..=SINGLES).contains(&self.singles)
     }
 
-    /// Whether it has just been heard, and sends a flow record for each packet as that passes.
-    pub fn is_prompt(&self, now: Micros) -> bool {
-        self.singles > SINGLES && !self.has_cache(now) && now <= self.heard + MAX_GAP
-    }
-
     /// How late the datagram is. `clock` is ours.
     #[inline]
     pub fn lag(&mut self, now: Micros, clock: Now, message: &Message, decoded: &Decoded) -> Micros {
@@ -147,6 +161,10 @@ impl Stream {
         };
         lost.unwrap_or(0)
     }
+}
+
+fn stamp(message: &Message) -> Stamp {
+    Stamp { number: message.sequence, reading_ms: reading_ms(message) }
 }
 
 /// IPFIX has no uptime, so the time of its export serves.

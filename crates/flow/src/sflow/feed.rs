@@ -11,22 +11,24 @@ use super::ways::Way;
 use super::wire::{Datagram, Origin, PortCount, Record};
 use crate::batch::Batch;
 use crate::entrances::Entrances;
+use crate::habits::{SenderName, Timing};
 use crate::headers::TunnelEnds;
-use crate::health::{Counters, Refused};
-use crate::quality::MOST_LOST;
+use crate::health::{Counters, Format, Refused};
+use crate::interfaces::InterfaceNames;
 use crate::scratch::Scratch;
 use crate::settings::Settings;
-use crate::timing::{Arrival, Came, Dating, Departure, MAX_GAP, Micros, Pace};
+use crate::timing::{Arrival, Came, ClockMark, MAX_GAP, Micros, Pace};
 use crate::watermark::Sender;
 
 #[derive(Default)]
 pub struct Feed {
     streams: Streams,
-    samplers: Samplers,
+    pub samplers: Samplers,
     entrances: Entrances,
     /// Only by samples that were surely taken on the way in.
     sure_entrances: Entrances,
     ports: Option<Box<Ports>>,
+    pub(crate) names: InterfaceNames,
 }
 
 impl Feed {
@@ -36,6 +38,14 @@ impl Feed {
 
     pub fn senders(&mut self, now: Micros) -> impl Iterator<Item = &mut dyn Sender> {
         self.streams.current(now).map(|stream| &mut stream.pace as _)
+    }
+
+    pub fn marks(&self) -> impl Iterator<Item = (SenderName, ClockMark)> {
+        self.streams.iter().filter_map(|it| Some(((Format::Sflow, it.sub_agent), it.clock.mark()?)))
+    }
+
+    pub fn timings(&mut self) -> impl Iterator<Item = Timing<'_>> {
+        self.streams.iter_mut().map(|it| ((Format::Sflow, it.sub_agent), &mut it.clock, &mut it.pace))
     }
 
     #[inline]
@@ -61,23 +71,23 @@ impl Feed {
     ) -> Result<(), Refused> {
         let datagram = Datagram::open(bytes)?;
         let stream = self.streams.of(now, &datagram)?;
-        let lost = match stream.numbers.admit(datagram.sequence, datagram.fingerprint()) {
+        let departure = stream.clock.departure(now, datagram.uptime_ms);
+        let (lost, own_past) = match stream.numbers.admit(datagram.sequence, datagram.fingerprint()) {
             Arrival::Duplicate => return Err(Refused::Duplicate),
-            Arrival::WrittenOff => return Ok(()),
-            Arrival::Late => None,
-            Arrival::Next(lost) => Some(lost),
-        };
-        let recently = stream.uptime.sent(now, datagram.uptime_ms);
-        let departure = match settings.dating {
-            Dating::Recent => Departure::At(recently),
-            Dating::Exact => stream.clock.departure(now, datagram.uptime_ms),
+            Arrival::Next(lost) => (Some(lost), None),
+            late => match (late, stream.pace.fill_outage(now, &departure)) {
+                (Arrival::WrittenOff, None) => return Ok(()),
+                (_, own_past) => (None, own_past),
+            },
         };
         let rate = stream.pace.weight().max(1.0);
         let listed_rate = settings.roster.sampling_rate.map_or(0, u32::from);
-        let decoded = read_samples(&datagram, &settings.tunnels, listed_rate, scratch, batch, &mut |count| {
-            let sampled = self.samplers.on_count(now, stream.id, count);
-            self.ports.get_or_insert_default().on_count(now, count, sampled, rate);
-        });
+        let decoded =
+            read_samples(&datagram, &settings.tunnels, listed_rate, scratch, batch, &mut |count, name| {
+                self.names.learn(count.port, name);
+                let sampled = self.samplers.on_count(now, stream.id, count);
+                self.ports.get_or_insert_default().on_count(now, count, sampled, rate);
+            });
         let (read, mut repeats, mut all_rated) = (scratch.samples.len(), 0, true);
         let mut trail = DropTrail { latest: stream.drops, only_grew: true, lost: lost.unwrap_or(0) };
         scratch.samplers.clear();
@@ -107,16 +117,20 @@ impl Feed {
         // Some agents' datagram numbers skip with nothing lost.
         stream.has_skipped |= lost > Some(0);
         let follows_loss = stream.has_skipped && !self.samplers.are_unbroken(&scratch.samplers);
-        stream.clock.on_datagram(now, datagram.uptime_ms, None, follows_loss);
-        // After a long outage the numbers are so far on that they begin a new stream.
-        let is_new =
-            stream.id > 1 && stream.heard == now && stream.pace.fill() == 0.0 && datagram.sequence > 1;
-        batch.lost_datagrams = if is_new { MOST_LOST } else { lost.filter(|_| follows_loss).unwrap_or(0) };
+        let mut is_first_loss = false;
+        if let Some(lost) = lost {
+            is_first_loss = stream.holes.on_next(now, datagram.stamp(), lost > 0);
+            stream.uptime.observe(now, datagram.uptime_ms);
+            stream.clock.on_datagram(now, datagram.uptime_ms, None, follows_loss);
+        }
         // Each port notices a loss only at its own next sample, so the bound lingers. After an outage, a few
         // samples would stand for too much.
-        let most_lost = 2.0 * lost.unwrap_or(0) as f32 * stream.pace.fill().max(read as f32);
-        stream.missing =
-            if now > stream.heard + MAX_GAP { 0.0 } else { (0.875 * stream.missing + most_lost).floor() };
+        let (sent, skipped) =
+            (departure.at_latest(now), lost.unwrap_or(0) as f32 * stream.pace.fill().max(read as f32));
+        let is_made_up = now <= stream.heard + MAX_GAP
+            && (skipped == 0.0
+                || stream.pace.has_room(sent..now, stream.clock.lag(), skipped, is_first_loss));
+        stream.missing = if is_made_up { (0.875 * stream.missing + 2.0 * skipped).floor() } else { 0.0 };
         let (missed, is_plain) = self.samplers.weigh(now, stream, lost.map(|_| trail), scratch, counters);
         stream.heard = now;
         (batch.read, batch.made_up) = (read as u32, missed);
@@ -131,11 +145,15 @@ impl Feed {
         // Delivering nothing vouches for an idle link, which takes proof.
         let mut is_idle =
             || decoded.is_ok() && self.ports.as_mut().is_some_and(|ports| ports.are_idle(now, rate));
-        if read > 0 || (stream.pace.gap(departure.at_latest(now)) > MAX_GAP / 4 && is_idle()) {
+        if own_past.is_some() {
+            batch.span = own_past.filter(|_| read > 0);
+        } else if read > 0 || (stream.pace.gap(sent) > MAX_GAP / 4 && is_idle()) {
             let samples = read as f32 + missed;
             let weight =
                 scratch.samples.last().map_or(rate, |last| last.weight as f32 * read as f32 / samples);
-            let is_cut = most_lost > 0.0 && missed == 0.0;
+            batch.has_no_backlog =
+                stream.pace.is_silence_explained(sent, if follows_loss { skipped } else { 0.0 });
+            let is_cut = skipped > 0.0 && missed == 0.0;
             let came = Came {
                 departure,
                 lag: stream.clock.lag(),
@@ -159,7 +177,7 @@ fn read_samples(
     listed_rate: u32,
     scratch: &mut Scratch,
     batch: &mut Batch,
-    on_count: &mut dyn FnMut(PortCount),
+    on_count: &mut dyn FnMut(PortCount, &[u8]),
 ) -> Result<(), Refused> {
     scratch.runs.clear();
     datagram.records(
@@ -174,7 +192,7 @@ fn read_samples(
                 scratch.samples.push(Sample { weight: flow.origin.rate, ..flow.reading.sample });
                 run::extend(&mut scratch.runs, flow.origin, flow.counts);
             }
-            Record::Counters(count) => on_count(count),
+            Record::Counters(count, name) => on_count(count, name),
         },
     )
 }

@@ -14,4 +14,5 @@ mod wire;
 
 pub(crate) use self::feed::Feed;
 pub(crate) use self::run::Run;
+pub(crate) use self::sides::KnownSides;
 pub use self::wire::{Counts, Datagram, FlowSample, Origin, PortCount, Record};

@@ -5,6 +5,7 @@
 
 use super::own_pool::OwnPool;
 use super::shortfall::{SLOWEST_COUNT, Shortfall, Tally};
+use super::sides::{KnownSides, Sides};
 use super::ways::Ways;
 use super::wire::{Counts, Origin};
 use crate::quality::MAX_PLAIN_RATE;
@@ -72,6 +73,13 @@ impl Sampler {
         let settled = Counts { sequence: first.sequence.wrapping_sub(1), ..first };
         let (homes, shortfall) = ([origin.input, origin.output], Shortfall::new(now));
         Self { key, homes, settled, heard: now, shortfall, ..Self::default() }
+    }
+
+    /// Takes its own out of those that are `known`.
+    pub fn recall_sides(&mut self, known: &mut Vec<KnownSides>) {
+        for own in known.extract_if(.., |known| known.port == self.key.1) {
+            self.ways.sides = Sides::recalled(own, self.homes);
+        }
     }
 
     /// The drops that it declares in the present datagram.
@@ -153,6 +161,8 @@ impl Pool {
         let (packets, made) = (packets as f32, self.made as f32);
         // A few samples can come close together by chance. Some pools leave the drops out, and some only count samples.
         let most = packets / made * if self.made < 4 { 64.0 } else { 8.0 };
+        // One lone sample in 64 still does, so what the steps before have borne out fades only by quarters.
+        let most = most.max(self.most / 4.0);
         let rate = if packets < 2.0 * made { 0.0 } else { packets / (made + self.dropped as f32) };
         *self = Self { made: 0, dropped: 0, rate, most };
     }
@@ -172,4 +182,14 @@ impl Pool {
 #[inline]
 pub fn growth(now: u32, then: u32) -> u32 {
     now.wrapping_sub(then).cast_signed().max(0).cast_unsigned()
+}
+
+#[test]
+fn a_lone_sample_that_closely_follows_another_keeps_its_rate() {
+    let mut pool = Pool::default();
+    let rates = [900, 3, 1200, 1, 2, 700].map(|packets| {
+        pool.add(2 * packets, 1, 0);
+        pool.in_place_of(2048)
+    });
+    assert_eq!(rates, [None; 6]);
 }

@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 
 use super::run::{Run, with_samples};
 use super::sampler::{Context, Sampler, growth};
+use super::sides::KnownSides;
 use super::stream::Stream;
 use super::ways::{Way, Ways};
 use super::wire::{Origin, PortCount};
@@ -26,6 +27,8 @@ pub struct Samplers {
     recent: u16,
     places: HashMap<(u32, u32), u16>,
     swept: Micros,
+    /// From before a restart, of the ports that have not been heard since.
+    former_sides: Vec<KnownSides>,
 }
 
 /// How a stream's count of drops moved through one datagram.
@@ -53,7 +56,7 @@ impl Samplers {
             sampler.count += run.count;
             (sampler.stated, sampler.newest) = (sampler.stated.max(rate), run.last);
             sampler.homes = sampler.homes.map(|home| if home == input || home == output { home } else { 0 });
-            sampler.ways.sides.on_samples(input == sampler.homes[0], run.count);
+            sampler.ways.sides.on_samples(now, input == sampler.homes[0], run.count);
         }
         self.recent
     }
@@ -66,9 +69,21 @@ impl Samplers {
             return UNFOLLOWED;
         }
         let place = self.all.len() as u16;
-        self.all.push(Sampler::new(now, key, run.origin, run.first));
+        let mut sampler = Sampler::new(now, key, run.origin, run.first);
+        sampler.recall_sides(&mut self.former_sides);
+        self.all.push(sampler);
         self.places.insert(key, place);
         place
+    }
+
+    pub fn recall_sides(&mut self, known: &[KnownSides]) {
+        self.former_sides = known.to_vec();
+        self.all.iter_mut().for_each(|sampler| sampler.recall_sides(&mut self.former_sides));
+    }
+
+    pub fn known_sides(&self) -> Vec<KnownSides> {
+        let heard = self.all.iter().filter_map(|it| it.ways.sides.known(it.key.1, it.homes));
+        heard.chain(self.former_sides.iter().copied()).take(MAX_SAMPLERS).collect()
     }
 
     /// On which way the run's packets were sampled. `lag` gives the one that its sampler says it is in.

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::wire::Datagram;
 use crate::health::Refused;
-use crate::timing::{ExportClock, MAX_GAP, Micros, Numbers, Pace, Uptime};
+use crate::timing::{ExportClock, Holes, MAX_GAP, Micros, Numbers, Pace, Uptime};
 use crate::watermark::without_replaced;
 
 const MAX_STREAMS: usize = 64;
@@ -14,7 +14,7 @@ const MAX_STREAMS: usize = 64;
 /// One sender, which numbers and batches its datagrams by itself.
 pub struct Stream {
     agent: IpAddr,
-    sub_agent: u32,
+    pub sub_agent: u32,
     /// Never used again by this router, so that no sampler outlives its stream.
     pub id: u32,
     /// The count of drops in its latest sample.
@@ -27,6 +27,7 @@ pub struct Stream {
     pub has_skipped: bool,
     pub heard: Micros,
     pub numbers: Numbers,
+    pub holes: Holes,
     pub uptime: Uptime,
     pub clock: ExportClock,
     pub pace: Pace,
@@ -41,6 +42,10 @@ pub struct Streams {
 impl Streams {
     pub fn iter(&self) -> impl Iterator<Item = &Stream> + Clone {
         self.all.iter()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Stream> {
+        self.all.iter_mut()
     }
 
     /// Without those that have restarted, whose traffic a later stream of the same name now carries.
@@ -59,8 +64,13 @@ impl Streams {
                 stream.numbers.distance(datagram.sequence).filter(|_| stream.is_named_in(datagram))?;
             Some((by_number.saturating_add(stream.uptime.distance(now, datagram.uptime_ms)?), index))
         };
-        match self.all.iter().enumerate().filter_map(distance).min() {
-            Some((_, index)) => Ok(&mut self.all[index]),
+        let nearest = self.all.iter().enumerate().filter_map(distance).min().map(|(_, index)| index);
+        let has_hole = |it: &Stream| {
+            it.is_named_in(datagram)
+                && (it.holes.hold(now, datagram.stamp()) || it.holes.is_leap(now, datagram.stamp()))
+        };
+        match nearest.or_else(|| self.all.iter().position(has_hole)) {
+            Some(index) => Ok(&mut self.all[index]),
             None => self.add(now, datagram),
         }
     }
@@ -86,6 +96,7 @@ impl Streams {
             has_skipped: false,
             heard: now,
             numbers: Numbers::new(datagram.sequence),
+            holes: Holes::new(now, datagram.stamp()),
             uptime: Uptime::new(now, datagram.uptime_ms),
             clock: ExportClock::by_uptime(now, datagram.uptime_ms),
             pace: Pace::default(),

@@ -9,7 +9,7 @@
 
 use std::ops::Range;
 
-use super::lag::{LONGEST, Lag, PROBATION, SPARE};
+use super::lag::{ClockMark, LONGEST, Lag, PROBATION, SPARE};
 use super::level::Level;
 use super::{MILLISECOND, Micros};
 
@@ -79,6 +79,18 @@ impl ExportClock {
 
     fn new(now: Micros, lag: Lag) -> Self {
         Self { lag, level: Level::default(), standstill: Standstill::new(now), undated: 0, dates_from: 0 }
+    }
+
+    /// A lag that is likelier to be the clock's own is left out.
+    pub fn mark(&self) -> Option<ClockMark> {
+        let mut mark = self.lag.mark()?;
+        mark.due += self.undated;
+        Some(mark)
+    }
+
+    /// As [`Lag::resumed`].
+    pub fn resumed(&self, mark: &ClockMark, lead: i64) -> Option<Self> {
+        Some(Self::new(self.standstill.latest, self.lag.resumed(mark, lead)?))
     }
 
     /// How late the latest datagram was at least.

@@ -5,13 +5,15 @@
 //! clock that now shows the right time is taken to have been corrected, or one whose long second held more
 //! datagrams than those around it. A queue only spaces them out.
 
+use serde::{Deserialize, Serialize};
+
 use super::{MILLISECOND, Micros, SECOND};
 
 /// A clock is believed once it has run this long, and is surely slower than ours by no more than `PROVEN`.
 pub(super) const PROBATION: Micros = 3 * SECOND;
 const PROVEN: f64 = 1.0 / 128.0;
 /// A lag that a lease can spare may be drift or a longer path, and fades at `FADING`. That outruns any believed clock.
-pub(super) const SPARE: Micros = 250 * MILLISECOND;
+pub const SPARE: Micros = 250 * MILLISECOND;
 const FADING: f64 = 2.0 * PROVEN;
 /// A longer one fades only by the clock's measured drift, and by what a crystal can wander.
 pub(super) const WANDER: f64 = 1e-4;
@@ -21,7 +23,18 @@ const LEAP: Micros = 1100 * MILLISECOND;
 /// With less lag than this, the clock's drift is being measured.
 const IN_STEP: Micros = 12 * MILLISECOND;
 /// No network holds a datagram for longer (RFC 793), so the clock has stood still.
-pub(super) const LONGEST: Micros = 120 * SECOND;
+pub const LONGEST: Micros = 120 * SECOND;
+
+/// Where a believed clock stood.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClockMark {
+    reading_ms: u32,
+    grain_ms: u32,
+    /// When that reading would have shown by the quickest path.
+    pub(super) due: Micros,
+    /// The largest part of the time that the clock may lose, by what has been measured.
+    most_drift: f64,
+}
 
 pub struct Lag {
     is_wall_clock: bool,
@@ -34,6 +47,10 @@ pub struct Lag {
     behind: f64,
     /// The part of that which came faster than a slew.
     sudden: f64,
+    /// The part that came while a busy sender's datagrams paused. A clock that is corrected lets them flow on.
+    queued: f64,
+    /// The longest pause between datagrams in the time before this one, and in this one.
+    pauses: [Micros; 2],
     /// The datagrams of each of the last three times, and what the clock lost in the middle one if that was sudden.
     datagrams: [u32; 3],
     leap: f64,
@@ -62,6 +79,8 @@ impl Lag {
             stepped,
             behind,
             sudden,
+            queued: 0.0,
+            pauses: [0; 2],
             datagrams: [0; 3],
             leap: 0.0,
             unsure,
@@ -109,6 +128,37 @@ impl Lag {
         self.stepped.filter(|_| self.is_believed)?.checked_add_signed(step - self.behind as i64)
     }
 
+    /// None for a sender that is so young that its own restart could pass for a queue.
+    pub fn mark(&self) -> Option<ClockMark> {
+        let due =
+            self.due(self.uptime_ms).filter(|_| Micros::from(self.uptime_ms) * MILLISECOND > LONGEST)?;
+        let most_drift =
+            ((self.slip + (IN_STEP + self.doubt) as f64) / self.kept).clamp(0.0, FADING) + WANDER;
+        Some(ClockMark { reading_ms: self.uptime_ms, grain_ms: self.grain_ms, due, most_drift })
+    }
+
+    /// This clock as it would be had it been followed since the mark, if the mark can be its own. The mark's monotonic
+    /// clock is `lead` ahead of ours.
+    pub fn resumed(&self, mark: &ClockMark, lead: i64) -> Option<Self> {
+        let (now, as_then) = (self.arrived, self.arrived.checked_add_signed(lead)?);
+        let step = i64::from(self.uptime_ms.wrapping_sub(mark.reading_ms).cast_signed()) * MILLISECOND as i64;
+        // Another machine may have had a quicker path. On this one, a reading that goes back has begun again.
+        let due = mark.due.checked_add_signed(step).filter(|_| step >= 0 || lead != 0)?;
+        let behind = as_then.saturating_sub(due + (step as f64 * mark.most_drift) as Micros);
+        let unsure = Micros::from(mark.grain_ms) * MILLISECOND;
+        (due.saturating_sub(PROBATION)..due + LONGEST).contains(&as_then).then(|| Self {
+            is_wall_clock: self.is_wall_clock,
+            grain_ms: mark.grain_ms,
+            stepped: Some(now),
+            behind: behind as f64,
+            unsure,
+            doubt: unsure,
+            is_believed: true,
+            lag: behind.saturating_sub(unsure),
+            ..Self::new(now, self.uptime_ms)
+        })
+    }
+
     /// The part of the lag that came no faster than a slew has turned out to be the clock's own.
     pub fn forgive_slew(&mut self) {
         self.behind = self.behind.min(self.sudden);
@@ -119,6 +169,7 @@ impl Lag {
     pub fn read(&mut self, now: Micros, uptime_ms: u32) {
         let step_ms = uptime_ms.wrapping_sub(self.uptime_ms).cast_signed();
         let gap = now - std::mem::replace(&mut self.arrived, now);
+        self.pauses[1] = self.pauses[1].max(gap);
         if step_ms > 0 {
             self.uptime_ms = uptime_ms;
             self.on_step(now, step_ms.unsigned_abs(), gap);
@@ -140,7 +191,7 @@ impl Lag {
         let apart = f64::from(own_ms.wrapping_sub(time_ms).cast_signed()) * MILLISECOND as f64;
         let is_right = (-(SPARE as f64)..(SPARE + self.unsure) as f64).contains(&apart);
         if self.stepped == Some(now) && is_right && self.sudden < (LEAP + self.unsure) as f64 {
-            self.behind = self.behind.min(apart.max(0.0));
+            self.behind = self.behind.min(apart.max(self.queued));
             self.lag = self.lag.min((self.behind as Micros).saturating_sub(self.unsure));
         }
     }
@@ -173,6 +224,11 @@ impl Lag {
         let leap = f64::from(was_repeated) * leap;
         self.behind = (self.behind - leap).max(0.0);
         self.sudden = (self.sudden + self.leap - leap).clamp(0.0, self.behind);
+        let [usual_pause, pause] = self.pauses;
+        self.pauses = [pause, 0];
+        let queued =
+            if usual_pause < SPARE && pause > 2 * SPARE { (elapsed - step).min(pause as f64) } else { 0.0 };
+        self.queued = (self.queued + queued).clamp(0.0, self.behind);
         let lag = if self.is_believed { (self.behind as Micros).saturating_sub(unsure) } else { 0 };
         if lag.max(std::mem::replace(&mut self.lag, lag)) < IN_STEP {
             (self.kept, self.slip) = (self.kept + step, self.slip + elapsed - step);

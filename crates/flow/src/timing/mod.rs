@@ -1,6 +1,7 @@
 //! When a datagram's samples passed. A sample has no time of its own.
 
 mod clock;
+mod holes;
 mod lag;
 mod level;
 mod numbers;
@@ -12,21 +13,11 @@ use std::time::Duration;
 use floodwatch_model::time::Mono;
 
 pub use self::clock::{Departure, ExportClock};
+pub use self::holes::{Holes, Stamp};
+pub use self::lag::{ClockMark, LONGEST, SPARE};
 pub use self::numbers::{Arrival, Numbers};
 pub use self::pace::{Came, Pace};
 pub use self::uptime::Uptime;
-
-/// How far back late samples are dated.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Dating {
-    /// Only through a short backlog, and only by an sFlow uptime. This is for a reader that weighs nothing but the
-    /// last seconds, and would miss a flood that is dated further back. A longer backlog then reads as a spike.
-    #[default]
-    Recent,
-    /// To when they were sent. Choose it for any reader that files samples by their own time: a flood's peak then
-    /// stays right through a stall, where it would read up to 500 times too high. See `journal/watermark.md`.
-    Exact,
-}
 
 /// A time or a span of the monotonic clock. Whole words keep a router's state small and its arithmetic cheap.
 pub type Micros = u64;

@@ -2,7 +2,7 @@
 //!
 //! They only set an upper bound, since numbers also skip, jump and arrive out of order.
 
-/// A datagram further behind or ahead than this is from another process.
+/// A number further behind or ahead than this does not show by itself that the same process sent it.
 const MAX_BEHIND: i32 = 32;
 const MAX_AHEAD: i32 = 4096;
 /// A copy comes from a replicator, a second path or a collector that forwards. One that was not remembered would count as late.
@@ -58,6 +58,9 @@ impl Numbers {
         let earlier = std::mem::replace(&mut self.fingerprints[number as usize % REMEMBERED], fingerprint);
         if step <= 0 && earlier == fingerprint {
             return Arrival::Duplicate;
+        }
+        if step < -MAX_BEHIND {
+            return Arrival::WrittenOff;
         }
         if step < 0 {
             (self.disorder, self.orderly) = (self.disorder.max(step.unsigned_abs()), 0);

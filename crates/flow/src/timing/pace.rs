@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use floodwatch_model::link::Abstention;
 
-use super::{Departure, MAX_GAP, MILLISECOND, Micros, SECOND, TICK, seconds};
+use super::{Departure, MAX_GAP, MILLISECOND, Micros, SECOND, SPARE, TICK, seconds};
 use crate::watermark::Sender;
 
 /// The usual rate is that of about this many seconds.
@@ -21,6 +21,8 @@ const MEMORY_S: f32 = 2.0;
 /// A lump holds more than usual beyond this factor, plus this many deviations of sampling noise.
 const USUAL_FACTOR: f32 = 1.25;
 const DEVIATIONS: f32 = 3.0;
+/// Skipped datagrams are taken for full ones, so their samples are sure to be too many only beyond this factor.
+const FAR_MORE: f32 = 3.0;
 
 /// Nothing says how far back the first lump reaches, so what arrives in this time is not counted.
 const FIRST_LUMP: Micros = 25 * MILLISECOND;
@@ -34,6 +36,8 @@ const HOLD_DOWN: Micros = 30 * SECOND;
 const HABIT: u8 = 3;
 /// A sender that has not paused for this long in all of `MAX_SILENCE` has shed its habit.
 const PROMPT: Micros = BRIDGED / 4;
+/// A sender is starved if it pauses, and then one datagram stands for this many times its own samples.
+const STARVED: f32 = 8.0;
 /// A dead sender's traffic is remembered this long, so that a quiet neighbour cannot vouch in its place.
 const DEAD_MEMORY_S: f32 = 60.0;
 
@@ -61,6 +65,8 @@ pub struct Pace {
     /// Lapses of the lease in a row, and when the last one ended.
     lapses: (u8, Micros),
     held_down: Option<(Micros, Abstention)>,
+    /// So few of its datagrams arrive that a flood takes seconds to confirm. A fresh one then proves no calm.
+    starved_until: Micros,
     /// How much of the time between the router's watermark and `last` its samples cover.
     covered: Micros,
     /// The start of the coarse clock's tick that late datagrams are filling.
@@ -71,8 +77,18 @@ pub struct Pace {
     began: Option<Micros>,
     /// When the first datagram after its latest outage was sent.
     resumed_at: Micros,
+    refill: Refill,
     /// The longest of its recent pauses that a backlog followed, and when that is forgotten.
     stall: Option<(Micros, Micros)>,
+}
+
+/// How datagrams that were overtaken fill the latest outage.
+#[derive(Default)]
+struct Refill {
+    filled: Range<Micros>,
+    /// The watermark stays at `complete_until` for as long as more of them are expected.
+    complete_until: Micros,
+    expected_until: Micros,
 }
 
 /// How a datagram came, and what it holds.
@@ -126,6 +142,7 @@ impl Pace {
     pub fn place(&mut self, now: Micros, came: Came) -> Option<Range<Micros>> {
         let Came { departure, lag, count, samples, weight, follows_loss, is_cut } = came;
         self.began.get_or_insert(now);
+        let has_overtaken = is_cut && self.has_overtaken(departure.at_latest(now)..now, lag);
         let (at, pause) =
             (departure.at_latest(now).max(self.last), now - std::mem::replace(&mut self.arrived, now));
         self.lag = lag;
@@ -141,9 +158,14 @@ impl Pace {
         } else if pause > BRIDGED / 2 && samples < 2.0 * count as f32 {
             self.after_pause(now);
         }
+        if !follows_loss {
+            self.starved_until = 0;
+        } else if pause > BRIDGED / 2 && count > 0 && (is_cut || samples > STARVED * count as f32) {
+            self.starved_until = now + MAX_SILENCE;
+        }
         if !self.lump.takes(at, self.last) {
             let before = self.lump.gap.end - self.lump.gap.start;
-            self.next_lump(at, follows_loss);
+            self.next_lump(at, follows_loss, has_overtaken);
             if is_cut {
                 self.leave_out_cut(before, samples);
             }
@@ -166,6 +188,52 @@ impl Pace {
         }
         self.covered += at - last.max(self.lump.gap.start);
         tick.or_else(|| Some(self.span(last..at, before)))
+    }
+
+    /// The span of a datagram that was overtaken, if it left in an outage. No other samples stand for that time.
+    #[cold]
+    pub fn fill_outage(&mut self, now: Micros, departure: &Departure) -> Option<Range<Micros>> {
+        let Refill { filled, complete_until, expected_until } = &mut self.refill;
+        let span = match *departure {
+            Departure::At(at) => Some(filled.end..at).filter(|_| (filled.end..self.resumed_at).contains(&at)),
+            Departure::Within(Range { start, end }) => {
+                Some(start.max(filled.start)..end.min(self.resumed_at))
+                    .filter(|_| filled.start < end && start < self.resumed_at)
+            }
+            Departure::JustNow => None,
+        }?;
+        (filled.end, *complete_until) = (filled.end.max(span.end), span.start);
+        if now < *expected_until {
+            *expected_until = now + BRIDGED;
+        }
+        Some(span)
+    }
+
+    /// Whether a datagram that has skipped others has shed all their lateness, so that they are still on their way.
+    /// `journey` runs from its departure to its arrival.
+    #[inline]
+    fn has_overtaken(&self, journey: Range<Micros>, lag: Micros) -> bool {
+        lag < SPARE && self.gap(journey.start) > journey.end - self.arrived + SPARE
+    }
+
+    /// Whether the time before a datagram can take the `skipped` samples, if its own are to make up for them. A first
+    /// loss of far more than that time usually holds is the end of a delay which no clock has shown.
+    #[inline]
+    pub fn has_room(&self, journey: Range<Micros>, lag: Micros, skipped: f32, is_first_loss: bool) -> bool {
+        let gap = self.gap(journey.start);
+        let usual =
+            self.rate().unwrap_or(0.0) * seconds(gap.max(self.lump.gap.end - self.lump.gap.start).max(TICK));
+        gap <= MAX_GAP
+            && !self.has_overtaken(journey, lag)
+            && !(is_first_loss && skipped > FAR_MORE * most(usual) + self.fill)
+    }
+
+    /// Whether the datagram that left `at` ends a silence in which nothing was held back.
+    #[inline]
+    pub fn is_silence_explained(&self, at: Micros, skipped: f32) -> bool {
+        let is_lost = |rate: f32| most(skipped) >= rate * seconds(self.gap(at));
+        self.began.is_none()
+            || skipped > 0.0 && self.gap(at) > BRIDGED / 2 && self.rate().is_some_and(is_lost)
     }
 
     /// A tick that is not over yet is filled in order, at the usual rate. If each datagram reached back to its start,
@@ -220,7 +288,7 @@ impl Pace {
     }
 
     #[inline]
-    fn next_lump(&mut self, at: Micros, follows_loss: bool) {
+    fn next_lump(&mut self, at: Micros, follows_loss: bool, has_overtaken: bool) {
         let (is_first, was_placed) = (self.lump.datagrams == 0, !self.lump.gap.is_empty());
         if was_placed {
             self.learn();
@@ -230,9 +298,10 @@ impl Pace {
         let is_long = silence > MAX_SILENCE;
         // One long silence of a busy sender is an outage. Two in a row, with nothing lost, are its new habit.
         let is_busy = was_placed && expected.is_some_and(|samples| samples > self.surely_full());
-        let is_outage = is_long && (follows_loss || is_busy);
+        let is_outage = has_overtaken || is_long && (follows_loss || is_busy);
         if is_first || is_outage {
-            self.resumed_at = at;
+            let from = if is_first { at } else { self.last };
+            self.resume(from..at, if has_overtaken { self.arrived + BRIDGED } else { 0 });
             self.lump = Lump { gap: at..at, ..Lump::default() };
             return;
         }
@@ -251,6 +320,16 @@ impl Pace {
         let Range { start, end } = self.lump.gap;
         let length = before.max((samples / rate * 1e6) as Micros).min(end - start);
         (self.lump.gap.start, self.lump.expected) = (end - length, Some(rate * seconds(length)));
+        if end - length > start + SPARE {
+            self.resume(start..end - length, 0);
+        }
+    }
+
+    /// Datagrams that were overtaken in the outage are expected until the given time.
+    fn resume(&mut self, outage: Range<Micros>, expected_until: Micros) {
+        self.refill =
+            Refill { filled: outage.start..outage.start, complete_until: outage.start, expected_until };
+        self.resumed_at = outage.end;
     }
 
     #[inline]
@@ -313,6 +392,7 @@ impl Pace {
         match self.held_down {
             Some((until, Abstention::Sparse)) if now < until => Err(Abstention::Sparse),
             Some((until, reason)) if now < until && self.gap(now) <= MAX_SILENCE => Err(reason),
+            _ if now < self.starved_until => Err(Abstention::NoSamples),
             _ if self.lump.gap.is_empty() || self.gap(now) > MAX_GAP => Err(Abstention::NoSamples),
             _ => Ok(now.min(self.last).min(self.arrived.saturating_sub(self.lag))),
         }
@@ -338,7 +418,8 @@ impl Sender for Pace {
         }
         let placed =
             if self.lump.takes(self.last + silence, self.last) { self.lump.gap.start } else { self.last };
-        self.filling.map_or(placed, |from| from.min(placed))
+        let refilling = (now < self.refill.expected_until).then_some(self.refill.complete_until);
+        self.filling.into_iter().chain(refilling).fold(placed, Micros::min)
     }
 
     fn resumed_at(&self) -> Micros {
@@ -353,7 +434,11 @@ impl Sender for Pace {
     fn take_share(&mut self, stretch: &Range<Micros>) -> f32 {
         let taken = self.covered.saturating_sub(self.last.saturating_sub(stretch.end));
         self.covered -= taken;
-        (seconds(taken) / seconds(stretch.end - stretch.start)).min(1.0)
+        let refilled = stretch
+            .end
+            .min(self.refill.filled.end)
+            .saturating_sub(stretch.start.max(self.refill.filled.start));
+        (seconds(taken + refilled) / seconds(stretch.end - stretch.start)).min(1.0)
     }
 }
 

@@ -1,4 +1,4 @@
-//! Takes a datagram's wait in a queue off its arrival time, by the sender's own clock.
+//! Follows a sender's uptime, which tells apart the line cards that send under one agent's address.
 //!
 //! Many senders' uptimes move in whole seconds, or at the wrong speed. So one is believed only after it has
 //! kept step with arrivals, and only through a backlog that soon drains.
@@ -49,7 +49,7 @@ impl Uptime {
     }
 
     #[inline]
-    pub fn sent(&mut self, now: Micros, uptime_ms: u32) -> Micros {
+    pub fn observe(&mut self, now: Micros, uptime_ms: u32) {
         let (step, pause) = (uptime_ms.wrapping_sub(self.uptime_ms).cast_signed(), now - self.arrived);
         if step > 0 {
             let step = step as Micros * MILLISECOND;
@@ -59,7 +59,7 @@ impl Uptime {
         let late = now - self.due;
         if late <= JITTER {
             self.backlog = None;
-            return now;
+            return;
         }
         let (gained, was_late) = self.backlog.get_or_insert((now, late));
         if late + DOUBT / 4 <= *was_late {
@@ -74,6 +74,5 @@ impl Uptime {
         if is_wrong {
             *self = Self::new(now, self.uptime_ms);
         }
-        if now < self.believed_from { now } else { self.due + JITTER }
     }
 }

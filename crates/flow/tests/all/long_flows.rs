@@ -62,7 +62,9 @@ fn a_last_total_that_soon_follows_the_one_before_counts_once_beside_a_vendors_co
             };
             let sweeps = (BEGAN_MS + TIMEOUT_MS..=BEGAN_MS + lasted_ms).step_by(TIMEOUT_MS as usize);
             let sent = (0..).zip(sweeps.chain([BEGAN_MS + lasted_ms + after_ms])).map(export).collect();
-            assert_eq!(sum(sent), 16.0 * (lasted_ms + after_ms) as f64, "{has_start}, {after_ms} ms");
+            // A record becomes up to 64 samples of one weight, which is rounded.
+            let error = sum(sent) - 16.0 * (lasted_ms + after_ms) as f64;
+            assert!(error.abs() <= 32.0, "{has_start}, {after_ms} ms: {error}");
         }
     }
 }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use floodwatch_flow::Format::{Ipfix, Netflow5, Netflow9};
 use floodwatch_flow::Router;
-use floodwatch_model::claim::Class;
 use floodwatch_model::link::Abstention::{NoRate, NoSamples, Slow};
 use floodwatch_model::sample::Sample;
+use floodwatch_model::shape::Class;
 
 use crate::agent::Agent;
 use crate::exporter::*;
@@ -389,38 +389,5 @@ fn tcp_with_unknown_flags_is_marked_as_a_guess() {
         let record = [&usual[..2], &[number(4, 1, 6)], &usual[3..], &flags].concat();
         let trace = play(each_10_ms(&[], 10, |_| record.clone()));
         assert_eq!(trace.given[0].samples[0].flags, Sample::ACK | expected);
-    }
-}
-
-#[test]
-fn a_router_is_impaired_by_unread_records_or_by_losing_most_datagrams() {
-    let is_impaired = |arrivals: Vec<Arrival>| {
-        let router = play(arrivals).router;
-        router.is_impaired() || router.kept_in_loss().is_some()
-    };
-    let agent = Agent::default();
-    for sent in [agent.run(0..9000), at_once(Netflow9, single, 0, &agent), at_once(Ipfix, single, 0, &agent)]
-    {
-        let kept = |is_kept: fn(usize) -> bool| {
-            sent.iter()
-                .enumerate()
-                .filter(|it| it.1.0 < 5_000_000 || is_kept(it.0))
-                .map(|it| it.1.clone())
-                .collect()
-        };
-        assert!(!is_impaired(kept(|_| true)) && !is_impaired(kept(|place| place % 5 > 0)));
-        assert!(is_impaired(kept(|place| place % 5 == 0)) && is_impaired(kept(|place| place % 25 == 0)));
-    }
-    assert!(is_impaired(each_10_ms(&data(301, &[single(0)]), 100, |_| flow(9, 1, &[number(34, 4, 1000)]))));
-}
-
-#[test]
-fn a_loss_only_thins_the_samples_where_their_weights_make_up_for_it() {
-    let agent = Agent::default();
-    for (sent, kept) in [(agent.run(0..9000), 0.15..0.25), (at_once(Netflow9, single, 0, &agent), 0.0..0.001)]
-    {
-        let arrivals = sent.into_iter().enumerate().filter(|it| it.1.0 < 5_000_000 || it.0 % 5 == 0);
-        let found = play(arrivals.map(|it| it.1).collect::<Vec<_>>()).router.kept_in_loss();
-        assert!(found.is_some_and(|found| kept.contains(&found)), "{found:?}");
     }
 }

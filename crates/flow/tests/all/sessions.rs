@@ -180,13 +180,14 @@ fn a_rate_ends_when_sampling_stops_long_after_its_last_announcement_or_just_afte
 }
 
 /// The rate is overdue from 13 s on. From 20 s on, every second record is of a flood of so many times the traffic, and
-/// the others count `times` as many packets. They go to so many /24s.
-fn overdue(blocks: u64, flood: u64, times: u64) -> Trace {
+/// the others count `times` as many packets. `other` gives their destination and protocol.
+fn overdue(other: fn(u64) -> (u64, u64), flood: u64, times: u64) -> Trace {
     let record = |ms: u64| match (ms >= 20_000, ms.is_multiple_of(20)) {
         (true, true) => flow(9, 20 * flood, &[]),
         (is_later, _) => {
             let mut record = flow(9, if is_later { 20 * times } else { 10 }, &[]);
-            record[1] = number(12, 4, 0x0a00_0001 + 256 * (ms / 20 % blocks));
+            let (destination, protocol) = other(ms / 20);
+            (record[1], record[2]) = (number(12, 4, destination), number(4, 1, protocol));
             record
         }
     };
@@ -195,14 +196,23 @@ fn overdue(blocks: u64, flood: u64, times: u64) -> Trace {
 
 #[test]
 fn an_overdue_rate_outlasts_a_flood_of_any_size_but_not_the_end_of_sampling() {
-    for flood in [100, 1000, 100_000] {
-        overdue(50, flood, 1).assert_steady(20_100..49_900, 1e6 * (flood + 1) as f64);
+    // The other traffic goes to many /24s, to one, to the victim's neighbours, or to the victim by other protocols.
+    let others: [fn(u64) -> (u64, u64); 4] = [
+        |turn| (0x0a00_0001 + 256 * (turn % 50), 17),
+        |_| (0x0a00_0001, 17),
+        |turn| (0xcb00_7101 + turn % 5, 17),
+        |turn| (0xcb00_7109, [6, 50, 132][turn as usize % 3]),
+    ];
+    for other in others {
+        for flood in [100, 1000, 100_000] {
+            overdue(other, flood, 1).assert_steady(20_100..49_900, 1e6 * (flood + 1) as f64);
+        }
+        overdue(other, 1000, 1000).assert_steady(23_100..49_900, 2e6);
     }
-    overdue(50, 1000, 1000).assert_steady(23_100..49_900, 2e6);
 }
 
 #[test]
 #[should_panic(expected = "times the truth")]
-fn known_bug_an_overdue_rate_outlasts_a_very_large_flood_on_a_link_with_few_destinations() {
-    overdue(1, 1000, 1).assert_steady(20_100..49_900, 1001e6);
+fn limit_an_overdue_rate_ends_in_a_very_large_flood_that_copies_all_of_a_links_traffic() {
+    overdue(|_| (0xcb00_7109, 17), 1000, 1).assert_steady(20_100..49_900, 1001e6);
 }

@@ -397,3 +397,43 @@ fn a_clock_that_drifts_is_not_taken_for_a_queue() {
         }
     }
 }
+
+#[test]
+fn datagrams_that_are_overtaken_by_seconds_count_once() {
+    for (calm_pps, delay_ms) in [(CALM_PPS, 700), (CALM_PPS, 2000), (CALM_PPS, 7000), (20e6, 2000)] {
+        // A delay that is there from the first datagram on is not known until it ends.
+        for (uptime_grain_ms, from_ms) in [(1, 5000), (1, 0), (1000, 5000), (1000, 0)] {
+            println!("{calm_pps} packets a second, {delay_ms} ms from {from_ms} on, by {uptime_grain_ms} ms");
+            let delay = |ms| if (from_ms..15_000).contains(&ms) { delay_ms } else { 0 };
+            let trace =
+                play(delayed(Agent { calm_pps, uptime_grain_ms, ..Agent::default() }.run(0..24_000), delay));
+            trace.assert_steady(15_400..23_900, calm_pps);
+            trace.assert_status(15_100..24_000, Ok(()));
+            let highest = trace.windows(8000..23_000, 500).fold(0.0, f64::max);
+            assert!(highest < 1.5 * calm_pps, "{highest}");
+        }
+    }
+}
+
+#[test]
+fn a_flood_in_the_overtaken_datagrams_counts_in_its_own_time() {
+    let agent = Agent { flood: (12_000..14_000, 4e6), ..Agent::default() };
+    let trace = play(delayed(agent.run(0..20_000), |ms| if (5000..15_000).contains(&ms) { 4000 } else { 0 }));
+    trace.assert_steady(12_100..13_900, 4.4e6);
+    assert_eq!(trace.victim_pps(14_100..20_000), 0.0);
+}
+
+#[test]
+fn only_a_silence_whose_datagrams_were_lost_rules_out_a_backlog() {
+    let ends_with_no_backlog = |mut arrivals: Vec<Arrival>| {
+        arrivals.truncate(arrivals.partition_point(|arrival| arrival.0 < 5_000_000) + 1);
+        play(arrivals).router.has_no_backlog()
+    };
+    // Its uptime stands still, so it shows no stall.
+    let sent = || Agent { uptime_grain_ms: 100_000, ..Agent::default() }.run(0..12_000);
+    for silence_ms in [1500, 5000] {
+        assert!(ends_with_no_backlog(drowned(sent(), 5000..5000 + silence_ms, &[])));
+        assert!(!ends_with_no_backlog(stalled(sent(), silence_ms, 5)));
+        assert!(!ends_with_no_backlog(stalled(drowned(sent(), 5000..5100, &[]), silence_ms, 5)));
+    }
+}

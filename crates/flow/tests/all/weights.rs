@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::agent::{Agent, CALM_PPS, Flush, Telling, renumbered};
 use crate::build::{Head, datagram, ethernet, lag_sample, raw_header, two_way_sample};
+use crate::restarts::restarted;
 use crate::trace::{Arrival, Trace, play};
 
 const FLOODED_PPS: f64 = 100.0 * CALM_PPS;
@@ -294,7 +295,7 @@ fn a_hidden_cap_shows_on_a_link_with_few_destinations() {
         let flood = (20_000..100_000, 25.0 * CALM_PPS);
         let trace = play(Agent { seed, flush, flood: flood.clone(), ..capped.clone() }.run(0..105_000));
         trace.assert_status(1000..20_000, Ok(()));
-        trace.assert_status(22_000..100_000, Err(NoRate));
+        trace.assert_status(20_500..100_000, Err(NoRate));
         trace.assert_status(102_000..105_000, Ok(()));
         // A router that owns up to its drops knows its traffic.
         let honest = Agent { seed, flush, flood, drops_ms: Some(1), ..capped.clone() };
@@ -379,35 +380,28 @@ fn a_packet_between_exactly_two_lags_counts_once_by_their_members_counters() {
         (both_ways, [267, 133], [267, 133], 2.0),
     ] {
         println!("{first:?} and {second:?}");
-        play(polled(tell, &[(5, first), (20, second)])).assert_steady(42_000..69_000, times * CALM_PPS);
+        let arrivals = polled(tell, &[(5, first), (20, second)]);
+        play(arrivals.clone()).assert_steady(22_000..69_000, times * CALM_PPS);
+        restarted(arrivals).assert_steady(40_200..69_000, times * CALM_PPS);
     }
 }
 
 #[test]
 fn a_packet_counts_once_at_a_port_that_carries_only_a_hairpin_by_its_counters() {
     let twice: Telling = |_, head| vec![Head { output: head.input, ..head }; 2];
-    play(polled(twice, &[(5, [400, 400])])).assert_steady(42_000..69_000, CALM_PPS);
+    play(polled(twice, &[(5, [400, 400])])).assert_steady(22_000..69_000, CALM_PPS);
+    restarted(polled(twice, &[(5, [400, 400])])).assert_steady(40_200..69_000, CALM_PPS);
     // It samples only one way, its packets do not turn round, or its counters stand still.
     for counts in [[800, 800], [550, 250], [0, 0]] {
-        play(polled(twice, &[(5, counts)])).assert_steady(42_000..69_000, 2.0 * CALM_PPS);
+        play(polled(twice, &[(5, counts)])).assert_steady(22_000..69_000, 2.0 * CALM_PPS);
     }
 }
 
 #[test]
 #[should_panic(expected = "times the truth")]
-fn known_bug_a_packet_between_exactly_two_lags_counts_once_from_the_second_poll() {
-    let one_way: Telling = |_, head| {
-        let head = Head { input: 1_000_001, output: 1_000_002, ..head };
-        vec![head, Head { sampler: 20, ..head }]
-    };
-    play(polled(one_way, &[(5, [400, 0]), (20, [0, 400])])).assert_steady(22_000..69_000, CALM_PPS);
-}
-
-#[test]
-#[should_panic(expected = "times the truth")]
-fn known_bug_a_packet_on_a_hairpin_counts_once_from_the_second_poll() {
+fn limit_a_packet_on_a_hairpin_counts_twice_until_a_new_routers_second_poll() {
     let twice: Telling = |_, head| vec![Head { output: head.input, ..head }; 2];
-    play(polled(twice, &[(5, [400, 400])])).assert_steady(22_000..69_000, CALM_PPS);
+    play(polled(twice, &[(5, [400, 400])])).assert_steady(2000..20_000, CALM_PPS);
 }
 
 #[test]

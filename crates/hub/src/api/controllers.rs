@@ -95,8 +95,7 @@ pub async fn forget(State(hub): State<Arc<Hub>>, parts: Parts) -> Answer<Respons
     let replies = join_all(hub.zones.iter().map(|zone| zone.ask_each(&request, FORGET_WITHIN))).await;
     for (zone, replies) in hub.zones.iter().zip(replies) {
         for reply in replies {
-            let silent =
-                || Refusal::unavailable(format!("a server of zone {} does not answer", zone.entry.name));
+            let silent = || Refusal::unavailable(format!("a server of zone {} does not answer", zone.name));
             let reply = reply.ok_or_else(silent)?;
             if !reply.status.is_success() {
                 return Ok(reply.into_response());

@@ -2,22 +2,30 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
+use axum::http::Method;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::{clock, take_newer};
 use floodwatch_model::attack::AttackId;
-use floodwatch_model::mitigation::{Diversion, DiversionPage, ReleasePreview};
+use floodwatch_model::mitigation::{Diversion, DiversionPage, FilterPreview, ReleasePreview};
 use floodwatch_server::shared::Answer;
 use parking_lot::Mutex;
 use serde::Deserialize;
+use tokio::time::sleep;
 
 use super::lists::Gathered;
 use super::{Hub, listed};
-use crate::zone::Request;
+use crate::zone::{Request, Zone};
+
+const FILE: &str = "diversions.json";
+const SAVE_EVERY: Duration = Duration::from_secs(2);
+/// A long list is fetched less often.
+const MOST_BYTES_PER_S: usize = 100_000;
 
 /// Each zone's last answer. Its routes stay in force while it is out of reach, so they stay listed.
 #[derive(Default)]
@@ -63,7 +71,30 @@ pub async fn list(
     hub.compute(move || listed(page, &missed)).await
 }
 
+/// So the hub has a zone's routes after its own restart too, and if nobody had asked for them before a cut.
+pub async fn keep_saving(hub: Arc<Hub>, index: usize) {
+    let (zone, mut saved) = (&hub.zones[index], None);
+    loop {
+        let reply =
+            hub.ask(index, &zone.own_request(Method::GET, "/v1/diversions?orders=false", Bytes::new())).await;
+        let bytes = reply.as_ref().map_or(0, |reply| reply.body.len());
+        if let Ok(Some(page)) = hub.compute(move || reply?.json::<DiversionPage>()).await {
+            let page = hub.last_diversions.note(index, Some(page));
+            let routes = Some((page.diversions, page.waiting));
+            if routes != saved && zone.write_note(FILE, &hub.last_diversions.note(index, None)).await.is_ok()
+            {
+                saved = routes;
+            }
+        }
+        sleep(SAVE_EVERY.max(Duration::from_secs((bytes / MOST_BYTES_PER_S) as u64))).await;
+    }
+}
+
 impl LastLists {
+    pub fn saved(zones: &[Arc<Zone>]) -> Self {
+        Self(Mutex::new(zones.iter().filter_map(|zone| Some((zone.index, zone.read_note(FILE)?))).collect()))
+    }
+
     /// Without an answer it gives the last, in which no controller is known to be up.
     fn note(&self, zone: usize, answer: Option<DiversionPage>) -> DiversionPage {
         let mut lists = self.0.lock();
@@ -83,7 +114,7 @@ async fn of_attack(hub: &Hub, attack: &AttackId, request: &Request) -> Answer<Re
         for list in [&mut page.diversions, &mut page.waiting] {
             list.retain(|done| done.attacks.contains(attack));
         }
-        return Ok(listed(page, &[hub.zones[zone].entry.name.clone()]));
+        return Ok(listed(page, &[hub.zones[zone].name.clone()]));
     };
     let Some(mut page) = reply.json::<DiversionPage>() else { return Ok(reply.into_response()) };
     let view = hub.view();
@@ -104,4 +135,16 @@ pub async fn release_preview(State(hub): State<Arc<Hub>>, parts: Parts) -> Resul
         unprotected.extend(preview.unprotected.into_iter().map(|attack| (attack.id.clone(), attack)));
     }
     Ok(listed(ReleasePreview { withdrawn, unprotected: unprotected.into_values().rev().collect() }, &missed))
+}
+
+pub async fn filter_preview(State(hub): State<Arc<Hub>>, parts: Parts) -> Result<Response, Response> {
+    let Gathered { answers, missed } =
+        hub.gather(hub.all_zones(), &Request::of_caller(&parts, Bytes::new())).await?;
+    let zones: Vec<FilterPreview> = answers.into_iter().filter_map(|(_, preview)| preview).collect();
+    let preview = FilterPreview {
+        flood: zones.iter().map(|own| own.flood).sum(),
+        calm: zones.iter().map(|own| own.calm).sum(),
+        attacks: zones.into_iter().flat_map(|own| own.attacks).collect(),
+    };
+    Ok(listed(preview, &missed))
 }

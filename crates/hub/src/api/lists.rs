@@ -63,10 +63,7 @@ impl Hub {
             move || Vec::from_iter(zones.into_iter().zip(replies.into_iter().map(|reply| reply?.json())));
         let answers = self.compute(read).await.map_err(IntoResponse::into_response)?;
         let missed = answers.iter().filter(|(_, answer)| answer.is_none());
-        Ok(Gathered {
-            missed: missed.map(|&(zone, _)| self.zones[zone].entry.name.clone()).collect(),
-            answers,
-        })
+        Ok(Gathered { missed: missed.map(|&(zone, _)| self.zones[zone].name.clone()).collect(), answers })
     }
 
     /// As a server lists the routers whose judges it cannot reach.

@@ -5,6 +5,7 @@ mod changes;
 mod controllers;
 mod diversions;
 mod lists;
+mod moves;
 mod one_zone;
 mod orders;
 mod prefixes;
@@ -12,6 +13,8 @@ mod regions;
 mod search;
 mod state;
 mod stream;
+mod tokens;
+mod traffic;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,12 +26,12 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
 use axum::{Json, Router};
 use floodwatch_client::clock;
-use floodwatch_config::{HubFile, MISSED_HEADER, Role};
+use floodwatch_config::{HubFile, MISSED_HEADER, OWED_TOKENS_PATH, Role};
 use floodwatch_model::names::{RegionName, ZoneName, list};
 use floodwatch_server::shared::{
-    Admission, Answer, Callers, Refusal, cors_for, guard, no_parameters, with_common_routes,
+    Admission, Answer, Callers, Refusal, cors_for, guard, no_parameters, with_common_routes, with_portal,
 };
-use futures_util::future::{join_all, select_all};
+use futures_util::future::join_all;
 use serde::Serialize;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::spawn_blocking;
@@ -46,9 +49,10 @@ const LIST_WITHIN: Duration = Duration::from_millis(1_200);
 pub struct Hub {
     pub file: HubFile,
     pub metrics: Metrics,
-    zones: Vec<Arc<Zone>>,
+    pub zones: Vec<Arc<Zone>>,
     views: watch::Receiver<Arc<View>>,
     callers: watch::Receiver<Callers>,
+    owed_tokens: tokens::Owed,
     others: state::OtherHubs,
     prefixes: Arc<prefixes::Joined>,
     last_diversions: diversions::LastLists,
@@ -63,18 +67,24 @@ impl Hub {
         views: watch::Receiver<Arc<View>>,
         metrics: Metrics,
     ) -> Result<Arc<Self>> {
-        Ok(Arc::new(Self {
-            callers: follow_callers(&file, &zones),
+        let (callers, owed_tokens) = tokens::follow(file.token_digests, &zones);
+        let hub = Arc::new(Self {
+            callers,
+            owed_tokens,
             others: state::OtherHubs::watch(&file)?,
             prefixes: Arc::default(),
-            last_diversions: Default::default(),
+            last_diversions: diversions::LastLists::saved(&zones),
             growth: Default::default(),
             computing: Semaphore::new(crate::WORKERS).into(),
             file,
             metrics,
             zones,
             views,
-        }))
+        });
+        hub.all_zones()
+            .into_iter()
+            .for_each(|zone| _ = tokio::spawn(diversions::keep_saving(hub.clone(), zone)));
+        Ok(hub)
     }
 
     pub fn router(self: &Arc<Self>) -> Router {
@@ -96,9 +106,14 @@ impl Hub {
             .route("/v1/attacks", get(attacks::list))
             .route("/v1/growth", get(controllers::growth))
             .route("/v1/unconfirmed", get(lists::unconfirmed))
+            .route("/v1/traffic", get(traffic::graph))
+            .route("/v1/outbound", get(traffic::outbound))
+            .route("/v1/top", get(traffic::top))
+            .route("/v1/explain", get(traffic::explain))
             .route("/v1/vantages", get(lists::vantages))
             .route("/v1/diversions", get(diversions::list))
             .route("/v1/prefixes", get(prefixes::list))
+            .route("/v1/filter-preview", get(diversions::filter_preview))
             .route("/v1/release-preview", get(diversions::release_preview))
             .route("/v1/orders", get(orders::list))
             .route("/metrics", get(state::metrics))
@@ -125,6 +140,8 @@ impl Hub {
             .route("/v1/admin/backup", post(whole))
             .route("/v1/admin/cluster", get(whole).put(whole).post(whole))
             .route("/v1/admin/changes", get(whole))
+            .route(&format!("{OWED_TOKENS_PATH}{{zone}}"), post(tokens::owe))
+            .route("/v1/admin/moves", post(moves::advance))
             .route("/zones/{zone}/v1/admin/backup", post(one_zone::backup))
             .route("/zones/{zone}/v1/admin/cluster", get(zone).put(zone).post(zone))
             .route("/zones/{zone}/v1/admin/changes", get(zone))
@@ -138,9 +155,8 @@ impl Hub {
             .merge(operate)
             .merge(provision)
             .merge(administer);
-        with_common_routes(routes)
+        with_portal(with_common_routes(routes).with_state(self.clone()), admission)
             .layer(cors_for(self.file.token_digests.reader.is_some()))
-            .with_state(self.clone())
     }
 
     fn view(&self) -> Arc<View> {
@@ -194,24 +210,6 @@ impl Hub {
         let turn = self.computing.clone().acquire_owned().await.map_err(Refusal::unavailable)?;
         spawn_blocking(move || (work(), turn).0).await.map_err(Refusal::unavailable)
     }
-}
-
-/// A token counts only while every zone whose configuration the hub has takes it.
-fn follow_callers(file: &HubFile, zones: &[Arc<Zone>]) -> watch::Receiver<Callers> {
-    let (initial, mut known) =
-        (file.token_digests, Vec::from_iter(zones.iter().map(|zone| zone.known.subscribe())));
-    let of = move |known: &mut [watch::Receiver<Option<Arc<Known>>>]| {
-        let versions: Vec<_> =
-            known.iter_mut().filter_map(|known| known.borrow_and_update().clone()).collect();
-        Callers::of_zones(initial, versions.iter().map(|known| &**known.configuration.in_force()))
-    };
-    let (sender, callers) = watch::channel(of(&mut known));
-    tokio::spawn(async move {
-        while select_all(known.iter_mut().map(|known| Box::pin(known.changed()))).await.0.is_ok() {
-            sender.send_replace(of(&mut known));
-        }
-    });
-    callers
 }
 
 /// A list that may lack the news of the `missed` zones says so, in its body and in a header.

@@ -15,18 +15,18 @@ use floodwatch_server::shared::{Answer, MAX_EDIT_BYTES, MAX_SUBMISSION_BYTES, Re
 use super::Hub;
 use crate::zone::{Reply, Request};
 
-type Named = Result<Path<ZoneName>, PathRejection>;
+pub type Named = Result<Path<ZoneName>, PathRejection>;
 
 impl Hub {
-    fn zone_named(&self, name: &ZoneName) -> Answer<usize> {
-        self.zones.iter().position(|zone| zone.entry.name == *name).ok_or_else(|| {
+    pub(super) fn zone_named(&self, name: &ZoneName) -> Answer<usize> {
+        self.zones.iter().position(|zone| zone.name == *name).ok_or_else(|| {
             let why = format!("there is no zone {name}: this hub follows {}", self.zone_names());
             Refusal::new(StatusCode::NOT_FOUND, why).with_code("no-zone")
         })
     }
 
     fn zone_names(&self) -> String {
-        list(self.zones.iter().map(|zone| &zone.entry.name))
+        list(self.zones.iter().map(|zone| &zone.name))
     }
 }
 
@@ -50,7 +50,7 @@ pub async fn pass_on(State(hub): State<Arc<Hub>>, name: Named, parts: Parts, bod
 pub async fn backup(State(hub): State<Arc<Hub>>, name: Named) -> Answer<impl IntoResponse> {
     let zone = hub.zone_named(&name?.0)?;
     let reading = hub.read(&[zone]).await;
-    let known = hub.known(zone).filter(|_| reading.view.zones[zone].open.is_some());
+    let known = hub.known(zone).filter(|_| reading.view.zones[zone].feed.ledger().is_some());
     let known =
         known.ok_or_else(|| Refusal::unavailable("this hub has no copy of that zone: ask another"))?;
     let chunks =

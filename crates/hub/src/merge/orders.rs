@@ -11,7 +11,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use floodwatch_config::MAX_ZONES;
-use floodwatch_model::mitigation::{Order, OrderKind};
+use floodwatch_model::attack::AttackId;
+use floodwatch_model::mitigation::Order;
 use floodwatch_model::time::UnixMs;
 use floodwatch_node::StandingOrders;
 use floodwatch_record::{Orders, State};
@@ -59,6 +60,7 @@ pub struct OrderBook {
     ids: HashMap<(usize, u64), u64>,
     /// For the streams.
     pub standing: Arc<StandingOrders>,
+    pub dismissed: Vec<AttackId>,
 }
 
 impl OrderBook {
@@ -78,7 +80,8 @@ impl OrderBook {
         let all: BTreeMap<_, _> = joined.collect();
         let standing = all.values().filter(|(_, stands)| *stands).map(|(order, _)| order.clone()).collect();
         let changes = zones.iter().map(|zone| zone.orders.changes()).sum();
-        Self { all, ids, standing: StandingOrders::new(changes, standing).into() }
+        let dismissed = zones.iter().flat_map(|zone| zone.orders.source.dismissed()).collect();
+        Self { all, ids, standing: StandingOrders::new(changes, standing).into(), dismissed }
     }
 
     /// Oldest first.
@@ -126,7 +129,7 @@ fn join(
     }
     let stands = copies.iter().any(|(_, kept)| kept.stands);
     // An order about an attack belongs to that attack's zone alone.
-    if stands && !matches!(order.kind, OrderKind::Confirm | OrderKind::Acknowledge) {
+    if stands && order.attack.is_none() {
         // The zones log an expiry at slightly different times, which is no fault.
         let has = |index| {
             copies.iter().any(|(zone, it)| *zone == index && (it.stands || it.order.ended_by.is_none()))

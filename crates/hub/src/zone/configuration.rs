@@ -58,7 +58,7 @@ impl Zone {
                     Ok(()) => continue,
                     Err(why) if why == last_complaint || !view.feed.is_confirmed() => {}
                     Err(why) => {
-                        warn!("cannot fetch the configuration of zone {} yet: {why}", self.entry.name);
+                        warn!("cannot fetch the configuration of zone {} yet: {why}", self.name);
                         last_complaint = why;
                     }
                 }
@@ -97,8 +97,9 @@ impl Zone {
             anyhow::Ok((known, saved))
         };
         let (known, saved) = spawn_blocking(take).await??;
-        info!("zone {} runs version {} of its configuration", self.entry.name, known.configuration.version());
+        info!("zone {} runs version {} of its configuration", self.name, known.configuration.version());
         _ = self.inputs.send(Input::Topology(known.topology.clone())).await;
+        self.reroute(None)?;
         saved.context("it will be fetched again after a restart")
     }
 }

@@ -25,6 +25,7 @@ use crate::merge::{HangUp, Replica, Ticket, View, ZoneView};
 const PAUSE: Duration = Duration::from_millis(100);
 /// The same, after it has answered with something of no use.
 const LONG_PAUSE: Duration = Duration::from_millis(500);
+const OVERLAP: Duration = Duration::from_secs(2);
 
 pub enum Input {
     Connected(usize, Mono),
@@ -37,8 +38,6 @@ pub enum Input {
 
 pub struct Driver {
     pub(super) zone: Arc<Zone>,
-    /// It has the hub's token.
-    pub(super) client: Client,
     pub(super) replica: Replica,
     pub(super) disk: Disk,
     pub(super) inbox: mpsc::Receiver<Input>,
@@ -54,16 +53,14 @@ impl Driver {
     /// It runs until the disk fails.
     pub fn start(self, views: watch::Sender<Arc<View>>, fail: mpsc::UnboundedSender<Error>) -> Result<()> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        let name = format!("zone-{}", self.zone.entry.name);
+        let name = format!("zone-{}", self.zone.name);
         thread::Builder::new().name(name).spawn(move || _ = fail.send(runtime.block_on(self.run(views))))?;
         Ok(())
     }
 
     async fn run(mut self, views: watch::Sender<Arc<View>>) -> Error {
         let received = watch::Sender::new(self.replica.received());
-        for server in 0..self.client.servers().len() {
-            tokio::spawn(follow(self.zone.clone(), self.client.clone(), server, received.subscribe()));
-        }
+        tokio::spawn(follow_all(self.zone.clone(), received.subscribe()));
         let mut mending = JoinSet::new();
         loop {
             let rest = self.replica.due().map_or(TICK, |due| due.since(clock::now().mono).min(TICK));
@@ -71,11 +68,11 @@ impl Driver {
                 biased;
                 Some(event) = self.from_disk.recv() => match event {
                     DiskEvent::Synced => self.replica.on_synced(),
-                    DiskEvent::Failed(error) => return error.context(format!("in zone {}", self.zone.entry.name)),
+                    DiskEvent::Failed(error) => return error.context(format!("in zone {}", self.zone.name)),
                     DiskEvent::Damaged(gap) if mending.is_empty() => {
-                        mending.spawn(mending::fetch(self.zone.clone(), self.client.clone(), gap));
+                        mending.spawn(mending::fetch(self.zone.clone(), self.zone.route().own_client.clone(), gap));
                     }
-                    DiskEvent::Damaged(_) | DiskEvent::Kept(_) | DiskEvent::Loaded(..) => {}
+                    DiskEvent::Damaged(_) | DiskEvent::Loaded(..) => {}
                 },
                 Some(slots) = mending.join_next() => {
                     self.replica.on_mended(slots.expect("a panic aborts").unwrap_or_default());
@@ -114,7 +111,7 @@ impl Driver {
         match trouble.filter(|_| is_news) {
             Some(why) => warn!("{why}"),
             None if is_news => {
-                info!("zone {} is in reach, and its copy has caught up", self.zone.entry.name);
+                info!("zone {} is in reach, and its copy has caught up", self.zone.name);
                 // Streams that began meanwhile wait for a read.
                 self.zone.is_read_wanted.notify_one();
             }
@@ -123,12 +120,29 @@ impl Driver {
     }
 }
 
+/// The streams of a route go on for a while after its end, so that no lease runs out before the next route's have begun.
+async fn follow_all(zone: Arc<Zone>, received: watch::Receiver<u64>) {
+    let (mut routes, mut numbers) = (zone.route.subscribe(), 0..);
+    loop {
+        let client = routes.borrow_and_update().own_client.clone();
+        let start = |place| follow(zone.clone(), client.clone(), place, received.clone());
+        let streams: JoinSet<_> = (0..client.servers().len()).zip(&mut numbers).map(start).collect();
+        _ = routes.changed().await;
+        tokio::spawn(async move { (sleep(OVERLAP).await, drop(streams)) });
+    }
+}
+
 /// Keeps a stream from one server flowing. Each new one starts after all that any server has brought.
-async fn follow(zone: Arc<Zone>, client: Client, server: usize, received: watch::Receiver<u64>) {
-    let (name, url, mut last_complaint) = (&zone.entry.name, &client.servers()[server], String::new());
+async fn follow(
+    zone: Arc<Zone>,
+    client: Client,
+    (server, stream): (usize, usize),
+    received: watch::Receiver<u64>,
+) {
+    let (name, url, mut last_complaint) = (&zone.name, &client.servers()[server], String::new());
     loop {
         let follower = zone.follower(&client, server, *received.borrow());
-        let Err(why) = deliver(&zone, follower, &mut last_complaint).await;
+        let Err(why) = deliver(&zone, follower, stream, &mut last_complaint).await;
         let refusal = match why.downcast_ref() {
             Some(&ClientError::Refused { status, .. }) => Some(status),
             _ => None,
@@ -152,18 +166,22 @@ async fn follow(zone: Arc<Zone>, client: Client, server: usize, received: watch:
     }
 }
 
-async fn deliver(zone: &Zone, mut follower: Follower, last_complaint: &mut String) -> Result<Infallible> {
-    let server = follower.server();
+async fn deliver(
+    zone: &Zone,
+    mut follower: Follower,
+    stream: usize,
+    last_complaint: &mut String,
+) -> Result<Infallible> {
     loop {
         match follower.next().await? {
-            (_, RawEvent::Connected(asked)) => _ = zone.inputs.send(Input::Connected(server, asked)).await,
+            (_, RawEvent::Connected(asked)) => _ = zone.inputs.send(Input::Connected(stream, asked)).await,
             (arrived, RawEvent::Update(json)) => {
                 let (shipment, (reply, outcome)) = (serde_json::from_str(&json)?, oneshot::channel());
-                _ = zone.inputs.send(Input::Shipment(server, arrived, shipment, reply)).await;
+                _ = zone.inputs.send(Input::Shipment(stream, arrived, shipment, reply)).await;
                 outcome.await??;
                 last_complaint.clear();
             }
-            _ => bail!("{} sends no slots", zone.entry.servers[server]),
+            _ => bail!("a server sends no slots"),
         }
     }
 }

@@ -5,25 +5,30 @@ mod driver;
 mod mending;
 mod reads;
 mod requests;
+mod route;
 mod sizes;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
 use floodwatch_client::{Client, Contents, Follower};
-use floodwatch_config::{HubFile, ZoneEntry};
+use floodwatch_config::{HubFile, ZoneEntry, replace_durably};
 use floodwatch_daemon::systemd::bad_configuration;
+use floodwatch_model::names::{ClusterName, ZoneName};
 use floodwatch_model::time::Mono;
 use floodwatch_server::SystemHost;
 use floodwatch_server::shared::{Archive, Disk, DiskMetrics, keep_measuring};
 use floodwatch_store::SavedVersions;
 use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, mpsc, watch};
 
 pub use self::configuration::Known;
 use self::driver::{Driver, Input};
-use self::reads::Contact;
 pub use self::requests::{Reply, Request};
+use self::route::Route;
 pub use self::sizes::Sizes;
 use crate::merge::{Replica, View};
 
@@ -32,15 +37,16 @@ const QUEUE: usize = 64;
 pub struct Zone {
     /// Its place among a view's zones.
     pub index: usize,
-    pub entry: ZoneEntry,
+    pub name: ZoneName,
+    cluster: ClusterName,
+    pub dir: PathBuf,
     pub archive: Archive,
     /// None until the hub has fetched a version.
     pub known: watch::Sender<Option<Arc<Known>>>,
-    /// It has no token of its own, since a request for a caller carries the caller's.
-    client: Client,
+    entry: Mutex<ZoneEntry>,
+    route: watch::Sender<Arc<Route>>,
     inputs: mpsc::Sender<Input>,
     saved: Mutex<SavedVersions>,
-    contact: Mutex<Contact>,
     is_read_wanted: Notify,
     are_sizes_wanted: Notify,
     sizes: watch::Sender<Option<Arc<Sizes>>>,
@@ -51,42 +57,51 @@ impl Zone {
     /// Opens the copy in `DATA/ZONE/`, which has the layout of a server's data folder.
     pub fn open(file: &HubFile, index: usize, metrics: &DiskMetrics) -> Result<(Arc<Self>, Driver)> {
         let entry = file.zones[index].clone();
-        let servers: Vec<_> = entry.servers.iter().map(ToString::to_string).collect();
-        let connect = |token| Client::new(&servers, token, entry.ca.as_deref().map(str::as_bytes));
-        let clients = connect(None).and_then(|bare| Ok((bare, connect(Some(entry.token.expose()))?)));
-        let (client, own_client) = clients.map_err(|why| bad_configuration(why.into()))?;
-
         let (dir, (disk_events, from_disk)) = (file.data_dir.join(entry.name.as_str()), mpsc::channel(QUEUE));
         let (disk, stored) =
             Disk::open(&dir, &entry.cluster, Arc::new(SystemHost::default()), metrics.clone(), disk_events)?;
         metrics.slots_missing.set(0);
-        keep_measuring(dir, metrics.clone())?;
+        keep_measuring(dir.clone(), metrics.clone())?;
         let saved = SavedVersions::open(disk.store());
         let known = saved.in_force().map(|saved| Known::of(saved.clone(), None)).transpose()?;
-        let mut replica = Replica::open(entry.name.clone(), &entry.regions, &stored);
+        let mut replica = Replica::open(entry.name.clone(), entry.cluster.clone(), &entry.regions, &stored);
         known.iter().for_each(|known| replica.on_topology(known.topology.clone()));
 
+        let route = Route::new(&entry, saved.in_force().map(|saved| &**saved.in_force()))
+            .map_err(bad_configuration)?;
         let ((inputs, inbox), (fresh, fresh_as_of)) = (mpsc::channel(QUEUE), watch::channel(None));
         let zone = Arc::new(Self {
             index,
             archive: disk.archive(),
             known: watch::Sender::new(known.map(Arc::new)),
-            client,
+            route: watch::Sender::new(route.into()),
             inputs,
             saved: saved.into(),
-            contact: Contact::new(servers.len()).into(),
             is_read_wanted: Notify::new(),
             are_sizes_wanted: Notify::new(),
             sizes: watch::Sender::new(None),
             fresh_as_of,
-            entry,
+            name: entry.name.clone(),
+            cluster: entry.cluster.clone(),
+            dir,
+            entry: entry.into(),
         });
-        Ok((zone.clone(), Driver { zone, client: own_client, replica, disk, inbox, from_disk, fresh }))
+        Ok((zone.clone(), Driver { zone, replica, disk, inbox, from_disk, fresh }))
+    }
+
+    /// A file of JSON beside the copy. None if it is missing or damaged.
+    pub fn read_note<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
+        serde_json::from_slice(&std::fs::read(self.dir.join(name)).ok()?).ok()
+    }
+
+    pub async fn write_note(&self, name: &str, note: &impl Serialize) -> Result<()> {
+        let (path, text) = (self.dir.join(name), serde_json::to_vec(note)?);
+        tokio::task::spawn_blocking(move || replace_durably(&path, &text)).await?
     }
 
     /// A stream of the slots after that one. `client` must have the hub's token.
     fn follower(&self, client: &Client, server: usize, after: u64) -> Follower {
-        let place = format!("{}~{after}", self.entry.cluster);
+        let place = format!("{}~{after}", self.cluster);
         Follower::new(client.clone(), server).carrying(Contents::Slots).resuming(Some(&place))
     }
 

@@ -10,18 +10,19 @@ use floodwatch_client::clock;
 use floodwatch_model::time::{LEASE, Mono};
 use floodwatch_server::shared::{Head, replica};
 use reqwest::Method;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::Zone;
 use super::driver::Input;
+use super::route::Route;
 use crate::merge::{Ticket, View};
 
 const IDLE_ROUND_EVERY: Duration = Duration::from_millis(500);
 /// A busy hub starts this many rounds in each round trip, so that no request waits long for one to begin.
 const ROUNDS_PER_TRIP: u32 = 8;
 const LONGEST_GAP: Duration = Duration::from_millis(30);
-const MOST_UNANSWERED: usize = 16;
+pub const MOST_UNANSWERED: usize = 16;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 
 /// How the zone's servers have answered.
@@ -58,7 +59,7 @@ impl Zone {
 
     /// Whether some server answers at all. Many lists need no quorum.
     pub fn is_answering(&self) -> bool {
-        self.contact.lock().heard_at.is_some_and(|at| clock::now().mono.since(at) <= LEASE)
+        self.route().contact.lock().heard_at.is_some_and(|at| clock::now().mono.since(at) <= LEASE)
     }
 
     pub fn is_fresh(&self, began: Mono) -> bool {
@@ -66,34 +67,32 @@ impl Zone {
     }
 
     pub(super) async fn keep_reading(self: Arc<Self>, views: watch::Receiver<Arc<View>>) {
-        let rooms: Vec<_> =
-            self.entry.servers.iter().map(|_| Arc::new(Semaphore::new(MOST_UNANSWERED))).collect();
         loop {
             let copied = views.borrow().zones[self.index].feed.last_slot();
             let ticket = Ticket { began: clock::now().mono, copied };
-            for (server, room) in rooms.iter().enumerate() {
+            let route = self.route();
+            for (server, room) in route.rooms.iter().enumerate() {
                 if let Ok(place) = room.clone().try_acquire_owned() {
-                    let zone = self.clone();
-                    tokio::spawn(async move { (zone.read_from(server, ticket).await, place) });
+                    let (zone, route) = (self.clone(), route.clone());
+                    tokio::spawn(async move { (zone.read_from(&route, server, ticket).await, place) });
                 }
             }
-            let gap = LONGEST_GAP.min(self.contact.lock().round_trip(ticket.began) / ROUNDS_PER_TRIP);
+            let gap = LONGEST_GAP.min(route.contact.lock().round_trip(ticket.began) / ROUNDS_PER_TRIP);
             sleep(gap).await;
             _ = timeout(IDLE_ROUND_EVERY, self.is_read_wanted.notified()).await;
         }
     }
 
-    async fn read_from(&self, server: usize, ticket: Ticket) {
-        let request =
-            self.client.request(server, Method::GET, replica::HEAD).bearer_auth(self.entry.token.expose());
+    async fn read_from(&self, route: &Route, server: usize, ticket: Ticket) {
+        let request = route.client.request(server, Method::GET, replica::HEAD).bearer_auth(route.token());
         let ask = async {
             let response = request.timeout(GIVE_UP_AFTER).send().await?;
-            self.contact.lock().heard_at = Some(clock::now().mono);
+            route.contact.lock().heard_at = Some(clock::now().mono);
             response.error_for_status()?.json::<Head>().await
         };
         let answer = ask.await;
         {
-            let (mut contact, now) = (self.contact.lock(), clock::now().mono);
+            let (mut contact, now) = (route.contact.lock(), clock::now().mono);
             contact.answered_at[server] = answer.is_ok().then_some(now);
             contact.round_trips[server] = now.since(ticket.began);
         }

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::clock;
+use floodwatch_server::shared::FromPortal;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
@@ -14,6 +15,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use super::Zone;
+use super::route::Route;
 
 /// How long one server has to itself, beyond a round trip, before the next is asked as well.
 const HEAD_START: Duration = Duration::from_millis(200);
@@ -38,6 +40,8 @@ pub struct Request {
     pub path: String,
     pub headers: HeaderMap,
     pub body: Bytes,
+    /// It goes with the hub's own token.
+    pub is_own: bool,
 }
 
 pub struct Reply {
@@ -50,7 +54,8 @@ impl Request {
     /// It keeps the caller's token, so the zone checks the role itself, and its ledger says who gave an order.
     pub fn of_caller(parts: &Parts, body: Bytes) -> Self {
         let path = parts.uri.path_and_query().map_or("/", |path| path.as_str()).to_owned();
-        Self { method: parts.method.clone(), path, headers: passed_on(&parts.headers), body }
+        let is_own = parts.extensions.get::<FromPortal>().is_some();
+        Self { method: parts.method.clone(), path, headers: passed_on(&parts.headers), body, is_own }
     }
 }
 
@@ -84,21 +89,20 @@ impl IntoResponse for Reply {
 impl Zone {
     /// With the hub's own token.
     pub fn own_request(&self, method: Method, path: &str, body: Bytes) -> Request {
-        let token = HeaderValue::try_from(format!("Bearer {}", self.entry.token.expose().trim()));
-        let headers = token.into_iter().map(|token| (header::AUTHORIZATION, token)).collect();
-        Request { method, path: path.into(), headers, body }
+        Request { method, path: path.into(), headers: HeaderMap::new(), body, is_own: true }
     }
 
     /// For a request that changes nothing. Servers race until one begins to answer. None if none does in time.
     pub async fn ask_any(&self, request: &Request, within: Duration) -> Option<Reply> {
+        let route = self.route();
         let (servers, round_trip) = {
-            let (contact, now) = (self.contact.lock(), clock::now().mono);
+            let (contact, now) = (route.contact.lock(), clock::now().mono);
             (contact.in_turn(now), contact.round_trip(now))
         };
         let race = async {
             let (mut unasked, mut asked) = (servers.into_iter(), FuturesUnordered::new());
             loop {
-                asked.extend(unasked.next().map(|server| self.send(server, request)));
+                asked.extend(unasked.next().map(|server| route.send(server, request)));
                 match timeout(round_trip.min(HEAD_START) + HEAD_START, asked.next()).await {
                     Ok(Some(Some(response))) if !response.status().is_server_error() => {
                         return whole(response).await;
@@ -113,9 +117,10 @@ impl Zone {
 
     /// For a change. It goes on to the next server only when one has failed, and gives the last failure's reply, if any.
     pub async fn ask_in_turn(&self, request: &Request) -> Option<Reply> {
-        let (servers, mut failure) = (self.contact.lock().in_turn(clock::now().mono), None);
+        let route = self.route();
+        let (servers, mut failure) = (route.contact.lock().in_turn(clock::now().mono), None);
         for server in servers {
-            match self.ask(server, request).await {
+            match route.ask(server, request).await {
                 Some(reply) if !reply.status.is_server_error() => return Some(reply),
                 reply => failure = reply.or(failure),
             }
@@ -125,17 +130,21 @@ impl Zone {
 
     /// For what each server keeps by itself.
     pub async fn ask_each(&self, request: &Request, within: Duration) -> Vec<Option<Reply>> {
-        let ask = async |server| timeout(within, self.ask(server, request)).await.ok().flatten();
-        join_all((0..self.entry.servers.len()).map(ask)).await
+        let route = self.route();
+        let ask = async |server| timeout(within, route.ask(server, request)).await.ok().flatten();
+        join_all((0..route.rooms.len()).map(ask)).await
     }
+}
 
+impl Route {
     async fn ask(&self, server: usize, request: &Request) -> Option<Reply> {
         whole(self.send(server, request).await?).await
     }
 
     async fn send(&self, server: usize, request: &Request) -> Option<reqwest::Response> {
-        let Request { method, path, headers, body } = request.clone();
-        self.client.request(server, method, &path).headers(headers).body(body).send().await.ok()
+        let Request { method, path, headers, body, is_own } = request.clone();
+        let client = if is_own { &self.own_client } else { &self.client };
+        client.request(server, method, &path).headers(headers).body(body).send().await.ok()
     }
 }
 

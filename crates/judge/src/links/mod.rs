@@ -41,6 +41,9 @@ const VOLUME_WAIT: Duration = Duration::from_millis(20);
 const FEW_LIARS: usize = 24;
 /// An open alarm stays open down to this part of the distance, so that a flood at the threshold does not flap.
 const HOLD: f32 = 0.85;
+/// It also stays open down to this part of its own greatest distance. Chance opens a slow ramp's alarm early, and
+/// only a real fall shows that the flood is over.
+const FALL: f32 = 0.7;
 
 /// In a flood of the kind `volume`, all packets make up this part of the distance.
 const VOLUME_PART: f32 = 0.9;
@@ -84,6 +87,8 @@ pub struct Judge {
     run: Option<Run>,
     /// Kept until enough links have been heard to show that the flood is gone.
     last_attack: Option<(Mono, Alarm)>,
+    /// The greatest distance of the open alarm.
+    peak_distance: f32,
     /// The normal that each link last had. One that loses it in a flood could not tell that this has ended.
     levels: Vec<Option<Level>>,
     /// The first finding of a new flood, and when it is due.
@@ -111,6 +116,7 @@ impl Judge {
             next_tick: Mono::default(),
             run: None,
             last_attack: None,
+            peak_distance: f32::MAX,
             levels: vec![None; roster],
             held: None,
             gauges: Gauges::new(roster),
@@ -129,11 +135,11 @@ impl Judge {
     }
 
     fn seat_of(&self, vantage: VantageId) -> Option<usize> {
-        self.vantages.binary_search(&vantage).ok()
-    }
-
-    pub(crate) fn hears(&self, now: Now, seat: usize, copy: usize) -> bool {
-        self.seats[seat].is_heard_by(now.wall, copy)
+        // Most rosters are numbered without a gap, and a search of a large one waits for memory at each step.
+        let guess = vantage.0.wrapping_sub(self.vantages.first()?.0) as usize;
+        (self.vantages.get(guess) == Some(&vantage))
+            .then_some(guess)
+            .or_else(|| self.vantages.binary_search(&vantage).ok())
     }
 
     pub fn on_level(&mut self, vantage: VantageId, level: Level) {
@@ -293,16 +299,33 @@ impl Judge {
     fn ground(&mut self, now: Now) -> Option<Ground> {
         let Self { count, bounds, .. } = *self;
         let (class, witnesses) = count.loudest_class();
-        let part = if self.alarm(now) == Alarm::Closed { 1.0 } else { HOLD };
+        if self.alarm(now) == Alarm::Closed {
+            self.peak_distance = 0.0;
+        }
         if witnesses >= bounds.witnesses_needed {
+            self.peak_distance = f32::MAX;
             Some(Ground::Witnesses(class))
-        } else if count.outlying >= bounds.witnesses_needed
-            && bounds.distance_threshold(count.heard()).is_some_and(|most| self.distance(now) > most * part)
-        {
+        } else if let Some(distance) = self.flooded_distance(now) {
+            self.peak_distance = self.peak_distance.max(distance);
             Some(Ground::Distance)
         } else {
             (count.calm >= bounds.clear_quorum).then_some(Ground::Quorum)
         }
+    }
+
+    /// The distance, if it passes its test.
+    fn flooded_distance(&mut self, now: Now) -> Option<f32> {
+        let to_open = self.bounds.distance_threshold(self.count.heard())?;
+        let (least, outlying) = match self.alarm(now) {
+            Alarm::Closed => (to_open, self.count.outlying),
+            _ => (
+                (HOLD * to_open).min(FALL * self.peak_distance),
+                self.words.iter().filter(|it| it.is_raised()).count(),
+            ),
+        };
+        (outlying >= self.bounds.witnesses_needed)
+            .then(|| self.distance(now))
+            .filter(|&distance| distance > least)
     }
 
     /// The length of the geometric median. Those not heard count as normal: when routers hand their
@@ -334,7 +357,9 @@ impl Judge {
                 (Ruling::Attack, Some(class.kind()), stamps)
             }
             Ground::Distance => {
-                let stamps = self.stamps(now, witnesses_needed, Word::is_outlying);
+                let supports =
+                    if self.count.outlying >= witnesses_needed { Word::is_outlying } else { Word::is_raised };
+                let stamps = self.stamps(now, witnesses_needed, supports);
                 (Ruling::Attack, self.is_volume().then_some(Axis::Packets.kind()), stamps)
             }
         };

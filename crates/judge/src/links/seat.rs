@@ -10,6 +10,8 @@ use super::MAX_CLOCK_SKEW;
 
 /// The length of score vector beyond which a vantage supports the distance test: 2.5 times its packets.
 const OUTLYING: u32 = 8;
+/// Beyond this it supports an alarm that is open: more than double its packets.
+const RAISED: u32 = 6;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Word {
@@ -33,6 +35,10 @@ impl Word {
 
     fn squared_length(&self) -> u32 {
         unpack_scores(self.scores).iter().map(|&score| u32::from(score).pow(2)).sum()
+    }
+
+    pub fn is_raised(&self) -> bool {
+        self.squared_length() > RAISED.pow(2)
     }
 
     pub fn is_outlying(&self) -> bool {
@@ -103,12 +109,6 @@ impl Seat {
             (false, true) => Some(second),
             (false, false) => None,
         }
-    }
-
-    /// Whether that copy's sender is heard, and can read the router's traffic.
-    pub fn is_heard_by(&self, now: UnixMs, copy: usize) -> bool {
-        let word = &self.0[copy & 1];
-        word.is_fresh(now) && matches!(word.abstention, None | Some(Abstention::Slow | Abstention::Sparse))
     }
 
     /// Why it has no word, if its senders say so.

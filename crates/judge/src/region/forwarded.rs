@@ -1,45 +1,44 @@
 //! Pages of samples, from the senders that hear only a part of some group.
 
-use std::collections::BTreeMap;
+use std::sync::MutexGuard;
 
-use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
-use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Handover, TrackerNews};
 use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
-use floodwatch_model::wire::{self, DropReason, Kind};
+use floodwatch_model::wire::DropReason;
 use floodwatch_rule::trim::honest_most;
-use floodwatch_tracker::SamplesPage;
+use rustc_hash::FxHashMap;
 
-use super::{RegionJudge, SourceState};
-use crate::assignment::Source;
+use super::{RegionJudge, Vouched};
+use crate::reach::{Arrivals, Reach};
 use crate::trackers::Trackers;
+use crate::weighing::{Samples, SharedTrackers, Turn, Weighed};
 use crate::{Assignment, Verified};
 
 pub(super) enum Tracking {
     /// No sender has reported runs or samples yet.
     Unused,
-    Active(Box<Trackers>),
+    Active(SharedTrackers, Reach),
     /// The judge of a later revision has them.
     HandedOn,
 }
 
 impl Tracking {
-    /// How far a router's calm counts while its sender has a key that rose at `risen_at`. Once that rise has arrived,
-    /// one more lease may pass before the next of its pages must.
-    pub fn forwarded_until(&self, now: Now, cell: CellId, vantage: VantageId, risen_at: UnixMs) -> UnixMs {
-        let until = self.get().map(|trackers| trackers.forwarded_until(cell, vantage)).unwrap_or_default();
-        let until = now.wall - now.mono.since(until);
-        if until >= risen_at { until + LEASE } else { until }
+    pub fn lock(&self) -> Option<MutexGuard<'_, Trackers>> {
+        self.trackers().map(SharedTrackers::lock)
     }
 
-    pub fn get(&self) -> Option<&Trackers> {
-        if let Self::Active(trackers) = self { Some(trackers) } else { None }
+    fn trackers(&self) -> Option<&SharedTrackers> {
+        if let Self::Active(trackers, _) = self { Some(trackers) } else { None }
     }
 
-    pub fn get_mut(&mut self) -> Option<&mut Trackers> {
-        if let Self::Active(trackers) = self { Some(trackers) } else { None }
+    pub fn reach(&self) -> Option<&Reach> {
+        if let Self::Active(_, reach) = self { Some(reach) } else { None }
+    }
+
+    fn reach_mut(&mut self) -> Option<&mut Reach> {
+        if let Self::Active(_, reach) = self { Some(reach) } else { None }
     }
 }
 
@@ -48,7 +47,9 @@ impl RegionJudge {
         if let Tracking::Unused = self.tracking {
             let mut trackers = Trackers::new(now, &self.assignment, page.judges_seed);
             trackers.set_maintenance(&self.sources.iter().flat_map(|source| &source.out).copied().collect());
-            self.tracking = Tracking::Active(trackers.into());
+            let mut reach = Reach::default();
+            reach.follow(trackers.take_advances());
+            self.tracking = Tracking::Active(SharedTrackers::new(trackers), reach);
         }
     }
 
@@ -57,69 +58,100 @@ impl RegionJudge {
             Tracking::HandedOn => Tracking::Unused,
             tracking => tracking,
         };
-        self.tracking.get_mut().into_iter().for_each(|it| it.revise(Mono::default(), &self.assignment));
+        if let Tracking::Active(trackers, reach) = &mut self.tracking {
+            let mut trackers = trackers.lock();
+            trackers.revise(Mono::default(), &self.assignment);
+            reach.follow(trackers.take_advances());
+            reach.forget_guards();
+        }
     }
 
-    pub(super) fn on_samples(
-        &mut self,
-        now: Now,
-        page: &Verified,
-        answer: impl FnOnce(&[u8]),
-    ) -> Result<(), DropReason> {
+    /// In place of [`Self::on_page`] for a page that [has samples](Verified::has_samples), if those are to be
+    /// weighed on another thread.
+    pub fn admit_samples(&mut self, now: Now, page: &Verified) -> Result<Option<Samples>, DropReason> {
+        self.start_trackers(now, page);
         let written = Mono(now.mono.0.saturating_sub(now.wall.since(self.admit(now, page)?)));
-        let Some(trackers) = self.tracking.get_mut() else { return Ok(()) };
+        let Some(trackers) = self.tracking.trackers() else { return Ok(None) };
         let source = &self.assignment.sources[page.holder.source as usize];
-        let (samples, cell) =
-            (SamplesPage::read(page.body, &source.vantages)?, self.assignment.cell_ids[source.cell]);
-        trackers.on_page(now.mono, cell, source.sender, written, &samples);
-        if let Some(weighed) = trackers.answer(cell, &samples, page.header.asks_for_note) {
-            answer(page.reply().seal(Kind::Weighed, &mut [0; wire::MAX_LEN], |body| weighed.write(body)));
-        }
-        Ok(())
+        Ok(Some(Samples {
+            trackers: trackers.clone(),
+            cell: self.assignment.cell_ids[source.cell],
+            sender: source.sender,
+            written,
+            routers: source.vantages.clone(),
+            body: page.body.into(),
+            asks: page.header.asks_for_note,
+            reply: page.reply(),
+        }))
     }
 
     /// How far the judge's own trackers let the calm of a source's cell count.
     pub(super) fn weighed_until(&mut self, now: Now, source: usize) -> UnixMs {
         let cell = self.assignment.cell_ids[self.assignment.sources[source].cell];
-        let until = self.tracking.get_mut().map_or(now.mono, |it| it.weighed_until(now.mono, cell));
+        let until = self.tracking.reach().map_or(now.mono, |it| it.weighed_until(now.mono, cell));
         self.lacks_rises_since(now).unwrap_or(now.wall).min(now.wall - now.mono.since(until))
     }
 
     /// Since when the rises that have not arrived are of enough routers to confirm a flood. The calm of the others,
     /// which may be a quorum, counts no further.
     fn lacks_rises_since(&mut self, now: Now) -> Option<UnixMs> {
-        let (checked_at, since) = self.tracking.get()?.lack;
+        let (checked_at, since) = self.tracking.reach()?.lack;
         if now.mono < checked_at + TICK {
             return since;
         }
         let sources = self.assignment.sources.iter().zip(&self.sources);
         let heard = sources.filter(|(_, state)| now.wall.since(state.vouched.last_rise.0) < LEASE);
-        let arrived_until = |(source, state): (&Source, &SourceState), vantage| {
-            let cell = self.assignment.cell_ids[source.cell];
-            let until =
-                |at| self.tracking.forwarded_until(now, cell, vantage, at).max(state.vouched.quiet_until);
-            state.vouched.last_rise.1.map_or(now.wall, until)
+        let arrivals =
+            |cell: usize| Arrivals::new(self.tracking.reach(), now, self.assignment.cell_ids[cell]);
+        let arrived_until = |arrivals: &mut Arrivals, vouched: &Vouched, vantage| {
+            vouched
+                .last_rise
+                .1
+                .map_or(now.wall, |at| arrivals.calm_until(vantage, at).max(vouched.quiet_until))
         };
-        let mut lacking = BTreeMap::new();
-        for sender in heard.clone().filter(|(_, state)| state.vouched.last_rise.1.is_some()) {
-            let each = sender.0.vantages.iter().map(|&vantage| (vantage, arrived_until(sender, vantage)));
+        let mut lacking = FxHashMap::default();
+        for (source, state) in heard.clone().filter(|(_, state)| state.vouched.last_rise.1.is_some()) {
+            let mut arrivals = arrivals(source.cell);
+            let each =
+                source.vantages.iter().map(|&it| (it, arrived_until(&mut arrivals, &state.vouched, it)));
             lacking.extend(each.filter(|&(_, until)| until < now.wall));
         }
         // One twin is enough.
-        for sender in heard.filter(|(source, _)| matches!(source.sender, Sender::Collector(_))) {
-            let own =
-                lacking.iter_mut().filter(|(vantage, _)| sender.0.vantages.binary_search(vantage).is_ok());
-            own.for_each(|(&vantage, until)| *until = arrived_until(sender, vantage).max(*until));
+        let lacks_any = !lacking.is_empty();
+        for (source, state) in heard.filter(|(it, _)| lacks_any && matches!(it.sender, Sender::Collector(_)))
+        {
+            let mut arrivals = arrivals(source.cell);
+            for &vantage in source.vantages.iter() {
+                if let Some(until) = lacking.get_mut(&vantage) {
+                    *until = arrived_until(&mut arrivals, &state.vouched, vantage).max(*until);
+                }
+            }
         }
         lacking.retain(|_, until| *until < now.wall);
-        let trackers = self.tracking.get_mut()?;
-        trackers.lack = (now.mono, trackers.could_confirm_since(&self.assignment, &lacking));
-        trackers.lack.1
+        let reach = self.tracking.reach_mut()?;
+        reach.lack = (now.mono, reach.could_confirm_since(&self.assignment, &lacking));
+        reach.lack.1
     }
 
-    /// Call it just before each [`Self::poll`], so that a flood which both tests show is recorded with its victim.
+    /// For a shell with one thread. Call it just before each [`Self::poll`].
     pub fn poll_trackers(&mut self, now: Now) -> Option<TrackerNews> {
-        let (news, unconfirmed) = self.tracking.get_mut()?.poll(now.mono, &self.assignment.region);
+        self.on_weighed(now, self.turn()?.weigh(now.mono))
+    }
+
+    /// Take one after urgent samples, and at least every 10 ms.
+    pub fn turn(&self) -> Option<Turn> {
+        let (trackers, region) = (self.tracking.trackers()?.clone(), self.assignment.region.clone());
+        Some(Turn { trackers, region, is_cut_off: self.is_cut_off })
+    }
+
+    /// A revision may have given the trackers to another judge during their turn.
+    pub fn awaits(&self, weighed: &Weighed) -> bool {
+        self.tracking.trackers().is_some_and(|own| own.is(&weighed.trackers))
+    }
+
+    pub fn on_weighed(&mut self, now: Now, weighed: Weighed) -> Option<TrackerNews> {
+        let Weighed { news, unconfirmed, advances, .. } = weighed;
+        self.tracking.reach_mut()?.follow(advances);
         self.unconfirmed.add(
             now,
             TrackerNews::clock().date(now.mono),
@@ -146,18 +178,16 @@ impl RegionJudge {
     /// a new judge first waits for its senders' excerpts: those name a flood at once, and an adopted one takes a second.
     pub fn adopt(&mut self, now: Mono, handovers: &[Handover]) {
         let is_acquainted = self.acquainted.is_some_and(|at| at <= now);
-        if let Some(trackers) = self.tracking.get_mut().filter(|_| is_acquainted) {
+        if is_acquainted
+            && !handovers.is_empty()
+            && let Some(mut trackers) = self.tracking.lock()
+        {
             handovers.iter().for_each(|handover| trackers.adopt(now, handover));
         }
     }
 
-    /// Whether the last poll left some of its trackers' work undone.
-    pub fn has_backlog(&self) -> bool {
-        self.tracking.get().is_some_and(Trackers::has_backlog)
-    }
-
     /// Panics if one is broken. It looks at everything, so it is for simulations.
     pub fn check_invariants(&self) {
-        self.tracking.get().into_iter().for_each(Trackers::check_invariants);
+        self.tracking.lock().into_iter().for_each(|trackers| trackers.check_invariants());
     }
 }

@@ -1,4 +1,4 @@
-//! Pages from senders that report their victims as runs.
+//! Takes each kind of page, and works out how far its sender's calm counts.
 
 use std::time::Duration;
 
@@ -10,7 +10,6 @@ use floodwatch_model::wire::runs::{News, RunsPage};
 use floodwatch_model::wire::{DropReason, Kind};
 
 use super::RegionJudge;
-use super::forwarded::Tracking;
 use crate::Verified;
 
 /// How far one sender's calm counts.
@@ -61,10 +60,11 @@ impl Vouched {
 }
 
 impl RegionJudge {
-    /// In place of [`Self::on_page`]. `is_held` says whether the ledger holds a batch of this region.
+    /// `page` must be for this region. If it asks for a note, `answer` is given one, to send back the way it came.
+    /// `is_held` says whether the ledger holds a batch of this region.
     /// A page of runs is given back, for the server's node. It may be of another region, where its sender has lost its
     /// last cell and must still empty its outbox.
-    pub fn on_tracked_page(
+    pub fn on_page(
         &mut self,
         now: Now,
         page: &Verified,
@@ -72,8 +72,9 @@ impl RegionJudge {
         answer: impl FnOnce(&[u8]),
     ) -> Result<Option<RunsPage>, DropReason> {
         self.start_trackers(now, page);
-        if page.header.kind == Kind::Samples {
-            return self.on_samples(now, page, answer).map(|()| None);
+        if page.has_samples() {
+            let delivered = self.admit_samples(now, page)?.map(|samples| samples.deliver(now.mono, answer));
+            return delivered.transpose().map(|_| None);
         }
         let is_own = |by: Incarnation| matches!((by.owner, page.holder.key.sender), (Owner::Collector(named), Sender::Collector(id)) if named == id);
         if page.header.kind == Kind::Runs {
@@ -99,13 +100,8 @@ impl RegionJudge {
         let weighed_until = self.weighed_until(now, place);
         let vouched = &mut self.sources[place].vouched;
         let looked_until = vouched.on_page(stamp, calm, is_held).min(weighed_until);
-        let (risen_at, quiet_until) = (vouched.risen_at(stamp, calm), vouched.quiet_until);
-        let cell = self.assignment.cell_ids[self.assignment.sources[place].cell];
-        let calm_until = |tracking: &Tracking, vantage| {
-            let forwarded_until = risen_at.map(|at| tracking.forwarded_until(now, cell, vantage, at));
-            looked_until.min(quiet_until.max(forwarded_until.unwrap_or_default()))
-        };
-        self.on_links(now, place, stamp, calm_until, links)?;
+        let risen_at = vouched.risen_at(stamp, calm);
+        self.on_links(now, place, stamp, looked_until, risen_at, links)?;
         self.answer(now, page, answer);
         Ok(None)
     }

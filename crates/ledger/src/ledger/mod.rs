@@ -73,7 +73,7 @@ pub enum Action {
     Restore(Checkpoint),
     /// The next slot, which a majority has synced. Our own disk may not have it yet.
     Chosen(Slot),
-    /// Call [`Ledger::on_checkpoint`] with the state after this slot, before the next poll.
+    /// Call [`Ledger::on_checkpoint`] with the state after this slot. The log goes on meanwhile.
     TakeCheckpoint(Link),
     /// Every read up to this one is done: the head is behind nothing shown before it began.
     ReadDone(ReadId),

@@ -1,9 +1,11 @@
 //! The ledger of releases 0.1.0 to 0.3.0: postcard records in redb tables. It is only ever read.
 
+mod alarm;
 mod backup;
 mod marker;
 mod order;
 mod settle;
+pub mod upgrade;
 mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,10 +20,11 @@ use redb::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::alarm::attacks_of_alarm;
 pub use self::backup::{ORDERS, Order, read_backup};
 pub use self::marker::{check_not_later, write_marker};
 use self::order::by_time;
-pub use self::settle::{End, Plan, Unsettled, settle};
+pub use self::settle::{Plan, Unsettled, settle};
 pub use self::verdict::*;
 
 pub const FILE: &str = "ledger.redb";
@@ -116,6 +119,11 @@ impl OldLedger {
             }
         }
         Ok(page)
+    }
+
+    /// The verdicts that this member has voted for. Any may have been shown, so a recovery keeps them.
+    pub fn voted(&self) -> Vec<Verdict> {
+        self.summary.tips.values().flat_map(|tip| &tip.vote).map(|vote| vote.ballot.verdict.clone()).collect()
     }
 
     /// Region by region, oldest first.

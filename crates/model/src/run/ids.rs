@@ -48,20 +48,39 @@ pub struct RunId {
     pub number: u64,
 }
 
+/// A run's number has its series from this bit up. A server moves its judges' numbers about below that.
+const SERIES_BIT: u32 = 50;
+
+impl RunId {
+    /// No sample counts for two runs of one series.
+    pub fn series(self) -> (Incarnation, u64) {
+        (self.by, self.number >> SERIES_BIT)
+    }
+}
+
 /// Gives out the ids of one process. Its clones count together, so trackers on different threads can each have one.
 #[derive(Clone, Debug)]
 pub struct RunIds {
     by: Incarnation,
+    series: u64,
     given: Arc<AtomicU64>,
 }
 
 impl RunIds {
     pub fn new(by: Incarnation) -> Self {
-        Self { by, given: Arc::default() }
+        Self { by, series: 0, given: Arc::default() }
     }
 
     pub fn next_id(&mut self) -> RunId {
-        RunId { by: self.by, number: self.given.fetch_add(1, Ordering::Relaxed) + 1 }
+        RunId {
+            by: self.by,
+            number: (self.series << SERIES_BIT) + self.given.fetch_add(1, Ordering::Relaxed) + 1,
+        }
+    }
+
+    /// For a tracker that weighs the same samples again.
+    pub fn another_series(&mut self) -> Self {
+        Self { series: 1 + self.next_id().number % (u64::MAX >> SERIES_BIT), ..self.clone() }
     }
 }
 

@@ -68,6 +68,9 @@ pub struct Run {
     pub is_slow: bool,
     /// Whether some witnesses have records that cannot be read, and each of those has shown the flood all the same.
     pub outlasts_faults: bool,
+    /// Whether a judge has closed it on the calm of the whole group: all but f of its routers, or for whole links the quorum
+    /// that makes a cell clear. Other judges hear the same senders, so they have no other evidence.
+    pub is_group_calm: bool,
     /// What the owner knew when it last confirmed the flood.
     pub judged_under: Versions,
 }
@@ -191,6 +194,7 @@ impl Run {
             baseline: None,
             is_slow: false,
             outlasts_faults: false,
+            is_group_calm: false,
             judged_under: Versions::default(),
         }
     }

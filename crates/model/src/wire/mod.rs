@@ -2,6 +2,7 @@
 
 pub mod budget;
 pub mod calm;
+pub mod expected;
 pub mod links;
 pub mod note;
 mod reason;
@@ -16,7 +17,7 @@ use crate::names::{CellName, VantageId};
 use crate::time::UnixMs;
 
 /// The first bytes of every datagram; the last of them is the version.
-pub const MAGIC: [u8; 4] = *b"FWR\x03";
+pub const MAGIC: [u8; 4] = *b"FWR\x04";
 /// Where the flags, the sender's number and the sequence number stand, for a server's socket filter.
 pub const FLAGS_AT: usize = 4;
 pub const SENDER_AT: usize = 8;
@@ -31,15 +32,12 @@ pub const MAX_BODY: usize = MAX_LEN - MIN_LEN;
 pub const URGENT: u8 = 1;
 const ASKS: u8 = 2;
 pub const FROM_COLLECTOR: u8 = 4;
-const CLAIMING: u8 = 8;
 
 /// What a body holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     /// A page of [`links`].
     Links,
-    /// A page of [`crate::claim`]s.
-    Claims,
     /// A judge's [`note`].
     Note,
     /// A sender asks for its part of the configuration.
@@ -54,6 +52,10 @@ pub enum Kind {
     Samples,
     /// A judge's answer to those.
     Weighed,
+    /// A sender's greeting, or its headers and traffic figures for a server that has asked.
+    Telemetry,
+    /// A server asks for those.
+    Requests,
 }
 
 /// Stands for a cell's name. A lone vantage is in one cell only, and sends the default.
@@ -78,8 +80,6 @@ pub struct Header {
     /// It has news, so a judge wakes for it.
     pub is_urgent: bool,
     pub asks_for_note: bool,
-    /// Its sender has claims that only a judge can add up, so its links' calm says little without them.
-    pub is_claiming: bool,
 }
 
 impl Header {
@@ -100,10 +100,7 @@ impl Header {
             Sender::Vantage(vantage) => (vantage.0, 0),
             Sender::Collector(collector) => (collector.0, FROM_COLLECTOR),
         };
-        let flags = from
-            | (URGENT * u8::from(self.is_urgent))
-            | (ASKS * u8::from(self.asks_for_note))
-            | (CLAIMING * u8::from(self.is_claiming));
+        let flags = from | (URGENT * u8::from(self.is_urgent)) | (ASKS * u8::from(self.asks_for_note));
         buffer[..4].copy_from_slice(&MAGIC);
         buffer[4..6].copy_from_slice(&[flags, self.kind as u8]);
         buffer[6..8].copy_from_slice(&key.generation.to_le_bytes());
@@ -147,7 +144,6 @@ impl<'a> Envelope<'a> {
             header: Header {
                 kind: *[
                     Kind::Links,
-                    Kind::Claims,
                     Kind::Note,
                     Kind::Fetch,
                     Kind::Part,
@@ -155,6 +151,8 @@ impl<'a> Envelope<'a> {
                     Kind::Receipt,
                     Kind::Samples,
                     Kind::Weighed,
+                    Kind::Telemetry,
+                    Kind::Requests,
                 ]
                 .get(usize::from(kind))
                 .ok_or(DropReason::Malformed)?,
@@ -163,7 +161,6 @@ impl<'a> Envelope<'a> {
                 sequence: u32::from_le_bytes(field(covered, SEQUENCE_AT)),
                 is_urgent: flags & URGENT != 0,
                 asks_for_note: flags & ASKS != 0,
-                is_claiming: flags & CLAIMING != 0,
             },
             covered,
             tag: u128::from_le_bytes(field(trailer, 0)),

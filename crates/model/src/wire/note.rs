@@ -2,21 +2,18 @@
 
 use std::collections::BTreeSet;
 
-use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use super::DropReason;
-use crate::attack::Vector;
+use super::expected::ExpectedPart;
 use crate::link::{Alarm, Level};
 use crate::names::VantageId;
 use crate::time::UnixMs;
 
-/// So many IPv6 prefixes fit in a datagram.
-pub const MAX_VICTIMS: usize = 60;
-/// So many of them are listed in turn, and the rest are the newest.
-pub const IN_TURN: usize = 48;
-/// And so many vantages beside them.
+/// So many vantages in maintenance fit in a datagram.
 pub const MAX_OUT: usize = 32;
+/// And so many levels beside them.
+pub const MAX_LEVELS: usize = 120;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {
@@ -24,53 +21,13 @@ pub struct Note {
     pub alarm: Option<Alarm>,
     /// Repeated for some seconds.
     pub relearn: Option<Relearn>,
-    /// Victims of open attacks, in turn.
-    pub victims: Vec<(IpNet, Kinds)>,
-    /// How many there are in all.
-    pub open: u32,
-    /// The longest calm that any of them needs to end, which is also how long its flood can take to show.
-    pub hold_ms: u16,
-    /// Whether the judge may know of a flood that the ledger lacks. What it leaves out may then be attacked too.
-    pub is_behind: bool,
-    /// Whether its server has no quorum. Its victims and its maintenance may then be long out of date.
+    /// Whether its server has no quorum. Its maintenance may then be long out of date.
     pub is_cut_off: bool,
-    /// Whether another collector hears most of the sender's routers, and has for long enough to know their normals.
-    pub has_twin: bool,
     pub maintenance: Maintenance,
     /// In a flood of the usual mix: the normals that the sender's links last had, in turn.
     pub levels: Vec<(VantageId, Level)>,
-}
-
-/// The kinds of traffic in an attack, among those that a standing service can have too.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Kinds(u8);
-
-impl Kinds {
-    /// An attack with no vectors may be of any kind.
-    pub fn of(vectors: &[Vector]) -> Self {
-        let bit = |vector: &Vector| match vector {
-            Vector::Syn | Vector::SynAck | Vector::Rst => 0,
-            // From an export with no flags, a flood of acknowledgements is only called TCP.
-            Vector::Ack | Vector::Tcp => 1,
-            Vector::Udp | Vector::Reflection => 2,
-            Vector::Icmp => 4,
-            Vector::Gre => 8,
-            Vector::Other => 16,
-            Vector::Fragment => 32,
-            Vector::Volume => 64,
-            _ => 128,
-        };
-        Self(vectors.iter().map(bit).reduce(|all, bit| all | bit).unwrap_or(u8::MAX))
-    }
-
-    pub fn and(self, other: Self) -> Self {
-        Self(self.0 | other.0)
-    }
-
-    /// All amplifiers are of one kind.
-    pub fn has(self, vector: Vector) -> bool {
-        self.0 & Self::of(&[vector]).0 != 0
-    }
+    /// None in a note that has levels.
+    pub expected: Option<ExpectedPart>,
 }
 
 /// The sender's vantages that are in maintenance, in turn. Judges confirm no flood that needs one of those.
@@ -104,13 +61,8 @@ pub struct Relearn {
 }
 
 impl Note {
-    /// How many levels fit beside its victims.
-    pub fn room_for_levels(&self) -> usize {
-        1 + 3 * MAX_VICTIMS.saturating_sub(self.victims.len())
-    }
-
     pub fn write(&self, body: &mut [u8]) -> usize {
-        postcard::to_slice(self, body).expect("a note lists no more victims than fit").len()
+        postcard::to_slice(self, body).expect("a note lists no more than fits").len()
     }
 
     pub fn read(body: &[u8]) -> Result<Self, DropReason> {

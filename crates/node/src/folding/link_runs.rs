@@ -10,12 +10,12 @@ use floodwatch_model::run::{
     Boot, Incarnation, OwnerClock, Period, Run, RunId, RunIds, RunState, Size, SizeNow, TrackerNews, Versions,
 };
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
-use floodwatch_model::verdict::Ruling;
+use floodwatch_model::verdict::{Evidence, Ruling};
 use floodwatch_record::folded::FoldState;
-use floodwatch_runs::Outbox;
+use floodwatch_runs::{Outbox, patience_with_set_back};
 
 use crate::clock::Time;
-use crate::links::flood_from;
+use crate::links::vector_of;
 
 /// The calm that an end needs, and the usual age of a report. If the calm comes later, the run is unheard until then.
 const END_DELAY: Duration = CALM_BEFORE_CLEAR.saturating_add(Duration::from_millis(250));
@@ -29,6 +29,8 @@ pub(crate) struct LinkRuns {
     clock: OwnerClock,
     /// Whether the members' time has ever borne `clock` out.
     is_clock_checked: bool,
+    /// Since when the members' time has been behind a clock that it had borne out.
+    set_back_at: Option<Mono>,
     ids: RunIds,
     /// Those that are active or unheard.
     open: BTreeMap<CellId, Run>,
@@ -47,6 +49,7 @@ impl LinkRuns {
             outbox,
             clock,
             is_clock_checked: false,
+            set_back_at: None,
             ids: RunIds::new(me),
             open: BTreeMap::new(),
             calms: BTreeMap::new(),
@@ -68,12 +71,18 @@ impl LinkRuns {
             }
             _ => None,
         };
-        if let Some(truth) = truth {
+        let is_set_back = self.is_clock_checked && truth.is_some_and(|truth| truth + LEASE < date);
+        self.set_back_at = is_set_back.then(|| self.set_back_at.unwrap_or(time.mono));
+        let is_patient = self
+            .set_back_at
+            .is_some_and(|at| time.mono.since(at) < patience_with_set_back(self.clock.uptime(at)));
+        if let Some(truth) = truth.filter(|_| !(is_patient && self.outbox.can_wait_for_the_time())) {
             let me = Incarnation { boot: Boot(self.me.boot.0.rotate_left(17) ^ truth.0), ..self.me };
             let clock = OwnerClock::new(Now { wall: truth, mono: time.mono });
             let shift = |run: &mut Run| run.redate(|at| at + truth.since(date) - date.since(truth));
             // A clock that was right, and then stood still, has dated the earlier runs rightly.
-            let mut outbox = self.outbox.rebooted(me, clock, time.mono, |run| match self.is_clock_checked {
+            let was_right = self.is_clock_checked || time.has_stood_still && date < truth;
+            let mut outbox = self.outbox.rebooted(me, clock, time.mono, |run| match was_right {
                 true => run.set_back(truth, date.since(truth)),
                 false => shift(run),
             });
@@ -115,12 +124,7 @@ impl LinkRuns {
         }
     }
 
-    /// Gives back the sizes, with the numbers that their runs have now.
-    pub(crate) fn on_tracked(
-        &mut self,
-        now: Mono,
-        TrackerNews { boot, runs, sizes, .. }: TrackerNews,
-    ) -> Vec<SizeNow> {
+    pub(crate) fn on_tracked(&mut self, now: Mono, TrackerNews { boot, runs, sizes, .. }: TrackerNews) {
         // Each judge's numbers begin at a random place among 2^48, far from those of the links.
         let first = boot.0 >> 16 | 1 << 48;
         for mut run in runs {
@@ -128,13 +132,22 @@ impl LinkRuns {
             run.redate(|date| self.clock.convert(date, TrackerNews::clock()));
             self.outbox.put(now, run);
         }
-        sizes.into_iter().map(|size| SizeNow { number: first + size.number, ..size }).collect()
+        for size in sizes {
+            self.outbox.put_size(now, SizeNow { number: first + size.number, ..size });
+        }
     }
 
     /// The server judges no cell of the region any more, so its trackers are gone.
     pub(super) fn abandon_victims(&mut self, now: Mono) {
         let active = self.outbox.runs().filter(|run| run.is_active() && run.victim.is_some());
         self.put_all(now, active.map(|run| Run { state: RunState::Unheard, ..run.clone() }).collect());
+    }
+
+    pub(crate) fn on_watching(&mut self, now: Mono, cell: CellId) {
+        if self.tracked.contains(&cell) {
+            let date = self.clock.date(now);
+            self.outbox.watch(cell, Period { from: date, until: date });
+        }
     }
 
     pub(crate) fn on_finding(&mut self, time: Time, cell: CellId, finding: &Finding, versions: Versions) {
@@ -168,11 +181,11 @@ impl LinkRuns {
             baseline: Some(Rate::default()),
             ..Run::new(self.ids.next_id(), GroupId::Cell(cell), None, flooded.from)
         });
-        let flood = flood_from(&finding.evidence);
+        let Evidence { kind, pps, bps, witnesses, .. } = finding.evidence;
         run.last_seen_at = run.last_seen_at.max(flooded.until);
-        run.vectors |= flood.vectors.into_iter().collect();
-        run.sizes.record(flooded.until, Size { sure: flood.rate, reported: flood.rate });
-        run.routers = run.routers.max(flood.routers);
+        run.vectors |= kind.map(vector_of).into_iter().collect();
+        run.sizes.record(flooded.until, Size { sure: Rate { pps, bps }, reported: Rate { pps, bps } });
+        run.routers = run.routers.max(witnesses);
         run.judged_under = versions;
         self.outbox.put(now, run.clone());
         self.open.insert(cell, run);
@@ -192,7 +205,7 @@ impl LinkRuns {
 
     fn close(&mut self, now: Mono, cell: CellId, calm: Period) {
         if let Some(run) = self.open.remove(&cell) {
-            self.outbox.put(now, Run { state: RunState::Closed { calm }, ..run });
+            self.outbox.put(now, Run { state: RunState::Closed { calm }, is_group_calm: true, ..run });
         }
     }
 

@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use floodwatch_migrate::kept::{Episode, Peak};
+use floodwatch_migrate::ledger::attacks_of_alarm;
 use floodwatch_model::attack::{Basis, Rate};
 use floodwatch_model::ids::GroupId;
 use floodwatch_model::names::RegionName;
@@ -16,9 +18,7 @@ use floodwatch_model::topology::Cell;
 use floodwatch_record::{Begin, Key, RegionState};
 use floodwatch_runs::{Roster, former_release};
 
-use crate::kept::Peak;
-use crate::links::attacks_of_format_1;
-use crate::region::Episode;
+use crate::links::vector_of;
 
 /// Takes over the attacks that are open in the ledger, but that the fold did not begin.
 #[derive(Clone, Debug, Default)]
@@ -35,7 +35,7 @@ impl Takeover {
         !self.peaks.is_empty()
     }
 
-    /// `state` must be the newest. Nobody remembers when these floods were last seen, so that is taken to be
+    /// `state` must be the newest. Unless another zone has said when these floods were last seen, that is taken to be
     /// this server's start.
     pub(super) fn take_runs(
         &mut self,
@@ -47,7 +47,7 @@ impl Takeover {
         let (peaks, held) = (std::mem::take(&mut self.peaks), state.folds().victims());
         let mut begins = Vec::new();
         if let Some(head) = state.migrated_alarm().filter(|_| held.is_empty()) {
-            begins = attacks_of_format_1(head, started_at);
+            begins = attacks_of_alarm(head, vector_of, started_at);
         }
         let is_all_taken = peaks.is_empty() && state.open().len() <= state.folds().attacks();
         for (key, begin) in state.open().iter().take_while(|_| !is_all_taken) {
@@ -60,7 +60,12 @@ impl Takeover {
         }
         // The ledger has admitted them already.
         let versions = Versions { config: u64::MAX, maintenance: u64::MAX };
-        begins.iter().flat_map(|begin| runs_of(roster, region, begin, started_at, versions)).collect()
+        let moved = (state.tenure().arrived_by() > 0).then_some(state.tenure().parting.followed_until);
+        let last_seen_at = |begin: &Begin| moved.map_or(started_at, |until| until.max(begin.began));
+        begins
+            .iter()
+            .flat_map(|begin| runs_of(roster, region, begin, last_seen_at(begin), versions))
+            .collect()
     }
 }
 
@@ -68,11 +73,11 @@ pub(super) fn runs_of_kept(roster: &Roster, region: &RegionName, flood: &Episode
     let mut runs = runs_of(
         roster,
         region,
-        &flood.to_begin(),
+        &flood.begin,
         flood.seen,
         Versions { config: u64::MAX, maintenance: flood.schedule },
     );
-    if flood.is_calm() {
+    if flood.is_calm {
         for run in &mut runs {
             run.state =
                 RunState::Closed { calm: Period { from: flood.seen, until: flood.seen + CALM_BEFORE_CLEAR } };

@@ -8,11 +8,9 @@ mod link_runs;
 mod migration;
 mod pace;
 mod region;
-mod sizes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::run::{Boot, Incarnation, JudgeId, Owner, OwnerClock};
@@ -20,26 +18,22 @@ use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::topology::{Cell, Collector, Topology};
 use floodwatch_model::wire::runs::{News, RunsPage, encoded_len};
 use floodwatch_record::{Entry, State};
-use floodwatch_runs::Roster;
+use floodwatch_runs::{Roster, Write};
 
 use self::link_runs::LinkRuns;
 use self::pace::URGENT_BYTES;
 pub(crate) use self::region::FoldedRegion;
-pub(crate) use self::sizes::{RunSizes, SizeOfAttack};
 use crate::clock::Time;
-use crate::kept::{Kept, KeptFile};
+use crate::kept::Kept;
 
 /// So many fit the tick for which a greeting may hold the log's messages up.
 const GREETING_BATCHES: usize = 128;
 /// A second region's bulk joins a slot only up to this, which takes some 10 ms to fold. An urgent flood waits for the
 /// round that is under way, and then for all that shares its own.
 const SHARED_SLOT_BYTES: usize = 2 * URGENT_BYTES;
-/// The file of the judges' outboxes is written whole, on the ledger's disk. So a large one is written less often.
-const FILE_BYTES_PER_MS: usize = 1000;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Folding {
-    next_file_at: Mono,
     /// Watched times alone are not worth a write beside the ledger's. If they are lost, a gap only reads longer.
     has_file: bool,
     me: Incarnation,
@@ -59,23 +53,17 @@ impl Folding {
     ) -> Self {
         let me = Incarnation { owner: Owner::Judge(JudgeId::of(server)), boot };
         let roster = Roster::new(topology.clone(), topology.version());
-        let mut folding = Self {
-            next_file_at: now.mono,
-            has_file: true,
-            me,
-            clock: OwnerClock::new(now),
-            roster,
-            regions: BTreeMap::new(),
-        };
+        let mut folding =
+            Self { has_file: true, me, clock: OwnerClock::new(now), roster, regions: BTreeMap::new() };
         for (name, file) in kept.outboxes {
             let own = LinkRuns::new(me, folding.clock, now.mono, &file);
             folding.regions.insert(name.clone(), FoldedRegion::new(name, own));
         }
-        for (name, flood) in kept.floods {
+        for (name, flood) in kept.migrated.floods {
             let runs = migration::runs_of_kept(&folding.roster, &name, &flood);
             folding.region(now.mono, &name).own.put_all(now.mono, runs);
         }
-        for (name, peaks) in kept.peaks {
+        for (name, peaks) in kept.migrated.peaks {
             folding.region(now.mono, &name).takeover.keep_peaks(peaks);
         }
         folding
@@ -145,22 +133,27 @@ impl Folding {
         self.regions.values().filter_map(|region| region.pace.next_turn()).filter(|&turn| turn > now).min()
     }
 
-    /// The file of the judges' own outboxes, if it must be written.
-    pub(crate) fn take_file(&mut self, now: Mono) -> Option<Vec<u8>> {
+    /// What must be written to the file of the judges' own outboxes.
+    pub(crate) fn take_write(&mut self, now: Mono) -> Option<Write> {
+        let outboxes = || self.regions.values().map(|region| &region.own.outbox);
+        let has_runs = outboxes().any(|outbox| outbox.runs().len() > 0);
         // The old file has the only copy of its peaks, until the open attacks have become runs.
-        let is_due = self.regions.values().any(|region| region.own.outbox.is_write_due(now))
-            && !self.regions.values().any(|region| region.takeover.has_peaks());
-        let has_runs = self.regions.values().any(|region| region.own.outbox.runs().len() > 0);
-        (is_due && now >= self.next_file_at && (has_runs || self.has_file)).then(|| {
-            self.has_file = has_runs;
-            let files = self
-                .regions
-                .iter_mut()
-                .map(|(name, region)| (name.clone(), region.own.outbox.whole_file(now)));
-            let bytes = postcard::to_stdvec(&KeptFile::V5(files.collect())).expect("files are plain data");
-            self.next_file_at = now + Duration::from_millis((bytes.len() / FILE_BYTES_PER_MS) as u64);
-            if has_runs { bytes } else { Vec::new() }
-        })
+        if !(has_runs || self.has_file) || self.regions.values().any(|region| region.takeover.has_peaks()) {
+            return None;
+        }
+        let mut due = outboxes().filter(|outbox| outbox.is_write_due(now)).peekable();
+        due.peek()?;
+        let can_append = self.has_file && due.all(|outbox| outbox.can_append());
+        self.has_file = has_runs;
+        let outboxes = self.regions.iter_mut().map(|(name, region)| (name, &mut region.own.outbox));
+        if can_append && has_runs {
+            let due = outboxes.filter(|(_, outbox)| outbox.is_write_due(now));
+            return Some(Write::Append(Kept::pieces(
+                due.map(|(name, outbox)| (name, outbox.next_frame(now))),
+            )));
+        }
+        let file = Kept::file(outboxes.map(|(name, outbox)| (name, outbox.whole_file(now))));
+        Some(Write::Replace(if has_runs { file } else { Vec::new() }))
     }
 }
 

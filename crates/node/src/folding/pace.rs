@@ -2,13 +2,16 @@
 //!
 //! A region has one verdict in each tick. Bulk is proposed in a tick's last 5 ms, so that a large new flood finds the
 //! tick unused whenever it comes, and gets a small fold of its own at once.
+//!
+//! In a campaign the bulk is left to the server whose fold was chosen last. The others are then free for such a flood, and
+//! no rival bodies cross the links or reach the disks.
 
 use std::time::Duration;
 
 use floodwatch_model::run::{Incarnation, Marks};
-use floodwatch_model::time::{Epoch, Mono, TICK};
+use floodwatch_model::time::{Epoch, Mono, TICK, UnixMs};
 use floodwatch_record::folded::{Fold, FoldState};
-use floodwatch_runs::{Priority, VERDICT_BYTES};
+use floodwatch_runs::{Inbox, Priority, VERDICT_BYTES};
 
 use crate::clock::Time;
 
@@ -17,6 +20,10 @@ const BULK_WINDOW: Duration = Duration::from_millis(5);
 pub(super) const URGENT_BYTES: usize = 48 << 10;
 /// After so many lost slots in a row, a server goes first.
 const PATIENCE: u32 = 2;
+/// A fold of so many victims takes some 5 ms, which is worth sparing the other servers.
+const LARGE_FOLD_VICTIMS: usize = 256;
+/// The server that made the last large fold has this long for the next.
+const YIELD_FOR: Duration = TICK.saturating_mul(5);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Pace {
@@ -28,6 +35,9 @@ pub(super) struct Pace {
     proposed: Vec<(Incarnation, Marks)>,
     /// How many folds in a row were chosen without a sender that this server had proposed. Only it may hear that one.
     passed_over: u32,
+    /// The date and the number of victims of the last proposal, by which it is known when it is chosen.
+    own_fold: (UnixMs, usize),
+    yields_until: Mono,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -35,14 +45,22 @@ struct LastVerdict {
     epoch: Epoch,
     applied_at: Mono,
     largest: Priority,
+    /// Whether it left an alarm with no victim, and was the first verdict of its tick.
+    awaits_victim: bool,
 }
 
 impl Pace {
     /// A new flood is urgent unless the last tick's verdict began one like it. So a campaign is bulk from its second
     /// verdict on, and urgent floods cannot starve it unless each is twice the last.
     pub(super) fn is_urgent(&self, now: Mono, first: Option<Priority>) -> bool {
-        let recent = self.last_verdict.filter(|last| now.since(last.applied_at) < 2 * TICK);
+        let recent = self.last_verdict.filter(|last| now < self.yields_until.max(last.applied_at + 2 * TICK));
         first.is_some_and(|first| first.overtakes(recent.map(|last| last.largest).unwrap_or_default()))
+    }
+
+    /// An alarm with no victim is of little use to a controller, so its first victim need not wait for the next tick.
+    pub(super) fn admit_first_victim(&mut self, inbox: &Inbox, state: &FoldState) {
+        let mut new_runs = inbox.new_batches(state).flat_map(|batch| &batch.runs);
+        self.last_verdict.take_if(|last| last.awaits_victim && new_runs.any(|run| run.victim.is_some()));
     }
 
     /// The room for a fold now, if it is its turn. `ready_at` is when it will have something to record.
@@ -62,7 +80,7 @@ impl Pace {
             (last.applied_at + TICK).min(now + (last.epoch.start() + TICK).since(time.best))
         };
         let free_at = self.last_verdict.map_or(now, next_tick).max(now);
-        let tick_ends = (time.best + free_at.since(now)).epoch().start() + TICK;
+        let tick_ends = (time.best + free_at.max(self.yields_until).since(now)).epoch().start() + TICK;
         let bulk_at =
             *self.bulk_at.get_or_insert(free_at.max(now + (tick_ends - BULK_WINDOW).since(time.best)));
         let (turn, room_bytes) = if self.passed_over >= PATIENCE {
@@ -92,16 +110,26 @@ impl Pace {
     pub(super) fn on_proposed(&mut self, fold: &Fold, before: &FoldState) {
         let heard = fold.senders.iter().filter(|(_, state)| state.is_some_and(|state| state.is_live));
         self.proposed = heard.map(|&(sender, _)| (sender, before.marks(sender))).collect();
+        self.own_fold = (fold.position.at, fold.victims.len());
+    }
+
+    /// It yields only to a server that hears all the senders that it hears itself.
+    pub(super) fn follow_author(&mut self, now: Mono, chosen: &Fold, inbox: &Inbox) {
+        if chosen.victims.len() >= LARGE_FOLD_VICTIMS {
+            let is_served = |sender| chosen.senders.iter().any(|&(served, _)| served == sender);
+            let yields = self.own_fold != (chosen.position.at, chosen.victims.len())
+                && inbox.heard_lately(now).all(is_served);
+            self.yields_until = if yields { now + YIELD_FOR } else { now };
+        }
     }
 
     pub(super) fn on_applied(&mut self, now: Mono, fold: &Fold, after: &FoldState) {
         let is_passed_over = self.proposed.drain(..).any(|(sender, before)| after.marks(sender) == before);
         self.passed_over = if is_passed_over { self.passed_over + 1 } else { 0 };
         self.bulk_at = None;
-        // An alarm with no victim is of little use to a controller, so its first victim need not wait for the next tick.
-        let is_nameless = after.attacks() == 1
-            && fold.verdict.iter().flat_map(|it| &it.began).any(|it| it.victim.is_none());
-        if let Some(record) = fold.verdict.as_ref().filter(|_| !is_nameless) {
+        if let Some(record) = &fold.verdict {
+            let is_nameless = after.attacks() == 1
+                && after.victims().get(&None).is_some_and(|links| links.progress.attack.is_some());
             let largest = record
                 .began
                 .iter()
@@ -110,6 +138,7 @@ impl Pace {
                 epoch: record.epoch,
                 applied_at: now,
                 largest: largest.max().unwrap_or_default(),
+                awaits_victim: is_nameless && record.epoch <= fold.position.at.epoch(),
             });
         }
     }

@@ -15,7 +15,6 @@ use super::handovers::Handovers;
 use super::link_runs::LinkRuns;
 use super::migration::Takeover;
 use super::pace::{Pace, URGENT_BYTES};
-use super::sizes::RunSizes;
 use crate::clock::Time;
 use crate::links::Links;
 
@@ -29,7 +28,8 @@ pub(crate) struct FoldedRegion {
     pub links: Links,
     pub own: LinkRuns,
     pub is_judged_here: bool,
-    pub sizes: RunSizes,
+    /// The stamp of the last sizes from this server's own trackers.
+    sized_at: UnixMs,
     /// The pages of sizes to pass on, each with its stamp.
     pub relayed: Vec<(UnixMs, RunsPage)>,
     pub(super) inbox: Inbox,
@@ -51,7 +51,7 @@ impl FoldedRegion {
             links: Links::default(),
             own,
             is_judged_here: false,
-            sizes: RunSizes::default(),
+            sized_at: UnixMs(0),
             relayed: Vec::new(),
             inbox: Inbox::default(),
             pace: Pace::default(),
@@ -77,9 +77,9 @@ impl FoldedRegion {
                     self.owed_since.get_or_insert(now);
                 }
                 self.inbox.add(now, state, batch);
+                self.pace.admit_first_victim(&self.inbox, state);
             }
-            News::Sizes { sender, sizes } => self.sizes.add(now, sender, sizes),
-            News::Idle(_) | News::Unconfirmed { .. } => {}
+            News::Sizes { .. } | News::Idle(_) | News::Unconfirmed { .. } => {}
         }
     }
 
@@ -103,20 +103,24 @@ impl FoldedRegion {
         if !self.is_judged_here {
             return;
         }
-        let (sender, stamp) = (self.own.me, news.stamp);
-        let mut rest = &self.own.on_tracked(time.mono, news)[..];
-        self.sizes.add(time.mono, sender, rest.to_vec());
-        while !rest.is_empty() && self.relayed.len() < RELAYED_PAGES {
-            let sizes = page_of(rest.iter().copied());
-            rest = &rest[sizes.len()..];
-            self.relayed
-                .push((stamp, RunsPage { region: self.name.clone(), news: News::Sizes { sender, sizes } }));
+        if !news.sizes.is_empty() {
+            self.sized_at = news.stamp;
+        }
+        self.own.on_tracked(time.mono, news);
+    }
+
+    fn relay_own_sizes(&mut self, now: Mono) {
+        for sizes in std::iter::from_fn(|| self.own.outbox.next_sizes(now)).take(RELAYED_PAGES) {
+            let news = News::Sizes { sender: self.own.me, sizes };
+            self.relayed.push((self.sized_at, RunsPage { region: self.name.clone(), news }));
         }
     }
 
     pub(crate) fn on_folded(&mut self, now: Mono, state: &FoldState, fold: &Fold) {
         self.pace.on_applied(now, fold, state);
         self.inbox.prune(now, state);
+        self.pace.admit_first_victim(&self.inbox, state);
+        self.pace.follow_author(now, fold, &self.inbox);
         for (sender, _) in fold.senders.iter().filter(|(sender, _)| self.awaiting.contains(sender)) {
             self.unanswered.entry(*sender).or_default();
         }
@@ -132,21 +136,19 @@ impl FoldedRegion {
     /// `is_confirmed` says that `state` is the newest.
     pub(crate) fn tick(&mut self, state: &RegionState, roster: &Roster, time: Time, is_confirmed: bool) {
         self.links.expire(time);
-        self.sizes.expire(time.mono);
         self.own.keep_time(time, None);
         self.inbox.forget(|sender| sender.owner == self.own.me.owner && sender != self.own.me);
         self.own.tick(time.mono);
+        self.relay_own_sizes(time.mono);
         self.inbox.prune(time.mono, state.folds());
         self.note_owed(time.mono, state.folds());
         if state.key_of(None).is_none() {
             self.links.forget_hits();
         }
-        if !is_confirmed {
+        if !is_confirmed || !state.is_recorded_here(roster.topology().moves().get(&self.name)) {
             return;
         }
-        if time.is_known()
-            && (self.takeover.has_peaks() || self.own.outbox.runs().all(|run| run.id.by == self.own.me))
-        {
+        if time.is_known() && (self.takeover.has_peaks() || !self.own.outbox.has_inherited_run()) {
             let runs = self.takeover.take_runs(roster, &self.name, state, self.own.started_at());
             self.own.put_all(time.mono, runs);
         }
@@ -163,6 +165,10 @@ impl FoldedRegion {
     ) -> Vec<Batch> {
         if let Some(ledger) = ledger {
             self.own.outbox.on_receipt(time.mono, receipt(state, ledger, time, self.own.me));
+        }
+        let is_doubted = state.senders().get(&self.own.me).is_some_and(|me| me.doubted_at.is_some());
+        if is_doubted && state.active_runs_of(self.own.me).next().is_some() {
+            self.own.outbox.hasten_heartbeat(time.mono);
         }
         if self.own.has_news(state) { self.own.outbox.poll(time.mono) } else { Vec::new() }
     }
@@ -196,6 +202,9 @@ impl FoldedRegion {
         time: Time,
         most_bytes: usize,
     ) -> Option<Fold> {
+        if !state.region(&self.name).is_recorded_here(roster.topology().moves().get(&self.name)) {
+            return None;
+        }
         let folds = state.region(&self.name).folds();
         let fold_time =
             FoldTime { mono: time.mono, best: time.best, latest: time.is_known().then_some(time.latest) };
@@ -207,7 +216,7 @@ impl FoldedRegion {
         if context.room_bytes < URGENT_BYTES {
             return None;
         }
-        context.are_links_flooded = self.links.flood(time).is_some();
+        context.are_links_flooded = self.links.is_flooded(time);
         context.cells = self.links.evidence(time);
         fold(&context, &self.inbox).inspect(|fold| self.pace.on_proposed(fold, folds))
     }

@@ -1,9 +1,8 @@
 //! The node's side of the log: it applies what is chosen, and proposes what is owed.
 
-use std::sync::Arc;
-
-use floodwatch_ledger::{self as log, Checkpoint, ENTRY_OVERHEAD, MAX_BATCH, Proposal, Slot};
-use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use bytes::Bytes;
+use floodwatch_ledger::{self as log, Checkpoint, ENTRY_OVERHEAD, Link, MAX_BATCH, Proposal, Slot};
+use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_record::{Entry, State};
 
 use super::Node;
@@ -11,33 +10,54 @@ use super::recording::Need;
 use crate::action::Action;
 use crate::clock::Time;
 use crate::feed::{Shared, ShownSlot, Tail};
-use crate::held::HeldBatches;
 use crate::recorder::{Input, OfferedEntry};
-use crate::region::Contact;
+use crate::scribe::{Scribe, ScribeTask, UNREADABLE};
 use crate::standing_orders::StandingOrders;
-
-/// The chain's hashes vouch for these bytes. Skipping them would fork this server's state.
-const UNREADABLE: &str = "the ledger was written by a later release: upgrade this server";
 
 impl Node {
     pub(super) fn on_log_action(&mut self, now: Now, action: log::Action) {
+        if matches!(action, log::Action::Write(_)) && self.log.has_ballot() {
+            self.recording.rest.on_ballot(now.mono);
+        }
         match action {
             log::Action::Send { to, message } => self.send_for_the_log(now, to, message),
             log::Action::Write(write) => self.actions.push_back(Action::Write(write)),
             log::Action::Load { to, range } => self.actions.push_back(Action::Load { to, range }),
             log::Action::Restore(checkpoint) => self.restore(now, &checkpoint),
             log::Action::Chosen(slot) => self.apply(now, &slot),
-            log::Action::TakeCheckpoint(link) => self.log.on_checkpoint(link, self.state.checkpoint().into()),
+            log::Action::TakeCheckpoint(_) => self.tell_scribe(ScribeTask::TakeCheckpoint),
             log::Action::ReadDone(id) => self.on_read_done(now, id),
+        }
+    }
+
+    /// Gives the scribe to the shell, which must pass it each [`Action::Scribe`] from then on. None if it has it already.
+    pub fn detach_scribe(&mut self) -> Option<Scribe> {
+        self.scribe.take().map(|scribe| *scribe)
+    }
+
+    pub fn on_checkpoint(&mut self, link: Link, state: Bytes) {
+        self.log.on_checkpoint(link, state);
+    }
+
+    fn tell_scribe(&mut self, task: ScribeTask) {
+        match &mut self.scribe {
+            Some(scribe) => self.checkpoint = scribe.run(task).or(self.checkpoint.take()),
+            None => self.actions.push_back(Action::Scribe(task)),
         }
     }
 
     fn restore(&mut self, now: Now, checkpoint: &Checkpoint) {
         let old = std::mem::replace(&mut self.state, State::restore(&checkpoint.state).expect(UNREADABLE));
-        (self.applied, self.held) = (checkpoint.link, HeldBatches::of(&self.state).into());
+        self.applied = checkpoint.link;
         *self.publisher.tail() = Tail::at(checkpoint.link, &self.state);
         self.show_orders();
-        self.recording.add(Input::Restored(now.mono, self.state.clone().into()), Need::Vital);
+        self.recording.add(Input::Restored(self.state.clone().into()), Need::Vital);
+        self.tell_scribe(ScribeTask::Restore(
+            checkpoint.members.ledger,
+            checkpoint.link,
+            self.state.clone().into(),
+        ));
+        self.state.forget_runs();
         self.recording.offers_need_slot = checkpoint.link.number;
         self.grounds.values_mut().for_each(|grounds| grounds.on_doubt(now.mono));
         if self.maintenance().number != old.maintenance().number {
@@ -51,11 +71,8 @@ impl Node {
         let schedule = self.maintenance().number;
         let mut has_orders = false;
         let entries = slot.entries().iter().map(|bytes| {
-            let entry = Entry::decode(bytes).expect(UNREADABLE);
+            let entry = Entry::decode_without_runs(bytes).expect(UNREADABLE);
             self.state.apply(&entry);
-            if let Entry::Folded(fold) = &entry {
-                Arc::make_mut(&mut self.held).update(&fold.region, self.state.region(&fold.region));
-            }
             let shown = entry.verdict().map(|record| Shared::new(record.to_verdict()));
             // The recorder may have heard more of a flood than those who ended its attack.
             if let Some(verdict) = shown.as_ref().filter(|verdict| !verdict.ended.is_empty()) {
@@ -65,12 +82,13 @@ impl Node {
                 Entry::Order(_) | Entry::Expired(_) => has_orders = true,
                 _ => self.recording.offers_need_slot = slot.number(),
             }
-            self.recording.add(Input::Applied(now.mono, entry), Need::Vital);
             shown
         });
         let shown = ShownSlot { entries: entries.collect(), slot: slot.clone() };
-        self.publisher.tail().push(shown);
+        self.publisher.tail().push(shown, &self.state);
         self.applied = slot.link();
+        self.recording.add(Input::Applied(now.mono, slot.clone()), Need::Vital);
+        self.tell_scribe(ScribeTask::Apply(slot.clone()));
         if has_orders || self.publisher.tail().orders.outlives_an_attack(&self.state) {
             self.show_orders();
         }
@@ -81,6 +99,10 @@ impl Node {
     }
 
     fn show_orders(&mut self) {
+        let expected = self.orders().expected();
+        if expected != self.expected.0 {
+            self.expected = (expected, true);
+        }
         self.publisher.tail().orders = StandingOrders::of(&self.state, self.applied.number).into();
     }
 
@@ -88,16 +110,9 @@ impl Node {
         if self.version() != last_version {
             self.on_revised(now);
         }
-        (self.proposal_due, self.is_feed_due, self.ballot_since) = (Some(now.mono), true, None);
-    }
-
-    pub(super) fn contact(&self, now: Mono) -> Contact {
-        match self.ballot_since {
-            _ if !self.quorum.is_in_touch(now) => Contact::Lost,
-            // Too short for a flood to return twice, and `Watch` remembers one return.
-            Some(since) if now.since(since) >= LEASE => Contact::Stalled,
-            _ => Contact::Current,
-        }
+        self.recording.rest.on_applied(now.mono);
+        self.await_offer(now.mono);
+        (self.proposal_due, self.is_feed_due) = (Some(now.mono), true);
     }
 
     /// A cold link learns its normal only on the word that no alarm is open, so that needs a quorum.
@@ -131,6 +146,7 @@ impl Node {
         let (is_current, needed_slot) =
             (self.lacked_revision(now.mono).is_none(), self.recording.offers_need_slot);
         self.recording.offer.take_if(|offer| !is_current || offer.after_slot < needed_slot);
+        let transfers = self.owed_transfers().into_iter().map(OfferedEntry::from);
         let revision = self.wanted_version.iter().filter(|wanted| self.is_owed(wanted)).cloned();
         let offered = self.recording.offer.iter().flat_map(|offer| offer.entries.iter().cloned());
         // The regions that do not fit have the next slot to themselves, since the others must wait a tick.
@@ -139,7 +155,7 @@ impl Node {
             .map(|it| Entry::Configured(it, time.best))
             .chain(expired.map(Entry::Expired))
             .chain(orders);
-        let mut owed = owed.map(OfferedEntry::from).chain(offered).peekable();
+        let mut owed = owed.map(OfferedEntry::from).chain(offered).chain(transfers).peekable();
         let format = owed.peek().filter(|_| !self.state.is_format_3()).map(|_| Entry::Format3.into());
         for entry in format.into_iter().chain(owed) {
             let Some(left) = room.checked_sub(entry.bytes.len() + ENTRY_OVERHEAD) else { break };

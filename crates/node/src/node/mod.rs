@@ -8,6 +8,7 @@ mod reads;
 mod recording;
 mod revision;
 mod runs;
+mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -18,12 +19,13 @@ use floodwatch_ledger::{Gap, Ledger, LedgerId, Link, Members, Setup, Slot, Stand
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::run::Boot;
-use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
+use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::topology::Topology;
+use floodwatch_model::wire::expected::Expected;
 use floodwatch_record::{ConfigVersion, Given, State};
 
 pub use self::orders::OrderError;
-use self::recording::{Need, Place, Recording};
+use self::recording::{Need, Recording};
 pub use self::revision::REVISION_GRACE;
 use crate::action::Action;
 use crate::clock::{Clock, Time};
@@ -34,6 +36,8 @@ use crate::outbox::Outbox;
 use crate::publisher::Publisher;
 use crate::quorum::Quorum;
 use crate::recorder::{Input, Recorder};
+use crate::scribe::Scribe;
+use crate::sizes::SizesNow;
 use crate::views::Views;
 
 /// Every so many ticks the node renews its lease on the ledger.
@@ -53,8 +57,8 @@ pub enum RelearnError {
 #[derive(Clone, Debug, Default)]
 pub struct Start {
     pub stored: Stored,
-    /// The last [`Action::Keep`].
-    pub kept: Bytes,
+    /// The file that [`Action::Keep`] writes.
+    pub kept: Vec<u8>,
     /// Founds a ledger if every member's disk is empty.
     pub token: Option<LedgerId>,
     /// Must be drawn at random for each start.
@@ -68,7 +72,7 @@ pub struct Node {
     /// What the judges of each region's links were last told.
     alarms: BTreeMap<RegionName, Alarm>,
     log: Ledger,
-    /// What the slots up to `applied` add up to.
+    /// What the slots up to `applied` add up to, without the runs.
     state: State,
     applied: Link,
     held: Arc<HeldBatches>,
@@ -76,9 +80,10 @@ pub struct Node {
     wanted_version: Option<ConfigVersion>,
     /// The revisions that were replaced lately, and until when each may still be run.
     grace: Vec<(Option<u64>, Mono)>,
-    /// The date of the first revision that this server has yet to take.
-    superseded: Option<UnixMs>,
     wanted_orders: Vec<Given>,
+    /// What the orders expect, and whether the judges have yet to be told.
+    expected: (Vec<Expected>, bool),
+    arriving: transfers::Arriving,
     wanted_maintenance: floodwatch_record::Schedule,
     /// The number of the schedule before the one in force, and when that changed here.
     last_schedule: (u64, Mono),
@@ -89,10 +94,13 @@ pub struct Node {
     /// Of each region of the configuration.
     grounds: BTreeMap<RegionName, Grounds>,
     recording: Recording,
+    /// None once the shell has it.
+    scribe: Option<Box<Scribe>>,
+    /// From a scribe that is still here. It waits for the next tick, as if it came from another thread.
+    checkpoint: Option<(Link, Bytes)>,
+    sizes: SizesNow,
     /// When the proposal is next worked out, if before the next tick.
     proposal_due: Option<Mono>,
-    /// Since when the slot after `applied` has had a ballot.
-    ballot_since: Option<Mono>,
     views: Views,
     /// When each peer's news last came, and whether it was ready.
     peers: BTreeMap<ServerName, (Mono, bool)>,
@@ -110,23 +118,8 @@ pub struct Node {
 
 impl Node {
     pub fn new(topology: Arc<Topology>, me: ServerName, start: Start, now: Now) -> Self {
-        let kept = start.kept.clone();
-        let mut node = Self::start(topology.clone(), me.clone(), start, now);
-        node.recording.place = Place::Inline(Recorder::of_claims(topology, me, node.time(now), kept).into());
-        node
-    }
-
-    /// One that records the runs of owners, and ignores [`Node::on_victims`]. It takes any number of victims, and an
-    /// outage of all servers loses it no flood.
-    pub fn folding(topology: Arc<Topology>, me: ServerName, start: Start, now: Now) -> Self {
-        let recorder = Recorder::of_runs(topology.clone(), &me, now, Boot(start.nonce), &start.kept);
-        let mut node = Self::start(topology, me, start, now);
-        node.recording.place = Place::Inline(recorder.into());
-        node
-    }
-
-    fn start(topology: Arc<Topology>, me: ServerName, start: Start, now: Now) -> Self {
-        let Start { stored, token, nonce, .. } = start;
+        let Start { stored, kept, token, nonce } = start;
+        let recorder = Recorder::new(topology.clone(), &me, now, Boot(nonce), &kept);
         let servers = topology.servers().iter().map(|server| server.name.clone()).collect();
         let setup =
             Setup { me: me.clone(), members: topology.members().cloned().collect(), servers, token, nonce };
@@ -140,17 +133,20 @@ impl Node {
             held: Arc::default(),
             wanted_version: None,
             grace: Vec::new(),
-            superseded: None,
             wanted_orders: Vec::new(),
+            expected: Default::default(),
+            arriving: Default::default(),
             wanted_maintenance: Default::default(),
             last_schedule: (0, now.mono),
             clock: Clock::new(nonce),
             quorum: Quorum::default(),
             in_touch_since: None,
             grounds: BTreeMap::new(),
-            recording: Recording::default(),
+            recording: Recording::inline(recorder),
+            scribe: Some(Box::default()),
+            checkpoint: None,
+            sizes: SizesNow::default(),
             proposal_due: None,
-            ballot_since: None,
             views: Views::default(),
             peers: BTreeMap::new(),
             outbox: Outbox::default(),
@@ -190,11 +186,10 @@ impl Node {
 
     /// Takes the regions, cells and servers of a new configuration. The members follow the log alone.
     pub fn set_topology(&mut self, now: Now, topology: Arc<Topology>) {
-        let distrusted_since = self.distrusted_since(now.mono, &topology);
-        if distrusted_since.is_some() {
+        if self.replaces_a_stale_version(now.mono, &topology) {
             self.outbox.forget_floods();
         }
-        let input = Input::Configured { now: now.mono, topology: topology.clone(), distrusted_since };
+        let input = Input::Configured { now: now.mono, topology: topology.clone() };
         self.recording.add(input, Need::Vital);
         self.adopt(now.mono, topology);
     }
@@ -278,11 +273,6 @@ impl Node {
         self.log.on_synced();
     }
 
-    /// These bytes of an [`Action::Keep`] are durable.
-    pub fn on_kept(&mut self, bytes: &Bytes) {
-        self.recording.add(Input::Kept(bytes.clone()), Need::Vital);
-    }
-
     /// Answers an [`Action::Load`], also if nothing could be read.
     pub fn on_loaded(&mut self, to: &ServerName, range: RangeInclusive<u64>, slots: Vec<Slot>) {
         self.log.on_loaded(to, range, slots);
@@ -295,7 +285,7 @@ impl Node {
 
     /// When [`Node::poll`] must be called, at the latest.
     pub fn next_timer(&self) -> Mono {
-        let timer = self.next_tick.min(self.log.next_timer());
+        let timer = self.next_tick.min(self.recording.offer_awaited_until.unwrap_or(self.log.next_timer()));
         self.proposal_due.into_iter().chain(self.publisher.due()).fold(timer, Mono::min)
     }
 
@@ -313,7 +303,9 @@ impl Node {
                 return Some(action);
             }
             self.record_and_propose(now);
-            match self.log.poll(now.mono) {
+            self.recording.offer_awaited_until.take_if(|until| *until <= now.mono);
+            let is_log_free = self.recording.offer_awaited_until.is_none();
+            match is_log_free.then(|| self.log.poll(now.mono)).flatten() {
                 Some(action) => self.on_log_action(now, action),
                 None => {
                     let feed = self.publish(now);
@@ -328,7 +320,6 @@ impl Node {
         self.next_tick =
             Some(self.next_tick + TICK).filter(|&next| next > now.mono).unwrap_or(now.mono + TICK);
         let time = self.time(now);
-        self.ballot_since = self.log.has_ballot().then(|| self.ballot_since.unwrap_or(now.mono));
         self.in_touch_since =
             self.quorum.is_in_touch(now.mono).then(|| self.in_touch_since.unwrap_or(now.mono));
         for (name, grounds) in &mut self.grounds {
@@ -336,6 +327,10 @@ impl Node {
         }
         (self.proposal_due, self.recording.is_tick_due) = (Some(now.mono), true);
         self.hand_over(now, self.applied == self.log.head());
+        self.sizes.expire(now.mono);
+        if let Some((link, state)) = self.checkpoint.take() {
+            self.on_checkpoint(link, state);
+        }
         self.give_up_on_greetings(now);
         self.time_out_reads(now);
         if self.ticks.is_multiple_of(TICKS_PER_HEARTBEAT) {

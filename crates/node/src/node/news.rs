@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use floodwatch_model::attack::{Flood, VictimNews};
+use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::time::Now;
@@ -15,9 +15,8 @@ use super::{Node, RelearnError};
 use crate::absent;
 use crate::action::Action;
 use crate::clock::Time;
-use crate::message::{Body, Item, PAGE_BYTES, Page, paginate};
+use crate::message::{Body, Item, PAGE_BYTES, Page, Source, paginate};
 use crate::recorder::{Input, TickNews};
-use crate::region::Source;
 use crate::views::{MAX_UNCONFIRMED, STATES_PER_PART, States};
 
 /// A peer sends news in every second tick at least, so this much silence is no accident.
@@ -38,26 +37,19 @@ impl Node {
         }
     }
 
-    /// Takes what one of this server's own judges says about a region's victims.
-    pub fn on_victims(&mut self, now: Now, mut news: VictimNews) {
+    /// Takes the floods that too few routers confirm, from one of this server's own judges.
+    pub fn on_unconfirmed(&mut self, now: Now, region: RegionName, mut list: Vec<Unconfirmed>) {
         let time = self.time(now);
-        let source = self.source(time);
-        if self.lacked_revision(now.mono).is_some() {
-            news.calms.clear();
-        }
-        if let Some(mut list) = news.unconfirmed.take() {
-            list.truncate(MAX_UNCONFIRMED);
-            self.take_own(time, Item::Unconfirmed(news.region.clone(), list));
-        }
-        news.floods.iter().for_each(|flood| self.note_flood(time, source, &news.region, flood));
-        let items = news.floods.len() + news.calms.len() + news.holds.len();
-        let need = if news.floods.is_empty() { Need::FirstHand(items) } else { Need::Urgent(items) };
-        self.recording.add(Input::Victims(time, source, news), need);
+        list.truncate(MAX_UNCONFIRMED);
+        self.take_own(time, Item::Unconfirmed(region, list));
     }
 
     /// Takes the gauges of one of this server's own judges, about four times a second.
     pub fn on_view(&mut self, now: Now, view: CellView) {
         let time = self.time(now);
+        if view.calm_or_cached && view.calm < view.clear_quorum {
+            self.recording.add(Input::Watching(now.mono, view.cell.clone()), Need::FirstHand(1));
+        }
         self.take_own(time, Item::View(view));
     }
 
@@ -80,7 +72,7 @@ impl Node {
         let found = self.topology.cells().iter().find(|c| c.name == *cell);
         let found = found.ok_or_else(|| RelearnError::UnknownCell(cell.clone()))?;
         let is_open = self.state.region(&found.region).key_of(None).is_some();
-        if !force && (is_open || self.grounds[&found.region].links.flood(time).is_some()) {
+        if !force && (is_open || self.grounds[&found.region].links.is_flooded(time)) {
             return Err(RelearnError::AlarmOpen(found.region.clone()));
         }
         let judges = found.judges.clone();
@@ -117,9 +109,10 @@ impl Node {
         };
         let counted = items.iter().filter(|item| is_current || !item.rests_on_a_roster());
         counted.for_each(|item| self.take(time, from, source, item));
-        let from = from.clone();
-        let need = if is_urgent { Need::Urgent(items.len()) } else { Need::Routine(items.len()) };
-        self.recording.add(Input::Page { time, from, source, items, is_current }, need);
+        if is_current {
+            let need = if is_urgent { Need::Urgent(items.len()) } else { Need::Routine(items.len()) };
+            self.recording.add(Input::PeersNews(time, items), need);
+        }
     }
 
     fn ledger_tag(&self) -> Option<[u8; 3]> {
@@ -139,11 +132,7 @@ impl Node {
         let Source { said, schedule } = source;
         match item {
             Item::Finding(finding) => _ = self.note_finding(time, finding, schedule),
-            Item::Flood(name, flood) => self.note_flood(time, source, name, flood),
-            Item::Pending(name, _) => self.doubt(time.mono, name),
             Item::Runs(stamp, page) => self.note_runs(time, *stamp, page),
-            // These are only for the recorder.
-            Item::Peaks(..) | Item::Calm(..) | Item::Hold(..) | Item::Word(..) => {}
             Item::Unconfirmed(name, list) => self.views.add_unconfirmed(time.mono, from, name, list),
             Item::View(view) => self.views.add_view(time.mono, from, view),
             Item::States(cell, part, states) => {
@@ -169,24 +158,13 @@ impl Node {
         let counts = absent::finding_counts(&self.topology, &self.state, finding, schedule);
         if let Some(grounds) =
             self.grounds.get_mut(&finding.region).filter(|_| counts && !time.is_future(finding.seen))
-            && grounds.links.on_finding(finding).is_some()
         {
-            grounds.on_doubt(time.mono);
+            grounds.links.on_finding(finding);
+            if finding.ruling == Ruling::Attack {
+                grounds.on_doubt(time.mono);
+            }
         }
         counts
-    }
-
-    /// The same for a victim's flood, in a few steps.
-    fn note_flood(&mut self, time: Time, source: Source, name: &RegionName, flood: &Flood) {
-        let Some(grounds) = self.grounds.get_mut(name) else { return };
-        grounds.on_doubt(time.mono);
-        if flood.seen > grounds.flooded_at()
-            && !time.is_future(flood.seen)
-            && self.state.region(name).key_of(flood.victim).is_some()
-            && absent::flood_counts(&self.topology, &self.state, name, flood, source)
-        {
-            grounds.on_flooded(flood.seen);
-        }
     }
 
     pub(super) fn send_urgent(&mut self, now: Now, source: Source, to: &[ServerName], items: Vec<Item>) {
@@ -197,28 +175,26 @@ impl Node {
 
     /// Sends the recorder's part of a tick by itself, if it has come after the rest has gone.
     pub(super) fn send_late_news(&mut self, now: Now) {
-        let Some((source, TickNews { for_all, for_voters, keep })) = self.recording.tick_news.take() else {
+        let Some((source, TickNews { for_all, keep })) = self.recording.tick_news.take() else {
             return;
         };
         let (members, learners) = self.members_and_learners();
         if !learners.is_empty() {
             self.outbox.add_to_digest(&for_all);
         }
-        for (to, items) in [(members, for_all), (self.voters(), for_voters)] {
-            if !items.is_empty() {
-                self.send_items(now, source, &to, items, Body::News);
-            }
+        if !for_all.is_empty() {
+            self.send_items(now, source, &members, for_all, Body::News);
         }
         self.actions.extend(keep.map(Action::Keep));
     }
 
     pub(super) fn send_news(&mut self, now: Now, time: Time) {
         let recorders = self.recording.tick_news.take().map(|(_, news)| news);
-        let TickNews { for_all, for_voters: mut repeats, keep } = recorders.unwrap_or_default();
+        let TickNews { for_all, keep } = recorders.unwrap_or_default();
         let (mut news, source) = (self.outbox.take_news(now.mono), self.source(time));
         news.extend(for_all);
         self.wanted_version = self.wanted_version.take().filter(|wanted| self.is_owed(wanted));
-        repeats.extend(self.wanted_version.clone().map(Item::Revision));
+        let mut repeats = Vec::from_iter(self.wanted_version.clone().map(Item::Revision));
         repeats.extend(self.owed_orders(time.best).into_iter().map(Item::Given));
         repeats.extend(self.owed_maintenance().map(Item::Maintenance));
         // Even with no items it carries the clocks.

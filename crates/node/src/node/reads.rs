@@ -13,14 +13,12 @@ use floodwatch_model::topology::Cell;
 use floodwatch_model::view::{ClusterView, RegionView, ServerView, VantageView};
 
 use super::Node;
-use super::recording::{self, Need};
 use crate::action::Action;
 use crate::attacks::OpenAttacks;
 use crate::clock::Time;
-use crate::cursor::{Cursor, Place};
 use crate::feed::Feed;
 use crate::quorum::Ticket;
-use crate::recorder::Input;
+use crate::sizes::SizesNow;
 use crate::status::{self, Reason};
 use crate::unwatched;
 use crate::views::MAX_UNCONFIRMED;
@@ -55,14 +53,14 @@ impl Node {
         self.may_answer(now) && self.topology.version() > 0 && !self.log.is_joining()
     }
 
-    /// None until this server holds a ledger. While the recorder is detached they have no sizes now, which
-    /// [`OpenAttacks::with_sizes_of`] can add.
+    /// None until this server holds a ledger, and once its scribe is detached.
     pub fn open_attacks(&self) -> Option<OpenAttacks> {
-        let cursor =
-            Cursor { ledger: self.log.members()?.ledger, place: Place::after_slot(self.applied.number) };
-        let recorded = OpenAttacks::of(cursor, &self.state, |_, _| None);
-        let recording::Place::Inline(recorder) = &self.recording.place else { return Some(recorded) };
-        Some(recorder.open_attacks().iter().fold(recorded, OpenAttacks::with_sizes_of))
+        Some(self.scribe.as_ref()?.open_attacks()?.with_sizes(self.sizes_now()))
+    }
+
+    /// It shares them, so it takes no time.
+    pub fn sizes_now(&self) -> SizesNow {
+        self.sizes.clone()
     }
 
     /// The times in which nobody watched a cell, region by region.
@@ -110,7 +108,6 @@ impl Node {
     pub(super) fn on_read_done(&mut self, now: Now, id: ReadId) {
         if !self.quorum.is_in_touch(now.mono) {
             (self.proposal_due, self.is_feed_due) = (Some(now.mono), true);
-            self.recording.add(Input::QuorumIsBack, Need::Vital);
         }
         let time = self.time(now);
         self.quorum.on_done(id, time);
@@ -170,7 +167,9 @@ impl Node {
         let revision = self.version().unwrap_or(0);
         if revision > self.topology.version() {
             let is_new = |name| !self.topology.regions().contains(name);
-            let alarmed = self.state.regions().filter(|&(name, state)| state.is_alarm_open() && is_new(name));
+            let alarmed = self.state.regions().filter(|&(name, state)| {
+                state.is_alarm_open() && !state.tenure().is_sealed() && is_new(name)
+            });
             regions.extend(
                 alarmed.map(|(name, _)| status::unconfirmed(name, true, &Reason::Revision(revision))),
             );
@@ -178,19 +177,30 @@ impl Node {
         // Readers end leases by it, so it errs on the late side.
         let now_ms = if time.is_known() { time.latest } else { time.best };
         let ledger = self.log.members().map(|members| members.ledger);
-        let statuses = Statuses { regions, now_ms, ledger: ledger.map(|id| id.to_string()) };
-        let is_confirmed = self.may_answer(now);
+        let moves =
+            self.state.regions().map(|(_, state)| state.tenure().progress()).fold(0, u32::saturating_add);
+        let statuses = Statuses {
+            regions,
+            now_ms,
+            ledger: ledger.map(|id| id.to_string()),
+            moves,
+            ..Statuses::default()
+        };
+        let is_confirmed = self.is_confirmed(now) && self.needed_revision(now.mono, None).is_none();
         self.publisher.feed(now.mono, statuses, ledger, is_confirmed, revision)
     }
 
     fn status(&self, time: Time, name: &RegionName) -> RegionStatus {
         let state = self.state.region(name);
         let status = match self.quorum.vouches_for(time) {
-            Some(_) if let Some(number) = self.lacked_revision(time.mono) => {
+            Some(_) if let Some(number) = self.needed_revision(time.mono, Some(name)) => {
                 status::unconfirmed(name, state.is_alarm_open(), &Reason::Revision(number))
             }
             Some(_) if self.topology.cells().is_empty() => {
                 status::unconfirmed(name, state.is_alarm_open(), &Reason::NoConfiguration)
+            }
+            Some(_) if !state.is_recorded_here(self.topology.moves().get(name)) => {
+                status::unconfirmed(name, state.is_alarm_open(), &Reason::Moving)
             }
             Some(confirmed_for) => {
                 let explain = |cell: &CellName| self.views.explain(time.mono, &self.topology, cell);

@@ -1,22 +1,26 @@
 //! The node's side of its recorder: it queues the inputs, hands them over in rounds, and acts on the outcomes.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use floodwatch_ledger as log;
 use floodwatch_model::names::ServerName;
+use floodwatch_model::run::Owner;
 use floodwatch_model::time::{Mono, Now, TICK};
-use floodwatch_model::wire::runs::ReceiptPage;
+use floodwatch_model::wire::runs::{News, ReceiptPage, RunsPage};
 
 use super::Node;
-use crate::message::Body;
+use crate::message::{Body, Item, Source};
 use crate::recorder::{Context, Input, Offer, Outcome, Proposing, Recorder, Round, TickNews};
-use crate::region::Source;
+use crate::rest::Rest;
 
-/// How many floods, calms and runs may wait for a round. The recorder takes about a second for so many. More are dropped,
+/// How many findings and runs may wait for a round. The recorder takes about a second for so many. More are dropped,
 /// since whoever sent them says them again, and a longer round would only make them staler.
 const MOST_WAITING: usize = 1 << 16;
 /// Peers' routine news gets only this much of that room. Their own recorders have heard it first.
 const MOST_ROUTINE_WAITING: usize = MOST_WAITING / 8;
+/// A small fold takes less than this, and a sync about as long.
+const OFFER_AWAITED: Duration = Duration::from_millis(1);
 
 /// How soon an input needs a round, and when it may be dropped.
 #[derive(Clone, Copy)]
@@ -41,6 +45,9 @@ pub(super) struct Recording {
     /// The recorder's last offer, while the log has taken nothing that it did not know of.
     pub offer: Option<Offer>,
     is_offer_wanted: bool,
+    /// The log stands still until then, or until the next offer has come.
+    pub offer_awaited_until: Option<Mono>,
+    pub rest: Rest,
     /// Whether the proposal must be put together again.
     is_proposal_stale: bool,
     /// The number of the last slot that may have changed what the recorder would offer.
@@ -64,7 +71,7 @@ pub(super) enum Place {
     Busy { since: Mono, source: Source, untaken: Option<Box<Round>> },
 }
 
-/// A peer that is back must hear of the kept floods before this server's votes give it a quorum. So the log's messages
+/// A peer that is back must hear of the unrecorded floods before this server's votes give it a quorum. So the log's messages
 /// to it wait for the recorder's greeting, though not for long.
 #[derive(Clone)]
 struct Ungreeted {
@@ -73,6 +80,10 @@ struct Ungreeted {
 }
 
 impl Recording {
+    pub(super) fn inline(recorder: Recorder) -> Self {
+        Self { place: Place::Inline(recorder.into()), ..Self::default() }
+    }
+
     pub(super) fn add(&mut self, input: Input, need: Need) {
         let (items, room) = match need {
             Need::Vital => (0, usize::MAX),
@@ -117,7 +128,7 @@ impl Node {
     }
 
     /// For how long the recorder has been busy with its round, and how many items it has had no room for.
-    pub fn recorder_load(&self, now: Mono) -> (std::time::Duration, u64) {
+    pub fn recorder_load(&self, now: Mono) -> (Duration, u64) {
         let since = if let Place::Busy { since, .. } = self.recording.place { since } else { now };
         (now.since(since), self.recording.dropped_items)
     }
@@ -132,6 +143,15 @@ impl Node {
         }
     }
 
+    /// Call it when a slot is applied. A flood that has missed the slot then shares the write that stores it, and need not
+    /// wait for that sync before its own.
+    pub(super) fn await_offer(&mut self, now: Mono) {
+        let is_owed = self.grounds.values().any(|grounds| grounds.owed_since().is_some());
+        self.recording.offer_awaited_until =
+            (is_owed && self.log.is_voting() && self.applied == self.log.head())
+                .then_some(now + OFFER_AWAITED);
+    }
+
     /// Begins a round, if one is due and the recorder is free.
     pub(super) fn hand_over(&mut self, now: Now, may_propose: bool) {
         if may_propose && self.proposal_due.take_if(|due| *due <= now.mono).is_some() {
@@ -139,7 +159,9 @@ impl Node {
             (self.recording.is_offer_wanted, self.recording.is_proposal_stale) = (true, true);
         }
         let Recording { place, is_round_due, is_tick_due, .. } = &self.recording;
-        let is_due = *is_round_due || *is_tick_due || may_propose && self.recording.is_offer_wanted;
+        let is_due = *is_round_due
+            || *is_tick_due
+            || may_propose && self.recording.is_offer_wanted && !self.log.is_deciding();
         if !is_due || matches!(place, Place::Busy { .. }) {
             return;
         }
@@ -161,52 +183,41 @@ impl Node {
 
     fn context(&mut self, now: Now, may_propose: bool) -> Context {
         let time = self.time(now);
-        let cells = self.topology.cells().iter().map(|cell| &cell.name);
-        let cached = cells.filter(|cell| self.views.is_cached(now.mono, cell)).cloned();
-        let tick = std::mem::take(&mut self.recording.is_tick_due).then(|| cached.collect());
-        let proposing = match may_propose {
+        let has_ticked = std::mem::take(&mut self.recording.is_tick_due);
+        // While a slot is being decided, a new fold could only hold up the one after it.
+        let proposing = match may_propose && !self.log.is_deciding() {
             true if std::mem::take(&mut self.recording.is_offer_wanted) => Proposing::Yes,
-            true if !self.log.is_deciding() => Proposing::IfUrgent,
-            _ => Proposing::No,
+            true => Proposing::IfUrgent,
+            false => Proposing::No,
         };
-        let is_current = self.lacked_revision(now.mono).is_none();
-        let jury = self.log.members().filter(|_| is_current && self.can_propose(time)).map(|members| {
-            (
-                members.voters.iter().filter(|&voter| *voter != self.me).cloned().collect(),
-                members.majority() - 1,
-            )
-        });
-        #[cfg(feature = "planted")]
-        let jury = jury
-            .map(|(others, needed)| (others, if self.bug == Some(crate::Bug::LoneEnd) { 0 } else { needed }));
         Context {
             time,
             source: self.source(time),
             ledger: self.log.members().map(|members| members.ledger),
             slot: self.applied.number,
-            contact: self.contact(now.mono),
             is_voting: self.log.is_voting(),
             is_confirmed: self.is_confirmed(now),
             is_ready: self.is_ready(now),
-            tick,
+            has_ticked,
             proposing,
-            jury,
+            may_fold: self.log.members().is_some()
+                && self.lacked_revision(now.mono).is_none()
+                && self.can_propose(time),
         }
     }
 
     /// Its items go out under the `source` of its round, so that a slow round makes them no fresher than they are.
     fn take_outcome(&mut self, now: Now, source: Source, outcome: Outcome) {
         let Outcome {
-            actions,
             greetings,
             urgent_for_all,
             urgent_for_voters,
             tick_news,
             receipts,
             offer,
-            debts,
+            owed_since,
+            held,
         } = outcome;
-        self.actions.extend(actions);
         for (peer, items) in greetings {
             self.send_urgent(now, source, std::slice::from_ref(&peer), items);
             self.release(now, &peer);
@@ -215,23 +226,40 @@ impl Node {
             self.send_urgent(now, source, &self.servers(), urgent_for_all);
             self.send_urgent(now, source, &self.voters(), urgent_for_voters);
         }
+        self.held = held;
         if let Some(news) = tick_news {
+            self.note_own_sizes(now.mono, &news.for_all);
             self.send_late_news(now);
             self.recording.tick_news = Some((source, news));
         }
         self.recording.receipts.extend(receipts);
-        if let Some(offer) = offer {
+        if let Some(mut offer) = offer {
+            self.recording.rest.put_off(now.mono, &mut offer);
+            self.recording.offer_awaited_until.take_if(|_| offer.after_slot == self.applied.number);
+            // A tick that came during the round must not have the same batches folded again.
+            self.recording.is_offer_wanted &=
+                offer.entries.is_empty() || offer.after_slot < self.recording.offers_need_slot;
             self.proposal_due = self.proposal_due.filter(|&due| due <= now.mono).or(offer.next_turn);
             (self.recording.offer, self.recording.is_proposal_stale) = (Some(offer), true);
         }
         for (name, grounds) in &mut self.grounds {
-            grounds.on_outcome(debts.get(name).copied().unwrap_or_default());
+            grounds.on_outcome(owed_since.get(name).copied());
+        }
+    }
+
+    /// Only the recorder knows the ids of the runs of this server's judges.
+    fn note_own_sizes(&mut self, now: Mono, items: &[Item]) {
+        for item in items {
+            if let Item::Runs(_, RunsPage { region, news: News::Sizes { sender, sizes } }) = item
+                && matches!(sender.owner, Owner::Judge(_))
+            {
+                self.sizes.add(now, region, *sender, sizes);
+            }
         }
     }
 
     pub(super) fn greet(&mut self, now: Now, peer: &ServerName) {
-        let time = self.time(now);
-        self.recording.add(Input::PeerIsBack(time, peer.clone()), Need::Vital);
+        self.recording.add(Input::PeerIsBack(peer.clone()), Need::Vital);
         self.recording
             .ungreeted
             .entry(peer.clone())

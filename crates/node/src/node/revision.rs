@@ -1,10 +1,10 @@
-//! A server vouches only for the revision that the log names.
+//! A server judges only by the revision that the log names. Without that, it answers for the regions that are untouched.
 
 use std::cmp::Ordering;
 use std::time::Duration;
 
-use floodwatch_model::names::ServerName;
-use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::names::{RegionName, ServerName};
+use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::topology::Topology;
 use floodwatch_record::{ConfigVersion, Revision};
 
@@ -64,6 +64,11 @@ impl Node {
         self.version().filter(|_| !is_current)
     }
 
+    /// The same, unless it can do without: it has the tokens and that region's cells, and its peers' judges find the calm.
+    pub(super) fn needed_revision(&self, now: Mono, region: Option<&RegionName>) -> Option<u64> {
+        self.lacked_revision(now).filter(|_| !self.state.is_untouched_since(self.topology.version(), region))
+    }
+
     /// Whether a server that runs this revision knows every router that it should hear, and every token.
     pub(super) fn is_current(&self, now: Mono, running: u64, may_be_ahead: bool) -> bool {
         match self.version().map_or(Ordering::Equal, |logged| running.cmp(&logged)) {
@@ -75,16 +80,10 @@ impl Node {
         }
     }
 
-    /// Since when floods have been found by a revision that was not in force, if `next` replaces such a one: one that
-    /// this server ran for too long, or a file that was never applied.
-    pub(super) fn distrusted_since(&mut self, now: Mono, next: &Topology) -> Option<UnixMs> {
-        let since = match next.version().cmp(&self.topology.version()) {
-            Ordering::Greater => self.superseded.map(|at| at + REVISION_GRACE),
-            Ordering::Less => Some(UnixMs(0)),
-            Ordering::Equal => return None,
-        };
-        self.superseded.take_if(|_| self.state.version() <= Some(next.version()));
-        since.filter(|_| self.lacked_revision(now).is_some())
+    /// Whether `next` replaces a version that was not in force: one that this server ran for too long, or a file that
+    /// was never applied.
+    pub(super) fn replaces_a_stale_version(&self, now: Mono, next: &Topology) -> bool {
+        next.version() != self.topology.version() && self.lacked_revision(now).is_some()
     }
 
     pub(super) fn on_revised(&mut self, now: Now) {
@@ -93,9 +92,6 @@ impl Node {
         let left = |at| REVISION_GRACE.saturating_sub(time.since(at));
         self.grace.retain(|&(_, until)| now.mono < until);
         self.grace.extend(revised.map(|revised| (revised.from, now.mono + left(revised.at))));
-        if Some(self.topology.version()) < self.version() {
-            self.superseded = self.superseded.or(revised.map(|revised| revised.at));
-        }
         if self.lacked_revision(now.mono).is_some() {
             self.grounds.values_mut().for_each(|grounds| grounds.links.forget_calm());
             self.recording.add(Input::CalmIsVoid, Need::Vital);

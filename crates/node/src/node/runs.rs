@@ -1,4 +1,4 @@
-//! The node's inputs and outputs for runs. They do nothing unless it was made by [`Node::folding`].
+//! The node's inputs and outputs for runs.
 
 use std::sync::Arc;
 
@@ -60,6 +60,7 @@ impl Node {
 
     /// Notes what the page means for its region's lease. `stamp` is when its owner sent it.
     pub(super) fn note_runs(&mut self, time: Time, stamp: UnixMs, page: &RunsPage) {
+        self.note_waiting_runs(time.mono, page);
         let Some(grounds) = self.grounds.get_mut(&page.region) else { return };
         match &page.news {
             News::Batch(batch) if batch.runs.iter().any(|run| run.is_active()) => {
@@ -67,7 +68,9 @@ impl Node {
                     grounds.on_doubt(time.mono);
                 }
             }
-            News::Sizes { sizes, .. } if !sizes.is_empty() => {}
+            News::Sizes { sender, sizes } if !sizes.is_empty() => {
+                self.sizes.add(time.mono, &page.region, *sender, sizes)
+            }
             _ => return,
         }
         if time.is_known() {

@@ -8,61 +8,33 @@
 //! state that it was made from, and is dropped if the log has moved on. And the node counts every flood that it has handed
 //! over as unrecorded until an outcome says otherwise, so no region reads clear on the strength of a backlog.
 
-mod claims;
-mod keep;
 mod round;
 mod runs;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use floodwatch_model::names::ServerName;
 use floodwatch_model::run::Boot;
-use floodwatch_model::time::Now;
+use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::topology::Topology;
-use floodwatch_record::State;
+use floodwatch_record::{Entry, State};
 
-use self::claims::Claims;
 pub(crate) use self::round::{Context, Input, Offer, OfferedEntry, Proposing, TickNews};
 pub use self::round::{Outcome, Round};
 use self::runs::Runs;
-use crate::attacks::OpenAttacks;
-use crate::clock::Time;
-use crate::cursor::{Cursor, Place};
+use crate::held::HeldBatches;
+use crate::scribe::entries_of;
 
 #[derive(Clone)]
 pub struct Recorder {
     state: State,
-    /// The place in the log that `state` has reached. None until the server holds a ledger.
-    cursor: Option<Cursor>,
-    method: Method,
-}
-
-#[derive(Clone)]
-enum Method {
-    Claims(Claims),
-    Runs(Runs),
+    held: Arc<HeldBatches>,
+    runs: Runs,
 }
 
 impl Recorder {
-    /// One that records what judges make of the senders' claims.
-    pub(crate) fn of_claims(topology: Arc<Topology>, me: ServerName, time: Time, kept: Bytes) -> Self {
-        Self::with(Method::Claims(Claims::new(topology, me, time, kept)))
-    }
-
-    /// One that folds the runs of owners.
-    pub(crate) fn of_runs(
-        topology: Arc<Topology>,
-        me: &ServerName,
-        now: Now,
-        boot: Boot,
-        kept: &[u8],
-    ) -> Self {
-        Self::with(Method::Runs(Runs::new(topology, me, now, boot, kept)))
-    }
-
-    fn with(method: Method) -> Self {
-        Self { state: State::default(), cursor: None, method }
+    pub(crate) fn new(topology: Arc<Topology>, me: &ServerName, now: Now, boot: Boot, kept: &[u8]) -> Self {
+        Self { state: State::default(), held: Arc::default(), runs: Runs::new(topology, me, now, boot, kept) }
     }
 
     /// Give it each round of [`crate::Node::take_round`], in order.
@@ -71,36 +43,25 @@ impl Recorder {
         for input in inputs {
             self.take(input, &context, &mut outcome);
         }
-        self.cursor = context.ledger.map(|ledger| Cursor { ledger, place: Place::after_slot(context.slot) });
-        match &mut self.method {
-            Method::Claims(claims) => claims.finish(&self.state, &context, &mut outcome),
-            Method::Runs(runs) => runs.finish(&self.state, &context, &mut outcome),
-        }
+        outcome.held = self.held.clone();
+        self.runs.finish(&self.state, &context, &mut outcome);
         outcome
     }
 
-    /// As of its last round. None until the server holds a ledger.
-    pub fn open_attacks(&self) -> Option<OpenAttacks> {
-        Some(OpenAttacks::of(self.cursor?, &self.state, |name, state| match &self.method {
-            Method::Claims(claims) => claims.open_attacks(name, state),
-            Method::Runs(runs) => runs.open_attacks(name, state),
-        }))
+    fn take(&mut self, input: Input, context: &Context, outcome: &mut Outcome) {
+        match input {
+            Input::Applied(now, slot) => entries_of(&slot).for_each(|entry| self.apply(now, &entry)),
+            Input::Restored(state) => (self.held, self.state) = (HeldBatches::of(&state).into(), *state),
+            other => self.runs.take(&self.state, other, context, outcome),
+        }
     }
 
-    fn take(&mut self, input: Input, context: &Context, outcome: &mut Outcome) {
-        match &input {
-            Input::Applied(_, entry) => self.state.apply(entry),
-            Input::Restored(_, state) => {
-                let old = std::mem::replace(&mut self.state, State::clone(state));
-                if let Method::Claims(_) = self.method {
-                    outcome.actions.extend(claims::told_after_restore(&old, &self.state));
-                }
-            }
-            _ => {}
-        }
-        match &mut self.method {
-            Method::Claims(claims) => claims.take(&self.state, input, outcome),
-            Method::Runs(runs) => runs.take(&self.state, input, context, outcome),
+    fn apply(&mut self, now: Mono, entry: &Entry) {
+        self.state.apply(entry);
+        if let Entry::Folded(fold) = entry {
+            let region = self.state.region(&fold.region);
+            Arc::make_mut(&mut self.held).update(&fold.region, region);
+            self.runs.on_folded(now, region.folds(), fold);
         }
     }
 }

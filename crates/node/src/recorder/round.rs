@@ -1,24 +1,22 @@
 //! What the node and its recorder hand each other.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use floodwatch_ledger::LedgerId;
-use floodwatch_model::attack::VictimNews;
+use floodwatch_ledger::{LedgerId, Slot};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::run::TrackerNews;
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::runs::{ReceiptPage, RunsPage};
+use floodwatch_record::folded::VictimEdit;
 use floodwatch_record::{Entry, State};
 
-use crate::action::Action;
 use crate::clock::Time;
-use crate::lease::Debt;
-use crate::message::Item;
-use crate::region::{Contact, Source};
+use crate::held::HeldBatches;
+use crate::message::{Item, Source};
 
 /// All that has come for the recorder since its last round.
 #[derive(Clone, Debug)]
@@ -30,33 +28,23 @@ pub struct Round {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Input {
-    Applied(Mono, Entry),
-    Restored(Mono, Box<State>),
-    /// The floods that began from `distrusted_since` on were found under a configuration that was not in force.
+    Applied(Mono, Slot),
+    Restored(Box<State>),
     Configured {
         now: Mono,
         topology: Arc<Topology>,
-        distrusted_since: Option<UnixMs>,
     },
-    /// The calm that this server has heard was found under such a configuration.
+    /// The calm that this server has heard was found under a configuration that was not in force.
     CalmIsVoid,
-    QuorumIsBack,
-    PeerIsBack(Time, ServerName),
-    /// These bytes of an [`Action::Keep`] are durable.
-    Kept(Bytes),
+    PeerIsBack(ServerName),
     Finding(Time, Source, Finding),
-    Victims(Time, Source, VictimNews),
     Tracked(Time, TrackerNews),
+    /// This server's judge hears the cell. It makes no finding if most routers export only cached flows.
+    Watching(Mono, CellName),
     /// With the stamp in its header.
     Runs(Time, UnixMs, RunsPage),
-    /// A peer's news. Unless it `is_current`, its floods and its calm do not count.
-    Page {
-        time: Time,
-        from: ServerName,
-        source: Source,
-        items: Arc<[Item]>,
-        is_current: bool,
-    },
+    /// From a peer that runs the configuration in force.
+    PeersNews(Time, Arc<[Item]>),
 }
 
 /// What the node knew when it handed the round over.
@@ -67,15 +55,14 @@ pub(crate) struct Context {
     pub ledger: Option<LedgerId>,
     /// The number of the last slot among the inputs so far.
     pub slot: u64,
-    pub contact: Contact,
     pub is_voting: bool,
     pub is_confirmed: bool,
     pub is_ready: bool,
-    /// Set if a tick has passed since the last round, with the cells that only cached flows keep from calm.
-    pub tick: Option<BTreeSet<CellName>>,
+    /// Since the last round.
+    pub has_ticked: bool,
     pub proposing: Proposing,
-    /// The other members, and how many of them make a majority with this one. None if it may propose no verdict.
-    pub jury: Option<(Vec<ServerName>, usize)>,
+    /// Whether it may propose a verdict.
+    pub may_fold: bool,
 }
 
 /// Whether the round ends with an offer.
@@ -96,7 +83,6 @@ impl Proposing {
 /// What came of a round. Give it to [`crate::Node::on_outcome`].
 #[derive(Clone, Debug, Default)]
 pub struct Outcome {
-    pub(crate) actions: Vec<Action>,
     /// What each peer that is back must hear first.
     pub(crate) greetings: Vec<(ServerName, Vec<Item>)>,
     pub(crate) urgent_for_all: Vec<Item>,
@@ -104,7 +90,9 @@ pub struct Outcome {
     pub(crate) tick_news: Option<TickNews>,
     pub(crate) receipts: Vec<ReceiptPage>,
     pub(crate) offer: Option<Offer>,
-    pub(crate) debts: BTreeMap<RegionName, Debt>,
+    pub(crate) held: Arc<HeldBatches>,
+    /// For each region with a flood that no verdict has, since when that has been known.
+    pub(crate) owed_since: BTreeMap<RegionName, Mono>,
 }
 
 impl Outcome {
@@ -118,8 +106,7 @@ impl Outcome {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct TickNews {
     pub for_all: Vec<Item>,
-    pub for_voters: Vec<Item>,
-    pub keep: Option<Bytes>,
+    pub keep: Option<floodwatch_runs::Write>,
 }
 
 /// The verdicts that should follow a slot. It takes the place of the last offer, also if it has none.
@@ -135,11 +122,19 @@ pub(crate) struct Offer {
 pub(crate) struct OfferedEntry {
     pub bytes: Bytes,
     pub begins: u32,
+    /// Whether it ends an attack, or brings its end nearer.
+    pub is_closing: bool,
 }
 
 impl From<Entry> for OfferedEntry {
     fn from(entry: Entry) -> Self {
         let begins = entry.verdict().map_or(0, |record| record.began.len() as u32);
-        Self { bytes: entry.encode().into(), begins }
+        let closes = |edit: &VictimEdit| match edit {
+            VictimEdit::Removed => true,
+            VictimEdit::Changed { put, .. } => put.iter().any(|held| !held.run.is_active()),
+        };
+        let is_closing = entry.verdict().is_some_and(|record| !record.ended.is_empty())
+            || matches!(&entry, Entry::Folded(fold) if fold.victims.iter().any(|(_, edit)| closes(edit)));
+        Self { bytes: entry.encode().into(), begins, is_closing }
     }
 }

@@ -5,17 +5,16 @@ use std::sync::Arc;
 use floodwatch_ledger::MAX_BATCH;
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::run::{Boot, Lane, Versions};
-use floodwatch_model::time::{Now, UnixMs};
+use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::runs::{News, RunsPage};
-use floodwatch_record::{Entry, RegionState, State};
+use floodwatch_record::State;
+use floodwatch_record::folded::{Fold, FoldState};
 
 use super::{Context, Input, Offer, Outcome, TickNews};
-use crate::attacks::Open;
 use crate::clock::Time;
 use crate::folding::Folding;
 use crate::kept::Kept;
-use crate::lease::Debt;
 use crate::message::Item;
 
 /// The rest of a slot is left for orders and revisions.
@@ -35,21 +34,13 @@ impl Runs {
         Self { folding, is_urgent: false }
     }
 
-    /// `state` already holds what the input brings to it.
     pub(super) fn take(&mut self, state: &State, input: Input, context: &Context, outcome: &mut Outcome) {
         match input {
-            Input::Applied(now, Entry::Folded(fold)) => {
-                self.folding.region(now, &fold.region).on_folded(
-                    now,
-                    state.region(&fold.region).folds(),
-                    &fold,
-                );
-            }
             Input::Configured { now, topology, .. } => self.folding.set_topology(now, topology),
             Input::CalmIsVoid => {
                 self.folding.regions.values_mut().for_each(|region| region.links.forget_calm())
             }
-            Input::PeerIsBack(_, peer) => {
+            Input::PeerIsBack(peer) => {
                 let pages = self.folding.greeting(state).into_iter();
                 outcome.greetings.push((peer, pages.map(|page| Item::Runs(UnixMs(0), page)).collect()));
             }
@@ -61,10 +52,14 @@ impl Runs {
                 region.links.on_finding(&finding);
                 region.own.on_finding(time, topology.cell_id(&finding.cell), &finding, versions);
                 // A verdict's evidence is its proposer's newest finding, so that must not come after the batch.
-                if !context.is_voting && region.own.has_unsent_run() {
+                if region.own.has_unsent_run() {
                     outcome.urgent_for_voters.push(Item::Finding(finding.clone()));
                 }
                 self.send_own_batches(state, time, &finding.region, context, outcome);
+            }
+            Input::Watching(now, cell) => {
+                let cell = self.folding.roster.topology().cell_id(&cell);
+                self.folding.regions.values_mut().for_each(|region| region.own.on_watching(now, cell));
             }
             Input::Tracked(time, news) => {
                 let name = news.region.clone();
@@ -75,26 +70,24 @@ impl Runs {
             Input::Runs(time, stamp, page) => {
                 let Some(region) = self.folding.regions.get_mut(&page.region) else { return };
                 region.on_heard(stamp, &page);
-                self.take_or_forward(state, time, (stamp, page), context, outcome);
+                // A judge that has no vote cannot propose, so it passes each batch on to those who have.
+                if matches!(page.news, News::Batch(_)) && !context.is_voting {
+                    outcome.urgent_for_voters.push(Item::Runs(stamp, page.clone()));
+                }
+                self.take_runs(state, time, page);
             }
-            Input::Page { time, items, is_current, .. } => {
-                items.iter().filter(|_| is_current).for_each(|item| self.take_item(state, time, item));
-            }
-            Input::Applied(..)
-            | Input::Restored(..)
-            | Input::QuorumIsBack
-            | Input::Kept(_)
-            | Input::Victims(..) => {}
+            Input::PeersNews(time, items) => items.iter().for_each(|item| self.take_item(state, time, item)),
+            Input::Applied(..) | Input::Restored(..) => {}
         }
     }
 
     pub(super) fn finish(&mut self, state: &State, context: &Context, outcome: &mut Outcome) {
         let time = context.time;
-        if context.tick.is_some() {
+        if context.has_ticked {
             self.tick(state, context, outcome);
         }
         if context.proposing.is_due(std::mem::take(&mut self.is_urgent)) {
-            let folds = context.jury.as_ref().map(|_| self.folding.propose(state, time, FOLDS_BYTES));
+            let folds = context.may_fold.then(|| self.folding.propose(state, time, FOLDS_BYTES));
             outcome.offer = Some(Offer {
                 after_slot: context.slot,
                 next_turn: folds.as_ref().and(self.folding.next_turn(time.mono)),
@@ -102,15 +95,15 @@ impl Runs {
             });
         }
         for (name, region) in &mut self.folding.regions {
-            outcome.debts.insert(name.clone(), Debt { owed_since: region.owed_since, ..Debt::default() });
+            outcome.owed_since.extend(region.owed_since.map(|since| (name.clone(), since)));
             if let Some(ledger) = ledger_tag(context) {
                 outcome.receipts.extend(region.take_receipts(state.region(name).folds(), ledger, time));
             }
         }
     }
 
-    pub(super) fn open_attacks(&self, name: &RegionName, state: &RegionState) -> Option<Vec<Open>> {
-        Some(Open::all(state, self.folding.regions.get(name)?.sizes.clone()))
+    pub(super) fn on_folded(&mut self, now: Mono, after: &FoldState, fold: &Fold) {
+        self.folding.region(now, &fold.region).on_folded(now, after, fold);
     }
 
     fn tick(&mut self, state: &State, context: &Context, outcome: &mut Outcome) {
@@ -122,7 +115,7 @@ impl Runs {
             region.tick(state.region(name), &self.folding.roster, time, context.is_ready);
             news.for_all.extend(region.relayed.drain(..).map(|(stamp, page)| Item::Runs(stamp, page)));
         }
-        news.keep = self.folding.take_file(time.mono).map(Into::into);
+        news.keep = self.folding.take_write(time.mono);
         outcome.tick_news = Some(news);
         for name in Vec::from_iter(self.folding.regions.keys().cloned()) {
             self.send_own_batches(state, time, &name, context, outcome);
@@ -141,21 +134,6 @@ impl Runs {
             Item::Runs(_, page) => self.take_runs(state, time, page.clone()),
             _ => {}
         }
-    }
-
-    /// A judge that has no vote cannot propose, so it passes each batch on to those who have.
-    fn take_or_forward(
-        &mut self,
-        state: &State,
-        time: Time,
-        (stamp, page): (UnixMs, RunsPage),
-        context: &Context,
-        outcome: &mut Outcome,
-    ) {
-        if matches!(page.news, News::Batch(_)) && !context.is_voting {
-            outcome.urgent_for_voters.push(Item::Runs(stamp, page.clone()));
-        }
-        self.take_runs(state, time, page);
     }
 
     fn take_runs(&mut self, state: &State, time: Time, RunsPage { region: name, news }: RunsPage) {
@@ -179,13 +157,12 @@ impl Runs {
             let has_new_victim =
                 batch.id.lane == Lane::New && batch.runs.iter().any(|run| run.victim.is_some());
             let page = RunsPage { region: name.clone(), news: News::Batch(batch) };
-            if has_new_victim {
-                // Every server hears this one's calm findings, so each must hear of a flood that the links do not show.
-                outcome.urgent_for_all.push(Item::Runs(UnixMs(0), page.clone()));
-                self.take_runs(state, time, page);
-            } else {
-                self.take_or_forward(state, time, (UnixMs(0), page), context, outcome);
-            }
+            // Every server hears this one's calm findings, so each must hear of a flood that the links do not show.
+            // The voters get every batch, so that one slot holds those of all judges, whoever wins it.
+            let items =
+                if has_new_victim { &mut outcome.urgent_for_all } else { &mut outcome.urgent_for_voters };
+            items.push(Item::Runs(UnixMs(0), page.clone()));
+            self.take_runs(state, time, page);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use floodwatch_ledger::{Link, MemoryStore, Slot, Write};
-use floodwatch_model::attack::{Unconfirmed, VictimNews};
+use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::status::Status;
 use floodwatch_model::time::TICK;
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling, Verdict};
@@ -182,14 +182,7 @@ fn the_attacks_of_a_region_that_has_left_the_configuration_end() {
 fn an_unconfirmed_flood_is_shown_everywhere_and_never_recorded() {
     let mut cluster = Cluster::calm();
     let (now, claimed) = (cluster.now(3), vec![Unconfirmed { victim: net(A), vantages: 16, bps: 9 }]);
-    let news = VictimNews {
-        region: east(),
-        floods: vec![],
-        calms: vec![],
-        holds: Vec::new(),
-        unconfirmed: Some(claimed.clone()),
-    };
-    cluster.hosts[3].node.on_victims(now, news);
+    cluster.hosts[3].node.on_unconfirmed(now, east(), claimed.clone());
     cluster.run(100);
     assert_eq!((cluster.east_on(1).status, cluster.east_on(1).unconfirmed), (Status::Clear, claimed));
     cluster.run(1100);

@@ -1,13 +1,15 @@
 //! An attack ends when calm has been heard in each cell that showed its flood. Other cells hold only `clear` back.
 
+use floodwatch_model::link::Abstention;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::status::Status;
 use floodwatch_model::verdict::FloodKind;
 use floodwatch_model::verdict::Ruling::{Attack, Clear};
 
-use crate::cluster::{A, Cluster, story};
+use crate::cluster::{A, Cluster, ms, story};
 use crate::judge::{Flood, east, flood, net};
 use crate::kept::in_outage;
+use crate::leases::abstaining;
 
 #[test]
 fn a_flood_with_no_victim_is_an_attack_until_its_cell_has_been_calm_for_two_seconds() {
@@ -144,6 +146,21 @@ fn a_time_in_which_no_judge_heard_a_cell_of_lone_vantages_is_named() {
     let [gap] = &gaps[..] else { panic!("{gaps:?}") };
     assert_eq!((gap.from_ms, gap.until_ms.map(|until| until.since(from).as_millis())), (from, Some(12_000)));
     assert!(gap.cells.iter().map(ToString::to_string).eq(["e2"]));
+}
+
+#[test]
+fn so_is_one_in_a_cell_that_exports_only_cached_flows() {
+    let mut cluster = Cluster::calm();
+    cluster.find(0, "e2", None);
+    let start = cluster.time();
+    for quarter in 0..280 {
+        let (now, is_heard) = (cluster.now(0), !(21..60).contains(&quarter));
+        cluster.hosts[0].node.on_view(now, abstaining("e2", Abstention::Slow, is_heard));
+        cluster.run(250);
+    }
+    let now = cluster.now(1);
+    let gaps = cluster.hosts[1].node.unwatched(now).into_iter().map(|gap| (gap.from_ms, gap.until_ms));
+    assert_eq!(Vec::from_iter(gaps), [(start + ms(5000), Some(start + ms(15_000)))]);
 }
 
 #[test]

@@ -60,9 +60,10 @@ fn a_flood_that_the_first_server_to_boot_has_kept_is_recorded_once_under_the_slo
 }
 
 #[test]
-fn a_kept_flood_is_recorded_once_under_clocks_that_are_set_back_together_as_the_quorum_returns() {
+fn a_kept_flood_waits_for_clocks_that_are_set_back_together_unless_its_owner_restarts_under_them() {
     for restarts in [false, true] {
         let mut cluster = in_outage();
+        cluster.run(30_000);
         let onset = cluster.time();
         cluster.pulse(0, A, 500);
         for error_ms in [-60_000, 0] {
@@ -72,7 +73,11 @@ fn a_kept_flood_is_recorded_once_under_clocks_that_are_set_back_together_as_the_
             (0..4).filter(|_| restarts).for_each(|host| cluster.restart(host));
             cluster.run(10_000);
         }
-        assert_one_pulse(&cluster, onset - ms(60_000), onset - ms(59_950));
+        // A restarted owner puts it just before its own start, by the wrong time.
+        match restarts {
+            false => assert_one_pulse(&cluster, onset, onset + ms(50)),
+            true => assert_one_pulse(&cluster, onset - ms(49_300), onset - ms(49_250)),
+        }
     }
 }
 

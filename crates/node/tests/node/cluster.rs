@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use floodwatch_ledger::{LedgerId, MemoryStore, Write};
 use floodwatch_model::names::{ServerName, VantageId};
 use floodwatch_model::run::{Boot, Owner, TrackerNews};
@@ -13,7 +12,7 @@ use floodwatch_model::time::{CALM_BEFORE_CLEAR, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::{Cell, Parts, Seat, Server, Topology};
 use floodwatch_model::verdict::{Ruling, Verdict};
 use floodwatch_model::wire::runs::ReceiptPage;
-use floodwatch_node::{Action, Feed, Message, Node, Start, Ticket};
+use floodwatch_node::{Action, Feed, KeptWrite, Message, Node, Start, Ticket};
 use floodwatch_record::{Entry, Record};
 
 use crate::judge::{CELLS, Flood, Judge, east, flood, net, region_of};
@@ -32,7 +31,7 @@ pub struct Host {
     pub name: ServerName,
     pub node: Node,
     pub store: MemoryStore,
-    pub kept: Bytes,
+    pub kept: Vec<u8>,
     pub judge: Judge,
     tracker: Tracker,
     /// Those for collectors.
@@ -66,6 +65,8 @@ pub struct Cluster {
     pub are_disks_stuck: bool,
     /// Likewise for kept floods and peaks.
     pub are_keeps_stuck: bool,
+    /// How much the servers have written to the files of their outboxes.
+    pub kept_bytes: usize,
     /// Every message so far, while this is some.
     pub tap: Option<Vec<Message>>,
     pub step: Duration,
@@ -118,14 +119,14 @@ impl Cluster {
             let start = Start { stored: store.stored(), token: Some(LEDGER), nonce, ..Start::default() };
             Host {
                 name: server.name.clone(),
-                node: Node::folding(
+                node: Node::new(
                     topology.clone(),
                     server.name.clone(),
                     start,
                     Now { wall: START, mono: Mono::default() },
                 ),
                 store: store.clone(),
-                kept: Bytes::new(),
+                kept: Vec::new(),
                 judge: Judge::default(),
                 tracker: Tracker::default(),
                 receipts: Vec::new(),
@@ -144,6 +145,7 @@ impl Cluster {
         let (delay, cut_link, deaf_to_all, unheard, are_disks_stuck, tap, wire, elapsed) = Default::default();
         Self {
             are_keeps_stuck: false,
+            kept_bytes: 0,
             step: ms(5),
             hosts,
             topology,
@@ -169,7 +171,7 @@ impl Cluster {
         let (now, nonce) = (self.now(host), self.elapsed.as_millis() as u64 * 4 + host as u64);
         let Host { name, node, store, kept, tracker, answer, .. } = &mut self.hosts[host];
         let start = Start { stored: store.stored(), kept: kept.clone(), token: None, nonce };
-        *node = Node::folding(self.topology.clone(), name.clone(), start, now);
+        *node = Node::new(self.topology.clone(), name.clone(), start, now);
         (*tracker, *answer) = Default::default();
     }
 
@@ -321,12 +323,16 @@ impl Cluster {
                 }
                 Action::Load { to, range } => host.node.on_loaded(&to, range.clone(), host.store.load(range)),
                 Action::Keep(_) if self.are_keeps_stuck => {}
-                Action::Keep(bytes) => host.kept = bytes,
+                Action::Keep(write) => {
+                    let (KeptWrite::Append(bytes) | KeptWrite::Replace(bytes)) = &write;
+                    self.kept_bytes += bytes.len();
+                    write.apply_to(&mut host.kept);
+                }
                 Action::Publish(feed) => host.published.push((time, feed)),
                 Action::Answer { up_to, feed } => host.answer = Some((up_to, feed)),
                 Action::Relearn(_, order) => host.relearned.push(order.at),
                 Action::Alarm(region, alarm) if region == east() => host.judge.alarm = Some(alarm),
-                Action::Alarm(..) | Action::Recorded(..) | Action::Revision(_) => {}
+                Action::Alarm(..) | Action::Revision(_) | Action::Scribe(_) => {}
             }
         }
         for page in host.node.take_receipts() {

@@ -205,7 +205,7 @@ fn a_flood_that_release_0_4_kept_is_recorded() {
     let (head, profile) =
         (b"\x00\x01\x04east\x01\x00\xc0\x00\x02\x01\x20\x00\x01\x00", b"\x01\x00\x00\x02\x00\x09\x09");
     cluster.run(3000);
-    cluster.hosts[0].kept = [&head[..], &time(1000), profile, &time(1500), &time(1500), &[0]].concat().into();
+    cluster.hosts[0].kept = [&head[..], &time(1000), profile, &time(1500), &time(1500), &[0]].concat();
     cluster.restart(0);
     cluster.cut_off(&[]);
     cluster.run(3000);
@@ -220,7 +220,7 @@ fn and_two_on_one_victim_stay_two() {
         (b"\x04east\x01\x00\xc0\x00\x02\x01\x20\x00\x01\x00", b"\x01\x00\x00\x02\x00\x09\x09");
     let flood = |at| [&head[..], &time(at), profile, &time(at + 500), &time(at + 500), &[0]].concat();
     cluster.run(10_000);
-    cluster.hosts[0].kept = [vec![0, 2], flood(1000), flood(8000)].concat().into();
+    cluster.hosts[0].kept = [vec![0, 2], flood(1000), flood(8000)].concat();
     cluster.restart(0);
     cluster.cut_off(&[]);
     cluster.run(3000);

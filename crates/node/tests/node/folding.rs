@@ -256,6 +256,26 @@ fn a_stuck_recorder_costs_no_quorum_and_its_server_reads_no_clear_beside_a_flood
 }
 
 #[test]
+fn stuck_scribes_delay_no_verdict_and_cost_no_lease() {
+    let mut fleet = Fleet::new();
+    for host in &mut fleet.hosts {
+        host.node.detach_scribe().unwrap();
+    }
+    let checkpoint = fleet.hosts[0].store.checkpoint.clone();
+    (0..16_000).for_each(|number| _ = fleet.begin(0, host(number), 100_000));
+    fleet.play(1500);
+    let logged_bytes: usize = fleet.hosts[0].store.slots.values().map(|slot| slot.bytes().len()).sum();
+    assert!(
+        logged_bytes > 2 << 20 && fleet.hosts[0].store.checkpoint == checkpoint,
+        "one is overdue: {logged_bytes}"
+    );
+    fleet.begin(0, net(A), 1_000_000);
+    fleet.exchange();
+    assert_eq!(fleet.history().last().unwrap().began[0].victim, Some(net(A)));
+    assert_eq!([0, 1, 2].map(|server| fleet.status(server)), [Status::Attack; 3]);
+}
+
+#[test]
 fn a_time_in_which_neither_twin_watched_is_named_and_so_is_a_long_silence() {
     let mut fleet = Fleet::new();
     let (cell, start) = (CellId::first_named(&"e1".parse().unwrap()), fleet.time());
@@ -438,7 +458,7 @@ fn upgraded_from_0_5() -> Fleet {
     // It starts a few seconds after that server's death.
     let error_ms = 1_799_399_110_000 - START.0 as i64;
     fleet.hosts.iter_mut().for_each(|host| host.clock_error_ms = error_ms);
-    fleet.hosts[0].kept = disk.kept().into();
+    fleet.hosts[0].kept = disk.kept();
     fleet
 }
 
@@ -456,7 +476,7 @@ fn an_upgrade_keeps_a_shown_peak_and_the_kept_floods_through_restarts_without_a_
     let shown = Rate { pps: 3_000_000, ..begin.profile.peak };
     // The fourth format, with no flood and one peak.
     let file = (3u8, 0u8, vec![(east(), vec![(key, begin.began, shown)])]);
-    fleet.hosts[1].kept = postcard::to_stdvec(&file).unwrap().into();
+    fleet.hosts[1].kept = postcard::to_stdvec(&file).unwrap();
     fleet.cut_off(&[0, 1, 2, 3]);
     for _ in 0..2 {
         fleet.restart_all();
@@ -517,4 +537,18 @@ fn a_real_ledger_of_0_5_carries_on_with_nothing_lost() {
     assert!(fleet.open(0).is_empty() && ends.iter().all(|end| end.peak_pps > 1_000_000));
     assert_eq!(ends[1].ended_ms.0 / 1000, 1_799_399_091);
     assert!(ends[4].ended_ms.0.abs_diff(fleet.now(0).wall.0 - 2200) < 150, "{ends:?}");
+}
+
+#[test]
+fn a_campaign_is_recorded_on_though_the_server_that_folds_it_is_cut_off() {
+    for server in 0..3 {
+        let mut fleet = Fleet::new();
+        (0..8000).for_each(|number| _ = fleet.begin(0, host(number), 100_000));
+        fleet.play(110);
+        let other = (server + 1) % 3;
+        assert!((1000..8000).contains(&fleet.open(other).len()));
+        fleet.cut_off(&[server]);
+        fleet.play(500);
+        assert_eq!(fleet.open(other).len(), 8000);
+    }
 }

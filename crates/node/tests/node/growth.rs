@@ -195,3 +195,17 @@ fn the_parts_that_judges_of_different_cells_see_are_added_once_each_and_a_verdic
     cluster.run(1600);
     assert_eq!(open_on(&cluster, 1).pps, 50_000);
 }
+
+#[test]
+fn a_judge_writes_no_more_for_many_steady_floods_than_for_few() {
+    let [few, many] = [20, 200].map(|floods| {
+        let mut cluster = Cluster::calm();
+        (0..floods)
+            .for_each(|k| _ = begin(&mut cluster, 0, &format!("10.0.0.{k}/32"), (Vector::Syn, 0, 1000)));
+        cluster.run(1000);
+        cluster.kept_bytes = 0;
+        cluster.run(1000);
+        cluster.kept_bytes
+    });
+    assert!(few > 0 && many == few, "{few} and {many} bytes");
+}

@@ -301,7 +301,7 @@ fn a_flood_that_was_kept_in_format_3_is_recorded() {
         (b"\x02\x01\x04east\x01\x00\xc0\x00\x02\x01\x20\x00\x01\x00", b"\x01\x00\x00\x02\x00\x09\x09");
     let dates = [time(1500), time(1500), vec![0], time(3500), vec![0; 6]].concat();
     cluster.run(3000);
-    cluster.hosts[0].kept = [&head[..], &time(1000), profile, &dates].concat().into();
+    cluster.hosts[0].kept = [&head[..], &time(1000), profile, &dates].concat();
     cluster.restart(0);
     cluster.cut_off(&[]);
     cluster.run(1000);
@@ -318,7 +318,7 @@ fn a_flood_that_release_0_5_kept_in_its_first_format_is_recorded() {
         (b"\x01\x01\x04east\x01\x00\xc0\x00\x02\x01\x20\x00\x01\x00", b"\x01\x00\x00\x02\x00\x09\x09");
     let dates = [time(1500), time(1500), vec![0], time(3500), vec![0, 0, 0]].concat();
     cluster.run(3000);
-    cluster.hosts[0].kept = [&head[..], &time(1000), profile, &dates].concat().into();
+    cluster.hosts[0].kept = [&head[..], &time(1000), profile, &dates].concat();
     cluster.restart(0);
     cluster.cut_off(&[]);
     cluster.run(1000);

@@ -8,6 +8,7 @@ mod covered;
 mod dates;
 mod folding;
 mod growth;
+mod haste;
 mod holds;
 mod judge;
 mod kept;

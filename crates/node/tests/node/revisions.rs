@@ -8,7 +8,7 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::status::Status;
 use floodwatch_model::topology::{Seat, Topology};
 use floodwatch_model::verdict::Ruling;
-use floodwatch_record::Revision;
+use floodwatch_record::{ConfigVersion, Revision};
 
 use crate::cluster::{A, Cluster, revised_with, story};
 use crate::judge::{CELLS, Flood, east, flood, net};
@@ -47,6 +47,24 @@ fn a_server_that_does_not_take_a_revision_in_time_is_not_ready_but_still_votes()
     cluster.revise(&[2], 2, &CELLS);
     cluster.run(300);
     assert_eq!(cluster.east_on(2).status, Status::Attack);
+}
+
+#[test]
+fn a_server_that_lacks_a_version_answers_for_the_regions_that_it_does_not_touch() {
+    let mut cluster = at_revision_1();
+    for (number, touched, expected) in
+        [(2, "west", Status::Clear), (3, "east", Status::Unknown), (4, "west", Status::Unknown)]
+    {
+        let revision =
+            Revision { number, digest: [0; 32], members: cluster.topology.members().cloned().collect() };
+        let version = ConfigVersion { touched: Some(vec![touched.parse().unwrap()]), ..revision.into() };
+        cluster.hosts[1].node.propose_version(version);
+        cluster.run(200);
+        cluster.revise(&[0, 1, 3], number, &CELLS);
+        cluster.run(4000);
+        assert_eq!(reads(&cluster), [Status::Clear, Status::Clear, expected, Status::Clear]);
+        assert!(cluster.read(2).is_confirmed() && !cluster.hosts[2].node.is_ready(cluster.now(2)));
+    }
 }
 
 #[test]

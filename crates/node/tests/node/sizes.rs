@@ -1,6 +1,6 @@
 //! An attack has the size and the vectors of its own flood, and its peak never falls.
 
-use floodwatch_model::attack::{Attack, Rate, Unconfirmed, Vector, VictimNews};
+use floodwatch_model::attack::{Attack, Rate, Unconfirmed, Vector};
 use floodwatch_model::names::VantageId;
 
 use crate::cluster::{A, Cluster, NET, ms};
@@ -12,10 +12,8 @@ fn open_on(cluster: &Cluster, host: usize) -> Attack {
 }
 
 fn list_unconfirmed(cluster: &mut Cluster, host: usize, list: Vec<Unconfirmed>) {
-    let (now, (floods, calms, holds)) = (cluster.now(host), Default::default());
-    cluster.hosts[host]
-        .node
-        .on_victims(now, VictimNews { region: east(), floods, calms, holds, unconfirmed: Some(list) });
+    let now = cluster.now(host);
+    cluster.hosts[host].node.on_unconfirmed(now, east(), list);
 }
 
 /// Ten times the size of the next.

@@ -39,13 +39,14 @@ pub struct Fold {
     pub set_back_ms: u64,
     /// None forgets the sender.
     pub senders: Vec<(Incarnation, Option<SenderState>)>,
+    pub watched: Vec<Watched>,
+    /// Routers for which a key could speak that has been withdrawn, each with the version that withdrew it.
+    pub revoked: Vec<(VantageId, u64)>,
+    /// The rest is most of its bytes, and only later folds need it. It comes last, so that it can be left unread.
     pub victims: Vec<(Victim, VictimEdit)>,
     pub ended: Vec<EndedAttack>,
     /// How many of the oldest ended attacks are forgotten.
     pub forgotten: u32,
-    pub watched: Vec<Watched>,
-    /// Routers for which a key could speak that has been withdrawn, each with the version that withdrew it.
-    pub revoked: Vec<(VantageId, u64)>,
 }
 
 impl Fold {
@@ -63,6 +64,15 @@ impl Fold {
             watched: Vec::new(),
             revoked: Vec::new(),
         }
+    }
+
+    /// With no edits of victims, and no ended attacks to remember.
+    pub(crate) fn outline_in(bytes: &[u8]) -> Option<Self> {
+        let bytes = &mut postcard::Deserializer::from_bytes(bytes);
+        let region = RegionName::deserialize(&mut *bytes).ok()?;
+        let verdict = verdict::deserialize(&mut *bytes).ok()?;
+        let (position, set_back_ms, senders, watched, revoked) = Deserialize::deserialize(bytes).ok()?;
+        Some(Self { verdict, set_back_ms, senders, watched, revoked, ..Self::empty(region, position) })
     }
 
     pub(crate) fn verdict_in(bytes: &[u8]) -> Option<Record> {
@@ -112,6 +122,8 @@ pub struct SenderState {
     pub is_behind: bool,
     /// When this or the round changes, the victims of its active runs become due for review.
     pub is_live: bool,
+    /// When another judge heard the end of a flood that this one follows. It must then speak often to stay live.
+    pub doubted_at: Option<Uptime>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

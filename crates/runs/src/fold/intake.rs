@@ -9,9 +9,10 @@ use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_record::folded::{Admission, HeldRun, Position, SenderState, Victim};
 
 use super::context::{Context, FoldTime};
+use super::profile::former_release;
 use super::senders::Senders;
 use crate::inbox::Arrival;
-use crate::{DATING_ERROR, IDLE_HEARTBEAT, Inbox, Priority};
+use crate::{DATING_ERROR, HEARTBEAT, IDLE_HEARTBEAT, Inbox, Priority};
 
 /// What holding a victim takes beside its runs.
 pub(super) const VICTIM_BYTES: usize = 48;
@@ -27,11 +28,12 @@ const CHANGES_PART: usize = 4;
 pub(super) fn choose<'a>(context: &Context<'a>, inbox: &'a Inbox, room_bytes: usize) -> Vec<&'a Arrival> {
     let queues =
         |lane| -> Vec<Vec<&Arrival>> { foldable(context, inbox, lane).map(Vec::from_iter).collect() };
-    let (new, changes) = (queues(Lane::New), queues(Lane::Changes));
+    let (mut new, changes) = (queues(Lane::New), queues(Lane::Changes));
     let changes = in_turn(context, changes);
     let (changes, changes_bytes) = fitting(&changes, room_bytes / CHANGES_PART);
     let overtaking =
         inbox.overtaking(context.folds()).filter(|arrival| true_send_time(context.time, arrival).is_some());
+    new.iter_mut().for_each(|queue| cut_after_known_victims(context, queue, room_bytes / CHANGES_PART));
     let new = largest_first(new, overtaking);
     [fitting(&new, room_bytes.saturating_sub(changes_bytes)).0, changes].concat()
 }
@@ -46,6 +48,19 @@ pub(super) fn foldable<'a>(
     inbox
         .ready(context.folds(), lane)
         .map(move |queue| queue.take_while(move |arrival| true_send_time(time, arrival).is_some()))
+}
+
+/// A restarted collector finds every open flood again. Batches that name no new victim get no more room than changes
+/// do, for the same reason.
+fn cut_after_known_victims(context: &Context, queue: &mut Vec<&Arrival>, room_bytes: usize) {
+    let mut known_bytes = 0;
+    let is_last = |arrival: &&Arrival| {
+        if arrival.batch.runs.iter().all(|run| context.folds().victims().contains_key(&run.victim)) {
+            known_bytes += arrival.bytes + BEGIN_BYTES * arrival.batch.runs.len();
+        }
+        known_bytes > room_bytes
+    };
+    queue.truncate(queue.iter().position(is_last).map_or(usize::MAX, |last| last + 1));
 }
 
 /// The first batch and as many more as fit, and about how many bytes their fold takes.
@@ -65,21 +80,22 @@ fn fitting<'a, 'b>(batches: &'b [&'a Arrival], room_bytes: usize) -> (&'b [&'a A
 }
 
 /// Each sender's batches keep their order, so a batch is no more urgent than any before it, unless it overtakes.
+/// The senders take turns, or one that has restarted would delay the others' alarms with all that it finds again.
 fn largest_first<'a>(
     queues: Vec<Vec<&'a Arrival>>,
     overtaking: impl Iterator<Item = &'a Arrival>,
 ) -> Vec<&'a Arrival> {
     let mut ranked: Vec<_> =
-        overtaking.map(|arrival| (arrival.priority.unwrap_or_default(), arrival)).collect();
+        overtaking.map(|arrival| (0, arrival.priority.unwrap_or_default(), arrival)).collect();
     for queue in queues {
         let mut rank = Priority::HIGHEST;
-        for arrival in queue {
+        for (turn, arrival) in queue.into_iter().enumerate() {
             rank = rank.min(arrival.priority.unwrap_or(rank));
-            ranked.push((rank, arrival));
+            ranked.push((turn, rank, arrival));
         }
     }
-    ranked.sort_by_key(|&(rank, _)| Reverse(rank));
-    ranked.into_iter().map(|(_, arrival)| arrival).collect()
+    ranked.sort_by_key(|&(turn, rank, _)| (turn, Reverse(rank)));
+    ranked.into_iter().map(|(.., arrival)| arrival).collect()
 }
 
 /// One batch of each sender in turn, beginning with the sender that has waited longest.
@@ -140,8 +156,11 @@ impl News {
         }
         let current_at = correct(batch.heartbeat.current_at).max(known.unwrap_or_default().current_at);
         let is_behind = batch.heartbeat.current_at + LEASE / 4 < batch.heartbeat.at;
-        senders
-            .put(sender, SenderState { marks, heard_at: now.uptime, current_at, is_behind, is_live: true });
+        let doubted_at = known.and_then(|state| state.doubted_at).filter(|&at| now.uptime < at + HEARTBEAT);
+        senders.put(
+            sender,
+            SenderState { marks, heard_at: now.uptime, current_at, is_behind, is_live: true, doubted_at },
+        );
 
         let watched = batch.heartbeat.watched.iter();
         self.watched
@@ -152,6 +171,9 @@ impl News {
             let mut run = run.clone();
             if run.id.by == sender {
                 run.redate(correct);
+            } else if run.id.by.owner == former_release() {
+                // Its dates come from a ledger, and from no sender's clock.
+                run.redate(|date| date.min(now.at));
             } else {
                 // It is from an earlier boot, whose clock had another error. The outbox has corrected that, if it was
                 // ever told the time. If not, a run from the future is put as late as it can have been.

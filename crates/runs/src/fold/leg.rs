@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use floodwatch_model::attack::SILENCE_HOLDS;
-use floodwatch_model::run::{Period, Run, RunState, VectorSet};
+use floodwatch_model::run::{Owner, Period, Run, RunState, VectorSet};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, UnixMs};
 use floodwatch_record::folded::{Admission, HeldRun};
 
@@ -77,6 +77,13 @@ pub(super) fn sure_last_sight(held: &HeldRun, senders: &Senders) -> UnixMs {
     }
 }
 
+/// Whether a judge confirmed the run only well after that time. One that has been away is sent some of the samples that
+/// it missed. It may take so few for a thin flood, and then needs many seconds of calm to see an end.
+pub(super) fn is_found_after(run: &Run, time: UnixMs) -> bool {
+    let is_forwarded = matches!(run.id.by.owner, Owner::Judge(_)) && run.victim.is_some();
+    is_forwarded && !run.is_slow && time + DATING_ERROR < run.confirmed_at
+}
+
 impl Extent {
     /// `all` are the runs on the same victim. A run whose group or prefix has been removed is over at once.
     pub(super) fn of(
@@ -101,7 +108,14 @@ impl Extent {
         // A tracker that answers a handover was given the baseline, so it is as warm as the run.
         let may_end =
             |other: &Run| run.is_cold() || !other.is_cold() || matches!(other.state, RunState::Absent { .. });
-        let calm = first_calm(run, all, likely_until + CALM_MARGIN, may_end);
+        if run.is_active()
+            && is_found_after(run, run.last_seen_at)
+            && let Some(calm) = first_calm(run, all, run.last_seen_at + DATING_ERROR, may_end)
+        {
+            return over(run.last_seen_at, calm.until);
+        }
+        let speaks_for_it = |other: &Run| other.is_group_calm || senders.may_yet_object_for(held).is_none();
+        let calm = first_calm(run, all, likely_until + CALM_MARGIN, |it| may_end(it) && speaks_for_it(it));
         // An owner that heard calm after it, for whichever vector, was listening. So no silence joins it to later floods.
         let heard = calms(run, all, likely_until + CALM_MARGIN, may_end).map(|(calm, _)| calm.until).min();
         let silence_until = heard.unwrap_or(likely_until + SILENCE_HOLDS).max(likely_until + JOIN_WITHIN);
@@ -111,7 +125,9 @@ impl Extent {
             _ if senders.follows(held) => {
                 let standing = Standing::Followed { active_at };
                 // Between two heartbeats it is presumed to go on, unless another owner has heard calm.
-                let is_behind = senders.get(run.id.by).is_some_and(|sender| sender.is_behind);
+                // An end that is held up may be this run's, unless that has only just been sent.
+                let is_behind = held.told_at + LEASE < now
+                    && senders.get(run.id.by).is_some_and(|sender| sender.is_behind);
                 let presumed =
                     if is_behind || standing.is_overdue(now) { sure_until } else { active_at + JOIN_WITHIN };
                 // One that has stopped is presumed to be closed in time.

@@ -4,7 +4,7 @@
 //!    calm between them.
 //! 2. A leg finishes when every live owner has closed its runs, and calm was heard after the others. A cold owner neither
 //!    holds nor ends a leg against a warm one. A leg with no owner ends after ten minutes, and any leg ends when its group
-//!    or prefix is removed.
+//!    or prefix is removed. A judge that has heard the whole group calm also speaks for the judges that are silent for a lease.
 //! 3. A victim's legs within 2 s are one attack. It ends when all have finished, at the last of their dates.
 //! 4. A victim inside a wider attack is an attack of its own, and adds nothing to that one.
 //! 5. Late evidence inside an ended attack changes nothing. What reaches beyond it is another attack.
@@ -96,11 +96,12 @@ pub fn fold(context: &Context, inbox: &Inbox) -> Option<Fold> {
     let batches = intake::choose(context, inbox, room_bytes - reviews * REVIEW_BYTES);
 
     let mut fold = empty(context, intake::date(context, &batches));
-    let (mut news, mut senders) = (News::default(), Senders::new(folds));
+    let (mut news, mut senders) = (News::default(), Senders::new(folds, fold.position.uptime));
     for arrival in batches {
         news.add(arrival, context.time, fold.position, &mut senders);
     }
     senders.expire(fold.position, |owner| !context.is_roster_behind() && context.roster.has_lost(owner));
+    news.runs.values().flatten().for_each(|held| senders.doubt_other_judges(&held.run, fold.position));
     for (_, victim) in due(fold.position).take(1 + room_bytes / REVIEW_BYTES) {
         news.runs.entry(victim).or_default();
     }

@@ -7,10 +7,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use floodwatch_model::ids::GroupId;
 use floodwatch_model::run::{Period, Run};
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::Key;
-use floodwatch_record::folded::{HeldRun, Victim};
+use floodwatch_record::folded::{HeldRun, Victim, VictimEdit};
 use ipnet::IpNet;
 
 use super::context::Context;
@@ -18,6 +19,7 @@ use super::leg::{JOIN_WITHIN, sure_last_sight};
 use super::senders::Senders;
 use super::timeline::{Cover, FOR_EVER};
 use super::verdict::Draft;
+use crate::LIVE_FOR;
 
 /// A victim's attack explains a flood on whole links if they began this close together.
 const COINCIDENCE: Duration = Duration::from_secs(5);
@@ -29,9 +31,18 @@ const MAX_ASKED: usize = 4096;
 pub(super) struct Recorded<'a> {
     pub context: &'a Context<'a>,
     pub draft: &'a Draft<'a>,
+    /// Of the victims that this fold has looked at.
+    pub edits: &'a [(Victim, VictimEdit)],
 }
 
 impl Recorded<'_> {
+    /// Whether any victim has a flood, even one that has come with this fold and waits to be recorded.
+    pub(super) fn has_victims(self) -> bool {
+        let edited = self.edits.iter().map(|(victim, _)| victim);
+        self.draft.open_count() > 0
+            || self.context.folds().victims().keys().chain(edited).any(Option::is_some)
+    }
+
     /// Of an attack that was open before this verdict, or begins in it.
     fn cover(self, key: Key) -> Cover {
         let open = || Cover {
@@ -108,7 +119,9 @@ impl Recorded<'_> {
             .filter(|attack| attack.victim.is_some());
         let before_folds = self.context.state.spans().filter(|span| span.victim.is_some());
         let asked = recent.chain(ended.map(|attack| (attack.into(), attack.routers)));
-        let asked = asked.chain(before_folds.map(|span| (span.into(), 0)));
+        // Another zone's judges have recorded whatever its attacks did not explain.
+        let routers = if self.context.state.tenure().arrived_by() > 0 { enough } else { 0 };
+        let asked = asked.chain(before_folds.map(|span| (span.into(), routers)));
         let explaining = asked.filter(|(cover, routers)| {
             cover.period.until >= onset.from && (coincides(cover) || *routers >= enough)
         });
@@ -135,7 +148,8 @@ impl Recorded<'_> {
         covers
     }
 
-    /// An attack that only silence holds open explains nothing after its flood was last heard.
+    /// An attack that only silence holds open explains nothing after its flood was last heard. An owner that has died
+    /// may have heard it, and reported the links, for as long as it counted as live.
     fn heard_cover(self, key: Key) -> Cover {
         let (cover, folds) = (self.cover(key), self.context.folds());
         let is_old = self.context.state.open().contains_key(&key) && cover.period.until == FOR_EVER;
@@ -147,13 +161,15 @@ impl Recorded<'_> {
         if unowned.is_empty() || state.runs.iter().any(is_followed) {
             return cover;
         }
-        let senders = Senders::new(folds);
+        let senders = Senders::new(folds, folds.position().uptime);
         let until = state
             .runs
             .iter()
             .map(|held| sure_last_sight(held, &senders))
             .fold(cover.period.from, UnixMs::max);
-        Cover { period: Period { until, ..cover.period }, calm: JOIN_WITHIN }
+        let active = state.runs.iter().filter(|held| held.run.is_active());
+        let unsure = active.map(|held| (senders.active_at(held) + LIVE_FOR).since(until));
+        Cover { period: Period { until, ..cover.period }, calm: unsure.fold(JOIN_WITHIN, Duration::max) }
     }
 }
 
@@ -165,5 +181,32 @@ pub(super) fn is_alias(run: &Run, carpet_runs: &[HeldRun]) -> bool {
             && other.first_seen_at <= run.first_seen_at + JOIN_WITHIN
             && run.first_seen_at <= other.first_seen_at + JOIN_WITHIN
     };
-    leg().any(is_same_flood) && leg().all(|other| other.id.by.owner != run.id.by.owner)
+    // A guard sees all of its carpet, and itself names any part that stands out. A cell may see too little to tell.
+    let is_guards = |other: &Run| {
+        matches!((other.group, run.group), (GroupId::Guard(_), GroupId::Cell(_)))
+            && (run.vectors - other.vectors).is_empty()
+            && other.first_seen_at <= run.first_seen_at + JOIN_WITHIN
+            && other.calm().is_none_or(|calm| run.first_seen_at <= calm.from)
+    };
+    carpet_runs.iter().any(|held| is_guards(&held.run))
+        || leg().any(is_same_flood) && leg().all(|other| other.id.by.owner != run.id.by.owner)
+}
+
+/// Whether the run is a part of a carpet that its owner had yet to find, because it started in mid-flood.
+/// Another owner must have followed the carpet at that time, and have none of the `namesakes`, the runs on that part.
+pub(super) fn is_latecomers(
+    run: &Run,
+    namesakes: &[HeldRun],
+    carpet_runs: &[HeldRun],
+    senders: &Senders,
+) -> bool {
+    let leg = || carpet_runs.iter().filter(|held| held.run.group == run.group);
+    let was_known = |held: &HeldRun| held.run.id.by == run.id.by && held.run.id.number < run.id.number;
+    let saw_no_part = |held: &HeldRun| {
+        (run.vectors - held.run.vectors).is_empty()
+            && held.run.first_seen_at <= run.first_seen_at + JOIN_WITHIN
+            && run.first_seen_at <= sure_last_sight(held, senders) + JOIN_WITHIN
+            && namesakes.iter().all(|part| part.run.id.by != held.run.id.by)
+    };
+    !leg().any(was_known) && leg().any(saw_no_part)
 }

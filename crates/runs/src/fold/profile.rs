@@ -4,7 +4,7 @@
 //! same routers, so the largest counts. Cells share no packet and add up, but a guard sees the cells' packets again.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use floodwatch_model::attack::MAX_ENTRANCES;
@@ -21,7 +21,8 @@ const SKEW: Duration = Duration::from_millis(100);
 /// A peak gets a verdict when it has risen by more than this. The outbox limits how often that can be.
 const RECORDED_GROWTH_PERCENT: u64 = 5;
 
-/// The owner of the floods that releases up to 0.5.0 left. Its figures are totals over all cells, so nothing adds to them.
+/// The owner of the floods that releases up to 0.5.0, or another zone, left. Its
+/// figures are totals over all cells, so nothing adds to them.
 pub fn former_release() -> Owner {
     Owner::Judge(JudgeId::default())
 }
@@ -118,7 +119,12 @@ impl<'a> Parts<'a> {
             extent.flooded.from <= at && (at <= extent.flooded.from + SKEW || at + SKEW < until(extent))
         };
         let sum = add_up(&self.runs, |(run, extent)| {
-            if is_flooded(extent) && !is_total(run) { run.sizes.at(at) } else { Size::default() }
+            let is_pausing = run.sizes.at(at + SKEW) == Size::default();
+            if is_flooded(extent) && !is_pausing && !is_total(run) {
+                run.sizes.at(at)
+            } else {
+                Size::default()
+            }
         });
         let lasting =
             self.runs.iter().filter(|(_, extent)| extent.flooded.overlaps(Period { from: at, until: at }));
@@ -127,33 +133,31 @@ impl<'a> Parts<'a> {
 
     /// The loudest first. The runs take turns for the places, so that every cell which the flood reaches is listed.
     fn entrances(&self, recorded: &[VantageId]) -> Vec<VantageId> {
-        let mut loudness: BTreeMap<_, _> = recorded.iter().map(|&vantage| (vantage, 0)).collect();
-        for witness in self.runs().flat_map(|run| &run.witnesses) {
-            let pps = loudness.entry(witness.vantage).or_default();
-            *pps = witness.pps.max(*pps);
+        // Each with its best place in any run, and its highest rate.
+        let mut entrances = Vec::with_capacity(recorded.len() + MAX_ENTRANCES * self.runs.len());
+        entrances.extend(recorded.iter().map(|&vantage| (usize::MAX, Reverse(0), vantage)));
+        for run in self.runs() {
+            entrances.extend(
+                run.witnesses.iter().enumerate().map(|(place, it)| (place, Reverse(it.pps), it.vantage)),
+            );
         }
-        let mut entrances = Vec::from_iter(loudness);
+        entrances.sort_unstable_by_key(|&(.., vantage)| vantage);
+        entrances.dedup_by(|next, kept| {
+            (next.2 == kept.2).then(|| *kept = (kept.0.min(next.0), kept.1.min(next.1), kept.2)).is_some()
+        });
         if entrances.len() > MAX_ENTRANCES {
-            let mut ranks = BTreeMap::new();
-            for (rank, witness) in self.runs().flat_map(|run| run.witnesses.iter().enumerate()) {
-                ranks
-                    .entry(witness.vantage)
-                    .and_modify(|best: &mut usize| *best = rank.min(*best))
-                    .or_insert(rank);
-            }
-            let rank = |vantage| ranks.get(&vantage).copied().unwrap_or(usize::MAX);
-            entrances.sort_by_key(|&(vantage, pps)| (rank(vantage), Reverse(pps)));
+            entrances.select_nth_unstable(MAX_ENTRANCES);
             entrances.truncate(MAX_ENTRANCES);
         }
-        entrances.sort_by_key(|&(_, pps)| Reverse(pps));
-        entrances.into_iter().map(|(vantage, _)| vantage).collect()
+        entrances.sort_unstable_by_key(|&(_, pps, vantage)| (pps, vantage));
+        entrances.iter().map(|&(.., vantage)| vantage).collect()
     }
 }
 
 /// The size of an attack whose runs have these sizes at one moment. They must be sorted by group and owner.
 pub fn add_up<P>(runs: &[(&Run, P)], size: impl Fn(&(&Run, P)) -> Size) -> Size {
     let of_group = |group: &[(&Run, P)]| {
-        let owners = group.chunk_by(|(one, _), (other, _)| one.id.by == other.id.by);
+        let owners = group.chunk_by(|(one, _), (other, _)| one.id.series() == other.id.series());
         owners.map(|own| own.iter().map(&size).sum()).fold(Size::default(), Size::max)
     };
     over_groups(runs, of_group, |sum, size| sum + size, Size::max)

@@ -13,7 +13,7 @@ use floodwatch_record::folded::{Admission, HeldRun, Position, Progress, Victim};
 use floodwatch_record::{Begin, Profile};
 use serde::Serialize;
 
-use super::leg::{Extent, LONGEST_CALM, Standing, needs_handover};
+use super::leg::{Extent, LONGEST_CALM, Standing, is_found_after, needs_handover};
 use super::nesting::Recorded;
 use super::profile::Parts;
 use super::senders::Senders;
@@ -90,9 +90,11 @@ impl<'a> Review<'a> {
         before: &Progress,
     ) -> Outcome {
         let waiting_since = before.waiting_since.unwrap_or(now.uptime);
-        // The two disagree only after a slot was lost.
+        // The two disagree only after a slot was lost, or after a move with more victims than it carries.
+        let followed_until = recorded.context.state.tenure().parting.followed_until;
         let open = recorded.context.state.key_of(victim).map(|key| recorded.draft.attack(key).began);
-        let attack = open.map(|began| before.attack.unwrap_or(Period { from: began, until: began }));
+        let attack = open
+            .map(|began| before.attack.unwrap_or(Period { from: began, until: began.max(followed_until) }));
         let keeps = runs.iter().map(|held| senders.follows(held)).collect();
         let mut review = Self {
             recorded,
@@ -165,7 +167,7 @@ impl<'a> Review<'a> {
                 self.lay_out_run(&mut timeline, place, extent);
             }
         }
-        timeline.into_stretches()
+        timeline.into_stretches().into_iter().map(|it| it.dated_as_if_prompt(self.runs)).collect()
     }
 
     fn extent_of(&mut self, held: &HeldRun) -> Extent {
@@ -221,7 +223,8 @@ impl<'a> Review<'a> {
         } else if matches!(extent.standing, Standing::Followed { .. }) {
             // Its owner will either close it, or show that the flood has outlasted the ended attack. A judge
             // that still sees a flood finds no calm, so nothing else need hold a clear back for it.
-            if self.victim.is_some() { self.await_evidence() } else { self.review_in(REVIEW_EVERY) }
+            let may_go_on = self.victim.is_some() && !is_found_after(&held.run, held.run.last_seen_at);
+            if may_go_on { self.await_evidence() } else { self.review_in(REVIEW_EVERY) }
         }
     }
 
@@ -299,15 +302,19 @@ impl<'a> Review<'a> {
             || watched.is_some_and(|watched| self.now.at <= watched.until + HEARTBEAT + LEASE)
     }
 
-    /// Beside victims' floods, one on whole links waits for the victim that may explain it.
+    /// Beside victims' floods, one on whole links waits for the victim that may explain it. So does late word of it,
+    /// briefly: after an outage the victim's is as late, and may come second.
     fn may_begin(&mut self) -> bool {
-        let folds = self.recorded.context.folds();
-        let has_others =
-            || self.recorded.draft.open_count() > 0 || folds.victims().keys().any(Option::is_some);
         let is_late = !self.runs.iter().any(|held| self.senders.follows(held));
-        self.victim.is_some()
-            || !has_others()
-            || self.wait_for(EXPLAINED_WITHIN * if is_late { 2 } else { 1 })
+        if self.victim.is_some() {
+            true
+        } else if self.recorded.has_victims() {
+            self.wait_for(EXPLAINED_WITHIN * if is_late { 2 } else { 1 })
+        } else {
+            self.runs.iter().any(|held| self.now.at <= held.run.confirmed_at + FRESH_FOR)
+                || self.recorded.context.time.latest.is_none()
+                || self.wait_for(SILENT_AFTER)
+        }
     }
 
     fn is_time_known(&mut self) -> bool {
@@ -394,6 +401,7 @@ impl<'a> Review<'a> {
             }
             if standing == Standing::Unowned {
                 let given_up_in = (flooded.until + SILENCE_HOLDS).since(self.now.at);
+                let given_up_in = self.senders.may_yet_object_for(held).unwrap_or(given_up_in);
                 self.review_in(given_up_in.clamp(TICK, UNOWNED_REVIEW_EVERY));
             }
         }

@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwatch_model::run::{Incarnation, Marks, Owner};
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::run::{Incarnation, Marks, Owner, Run};
+use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_record::folded::{FoldState, HeldRun, Position, SenderState, Uptime};
 
 use crate::LIVE_FOR;
@@ -16,12 +16,13 @@ const FORGET_AFTER: Duration = Duration::from_secs(3600);
 /// The ledger's senders, with this fold's changes on top.
 pub(super) struct Senders<'a> {
     state: &'a FoldState,
+    now: Uptime,
     edits: BTreeMap<Incarnation, Option<SenderState>>,
 }
 
 impl<'a> Senders<'a> {
-    pub(super) fn new(state: &'a FoldState) -> Self {
-        Self { state, edits: BTreeMap::new() }
+    pub(super) fn new(state: &'a FoldState, now: Uptime) -> Self {
+        Self { state, now, edits: BTreeMap::new() }
     }
 
     pub(super) fn get(&self, sender: Incarnation) -> Option<SenderState> {
@@ -44,6 +45,34 @@ impl<'a> Senders<'a> {
                 self.put(earlier, SenderState { is_live: false, ..state });
             }
         }
+    }
+
+    /// Judges fail with their servers, and no server's failure may hold an end up for long. So once one has heard the whole
+    /// group calm, the others that follow the flood are waited for only a lease. They read that in their own ledgers.
+    pub(super) fn doubt_other_judges(&mut self, closed: &Run, now: Position) {
+        let is_judges = |run: &Run| matches!(run.id.by.owner, Owner::Judge(_));
+        if !is_judges(closed) || !closed.is_group_calm {
+            return;
+        }
+        for held in self.state.victims().get(&closed.victim).into_iter().flat_map(|victim| &victim.runs) {
+            let (run, by) = (&held.run, held.run.id.by);
+            if let Some(state) = self.get(by).filter(|_| self.follows(held))
+                && is_judges(run)
+                && run.group == closed.group
+                && by != closed.id.by
+            {
+                self.put(by, SenderState { doubted_at: state.doubted_at.or(Some(now.uptime)), ..state });
+            }
+        }
+    }
+
+    /// For how much longer a doubted judge that has fallen silent may still see the run's flood, in routers that another
+    /// judge does not hear. Until then only the calm of the whole group ends that run.
+    pub(super) fn may_yet_object_for(&self, held: &HeldRun) -> Option<Duration> {
+        let is_silent = |state: &SenderState| !state.is_live && state.doubted_at.is_some();
+        let state = self.get(held.run.id.by).filter(is_silent)?;
+        Some((state.heard_at + LIVE_FOR).since(self.now))
+            .filter(|left| held.run.is_active() && !left.is_zero())
     }
 
     /// Call it once the batches have been taken. Nothing waits for an owner that `has_left` the configuration.
@@ -97,5 +126,9 @@ impl<'a> Senders<'a> {
 /// When the sender's silence begins to matter.
 pub(super) fn lapses_at(state: &FoldState, sender: Incarnation) -> Option<Uptime> {
     let live = state.senders().get(&sender).filter(|state| state.is_live)?;
-    state.active_runs_of(sender).next().map(|_| live.heard_at + LIVE_FOR)
+    let at = match live.doubted_at {
+        Some(doubted_at) => (live.heard_at.max(doubted_at) + LEASE).min(live.heard_at + LIVE_FOR),
+        None => live.heard_at + LIVE_FOR,
+    };
+    state.active_runs_of(sender).next().map(|_| at)
 }

@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
-use floodwatch_model::run::{Period, Run};
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::run::{Period, Run, RunState};
+use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_record::Span;
-use floodwatch_record::folded::EndedAttack;
+use floodwatch_record::folded::{EndedAttack, HeldRun};
 
-use super::leg::{Extent, JOIN_WITHIN, Standing, end_error};
+use super::leg::{Extent, JOIN_WITHIN, Standing, end_error, is_found_after};
 use crate::DATING_ERROR;
 
 /// The longest window in which a tracker counts samples, and so the furthest that it dates a flood back.
@@ -91,15 +91,17 @@ impl Timeline {
 
     /// `covers` are in the order of their beginnings. A scrap that is only an error of dating is left out.
     fn add_uncovered(&mut self, place: usize, run: &Run, mut extent: Extent, covers: &[Cover]) -> bool {
-        // An owner that was only slow to confirm a flood dates it earlier than the one that began the attack.
-        let mut start_error = DATING_ERROR + run.confirmed_at.since(extent.flooded.from).min(LONGEST_WINDOW);
+        let error_at = |from| onset_error(run, from);
+        let mut start_error = error_at(extent.flooded.from);
+        // A flood whose end nobody heard has run into an attack that follows so closely.
+        let reach = if run.state == RunState::Unheard { JOIN_WITHIN } else { Duration::ZERO };
         for &Cover { period, calm } in covers {
             let Period { from, until } = extent.flooded;
             if period.until < from {
                 if extent.sure_until <= period.until + calm.min(DATING_ERROR) {
                     return false;
                 }
-            } else if until < period.from && from + DATING_ERROR < period.from {
+            } else if until + reach < period.from && from + DATING_ERROR < period.from {
                 break;
             } else {
                 let is_pause = run.sizes.has_pause_at(from + period.from.since(from) / 2);
@@ -109,12 +111,18 @@ impl Timeline {
                         Extent::over(Period { from, until: period.from }, period.from, UnixMs(0)),
                     );
                 }
-                if extent.sure_until <= period.until + end_error(run) {
+                // A run that was found in the calm after an attack counts again only from a later sight.
+                let is_echo = !calm.is_zero()
+                    && is_found_after(run, period.until)
+                    && self.ended.iter().any(|own| own.period == period);
+                if (if is_echo { run.last_seen_at } else { extent.sure_until })
+                    <= period.until + end_error(run)
+                {
                     return false;
                 }
-                extent.flooded.from = period.until;
+                extent.flooded.from = if is_echo { run.last_seen_at.min(until) } else { period.until };
                 // A run spans its flood's lulls, so it is no evidence against a short gap between two attacks.
-                start_error = JOIN_WITHIN;
+                start_error = error_at(period.until).max(JOIN_WITHIN);
             }
         }
         self.push(place, extent);
@@ -145,7 +153,31 @@ impl Timeline {
     }
 }
 
+/// An owner that was only slow to confirm a flood dates it earlier than the one that began the attack.
+fn onset_error(run: &Run, from: UnixMs) -> Duration {
+    DATING_ERROR + run.confirmed_at.since(from).min(LONGEST_WINDOW)
+}
+
 impl Stretch {
+    /// After an outage all runs come at once. It gets the date that it would have had from the first to be confirmed.
+    pub(super) fn dated_as_if_prompt(mut self, all: &[HeldRun]) -> Self {
+        let runs = self.runs.iter().map(|&place| &all[place].run);
+        let Some(first) = runs.clone().min_by_key(|run| (run.confirmed_at, run.first_seen_at)) else {
+            return self;
+        };
+        let is_only_slow = |run: &Run| {
+            !run.is_slow
+                && first.confirmed_at + TICK < run.confirmed_at
+                && first.first_seen_at
+                    <= run.last_seen_at.min(run.first_seen_at + onset_error(run, run.first_seen_at))
+        };
+        if !self.is_open && runs.filter(|run| run.first_seen_at < first.first_seen_at).all(is_only_slow) {
+            let flooded = &mut self.extent.flooded;
+            flooded.from = first.first_seen_at.clamp(flooded.from, flooded.until);
+        }
+        self
+    }
+
     fn join(&mut self, other: Self) {
         let extent = &mut self.extent;
         extent.flooded = extent.flooded.hull(other.extent.flooded);

@@ -13,7 +13,7 @@ use super::admission::{Groups, admits};
 use super::context::Context;
 use super::intake::VICTIM_BYTES;
 use super::leg::{merge, sure_last_sight};
-use super::nesting::{Recorded, is_alias};
+use super::nesting::{Recorded, is_alias, is_latecomers};
 use super::review::{Ending, Event, Outcome, Review};
 use super::senders::Senders;
 use super::verdict::Draft;
@@ -89,14 +89,16 @@ impl<'a> Victims<'a> {
         let before = self.context.folds().victims().get(&victim).map_or(&none, |state| state);
         self.room_bytes += holding_bytes(&news);
         let runs = self.merged(&before.runs, news);
-        let recorded = Recorded { context: self.context, draft: &self.draft };
+        let recorded = Recorded { context: self.context, draft: &self.draft, edits: &self.edits };
         let mut outcome = Review::decide(recorded, &self.senders, self.now, victim, &runs, &before.progress);
         let mut edit = edit_of(before, &runs, &outcome);
-        if stored_bytes(victim, &edit, &outcome.events) > self.room_bytes && !self.edits.is_empty() {
+        let mut bytes = stored_bytes(victim, &edit, &outcome.events);
+        if bytes > self.room_bytes && !self.edits.is_empty() {
             outcome = self.postponed(&runs, &before.progress);
             edit = edit_of(before, &runs, &outcome);
+            bytes = stored_bytes(victim, &edit, &outcome.events);
         }
-        self.room_bytes = self.room_bytes.saturating_sub(stored_bytes(victim, &edit, &outcome.events));
+        self.room_bytes = self.room_bytes.saturating_sub(bytes);
         self.edits.extend(edit.map(|edit| (victim, edit)));
         for (held, _) in
             runs.iter().zip(outcome.keeps).filter(|(held, is_kept)| held.run.is_active() && !is_kept)
@@ -129,13 +131,15 @@ impl<'a> Victims<'a> {
                 None => runs.push(new),
             }
         }
-        for held in runs.iter_mut().filter(|held| held.admission == Admission::Refused) {
-            held.admission = self.admission_of(held);
+        for place in 0..runs.len() {
+            if runs[place].admission == Admission::Refused {
+                runs[place].admission = self.admission_of(&runs[place], &runs);
+            }
         }
         runs
     }
 
-    fn admission_of(&mut self, held: &HeldRun) -> Admission {
+    fn admission_of(&mut self, held: &HeldRun, namesakes: &[HeldRun]) -> Admission {
         let (context, run) = (self.context, &held.run);
         if !context.roster.lists(context.region, run)
             || !admits(context, &mut self.groups, run, sure_last_sight(held, &self.senders))
@@ -149,7 +153,9 @@ impl<'a> Victims<'a> {
         let runs_on =
             |net| self.carpets.get(&net).or_else(|| Some(&context.folds().victims().get(&Some(net))?.runs));
         let mut wider = std::iter::successors(name.supernet(), IpNet::supernet);
-        let carpet = wider.find(|&net| runs_on(net).is_some_and(|runs| is_alias(run, runs)));
+        let is_part =
+            |runs: &Vec<_>| is_alias(run, runs) || is_latecomers(run, namesakes, runs, &self.senders);
+        let carpet = wider.find(|&net| runs_on(net).is_some_and(is_part));
         carpet
             .filter(|&carpet| context.roster.share_a_prefix(carpet, name))
             .map_or(Admission::Admitted, Admission::AliasOf)

@@ -1,5 +1,8 @@
 //! What an outbox learns of its own clock's error from the times in receipts.
 
+use std::time::Duration;
+
+use floodwatch_model::attack::SILENCE_HOLDS;
 use floodwatch_model::run::{OwnerClock, SenderClock};
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
 
@@ -16,6 +19,12 @@ pub(super) struct Clock {
     smaller: Option<(Mono, i64)>,
 }
 
+/// For how long a past flood waits for clocks that were set back. They may as well have been ahead until then, so it is
+/// no longer than its owner's clock had run beside theirs.
+pub fn patience_with_set_back(uptime: Duration) -> Duration {
+    uptime.clamp(LEASE, SILENCE_HOLDS)
+}
+
 impl Clock {
     pub(super) fn new(own: OwnerClock) -> Self {
         Self { own, lead_ms: None, smaller: None }
@@ -25,17 +34,26 @@ impl Clock {
         self.own.date(at)
     }
 
-    pub(super) fn uptime(&self, now: Mono) -> std::time::Duration {
+    pub(super) fn started_at(&self) -> UnixMs {
+        self.own.started_at()
+    }
+
+    pub(super) fn uptime(&self, now: Mono) -> Duration {
         self.own.uptime(now)
     }
 
-    /// Says whether the own clock has stood still for over a lease.
-    pub(super) fn on_time(&mut self, now: Mono, time: UnixMs) -> bool {
+    /// Says whether the own clock has stood still for over a lease. If the members' time falls behind a clock that it had
+    /// borne out, it is not believed for a while, so long as the outbox `can_wait`.
+    pub(super) fn on_time(&mut self, now: Mono, time: UnixMs, can_wait: impl Fn() -> bool) -> bool {
         let lead_ms = time.0.wrapping_sub(self.date(now).0) as i64;
         let before_ms = *self.lead_ms.get_or_insert(lead_ms);
         let (since, best_ms) =
             self.smaller.map_or((now, lead_ms), |(since, best_ms)| (since, best_ms.max(lead_ms)));
-        if lead_ms >= before_ms || now.since(since) >= LEASE {
+        let is_set_back =
+            before_ms.saturating_abs() < LEAST_ERROR_MS && best_ms < -(LEASE.as_millis() as i64);
+        let patience =
+            if is_set_back && can_wait() { patience_with_set_back(self.uptime(since)) } else { LEASE };
+        if lead_ms >= before_ms || now.since(since) >= patience {
             (self.lead_ms, self.smaller) = (Some(best_ms), None);
         } else {
             self.smaller = Some((since, best_ms));

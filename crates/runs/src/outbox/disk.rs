@@ -14,10 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use super::Outbox;
 use crate::fold::likely_last_sight;
+use crate::frames;
 
 /// The last byte is the format's version.
 const MAGIC: [u8; 4] = *b"FWO\x01";
-const CHECKSUM_BYTES: usize = 8;
 /// A change is written this long after it was made, together with all that have followed it. That a run has gone
 /// on counts as a change.
 const WRITE_AFTER: Duration = Duration::from_millis(200);
@@ -33,6 +33,24 @@ pub enum Write {
     Append(Vec<u8>),
     /// Put these bytes in its place, atomically.
     Replace(Vec<u8>),
+}
+
+impl Write {
+    /// For a file that is kept in memory.
+    pub fn apply_to(self, file: &mut Vec<u8>) {
+        match self {
+            Self::Append(bytes) => file.extend(bytes),
+            Self::Replace(bytes) => *file = bytes,
+        }
+    }
+
+    /// Makes one write of this and the next, for a disk that is behind.
+    pub fn absorb(&mut self, next: Self) {
+        match (self, next) {
+            (Self::Append(bytes) | Self::Replace(bytes), Self::Append(more)) => bytes.extend(more),
+            (write, next) => *write = next,
+        }
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -85,7 +103,7 @@ impl Outbox {
         let mut frames =
             if MAGIC.starts_with(file) { &[] } else { file.strip_prefix(&MAGIC).ok_or(BadOutbox)? };
         let (mut runs, mut last) = (BTreeMap::new(), None);
-        while let Some(mut frame) = take_frame(&mut frames) {
+        while let Some(mut frame) = frames::take::<Frame<Run>>(&mut frames) {
             runs.extend(frame.runs.drain(..).map(|run| (run.id, run)));
             for id in &frame.removed {
                 runs.remove(id);
@@ -117,11 +135,16 @@ impl Outbox {
             || (self.untold_watch.iter().next().is_some() && age >= DATE_EVERY)
     }
 
+    /// Whether the next write can be added to the file.
+    pub fn can_append(&self) -> bool {
+        self.disk.room_bytes > 0
+    }
+
     /// Call it in each tick, unless the last write is still under way.
     pub fn take_write(&mut self, now: Mono) -> Option<Write> {
-        self.is_write_due(now).then(|| match self.disk.room_bytes {
-            0 => Write::Replace(self.whole_file(now)),
-            _ => Write::Append(self.next_frame(now)),
+        self.is_write_due(now).then(|| match self.can_append() {
+            true => Write::Append(self.next_frame(now)),
+            false => Write::Replace(self.whole_file(now)),
         })
     }
 
@@ -137,7 +160,8 @@ impl Outbox {
         bytes
     }
 
-    fn next_frame(&mut self, now: Mono) -> Vec<u8> {
+    /// What to add to the file, while it [can be appended to](Self::can_append).
+    pub fn next_frame(&mut self, now: Mono) -> Vec<u8> {
         let runs = self.disk.changed.iter().filter_map(|id| Some(&self.entries.get(id)?.run));
         let removed = self.disk.changed.iter().copied().filter(|id| !self.entries.contains_key(id));
         let bytes = self.frame(now, runs.collect(), removed.collect());
@@ -153,7 +177,7 @@ impl Outbox {
     fn frame(&self, now: Mono, runs: Vec<&Run>, removed: Vec<RunId>) -> Vec<u8> {
         let watched = self.watched_in_flight().chain(self.untold_watch.iter()).collect();
         let (at, correction_ms) = (self.clock.date(now), self.clock.correction_ms());
-        encode(&Frame { by: self.me, at, correction_ms, runs, removed, watched })
+        frames::encode(&Frame { by: self.me, at, correction_ms, runs, removed, watched })
     }
 
     /// The file may end in a torn frame, so the next write replaces it.
@@ -161,20 +185,4 @@ impl Outbox {
         self.disk.room_bytes = 0;
         self.disk.first_changed_at.get_or_insert(now);
     }
-}
-
-fn checksum(body: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    *blake3::hash(body).as_bytes().first_chunk().expect("a hash is longer than a checksum")
-}
-
-fn encode(frame: &Frame<&Run>) -> Vec<u8> {
-    let body = postcard::to_stdvec(frame).expect("a frame is plain data");
-    [&(body.len() as u32).to_le_bytes()[..], &checksum(&body), &body].concat()
-}
-
-/// None at the end of the file, and at a frame that is torn or damaged.
-fn take_frame(bytes: &mut &[u8]) -> Option<Frame<Run>> {
-    let length = u32::from_le_bytes(*bytes.split_off(..4)?.first_chunk()?);
-    let (expected, body) = (bytes.split_off(..CHECKSUM_BYTES)?, bytes.split_off(..length as usize)?);
-    postcard::from_bytes(body).ok().filter(|_| checksum(body) == expected)
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use floodwatch_model::run::{Lane, Owner, Run, RunState, Size, VectorSet};
 use floodwatch_model::time::{Mono, UnixMs};
 
+use super::sizes::SizeError;
 use crate::{DATING_ERROR, Priority};
 
 /// Growth by a quarter is sent this long after the last version.
@@ -27,6 +28,7 @@ pub(super) struct Entry {
     /// Its end went by one lane while an older version was in the other, and the older may be folded last.
     is_overtaken: bool,
     minor_changes: u32,
+    pub unsent_size: Option<(SizeError, Size)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -122,11 +124,18 @@ impl Entry {
             overstated_since: None,
             is_overtaken: false,
             minor_changes: 0,
+            unsent_size: None,
         }
+    }
+
+    pub(super) fn set_size(&mut self, size: Size) {
+        let told = self.sent.map_or_else(|| self.run.sizes.latest(), |sent| sent.latest);
+        self.unsent_size = self.run.is_active().then(|| (SizeError::between(told, size), size));
     }
 
     pub(super) fn update(&mut self, now: Mono, run: Run) {
         self.run = run;
+        self.unsent_size.take_if(|_| !self.run.is_active());
         let is_due = !matches!(self.wanted_queue(), Queued::AsChange { due } if due > now);
         if self.sent.is_some() && (!self.run.is_active() || (self.has_shrunk() && is_due)) {
             self.overstated_since.get_or_insert(now);

@@ -11,25 +11,31 @@ mod clock;
 mod disk;
 mod entry;
 mod lane;
+mod settled;
+mod sizes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use floodwatch_model::attack::SILENCE_HOLDS;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::run::{
-    Batch, BatchId, Heartbeat, Incarnation, Lane, OwnerClock, Period, Receipt, Run, RunId, RunState,
-    SenderClock, Watched,
+    Batch, BatchId, Handover, Heartbeat, Incarnation, Lane, OwnerClock, Period, Receipt, Run, RunId,
+    RunState, SenderClock, Watched,
 };
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
 use floodwatch_model::wire::runs::{ITEM_BYTES, encoded_len, page_of};
 use floodwatch_record::folded::{Victim, WatchLog};
 
 use self::clock::Clock;
+pub use self::clock::patience_with_set_back;
 use self::disk::Disk;
 pub use self::disk::{BadOutbox, Write};
 use self::entry::{Entry, Queued};
 use self::lane::InFlight;
 pub(crate) use self::lane::{MAX_IN_FLIGHT, REPEAT_AFTER};
+use self::settled::Settled;
+use self::sizes::SizeError;
 use crate::{DATING_ERROR, HEARTBEAT, IDLE_HEARTBEAT, Priority};
 
 /// How many unacknowledged runs on its victim a new run takes along.
@@ -41,6 +47,7 @@ pub struct Outbox {
     me: Incarnation,
     clock: Clock,
     entries: BTreeMap<RunId, Entry>,
+    settled: Settled,
     queues: Queues,
     round: u32,
     lanes: [InFlight; 2],
@@ -54,6 +61,7 @@ pub struct Outbox {
     /// The watched times that are in no batch yet.
     untold_watch: WatchLog,
     watched_until: BTreeMap<CellId, UnixMs>,
+    sizes_due: Mono,
     disk: Disk,
 }
 
@@ -63,6 +71,7 @@ struct Queues {
     new: BTreeSet<(Priority, RunId)>,
     changes: BTreeSet<(Mono, RunId)>,
     overstated_by_time: BTreeSet<(Mono, RunId)>,
+    sizes: BTreeSet<(SizeError, RunId)>,
     /// The runs that the ledger lacks, or believes too much of.
     untold_by_victim: BTreeMap<Victim, BTreeSet<RunId>>,
 }
@@ -80,6 +89,7 @@ impl Outbox {
             me,
             clock: Clock::new(clock),
             entries: BTreeMap::new(),
+            settled: Settled::default(),
             queues: Queues::default(),
             round: 0,
             lanes: Default::default(),
@@ -89,6 +99,7 @@ impl Outbox {
             stall: None,
             untold_watch: WatchLog::default(),
             watched_until: BTreeMap::new(),
+            sizes_due: Mono::default(),
             disk: Disk::default(),
         }
     }
@@ -134,6 +145,11 @@ impl Outbox {
         }
         *until = period.until.max(*until);
         self.untold_watch.add(Watched { cell, period: period.hull(Period { until: period.from, ..period }) });
+    }
+
+    /// For an owner that the ledger doubts, and gives only a lease.
+    pub fn hasten_heartbeat(&mut self, now: Mono) {
+        self.last_heartbeat.take_if(|last| now.since(last.at) >= LEASE / 4);
     }
 
     pub fn has_watched(&self) -> bool {
@@ -210,13 +226,19 @@ impl Outbox {
             return;
         }
         self.last_receipt = Some((receipt, now));
-        let has_lost_time = receipt.time.is_some_and(|time| self.clock.on_time(now, time));
+        let has_lost_time =
+            receipt.time.is_some_and(|time| self.clock.on_time(now, time, || can_wait(&self.entries)));
         let mark = |lane| if receipt.marks.round == self.round { receipt.marks.of(lane) } else { 0 };
         let marks = [Lane::New, Lane::Changes].map(|lane| (lane, mark(lane)));
         let is_forgotten = marks.iter().any(|&(lane, mark)| mark < self.lane(lane).acknowledged);
         // A machine that was restored from a snapshot has sent batches that it does not remember.
         let may_be_restored =
             has_lost_time || marks.iter().any(|&(lane, mark)| mark > self.lane(lane).newest());
+        if last.ledger != receipt.ledger {
+            for run in self.settled.take(now) {
+                self.entries.entry(run.id).or_insert_with(|| Entry::new(run));
+            }
+        }
         if is_forgotten
             || may_be_restored
             || last.ledger != receipt.ledger
@@ -249,6 +271,28 @@ impl Outbox {
         self.entries.values().map(|entry| &entry.run)
     }
 
+    /// Whether it holds only floods that have stopped, and that the ledger has not heard of. Nobody can act on those, so
+    /// they wait for clocks that were set back to be put right, rather than take a wrong date for good.
+    pub fn can_wait_for_the_time(&self) -> bool {
+        can_wait(&self.entries)
+    }
+
+    /// Whether it holds a run of an earlier boot, or of an earlier release.
+    pub fn has_inherited_run(&self) -> bool {
+        let ends = [self.entries.first_key_value(), self.entries.last_key_value()];
+        ends.into_iter().flatten().any(|(id, _)| id.by != self.me)
+    }
+
+    /// The floods whose ends an earlier boot did not hear. Give them to the trackers at the start. The ledger would hand
+    /// them over too, but after an outage that is too late to part them from their victims' next floods.
+    ///
+    /// Only the ledger knows whether a cold run was overruled, and an old run's baseline may be out of date.
+    pub fn handovers(&self) -> impl Iterator<Item = Handover> {
+        let is_recent = |run: &&Run| self.clock.started_at() < run.last_seen_at + SILENCE_HOLDS;
+        let unheard = self.runs().filter(|run| run.state == RunState::Unheard && !run.is_cold());
+        unheard.filter(is_recent).map(Run::to_handover)
+    }
+
     /// Panics if one is broken. It walks all runs, so it is for simulations.
     pub fn check_invariants(&self) {
         let mut queues = Queues::default();
@@ -279,7 +323,7 @@ impl Outbox {
             self.disk.on_changed(now, id);
         }
         if entry.is_done() {
-            self.entries.remove(&id);
+            self.entries.remove(&id).into_iter().for_each(|entry| self.settled.push(now, entry.run));
         } else {
             self.queues.insert(entry);
         }
@@ -391,6 +435,11 @@ impl Outbox {
     }
 }
 
+fn can_wait(entries: &BTreeMap<RunId, Entry>) -> bool {
+    let is_past = |run: &Run| matches!(run.state, RunState::Unheard | RunState::Closed { .. });
+    !entries.is_empty() && entries.values().all(|entry| entry.is_lacked() && is_past(&entry.run))
+}
+
 /// A copy of the batch with its runs' newest versions, if those fit. So what ends an outage is not news from its start.
 /// The mark still vouches only for the versions in the first copy.
 fn refreshed(
@@ -418,6 +467,7 @@ impl Queues {
         if let Some(overstated_since) = entry.overstated_since {
             self.overstated_by_time.insert((overstated_since, id));
         }
+        self.sizes.extend(entry.unsent_size.map(|(error, _)| (error, id)));
         if entry.overstated_since.is_some() || entry.is_lacked() {
             self.untold_by_victim.entry(entry.run.victim).or_default().insert(id);
         }
@@ -432,6 +482,9 @@ impl Queues {
         }
         if let Some(overstated_since) = entry.overstated_since {
             self.overstated_by_time.remove(&(overstated_since, id));
+        }
+        if let Some((error, _)) = entry.unsent_size {
+            self.sizes.remove(&(error, id));
         }
         if let Some(others) = self.untold_by_victim.get_mut(&entry.run.victim) {
             others.remove(&id);

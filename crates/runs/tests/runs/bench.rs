@@ -3,10 +3,11 @@
 use floodwatch_model::attack::Vector;
 use floodwatch_model::run::{Incarnation, JudgeId, Owner, OwnerClock, Period, Run, RunIds, RunState};
 use floodwatch_model::time::{Now, TICK_MS, UnixMs};
-use floodwatch_record::{Entry, State};
+use floodwatch_model::topology::Server;
+use floodwatch_record::{Entry, Record, State};
 use floodwatch_runs::{FoldTime, Inbox, Outbox, Roster, fold};
 
-use crate::parts::{Attack, Ledger, ROSTER, collector, date, mono, run, time};
+use crate::parts::{Attack, Ledger, ROSTER, collector, date, mono, run, time, topology};
 
 /// The last of the owners.
 pub const JUDGE: usize = 4;
@@ -27,6 +28,7 @@ pub struct Bench {
     pub do_clocks_agree: bool,
     /// The length of each entry.
     pub stored: Vec<usize>,
+    pub verdicts: Vec<Record>,
     pub inbox: Inbox,
 }
 
@@ -45,8 +47,19 @@ impl Bench {
             server_error_ms: 0,
             do_clocks_agree: true,
             stored: Vec::new(),
+            verdicts: Vec::new(),
             inbox: Inbox::default(),
         }
+    }
+
+    /// Gives its place among the senders.
+    pub fn add_judge(&mut self, name: &str) -> usize {
+        let server = Server { name: name.parse().unwrap(), domain: String::new(), member: false };
+        self.roster = Roster::new(topology(|parts| parts.servers.push(server)), 1);
+        let me = Incarnation { owner: Owner::Judge(JudgeId::of(&name.parse().unwrap())), ..collector(0, 1) };
+        let outbox = Outbox::new(me, OwnerClock::new(Now { wall: date(0), mono: mono(0) }));
+        self.senders.push(Sender { me, ids: RunIds::new(me), outbox, is_cut_off: false });
+        self.senders.len() - 1
     }
 
     /// A run that begins now, and is not in the outbox yet. An empty victim stands for whole links.
@@ -110,6 +123,7 @@ impl Bench {
             }
         }
         if let Some(fold) = fold(&self.ledger.context(&self.roster, time), &self.inbox) {
+            self.verdicts.extend(fold.verdict.clone());
             let entry = Entry::Folded(fold.into());
             self.stored.push(entry.encode().len());
             self.ledger.apply(&entry);

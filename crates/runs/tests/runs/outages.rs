@@ -172,3 +172,98 @@ fn a_dead_twins_silence_joins_no_floods_that_the_other_heard_apart() {
     bench.until(12_000);
     assert_eq!(bench.dates(HOST), [(0, Some(3000)), (9000, None)]);
 }
+
+#[test]
+fn a_ledger_that_is_rebuilt_from_an_older_copy_hears_again_of_the_floods_that_it_lost() {
+    const EARLY: &str = "10.0.0.1/32";
+    const LATE: &str = "10.0.0.2/32";
+    let mut bench = Bench::new();
+    let [early, long] = [EARLY, HOST].map(|victim| bench.begin(0, 0, victim, 1000));
+    bench.until(5000);
+    bench.close(&early);
+    bench.until(10_000);
+    let copy = bench.ledger.clone();
+    let late = bench.begin(0, 0, LATE, 1000);
+    bench.until(22_000);
+    [long, late].iter().for_each(|run| bench.close(run));
+    bench.until(60_000);
+    (bench.ledger, bench.inbox) = (copy, Default::default());
+    bench.ledger.id += 1;
+    bench.until(65_000);
+    let dates = [EARLY, HOST, LATE].map(|victim| bench.dates(victim));
+    assert_eq!(dates, [[(0, Some(3000))], [(0, Some(20_000))], [(10_000, Some(20_000))]]);
+}
+
+#[test]
+fn a_flood_that_is_taken_over_keeps_its_dates_however_long_its_server_has_run() {
+    let mut bench = Bench::new();
+    bench.until(10_000);
+    let mut run = bench.draft(JUDGE, 0, HOST, 1000);
+    bench.until(22_000);
+    (run.id.by.owner, run.last_seen_at) = (former_release(), date(20_000));
+    run.state = RunState::Closed { calm: bench.calm() };
+    bench.senders[JUDGE].outbox.put(mono(bench.now_ms), run);
+    bench.until(25_000);
+    assert_eq!(bench.dates(HOST), [(10_000, Some(20_000))]);
+}
+
+#[test]
+fn a_past_flood_waits_for_clocks_that_were_set_back_as_long_as_they_had_agreed_with_its_own() {
+    for (wrong_for_ms, shift_ms) in [(25_000, 0), (40_000, -5000)] {
+        let (mut bench, victim) = (Bench::new(), "10.0.0.1/32");
+        bench.until(10_000);
+        bench.cut_all(true);
+        let run = bench.begin(0, 0, victim, 1000);
+        bench.until(15_000);
+        bench.close(&run);
+        bench.until(30_000);
+        bench.server_error_ms = -5000;
+        bench.cut_all(false);
+        bench.until(30_000 + wrong_for_ms);
+        bench.server_error_ms = 0;
+        bench.until(35_000 + wrong_for_ms);
+        assert_eq!(bench.dates(victim), [(10_000 + shift_ms, Some(13_000 + shift_ms))]);
+    }
+}
+
+#[test]
+fn late_word_of_a_floods_start_leaves_no_hole_before_its_attack() {
+    let mut bench = Bench::new();
+    let start = bench.draft(1, 0, HOST, 1000);
+    bench.until(5000);
+    bench.begin(0, 0, HOST, 1000);
+    bench.until(6000);
+    bench.put(Run { last_seen_at: date(3300), state: RunState::Unheard, ..start });
+    bench.until(8000);
+    assert_eq!(bench.dates(HOST), [(0, Some(5000)), (5000, None)]);
+}
+
+#[test]
+fn one_senders_backlog_delays_no_other_senders_alarm() {
+    let mut bench = Bench::new();
+    for (sender, number) in (0..2).flat_map(|sender| (0..4000).map(move |number| (sender, number))) {
+        bench.begin(sender, 0, &format!("10.0.{}.{}/32", 1 + number / 256, number % 256), 1_200_000);
+    }
+    bench.begin(2, 1, HOST, 1_000_000);
+    bench.tick();
+    assert_eq!(bench.attacks_on(HOST).len(), 1);
+    assert!((100..4000).contains(&bench.ledger.attacks.len()), "one fold has no room for all");
+}
+
+#[test]
+fn another_victims_untold_end_does_not_part_a_slow_flood_from_its_second_vector() {
+    let mut bench = Bench::new();
+    let other = bench.begin(0, 0, "10.0.0.1/32", 1000);
+    bench.until(3000);
+    bench.cut_all(true);
+    let cached = Run { end_delay_ms: 12_000, is_slow: true, ..bench.draft(0, 0, HOST, 1000) };
+    bench.put(cached);
+    bench.until(8000);
+    bench.close(&other);
+    let second = Run { vectors: Vector::Dns.into(), ..bench.draft(0, 0, HOST, 1000) };
+    bench.put(second);
+    bench.until(9000);
+    bench.cut_all(false);
+    bench.until(30_000);
+    assert_eq!(bench.dates(HOST), [(3000, None)]);
+}

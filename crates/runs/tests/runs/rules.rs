@@ -35,6 +35,32 @@ fn twins_make_one_attack_that_ends_when_both_have_closed() {
 }
 
 #[test]
+fn a_silent_judge_is_live_for_five_seconds_unless_another_has_heard_the_whole_group_calm() {
+    const OTHER_HOST: &str = "10.0.1.7/32";
+    for (silent_until, dates) in
+        [(15_000, &[(0, Some(28_000))][..]), (20_000, &[(0, Some(10_000)), (10_000, Some(28_000))])]
+    {
+        let mut bench = Bench::new();
+        let silent = bench.add_judge("t");
+        let [partly_heard, wholly_heard] =
+            [HOST, OTHER_HOST].map(|host| [JUDGE, silent].map(|judge| bench.begin(judge, 0, host, 1000)));
+        bench.until(12_000);
+        bench.senders[silent].is_cut_off = true;
+        bench.close(&partly_heard[0]);
+        bench.close(&Run { is_group_calm: true, ..wholly_heard[0].clone() });
+        bench.until(14_000);
+        assert_eq!(bench.dates(OTHER_HOST), [(0, Some(10_000))]);
+        bench.until(silent_until - 200);
+        assert_eq!(bench.dates(HOST)[0].1.is_some(), dates.len() > 1);
+        bench.senders[silent].is_cut_off = false;
+        bench.until(30_000);
+        bench.close(&partly_heard[1]);
+        bench.until(31_000);
+        assert_eq!(bench.dates(HOST), dates);
+    }
+}
+
+#[test]
 fn cells_and_vectors_add_up_but_twins_and_guards_do_not() {
     let mut bench = Bench::new();
     for (sender, group, pps) in [(0, 0, 1000), (1, 0, 900), (2, 1, 500), (3, 2, 1400)] {
@@ -175,6 +201,19 @@ fn an_owner_that_is_slow_to_confirm_a_ramp_adds_no_attack() {
     bench.begin(3, 2, HOST, 1000);
     bench.until(8000);
     bench.put(Run { confirmed_at: date(8000), last_seen_at: date(8000), ..thin });
+    bench.until(20_000);
+    assert_eq!(bench.dates(HOST), [(6000, None)]);
+}
+
+#[test]
+fn nor_does_it_date_the_attack_if_both_runs_come_at_once() {
+    let mut bench = Bench::new();
+    let thin = bench.draft(0, 0, HOST, 1000);
+    bench.until(6000);
+    let quick = bench.draft(3, 2, HOST, 1000);
+    bench.until(8000);
+    bench.put(Run { confirmed_at: date(8000), last_seen_at: date(8000), ..thin });
+    bench.put(quick);
     bench.until(20_000);
     assert_eq!(bench.dates(HOST), [(6000, None)]);
 }
@@ -369,4 +408,55 @@ fn the_record_says_when_nobody_was_watching_and_an_outage_is_no_such_time() {
     let watched = bench.ledger.folds().watched();
     assert_eq!(Vec::from_iter(watched.gaps(cell)), [Period { from: date(120_000), until: date(130_000) }]);
     assert!(watched.extent(cell).unwrap().until >= date(340_000));
+}
+
+/// A collector that gains the routers in a pulse's last moments has a few samples of that, and confirms a thin vector
+/// only in the next pulse.
+#[test]
+fn a_run_that_is_dated_back_into_an_earlier_pulse_makes_no_attack_of_the_gap() {
+    let (mut bench, victim) = (Bench::new(), "10.0.0.1/32");
+    let first = bench.begin(0, 0, victim, 1000);
+    bench.until(5000);
+    bench.close(&first);
+    bench.until(6500);
+    bench.begin(0, 0, victim, 1000);
+    bench.until(8500);
+    let thin = bench.draft(1, 0, victim, 10);
+    bench.put(Run { first_seen_at: date(2900), ..thin });
+    bench.until(12_000);
+    assert_eq!(bench.dates(victim), [(0, Some(3000)), (6500, None)]);
+}
+
+/// It is told of the flood before or after the attack's end, and keeps its run open into the next pulse.
+#[test]
+fn a_judge_that_finds_a_flood_only_afterwards_delays_no_end_or_clear_and_dates_no_later_attack() {
+    for (found_ms, is_alone) in [(4500, false), (5500, false), (5500, true)] {
+        let (mut bench, victim) = (Bench::new(), "10.0.0.1/32");
+        let first = bench.begin(0, 0, victim, 1000);
+        let echo = Run {
+            first_seen_at: date(2000),
+            last_seen_at: date(3000),
+            confirmed_at: date(found_ms),
+            end_delay_ms: 9000,
+            ..bench.draft(JUDGE, 0, victim, 10)
+        };
+        for now_ms in [4500, 5000, 5500] {
+            bench.until(now_ms);
+            match now_ms {
+                5000 => bench.close(&first),
+                _ if now_ms == found_ms => _ = bench.put(echo.clone()),
+                _ => {}
+            }
+        }
+        bench.until(6000);
+        assert_eq!((bench.dates(victim), bench.ledger.folds().waiting()), (vec![(0, Some(3000))], 0));
+        bench.until(9000);
+        if !is_alone {
+            bench.begin(0, 0, victim, 1000);
+        }
+        bench.until(9500);
+        bench.put(Run { last_seen_at: date(9500), sizes: first.sizes, ..echo });
+        bench.until(12_000);
+        assert_eq!(bench.dates(victim), [(0, Some(3000)), (if is_alone { 9500 } else { 9000 }, None)]);
+    }
 }

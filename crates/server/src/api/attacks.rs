@@ -117,7 +117,7 @@ pub async fn list(
     let Found { attacks, next, is_incomplete } = match selection.open {
         true => {
             let open = open.clone();
-            api.compute(move || search_open(open.sorted(selection.sort, before.as_ref()), &search, limit))
+            api.compute(move || search_open([&*open], (selection.sort, before.as_ref()), &search, limit))
                 .await?
         }
         false => {
@@ -144,8 +144,13 @@ pub async fn list(
     .await
 }
 
-pub fn search_open(sorted: impl Iterator<Item = Attack>, search: &Search, limit: usize) -> Found {
-    let found = sorted.filter(|attack| search.matches(attack));
+pub fn search_open<'a>(
+    lists: impl IntoIterator<Item = &'a OpenAttacks>,
+    (sort, before): (Sort, Option<&Attack>),
+    search: &Search,
+    limit: usize,
+) -> Found {
+    let found = OpenAttacks::sorted_among(lists, sort, before, |attack| search.matches(attack));
     let mut attacks: Vec<_> = found.take(limit + 1).collect();
     let next = attacks.get(limit).map(|_| attacks[limit - 1].id.clone());
     attacks.truncate(limit);
@@ -185,12 +190,6 @@ pub fn newest_gaps(mut gaps: Vec<Unwatched>, search: &Search) -> Vec<Unwatched> 
     gaps
 }
 
-/// The node's open attacks, with the sizes of one of the recorder's lists.
-pub struct Joined {
-    attacks: Arc<OpenAttacks>,
-    sized: Option<Arc<OpenAttacks>>,
-}
-
 impl Api {
     /// Those of all regions, behind no verdict that was shown before this call. `region` must exist.
     pub(super) async fn open_attacks(&self, region: Option<RegionName>) -> Answer<Arc<OpenAttacks>> {
@@ -199,30 +198,11 @@ impl Api {
         self.open_attacks_as_of(feed.last_slot()).await
     }
 
-    /// If the recorder is behind that slot, the node says which attacks are open, and the recorder only how large.
     pub(super) async fn open_attacks_as_of(&self, slot: u64) -> Answer<Arc<OpenAttacks>> {
-        let sized = self.node.recorder.open_attacks().await;
-        if let Some(sized) = sized.as_ref().filter(|sized| sized.last_slot() >= slot) {
-            return Ok(sized.clone());
-        }
-        // Readers share the work, so that no number of them adds to that of the node's thread.
-        let mut last = self.joined.lock().await;
-        let serves = |last: &&Joined| {
-            last.attacks.last_slot() >= slot
-                && last.sized.as_ref().map(Arc::as_ptr) == sized.as_ref().map(Arc::as_ptr)
-        };
-        if let Some(last) = last.as_ref().filter(serves) {
-            return Ok(last.attacks.clone());
-        }
-        let recorded = self.call(|node, _| node.open_attacks()).await?;
+        let recorded = self.node.scribe.open_attacks(slot).await;
         let recorded =
             recorded.ok_or_else(|| Refusal::unavailable("this server holds no ledger yet: ask another"))?;
-        let join = move || {
-            let attacks = sized.as_deref().into_iter().fold(recorded, OpenAttacks::with_sizes_of);
-            Joined { attacks: attacks.into(), sized }
-        };
-        let joined = tokio::task::spawn_blocking(join).await.map_err(Refusal::unavailable)?;
-        Ok(last.insert(joined).attacks.clone())
+        Ok(recorded.with_sizes(self.call(|node, _| node.sizes_now()).await?).into())
     }
 
     async fn unwatched(&self, search: &Search) -> Answer<Vec<Unwatched>> {

@@ -58,7 +58,7 @@ fn page(store: &Store, mut last: u64) -> Result<ChangePage, StoreError> {
         let slots = store.load(1..=last);
         last = slots.first().ok_or(StoreError::Incomplete)?.number() - 1;
         for entry in slots.iter().flat_map(|slot| slot.entries()).rev() {
-            if let Ok(Entry::Configured(ConfigVersion { number, revision, changes: made }, at_ms)) =
+            if let Ok(Entry::Configured(ConfigVersion { number, revision, changes: made, .. }, at_ms)) =
                 Entry::decode(entry)
             {
                 let listed = |ConfigChange { by, summary }| ListedChange {

@@ -99,7 +99,7 @@ pub struct Selection {
 
 /// The open attacks whose peaks or routers have grown
 #[utoipa::path(get, path = "/v1/growth", operation_id = "growth", params(Selection), responses(
-    (status = 200, description = "As of half a second ago at most", body = GrowthPage),
+    (status = 200, description = "As of half a second ago. Among hundreds of open attacks or more, it may be older", body = GrowthPage),
     (status = 503, description = "This server has no quorum, or is catching up", body = Refusal),
 ))]
 pub async fn list(
@@ -108,7 +108,7 @@ pub async fn list(
 ) -> Answer<Json<GrowthPage>> {
     // The server may have become ready since the last sample.
     if !api.growth.lock().await.is_current {
-        super::sizes::sample_once(&api).await;
+        super::sampler::sample_once(&api, None).await;
     }
     let (Query(Selection { after }), log) = (query?, api.growth.lock().await);
     let page = log.is_current.then(|| Json(log.page(&after)));

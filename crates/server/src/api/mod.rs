@@ -13,14 +13,19 @@ mod distant;
 mod diversions;
 pub mod error;
 pub mod events;
+mod filing;
 pub mod growth;
 pub mod maintenance;
+mod matching;
 mod metered;
 mod openapi;
 pub mod orders;
+mod outbound;
 mod page;
 mod parameters;
+pub mod portal;
 pub mod prefixes;
+mod profile;
 pub mod provision;
 pub mod regions;
 mod release;
@@ -28,10 +33,13 @@ pub mod replica;
 mod reports;
 mod room;
 mod route_list;
+mod sampler;
 pub mod serve;
 mod sizes;
 mod state;
 pub mod stream;
+pub mod traffic;
+pub(crate) mod transfer;
 pub mod unconfirmed;
 pub mod vantages;
 
@@ -69,6 +77,7 @@ use crate::metrics::Metrics;
 use crate::peers::Peers;
 use crate::revisions::Revisions;
 use crate::rota::Rota;
+use crate::telemetry::Telemetry;
 use crate::tls;
 use crate::unconfirmed::{Keeper, SharedHistory};
 
@@ -92,8 +101,8 @@ pub(crate) struct Api {
     charts: Mutex<Charts>,
     growth: tokio::sync::Mutex<growth::GrowthLog>,
     unconfirmed: SharedHistory,
+    telemetry: Arc<Telemetry>,
     computing: Arc<Semaphore>,
-    joined: tokio::sync::Mutex<Option<attacks::Joined>>,
 }
 
 /// Serves for as long as the runtime that it returns lives.
@@ -104,7 +113,7 @@ pub fn start(
     ingest: Arc<Ingest>,
     archive: Archive,
     metrics: Arc<Metrics>,
-    (unconfirmed, controllers, more_routes): (Keeper, Arc<Controllers>, Router),
+    (unconfirmed, controllers, telemetry, more_routes): (Keeper, Arc<Controllers>, Arc<Telemetry>, Router),
 ) -> Result<Runtime> {
     let config = &*revisions.config();
     let runtime =
@@ -126,18 +135,20 @@ pub fn start(
         charts: Mutex::new(Charts::restored(chart_file.read())),
         growth: growth::GrowthLog::new(None).into(),
         unconfirmed: unconfirmed.history.clone(),
+        telemetry,
         computing: Semaphore::new(WORKERS).into(),
-        joined: Default::default(),
     };
     unconfirmed.start(api.node.clone(), api.peers.clone());
+    api.telemetry.start_tasks(Rota::new(api.node.clone(), api.peers.clone()));
     let api = Arc::new(api);
+    runtime.spawn(filing::keep_filing(api.clone()));
     runtime.spawn(controllers::keep_saving(api.clone()));
     runtime.spawn(controllers::keep_copying(
         api.controllers.clone(),
         Rota::new(api.node.clone(), api.peers.clone()),
     ));
     runtime.spawn(controllers::drop_revoked(api.clone()));
-    runtime.spawn(sizes::sample(api.clone()));
+    runtime.spawn(sampler::keep_sampling(api.clone()));
     runtime.spawn(sizes::keep_saving(api.clone(), chart_file));
     serve(router(api, more_routes));
     Ok(runtime)
@@ -152,6 +163,9 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/history", get(regions::heads))
         .route("/v1/attacks/{id}", get(attacks::one))
         .route("/v1/attacks/{id}/sizes", get(sizes::sizes))
+        .route("/v1/attacks/{id}/profile", get(profile::profile))
+        .route("/v1/attacks/{id}/samples.pcap", get(profile::samples))
+        .route("/v1/attacks/{id}/headers", get(profile::headers))
         .route("/v1/coverage", get(vantages::coverage))
         .route("/v1/cluster", get(state::cluster))
         .route("/v1/maintenance", get(maintenance::list))
@@ -162,9 +176,14 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/attacks", get(attacks::list))
         .route("/v1/growth", get(growth::list))
         .route("/v1/unconfirmed", get(unconfirmed::list))
+        .route("/v1/traffic", get(traffic::graph))
+        .route("/v1/outbound", get(outbound::list))
+        .route("/v1/top", get(traffic::top))
+        .route("/v1/explain", get(traffic::explain))
         .route("/v1/vantages", get(vantages::list))
         .route("/v1/diversions", get(diversions::list))
         .route(prefixes::PATH, get(prefixes::list))
+        .route("/v1/filter-preview", get(matching::preview))
         .route("/v1/release-preview", get(release::preview))
         .route("/v1/orders", get(orders::list))
         .route("/metrics", get(state::metrics))
@@ -191,6 +210,7 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route_layer(map_request(no_parameters))
         .route(apply::PATH, put(apply::apply).post(apply::apply_folder))
         .route("/v1/admin/changes", get(changes::list))
+        .route(transfer::PATH, post(transfer::take))
         .route_layer(only(Role::Admin));
     let copy = Router::new()
         .route(replica::STREAM, get(replica::stream))
@@ -208,9 +228,8 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .merge(provision)
         .merge(administer)
         .merge(copy);
-    with_common_routes(routes)
+    portal::with_portal(with_common_routes(routes).with_state(api.clone()), admission)
         .layer(access::cors_for(api.revisions.config().read_token.is_some()))
-        .with_state(api)
 }
 
 /// The page, the API's description, and the rules for every request.

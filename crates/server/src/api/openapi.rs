@@ -2,12 +2,13 @@
 
 use axum::Json;
 use utoipa::OpenApi;
+use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
-    admin, apply, attacks, changes, diversions, growth, maintenance, orders, prefixes, provision, regions,
-    release, reports, sizes, state, stream, unconfirmed, vantages,
+    admin, apply, attacks, changes, diversions, growth, maintenance, orders, outbound, prefixes, profile,
+    provision, regions, release, reports, sizes, state, stream, traffic, unconfirmed, vantages,
 };
 
 #[derive(OpenApi)]
@@ -23,6 +24,13 @@ use super::{
         attacks::list,
         attacks::one,
         sizes::sizes,
+        profile::profile,
+        profile::samples,
+        profile::headers,
+        traffic::graph,
+        traffic::top,
+        outbound::list,
+        traffic::explain,
         unconfirmed::list,
         vantages::list,
         vantages::coverage,
@@ -35,6 +43,7 @@ use super::{
         maintenance::list,
         maintenance::change,
         release::preview,
+        super::matching::preview,
         orders::list,
         orders::give,
         prefixes::list,
@@ -59,6 +68,23 @@ pub async fn document() -> Json<utoipa::openapi::OpenApi> {
     document.components.get_or_insert_default().add_security_schemes_from_iter(
         ["read", "controller", "operator", "provisioner", "admin"].map(bearer),
     );
+    let for_customer = ParameterBuilder::new()
+        .name("for_customer")
+        .parameter_in(ParameterIn::Query)
+        .description(Some("Answer as that customer's token is answered: with no router, and one attack with its `mitigation`"))
+        .schema(Some(<String as utoipa::PartialSchema>::schema()))
+        .build();
+    for path in [
+        "attacks",
+        "attacks/{id}",
+        "attacks/{id}/sizes",
+        "attacks/{id}/profile",
+        "attacks/{id}/samples.pcap",
+        "traffic",
+    ] {
+        let own = document.paths.paths.get_mut(&format!("/v1/{path}")).and_then(|path| path.get.as_mut());
+        own.expect("it is described").parameters.get_or_insert_default().push(for_customer.clone());
+    }
     let refusal = |why| {
         ResponseBuilder::new()
             .description(why)

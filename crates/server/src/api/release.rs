@@ -8,9 +8,7 @@ use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use floodwatch_model::attack::{Attack, AttackId};
-use floodwatch_model::mitigation::{
-    Action, Diversion, DiversionState, Order, OrderKind, ReleasePreview, Unprotected,
-};
+use floodwatch_model::mitigation::{Diversion, DiversionState, Order, ReleasePreview, Unprotected};
 use ipnet::IpNet;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -41,15 +39,18 @@ pub async fn preview(
     let reports = api.controllers.heard.lock().clone();
     let work_out = move || {
         let routes = reports.values().flat_map(|heard| heard.list.sorted());
-        preview_of(prefix.trunc(), routes.collect(), &open.newest(None, usize::MAX), &orders)
+        let is_cut = reports.values().any(|heard| heard.list.is_cut);
+        preview_of(prefix.trunc(), routes.collect(), is_cut, &open.newest(None, usize::MAX), &orders)
     };
     Ok(Json(api.compute(work_out).await?))
 }
 
 /// The reports do not say which ended attacks still hold a route. So a route may be listed here that such a hold keeps.
+/// If a list `is_cut`, any attack on the prefix may have a route that is not among the `routes`.
 fn preview_of(
     released: IpNet,
     mut routes: Vec<Arc<Diversion>>,
+    is_cut: bool,
     open: &[Attack],
     orders: &[Order],
 ) -> ReleasePreview {
@@ -57,10 +58,8 @@ fn preview_of(
         open.iter().filter_map(|attack| Some((&attack.id, attack.victim?))).collect();
     let goes = |route: &Diversion| {
         let is_ordered = orders.iter().any(|order| {
-            matches!(
-                (order.kind, route.action),
-                (OrderKind::Divert, Action::Divert) | (OrderKind::Blackhole, Action::Blackhole)
-            ) && order.prefix.is_some_and(|prefix| prefix == route.prefix)
+            (order.kind.action(), order.rule.map(|rule| rule.filter)) == (Some(route.action), route.filter)
+                && order.prefix.is_some_and(|prefix| prefix == route.prefix)
         });
         let mut served = route.attacks.iter().filter_map(|id| victims.get(id));
         let is_earned_only_inside =
@@ -77,6 +76,7 @@ fn preview_of(
     let loses = |victim: IpNet| {
         successors(Some(victim), IpNet::supernet).any(|around| gone.contains(&around))
             || gone.range(victim..).next().is_some_and(|inside| victim.contains(inside))
+            || (is_cut && (released.contains(&victim) || victim.contains(&released)))
     };
     let unprotected = open.iter().filter_map(|attack| {
         let victim = attack.victim.filter(|&victim| loses(victim))?;
@@ -95,6 +95,11 @@ mod tests {
 
     /// The first attack has ended, and the others are open, on 192.0.2.2 and so on.
     fn unprotected(released: &str, attacks: u8, is_ordered: bool) -> Vec<String> {
+        unprotected_by(1, released, attacks, is_ordered)
+    }
+
+    /// With no `listed_routes`, the list is cut.
+    fn unprotected_by(listed_routes: usize, released: &str, attacks: u8, is_ordered: bool) -> Vec<String> {
         let id = |host| format!("r0-{host}-1");
         let attack = |host| {
             json!({"id": id(host), "region": "r0", "victim": format!("192.0.2.{host}/32"), "vectors": [], "source_ports": [],
@@ -107,7 +112,8 @@ mod tests {
         let order =
             json!({"id": 1, "kind": "divert", "prefix": ROUTE, "by": "noc", "given_ms": 1, "up_to": {}});
         let orders = Vec::from_iter(is_ordered.then(|| from_value(order).unwrap()));
-        let preview = preview_of(released.parse().unwrap(), from_value(routes).unwrap(), &open, &orders);
+        let routes = from_value::<Vec<_>>(routes).unwrap()[..listed_routes].to_vec();
+        let preview = preview_of(released.parse().unwrap(), routes, listed_routes == 0, &open, &orders);
         preview.unprotected.iter().map(|attack| attack.id.to_string()).collect()
     }
 
@@ -115,6 +121,12 @@ mod tests {
     fn releasing_the_route_of_an_ended_attack_names_the_live_ones_behind_it() {
         assert_eq!(unprotected(ROUTE, 3, false), ["r0-2-1", "r0-3-1"]);
         assert!(unprotected("198.51.100.0/24", 3, false).is_empty());
+    }
+
+    #[test]
+    fn an_attack_is_named_though_its_route_did_not_fit_the_list() {
+        assert_eq!(unprotected_by(0, ROUTE, 3, false), ["r0-2-1", "r0-3-1"]);
+        assert!(unprotected_by(0, "198.51.100.0/24", 3, false).is_empty());
     }
 
     #[test]

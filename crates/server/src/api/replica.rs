@@ -127,7 +127,8 @@ pub struct LiveSize {
 
 /// The answer is a list of [`LiveSize`], as a blob. Sizes decide nothing, so this needs no quorum.
 pub(super) async fn sizes(State(api): State<Arc<Api>>) -> Answer<Bytes> {
-    let open = api.open_attacks_as_of(0).await?;
+    let slot = api.node.feeds.borrow().as_ref().map_or(0, |feed| feed.last_slot());
+    let open = api.open_attacks_as_of(slot).await?;
     let row =
         |attack: Attack| LiveSize { size: attack.size(), id: attack.id, entrances: attack.entrance_rates };
     let encode = move || Blob::encode(&Vec::from_iter(open.newest(None, usize::MAX).into_iter().map(row)));

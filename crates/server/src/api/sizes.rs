@@ -1,7 +1,7 @@
 //! How each attack's size went, for its chart.
 //!
 //! This is telemetry: each server notes the sizes that it knows, and saves them as well as it can. It forgets the
-//! attacks that ended longest ago. The ledger keeps every attack's times and peak for good.
+//! attacks that ended longest ago, whose charts are then read from their files.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -12,12 +12,13 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use floodwatch_model::attack::{Attack, AttackId, Entrance, MAX_ENTRANCES, Rate};
 use floodwatch_model::groups::PrefixList;
-use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
-use floodwatch_model::view::VantageState::{Abstaining, Late, Silent};
+use floodwatch_model::traffic::TrafficSeries;
+use floodwatch_telemetry::archive::{AttackFile, Part};
+use floodwatch_telemetry::load::LoadSeries;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::sleep;
 use utoipa::ToSchema;
 
 use super::Api;
@@ -25,7 +26,7 @@ use super::error::{Answer, Refusal};
 use crate::line_file::LineFile;
 
 /// Twice in a chart's first step, so that none is skipped.
-const SAMPLE_GAP: Duration = Duration::from_millis(500);
+pub(super) const SAMPLE_GAP: Duration = Duration::from_millis(500);
 /// The next try writes every chart.
 const PAUSE_AFTER_FAILED_SAVE: Duration = Duration::from_secs(60);
 const FIRST_STEP_MS: u64 = 1000;
@@ -50,6 +51,16 @@ pub struct Sizes {
     reported_bps: Vec<Option<u64>>,
     /// Each entrance's own largest figures, the loudest first.
     entrances: Vec<Entrance>,
+    /// All traffic to the victim in the ten minutes before the attack. Absent if that is not known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    before: Option<TrafficSeries>,
+}
+
+impl Sizes {
+    /// A server that has missed less knows more of the attack's time.
+    fn known_ms(&self) -> u64 {
+        self.step_ms * self.pps.iter().flatten().count() as u64
+    }
 }
 
 /// A line of the charts' file.
@@ -107,6 +118,15 @@ impl Series {
         })
     }
 
+    /// Gives the steps up to `until` that have no point the one of `from`.
+    fn repeat(&mut self, from: UnixMs, until: UnixMs) {
+        let [first, last] =
+            [from, until].map(|at| (at.0.saturating_sub(self.from.0) / self.step_ms) as usize);
+        if let Some([point, rest @ ..]) = self.points.get_mut(first..=last) {
+            rest.iter_mut().filter(|later| later[0].is_nan()).for_each(|later| *later = *point);
+        }
+    }
+
     fn note(&mut self, now: UnixMs, attack: &Attack, is_known: bool) {
         let age_ms = now.0.saturating_sub(self.from.0);
         while age_ms / self.step_ms >= MAX_POINTS as u64 {
@@ -142,11 +162,15 @@ pub struct Charts {
     ledger: Option<String>,
     series: HashMap<AttackId, Series>,
     noted: UnixMs,
+    /// Until then samples were left out only to save work, so the last one stands for them.
+    pub(super) unchanged_until: UnixMs,
+    /// Whether a sample has been noted since the last saving.
+    has_news: bool,
 }
 
 impl From<Sizes> for Series {
     fn from(
-        Sizes { from_ms: from, step_ms, pps, bps, reported_pps, reported_bps, entrances }: Sizes,
+        Sizes { from_ms: from, step_ms, pps, bps, reported_pps, reported_bps, entrances, .. }: Sizes,
     ) -> Self {
         let point = |step: usize| {
             let [pps, bps, reported_pps, reported_bps] =
@@ -172,7 +196,7 @@ impl Charts {
         charts
     }
 
-    /// Verdicts that are made from judges' claims hold only the sure size. So the reported one is added up from the
+    /// Verdicts of 0.5.0 and before hold only the sure size. For those the reported one is added up from the
     /// entrances' figures, and its peak is kept with the chart. An attack that has ended gets nothing added, since
     /// every server must give the same history, and each has its own charts.
     pub fn add_reported(&mut self, attack: &mut Attack, prefixes: &PrefixList) {
@@ -203,6 +227,9 @@ impl Charts {
 
     /// All of them, or those that are due. They count as saved from now on.
     fn take_for_saving(&mut self, is_all: bool) -> Vec<Saved> {
+        if !std::mem::take(&mut self.has_news) && !is_all {
+            return Vec::new();
+        }
         let due = self.series.iter_mut().filter(|(_, series)| is_all || series.is_due(self.noted));
         let ids = Vec::from_iter(due.map(|(id, series)| {
             series.saved = Some(series.noted);
@@ -218,7 +245,7 @@ impl Charts {
             .collect()
     }
 
-    fn note(
+    pub(super) fn note(
         &mut self,
         now: UnixMs,
         ledger: Option<String>,
@@ -226,7 +253,8 @@ impl Charts {
         is_known: impl Fn(&Attack) -> bool,
     ) {
         self.follow(ledger);
-        self.noted = now;
+        let noted_before = std::mem::replace(&mut self.noted, now);
+        self.has_news = true;
         if self.series.len() + open.len() > MAX_ATTACKS {
             self.make_room(open);
         }
@@ -238,7 +266,11 @@ impl Charts {
                 if series.from != attack.began_ms {
                     *series = Series::new(attack.began_ms);
                 }
+                let was_noted = series.noted == noted_before;
                 series.note(now, attack, is_known(attack));
+                if was_noted {
+                    series.repeat(noted_before, self.unchanged_until.min(now));
+                }
             }
         }
     }
@@ -269,46 +301,20 @@ impl Charts {
             reported_pps: column(2),
             reported_bps: column(3),
             entrances: entrances.clone(),
+            before: None,
         }
     }
-}
 
-/// Notes the open attacks for the charts and the metrics, for ever.
-pub async fn sample(api: Arc<Api>) {
-    let mut ticks = interval(SAMPLE_GAP);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    loop {
-        ticks.tick().await;
-        if sample_once(&api).await.is_none() {
-            api.ingest.set_open_attacks(&[]);
-            api.growth.lock().await.is_current = false;
-            api.metrics.attacks.set(&[], Vec::new());
+    pub(super) fn file(&self, attack: &Attack, file: &mut AttackFile) {
+        let sizes = self.sizes(&attack.id);
+        if sizes.from_ms == attack.began_ms {
+            file.set(
+                Part::Chart,
+                sizes.known_ms(),
+                &serde_json::to_string(&sizes).expect("it is plain data"),
+            );
         }
     }
-}
-
-pub(super) async fn sample_once(api: &Arc<Api>) -> Option<()> {
-    // A server that is behind, or cut off, would note attacks that are over.
-    let known =
-        api.call(|node, now| node.is_ready(now).then(|| (node.time(now).best, node.topology().clone())));
-    let (now, topology) = known.await.ok()??;
-    let feed = api.node.feeds.borrow().clone()?;
-    let open = api.open_attacks_as_of(feed.last_slot()).await.ok()?;
-    let mut open = spawn_blocking(move || open.newest(None, usize::MAX)).await.ok()?;
-    let (unheard, api) = (unheard(api, &open).await, api.clone());
-    let note = move || {
-        let is_known = |attack: &Attack| {
-            attack.pps > 0
-                || unheard.as_ref().is_some_and(|all| !attack.entrances.iter().any(|own| all.contains(own)))
-        };
-        open.iter_mut().for_each(|attack| api.charts.lock().add_reported(attack, topology.prefixes()));
-        api.charts.lock().note(now, feed.statuses().ledger.clone(), &open, is_known);
-        api.growth.blocking_lock().note(&feed.statuses().ledger, &open);
-        api.ingest.set_open_attacks(&open);
-        api.unconfirmed.lock().on_attacks(&open);
-        api.metrics.attacks.set(topology.regions(), open);
-    };
-    spawn_blocking(note).await.ok()
 }
 
 /// No sample waits for the disk.
@@ -328,37 +334,34 @@ pub async fn keep_saving(api: Arc<Api>, mut file: LineFile<Saved>) {
     }
 }
 
-/// The routers that cannot tell whether a flood has stopped, in the regions where one seems to have.
-async fn unheard(api: &Api, open: &[Attack]) -> Option<BTreeSet<VantageId>> {
-    let unseen = open.iter().filter(|attack| attack.victim.is_some() && attack.pps == 0);
-    let regions = BTreeSet::from_iter(unseen.map(|attack| attack.region.clone()));
-    let found = api.call(move |node, now| {
-        let cells = regions.iter().flat_map(|region| node.topology().cells_of(region));
-        let seats = cells.flat_map(|cell| cell.roster.iter().zip(node.vantage_states(now, cell)));
-        let unheard = seats.filter(|(_, view)| matches!(view.state, Late | Silent | Abstaining));
-        unheard.map(|(seat, _)| seat.vantage).collect()
-    });
-    found.await.ok()
-}
-
 /// How an attack's size went
 ///
-/// By this server's own notes. Another server may hold more.
+/// While it is open, another server may hold more.
 #[utoipa::path(get, path = "/v1/attacks/{id}/sizes", params(("id" = String, Path)), responses(
-    (status = 200, description = "The series, which is empty if this server holds none", body = Sizes),
+    (status = 200, description = "The series, which is empty if there is none", body = Sizes),
     (status = 400, description = "That is no attack's id", body = Refusal),
 ))]
 pub async fn sizes(
     State(api): State<Arc<Api>>,
     id: Result<Path<AttackId>, PathRejection>,
 ) -> Answer<Json<Sizes>> {
-    Ok(Json(api.charts.lock().sizes(&id?.0)))
+    let Path(id) = id?;
+    let own = api.charts.lock().sizes(&id);
+    let Ok(attack) = api.attack_by_id(&id).await else { return Ok(Json(own)) };
+    let (file, _) = api.telemetry_of(&attack).await?;
+    let filed = file.get::<String>(Part::Chart).and_then(|text| serde_json::from_str::<Sizes>(&text).ok());
+    let sizes = filed.filter(|filed| filed.known_ms() > own.known_ms()).unwrap_or(own);
+    Ok(Json(Sizes {
+        before: file.get::<LoadSeries>(Part::Prelude).as_ref().map(TrafficSeries::from),
+        ..sizes
+    }))
 }
 
 #[cfg(test)]
 mod tests {
     use floodwatch_model::attack::Basis;
     use floodwatch_model::groups::Listing;
+    use floodwatch_model::names::VantageId;
     use floodwatch_record::{Begin, Profile};
 
     use super::*;
@@ -430,6 +433,15 @@ mod tests {
         assert_eq!((step_ms, pps.len(), entrances.len()), (512_000, 169, MAX_ENTRANCES));
         assert_eq!([pps[0], pps[1], pps[45_000 / 512], pps[168]], [Some(99), Some(9001), None, Some(99)]);
         assert_eq!(entrances[0], Entrance { vantage: VantageId(1), pps: 9001, bps: 72_008 });
+    }
+
+    #[test]
+    fn a_sample_stands_for_those_that_were_left_out_but_not_for_an_outage() {
+        let mut charts = Charts::default();
+        charts.note(UnixMs(500), None, &[attack(1, 7)], |_| true);
+        charts.unchanged_until = UnixMs(2500);
+        charts.note(UnixMs(4500), None, &[attack(1, 9)], |_| true);
+        assert_eq!(charts.sizes(&attack(1, 0).id).pps, [Some(7), Some(7), Some(7), None, Some(9)]);
     }
 
     #[test]

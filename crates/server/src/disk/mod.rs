@@ -10,9 +10,9 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result};
-use bytes::Bytes;
 use floodwatch_ledger::{Gap, Slot, Stored, Write};
 use floodwatch_model::names::{ClusterName, ServerName};
+use floodwatch_node::KeptWrite;
 use floodwatch_store::{Folder, Store, StoreError, Upkeep};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -32,7 +32,6 @@ const LONGEST_REST: Duration = Duration::from_millis(250);
 
 pub enum DiskEvent {
     Synced,
-    Kept(Bytes),
     Loaded(ServerName, RangeInclusive<u64>, Vec<Slot>),
     Damaged(Gap),
     /// The server must stop.
@@ -43,8 +42,8 @@ pub struct Disk {
     store: Store,
     writes: mpsc::Sender<Write>,
     loads: mpsc::Sender<(ServerName, RangeInclusive<u64>)>,
-    /// The newest bytes that wait to be kept, and a call to the thread that keeps them.
-    unkept: (Arc<Mutex<Option<Bytes>>>, mpsc::Sender<()>),
+    /// What waits to be kept, and a call to the thread that keeps it.
+    unkept: (Arc<Mutex<Option<KeptWrite>>>, mpsc::Sender<()>),
 }
 
 impl Disk {
@@ -78,12 +77,17 @@ impl Disk {
         let loads = worker("disk-read", QUEUED_LOADS, move |(to, range): (_, RangeInclusive<u64>)| {
             done(DiskEvent::Loaded(to, range.clone(), own.load(range)));
         })?;
-        let (own, unkept) = (store.clone(), Arc::<Mutex<Option<Bytes>>>::default());
+        let (own, unkept) = (store.clone(), Arc::<Mutex<Option<KeptWrite>>>::default());
         let waiting = unkept.clone();
         let keeps = worker("disk-keep", 1, move |()| {
-            let Some(bytes) = waiting.lock().take() else { return };
-            let kept = until_there_is_space(None, || own.keep(&bytes));
-            tell(kept.map_or_else(failure, |()| DiskEvent::Kept(bytes)));
+            let Some(write) = waiting.lock().take() else { return };
+            let keep = || match &write {
+                KeptWrite::Replace(bytes) => own.keep(bytes),
+                KeptWrite::Append(bytes) => own.keep_more(bytes),
+            };
+            if let Err(error) = until_there_is_space(None, keep) {
+                tell(failure(error));
+            }
         })?;
         Ok((Self { store, writes, loads, unkept: (unkept, keeps) }, stored))
     }
@@ -96,9 +100,12 @@ impl Disk {
         _ = self.loads.try_send((to, range));
     }
 
-    /// Soon makes these the bytes that [`Store::kept`] gives, also after a restart.
-    pub fn keep(&self, bytes: Bytes) {
-        *self.unkept.0.lock() = Some(bytes);
+    /// Soon changes the bytes that [`Store::kept`] gives, also after a restart.
+    pub fn keep(&self, write: KeptWrite) {
+        match &mut *self.unkept.0.lock() {
+            Some(waiting) => waiting.absorb(write),
+            none => *none = Some(write),
+        }
         _ = self.unkept.1.try_send(());
     }
 

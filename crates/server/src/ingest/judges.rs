@@ -1,27 +1,25 @@
 //! This server's judges, each behind its own lock, and what the node has told them.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_config::ServerConfig;
 use floodwatch_judge::{Assignment, Authenticator, Entrances, RegionJudge, Verified};
-use floodwatch_model::attack::Recorded;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::run::Handover;
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::wire::DropReason;
+use floodwatch_model::wire::expected::Expected;
 use floodwatch_model::wire::note::Relearn;
 use floodwatch_node::REVISION_GRACE;
-use ipnet::IpNet;
 use parking_lot::{Mutex, MutexGuard};
 
 /// From the node. A reader carries it out at its next step, since the node must never wait for a judge.
 pub enum Order {
     Relearn(CellName, Relearn),
-    Recorded(RegionName, Recorded),
     Alarm(RegionName, Alarm),
     /// A region that is left out has none.
     Entrances(HashMap<RegionName, Entrances>),
@@ -30,6 +28,7 @@ pub enum Order {
     CutOff(bool),
     /// The vantages that are out of service from now on.
     Maintenance(Arc<BTreeSet<VantageId>>),
+    Expected(Arc<[Expected]>),
 }
 
 /// Senders take a revision a moment after the servers. For this long the judges that it replaces work on beside
@@ -45,8 +44,9 @@ pub struct Judges {
     /// Every vantage of the revision, and for those that were added lately, until when they are joining.
     vantages: HashMap<VantageId, Option<Mono>>,
     /// For the judges that a new revision brings.
-    told: HashMap<RegionName, Told>,
+    alarms: HashMap<RegionName, Alarm>,
     out: Arc<BTreeSet<VantageId>>,
+    expected: Arc<[Expected]>,
 }
 
 /// The judges of one revision.
@@ -56,12 +56,6 @@ pub struct Revision {
     outgoing: Option<Authenticator>,
     /// In the authenticator's order. None for a judge that the next revision has kept.
     regions: Vec<Option<Mutex<RegionJudge>>>,
-}
-
-#[derive(Default)]
-struct Told {
-    alarm: Option<Alarm>,
-    open: BTreeMap<IpNet, Recorded>,
 }
 
 impl Revision {
@@ -97,8 +91,9 @@ impl Judges {
             current: Revision { authenticator, outgoing, regions },
             former: Vec::new(),
             vantages: seats.map(|seat| (seat.vantage, None)).collect(),
-            told: HashMap::new(),
+            alarms: HashMap::new(),
             out: Arc::default(),
+            expected: Arc::default(),
         }
     }
 
@@ -112,20 +107,16 @@ impl Judges {
             Order::Relearn(cell, order) => {
                 self.all().for_each(|judge| judge.lock().relearn(now.mono, &cell, order))
             }
-            Order::Recorded(region, recorded) => {
-                self.judges_of(&region).for_each(|mut judge| judge.on_recorded(&recorded));
-                let open = &mut self.told.entry(region).or_default().open;
-                match &recorded {
-                    Recorded::Open(flood) => open.extend(flood.victim.map(|victim| (victim, recorded))),
-                    Recorded::Ended { victim, .. } => _ = open.remove(victim),
-                }
-            }
             Order::Adopt(region, handovers) => {
                 self.judges_of(&region).for_each(|mut judge| judge.adopt(now.mono, &handovers))
             }
             Order::Maintenance(out) => {
                 self.all().for_each(|judge| judge.lock().set_maintenance(&out));
                 self.out = out;
+            }
+            Order::Expected(expected) => {
+                self.all().for_each(|judge| judge.lock().set_expected(&expected));
+                self.expected = expected;
             }
             Order::Entrances(all) => {
                 for mut judge in self.all().map(Mutex::lock) {
@@ -136,7 +127,7 @@ impl Judges {
             Order::CutOff(is_cut_off) => self.all().for_each(|judge| judge.lock().set_cut_off(is_cut_off)),
             Order::Alarm(region, alarm) => {
                 self.judges_of(&region).for_each(|mut judge| judge.set_alarm(alarm));
-                self.told.entry(region).or_default().alarm = Some(alarm);
+                self.alarms.insert(region, alarm);
             }
         }
     }
@@ -161,12 +152,11 @@ impl Judges {
             match self.current.regions.iter_mut().find_map(|old| old.take_if(is_same)) {
                 Some(same) => *judge = same.into_inner(),
                 None => {
-                    let told = self.told.entry(judge.assignment().region.clone()).or_default();
-                    told.open.values().for_each(|recorded| judge.on_recorded(recorded));
-                    told.alarm.into_iter().for_each(|alarm| judge.set_alarm(alarm));
-                    judge.set_maintenance(&self.out);
-                    judge.set_joining(|vantage| *next.vantages.get(&vantage)?);
                     let region = judge.assignment().region.clone();
+                    self.alarms.get(&region).into_iter().for_each(|&alarm| judge.set_alarm(alarm));
+                    judge.set_maintenance(&self.out);
+                    judge.set_expected(&self.expected);
+                    judge.set_joining(|vantage| *next.vantages.get(&vantage)?);
                     let old =
                         self.current.regions().map(Mutex::lock).find(|old| old.assignment().region == region);
                     old.into_iter().for_each(|mut old| judge.succeed(&mut old));

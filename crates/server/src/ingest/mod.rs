@@ -11,25 +11,28 @@ mod shelf;
 mod sorter;
 mod texts;
 mod uptake;
+mod weighers;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use floodwatch_config::ServerConfig;
-use floodwatch_daemon::{Pipeline, pipeline};
 use floodwatch_judge::Entrances;
-use floodwatch_model::attack::{Attack, Recorded};
+use floodwatch_model::attack::Attack;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::run::Owner;
 use floodwatch_model::wire;
+use floodwatch_model::wire::expected::Expected;
 use floodwatch_model::wire::note::Relearn;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_node::HeldBatches;
-use floodwatch_udp::Rhythm;
+use floodwatch_tables::Blob;
+use floodwatch_udp::{Port, Rhythm};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
 
@@ -37,10 +40,12 @@ use self::judges::{Judges, Order};
 use self::owners::Owners;
 use self::parts::Parts;
 use self::reader::{Reader, Shared};
+use self::weighers::Weighers;
 use crate::host::Clock;
 use crate::input::Input;
 use crate::lists::Lists;
 use crate::metrics::IngestMetrics;
+use crate::telemetry::Event;
 use crate::unconfirmed::Sightings;
 
 const RHYTHM: Rhythm = Rhythm {
@@ -60,6 +65,7 @@ impl Ingest {
         metrics: IngestMetrics,
         inputs: mpsc::Sender<Input>,
         unconfirmed: mpsc::Sender<Sightings>,
+        telemetry: SyncSender<Event>,
     ) -> Result<Arc<Self>> {
         let address = config.listen.reports;
         let port = sorter::bind(address, rand::random())
@@ -67,19 +73,23 @@ impl Ingest {
         let port = Arc::new(port);
         let parts = Parts::start(config, port.clone(), metrics.senders_behind.clone())?;
         let judges = RwLock::new(Judges::new(config));
+        // Half the cores stay free for verdicts, and for the kernel's share of the work.
+        let readers = (thread::available_parallelism()?.get() / 2).clamp(1, sorter::TURNS);
+        let (weighers, queues) = Weighers::new(readers);
         let shared = Arc::new(Shared {
             port,
             parts,
             judges,
-            owners: (pipeline() == Pipeline::Runs).then(Owners::default),
+            owners: Owners::default(),
+            weighers,
             orders: Mutex::default(),
             clock,
             inputs,
             unconfirmed,
+            telemetry,
             metrics,
         });
-        // Half the cores stay free for verdicts, and for the kernel's share of the work.
-        let readers = (thread::available_parallelism()?.get() / 2).clamp(1, sorter::TURNS);
+        queues.start(&shared)?;
         floodwatch_udp::start(
             &shared.port,
             RHYTHM,
@@ -88,25 +98,25 @@ impl Ingest {
         Ok(Arc::new(Self(shared)))
     }
 
+    pub fn port(&self) -> Arc<Port> {
+        self.0.port.clone()
+    }
+
     pub fn set_held(&self, held: &Arc<HeldBatches>) {
-        if let Some(owners) = &self.0.owners {
-            owners.held.lock().clone_from(held);
-        }
+        self.0.owners.held.lock().clone_from(held);
     }
 
     /// Tells the judges which routers carry these attacks.
     pub fn set_open_attacks(&self, open: &[Attack]) {
-        if self.0.owners.is_some() {
-            let mut entrances = HashMap::<_, Entrances>::new();
-            for attack in open {
-                entrances.entry(attack.region.clone()).or_default().add(attack);
-            }
-            self.0.orders.lock().push(Order::Entrances(entrances));
+        let mut entrances = HashMap::<_, Entrances>::new();
+        for attack in open {
+            entrances.entry(attack.region.clone()).or_default().add(attack);
         }
+        self.0.orders.lock().push(Order::Entrances(entrances));
     }
 
     pub fn send_receipts(&self, pages: &[ReceiptPage]) {
-        let Shared { owners: Some(owners), port, metrics, .. } = &*self.0 else { return };
+        let Shared { owners, port, metrics, .. } = &*self.0;
         for page in pages.iter().filter(|page| matches!(page.receipt.to.owner, Owner::Judge(_))) {
             self.0.orders.lock().push(Order::Adopt(page.region.clone(), page.handovers.clone()));
         }
@@ -117,11 +127,6 @@ impl Ingest {
         self.0.orders.lock().push(Order::Relearn(cell.clone(), order));
     }
 
-    /// For every region, judged here or not, since a new revision may bring it here.
-    pub fn on_recorded(&self, region: &RegionName, recorded: Recorded) {
-        self.0.orders.lock().push(Order::Recorded(region.clone(), recorded));
-    }
-
     pub fn set_alarm(&self, region: &RegionName, alarm: Alarm) {
         self.0.orders.lock().push(Order::Alarm(region.clone(), alarm));
     }
@@ -129,6 +134,11 @@ impl Ingest {
     /// Call it with each feed, since a new revision's judges do not know it.
     pub fn set_cut_off(&self, is_cut_off: bool) {
         self.0.orders.lock().push(Order::CutOff(is_cut_off));
+    }
+
+    pub fn set_expected(&self, expected: &[Expected]) {
+        self.0.orders.lock().push(Order::Expected(expected.into()));
+        *self.0.parts.expected.lock() = expected.first().map(|_| Blob::encode(&expected));
     }
 
     pub fn set_maintenance(&self, out: BTreeSet<VantageId>) {

@@ -43,6 +43,8 @@ pub struct Parts {
     pub uptake: Mutex<Uptake>,
     /// The version that a quorum has confirmed to be the last, and when that was told.
     pub confirmed: Mutex<Option<(u64, Instant)>>,
+    /// The list of the traffic that operators expect, unless that is empty.
+    pub expected: Arc<Mutex<Option<Blob>>>,
 }
 
 struct Asked {
@@ -68,6 +70,7 @@ struct Catalogue {
 /// What the answering thread keeps from one version to the next.
 struct Answerer {
     lists: Arc<Mutex<Lists>>,
+    expected: Arc<Mutex<Option<Blob>>>,
     texts: Texts,
     shelf: Shelf,
 }
@@ -87,6 +90,7 @@ impl Parts {
             lists,
             uptake,
             confirmed: None.into(),
+            expected: Arc::default(),
         });
         let (own, shelf) = (parts.clone(), Shelf::open(&config.data_dir)?);
         thread::Builder::new().name("parts".into()).spawn(move || own.serve(&questions, &port, shelf))?;
@@ -104,22 +108,23 @@ impl Parts {
         self.catalogue.read().is_offered.store(true, Relaxed);
     }
 
+    /// The key that has sealed a datagram, if that counts in the revision in force.
+    pub fn key_of(&self, envelope: &Envelope) -> Result<SenderKey, DropReason> {
+        self.catalogue.read().key_of(envelope)
+    }
+
     pub fn on_question(&self, envelope: &Envelope, origin: Origin) -> Result<(), DropReason> {
-        let (&Envelope { sender, generation, header, .. }, catalogue) =
-            (envelope, self.catalogue.read().clone());
-        let known = catalogue.generations.get(&sender).filter(|known| known.contains(&generation));
-        known.ok_or(DropReason::UnknownKey)?;
-        let mut keys = catalogue.keys_of(sender, generation);
-        let (question, key) =
-            keys.find_map(|key| Some((Question::open(envelope, &key)?, key))).ok_or(DropReason::Forged)?;
+        let (header, catalogue) = (envelope.header, self.catalogue.read().clone());
+        let key = catalogue.key_of(envelope)?;
+        let question = Question::open(envelope, &key).ok_or(DropReason::Forged)?;
         let mut queued = self.queued.lock();
-        let queued = queued.entry(sender).or_default();
+        let queued = queued.entry(key.sender).or_default();
         let asked = Asked { question, key, sequence: header.sequence, origin, catalogue: catalogue.clone() };
         let is_queued = *queued < MOST_QUEUED_EACH && self.queue.try_send(asked).is_ok();
         is_queued.then(|| *queued += 1).ok_or(DropReason::Excess)
     }
 
-    /// After a recovery on other hosts, a collector may know none of the servers.
+    /// After a recovery on other hosts, a sender may know none of the servers.
     fn invite_the_silent(&self, port: &Port) {
         let (catalogue, silent) = (self.catalogue.read().clone(), self.uptake.lock().silent(Instant::now()));
         let ServerConfig { cluster, topology, name, .. } = &catalogue.config;
@@ -127,19 +132,21 @@ impl Parts {
             return;
         };
         let invitation = Answer::Invitation(own.reports.to_string());
-        for collector in topology.collectors().iter().filter(|it| silent.contains(&Sender::Collector(it.id)))
-        {
-            for key in
-                collector.keys.iter().flat_map(|&it| catalogue.keys_of(Sender::Collector(collector.id), it))
-            {
-                port.send_to(collector.address, &invitation.seal(&key, 0));
+        let collectors = topology.collectors().iter().map(|it| (Sender::Collector(it.id), it.address));
+        let lone =
+            cluster.routers.iter().filter_map(|it| Some((Sender::Vantage(it.vantage), it.lone_vantage_at?)));
+        for (sender, address) in collectors.chain(lone).filter(|(sender, _)| silent.contains(sender)) {
+            let generations = catalogue.generations.get(&sender).into_iter().flatten();
+            for key in generations.flat_map(|&generation| catalogue.keys_of(sender, generation)) {
+                port.send_to(address, &invitation.seal(&key, 0));
             }
         }
     }
 
     fn serve(&self, questions: &Receiver<Asked>, port: &Port, shelf: Shelf) {
         let mut counted = Instant::now();
-        let mut answerer = Answerer { lists: self.lists.clone(), texts: Texts::default(), shelf };
+        let (lists, expected) = (self.lists.clone(), self.expected.clone());
+        let mut answerer = Answerer { lists, expected, texts: Texts::default(), shelf };
         loop {
             if let Ok(asked) = questions.recv_timeout(COUNT_EVERY) {
                 let Asked { question, key, sequence, origin, .. } = &asked;
@@ -162,6 +169,15 @@ impl Parts {
 }
 
 impl Catalogue {
+    fn key_of(&self, envelope: &Envelope) -> Result<SenderKey, DropReason> {
+        let &Envelope { sender, generation, .. } = envelope;
+        self.generations
+            .get(&sender)
+            .filter(|known| known.contains(&generation))
+            .ok_or(DropReason::UnknownKey)?;
+        self.keys_of(sender, generation).find(|key| envelope.open(key).is_ok()).ok_or(DropReason::Forged)
+    }
+
     fn keys_of(&self, sender: Sender, generation: u16) -> impl Iterator<Item = SenderKey> {
         let secrets = [&self.config.fleet_secret].into_iter().chain(&self.config.former_secret);
         secrets.map(move |secret| secret.sender_key(sender, generation))
@@ -205,6 +221,10 @@ impl Answerer {
                 let Sender::Collector(from) = sender else { return None };
                 self.shelf.on_piece(from, of, (number, piece.clone()), |it| topology.place_of(it).is_some());
                 Some(Answer::Taken)
+            }
+            Question::Expected => {
+                let text = confirmed.map(|_| self.expected.lock().clone())?;
+                Some(Answer::Expected(text.map(|text| self.texts.offer(None, &text))))
             }
             _ if !catalogue.is_offered.load(Relaxed) => None,
             // A sender may run a revision that was never applied, or a version that a restore has lost.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use floodwatch_judge::{Output, RegionJudge, Verified};
+use floodwatch_model::keys::Sender;
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::wire::runs::RunsPage;
 use floodwatch_model::wire::{DropReason, Envelope, Kind};
@@ -16,25 +17,32 @@ use super::judges::{Judges, Order};
 use super::owners::Owners;
 use super::parts::Parts;
 use super::sorter::SINKS;
+use super::weighers::{Job, Weighers};
 use crate::host::Clock;
 use crate::input::Input;
 use crate::metrics::IngestMetrics;
+use crate::telemetry::Event;
 use crate::unconfirmed::Sightings;
 
 const VIEWS_EVERY: Duration = Duration::from_millis(250);
 const VIEWS_PER_STATES: u32 = 4;
+/// A collector's news comes in several pages, and any of them may complete an alarm. So for this long after one, pages
+/// gather only briefly. A lone vantage may lie, and cannot ask for that.
+const HASTE_LASTS: Duration = Duration::from_millis(2);
+const HASTY_GATHER: Duration = Duration::from_micros(100);
 
 pub struct Shared {
     pub port: Arc<Port>,
     pub judges: RwLock<Judges>,
     pub parts: Arc<Parts>,
-    /// None while senders report claims.
-    pub owners: Option<Owners>,
+    pub owners: Owners,
+    pub weighers: Weighers,
     /// Emptied at each step.
     pub orders: Mutex<Vec<Order>>,
     pub clock: Clock,
     pub inputs: mpsc::Sender<Input>,
     pub unconfirmed: mpsc::Sender<Sightings>,
+    pub telemetry: std::sync::mpsc::SyncSender<Event>,
     pub metrics: IngestMetrics,
 }
 
@@ -42,6 +50,7 @@ pub struct Reader {
     shared: Arc<Shared>,
     /// The regions that got an urgent page in this sweep.
     with_news: Vec<usize>,
+    hasty_until: Mono,
     accepted: u64,
     dropped: [u64; DropReason::ALL.len()],
     /// When a judge next has work, even if no page comes.
@@ -56,7 +65,18 @@ pub struct Reader {
 impl Reader {
     pub fn new(shared: Arc<Shared>) -> Self {
         let (with_news, accepted, dropped, due, views_due, views, overflowed, sunk) = Default::default();
-        Self { shared, with_news, accepted, dropped, due, views_due, views, overflowed, sunk }
+        Self {
+            shared,
+            with_news,
+            hasty_until: Mono::default(),
+            accepted,
+            dropped,
+            due,
+            views_due,
+            views,
+            overflowed,
+            sunk,
+        }
     }
 
     fn count_kernel_drops(&mut self) {
@@ -72,7 +92,7 @@ impl Reader {
 impl floodwatch_udp::Reader for Reader {
     fn take(&mut self, datagrams: &[Datagram]) {
         let shared = &*self.shared;
-        let (judges, parts, now) = (shared.judges.read(), &shared.parts, shared.clock.now());
+        let (judges, now) = (shared.judges.read(), shared.clock.now());
         for Datagram { bytes, origin, .. } in datagrams {
             let mut taken = judges.current.open(bytes).and_then(|(page, judge)| {
                 match shared.judge_page(now, &mut judge.lock(), &page, Some(*origin))? {
@@ -81,6 +101,9 @@ impl floodwatch_udp::Reader for Reader {
                         shared.inputs.try_send(Input::Runs(page.stamp(), runs)).or(Err(DropReason::Excess))?
                     }
                     None => self.with_news.extend(page.is_urgent().then_some(page.region())),
+                }
+                if page.is_urgent() && !page.has_samples() && matches!(page.sender(), Sender::Collector(_)) {
+                    self.hasty_until = now.mono + HASTE_LASTS;
                 }
                 Ok(())
             });
@@ -95,8 +118,7 @@ impl floodwatch_udp::Reader for Reader {
             match taken {
                 Ok(()) => self.accepted += 1,
                 Err(reason) => {
-                    let question = Envelope::parse(bytes).ok().filter(|it| it.header.kind == Kind::Fetch);
-                    if let Err(reason) = question.map_or(Err(reason), |it| parts.on_question(&it, *origin)) {
+                    if let Err(reason) = shared.take_aside(bytes, *origin).unwrap_or(Err(reason)) {
                         self.dropped[reason as usize] += 1;
                     }
                 }
@@ -149,12 +171,33 @@ impl floodwatch_udp::Reader for Reader {
         }
     }
 
+    fn patience(&self) -> Option<Duration> {
+        (self.shared.clock.now().mono < self.hasty_until).then_some(HASTY_GATHER)
+    }
+
     fn due(&self) -> Option<Instant> {
         self.due
     }
 }
 
 impl Shared {
+    /// Queues a datagram that is for no judge. None unless it is of such a kind.
+    fn take_aside(&self, bytes: &[u8], origin: Origin) -> Option<Result<(), DropReason>> {
+        let envelope = Envelope::parse(bytes).ok()?;
+        let queue = |key| {
+            self.telemetry.try_send(Event::Datagram(key, origin, bytes.into())).or(Err(DropReason::Excess))
+        };
+        match envelope.header.kind {
+            Kind::Fetch => Some(self.parts.on_question(&envelope, origin)),
+            Kind::Telemetry => Some(self.parts.key_of(&envelope).and_then(queue)),
+            _ => None,
+        }
+    }
+
+    pub fn answer(&self, to: Option<Origin>, datagram: &[u8]) {
+        self.metrics.notes.inc_by(to.is_some_and(|origin| self.port.answer(&origin, datagram)).into());
+    }
+
     /// A page of runs is given back, for the node.
     fn judge_page(
         &self,
@@ -163,18 +206,21 @@ impl Shared {
         page: &Verified,
         answer_to: Option<Origin>,
     ) -> Result<Option<RunsPage>, DropReason> {
-        let answer = |note: &[u8]| {
-            self.metrics.notes.inc_by(answer_to.is_some_and(|origin| self.port.answer(&origin, note)).into());
-        };
-        let Some(owners) = &self.owners else { return judge.on_page(now, page, answer).map(|()| None) };
-        let (region, held) = (judge.assignment().region.clone(), owners.held.lock().clone());
-        let runs = judge.on_tracked_page(now, page, |batch| held.holds(&region, batch), answer)?;
+        let region = judge.assignment().region.clone();
+        if page.has_samples() {
+            let job = |samples| Job { region, samples, is_urgent: page.is_urgent(), answer_to };
+            let queued = judge.admit_samples(now, page)?.map(|samples| self.weighers.queue(job(samples)));
+            return queued.transpose().map(|_| None);
+        }
+        let held = self.owners.held.lock().clone();
+        let answer = |note: &[u8]| self.answer(answer_to, note);
+        let runs = judge.on_page(now, page, |batch| held.holds(&region, batch), answer)?;
         // A collector that has left a region may empty its outbox there, but none may speak for a strange one.
         if runs.as_ref().is_some_and(|it| it.region != region && !held.knows(&it.region, it.sender().owner)) {
             return Err(DropReason::Malformed);
         }
         if let Some(origin) = answer_to {
-            owners.on_page(runs.as_ref().map_or(&region, |runs| &runs.region), page, origin);
+            self.owners.on_page(runs.as_ref().map_or(&region, |runs| &runs.region), page, origin);
         }
         Ok(runs)
     }
@@ -183,15 +229,12 @@ impl Shared {
     /// reports may be dropped and findings may not. Returns when the judge is next due.
     fn poll(&self, judge: &mut RegionJudge) -> Instant {
         let (now, instant) = (self.clock.now(), Instant::now());
-        if let Some(news) = judge.poll_trackers(now) {
-            _ = self.inputs.blocking_send(Input::Tracked(news));
-        }
         judge.poll(now, |output| {
             _ = self.inputs.blocking_send(match output {
                 Output::Finding(finding) => Input::Finding(finding),
-                Output::Victims(news) => Input::Victims(news),
+                Output::Unconfirmed(region, list) => Input::Unconfirmed(region, list),
             });
         });
-        if judge.has_backlog() { instant } else { instant + judge.next_poll().since(now.mono) }
+        instant + judge.next_poll().since(now.mono)
     }
 }

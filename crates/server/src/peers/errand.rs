@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use floodwatch_config::{Inventory, Parcel};
-use floodwatch_ledger::Slot;
-use floodwatch_migrate::ledger::{Summary, Verdict};
-use floodwatch_model::names::RegionName;
+use floodwatch_migrate::ledger::upgrade;
 use floodwatch_model::time::UnixMs;
 use floodwatch_tables::Digest;
+use floodwatch_telemetry::archive::{Found, Lookup};
 use serde::{Deserialize, Serialize};
 
 use crate::unconfirmed;
@@ -22,19 +21,7 @@ pub enum Errand {
         digest: Digest,
         known: Inventory,
     },
-    /// Say what kind of disk you have.
-    DescribeDisk,
-    /// Verdicts from the ledger of format 1.
-    FetchOld {
-        region: RegionName,
-        after: u64,
-    },
-    FetchVerdict {
-        region: RegionName,
-        seq: u64,
-    },
-    /// A page of slots, from this one backwards.
-    FetchSlots(u64),
+    Upgrade(upgrade::Question),
     /// Say which revision you run.
     NameRevision,
     /// Refuse unless you are ready. A member is only once its vote counts.
@@ -47,6 +34,8 @@ pub enum Errand {
     FetchLastReport(BTreeMap<String, UnixMs>),
     /// Say whether a large part of the ledger or the configuration is on its way to you.
     CheckDownloads,
+    /// Profiles and traffic graphs.
+    Telemetry(Lookup),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,14 +43,7 @@ pub enum Outcome {
     /// With whether the server listens for reports where that revision says.
     Held(bool),
     Version(Parcel),
-    /// It belongs to a ledger of a later format than 1. With the founding slot, while that is its last.
-    NewDisk(Option<Slot>),
-    /// It does not, and has this in format 1.
-    OldDisk(Option<Summary>),
-    Old(Vec<Verdict>),
-    /// As JSON, since a verdict leaves out its empty fields, and the encoding of errands cannot.
-    Verdict(Option<String>),
-    Slots(Vec<Slot>),
+    Upgrade(upgrade::Answer),
     Running(u64),
     Ready,
     Unconfirmed(unconfirmed::Changes),
@@ -70,6 +52,7 @@ pub enum Outcome {
     /// As JSON, like a verdict.
     LastReport(Option<String>),
     Downloading(bool),
+    Telemetry(Found),
 }
 
 /// A refusal is in words for the operator.

@@ -10,9 +10,11 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use bytes::{Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use floodwatch_model::names::ServerName;
 use futures_util::{SinkExt, StreamExt};
+use miniz_oxide::deflate::compress_to_vec;
+use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, mpsc};
@@ -39,6 +41,10 @@ const FULL_PACKET: usize = 1500;
 pub const MAX_FRAME_BYTES: usize = 128 << 20;
 /// For the work of an errand. Its question and answer take as long as the link needs.
 const ERRAND_TIME: Duration = Duration::from_secs(30);
+/// The first byte of an errand and of its answer.
+const PLAIN: u8 = 0;
+const DEFLATED: u8 = 1;
+const DEFLATE_LEVEL: u8 = 3;
 
 pub struct Wire(Framed<Stream, Frames>, Progress);
 
@@ -124,14 +130,32 @@ impl Wire {
     }
 
     fn put<T: Serialize>(&mut self, value: &T) -> impl Future<Output = Result<()>> + use<'_, T> {
-        let frame = postcard::to_stdvec(value);
-        async { Ok(self.0.send(Bytes::from(frame?)).await?) }
+        let plain = postcard::to_extend(value, vec![PLAIN]);
+        async {
+            let mut frame = plain?;
+            if frame.len() >= LARGE_BYTES {
+                frame = spawn_blocking(move || {
+                    [vec![DEFLATED], compress_to_vec(&frame[1..], DEFLATE_LEVEL)].concat()
+                })
+                .await?;
+            }
+            Ok(self.0.send(Bytes::from(frame)).await?)
+        }
     }
 
     async fn take<T: DeserializeOwned>(&mut self) -> Result<T> {
         let frame = self.1.wait(ERRAND_TIME, self.0.next()).await.context("it does not answer")?;
-        let frame = frame.context("it closed the connection")??;
-        postcard::from_bytes(&frame).context("it sent a malformed message")
+        let mut frame = frame.context("it closed the connection")??.freeze();
+        let plain = match frame.try_get_u8()? {
+            DEFLATED => {
+                spawn_blocking(move || {
+                    decompress_to_vec_with_limit(&frame, MAX_FRAME_BYTES).ok().map(Bytes::from)
+                })
+                .await?
+            }
+            _ => Some(frame),
+        };
+        plain.and_then(|plain| postcard::from_bytes(&plain).ok()).context("it sent a malformed message")
     }
 
     /// Sends the queue's messages until the connection fails. Greetings cross, so only the peer's first heartbeat

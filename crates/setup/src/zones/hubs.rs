@@ -7,20 +7,22 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{
-    CertificateFiles, ClientFile, HubEntry, HubFile, InitialTokens, ServerEntry, TokenDigest, TokenName,
-    Version, ZoneEntry, make_private_folder, read_toml, replace, replace_durably, write_toml,
+    CertificateFiles, ClientFile, ClusterFile, HubEntry, HubFile, InitialTokens, Role, Secret, ServerEntry,
+    TokenDigest, TokenEntry, TokenName, Version, ZoneEntry, make_private_folder, read_toml, replace,
+    replace_durably, write_toml,
 };
 use floodwatch_model::names::ZoneName;
 
 use super::ZonedFolder;
 use crate::Deployment;
 use crate::authority::Authority;
+use crate::secrets::random_token;
 use crate::tokens::write_or_remove;
 
 /// The hubs have an authority of their own, so that no zone's rotation reaches their readers.
 const HUB_SECRETS: &str = "hub-secrets.toml";
 
-pub(super) fn token_name(hub: &HubEntry) -> Result<TokenName> {
+fn token_name(hub: &HubEntry) -> Result<TokenName> {
     Ok(format!("hub-{}", hub.name).parse()?)
 }
 
@@ -67,9 +69,22 @@ impl ZonedFolder {
         self.write_clients(&trust)
     }
 
+    /// Gives each hub a token for this zone alone.
+    pub(super) fn admit_hubs(&self, cluster: &mut ClusterFile) -> Result<Vec<(TokenName, Secret)>> {
+        let mut tokens = Vec::new();
+        for hub in &self.file.hubs {
+            let (name, token) = (token_name(hub)?, random_token());
+            let digests = vec![TokenDigest::of(token.expose())];
+            cluster.tokens.push(TokenEntry { digests, ..TokenEntry::new(name.clone(), Role::Hub) });
+            tokens.push((name, token));
+        }
+        cluster.tokens.sort_by(|a, b| a.name.cmp(&b.name));
+        Ok(tokens)
+    }
+
     fn trust(&self, zone: &Deployment) -> Result<Trust> {
         let path = self.dir.join(HUB_SECRETS);
-        if self.file.hubs.iter().all(|hub| hub.api.scheme() == "http") {
+        if self.is_on_loopback() {
             return Ok(Trust::NoTls);
         }
         if path.exists() {
@@ -164,12 +179,13 @@ fn zone_entry(hub: &HubEntry, name: &ZoneName, zone: &Deployment) -> Result<Zone
             hub.name
         )
     })?;
-    let members = zone.cluster().servers.iter().filter(|server| server.member);
     Ok(ZoneEntry {
         name: name.clone(),
         cluster: zone.cluster().name.clone(),
         regions: zone.topology().regions().to_vec(),
-        servers: members.map(|server| server.api.clone()).collect(),
+        servers: zone.cluster().members_apis().cloned().collect(),
+        revision: zone.cluster().revision,
+        members_mark: zone.cluster().members_mark(),
         token,
         ca,
     })

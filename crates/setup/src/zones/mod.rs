@@ -1,9 +1,11 @@
 //! A folder with zones: an ordinary deployment in `DIR/ZONE/` for each, and beside those the files of the hubs and of
 //! their clients.
 
+mod adopt;
 mod homes;
 mod hubs;
 pub(crate) mod init;
+mod moves;
 
 use std::path::{Path, PathBuf};
 
@@ -64,6 +66,10 @@ impl ZonedFolder {
 
     pub(crate) fn hub_paths(&self) -> impl Iterator<Item = PathBuf> {
         self.file.hubs.iter().map(|hub| self.hub_path(&hub.name))
+    }
+
+    fn is_on_loopback(&self) -> bool {
+        self.file.hubs.iter().all(|hub| hub.api.scheme() == "http")
     }
 
     fn hub_path(&self, hub: &ServerName) -> PathBuf {

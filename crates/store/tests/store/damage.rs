@@ -189,3 +189,18 @@ fn a_slot_that_is_lost_everywhere_stops_no_backup_and_no_search() {
     let all = store.search(&Default::default(), None, 1000).unwrap();
     assert_eq!((all.attacks.len(), all.next, all.is_incomplete), (396, None, true));
 }
+
+#[test]
+fn what_was_added_to_the_kept_bytes_lasts_until_they_are_replaced() {
+    let dir = tempdir().unwrap();
+    let (store, _) = open(dir.path());
+    store.keep(b"one").unwrap();
+    [b" two", b" six"].into_iter().for_each(|more| store.keep_more(more).unwrap());
+    assert_eq!(open(copy_of(dir.path()).path()).0.kept(), b"one two six");
+
+    let path = dir.path().join("log/kept-sequel");
+    let left_by_a_crash = fs::read(&path).unwrap();
+    store.keep(b"ten").unwrap();
+    fs::write(path, left_by_a_crash).unwrap();
+    assert_eq!(store.kept(), b"ten");
+}

@@ -7,3 +7,4 @@ mod history;
 mod holes;
 mod search;
 mod server;
+mod spare;

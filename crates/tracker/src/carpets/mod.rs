@@ -3,12 +3,15 @@
 mod memory;
 pub mod open;
 
+use floodwatch_model::shape::{Class, Shape};
 use floodwatch_rule::sieve;
 use floodwatch_rule::tiers::{self, Demand};
+use floodwatch_rule::trim::honest_most;
 
-pub use self::memory::{BaselineAround, Naming, Undecided};
+pub use self::memory::{BaselineAround, Naming, Released, Share, Undecided};
 use crate::intake::Entry;
-use crate::names::{self, Age, Hit, Scope};
+use crate::key::baselines::RISE;
+use crate::names::{self, Age, Hit, Names, Scope};
 use crate::onset::Outcome;
 use crate::onset::evidence::{Evidence, Trust};
 use crate::onset::timing::{BURST_MS, Timing};
@@ -69,8 +72,10 @@ fn part_of<'a>(whole: &Evidence<'a>, part: Prefix) -> Evidence<'a> {
 /// A shape that no service has is explained only by traffic to the same addresses, as a handshake is by its data. So a
 /// crowd in one place excuses no such flood in another.
 fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
+    let is_local = demand.is_certain
+        || matches!(whole.shape(), Shape::Only(Class::Icmp) | Shape::Fragments | Shape::Spray(_));
     // With no baseline, the handshakes of every busy block would have to be divided.
-    let unexcused = (demand.is_certain && whole.window.of.is_warm()).then(|| whole.clone().unexcused());
+    let unexcused = (is_local && whole.window.of.is_warm()).then(|| whole.clone().unexcused());
     let block = unexcused.as_ref().unwrap_or(whole);
     if !block.could_stand(demand) {
         return Division::default();
@@ -100,22 +105,50 @@ fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
         holes: &holes,
         taken_victims: key.rise.naming.taken_victims(window.of.now),
     };
-    let names = names::choose(&scope, &hits(block));
+    let hits = hits(block);
+    let names = names::choose(&scope, &hits);
     let is_own = |name: &Prefix| name.narrowest_key(key.listed.length) == Some(key.prefix);
     let mut hosts: Vec<_> = names.victims.iter().copied().filter(|it| it.is_host()).collect();
     hosts.sort_unstable();
     let hosts_in = |name: Prefix| hosts.iter().copied().filter(|&host| name.contains(host)).collect();
-    let own = names.victims.into_iter().filter(is_own).map(|name| match demand.is_certain {
+    let own = names.victims.iter().copied().filter(is_own).map(|name| match is_local {
         true => part_of(whole, name).explained_in_place(hosts_in(name)),
         false => part_of(whole, name),
     });
+    // A carpet's last few samples can fall unevenly, so a part must also have lasted longer than it has been gone.
+    let stands_out = |part: &Evidence| {
+        let share_pps = key.rise.naming.share_of_carpet_pps(part.shape(), part.victim)?;
+        let own = Timing::of(part, window.liars)?;
+        let marks = part
+            .routers
+            .iter()
+            .filter(|it| it.samples > 0.0)
+            .map(|it| it.own.router.coverage.complete_until());
+        let gone_ms = honest_most(marks, window.liars)? - window.ends_at + own.latest_ms;
+        Some(
+            own.rate(part, window.liars).pps >= (RISE - 1.0) * share_pps
+                && gone_ms < own.first_ms - own.latest_ms,
+        )
+    };
     let has_onset = timing.first_ms < window.length_ms * 3 / 4 || window.length_ms == LONGEST_WINDOW_MS;
     Division {
-        carpets: own.collect(),
+        carpets: own.filter(|part| stands_out(part) != Some(false)).collect(),
         is_close: loudest == window.liars && !names.undecided.is_empty(),
         undecided: (has_onset && loudest == window.liars)
-            .then(|| Undecided::new(names.undecided, window.of.now, timing.first_ms)),
+            .then(|| undecided(block, timing, &scope, &hits, &names)),
     }
+}
+
+fn undecided(block: &Evidence, timing: Timing, scope: &Scope, hits: &[Hit], names: &Names) -> Undecided {
+    let weight = block.sum(scope.liars, |it| it.packets) / block.sum(scope.liars, |it| it.samples);
+    let with_host_pps = |&prefix: &Prefix| {
+        let pps = weight * names::samples_in(scope, hits, prefix) / seconds(timing.first_ms.max(BURST_MS));
+        (prefix, pps / prefix.addresses() as f32)
+    };
+    // A young carpet that has its name may still lack time.
+    let young = names.victims.iter().filter(|it| !it.is_host() && scope.age != Age::Settled);
+    let shares = names.undecided.iter().chain(young).map(with_host_pps).collect();
+    Undecided::new(names.undecided.clone(), shares, block.window.of.now, timing.first_ms)
 }
 
 fn hits(block: &Evidence) -> Vec<Hit> {

@@ -8,12 +8,14 @@
 //! When the samples *surge*, the new ones may be for victims whose addresses have not repeated yet. So they are reviewed
 //! each time that they have grown by half, and the tracks wait until the surge has had its time.
 
-use floodwatch_model::claim::Size;
+use floodwatch_model::shape::Size;
 use floodwatch_rule::trim::trimmed;
 use rustc_hash::FxHashMap;
 
+use super::Share;
 use crate::group::Group;
 use crate::intake::{Entry, Observation};
+use crate::key::baselines::RISE;
 use crate::names::{self, Age, Hit, Scope};
 use crate::onset::timing::BURST_MS;
 use crate::prefix::Prefix;
@@ -32,11 +34,14 @@ const SURGE_RATES: f32 = 2.0;
 const BUNCH_MS: Ms = 50;
 /// For how long the tracks wait in a surge.
 const SURGE_MS: Ms = 1000;
+/// After a stall, the held samples are also reviewed in slices of this length.
+const SLICE_MS: Ms = 2500;
 
 pub struct OpenCarpet {
     held: Vec<Observation>,
     reviewed_at: Ms,
     pace: Pace,
+    pub share: Share,
     /// A thin carpet's hits, which are reviewed again when they span the longest window.
     earlier: Reviewed,
     /// Sorted, and none lies in another.
@@ -97,6 +102,7 @@ impl OpenCarpet {
             held: Vec::new(),
             reviewed_at: now,
             pace: Pace::Steady { samples_per_s, excess: 0.0, at: now },
+            share: Share::default(),
             earlier: Reviewed::default(),
             released: Vec::new(),
         }
@@ -108,6 +114,13 @@ impl OpenCarpet {
         self.released[..after]
             .last()
             .is_some_and(|release| release.prefix.has(address) && now < release.until)
+    }
+
+    /// The released prefixes that overlap a key's.
+    pub fn released_of(&self, now: Ms, key: Prefix) -> impl Iterator<Item = Prefix> {
+        let first = self.released.partition_point(|release| release.prefix.last() < key.first());
+        let overlapping = self.released[first..].iter().take_while(move |it| it.prefix.first() <= key.last());
+        overlapping.filter(move |release| now < release.until).map(|release| release.prefix)
     }
 
     /// Returns whether this sample calls for an early review.
@@ -139,8 +152,11 @@ impl OpenCarpet {
         let period_ms = (review.now - self.reviewed_at).max(BURST_MS);
         let entries = self.held.iter().map(|observation| &observation.entry);
         let entries = entries.filter(|entry| review.group.counts(&review.routers[entry.router]));
-        let mut latest = Reviewed::of(entries, period_ms, review.group.liars(review.routers));
+        let mut latest = Reviewed::of(entries.clone(), period_ms, review.group.liars(review.routers));
         let mut apart = latest.apart(review);
+        if period_ms > 2 * SLICE_MS {
+            apart.extend(apart_in_slices(review, entries.collect()));
+        }
         if let (Some(_), Pace::Surging { since, .. }) = (self.holds_until(review.now), &self.pace) {
             let since = *since;
             self.release(review.now, apart);
@@ -163,9 +179,45 @@ impl OpenCarpet {
         let own = self.held.iter().filter(|it| !self.has_released(review.now, it.entry.destination)).count();
         self.pace =
             Pace::Steady { samples_per_s: own as f32 / seconds(period_ms), excess: 0.0, at: review.now };
+        self.share.set(review.now, self.pps_of_each_host(review, period_ms));
         self.reviewed_at = review.now;
-        let next = Vec::with_capacity(self.held.len());
+        let mut next = Vec::with_capacity(self.held.len());
+        if let Some(host) = self.undecided_host(review, period_ms) {
+            let is_young = |entry: &Entry| entry.destination == host && entry.at > review.now - SURGE_MS;
+            next.extend(self.held.extract_if(.., |it| is_young(&it.entry)));
+        }
         std::mem::replace(&mut self.held, next)
+    }
+
+    /// A host with most of the held samples, but too few to stand apart. They may be the first of its own flood, and
+    /// would pass for a sight of a carpet that has stopped. So they wait for the next review.
+    fn undecided_host(&self, review: &Review, period_ms: Ms) -> Option<u128> {
+        if !(2..THIN_SAMPLES as usize).contains(&self.held.len()) {
+            return None;
+        }
+        let mut addresses: Vec<_> = self.held.iter().map(|it| it.entry.destination).collect();
+        let host = *addresses.select_nth_unstable(self.held.len() / 2).1;
+        let weights = self.held.iter().filter(|it| it.entry.destination == host).map(|it| it.entry.weight);
+        let calm_packets = (review.calm_pps)(Prefix::host(host)) * seconds(period_ms);
+        let has_most = 2 * weights.clone().count() > self.held.len();
+        (has_most && weights.sum::<f32>() > RISE * calm_packets && !self.has_released(review.now, host))
+            .then_some(host)
+    }
+
+    fn pps_of_each_host(&self, review: &Review, period_ms: Ms) -> f32 {
+        // Only a released host is held against it.
+        if self.released.is_empty() {
+            return self.share.pps;
+        }
+        let entries = self.held.iter().map(|observation| &observation.entry);
+        let kept = entries.filter(|entry| {
+            review.group.counts(&review.routers[entry.router])
+                && !self.has_released(review.now, entry.destination)
+        });
+        let Reviewed { packets, seconds, .. } =
+            Reviewed::of(kept, period_ms, review.group.liars(review.routers));
+        let released: f64 = self.released.iter().map(|release| release.prefix.addresses()).sum();
+        packets / seconds / (review.carpet.addresses() - released).max(1.0) as f32
     }
 
     /// A backlog reaches beyond the window in which the carpet was found, and may hold other floods there.
@@ -189,6 +241,14 @@ impl OpenCarpet {
         assert!(prefixes.clone().all(|it| carpet.contains(it) && it != carpet), "only a part is released");
         assert!(prefixes.is_sorted_by(|one, next| one.last() < next.first()), "releases lie apart");
     }
+}
+
+/// In a long backlog, a short flood's mean rate is under its floor.
+fn apart_in_slices(review: &Review, mut entries: Vec<&Entry>) -> Vec<Prefix> {
+    let (liars, slice_of) = (review.group.liars(review.routers), |it: &&Entry| it.at.div_euclid(SLICE_MS));
+    entries.sort_by_key(slice_of);
+    let slices = entries.chunk_by(|one, next| slice_of(one) == slice_of(next));
+    slices.flat_map(|slice| Reviewed::of(slice.iter().copied(), SLICE_MS, liars).apart(review)).collect()
 }
 
 impl Reviewed {

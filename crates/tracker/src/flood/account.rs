@@ -197,12 +197,12 @@ impl Account {
         self.report(progress, reporter);
     }
 
-    pub fn close(mut self, progress: Progress, calm: Period, reporter: &mut Reporter) {
+    pub fn close(mut self, progress: Progress, calm: Period, is_group_calm: bool, reporter: &mut Reporter) {
         // A short flood has only this one figure, so nothing has been picked for its luck.
         if let Some(whole) = self.unclosed {
             self.raise_peak(whole.from, whole.size);
         }
-        self.run.state = RunState::Closed { calm };
+        (self.run.state, self.run.is_group_calm) = (RunState::Closed { calm }, is_group_calm);
         self.report(progress, reporter);
     }
 

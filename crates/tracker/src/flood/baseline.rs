@@ -1,8 +1,8 @@
 //! What a flood's victim had of its kind of traffic before it. A flood keeps this for as long as it lasts.
 
 use floodwatch_model::attack::Rate;
-use floodwatch_model::claim::Shape;
 use floodwatch_model::run::Handover;
+use floodwatch_model::shape::Shape;
 use floodwatch_rule::trim::{honest_most, trimmed};
 
 use super::selector::{Mark, Selector};

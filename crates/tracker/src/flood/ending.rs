@@ -12,6 +12,7 @@ use std::ops::Range;
 
 use floodwatch_model::time::CALM_BEFORE_CLEAR;
 
+use super::NOISE_DEVIATIONS;
 use super::stretch::Trimmed;
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
@@ -30,7 +31,7 @@ const BULK_FACTOR: f32 = 8.0;
 /// Calm passes for the flood once in e^SIGHT_NATS stretches: 8,000. That only delays an end.
 const SIGHT_NATS: f32 = 9.0;
 /// No flood with fewer samples a second is ever named. So a few strays hold nothing for long.
-const THINNEST_PER_S: f32 = 4e3 / LONGEST_WINDOW_MS as f32;
+pub const THINNEST_PER_S: f32 = 4e3 / LONGEST_WINDOW_MS as f32;
 /// Samples that lie this close to a flood's edge are its own last ones, and no sign of a thin one.
 const EDGE_MS: Ms = 250;
 /// The estimate of a flood's rate follows a change in about this long.
@@ -67,6 +68,8 @@ pub struct Lull {
     pub reach_ms: Ms,
     /// What a sample of a typical witness stands for now.
     pub witnesses_weight: f32,
+    /// The most that it stood for in the lull, if overload thinned it. A test that is behind cannot go by the present.
+    pub thinned_weight: f32,
 }
 
 /// A flood's limits, in packets a second above its baseline.
@@ -75,6 +78,22 @@ pub struct Thresholds {
     pub begins_pps: f32,
     /// It goes on while it has this. That is less, so that a flood at the limit does not flap.
     pub lasts_pps: f32,
+    /// So much of that is there to keep services out. The rest only marks what is too small to matter.
+    pub harmless_pps: f32,
+}
+
+impl Thresholds {
+    /// A few lucky samples can name a flood that is far under the floor. It must not end until it has fallen, so its
+    /// limits are no higher than the rate that it has surely had.
+    pub fn for_flood_of(self, sure_pps: f32) -> Self {
+        let share = f32::max(sure_pps / self.begins_pps, self.harmless_pps / self.lasts_pps).min(1.0);
+        Self { begins_pps: share * self.begins_pps, lasts_pps: share * self.lasts_pps, ..self }
+    }
+}
+
+/// A lower bound on a rate that was picked for its luck.
+pub fn sure_pps(pps: f32, samples: f32) -> f32 {
+    pps * (-NOISE_DEVIATIONS / samples.max(1.0).sqrt()).exp()
 }
 
 impl EndTest {
@@ -104,8 +123,8 @@ impl EndTest {
     /// Whether the routers that are left out had nearly all of the flood, and have stopped. Both rates include them.
     ///
     /// That counts like the end of a sibling. Liars can stage it, but then only hasten a test that still needs calm.
-    pub fn has_lost_its_bulk(&self, lull: Lull, before_pps: f32, pps: f32) -> bool {
-        lull.heard_ms >= LEAST_CALM_MS && BULK_FACTOR * self.pps.max(pps) < before_pps
+    pub fn has_lost_its_bulk(&self, before_pps: f32, pps: f32) -> bool {
+        BULK_FACTOR * self.pps.max(pps) < before_pps
     }
 
     /// The rate that calm must rule out: half of the flood's, or enough to begin it again.
@@ -118,6 +137,11 @@ impl EndTest {
         calm_needed_ms(self.ruled_out_pps(thresholds), self.weight)
     }
 
+    /// The same for samples of that weight.
+    pub fn calm_needed_at_ms(&self, weight: f32, thresholds: Thresholds) -> Ms {
+        calm_needed_ms(self.ruled_out_pps(thresholds), weight)
+    }
+
     pub fn decide(&self, lull: Lull, thresholds: Thresholds) -> Decision {
         let (Trimmed { expected, excess_samples, excess_pps, .. }, heard_s) =
             (lull.samples, seconds(lull.heard_ms));
@@ -128,6 +152,7 @@ impl EndTest {
         }
         // A router backs off under load, and samples more finely again afterwards.
         let weight = self.weight * self.witnesses_weight.map_or(1.0, |then| lull.witnesses_weight / then);
+        let weight = weight.max(lull.thinned_weight);
         let haste = if self.sibling_stopped_at.is_some() { END_NATS / JOINT_END_NATS } else { 1.0 };
         let if_flooded = expected + self.ruled_out_pps(thresholds) / weight * heard_s;
         let may_be_thin = is_strong && lull.reach_ms > EDGE_MS && excess_samples > THINNEST_PER_S * heard_s;

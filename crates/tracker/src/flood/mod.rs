@@ -5,6 +5,7 @@
 //! [`ending`] decides whether the flood is still there, [`sizes`] measures it, and the [`account`] reports what has changed.
 
 mod account;
+mod arrears;
 pub mod baseline;
 pub mod ending;
 pub mod selector;
@@ -15,10 +16,12 @@ mod track;
 mod witnesses;
 
 use branches::prefetch_read_data;
+use std::ops::Range;
+
 use floodwatch_model::attack::{Rate, Vector};
-use floodwatch_model::claim::{Class, Shape, Size};
 use floodwatch_model::groups::Limits;
 use floodwatch_model::run::{self, Handover, SizeNow};
+use floodwatch_model::shape::{Class, Shape, Size};
 use floodwatch_rule::{sieve, tiers};
 
 use self::baseline::Baseline;
@@ -62,6 +65,8 @@ pub struct Facts {
     thresholds: Thresholds,
     /// A part of an attack is followed only as far as the floods that it came with have been seen.
     pub followed_until: Ms,
+    /// Its samples up to here have waited in an overfull log, which may have kept none for seconds.
+    pub gappy_until: Ms,
     /// The mean length of its packets, in bits.
     packet_bits: f32,
     policy: SamplingPolicy,
@@ -75,10 +80,11 @@ impl Facts {
     /// A crowd that comes during a flood brings packets of its kind, which must not hold it open. Only half of what
     /// the crowd explains counts, so that the flood does not end where it could begin.
     fn thresholds(&self) -> Thresholds {
-        let Thresholds { begins_pps, lasts_pps } = self.thresholds;
+        let Thresholds { begins_pps, lasts_pps, harmless_pps } = self.thresholds;
         Thresholds {
             begins_pps: begins_pps.max(self.excused_pps),
             lasts_pps: lasts_pps.max(self.excused_pps / 2.0),
+            harmless_pps: harmless_pps.max(self.excused_pps / 2.0),
         }
     }
 }
@@ -90,12 +96,13 @@ struct Scope<'a> {
     facts: &'a Facts,
     group: &'a Group,
     liars: usize,
+    is_behind: bool,
 }
 
 impl<'a> Scope<'a> {
     fn new(now: Ms, routers: &'a Routers, facts: &'a Facts, track: usize) -> Self {
         let group = &facts.groups[track];
-        Self { now, routers, facts, group, liars: group.liars(routers) }
+        Self { now, routers, facts, group, liars: group.liars(routers), is_behind: false }
     }
 
     /// What one of the router's samples of this flood stands for.
@@ -103,6 +110,15 @@ impl<'a> Scope<'a> {
         let class =
             if self.facts.shape == Shape::Volume { Class::Ack } else { sieve::classes(self.facts.shape)[0] };
         self.facts.policy.thinned(class, self.routers[router].weight)
+    }
+
+    /// Whether this is a judge that has heard all but f of the group's routers for most of that time. Senders with
+    /// nothing to forward tell of their progress only every second.
+    fn has_judge_heard_group(&self, span: Range<Ms>) -> bool {
+        let members = self.routers.iter().filter(|(_, router)| self.group.counts(router));
+        let unheard =
+            members.filter(|(_, it)| 2 * it.coverage.heard_ms(span.clone()) <= span.end - span.start);
+        self.routers.senders.is_some() && unheard.count() <= self.liars
     }
 
     /// Whether sampling can hardly have put a router so far above its baseline, for so many seconds.
@@ -163,7 +179,8 @@ impl Flood {
         let policy = SamplingPolicy { breadth: Breadth::Host, ..key.policy() };
         let weight = policy.thinned(sieve::classes(shape)[0], routers.typical_weight);
         let baseline = Baseline::none(weight);
-        let thresholds = Thresholds { begins_pps: f32::INFINITY, lasts_pps: f32::INFINITY };
+        let thresholds =
+            Thresholds { begins_pps: f32::INFINITY, lasts_pps: f32::INFINITY, harmless_pps: 0.0 };
         let (groups, carriers) = (terms.groups.clone(), Vec::new());
         let facts = Facts {
             kind,
@@ -171,6 +188,7 @@ impl Flood {
             baseline,
             excused_pps: 0.0,
             followed_until: Ms::MAX,
+            gappy_until: LONG_AGO,
             thresholds,
             packet_bits,
             policy,
@@ -209,6 +227,10 @@ impl Flood {
         } else if let Some(pps) = key.rise.naming.most_usual_pps(*shape) {
             let none = Baseline::none(baseline.shared_weight);
             *baseline = Baseline { prior_pps: pps, for_run: Some(rate_of(pps)), holds_from: now, ..none };
+        }
+        // It takes its host's share of a carpet too, which must neither date it nor hold it open.
+        if key.prefix.is_host() {
+            baseline.prior_pps += key.rise.naming.share_of_carpet_pps(*shape, key.prefix).unwrap_or(0.0);
         }
         self.set_limits(limits, routers);
     }
@@ -339,24 +361,24 @@ impl Flood {
         let presumed_pps =
             presumed_pps.filter(|pps| is_cold && pps.is_finite() && facts.baseline.holds_from == LONG_AGO);
         let baseline_pps = facts.baseline.trimmed_pps(routers.liars()).max(presumed_pps.unwrap_or(0.0));
-        facts.thresholds = match facts.shape {
+        let risen_pps = LASTING_SHARE * RISE * (baseline_pps + facts.baseline.paused_pps) - baseline_pps;
+        let (begins_pps, lasts_pps) = match facts.shape {
             // An operator's ceiling is on all traffic. If the usual traffic comes near it, that is the flood.
             Shape::Volume if facts.baseline.sure_pps(routers.liars()) >= lasts_pps => {
                 facts.baseline = Baseline {
                     for_run: facts.baseline.for_run,
                     ..Baseline::none(facts.baseline.shared_weight)
                 };
-                Thresholds { begins_pps: limit_pps, lasts_pps }
+                (limit_pps, lasts_pps)
             }
-            Shape::Volume => {
-                Thresholds { begins_pps: limit_pps - baseline_pps, lasts_pps: lasts_pps - baseline_pps }
-            }
-            _ => Thresholds {
-                begins_pps: limit_pps.max((RISE - 1.0) * baseline_pps + RISE * facts.baseline.paused_pps),
-                lasts_pps: lasts_pps
-                    .max(LASTING_SHARE * RISE * (baseline_pps + facts.baseline.paused_pps) - baseline_pps),
-            },
+            Shape::Volume => (limit_pps - baseline_pps, lasts_pps - baseline_pps),
+            _ => (
+                limit_pps.max((RISE - 1.0) * baseline_pps + RISE * facts.baseline.paused_pps),
+                lasts_pps.max(risen_pps),
+            ),
         };
+        let harmless_pps = if keeps_services_out { lasts_pps } else { risen_pps };
+        facts.thresholds = Thresholds { begins_pps, lasts_pps, harmless_pps };
     }
 
     /// Takes the victim's new terms.
@@ -375,6 +397,12 @@ impl Flood {
             }
         }
         self.set_limits(&terms.limits, routers);
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch_read_data::<_, 0>(&self.facts.groups);
+        prefetch_read_data::<_, 0>(&self.tracks);
     }
 
     #[inline]
@@ -424,6 +452,12 @@ impl Flood {
         let onset = Onset { seen_at: now - age_ms, pps: rate.pps, steady_share, samples, weight, entrances };
         let begin = if has_backlog { Track::begin_in_backlog } else { Track::begin };
         begin(&mut self.tracks[place], &Scope::new(now, routers, &self.facts, place), onset, reporter);
+        // A date is recorded once, so it must not depend on whether another group's run is there in time.
+        if let Some(first_seen) =
+            self.tracks[place].account().map(|it| it.first_seen).filter(|_| !has_backlog)
+        {
+            self.tracks.iter_mut().filter(|it| it.is_quiet()).for_each(|it| it.forget_until(first_seen - 1));
+        }
     }
 
     /// A group with no track of its own listens to the handover's witnesses, and a cold flood takes its baseline.
@@ -452,11 +486,12 @@ impl Flood {
         }
     }
 
-    /// Lets each track take in the time that has become complete.
-    pub fn advance(&mut self, now: Ms, routers: &Routers, reporter: &mut Reporter) {
+    /// Lets each track take in the time that has become complete. `is_behind` says that the shard is short of time.
+    pub fn advance(&mut self, now: Ms, routers: &Routers, is_behind: bool, reporter: &mut Reporter) {
         for place in 0..self.tracks.len() {
             let (may_begin, was_quiet) = (!self.is_covered(place, routers), self.tracks[place].is_quiet());
-            self.tracks[place].advance(&Scope::new(now, routers, &self.facts, place), may_begin, reporter);
+            let scope = Scope { is_behind, ..Scope::new(now, routers, &self.facts, place) };
+            self.tracks[place].advance(&scope, may_begin, reporter);
             if self.tracks[place].is_quiet() && !was_quiet {
                 self.on_sibling_stopped(self.tracks[place].last_seen);
             }
@@ -511,7 +546,7 @@ impl Flood {
     pub fn check_invariants(&self) {
         assert_eq!(self.tracks.len(), self.facts.groups.len(), "each group has one track");
         assert!(self.key.contains(self.victim()), "a flood's key has all its addresses");
-        let Thresholds { begins_pps, lasts_pps } = self.facts.thresholds;
+        let Thresholds { begins_pps, lasts_pps, .. } = self.facts.thresholds;
         assert!(lasts_pps <= begins_pps, "what begins a flood keeps it going");
         self.tracks.iter().for_each(Track::check_invariants);
     }

@@ -1,8 +1,8 @@
 //! Which samples belong to a flood.
 
 use floodwatch_model::attack::{REFLECTORS, Vector};
-use floodwatch_model::claim::{Class, Shape};
 use floodwatch_model::run::VectorSet;
+use floodwatch_model::shape::{Class, Shape};
 use floodwatch_rule::tiers;
 
 use crate::classes::ClassSet;

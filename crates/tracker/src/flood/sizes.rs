@@ -3,19 +3,22 @@
 //! A stretch is closed once it has enough samples for a good figure. An attack's peak is the highest of many figures
 //! and can never be taken back, so a figure from fewer samples counts only at its lower bound.
 
-use floodwatch_model::claim;
+use std::ops::Range;
+
 use floodwatch_model::run::Size;
+use floodwatch_model::shape;
+use floodwatch_rule::poisson::even_share;
 use floodwatch_rule::trim::{self, honest_most, trimmed};
 
 use super::stretch::{LEAST_HEARD_MS, Stretch};
-use super::tallies::{Tallies, end_of_bin, last_bin_end};
+use super::tallies::{BIN_MS, Tallies, end_of_bin, last_bin_end};
 use super::{NOISE_DEVIATIONS, Scope};
 use crate::report::rate_of;
 use crate::routers::RouterIndex;
 use crate::time::{Ms, SHORTEST_STRETCH_MS, seconds};
 
 /// So many samples make a size good to 6%.
-const GOOD_SAMPLES: f32 = 256.0;
+pub const GOOD_SAMPLES: f32 = 256.0;
 const LONGEST_MS: Ms = 20_000;
 /// A router's figure is faint if it is under this share of an honest one, and within the noise of nothing.
 const FAINT_SHARE: f32 = 0.25;
@@ -28,13 +31,15 @@ pub struct Measurement {
     /// Without the loudest routers.
     pub samples: f32,
     pub is_closed: bool,
+    /// How much of the size stands even if some of the samples were held up and came together.
+    pub steady_share: f32,
 }
 
 impl Measurement {
     /// The size, less so many deviations of sampling. With a good number of samples, the first deviation is free.
     pub fn lower_bound(&self, deviations: f32) -> Size {
         let slack = (deviations / self.samples.max(1.0).sqrt() - GOOD_SAMPLES.sqrt().recip()).max(0.0);
-        share_of(self.size, (-slack).exp())
+        share_of(self.size, (-slack).exp().min(self.steady_share))
     }
 
     /// How much it has of the time that a stretch needs.
@@ -86,14 +91,28 @@ impl Sizer {
             size: size_of_entrances(scope, stretch.entrances(), until - from)?,
             samples,
             is_closed,
+            steady_share: steady_share(scope, tallies, from..until, loudest),
         })
     }
+}
+
+/// A batch can be most of a short span. So that counts by its emptiest bin, or else as if it were a whole stretch.
+fn steady_share(scope: &Scope, tallies: &Tallies, span: Range<Ms>, loudest: usize) -> f32 {
+    let grown_share = (span.end - span.start) as f32 / SHORTEST_STRETCH_MS as f32;
+    if grown_share >= 1.0 || span.end - span.start == BIN_MS {
+        return grown_share.min(1.0);
+    }
+    let samples_after = |from: Ms| {
+        let bin = Stretch::timed(scope, tallies.within(from..from + BIN_MS), |_| BIN_MS);
+        trimmed(bin.sums.iter().map(|sum| sum.tally.samples), loudest)
+    };
+    even_share(&Vec::from_iter(span.step_by(BIN_MS as usize).map(samples_after))).max(grown_share)
 }
 
 /// The entrances' figures are of `length_ms`. None if the liars could be all the routers that show the flood.
 pub fn size_of_entrances(
     scope: &Scope,
-    entrances: Vec<(RouterIndex, claim::Size)>,
+    entrances: Vec<(RouterIndex, shape::Size)>,
     length_ms: Ms,
 ) -> Option<Size> {
     let honest_pps =
@@ -106,7 +125,7 @@ pub fn size_of_entrances(
     });
     let is_guard =
         |router| scope.facts.groups.iter().any(|it| it.is_guard() && it.counts(&scope.routers[router]));
-    let add_up = |entrances: &[(RouterIndex, claim::Size)], liars| {
+    let add_up = |entrances: &[(RouterIndex, shape::Size)], liars| {
         let figures = entrances.iter().map(|&(router, size)| (is_guard(router), size));
         let [sure, reported] = [liars, 0].map(|liars| rate_of(trim::size(figures.clone(), liars)));
         Size { sure, reported }.max(Size { sure, reported: sure })
@@ -114,7 +133,7 @@ pub fn size_of_entrances(
     // A guard's router that carries the prefix and shows no flood may be hiding it. A standby is not.
     for &carrier in scope.facts.carriers.iter().filter(|_| scope.group.is_guard()) {
         if scope.group.counts(&scope.routers[carrier]) && clear.iter().all(|&(router, _)| router != carrier) {
-            clear.push((carrier, claim::Size::default()));
+            clear.push((carrier, shape::Size::default()));
         }
     }
     Some(add_up(&clear, scope.liars) + add_up(&faint, 0))

@@ -2,20 +2,22 @@
 
 use std::ops::Range;
 
-use floodwatch_model::claim::Size;
+use floodwatch_model::shape::Size;
 use floodwatch_rule::poisson::{self, Count};
-use floodwatch_rule::trim::{excess, honest_most, trimmed};
+use floodwatch_rule::trim::{excess, honest_most, listed, trimmed};
 
-use super::Scope;
 use super::ending::calm_needed_ms;
 use super::tallies::Tally;
+use super::{LASTING_SHARE_OF_FLOOR, Scope};
 use crate::routers::RouterIndex;
-use crate::time::{LONG_AGO, Ms, seconds};
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, SHORTEST_STRETCH_MS, seconds};
 
 /// Less of a router's time than this is too little to divide by.
 pub const LEAST_HEARD_MS: Ms = 100;
 /// A flood's edge lies where it falls under this share of its rate.
 const EDGE_SHARE: f32 = 0.25;
+/// With so many times its limit, a ramp has been named.
+const SURELY_BEGUN: f32 = 1.5;
 /// A router carries a flood if it has this many times its baseline.
 pub const CARRIES_BASELINES: f32 = 1.5;
 
@@ -35,6 +37,11 @@ impl RouterSum {
 
     pub fn excess_pps(&self) -> f32 {
         self.tally.packets / self.seconds - self.baseline_pps
+    }
+
+    /// Routers often have equal counts of a thin flood. Small baselines must not rank those, since twins differ in them.
+    fn loudness(&self) -> f32 {
+        if self.carries_flood() { self.tally.packets / self.seconds } else { self.excess_pps() }
     }
 
     pub fn carries_flood(&self) -> bool {
@@ -88,7 +95,7 @@ impl Stretch {
         let baseline = &scope.facts.baseline;
         let nothing = |router| Tally { at: LONG_AGO, router, samples: 0.0, packets: 0.0, bits: 0.0 };
         let mut totals: Vec<Tally> =
-            baseline.rows.iter().map(|row| nothing(row.router)).chain(tallies.copied()).collect();
+            listed(baseline.rows.iter().map(|row| nothing(row.router)).chain(tallies.copied()));
         totals.sort_unstable_by_key(|tally| tally.router);
         totals.dedup_by(|next, kept| (kept.router == next.router).then(|| kept.absorb(next)).is_some());
         let sum = |tally: Tally| RouterSum {
@@ -104,7 +111,7 @@ impl Stretch {
         let counted = totals.into_iter().filter(|tally| scope.group.counts(&scope.routers[tally.router]));
         let shared_pps = baseline.shared_pps(scope.group);
         Self {
-            sums: counted.map(sum).filter(|sum| sum.seconds > 0.0).collect(),
+            sums: listed(counted.map(sum).filter(|sum| sum.seconds > 0.0)),
             shared_per_s: shared_pps / baseline.shared_weight + scope.routers.doubt_per_s(),
             shared_pps,
             liars: scope.liars,
@@ -152,7 +159,7 @@ impl Stretch {
             let pps = sum.excess_pps() * share;
             (sum.tally.router, Size { pps, bps: pps * sum.tally.bits / sum.tally.packets })
         };
-        carriers().map(size).collect()
+        listed(carriers().map(size))
     }
 }
 
@@ -176,32 +183,77 @@ pub fn find_edge<'a>(
     loudest: usize,
 ) -> Ms {
     let distance = |at: Ms| if edge == Edge::First { span.end - at } else { at - span.start };
-    let mut outward: Vec<_> = tallies.map(|tally| Tally { at: distance(tally.at), ..*tally }).collect();
-    let mut stretch = Stretch::timed(scope, outward.iter(), |_| (span.end - span.start).max(1));
-    stretch.sums.sort_unstable_by(|one, other| other.excess_pps().total_cmp(&one.excess_pps()));
-    let mut kept = Vec::from_iter(&stretch.sums);
-    let mut loud: Vec<_> = kept.drain(..loudest.min(kept.len())).map(|sum| sum.tally.router).collect();
-    kept.sort_unstable_by(|one, other| other.baseline_pps.total_cmp(&one.baseline_pps));
-    let poisoned = kept.iter().take(loudest).take_while(|sum| sum.baseline_pps > flood_pps).count();
-    loud.extend(kept.drain(..poisoned).map(|sum| sum.tally.router));
-    loud.sort_unstable();
-    let drain_pps =
-        kept.iter().map(|sum| sum.baseline_pps).sum::<f32>() + stretch.shared_pps + EDGE_SHARE * flood_pps;
-
-    let weight = stretch.trimmed(loudest, 0.0).weight;
-    let pause_packets = EDGE_SHARE * flood_pps * seconds(calm_needed_ms(flood_pps / 2.0, weight));
-
+    let mut outward: Vec<_> = listed(tallies.map(|tally| Tally { at: distance(tally.at), ..*tally }));
     outward.sort_unstable_by_key(|tally| tally.at);
-    let (mut packets, mut best_surplus, mut reach_ms) = (0.0, f32::MIN, 0);
-    for tally in outward.iter().filter(|tally| loud.binary_search(&tally.router).is_err()) {
-        if edge == Edge::First && packets - drain_pps * seconds(tally.at) < best_surplus - pause_packets {
-            break;
-        }
-        packets += tally.packets;
-        if packets - drain_pps * seconds(tally.at) >= best_surplus {
-            (best_surplus, reach_ms) = (packets - drain_pps * seconds(tally.at), tally.at);
-        }
+    let search = EdgeSearch { edge, scope, outward: &outward, flood_pps, loudest };
+    // A new flood has tallies of only a few seconds, which must not be held against minutes of baseline.
+    let length_ms = outward.last().filter(|_| edge == Edge::First).map_or(span.end - span.start, |it| it.at);
+    let whole = Stretch::timed(scope, outward.iter(), |_| length_ms.max(1));
+    let (farthest_ms, weight) = (whole.latest(loudest).unwrap_or(0), whole.trimmed(loudest, 0.0).weight);
+    let reach_ms = search.reach_ms(whole, weight).min(farthest_ms).max(0);
+    if edge == Edge::Last {
+        return span.start + reach_ms;
     }
-    let reach_ms = reach_ms.min(stretch.latest(loudest).unwrap_or(0)).max(0);
-    if edge == Edge::First { span.end - reach_ms } else { span.start + reach_ms }
+    if loudest == 0 || reach_ms < SHORTEST_STRETCH_MS {
+        return span.end - reach_ms;
+    }
+    // A liar that is quieter than the flood's loudest routers may still have all of the time before it.
+    let outer = reach_ms / 2..reach_ms;
+    let early = Stretch::timed(scope, outward.iter().filter(|it| it.is_in(&outer)), |_| reach_ms / 2);
+    let is_honest = early.trimmed(loudest, 0.0).excess_pps >= EDGE_SHARE * flood_pps / 2.0;
+    span.end - if is_honest { reach_ms } else { search.reach_ms(early, weight).clamp(0, reach_ms) }
+}
+
+struct EdgeSearch<'a> {
+    edge: Edge,
+    scope: &'a Scope<'a>,
+    /// Each has its distance from the flood in place of its time. Sorted by that.
+    outward: &'a [Tally],
+    flood_pps: f32,
+    loudest: usize,
+}
+
+impl EdgeSearch<'_> {
+    /// Without the routers that are loudest in the `stretch`. One of the flood's samples stands for `weight`.
+    fn reach_ms(&self, mut stretch: Stretch, weight: f32) -> Ms {
+        let Self { edge, scope, outward, flood_pps, loudest } = *self;
+        stretch.sums.sort_by(|one, other| other.loudness().total_cmp(&one.loudness()));
+        let mut kept = Vec::from_iter(&stretch.sums);
+        let mut loud: Vec<_> = kept.drain(..loudest.min(kept.len())).map(|sum| sum.tally.router).collect();
+        kept.sort_unstable_by(|one, other| other.baseline_pps.total_cmp(&one.baseline_pps));
+        let poisoned = kept.iter().take(loudest).take_while(|sum| sum.baseline_pps > flood_pps).count();
+        loud.extend(kept.drain(..poisoned).map(|sum| sum.tally.router));
+        loud.sort_unstable();
+        let drain_pps = kept.iter().map(|sum| sum.baseline_pps).sum::<f32>()
+            + stretch.shared_pps
+            + EDGE_SHARE * flood_pps;
+
+        // No flood is dated from a rate that would not keep it open. Each tracker has logged and learned that differently.
+        let lasting_pps = LASTING_SHARE_OF_FLOOR * scope.facts.thresholds().begins_pps;
+        let drain_pps = if edge == Edge::First { drain_pps.max(lasting_pps) } else { drain_pps };
+        let edge_pps = lasting_pps.max(EDGE_SHARE * flood_pps);
+        // A sender thins evenly, so its heavy samples leave no long gap by chance.
+        let sampled = kept.iter().map(|sum| scope.weight_of(sum.tally.router)).reduce(f32::max);
+        let weight = sampled.filter(|_| scope.routers.senders.is_some()).map_or(weight, |it| it.min(weight));
+        let pause_packets = edge_pps * seconds(calm_needed_ms(2.0 * edge_pps, weight));
+
+        // A twin that had no backlog dates a ramp from one longest window before it passed its limit.
+        let surely_begun_pps = SURELY_BEGUN * scope.facts.thresholds().begins_pps - EDGE_SHARE * flood_pps;
+        let is_backlog =
+            edge == Edge::First && kept.iter().all(|sum| !scope.routers[sum.tally.router].is_slow);
+        let early_pps = if is_backlog { surely_begun_pps.clamp(0.0, flood_pps) } else { 0.0 };
+        let drained = |ms: Ms| drain_pps * seconds(ms) + early_pps * seconds((ms - LONGEST_WINDOW_MS).max(0));
+
+        let (mut packets, mut best_surplus, mut reach_ms) = (0.0, f32::MIN, 0);
+        for tally in outward.iter().filter(|tally| loud.binary_search(&tally.router).is_err()) {
+            if edge == Edge::First && packets - drained(tally.at) < best_surplus - pause_packets {
+                break;
+            }
+            packets += tally.packets;
+            if packets - drained(tally.at) >= best_surplus {
+                (best_surplus, reach_ms) = (packets - drained(tally.at), tally.at);
+            }
+        }
+        reach_ms
+    }
 }

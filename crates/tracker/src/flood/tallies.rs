@@ -7,7 +7,7 @@ use crate::routers::RouterIndex;
 use crate::time::Ms;
 
 /// Once there are many, each router's samples are merged in bins of this length.
-const BIN_MS: Ms = 125;
+pub const BIN_MS: Ms = 125;
 /// They are not merged until there are this many.
 const FEWEST_MERGED: usize = 512;
 

@@ -2,18 +2,19 @@
 
 use std::ops::Range;
 
-use floodwatch_model::claim::Size;
 use floodwatch_model::run::{Handover, SizeNow};
+use floodwatch_model::shape::Size;
 use floodwatch_rule::tiers::Demand;
 use floodwatch_rule::trim::honest_most;
 
 use super::account::Account;
-use super::ending::{Decision, EndTest, JOINT_END_MS, LEAST_CALM_MS, Lull};
+use super::arrears::unbroken_ms;
+use super::ending::{Decision, EndTest, JOINT_END_MS, LEAST_CALM_MS, Lull, Thresholds, sure_pps};
 use super::sizes::{Measurement, share_of, size_of_entrances};
 use super::stretch::{Edge, Stretch, find_edge};
 use super::tallies::{Tallies, Tally, last_bin_end};
 use super::witnesses::{GRACE_MS, SILENCE_HOLDS_MS, Witness, Witnesses};
-use super::{KEEN_MS, Onset, Scope};
+use super::{KEEN_MS, LASTING_SHARE_OF_FLOOR, Onset, Scope};
 use crate::onset::timing::BURST_MS;
 use crate::report::{Report, Reporter};
 use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, seconds};
@@ -41,9 +42,13 @@ pub struct Track {
     kept_from: Ms,
     witnesses: Witnesses,
     test: EndTest,
+    /// The highest rate that the flood has surely had, without the loudest routers.
+    sure_pps: f32,
     pub last_seen: Ms,
     /// The test has looked at the time up to here. A quiet track can begin only after this.
     tested_until: Ms,
+    /// Whether overload has left too few samples for a prompt end. A closer look would then only add to the overload.
+    is_thinned_out: bool,
 }
 
 impl Track {
@@ -54,8 +59,10 @@ impl Track {
             kept_from: LONG_AGO,
             witnesses: Witnesses::default(),
             test: EndTest::new(1.0, 1.0),
+            sure_pps: 0.0,
             last_seen: LONG_AGO,
             tested_until: LONG_AGO,
+            is_thinned_out: false,
         }
     }
 
@@ -82,11 +89,12 @@ impl Track {
             State::Active(_) | State::Adopted(_) => self.last_seen,
             State::Unheard { heard_from, .. } => heard_from.max(self.last_seen),
         };
-        self.tested_until - missing_since > LEAST_CALM_MS / 2
+        self.tested_until - missing_since > LEAST_CALM_MS / 2 && !self.is_thinned_out
     }
 
     pub fn adopt(&mut self, scope: &Scope, handover: &Handover, witnesses: Vec<Witness>) {
         self.test = EndTest::needing(handover.end_delay_ms.into(), scope.facts.baseline.shared_weight);
+        self.sure_pps = handover.peak.sure.pps as f32;
         self.witnesses = Witnesses::new(witnesses, scope.liars);
         (self.last_seen, self.tested_until, self.kept_from) = (scope.now, scope.now, scope.now);
         self.state = State::Adopted(Box::new(handover.clone()));
@@ -107,7 +115,10 @@ impl Track {
     fn first_sight(&self, scope: &Scope, onset: &Onset) -> Ms {
         let from = self.last_seen.max(self.kept_from).max(onset.seen_at - LATEST_MS);
         let before = self.heard_part(from.min(onset.seen_at)..onset.seen_at);
-        find_edge(Edge::First, scope, before.clone(), self.tallies.within(before), onset.pps, scope.liars)
+        // A lucky window must not make the rest of a thin flood pass for a trickle before it.
+        let pps = sure_pps(onset.pps, onset.samples)
+            .max(scope.facts.thresholds().begins_pps * LASTING_SHARE_OF_FLOOR);
+        find_edge(Edge::First, scope, before.clone(), self.tallies.within(before), pps, scope.liars)
     }
 
     /// Begins a run.
@@ -116,6 +127,7 @@ impl Track {
         (self.last_seen, self.tested_until) = (onset.seen_at, onset.seen_at);
         self.forget_until(first_seen - 1);
         self.test = EndTest::new(onset.pps, onset.weight);
+        self.sure_pps = self.sure_pps.max(sure_pps(onset.pps, onset.samples));
         let witness = |&(router, size): &(_, Size)| Witness::new(router, size.pps, onset.seen_at);
         let lasted_s = seconds((onset.seen_at - first_seen).max(BURST_MS));
         let shown = onset
@@ -133,6 +145,7 @@ impl Track {
             size,
             samples: onset.samples,
             is_closed: false,
+            steady_share: 1.0,
         };
         self.state = State::Active(Account::open(scope, first, reporter));
         self.report(scope, reporter);
@@ -142,7 +155,10 @@ impl Track {
     pub fn advance(&mut self, scope: &Scope, may_begin: bool, reporter: &mut Reporter) {
         while !self.is_quiet() || may_begin && self.try_to_begin(scope, scope.now, reporter) {
             let complete_until = self.witnesses.complete_until(scope).min(scope.facts.followed_until);
-            let step_ms = if self.is_fading() { KEEN_MS } else { STEP_MS };
+            let mut step_ms = if self.is_fading() { KEEN_MS } else { STEP_MS };
+            if scope.is_behind && matches!(self.state, State::Active(_)) {
+                step_ms = step_ms.max(self.step_in_arrears_ms(scope, complete_until));
+            }
             let until = last_bin_end(complete_until.min(self.tested_until + step_ms));
             if until <= self.tested_until {
                 break;
@@ -167,7 +183,15 @@ impl Track {
         self.report(scope, reporter);
     }
 
-    fn forget_until(&mut self, time: Ms) {
+    /// It passes over an unbroken stretch of the flood, or else the part of a lull that is too short to end it.
+    fn step_in_arrears_ms(&self, scope: &Scope, complete_until: Ms) -> Ms {
+        let weight = self.witnesses.thinned_weight_since(scope, self.last_seen);
+        let calm_ms = self.test.calm_needed_at_ms(weight, self.thresholds(scope));
+        unbroken_ms(scope, &self.tallies, self.tested_until..complete_until, calm_ms)
+            .max(self.last_seen + calm_ms - self.tested_until)
+    }
+
+    pub fn forget_until(&mut self, time: Ms) {
         self.kept_from = self.kept_from.max(time);
         self.tallies.forget_until(self.kept_from);
     }
@@ -189,18 +213,25 @@ impl Track {
             heard_ms: hearing.heard_ms,
             reach_ms: stretch.latest(loudest).map_or(0, |at| at - self.last_seen),
             witnesses_weight: self.witnesses.typical_weight(scope),
+            thinned_weight: match span.start < scope.facts.gappy_until {
+                true => f32::INFINITY,
+                false => self.witnesses.thinned_weight_since(scope, span.start),
+            },
         };
-        let all_pps = stretch.trimmed(0, seconds(hearing.heard_ms)).excess_pps;
-        if self.test.has_lost_its_bulk(lull, self.witnesses.total_pps(), all_pps) {
+        self.is_thinned_out =
+            self.test.calm_needed_at_ms(lull.thinned_weight, self.thresholds(scope)) > LEAST_CALM_MS;
+        if lull.heard_ms >= LEAST_CALM_MS && self.has_lost_its_bulk(scope) {
             self.test.on_sibling_stopped(self.last_seen);
         }
         let is_calm_without = |loudest| {
             let samples = stretch.trimmed(loudest, seconds(hearing.heard_ms));
-            self.test.decide(Lull { samples, ..lull }, scope.facts.thresholds()) == Decision::Calm
+            self.test.decide(Lull { samples, ..lull }, self.thresholds(scope)) == Decision::Calm
         };
-        match self.test.decide(lull, scope.facts.thresholds()) {
-            // A backlog has filled the silence. The next run begins only where the routers are heard again.
-            Decision::Seen if hearing.heard_ms == 0 && matches!(self.state, State::Unheard { .. }) => {
+        let is_old = |heard_from| hearing.heard_ms == 0 || self.last_seen + lull.reach_ms <= heard_from;
+        match self.test.decide(lull, self.thresholds(scope)) {
+            // The samples are from the silence or before it. The next run begins only on what is heard afterwards.
+            Decision::Seen if matches!(self.state, State::Unheard { heard_from, .. } if is_old(heard_from)) =>
+            {
                 self.last_seen =
                     find_edge(Edge::Last, scope, span.clone(), tallies(), trimmed.excess_pps, loudest);
                 self.witnesses.renew(scope, &self.tallies, span.start, self.kept_from);
@@ -222,6 +253,7 @@ impl Track {
                 };
                 pause.into_iter().for_each(|pause| account.leave_out(pause));
                 self.test.on_seen(lull, span.start..seen_at, hearing.covered_ms);
+                self.sure_pps = self.sure_pps.max(sure_pps(trimmed.excess_pps, trimmed.excess_samples));
                 self.last_seen = seen_at;
                 account.measure(scope, &self.tallies, seen_at);
             }
@@ -233,6 +265,14 @@ impl Track {
             Decision::Calm => self.close(scope, self.last_seen..span.end, reporter),
             Decision::Undecided => self.notice_silence(scope, reporter),
         }
+    }
+
+    fn has_lost_its_bulk(&self, scope: &Scope) -> bool {
+        let lately = self.tested_until - LEAST_CALM_MS..self.tested_until;
+        let all = Stretch::new(scope, lately.clone(), self.tallies.within(lately.clone()));
+        let pps = all.trimmed(0, seconds(LEAST_CALM_MS)).excess_pps;
+        self.test.has_lost_its_bulk(self.witnesses.total_pps(), pps)
+            && !self.witnesses.are_silent(scope, lately)
     }
 
     /// The first part of `seen`, if the flood was gone in that and then came back in its old strength.
@@ -324,10 +364,11 @@ impl Track {
         if let State::Active(account) = &mut self.state {
             account.measure_rest(scope, &self.tallies, self.last_seen);
         }
+        let is_group_calm = scope.has_judge_heard_group(self.heard_part(calm.clone()));
         let (progress, calm) = (self.progress(scope), reporter.period(self.heard_part(calm)));
         match self.become_quiet() {
             State::Active(account) | State::Unheard { account, .. } => {
-                account.close(progress, calm, reporter)
+                account.close(progress, calm, is_group_calm, reporter)
             }
             State::Adopted(handover) => {
                 (reporter.emit)(Report::Run(handover.absent(reporter.ids.next_id(), calm)))
@@ -338,7 +379,7 @@ impl Track {
 
     fn become_quiet(&mut self) -> State {
         self.forget_until(self.tested_until);
-        self.witnesses = Witnesses::default();
+        (self.witnesses, self.sure_pps) = Default::default();
         std::mem::replace(&mut self.state, State::Quiet)
     }
 
@@ -371,8 +412,12 @@ impl Track {
         let (length_ms, length_s) = (span.end - span.start, seconds(span.end - span.start));
         let stretch = Stretch::timed(scope, self.tallies.within(span), |_| length_ms);
         let trimmed = stretch.trimmed(scope.liars, length_s);
+        // In a backlog, some lucky stretch of a ramp would begin it before the rule could have.
+        let is_old = from < scope.now - LONGEST_WINDOW_MS - STEP_MS;
+        let pps =
+            if is_old { sure_pps(trimmed.excess_pps, trimmed.excess_samples) } else { trimmed.excess_pps };
         let is_flood = length_ms > BURST_MS
-            && trimmed.excess_pps * length_s.sqrt().min(1.0) >= begins_pps
+            && pps * length_s.sqrt().min(1.0) >= begins_pps
             && trimmed.excess_samples >= Demand::of(scope.facts.shape).samples
             && stretch.rise_nats(length_s) >= Demand::of(scope.facts.shape).nats;
         if is_flood {
@@ -381,11 +426,15 @@ impl Track {
         is_flood
     }
 
+    fn thresholds(&self, scope: &Scope) -> Thresholds {
+        scope.facts.thresholds().for_flood_of(self.sure_pps)
+    }
+
     fn progress(&self, scope: &Scope) -> Progress {
         let lag_ms = (scope.now - self.tested_until).clamp(0, 2 * LATEST_MS);
         Progress {
             last_seen: self.last_seen,
-            end_delay_ms: (self.test.calm_needed_ms(scope.facts.thresholds()) + lag_ms)
+            end_delay_ms: (self.test.calm_needed_ms(self.thresholds(scope)) + lag_ms)
                 .max(self.exported_at(scope) - self.last_seen),
         }
     }

@@ -184,7 +184,16 @@ impl Witnesses {
 
     /// What a sample of the median witness stands for now.
     pub fn typical_weight(&self, scope: &Scope) -> f32 {
-        let weights = self.list.iter().map(|witness| scope.weight_of(witness.router).to_bits());
+        self.median_weight(|router| scope.weight_of(router))
+    }
+
+    /// As [`Router::thinned_weight_since`], for the median witness.
+    pub fn thinned_weight_since(&self, scope: &Scope, time: Ms) -> f32 {
+        self.median_weight(|router| scope.routers[router].thinned_weight_since(time))
+    }
+
+    fn median_weight(&self, weight_of: impl Fn(RouterIndex) -> f32) -> f32 {
+        let weights = self.list.iter().map(|witness| weight_of(witness.router).to_bits());
         honest_most(weights, self.list.len().saturating_sub(1) / 2).map_or(1.0, f32::from_bits)
     }
 

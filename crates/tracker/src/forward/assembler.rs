@@ -1,45 +1,39 @@
 //! The judge's side: it turns excerpts, which repeat and may be lost, back into samples, baselines and watermarks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use floodwatch_model::claim::Class;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::RunIds;
+use floodwatch_model::run::{Handover, Run, RunIds, RunState};
 use floodwatch_model::time::Mono;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::carriers::Questions;
-use super::forwarder::TAIL_MS;
+use super::forwarder::{TAIL_MS, is_unhurried};
+use super::holdings::{Holding, Holdings, TAKEOVER_MS};
+use super::order::{Arrival, Order};
 use super::page::{
-    Compact, Excerpt, FloodSelector, Item, Judgment, KeyBaseline, Progress, SamplesPage, Weighed, WeighedPage,
+    Excerpt, FloodSelector, Item, Judgment, KeyBaseline, Progress, SamplesPage, Weighed, WeighedPage,
 };
-use super::progress::Follower;
+use super::received::{Origin, Received, Unseen, add_up};
+use super::tape::Deck;
 use crate::chance::Digest;
 use crate::flood::selector::Selector;
-use crate::intake::Entry;
-use crate::key::baselines::{Baselines, Row};
-use crate::key::level::Level;
 use crate::prefix::Prefix;
 use crate::report::Report;
-use crate::routers::{RouterIndex, Routers};
-use crate::sampling::{Breadth, SamplingPolicy};
+use crate::routers::RouterIndex;
 use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, millis, mono};
 use crate::tracker::Tracker;
 
-/// Twins forward the same samples, so each excerpt is taken from one of them, until that has been silent for this long.
-const TAKEOVER_MS: Ms = 250;
-/// By how much twins may differ in dating one datagram. A takeover loses that much, sooner than count it twice.
-const TWINS_DIFFER_MS: Ms = 10;
-/// A sender's two clocks differ by more than this from one page to the next only if it has restarted.
-const RESTART_MS: Ms = 1000;
 const UPKEEP_MS: Ms = 100;
+/// With [unhurried](is_unhurried) senders, a poll may add up thousands of baselines. So there is only one in this time.
+const UNHURRIED_POLL_MS: Ms = 45;
+/// How often baselines that have drifted are added up anew. Senders learn every 3 s at most.
+const DRIFT_MS: Ms = 1000;
 /// Each sender says something every second, so a judge that has heard none for this long is deaf.
 const DEAF_MS: Ms = 1200;
 /// A router's excerpts beyond this are refused, and its watermark then stands still.
 const MOST_EXCERPTS: usize = 1 << 16;
-/// So many of them are looked at in a millisecond, at most.
-const EXCERPTS_PER_MS: usize = 256;
 /// So many floods are remembered for an excerpt's next answer.
 const MOST_FLOODS: usize = 8;
 
@@ -47,78 +41,25 @@ const MOST_FLOODS: usize = 8;
 pub struct Assembler {
     pub tracker: Tracker,
     keys: FxHashMap<Digest, BTreeMap<RouterIndex, Received>>,
-    routers: Vec<RouterState>,
-    /// The keys whose baselines have changed since the last poll.
+    routers: Vec<Holdings>,
+    orders: BTreeMap<Sender, Order>,
+    /// The senders that have pages waiting for earlier ones.
+    disordered: BTreeSet<Sender>,
+    /// The keys that have gained or lost a router's baseline since the last poll.
     revised: FxHashSet<Digest>,
+    /// Those whose routers have only learned a little more. They can wait.
+    drifted: FxHashSet<Digest>,
     questions: Questions,
+    /// In a large cell, the routers for which one sender suffices, and until when its twin is passed over.
+    leads: FxHashMap<VantageId, (Sender, Ms)>,
+    forwarded: Vec<(VantageId, Mono)>,
+    deck: Deck,
+    /// Runs whose floods ended while the judge heard nothing. They are closed once the tapes have told when.
+    unheard_ends: Vec<Run>,
     next_upkeep_at: Ms,
+    rests_until: Ms,
+    last_page_at: Ms,
     is_deaf: bool,
-}
-
-/// The newest excerpt of one key and router.
-struct Received {
-    origin: Origin,
-    baseline: KeyBaseline,
-    /// The floods that have taken its samples since it was last answered.
-    floods: Vec<Selector>,
-}
-
-/// Which page something came in.
-#[derive(Clone, Copy)]
-struct Origin {
-    sender: Sender,
-    at: Ms,
-    written_at: u32,
-}
-
-#[derive(Default)]
-struct RouterState {
-    /// Its excerpts, by the times of their pages, and until when each is surely sent.
-    excerpts: BTreeMap<(Ms, Digest), Ms>,
-    senders: BTreeMap<Sender, Follower>,
-}
-
-/// Which of an excerpt's samples have not come before.
-#[derive(Clone, Copy)]
-enum Unseen {
-    SentWithin(Ms),
-    After(Ms),
-}
-
-impl Origin {
-    /// None if the page is to be passed over.
-    fn unseen_since(self, last: Option<Self>) -> Option<Unseen> {
-        let Some(last) = last else { return Some(Unseen::After(LONG_AGO)) };
-        let (gap_ms, own_gap_ms) =
-            (self.at - last.at, Ms::from(self.written_at.wrapping_sub(last.written_at).cast_signed()));
-        match self.sender == last.sender && (gap_ms - own_gap_ms).abs() < RESTART_MS {
-            true => (own_gap_ms > 0).then_some(Unseen::SentWithin(own_gap_ms)),
-            false => (gap_ms >= TAKEOVER_MS).then_some(Unseen::After(last.at + TWINS_DIFFER_MS)),
-        }
-    }
-
-    fn entry(self, router: RouterIndex, key: Prefix, sample: &Compact, unseen: Unseen) -> Option<Entry> {
-        let sent_at = self.at - Ms::from(sample.sent_ms);
-        let at = sent_at - Ms::from(sample.waited_ms);
-        let is_unseen = match unseen {
-            Unseen::SentWithin(gap_ms) => Ms::from(sample.sent_ms) < gap_ms,
-            Unseen::After(time) => time < if sample.is_late { sent_at } else { at },
-        };
-        let [source, source_port, destination_port] = sample.ends.map(u16::from_le_bytes);
-        (is_unseen && at > self.at - LATEST_MS).then(|| Entry {
-            destination: key.first() + sample.offset,
-            at,
-            span_ms: sample.span_ms,
-            lead_ms: sample.span_ms / 2,
-            router,
-            weight: sample.weight.value(),
-            class: sample.class,
-            length: sample.length,
-            source,
-            source_port,
-            destination_port,
-        })
-    }
 }
 
 impl Assembler {
@@ -129,21 +70,63 @@ impl Assembler {
             tracker,
             keys,
             routers: Vec::new(),
+            orders: BTreeMap::new(),
+            disordered: BTreeSet::new(),
             revised,
+            drifted: FxHashSet::default(),
             questions,
+            leads: FxHashMap::default(),
+            forwarded: Vec::new(),
+            deck: Deck::default(),
+            unheard_ends: Vec::new(),
             next_upkeep_at: LONG_AGO,
+            rests_until: LONG_AGO,
+            last_page_at: LONG_AGO,
             is_deaf: false,
         }
     }
 
     /// The page was `written` at that time, by the judge's clock. Copies and overtaken pages change nothing.
     pub fn on_page(&mut self, now: Mono, sender: Sender, written: Mono, page: &SamplesPage) {
-        self.routers.resize_with(self.tracker.routers_mut(now).len(), RouterState::default);
+        self.routers.resize_with(self.tracker.routers_mut(now).len(), Holdings::default);
+        if std::mem::replace(&mut self.last_page_at, millis(now)) + DEAF_MS < millis(now) {
+            self.tracker.routers_mut(now).heard_since = millis(now);
+        }
         let origin = Origin { sender, at: millis(written.min(now)), written_at: page.written_at };
+        match self.orders.entry(sender).or_insert_with(|| Order::from(page)).on_page(
+            millis(now),
+            origin,
+            page,
+        ) {
+            Arrival::InOrder => self.take_in_order(now, origin, page),
+            // No sample waits for an earlier page.
+            arrival => page.excerpts().for_each(|excerpt| _ = self.on_excerpt(now, origin, arrival, excerpt)),
+        }
+        self.take_waiting(now, sender);
+    }
+
+    fn take_waiting(&mut self, now: Mono, sender: Sender) {
+        while let Some((origin, page)) = self.orders.get_mut(&sender).and_then(|it| it.take_due(millis(now)))
+        {
+            self.take_in_order(now, origin, &page);
+        }
+        self.disordered.extend(self.orders[&sender].has_waiting().then_some(sender));
+    }
+
+    pub(super) fn take_in_order(&mut self, now: Mono, origin: Origin, page: &SamplesPage) {
+        self.routers.resize_with(self.tracker.routers_mut(now).len(), Holdings::default);
         for item in &page.items {
             match item {
-                Item::Excerpt(excerpt) => _ = self.on_excerpt(now, origin, excerpt),
+                Item::Excerpt(excerpt) => _ = self.on_excerpt(now, origin, Arrival::InOrder, excerpt),
                 Item::Progress(progress) => self.on_progress(now, origin, *progress),
+                &Item::Extension { key, lasts_ms } => self.on_extension(origin, key.into(), lasts_ms.into()),
+                Item::Tape(piece) => self.deck.on_piece(
+                    millis(now),
+                    origin,
+                    piece,
+                    &page.routers,
+                    self.tracker.routers().roster,
+                ),
                 &Item::Reply { question, carries } => {
                     let (context, shard) = self.tracker.parts();
                     self.questions.on_reply(context, shard, question, carries);
@@ -153,11 +136,23 @@ impl Assembler {
     }
 
     /// None if it is passed over.
-    fn on_excerpt(&mut self, now: Mono, origin: Origin, excerpt: &Excerpt) -> Option<()> {
+    fn on_excerpt(&mut self, now: Mono, origin: Origin, arrival: Arrival, excerpt: &Excerpt) -> Option<()> {
+        if self.is_spare(origin.sender, origin.at, excerpt.vantage) {
+            return None;
+        }
         let routers = self.tracker.routers_mut(now);
         let index = routers.index_of(excerpt.vantage).filter(|&index| routers[index].is_in_service())?;
         let state = &mut self.routers[usize::from(index)];
-        if excerpt.baseline.exposure_s == 0 && state.has_warmer_twin(origin) {
+        let follower = state.senders.entry(origin.sender).or_default();
+        if arrival == Arrival::InOrder {
+            follower.on_excerpt(origin.at, excerpt.serial);
+        }
+        let losses = follower.losses.wrapping_sub((arrival == Arrival::Overtaken).into());
+        let lasts_until = origin.at + Ms::from(excerpt.lasts_ms);
+        let holding = Holding { sender: origin.sender, losses, lasts_until };
+        if excerpt.baseline.as_ref().is_some_and(|it| it.exposure_s == 0)
+            && state.has_warmer_twin(origin.sender, origin.at)
+        {
             return None;
         }
         let router = &mut routers[index];
@@ -168,56 +163,102 @@ impl Assembler {
         let ((context, shard), prefix) = (self.tracker.parts(), Prefix::from(excerpt.key));
         let digest = shard.keys.digester.of(prefix);
         let last = self.keys.get(&digest).and_then(|key| Some(key.get(&index)?.origin));
-        let unseen =
-            origin.unseen_since(last).filter(|_| last.is_some() || state.excerpts.len() < MOST_EXCERPTS)?;
-        last.into_iter().for_each(|last| _ = state.excerpts.remove(&(last.at, digest)));
-        state.excerpts.insert((origin.at, digest), origin.at + Ms::from(excerpt.lasts_ms));
-        let first = || Received { origin, baseline: KeyBaseline::default(), floods: Vec::new() };
+        let unseen = match last {
+            Some(last) => {
+                origin.unseen_since(last, state.kept_up_until(last.at, digest) + state.takeover_ms())?
+            }
+            None => (excerpt.baseline.is_some() && state.excerpts.len() < MOST_EXCERPTS)
+                .then_some(Unseen::After(LONG_AGO))?,
+        };
+        let first =
+            || Received { origin, ahead: Vec::new(), baseline: KeyBaseline::default(), floods: Vec::new() };
         let received = self.keys.entry(digest).or_default().entry(index).or_insert_with(first);
-        received.origin = origin;
-
-        if last.is_none() || received.baseline != excerpt.baseline || shard.keys.find_digest(digest).is_none()
+        let entries = received.unseen_entries(origin, unseen, index, excerpt)?;
+        if excerpt.baseline.is_some()
+            || arrival == Arrival::InOrder && state.is_continued_by(received.origin.at, digest, holding)
         {
-            received.baseline.clone_from(&excerpt.baseline);
+            state.excerpts.remove(&(received.origin.at, digest));
+            state.excerpts.insert((origin.at, digest), holding);
+            received.origin = origin;
+            received.ahead.retain(|page| page.at > origin.at);
+        } else {
+            received.ahead.push(origin);
+        }
+
+        if last.is_none() || shard.keys.find_digest(digest).is_none() {
             self.revised.insert(digest);
         }
+        if let Some(baseline) = excerpt.baseline.as_ref().filter(|&it| *it != received.baseline) {
+            let has_turned = (received.baseline.exposure_s == 0) != (baseline.exposure_s == 0);
+            if has_turned { &mut self.revised } else { &mut self.drifted }.insert(digest);
+            received.baseline.clone_from(baseline);
+        }
         let id = shard.open_key(context, prefix, index)?;
-        for sample in &excerpt.samples {
-            let Some(entry) = origin.entry(index, prefix, sample, unseen) else { continue };
-            let flood = shard.feed(context, id, entry, sample.is_late, excerpt.risen);
+        for (entry, is_late) in entries {
+            let flood = shard.feed(context, id, entry, is_late, excerpt.risen);
             let floods = &mut received.floods;
             floods.extend(flood.filter(|it| floods.len() < MOST_FLOODS && !floods.contains(it)));
         }
         Some(())
     }
 
+    fn on_extension(&mut self, origin: Origin, key: Prefix, lasts_ms: Ms) {
+        let (context, shard) = self.tracker.parts();
+        let digest = shard.keys.digester.of(key);
+        // A liar must not cost a walk through the other routers.
+        let lone = if let Sender::Vantage(vantage) = origin.sender {
+            context.routers.index_of(vantage)
+        } else {
+            None
+        };
+        let own = self
+            .keys
+            .get(&digest)
+            .into_iter()
+            .flat_map(|it| it.range(lone.map_or(0..=RouterIndex::MAX, |it| it..=it)));
+        for (&router, received) in own.filter(|(_, it)| it.origin.sender == origin.sender) {
+            let holding = self.routers[usize::from(router)].excerpts.get_mut(&(received.origin.at, digest));
+            // One that has run out is of an earlier rise.
+            if let Some(holding) = holding.filter(|it| origin.at < it.lasts_until + TAKEOVER_MS) {
+                holding.lasts_until = origin.at + lasts_ms;
+            }
+        }
+    }
+
+    /// Once the lead lapses, what was passed over counts as lost, and is asked for again.
+    fn is_spare(&self, sender: Sender, at: Ms, vantage: VantageId) -> bool {
+        self.leads.get(&vantage).is_some_and(|&(lead, until)| lead != sender && at < until)
+    }
+
     fn on_progress(&mut self, now: Mono, origin: Origin, progress: Progress) {
+        if self.is_spare(origin.sender, origin.at, progress.vantage) {
+            return;
+        }
         let routers = self.tracker.routers_mut(now);
         let Some(index) = routers.index_of(progress.vantage).filter(|&it| routers[it].is_in_service()) else {
             return;
         };
         let state = &mut self.routers[usize::from(index)];
-        // A liar can repeat its progress many times in a page, and each costs a walk through its excerpts.
-        let rest_ms = (state.excerpts.len() / EXCERPTS_PER_MS) as Ms;
-        if state.senders.get(&origin.sender).is_some_and(|it| origin.at <= it.heard_at + rest_ms) {
-            return;
+        state.is_unhurried = is_unhurried(routers) && matches!(origin.sender, Sender::Collector(_));
+        let suffices = state.on_progress(origin.sender, origin.at, progress, &mut routers[index].coverage);
+        if suffices && state.is_unhurried {
+            self.leads.insert(progress.vantage, (origin.sender, origin.at + state.takeover_ms()));
         }
-        // One that is no longer sent must not stand in for one that has been lost.
-        let mut sent = state.excerpts.iter().filter(|&(_, &sent_until)| sent_until >= origin.at);
-        let arrived_until = match progress.excerpts.checked_sub(1) {
-            Some(newer) => sent.nth_back(newer as usize).map_or(LONG_AGO, |(&(at, _), _)| at),
-            None => origin.at,
-        };
-        let follower = state.senders.entry(origin.sender).or_default();
-        follower.add(origin.at, progress);
-        follower.follow(arrived_until + TWINS_DIFFER_MS, &mut routers[index].coverage);
+        self.forwarded.push((progress.vantage, mono(state.forwarded_until)));
     }
 
-    /// Adds the questions for the routers whose progress the page gives.
-    pub fn ask(&self, page: &SamplesPage, answer: &mut WeighedPage) {
+    /// Adds the questions for the routers whose progress the page gives, and what is lacking of those or of a tape.
+    pub fn ask(&self, now: Mono, sender: Sender, page: &SamplesPage, answer: &mut WeighedPage) {
+        answer.written_at = page.written_at;
         for item in &page.items {
-            if let Item::Progress(progress) = item {
+            if let Item::Tape(piece) = item {
+                let stage = (piece.tape, self.deck.stage(millis(now), sender, piece));
+                answer.tape = Some(answer.tape.map_or(stage, |other| other.min(stage)));
+            } else if let Item::Progress(progress) = item {
                 answer.questions.extend(self.questions.for_router(progress.vantage));
+                let is_lacking = !self.is_spare(sender, millis(now), progress.vantage)
+                    && self.holdings(progress.vantage).is_some_and(Holdings::is_lacking);
+                answer.lacking.extend(is_lacking.then_some(progress.vantage));
             }
         }
     }
@@ -225,8 +266,7 @@ impl Assembler {
     /// Adds what the tracker has made of the page's excerpts so far.
     pub fn answer(&mut self, page: &SamplesPage, answer: &mut WeighedPage) {
         let (context, shard) = self.tracker.parts();
-        for item in &page.items {
-            let &Item::Excerpt(Excerpt { vantage, key: net, .. }) = item else { continue };
+        for &Excerpt { vantage, key: net, .. } in page.excerpts() {
             let digest = shard.keys.digester.of(net.into());
             let Some((id, index)) = shard.keys.find_digest(digest).zip(context.routers.index_of(vantage))
             else {
@@ -236,7 +276,9 @@ impl Assembler {
                 continue;
             };
             received.floods.retain(|selector| shard.has_flood(context, selector));
-            for &Selector { victim, classes, mark } in &received.floods {
+            let own =
+                shard.keys[id].floods().take(MOST_FLOODS).map(|it| &shard.floods[it].facts.kind.selector);
+            for &Selector { victim, classes, mark } in received.floods.iter().chain(own) {
                 let flood = FloodSelector { victim: victim.into(), classes, mark };
                 answer.floods.extend((!answer.floods.contains(&flood)).then_some(flood));
             }
@@ -250,17 +292,59 @@ impl Assembler {
         }
     }
 
-    /// Every rise that one of the router's senders had found by then has arrived.
-    pub fn forwarded_until(&self, vantage: VantageId) -> Mono {
-        let state = self.tracker.routers().index_of(vantage).and_then(|it| self.routers.get(usize::from(it)));
-        let followers = state.into_iter().flat_map(|state| state.senders.values());
-        mono(followers.map(Follower::forwarded_until).max().unwrap_or(LONG_AGO))
+    /// The routers that have told of their progress since the last call, each with a time. Every rise that one of its
+    /// senders had found by then has arrived.
+    pub fn take_forwarded(&mut self) -> Vec<(VantageId, Mono)> {
+        std::mem::take(&mut self.forwarded)
+    }
+
+    fn holdings(&self, vantage: VantageId) -> Option<&Holdings> {
+        let routers = self.tracker.routers();
+        self.routers.get(usize::from(routers.index_of(vantage).filter(|&it| routers[it].is_in_service())?))
+    }
+
+    /// In place of [`Tracker::adopt`]. Handovers are repeated, so one can be passed over.
+    pub fn adopt(&mut self, now: Mono, handover: &Handover) {
+        if !self.deck.is_worth_awaiting(millis(now)) {
+            self.tracker.adopt(now, handover);
+        }
+    }
+
+    /// Call it with each poll while the server has no quorum.
+    pub fn on_cut_off(&mut self, now: Mono) {
+        self.deck.on_cut_off(millis(now));
     }
 
     /// In place of [`Tracker::poll`].
     pub fn poll(&mut self, now: Mono, ids: &mut RunIds, mut emit: impl FnMut(Report)) {
+        if millis(now) < self.rests_until && !self.tracker.has_backlog() {
+            return;
+        }
+        self.rests_until = if self.leads.is_empty() { LONG_AGO } else { millis(now) + UNHURRIED_POLL_MS };
+        let mut unheard_ends = std::mem::take(&mut self.unheard_ends);
+        self.weigh(now, ids, &mut |report| match report {
+            Report::Run(run) if run.calm().is_some_and(|calm| run.last_seen_at < calm.from) => {
+                emit(Report::Run(Run { state: RunState::Unheard, is_group_calm: false, ..run.clone() }));
+                unheard_ends.push(run);
+            }
+            report => emit(report),
+        });
+        self.deck.poll(millis(now), &self.tracker, ids, &mut emit);
+        let may_tapes_come = millis(now) < self.tracker.routers().heard_since + DEAF_MS;
+        if !unheard_ends.is_empty() && (may_tapes_come || self.deck.is_worth_awaiting(millis(now))) {
+            self.unheard_ends = unheard_ends;
+        } else {
+            unheard_ends.into_iter().map(Report::Run).for_each(emit);
+        }
+    }
+
+    pub(super) fn weigh(&mut self, now: Mono, ids: &mut RunIds, emit: &mut dyn FnMut(Report)) {
         let mut reports = Vec::new();
+        std::mem::take(&mut self.disordered).into_iter().for_each(|sender| self.take_waiting(now, sender));
         if millis(now) >= self.next_upkeep_at {
+            if millis(now) / DRIFT_MS > (self.next_upkeep_at - UPKEEP_MS) / DRIFT_MS {
+                self.revised.extend(self.drifted.drain());
+            }
             self.next_upkeep_at = millis(now) + UPKEEP_MS;
             self.pass_silence(now);
             self.forget_old_excerpts();
@@ -295,10 +379,11 @@ impl Assembler {
 
     fn pass_silence(&mut self, now: Mono) {
         let routers = self.tracker.routers_mut(now);
-        self.routers.resize_with(routers.len(), RouterState::default);
+        self.routers.resize_with(routers.len(), Holdings::default);
+        routers.are_marks_stale = false;
         for (index, state) in (0..=RouterIndex::MAX).zip(&mut self.routers) {
             let now = millis(now);
-            state.senders.retain(|_, follower| now < follower.heard_at + LATEST_MS);
+            state.senders.retain(|_, follower| now < follower.heard_at.max(follower.excerpt_at) + LATEST_MS);
             let until = state.senders.values().filter_map(|it| it.given_up_until(now)).min();
             let until = until.unwrap_or(now - TAIL_MS);
             routers[index].coverage.record(until..until, 0.0);
@@ -314,10 +399,11 @@ impl Assembler {
             for ((_, digest), _) in state.excerpts.extract_if(..(until, 0), |_, _| true) {
                 let key = self.keys.get_mut(&digest).expect("each excerpt is held by its key");
                 key.remove(&index);
+                let can_wait = state.is_unhurried && !key.is_empty();
                 if key.is_empty() {
                     self.keys.remove(&digest);
                 }
-                self.revised.insert(digest);
+                if can_wait { &mut self.drifted } else { &mut self.revised }.insert(digest);
             }
         }
     }
@@ -332,46 +418,4 @@ impl Assembler {
             "each excerpt is listed once"
         );
     }
-}
-
-impl RouterState {
-    /// Whether the sender has yet to learn the router, and its twin has.
-    fn has_warmer_twin(&self, origin: Origin) -> bool {
-        let is_warm = |follower: &Follower| follower.is_warm && origin.at < follower.heard_at + TAIL_MS;
-        !self.senders.get(&origin.sender).is_some_and(is_warm) && self.senders.values().any(is_warm)
-    }
-}
-
-fn add_up(
-    received: &BTreeMap<RouterIndex, Received>,
-    routers: &Routers,
-    policy: SamplingPolicy,
-) -> Baselines {
-    let mut sum = Baselines::default();
-    for (&router, Received { baseline, .. }) in received {
-        sum.exposure_ms = sum.exposure_ms.max(1000 * Ms::from(baseline.exposure_s));
-        sum.cold_routers.extend((baseline.exposure_s == 0).then_some(router));
-        for own in &baseline.classes {
-            if policy.breadth == Breadth::Block && policy.can_flood(own.class) {
-                let areas = baseline.areas.filter(|&(class, _)| class == own.class);
-                let each = areas.map_or([own.usual; _], |(_, each)| each);
-                sum.areas
-                    .of_mut(own.class)
-                    .iter_mut()
-                    .zip(each)
-                    .for_each(|(it, pps)| it.recent += pps.value());
-            }
-            let level = Level::with(own.recent.value(), own.usual.value(), own.settled.value());
-            sum.rows.push(Row::new(router, own.class, level));
-        }
-        if baseline.lengths.is_empty() {
-            continue;
-        }
-        for (place, level) in (0..).zip(sum.lengths.get_or_insert_default().iter_mut()) {
-            let listed = baseline.lengths.iter().find(|listed| listed.place == place);
-            let pps = listed.map_or(baseline.other_lengths, |listed| listed.usual).value();
-            level.recent += pps / policy.thinned(Class::Udp, routers[router].weight);
-        }
-    }
-    sum
 }

@@ -11,6 +11,7 @@ use floodwatch_model::run::Run;
 use super::page::{Item, Question};
 use crate::prefix::Prefix;
 use crate::shard::{Context, Shard};
+use crate::shards::Shards;
 
 /// One router is asked so many at a time.
 const MOST_AT_ONCE: usize = 16;
@@ -55,8 +56,10 @@ impl Questions {
 }
 
 /// A sender's reply.
-pub fn reply(context: Context, shard: &Shard, question: Question) -> Item {
+pub fn reply(context: Context, shards: &Shards, question: Question) -> Item {
     let router = context.routers.index_of(question.vantage);
-    let carries = router.is_some_and(|router| shard.carries(context, router, question.victim.into()));
+    let carries = router.is_some_and(|router| {
+        shards.of(question.victim.into()).carries(context, router, question.victim.into())
+    });
     Item::Reply { question, carries }
 }

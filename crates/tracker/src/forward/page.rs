@@ -1,12 +1,15 @@
 //! The bodies of the datagrams. Each is in postcard's encoding.
 
-use floodwatch_model::claim::Class;
+use std::sync::LazyLock;
+
 use floodwatch_model::names::VantageId;
+use floodwatch_model::shape::Class;
 use floodwatch_model::wire::runs::encoded_len;
 use floodwatch_model::wire::{DropReason, MAX_BODY};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use super::tape::{Piece, Stage};
 use crate::classes::ClassSet;
 use crate::flood::selector::Mark;
 use crate::key::areas::AREAS;
@@ -17,7 +20,7 @@ use crate::time::{LATEST_MS, Ms};
 /// So many of a key's levels of length are listed. The rest are taken to be as high as the highest of those.
 pub const LISTED_LENGTHS: usize = 4;
 /// The most that a page takes with one excerpt that has no samples.
-const MOST_FIXED_BYTES: usize = 133 + Class::ALL.len();
+const MOST_FIXED_BYTES: usize = 140 + Class::ALL.len();
 /// The most that a sample takes, apart from its destination.
 const MOST_SAMPLE_BYTES: usize = 21;
 /// A sample's span and lead take two bytes up to here.
@@ -28,14 +31,27 @@ pub const LONGEST_SPAN_MS: u16 = (1 << 14) - 1;
 pub struct SamplesPage {
     /// By the sender's monotonic clock. It only tells which samples an earlier page has had.
     pub(super) written_at: u32,
+    /// It counts the sender's pages of samples, and wraps.
+    pub(super) number: u32,
     pub(super) items: Vec<Item>,
+    /// Those that its sender speaks for, if it has a piece of a tape.
+    pub(super) routers: Vec<VantageId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Item {
     Progress(Progress),
     Excerpt(Excerpt),
-    Reply { question: Question, carries: bool },
+    Reply {
+        question: Question,
+        carries: bool,
+    },
+    /// All of the sender's excerpts of the key last this much longer.
+    Extension {
+        key: IpNet,
+        lasts_ms: u16,
+    },
+    Tape(Piece),
 }
 
 /// Whether a guard's router carries a victim's usual traffic.
@@ -49,8 +65,13 @@ pub struct Question {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
     pub vantage: VantageId,
-    /// How many of its excerpts are being sent.
+    /// How many of its excerpts have been sent and still last.
     pub excerpts: u32,
+    /// That of the last one sent.
+    #[serde(with = "postcard::fixint::le")]
+    pub serial: u16,
+    /// The age of the oldest rise or sample that has yet to be sent.
+    pub unsent_ms: u32,
     /// The age of its watermark.
     pub lag_ms: u32,
     /// How much of its time before that has not been heard. It wraps, and only differences count.
@@ -67,16 +88,20 @@ pub struct Progress {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Excerpt {
     pub vantage: VantageId,
+    /// It counts the router's excerpts of all keys, so that a judge can tell whether it has lost one.
+    #[serde(with = "postcard::fixint::le")]
+    pub serial: u16,
     pub key: IpNet,
     pub risen: ClassSet,
-    /// It is surely sent, and counted among its router's excerpts, for this much longer.
+    /// Its new samples are surely sent, and it is counted among its router's excerpts, for this much longer.
     pub lasts_ms: u16,
     /// One in how many the router samples, and its recent packets to all destinations.
     pub router_weight: Amount,
     pub router_load: Amount,
     pub is_slow: bool,
     pub lacks_flags: bool,
-    pub baseline: KeyBaseline,
+    /// None if it is not whole: it then has only the samples that are new since the last.
+    pub baseline: Option<KeyBaseline>,
     pub samples: Vec<Compact>,
 }
 
@@ -154,7 +179,10 @@ impl Rough {
     }
 
     pub fn value(self) -> f32 {
-        (f32::from(self.0) / Self::STEPS_PER_DOUBLING).exp2() - 1.0
+        static VALUES: LazyLock<[f32; 256]> = LazyLock::new(|| {
+            std::array::from_fn(|step| (step as f32 / Rough::STEPS_PER_DOUBLING).exp2() - 1.0)
+        });
+        VALUES[usize::from(self.0)]
     }
 }
 
@@ -166,23 +194,25 @@ impl Excerpt {
     }
 
     fn is_well_formed(&self) -> bool {
-        let (key, KeyBaseline { classes, lengths, .. }) = (Prefix::from(self.key), &self.baseline);
+        let key = Prefix::from(self.key);
         let is_in_range = |sample: &Compact| {
             sample.offset <= key.last() - key.first() && Ms::from(sample.waited_ms) <= 2 * LATEST_MS
         };
-        classes.is_sorted_by(|one, next| one.class < next.class)
-            && lengths.len() <= LISTED_LENGTHS
-            && lengths.iter().all(|level| usize::from(level.place) < LENGTH_LEVELS)
-            && self.samples.iter().all(is_in_range)
+        self.baseline.iter().all(|KeyBaseline { classes, lengths, .. }| {
+            classes.is_sorted_by(|one, next| one.class < next.class)
+                && lengths.len() <= LISTED_LENGTHS
+                && lengths.iter().all(|level| usize::from(level.place) < LENGTH_LEVELS)
+        }) && self.samples.iter().all(is_in_range)
     }
 }
 
 impl Item {
-    fn vantage(&self) -> VantageId {
+    fn vantage(&self) -> Option<VantageId> {
         match self {
-            Self::Progress(progress) => progress.vantage,
-            Self::Excerpt(excerpt) => excerpt.vantage,
-            Self::Reply { question, .. } => question.vantage,
+            Self::Progress(progress) => Some(progress.vantage),
+            Self::Excerpt(excerpt) => Some(excerpt.vantage),
+            Self::Reply { question, .. } => Some(question.vantage),
+            Self::Extension { .. } | Self::Tape(_) => None,
         }
     }
 }
@@ -191,7 +221,8 @@ impl SamplesPage {
     /// `routers` are those that the sender speaks for, sorted. Its roster can be a revision ahead or behind, so what
     /// it says of others is passed over.
     pub fn read(body: &[u8], routers: &[VantageId]) -> Result<Self, DropReason> {
-        let (&written_at, mut rest) = body.split_first_chunk().ok_or(DropReason::Malformed)?;
+        let (&written_at, rest) = body.split_first_chunk().ok_or(DropReason::Malformed)?;
+        let (&number, mut rest) = rest.split_first_chunk().ok_or(DropReason::Malformed)?;
         let mut items = Vec::new();
         while !rest.is_empty() {
             let item: Item;
@@ -199,14 +230,27 @@ impl SamplesPage {
             if matches!(&item, Item::Excerpt(excerpt) if !excerpt.is_well_formed()) {
                 return Err(DropReason::Malformed);
             }
-            items.extend(routers.binary_search(&item.vantage()).is_ok().then_some(item));
+            items.extend(item.vantage().is_none_or(|it| routers.binary_search(&it).is_ok()).then_some(item));
         }
-        Ok(Self { written_at: u32::from_le_bytes(written_at), items })
+        let routers =
+            if items.iter().any(|it| matches!(it, Item::Tape(_))) { routers.to_vec() } else { Vec::new() };
+        Ok(Self {
+            written_at: u32::from_le_bytes(written_at),
+            number: u32::from_le_bytes(number),
+            items,
+            routers,
+        })
+    }
+
+    pub(super) fn excerpts(&self) -> impl Iterator<Item = &Excerpt> {
+        self.items
+            .iter()
+            .filter_map(|item| if let Item::Excerpt(excerpt) = item { Some(excerpt) } else { None })
     }
 
     /// The start of a body, to which items are appended.
-    pub(super) fn head(now: Ms) -> Vec<u8> {
-        (now as u32).to_le_bytes().into()
+    pub(super) fn head(now: Ms, number: u32) -> Vec<u8> {
+        [now as u32, number].map(u32::to_le_bytes).concat()
     }
 }
 
@@ -217,6 +261,11 @@ pub struct WeighedPage {
     pub(super) floods: Vec<FloodSelector>,
     pub(super) excerpts: Vec<Weighed>,
     pub(super) questions: Vec<Question>,
+    /// The routers whose excerpts must all be repeated, since the judge has lost some.
+    pub(super) lacking: Vec<VantageId>,
+    pub(super) tape: Option<(u32, Stage)>,
+    /// As in the page that it answers.
+    pub(super) written_at: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -244,15 +293,27 @@ pub enum Judgment {
 }
 
 impl WeighedPage {
+    /// The answer of a judge that lacks nothing, and has found no flood.
+    pub fn harmless(page: &SamplesPage) -> Self {
+        let weighed =
+            |it: &Excerpt| Weighed { vantage: it.vantage, key: it.key, judgment: Judgment::Harmless };
+        Self {
+            excerpts: page.excerpts().map(weighed).collect(),
+            written_at: page.written_at,
+            ..Self::default()
+        }
+    }
+
     /// It is then worth sending although the page did not ask for it.
     pub fn has_questions(&self) -> bool {
-        !self.questions.is_empty()
+        !(self.questions.is_empty() && self.lacking.is_empty())
     }
 
     /// An excerpt is answered only if all the floods fit, or its sender would learn one of them.
     pub fn write(mut self, body: &mut [u8]) -> usize {
         while encoded_len(&self) > body.len() {
-            if self.questions.pop().is_none() && self.excerpts.pop().is_none() {
+            if self.questions.pop().is_none() && self.lacking.pop().is_none() && self.excerpts.pop().is_none()
+            {
                 self.floods.pop();
             }
         }

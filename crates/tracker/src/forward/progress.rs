@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use super::forwarder::TAIL_MS;
 use super::page::Progress;
 use crate::coverage::CoverageHistory;
-use crate::time::{LATEST_MS, LONG_AGO, Ms};
+use crate::time::{LATEST_MS, LONG_AGO, Ms, PROMPT_MS};
 
 /// So many words wait for their excerpts. A newer one says all that an older does.
 const MOST_WAITING: usize = 32;
@@ -16,13 +16,32 @@ pub struct Follower {
     waiting: VecDeque<(Ms, Progress)>,
     /// The last that was followed.
     followed: Option<(Ms, Progress)>,
+    /// The times of its last word, and of its last excerpt.
     pub heard_at: Ms,
+    pub excerpt_at: Ms,
     pub is_warm: bool,
+    /// Whether its last word counted excerpts that the judge lacks.
+    pub is_lacking: bool,
+    serial: u16,
+    /// How often its serial numbers have shown a loss.
+    pub losses: u32,
+    /// An excerpt that has arrived since the last of those has all of its samples up to here.
+    pub unbroken_until: Ms,
 }
 
 impl Default for Follower {
     fn default() -> Self {
-        Self { waiting: VecDeque::new(), followed: None, heard_at: LONG_AGO, is_warm: false }
+        Self {
+            waiting: VecDeque::new(),
+            followed: None,
+            heard_at: LONG_AGO,
+            excerpt_at: LONG_AGO,
+            is_warm: false,
+            is_lacking: false,
+            serial: 0,
+            losses: 0,
+            unbroken_until: LONG_AGO,
+        }
     }
 }
 
@@ -31,7 +50,28 @@ fn watermark((at, progress): (Ms, Progress)) -> Ms {
 }
 
 impl Follower {
+    pub fn on_excerpt(&mut self, at: Ms, serial: u16) {
+        self.check_serial(serial.wrapping_sub(1));
+        (self.excerpt_at, self.serial) = (at, serial);
+    }
+
+    fn check_serial(&mut self, last_sent: u16) {
+        if std::mem::replace(&mut self.serial, last_sent) != last_sent {
+            self.losses = self.losses.wrapping_add(1);
+        }
+    }
+
+    /// Whether all of the router's traffic has reached the sender since its last word, and promptly.
+    pub fn has_kept_up(&self, next: &Progress) -> bool {
+        let last = self.waiting.back().or(self.followed.as_ref());
+        last.is_some_and(|(_, last)| last.missed_ms == next.missed_ms)
+            && Ms::from(next.lag_ms) <= PROMPT_MS
+            && next.unread_age_ms.is_none()
+    }
+
     pub fn add(&mut self, at: Ms, progress: Progress) {
+        self.check_serial(progress.serial);
+        self.unbroken_until = at - Ms::from(progress.unsent_ms);
         (self.heard_at, self.is_warm) = (at, progress.is_warm);
         self.waiting.truncate(MOST_WAITING - 1);
         self.waiting.push_back((at, progress));

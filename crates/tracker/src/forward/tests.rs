@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use floodwatch_model::claim::Class;
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Boot, Incarnation, JudgeId, Owner, OwnerClock, RunIds};
+use floodwatch_model::shape::Class;
 use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_model::wire::MAX_BODY;
 use proptest::collection::vec;
@@ -16,7 +16,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::page::*;
-use super::thinning::{Held, thin};
+use super::tape::{Piece, Stage};
+use super::thinning::{Held, Lack, thin};
 use super::{Assembler, SamplesPage, WeighedPage};
 use crate::chance::Dice;
 use crate::classes::ClassSet;
@@ -45,7 +46,9 @@ fn held(class: Class, at: Ms, length: u16) -> Held {
 }
 
 fn body(written_at: Ms, items: &[Item]) -> Vec<u8> {
-    items.iter().fold(SamplesPage::head(written_at), |body, item| postcard::to_extend(item, body).unwrap())
+    items.iter().fold(SamplesPage::head(written_at, written_at as u32 / 10), |body, item| {
+        postcard::to_extend(item, body).unwrap()
+    })
 }
 
 /// `figure` gives each number, up to the most that is well formed.
@@ -75,6 +78,7 @@ fn excerpt(key: &str, class: Class, samples: usize, mut figure: impl FnMut(u128)
     };
     Excerpt {
         vantage: VantageId(u32::MAX),
+        serial: 0,
         key: prefix.into(),
         risen: ClassSet::ALL,
         lasts_ms: figure(65_535) as u16,
@@ -82,7 +86,7 @@ fn excerpt(key: &str, class: Class, samples: usize, mut figure: impl FnMut(u128)
         router_load: Amount(figure(65_535) as u16),
         is_slow: figure(1) == 1,
         lacks_flags: figure(1) == 1,
-        baseline,
+        baseline: Some(baseline),
         samples,
     }
 }
@@ -107,7 +111,7 @@ fn thinning_again_and_again_keeps_every_window_and_the_share_of_a_length() {
         for now in 0..9600 {
             samples.push(held(Class::Udp, now, now as u16 % 4));
             if now % 120 == 119 {
-                thin(&mut samples, 24, false, now, &mut dice);
+                thin(&mut samples, 24, Lack::Nothing, now, &mut dice);
             }
         }
         let ages = [0..150, 150..600, 600..2400, 2400..9600];
@@ -125,7 +129,7 @@ proptest! {
             samples.iter().filter(|it| it.entry.class == class).map(|it| it.entry.weight).sum::<f32>()
         });
         let before = packets(&samples);
-        thin(&mut samples, most, false, 9000, &mut Dice { state: 1 });
+        thin(&mut samples, most, Lack::Nothing, 9000, &mut Dice { state: 1 });
         prop_assert!(samples.len() <= most);
         prop_assert_eq!(packets(&samples), before);
     }
@@ -136,14 +140,19 @@ proptest! {
     }
 }
 
-fn judge(routers: u32, liars: u32, seed: u64) -> (Assembler, RunIds) {
+pub fn tracker(routers: u32, liars: u32, seed: u64, duty: Duty) -> Tracker {
     let tolerance = Tolerance { share: 0.25, most: Some(liars) };
     let roster = Roster { routers: (1..=routers).map(VantageId).collect(), tolerance };
     let clock = OwnerClock::new(Now { wall: UnixMs(0), mono: mono(0) });
     let (cell, prefixes, memory_bytes) = (Default::default(), Arc::default(), 1 << 20);
     let mut tracker =
         Tracker::new(Settings { cell, roster: roster.clone(), prefixes, memory_bytes, seed, clock });
-    tracker.set_duty(&roster, Duty::JudgeCell { senders: routers as usize });
+    tracker.set_duty(&roster, duty);
+    tracker
+}
+
+pub fn judge(routers: u32, liars: u32, seed: u64) -> (Assembler, RunIds) {
+    let tracker = tracker(routers, liars, seed, Duty::JudgeCell { senders: routers as usize });
     (Assembler::new(tracker), RunIds::new(Incarnation { owner: Owner::Judge(JudgeId(0)), boot: Boot(0) }))
 }
 
@@ -159,6 +168,8 @@ fn lie(rng: &mut SmallRng, now: Ms, vantage: VantageId) -> Vec<u8> {
     let progress = Progress {
         vantage,
         excerpts,
+        serial: missed_ms as u16,
+        unsent_ms: longest_hole_ms,
         lag_ms,
         missed_ms,
         longest_hole_ms,
@@ -207,6 +218,59 @@ fn whatever_the_liars_send_begins_no_run_and_breaks_no_invariant() {
     }
 }
 
+/// Lying pages from any time, mostly in order, some of them damaged or cut short.
+fn lying_tape(rng: &mut SmallRng, now: Ms, vantage: VantageId) -> Vec<u8> {
+    let (mut tape, mut at) = (Vec::new(), now - *[0, 5000, 3_600_000, 1 << 31].choose(rng).unwrap());
+    for _ in 0..rng.random_range(0..40) {
+        at += *[0, 10, 10, 480, 480, -480, 20_000].choose(rng).unwrap();
+        let nested = Piece { tape: 1, tape_bytes: 1, offset: 0, bytes: vec![0] };
+        let page =
+            if rng.random_ratio(1, 30) { body(at, &[Item::Tape(nested)]) } else { lie(rng, at, vantage) };
+        let length = if rng.random_ratio(1, 100) { rng.random() } else { page.len() as u16 };
+        tape.extend(length.to_le_bytes().into_iter().chain(page));
+    }
+    tape.truncate(tape.len().saturating_sub(rng.random_range(0..3)));
+    tape
+}
+
+#[test]
+fn whatever_liars_put_on_tapes_is_played_to_its_end_and_gives_no_run() {
+    for seed in 0..8 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let ((mut assembler, mut ids), mut now) = (judge(8, 2, seed), 200_000);
+        for tape in 0..8 {
+            let mut last_pages = Vec::new();
+            for liar in [1, 2].map(VantageId) {
+                let bytes = lying_tape(rng, now, liar);
+                let stray =
+                    Piece { tape: 99, tape_bytes: rng.random(), offset: rng.random(), bytes: vec![7] };
+                let pieces = (0..).step_by(1000).zip(bytes.chunks(1000)).map(|(offset, part)| Piece {
+                    tape,
+                    tape_bytes: bytes.len() as u32,
+                    offset,
+                    bytes: part.to_vec(),
+                });
+                let pages = Vec::from_iter([stray].into_iter().chain(pieces).map(|piece| {
+                    now += 10;
+                    let page = SamplesPage::read(&body(now, &[Item::Tape(piece)]), &[liar]).unwrap();
+                    assembler.on_page(mono(now), Sender::Vantage(liar), mono(now), &page);
+                    (liar, page)
+                }));
+                last_pages.extend(pages.into_iter().skip(1).next_back());
+            }
+            for _ in 0..200 {
+                now += 50;
+                assembler.poll(mono(now), &mut ids, |report| panic!("seed {seed}: {report:?}"));
+            }
+            for (liar, page) in last_pages {
+                let mut answer = WeighedPage::default();
+                assembler.ask(mono(now), Sender::Vantage(liar), &page, &mut answer);
+                assert_eq!(answer.tape, Some((tape, Stage::Weighed)), "seed {seed}");
+            }
+        }
+    }
+}
+
 #[test]
 fn the_luckiest_of_many_lone_vantages_do_not_add_up_to_a_rise() {
     // Four of 400 can have such luck at once, but not four of 8, nor sixty.
@@ -219,6 +283,8 @@ fn the_luckiest_of_many_lone_vantages_do_not_add_up_to_a_rise() {
                 let progress = Progress {
                     vantage,
                     excerpts: 0,
+                    serial: 0,
+                    unsent_ms: 0,
                     lag_ms: 0,
                     missed_ms: 0,
                     longest_hole_ms,
@@ -228,7 +294,12 @@ fn the_luckiest_of_many_lone_vantages_do_not_add_up_to_a_rise() {
                 };
                 let item =
                     if now < 400_000 { Item::Progress(progress) } else { Item::Excerpt(lucky(vantage)) };
-                let page = SamplesPage { written_at: now as u32, items: vec![item] };
+                let page = SamplesPage {
+                    written_at: now as u32,
+                    number: now as u32 / 500,
+                    items: vec![item],
+                    routers: Vec::new(),
+                };
                 assembler.on_page(mono(now), Sender::Vantage(vantage), mono(now), &page);
             }
             assembler
@@ -249,5 +320,5 @@ fn lucky(vantage: VantageId) -> Excerpt {
     }
     let classes = vec![ClassBaseline { class: Class::Gre, usual, recent: usual, settled: usual }];
     let baseline = KeyBaseline { exposure_s: u8::MAX, classes, ..KeyBaseline::default() };
-    Excerpt { vantage, router_weight: weight, baseline, ..excerpt }
+    Excerpt { vantage, router_weight: weight, baseline: Some(baseline), ..excerpt }
 }

@@ -6,14 +6,16 @@
 //!
 //! Each flood that a judge has named is thinned apart, like a class. So a loud one leaves a quiet neighbour its samples.
 
-use floodwatch_model::claim::CLASSES;
+use floodwatch_model::shape::CLASSES;
 
 use crate::chance::Dice;
 use crate::intake::Entry;
-use crate::time::{Ms, WINDOWS_MS};
+use crate::time::{LATEST_MS, Ms, WINDOWS_MS};
 
 /// So many floods of one key are told apart.
 const FLOODS: usize = 7;
+/// A window that nobody has heard keeps one more sample for each stretch of this length.
+const EVEN_STEP_MS: Ms = WINDOWS_MS[1];
 
 /// A sample that a sender holds for an excerpt.
 #[derive(Clone, Copy, Debug)]
@@ -34,10 +36,20 @@ impl Held {
     }
 
     /// A late sample is as fresh as its arrival.
-    fn importance(&self, now: Ms) -> f32 {
+    fn importance(&self, now: Ms, lack: Lack) -> f32 {
         let age_ms = now - if self.is_late { self.since } else { self.entry.at };
-        self.merged / (age_ms.max(0) + WINDOWS_MS[0]) as f32
+        let most_ms = if lack == Lack::Everything { EVEN_STEP_MS } else { LATEST_MS };
+        self.merged / (age_ms.clamp(0, most_ms) + WINDOWS_MS[0]) as f32
     }
+}
+
+/// How much of a window a judge may come to lack. It then has only the thinned samples to date and size a flood by.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Lack {
+    Nothing,
+    SomePages,
+    /// No judge has heard of the key yet, or none does any longer.
+    Everything,
 }
 
 /// One class's samples, while they are merged.
@@ -57,7 +69,7 @@ struct Merger {
 ///
 /// A judge that has lost a few pages takes only the newest samples, and one that stood for much more time than its age would
 /// make a false peak. So for a lossy line each flood keeps two samples for each doubling of age, even beyond `most`.
-pub fn thin(samples: &mut Vec<Held>, most: usize, is_lossy: bool, now: Ms, dice: &mut Dice) {
+pub fn thin(samples: &mut Vec<Held>, most: usize, lack: Lack, now: Ms, dice: &mut Dice) {
     if samples.len() <= most {
         return;
     }
@@ -65,20 +77,24 @@ pub fn thin(samples: &mut Vec<Held>, most: usize, is_lossy: bool, now: Ms, dice:
     for held in samples.iter() {
         let merger = &mut mergers[held.stratum()];
         merger.samples += 1;
-        merger.importance += held.importance(now);
+        merger.importance += held.importance(now, lack);
     }
     let fits = |&each: &usize| mergers.iter().map(|it| it.samples.min(each)).sum::<usize>() <= most;
     let each = (1..=most).rfind(fits).unwrap_or(1);
     mergers.iter_mut().for_each(|merger| merger.places = each);
-    if is_lossy {
+    if lack != Lack::Nothing {
         let oldest_ms = samples.iter().map(|held| now - held.since).max().unwrap_or(0);
         let doublings = (1 + oldest_ms.max(0) / WINDOWS_MS[0]).ilog2() as usize;
         mergers[CLASSES..].iter_mut().for_each(|merger| merger.places = each.max(2 * doublings));
+        let heaviest = mergers.iter_mut().max_by(|one, other| one.importance.total_cmp(&other.importance));
+        if let Some(merger) = heaviest.filter(|_| lack == Lack::Everything) {
+            merger.places = each.max(2 * doublings + (oldest_ms / EVEN_STEP_MS) as usize);
+        }
     }
 
     let mut kept = Vec::<Held>::with_capacity(most);
     for held in samples.drain(..).rev() {
-        let (merger, importance) = (&mut mergers[held.stratum()], held.importance(now));
+        let (merger, importance) = (&mut mergers[held.stratum()], held.importance(now, lack));
         if merger.places > 0 && (merger.room < importance / 2.0 || merger.samples <= merger.places) {
             (merger.kept, merger.room) = (kept.len(), merger.importance / merger.places as f32);
             merger.places -= 1;

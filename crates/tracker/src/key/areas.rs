@@ -3,7 +3,7 @@
 //! All routers share these levels, and they only ever lower a baseline. Liars can only add to them, and at worst the
 //! block's whole baseline counts for each part of it.
 
-use floodwatch_model::claim::Class;
+use floodwatch_model::shape::Class;
 use serde::{Deserialize, Serialize};
 
 use super::level::Level;

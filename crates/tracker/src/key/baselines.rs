@@ -3,7 +3,7 @@
 //! Each router has its own rows, so a liar can poison only its own. A busy block is seldom seen by most of a
 //! thousand routers, and those share a pool, to which each can add only a few samples' worth.
 
-use floodwatch_model::claim::{CLASSES, Class, Shape};
+use floodwatch_model::shape::{CLASSES, Class, Shape};
 use floodwatch_rule::tiers::is_service;
 
 use super::areas::Areas;
@@ -16,7 +16,7 @@ pub const RISE: f32 = 3.0;
 /// How many levels the lengths of a key's packets share.
 pub const LENGTH_LEVELS: usize = 32;
 /// A mean of less time than this says too little of its router.
-const LEAST_LEARNED_MS: Ms = 2000;
+pub const LEAST_LEARNED_MS: Ms = 2000;
 
 /// One router's baseline for one class, in packets a second.
 #[derive(Clone, Copy, Debug)]
@@ -92,10 +92,16 @@ impl Baselines {
     /// Whether they say what one router usually has. A cache tells of its past late, and a router may have been silent.
     #[inline]
     pub fn has_learned(&self, router: RouterIndex, routers: &Routers) -> bool {
-        let unlearned_ms = routers.learnable_since(self.learned_second, Some(router));
         routers[router].is_warm()
             && self.cold_routers.binary_search(&router).is_err()
-            && routers[router].exposure_since(self.watched_from) - unlearned_ms >= LEAST_LEARNED_MS
+            && self.learned_ms(router, routers) >= LEAST_LEARNED_MS
+    }
+
+    /// How much of one router's time they cover.
+    #[inline]
+    pub fn learned_ms(&self, router: RouterIndex, routers: &Routers) -> Ms {
+        let unlearned_ms = routers.learnable_since(self.learned_second, Some(router));
+        routers[router].exposure_since(self.watched_from) - unlearned_ms
     }
 
     /// The log has nothing from before now, and that time must not be learned as a lull.
@@ -122,6 +128,11 @@ impl Baselines {
             self.levels_mut().for_each(|level| level.pass_days(days as usize));
         }
     }
+}
+
+/// How far a mean of so much time may be short, in samples a second: as if it had missed two.
+pub fn doubt_per_s(exposure_ms: Ms) -> f32 {
+    2.0 / seconds(exposure_ms.max(LEAST_LEARNED_MS))
 }
 
 /// Whether any shape of the class is of one length.

@@ -4,7 +4,7 @@
 //! poisoned baseline, so each of the f largest baselines drains only its own router's bucket.
 
 use branches::prefetch_read_data;
-use floodwatch_model::claim::{CLASSES, Class, Size};
+use floodwatch_model::shape::{CLASSES, Class, Size};
 
 use super::areas::AreaSet;
 use super::baselines::Baselines;
@@ -12,7 +12,7 @@ use super::learning::SELDOM_PER_S;
 use super::router_table::RouterTable;
 use crate::intake::Entry;
 use crate::prefix::Prefix;
-use crate::routers::Routers;
+use crate::routers::{RouterIndex, Routers};
 use crate::sampling::{SamplingPolicy, floor_seconds};
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, WINDOWS_MS, seconds};
 
@@ -80,12 +80,13 @@ struct QuietAreas {
 }
 
 #[derive(Default)]
+#[repr(C)]
 pub struct Gauges {
-    classes: [ClassGauges; CLASSES],
     loud: RouterTable<LoudRouter>,
     quiet: Vec<QuietAreas>,
     /// All classes, in seconds at a ceiling that the operator has set.
     ceiling: Bucket,
+    classes: [ClassGauges; CLASSES],
 }
 
 /// A sample on its way into a key's gauges.
@@ -107,12 +108,21 @@ impl Gauges {
 
     #[inline]
     pub fn prefetch_loud(&self, entry: &Entry) {
-        self.loud.prefetch((entry.router, entry.class));
+        if self.classes[entry.class as usize].has_loud_routers {
+            self.loud.prefetch((entry.router, entry.class));
+        }
     }
 
     /// A class's baseline in samples a second, without the part that liars could have poisoned.
     pub fn baseline_per_s(&self, class: Class) -> f32 {
         self.classes[class as usize].baseline_per_s
+    }
+
+    /// None unless the router has one of the f largest baselines of the class.
+    #[inline]
+    pub fn loud_baseline_pps(&self, router: RouterIndex, class: Class) -> Option<f32> {
+        let loud = self.classes[class as usize].has_loud_routers.then(|| self.loud.get((router, class)));
+        loud.flatten().map(|loud| loud.baseline_pps)
     }
 
     pub fn has_loud_routers(&self) -> bool {

@@ -4,7 +4,7 @@
 //! then, and its track has taken its samples out of the log, so no flood becomes normal. A track takes the calm
 //! traffic of its classes too, so those stand still meanwhile. In the blocks around its victim they fade a little.
 
-use floodwatch_model::claim::{CLASSES, Class, Shape};
+use floodwatch_model::shape::{CLASSES, Class, Shape};
 
 use super::Key;
 use super::areas::area_of;
@@ -15,7 +15,7 @@ use crate::group::Group;
 use crate::listings::Terms;
 use crate::room::Room;
 use crate::routers::{MEMORY_MS, RouterIndex, Routers, Standing};
-use crate::time::{Ms, seconds};
+use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
 /// A mean of less time than this is too noisy to count as a peak.
 pub const YOUNG_MS: Ms = 20_000;
@@ -79,11 +79,15 @@ impl Key {
         };
 
         let explained_pps = self.explained_pps_of(growing, routers);
-        let shared_gain = Gain::new(heard_ms, exposure_ms.min(routers.exposure_ms()));
+        let shared_ms = exposure_ms.min(routers.exposure_ms());
+        let shared_gain = Gain::new(heard_ms, shared_ms);
         // A sender that no judge answers distrusts all of a key's routers, and they add nothing to what is shared.
         let trusted =
             if routers.are_forwarded { 1.0 - distrusted.len() as f32 / routers.len() as f32 } else { 1.0 };
-        self.fade_shared(Gain { replaced: shared_gain.replaced * trusted, ..shared_gain }, claimed);
+        // Nor do routers that are silent or behind, so their part of it must not fade meanwhile.
+        let heard =
+            (routers.mean_learnable_since(since) as f32 / shared_ms.clamp(1, MEMORY_MS) as f32).min(1.0);
+        self.fade_shared(shared_gain.replaced * trusted, heard * trusted, claimed);
         let learned = self.learn_rows(now, routers, room, claimed, learnable_until, gain_of);
         self.pool_seldom_rows(learned, routers, &terms.groups, shared_gain);
         let lengths = self.baselines.lengths.iter_mut().flat_map(|lengths| lengths.iter_mut());
@@ -113,19 +117,20 @@ impl Key {
         }
     }
 
-    fn fade_shared(&mut self, gain: Gain, claimed: ClassSet) {
+    /// The shares are of the prior, and of the levels that all routers add to.
+    fn fade_shared(&mut self, prior_share: f32, share: f32, claimed: ClassSet) {
         for class in Class::ALL.into_iter().filter(|&class| !claimed.has(class)) {
             let shared = &mut self.baselines.shared[class as usize];
-            shared.prior *= 1.0 - gain.replaced;
-            shared.pool.recent *= 1.0 - gain.replaced;
+            shared.prior *= 1.0 - prior_share;
+            shared.pool.recent *= 1.0 - share;
         }
         for (_, level) in self.baselines.areas.levels_mut().filter(|&(class, _)| !claimed.has(class)) {
-            level.recent *= 1.0 - gain.replaced;
+            level.recent *= 1.0 - share;
         }
         // The classes share the levels of lengths, so those stand still with any of them.
         let lengths = self.baselines.lengths.iter_mut().filter(|_| !claimed.iter().any(has_lengths));
         for level in lengths.flat_map(|lengths| lengths.iter_mut()) {
-            level.recent *= 1.0 - gain.replaced;
+            level.recent *= 1.0 - share;
         }
     }
 
@@ -139,10 +144,13 @@ impl Key {
         learnable_until: impl Fn(RouterIndex) -> Ms,
         gain_of: impl Fn(RouterIndex, Class) -> Gain,
     ) -> Vec<Learned> {
+        let unweighed_from = self.moments_from(routers).unwrap_or(Ms::MAX);
         let (policy, lengths) = (self.policy(), &mut self.baselines.lengths);
         let learns_lengths = !claimed.iter().any(has_lengths);
         // As numbers, they sort by router and class several times faster than entries do.
         let mut additions: Vec<u64> = Vec::with_capacity(self.log.len() / 2);
+        // Samples that are yet to be weighed need their windows, so those are learned in the next round.
+        let learnable_until = |router| learnable_until(router).min(unweighed_from - LONGEST_WINDOW_MS - 1);
         self.log.take_learnable(now, learnable_until, room, |entry| {
             if Some(entry.at) <= self.baselines.watched_from
                 || !routers[entry.router].coverage.was_heard_at(entry.at)
@@ -166,6 +174,7 @@ impl Key {
         let order_of =
             |same: &[u64]| ((same[0] >> 40) as RouterIndex, Class::ALL[usize::from((same[0] >> 32) as u8)]);
         let mut additions = additions.chunk_by(|one, next| one >> 32 == next >> 32).peekable();
+        let mut learned = Vec::with_capacity(self.baselines.rows.len() + additions.clone().count());
         let mut rows = self.baselines.rows.drain(..).peekable();
         let next = || {
             let firsts = [rows.peek().map(Row::order), additions.peek().copied().map(order_of)];
@@ -181,13 +190,16 @@ impl Key {
             }
             Some(Learned { row, samples: own.len() })
         };
-        std::iter::from_fn(next).filter(|it| routers[it.row.router].standing != Standing::Departed).collect()
+        learned.extend(
+            std::iter::from_fn(next).filter(|it| routers[it.row.router].standing != Standing::Departed),
+        );
+        learned
     }
 
     /// Keeps the rows that matter, and moves the others into the pool.
     fn pool_seldom_rows(&mut self, learned: Vec<Learned>, routers: &Routers, groups: &[Group], gain: Gain) {
         let policy = self.policy();
-        let weight_of = |row: &Row| policy.thinned(row.class, routers[row.router].weight);
+        let weight_of = |row: &Row| policy.thinned(row.class, routers[row.router].learned_weight());
         let mut largest = [[0.0f32; ALWAYS_OWN]; CLASSES];
         for Learned { row, .. } in &learned {
             let mut rate = row.level.usual() / weight_of(row);
@@ -215,6 +227,7 @@ impl Key {
             }
             self.baselines.rows.push(row);
         }
+        self.baselines.rows.shrink_to(self.baselines.rows.len() * 5 / 4);
     }
 }
 

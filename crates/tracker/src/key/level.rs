@@ -1,13 +1,14 @@
 //! One rate that is learned: its recent mean, and its peak on each day of the last week.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 /// Today, and the seven days before.
 const DAYS: usize = 8;
 /// The first day whose peak a ramp of today or yesterday cannot have raised.
 const BEFORE_YESTERDAY: usize = 2;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(try_from = "&[u8]")]
 pub struct Level {
     /// The mean of about five minutes.
     pub recent: f32,
@@ -66,6 +67,28 @@ impl Level {
     /// Whether every figure is a modest number, as it must be in a saved level.
     pub fn is_sane(self) -> bool {
         self.peaks.into_iter().map(lengthen).chain([self.recent]).all(|rate| (0.0..1e15).contains(&rate))
+    }
+}
+
+/// The mean and then the peaks, without the zeroes at the end. Most levels of a block's areas and lengths are all zero.
+impl Serialize for Level {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut bytes = [0; size_of::<Self>()];
+        bytes[..4].copy_from_slice(&self.recent.to_le_bytes());
+        bytes[4..].copy_from_slice(self.peaks.map(u16::to_le_bytes).as_flattened());
+        let days = self.peaks.iter().rposition(|&peak| peak != 0).map_or(0, |day| day + 1);
+        serializer.serialize_bytes(if *self == Self::default() { &[] } else { &bytes[..4 + 2 * days] })
+    }
+}
+
+impl TryFrom<&[u8]> for Level {
+    type Error = &'static str;
+
+    fn try_from(saved: &[u8]) -> Result<Self, Self::Error> {
+        let mut bytes = [0; size_of::<Self>()];
+        bytes.get_mut(..saved.len()).ok_or("a level is too long")?.copy_from_slice(saved);
+        let peaks = std::array::from_fn(|day| u16::from_le_bytes([bytes[4 + 2 * day], bytes[5 + 2 * day]]));
+        Ok(Self { recent: f32::from_le_bytes(std::array::from_fn(|place| bytes[place])), peaks })
     }
 }
 

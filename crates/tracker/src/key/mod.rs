@@ -7,13 +7,15 @@ pub mod learning;
 pub mod level;
 pub mod log;
 pub mod ramps;
+mod ring;
 pub mod rise;
 mod router_table;
 
 use std::ops::Range;
 
 use branches::prefetch_read_data;
-use floodwatch_model::claim::Class;
+use floodwatch_model::shape::Class;
+use floodwatch_rule::sieve;
 
 use self::baselines::Baselines;
 use self::gauges::Gauges;
@@ -30,7 +32,10 @@ use crate::prefix::Prefix;
 use crate::room::Payer;
 use crate::routers::{RouterIndex, Routers};
 use crate::sampling::SamplingPolicy;
-use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms};
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, PROMPT_MS};
+
+/// Each of a key's moments costs a pass over its log, so a busier host has none.
+const MOST_SAMPLES_FOR_MOMENTS: usize = 2048;
 
 /// A flood's hold on some of a key's samples.
 #[derive(Clone, Copy, Debug)]
@@ -82,7 +87,7 @@ pub struct Distrust {
     pub flooded_at: Ms,
 }
 
-// What every sample touches lies in the first two cache lines.
+// What every sample touches lies in the first three cache lines.
 #[repr(C, align(64))]
 pub struct Key {
     pub log: Log,
@@ -131,21 +136,55 @@ impl Key {
     #[inline]
     pub fn prefetch(&self, class: Class) {
         prefetch_read_data::<_, 0>(&self.log);
-        prefetch_read_data::<_, 0>(&self.prefix);
+        prefetch_read_data::<_, 0>(&self.claims);
         self.gauges.prefetch(class);
     }
 
-    /// Asks for what those fields point to.
+    /// Asks for what those fields point to. An empty list points to no page, and that would be sought each time.
     #[inline]
     pub fn prefetch_lists(&self, entry: &Entry) {
         self.gauges.prefetch_loud(entry);
         self.log.prefetch();
-        prefetch_read_data::<_, 0>(self.claims.as_ptr());
+    }
+
+    #[inline]
+    pub fn prefetch_claim(&self) {
+        self.claims.first().into_iter().for_each(|claim| prefetch_read_data::<_, 0>(claim));
+    }
+
+    /// Hundreds of liars can keep a rise up for good, and it is costly to weigh.
+    pub fn has_stale_rise(&self, now: Ms, routers: &Routers) -> bool {
+        self.rise.is_old(now) && routers.has_many_liars()
     }
 
     /// Whether its baselines say anything.
     pub fn is_warm(&self, routers: &Routers) -> bool {
         routers.is_warm() && self.baselines.is_warm()
+    }
+
+    /// Whether it is a host whose samples all come to this tracker.
+    pub fn is_own_host(&self, routers: &Routers) -> bool {
+        self.prefix.is_host() && routers.are_whole_cell()
+    }
+
+    /// From when it is to be weighed as of each sample. None if its rise is not weighed in that way.
+    pub fn moments_from(&self, routers: &Routers) -> Option<Ms> {
+        let has_moments = self.is_own_host(routers)
+            && !(self.rise.classes & ClassSet::NEVER_LEARNED).is_empty()
+            && self.log.prompt().len() <= MOST_SAMPLES_FOR_MOMENTS
+            && (self.log.late().is_empty() || self.has_only_a_backlog(routers));
+        has_moments.then(|| self.rise.unweighed_from())
+    }
+
+    /// Whether all routers were late together. Otherwise the samples of any one time have not all come yet.
+    fn has_only_a_backlog(&self, routers: &Routers) -> bool {
+        let times = || self.log.late().iter().map(|entry| entry.at);
+        self.rise.is_honest(routers.liars())
+            && self.log.late().iter().all(|entry| !routers[entry.router].is_slow)
+            && {
+                let span = times().min().unwrap_or(0)..times().max().unwrap_or(0) - PROMPT_MS;
+                self.log.prompt().iter().all(|entry| !span.contains(&entry.at))
+            }
     }
 
     /// With no baseline, every busy block has risen.
@@ -158,6 +197,8 @@ impl Key {
     }
 
     pub fn add_claim(&mut self, claim: Claim) {
+        // What passed for a tunnel's other sizes may have been this flood.
+        self.rise.tunnel.take_if(|shape| claim.selector.classes.has(sieve::classes(*shape)[0]));
         self.claims.reserve_exact(1);
         self.claims.push(claim);
         self.claims.sort_by_key(|claim| (!claim.selector.victim.length(), claim.role));

@@ -3,23 +3,36 @@
 //! A mean of five minutes follows a flood that doubles every three, to any size. So a baseline may lie above its
 //! settled level only by an allowance, or by what the key's other traffic explains if that is more. For ICMP and the
 //! shapes that no service has, the allowance is so small that a ramp is named at the floor. For the others it is the ceiling.
+//! Twins that have heard different parts of a ramp would still differ by that allowance. So a host whose samples are
+//! fine enough learns no such growth, and has a constant least baseline instead.
 //!
 //! A sender that hears a part of a cell cannot add up its growth. It holds each router to a part of the allowance, which
 //! only makes it forward the key. The judge is given the plain levels, and caps those as a whole.
 
-use floodwatch_model::claim::{Class, Shape};
 use floodwatch_model::groups::Limits;
+use floodwatch_model::shape::{Class, Shape, Size};
+use floodwatch_rule::sieve::{self, LARGE_FOR_EACH_PLAIN};
 use floodwatch_rule::tiers::{self, Demand};
 use floodwatch_rule::trim::trimmed;
 
 use super::Key;
 use super::baselines::{RISE, Row};
 use super::level::Level;
+use crate::classes::ClassSet;
+use crate::flood::ending::THINNEST_PER_S;
 use crate::routers::Routers;
 
 /// A router whose keys are forwarded has an even part of the allowance, as if its cell had at most so many. With less,
 /// it would forward every small new service for two days.
 const MOST_PARTS: usize = 16;
+/// A host is taken to have this share of its floor in each shape that is never learned.
+const LEAST_SHARE: f32 = 1.0 / 8.0;
+
+/// The least baseline of a host whose floor gives so many samples a second. The samples that any flood needs are left
+/// out, since a coarse router has none to spare.
+pub fn least_baseline_per_s(floor_per_s: f32) -> f32 {
+    LEAST_SHARE * (floor_per_s - THINNEST_PER_S).max(0.0)
+}
 
 impl Key {
     /// Works out the figures that the rule uses from the levels.
@@ -37,7 +50,8 @@ impl Key {
             .iter()
             .for_each(|row| growth_pps[row.class as usize] += growth(row.class, row.level));
         let counted = Class::ALL.map(|class| {
-            let allowed_pps = self.allowed_growth_pps(class, limits);
+            let is_presumed = self.has_ample_least_baseline(class, routers, limits);
+            let allowed_pps = if is_presumed { 0.0 } else { self.allowed_growth_pps(class, limits) };
             if growth_pps[class as usize] > allowed_pps {
                 self.share_of_growth(class, allowed_pps, routers)
             } else {
@@ -63,7 +77,7 @@ impl Key {
                 let Row { class, level, .. } = own[place];
                 let mut uncounted_pps = (growth(class, level) - allowed_pps[class as usize]).max(0.0);
                 if uncounted_pps > 0.0 {
-                    let explained_by = explained_by(Shape::Only(class));
+                    let explained_by = explained_by(shape_of(class));
                     let explained = own.iter().map(|row| row.level.recent * explained_by[row.class as usize]);
                     uncounted_pps = uncounted_pps.min(growth(class, level) - explained.sum::<f32>()).max(0.0);
                 }
@@ -75,15 +89,34 @@ impl Key {
         }
     }
 
+    /// Whether the host's least baseline has half of its share even with long packets, and so needs no allowance.
+    fn has_ample_least_baseline(&self, class: Class, routers: &Routers, limits: &Limits) -> bool {
+        ClassSet::NEVER_LEARNED.has(class) && self.is_own_host(routers) && {
+            let floor_pps = self.in_pps(class, tiers::floor(self.prefix.into(), limits));
+            floor_pps / routers.typical_weight >= 2.0 * THINNEST_PER_S
+        }
+    }
+
     fn allowed_growth_pps(&self, class: Class, limits: &Limits) -> f32 {
         if tiers::is_service(Shape::Only(class)) {
             return f32::INFINITY;
         }
-        let limit = match is_certain(class) || class == Class::Icmp {
-            true => tiers::times(tiers::floor(self.prefix.into(), limits), 1.0 / (RISE + 1.0)),
-            false => tiers::ceiling(self.prefix.into(), limits),
+        let victim = self.prefix.into();
+        let of_floor = |share: f32| tiers::times(tiers::floor(victim, limits), share / (RISE + 1.0));
+        let limit = match class {
+            // These two make one shape, whose floor is few samples and so needs room for chance.
+            Class::Amplified | Class::Tail => of_floor(0.25),
+            _ if ClassSet::NEVER_LEARNED.has(class) => of_floor(1.0),
+            _ => tiers::ceiling(victim, limits),
         };
-        limit.pps.min(limit.bps / 8.0 / f32::from(self.policy().usual_length(class)))
+        self.in_pps(class, limit)
+    }
+
+    fn in_pps(&self, class: Class, limit: Size) -> f32 {
+        // Answers and pings can be long enough to reach a limit by their bits.
+        let can_be_long = matches!(class, Class::Amplified | Class::Tail | Class::Icmp);
+        let length = self.policy().usual_length(if can_be_long { Class::Bulk } else { class });
+        limit.pps.min(limit.bps / 8.0 / f32::from(length))
     }
 
     /// How much of a class's growth counts. Only growth is ever taken off, so no liar can lower another router's
@@ -91,7 +124,7 @@ impl Key {
     fn share_of_growth(&self, class: Class, allowed_pps: f32, routers: &Routers) -> f32 {
         let growth_pps =
             self.sum_levels(routers, |of, level| if of == class { growth(of, level) } else { 0.0 });
-        (allowed_pps.max(self.most_explained_pps(Shape::Only(class), routers)) / growth_pps).min(1.0)
+        (allowed_pps.max(self.most_explained_pps(shape_of(class), routers)) / growth_pps).min(1.0)
     }
 
     /// How many packets a second of a shape the recent means of the other classes excuse. What explains amplifiers'
@@ -120,8 +153,17 @@ impl Key {
 
 /// How many packets of a shape each packet of another class excuses.
 fn explained_by(shape: Shape) -> [f32; Class::ALL.len()] {
-    let (demand, own) = (Demand::of(shape), floodwatch_rule::sieve::classes(shape));
-    Class::ALL.map(|class| if own.contains(&class) { 0.0 } else { demand.explained_by(class) })
+    let (demand, own) = (Demand::of(shape), sieve::classes(shape));
+    Class::ALL.map(|class| match class {
+        _ if own.contains(&class) => 0.0,
+        Class::Service if shape.is_amplified() => LARGE_FOR_EACH_PLAIN,
+        _ => demand.explained_by(class),
+    })
+}
+
+/// The shape whose excuses hold for a class's growth. Later fragments come with first ones, or with a resolver's answers.
+fn shape_of(class: Class) -> Shape {
+    if class == Class::Tail { Shape::Amplified } else { Shape::Only(class) }
 }
 
 fn is_certain(class: Class) -> bool {

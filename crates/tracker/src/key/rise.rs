@@ -4,17 +4,22 @@
 //! also wait no longer than a part of each window. Either way a sample is weighed a bounded number of times.
 //! What is close to a name is weighed as soon as it can have one, so that the luck of a schedule does not date it.
 
+use floodwatch_model::shape::Shape;
+
 use crate::carpets::Naming;
 use crate::classes::ClassSet;
 use crate::intake::Entry;
+use crate::onset::anchor::POLL_LAG_MS;
+use crate::onset::timing::BURST_MS;
 use crate::sampling::floor_seconds;
-use crate::time::{LONG_AGO, Ms, WINDOWS_MS};
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, WINDOWS_MS, seconds};
 
 /// A rise is over when no gauge has been full for this long.
 const OVER_MS: Ms = WINDOWS_MS[2];
-/// How often a key can be weighed. It is the most that waiting adds to an abrupt flood's delay.
+/// How often a key can be weighed, unless its flood lacks only time.
 const SOONEST_MS: Ms = 2;
-const RIPENING_REST_MS: Ms = 2 * SOONEST_MS;
+/// The most that waiting adds to an abrupt flood's delay.
+const RIPENING_REST_MS: Ms = 1;
 /// Fewer samples than this are cheap to weigh, so that is done whenever they have grown by an eighth.
 const FEW_SAMPLES: u32 = 48;
 /// A block whose rise has this many is not weighed again for each of its victims, but only as its samples grow.
@@ -52,6 +57,8 @@ pub struct Rise {
     /// How many samples have found their gauge full, in all and as of the last weighing.
     samples: u32,
     weighed_samples: u32,
+    /// How many of them have followed each other closely.
+    pub streak: u8,
     /// At how many each window is weighed at the latest, since something in it was close to a name.
     awaited_samples: [u32; WINDOWS_MS.len()],
     /// A bit for each router that they came from, by its index's low bits.
@@ -60,17 +67,28 @@ pub struct Rise {
     floor_s: f32,
     /// That volume when it began to wait. Once it has doubled, the key takes a new place in the queue.
     queued_floor_s: f32,
+    /// When it first began to wait, since the last weighing.
+    queued_at: Option<Ms>,
     /// It is not weighed again before this.
     rests_until: Ms,
-    /// Whether the last weighing found a flood that lacked only time, so that any further sample may confirm it.
+    /// Whether the last weighing found a flood that lacked only time.
     pub is_ripening: bool,
+    /// When a burst that began with that flood would be over, and whether a sample from outside it has come since.
+    burst_until: Ms,
+    has_outlasted: bool,
     /// Whether a long window lacked only a baseline. The doubt lasts only as long as each weighing renews it.
     pub is_doubted: bool,
+    /// Whether such a flood has been seen to begin, so that the first baselines may yet confirm it.
+    pub has_grown: bool,
     /// Whether a late sample has come since then. Any window may have been filled at once.
     pub has_late_news: bool,
     weighed_at: [Ms; WINDOWS_MS.len()],
+    /// The time of the earliest sample that has found its gauge full since the last weighing.
+    news_from: Ms,
     /// Whether it has held calm back, which it may do once.
     pub was_suspect: bool,
+    /// A size with which other sizes have risen, as they do with a tunnel's full packets.
+    pub tunnel: Option<Shape>,
     pub unconfirmed: Option<Unconfirmed>,
     next_search_at: Ms,
     pub naming: Naming,
@@ -87,16 +105,23 @@ impl Default for Rise {
             latest_at: LONG_AGO,
             samples: 0,
             weighed_samples: 0,
+            streak: 0,
             awaited_samples: [u32::MAX; _],
             router_bits: 0,
             floor_s: 0.0,
             queued_floor_s: 0.0,
+            queued_at: None,
             rests_until: LONG_AGO,
             is_ripening: false,
+            burst_until: LONG_AGO,
+            has_outlasted: false,
             is_doubted: false,
+            has_grown: false,
             has_late_news: false,
             weighed_at: [LONG_AGO; _],
+            news_from: Ms::MAX,
             was_suspect: false,
+            tunnel: None,
             unconfirmed: None,
             next_search_at: LONG_AGO,
             naming: Naming::default(),
@@ -110,13 +135,57 @@ impl Rise {
         self.turn == Turn::Idle && now > self.latest_at + OVER_MS
     }
 
-    /// Its volume since the last weighing, if more routers have shown it than the liars are likely to be.
-    pub fn honest_volume(&self, liars: usize) -> Option<f32> {
-        (self.router_bits.count_ones() as usize > liars.min(u64::BITS as usize / 2)).then_some(self.floor_s)
+    /// Whether an abrupt flood would have been named by now.
+    pub fn is_old(&self, now: Ms) -> bool {
+        !self.is_over(now) && now >= self.since + 2 * WINDOWS_MS[1]
     }
 
-    pub fn wait(&mut self) {
+    pub fn fills_all_windows(&self, now: Ms) -> bool {
+        now >= self.since + LONGEST_WINDOW_MS
+    }
+
+    /// From when its samples have not been weighed. One that came just before the news may have found its gauge low.
+    pub fn unweighed_from(&self) -> Ms {
+        (self.weighed_at[0] + 1).clamp(self.news_from - WINDOWS_MS[0], self.news_from)
+    }
+
+    /// Whether more routers have shown it than the liars are likely to be.
+    pub fn is_honest(&self, liars: usize) -> bool {
+        self.router_bits.count_ones() as usize > liars.min(u64::BITS as usize / 2)
+    }
+
+    /// Its rate since the last weighing, if it is honest. By volume, small floods that have waited long would go before
+    /// a large new one. A block shares it with the victims named in it.
+    pub fn honest_rate(&self, now: Ms, liars: usize) -> Option<f32> {
+        let lasted_ms = WINDOWS_MS[0].max(now - self.since.max(self.weighed_at[0]));
+        self.is_honest(liars)
+            .then(|| self.floor_s / seconds(lasted_ms) / (1.0 + self.naming.taken_victims(now)))
+    }
+
+    /// Whether some window may have a name after so many more samples.
+    pub fn lacks_at_most(&self, samples: u32) -> bool {
+        self.awaited_samples.iter().any(|&awaited| awaited.saturating_sub(self.samples) <= samples)
+    }
+
+    pub fn wait(&mut self, now: Ms) {
         (self.turn, self.queued_floor_s) = (Turn::Waiting, self.floor_s);
+        self.queued_at.get_or_insert(now);
+    }
+
+    /// It has been weighed, but what was found must be looked at again. A long wait still counts then.
+    pub fn put_off(&mut self, now: Ms, due: Ms) {
+        self.turn = Turn::Due(due);
+        self.queued_at.take_if(|at| now <= *at + POLL_LAG_MS);
+    }
+
+    /// For how long no poll has had time for it.
+    pub fn waited_ms(&self, now: Ms) -> Ms {
+        self.queued_at.map_or(0, |at| now - at)
+    }
+
+    /// Whether it has many samples, and the last poll had no time for it.
+    pub fn is_large_and_waiting(&self) -> bool {
+        self.turn == Turn::Waiting && self.samples >= MANY_SAMPLES
     }
 
     /// Whether it should be weighed out of turn, because a narrower key is about to name a part of it.
@@ -131,7 +200,7 @@ impl Rise {
     /// When to look again, if it has only just risen and its flood lacks only time.
     pub fn ripe_at(&self, now: Ms) -> Option<Ms> {
         (self.is_ripening && now < self.since + 2 * WINDOWS_MS[0])
-            .then(|| self.rests_until.max(now + SOONEST_MS))
+            .then(|| self.rests_until.max(now + RIPENING_REST_MS))
     }
 
     /// Counts a sample that found its gauge full. Returns when the key is due, if that is sooner than it was.
@@ -145,10 +214,13 @@ impl Rise {
             self.awaited_samples = self.awaited_samples.map(|it| it.saturating_sub(self.samples));
             (self.since, self.samples, self.weighed_samples) = (now, 0, 0);
         }
-        self.latest_at = now;
+        (self.latest_at, self.news_from) = (now, self.news_from.min(entry.at));
         self.samples = self.samples.saturating_add(1);
         self.router_bits |= 1 << (entry.router % 64);
         self.floor_s += floor_seconds(entry.weight, entry.length);
+        self.has_outlasted |= self.is_ripening
+            && (entry.at - Ms::from(entry.span_ms) > self.burst_until
+                || entry.at < self.burst_until - BURST_MS);
         let due = self.rests_until.max(if self.has_news() { now } else { self.due_at(0, now) });
         let is_sooner = match self.turn {
             Turn::Idle => true,
@@ -166,7 +238,8 @@ impl Rise {
     pub fn has_news(&self) -> bool {
         let before = self.weighed_samples;
         let step = if before < FEW_SAMPLES { before / 8 } else { before / 2 };
-        self.samples - before > if self.is_ripening { 0 } else { step }
+        self.samples - before > step
+            || self.has_outlasted
             || self.awaited_samples.iter().any(|&awaited| self.samples >= awaited)
     }
 
@@ -217,16 +290,19 @@ impl Rise {
         }
     }
 
-    /// `unripe_ms` is how much longer a flood must last, if that is all that it lacks.
+    /// `unripe_ms` is how much longer a flood must last, if that is all that it lacks. It is negative once the flood
+    /// lacks only the datagrams that show it.
     pub fn on_weighed(&mut self, now: Ms, windows: usize, rest_ms: Ms, unripe_ms: Option<Ms>) {
-        self.turn = Turn::Idle;
+        (self.turn, self.queued_at) = (Turn::Idle, None);
         self.weighed_samples = self.samples;
         self.floor_s = 0.0;
-        self.has_late_news = false;
+        (self.has_late_news, self.news_from) = (false, Ms::MAX);
         self.weighed_at[..windows].fill(now);
         self.is_ripening = unripe_ms.is_some();
+        (self.burst_until, self.has_outlasted) = (now + unripe_ms.unwrap_or(0) - 1, false);
         // However much work it is, a new flood that lacks only time must not wait for more than that time.
-        let rest_ms = if self.ripe_at(now).is_some() { rest_ms.min(RIPENING_REST_MS) } else { rest_ms };
-        self.rests_until = now + rest_ms.max(unripe_ms.unwrap_or(0)).max(SOONEST_MS);
+        let rest_ms =
+            if self.ripe_at(now).is_some() { rest_ms.min(RIPENING_REST_MS) } else { rest_ms.max(SOONEST_MS) };
+        self.rests_until = now + rest_ms.max(unripe_ms.unwrap_or(0));
     }
 }

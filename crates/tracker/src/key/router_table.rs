@@ -4,7 +4,7 @@
 //! of the search, and the standard tables do not tell where an entry lies. This one probes linearly.
 
 use branches::prefetch_read_data;
-use floodwatch_model::claim::Class;
+use floodwatch_model::shape::Class;
 
 use crate::routers::RouterIndex;
 
@@ -38,6 +38,11 @@ impl<T> RouterTable<T> {
     #[inline]
     pub fn prefetch(&self, order: Order) {
         prefetch_read_data::<_, 0>(self.0.as_ptr().wrapping_add(self.home(order)));
+    }
+
+    #[inline]
+    pub fn get(&self, order: Order) -> Option<&T> {
+        self.0.get(self.place(order))?.as_ref().map(|(_, value)| value)
     }
 
     #[inline]

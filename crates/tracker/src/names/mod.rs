@@ -24,7 +24,7 @@ pub use floodwatch_rule::spread::Hit;
 use floodwatch_rule::spread::{Burden, Candidate, PART_LENGTH_V4, PART_LENGTH_V6};
 use floodwatch_rule::tiers;
 
-use self::counts::{Counter, without};
+use self::counts::{Counter, within, without};
 use self::tree::Piece;
 use crate::prefix::Prefix;
 use crate::time::Ms;
@@ -82,11 +82,12 @@ pub fn choose(scope: &Scope, hits: &[Hit]) -> Names {
     for round in 1..=ROUNDS {
         let hits = rest.as_deref().unwrap_or(hits);
         let scope = Scope { taken_victims: scope.taken_victims + names.victims.len() as f32, ..*scope };
-        let mut passed = Vec::new();
-        names.undecided.clear();
+        let (mut passed, mut unsure) = (Vec::new(), Vec::new());
         for piece in tree::best_pieces(&scope, hits, &mut counter) {
-            scope.verify(piece, &mut passed, &mut names.undecided);
+            scope.verify(piece, &mut passed, &mut unsure);
         }
+        names.undecided =
+            unsure.iter().map(|it| tree::widest_likely_name(&scope, it, hits, &mut counter)).collect();
         if round < ROUNDS {
             passed = passed.into_iter().flat_map(|piece| piece.or_its_loud_hosts(&scope)).collect();
             keep_densest(&mut passed);
@@ -110,6 +111,11 @@ pub fn choose(scope: &Scope, hits: &[Hit]) -> Names {
     names
 }
 
+/// How many of the sorted `hits` lie in the prefix, without the routers that are loudest there.
+pub fn samples_in(scope: &Scope, hits: &[Hit], prefix: Prefix) -> f32 {
+    Counter::new(scope.liars).trimmed(within(hits, prefix))
+}
+
 /// Hosts go first, since one of them can have more samples than all of a carpet around it.
 fn keep_densest(pieces: &mut Vec<Piece>) {
     let has_hosts = pieces.iter().any(|piece| piece.prefix.is_host());
@@ -118,7 +124,7 @@ fn keep_densest(pieces: &mut Vec<Piece>) {
 }
 
 impl Scope<'_> {
-    fn verify<'h>(&self, piece: Piece<'h>, passed: &mut Vec<Piece<'h>>, undecided: &mut Vec<Prefix>) {
+    fn verify<'h>(&self, piece: Piece<'h>, passed: &mut Vec<Piece<'h>>, undecided: &mut Vec<Piece<'h>>) {
         let is_spread =
             |scope: &Self, burden| scope.is_spread(piece.prefix, piece.hits, piece.samples, burden);
         // If it will be a carpet once its rate is known, no lucky part of it may become one first.
@@ -126,7 +132,7 @@ impl Scope<'_> {
         if piece.prefix.is_host() || is_spread(self, Burden::Sure) {
             passed.push(piece);
         } else if self.age != Age::Settled && is_spread(&settled, Burden::Likely) {
-            undecided.push(piece.prefix);
+            undecided.push(piece);
         } else {
             piece.replaced.into_iter().for_each(|narrower| self.verify(narrower, passed, undecided));
         }

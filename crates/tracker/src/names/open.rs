@@ -47,10 +47,14 @@ pub fn apart_from(scope: &Scope, hits: &[Hit]) -> Vec<Prefix> {
     apart
 }
 
+/// Whether so many samples are more than luck, where a carpet gives each of their like the `usual`.
+pub fn stands_out(samples: f32, usual: f32) -> bool {
+    samples >= FEWEST_SAMPLES + by_chance(RISE * usual)
+}
+
 /// The prefixes of one length that stand out among their like.
 fn loud_nodes(scope: &Scope, hits: &[Hit], length: u8, counter: &mut Counter) -> Vec<Prefix> {
     let nodes = f32::from(length - scope.block.length()).exp2();
-    let stands_out = |samples: f32, usual: f32| samples >= FEWEST_SAMPLES + by_chance(RISE * usual);
     // A half is held against the whole, since a carpet that fills only a part of its name has unequal halves.
     let all = counter.trimmed(hits);
     let mean_beside = |own: f32| if nodes > 2.0 { (all - own).max(0.0) / (nodes - 1.0) } else { all / nodes };
@@ -75,7 +79,22 @@ fn loud_nodes(scope: &Scope, hits: &[Hit], length: u8, counter: &mut Counter) ->
         let usual = at_rank.max(mean_beside(samples)) + (scope.calm)(node);
         stands_out(samples, usual) && (samples - usual) * scope.floors_per_sample >= floor_of(node)
     };
-    counts.into_iter().filter(is_loud).map(|(node, _)| node).collect()
+    let loud = counts.into_iter().filter(is_loud);
+    let mut loud: Vec<_> = loud.map(|(node, _)| with_loud_siblings(scope, hits, node, counter)).collect();
+    loud.sort_unstable();
+    loud.dedup_by(|inner, outer| outer.contains(*inner));
+    loud
+}
+
+/// Of a part that only just stands out, the luckier half does so first. If it were released alone, it would be named alone.
+fn with_loud_siblings(scope: &Scope, hits: &[Hit], mut node: Prefix, counter: &mut Counter) -> Prefix {
+    while !node.is_host() && node.length() > scope.block.length() + 2 {
+        if 2.0 * counter.trimmed(within(hits, node.sibling())) <= counter.trimmed(within(hits, node)) {
+            break;
+        }
+        node = Prefix::new(node.first(), node.length() - 1);
+    }
+    node
 }
 
 /// The narrower names that have nearly all of the carpet's samples, if it no longer fits them.

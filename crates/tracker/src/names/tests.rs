@@ -307,3 +307,14 @@ fn what_is_left_of_a_carpet_stands_apart_from_it() {
         }
     }
 }
+
+/// A lucky half of the carpet can beat the whole, and then lose to the prefix around it.
+#[test]
+fn a_half_that_only_a_liar_shows_is_in_no_name() {
+    let (block, carpet) = (prefix("10.1.2.0/24"), prefix("10.1.2.64/26"));
+    let scene = Scene::new(block, [flood(carpet, 60.0), Stream { routers: 0..1, ..flood(block, 30.0) }]);
+    let wider = |scope: &Scope, hits: &[Hit]| {
+        choose(scope, hits).victims.into_iter().find(|&it| !carpet.contains(it))
+    };
+    assert_eq!((0..2000).find_map(|seed| scene.watch(&mut SmallRng::seed_from_u64(seed), 100, wider)), None);
+}

@@ -74,7 +74,7 @@ struct Pass<'a, 'h> {
 }
 
 impl<'h> Pass<'_, 'h> {
-    /// Adds the best pieces of the narrowest node around the `hits`. Returns how many of those are the flood's.
+    /// Adds the best pieces of the narrowest node around the `hits`. Returns their trimmed count.
     fn visit(&mut self, hits: &'h [Hit]) -> f32 {
         let Some((first, last)) = hits.first().zip(hits.last()) else { return 0.0 };
         let prefix = Prefix::new(first.address, (first.address ^ last.address).leading_zeros() as u8);
@@ -82,24 +82,26 @@ impl<'h> Pass<'_, 'h> {
         let samples = flood_samples(self.scope, prefix, all);
         // A flood can be lost in a node's calm traffic, and yet stand out in a quiet part of it.
         if all < FEWEST_SAMPLES || self.scope.most_floors(all) < 1.0 {
-            return samples;
+            return all;
         }
         let own = self.pieces.len();
         let is_chosen = prefix.is_host() || {
             let (lower, upper) =
                 hits.split_at(within(hits, Prefix::new(prefix.first(), prefix.length() + 1)).len());
             let in_quieter_half = f32::min(self.visit(lower), self.visit(upper));
-            prefix.addresses() >= FEWEST_ADDRESSES.into()
+            // A half that only the loudest routers show may be their invention.
+            in_quieter_half > 0.0
+                && prefix.addresses() >= FEWEST_ADDRESSES.into()
                 && self.scope.may_reach_floor(prefix, samples)
-                && self
-                    .beats_pieces(prefix, hits, own)
-                    .unwrap_or(in_quieter_half >= LEAST_SHARE_OF_HALF * samples)
+                && self.beats_pieces(prefix, hits, own).unwrap_or_else(|| {
+                    flood_samples(self.scope, prefix, in_quieter_half) >= LEAST_SHARE_OF_HALF * samples
+                })
         };
         if is_chosen && all >= FEWEST_SAMPLES + by_chance((self.scope.calm)(prefix)).floor() {
             let replaced = self.pieces.split_off(own);
             self.pieces.push(Piece { prefix, hits, samples, replaced });
         }
-        samples
+        all
     }
 
     /// Whether the node is a better name than its pieces, which are those from the place `own` on. None if it has
@@ -138,6 +140,13 @@ pub fn possible_wider_name(
     let gain = Split { inside: samples, outside, share_of_addresses: 0.5 }.gain();
     // If the wider name fits far better, it has been tried and has failed the tests of spread.
     (gain.abs() < NAME_NATS).then_some(wider)
+}
+
+/// For a piece that needs more samples. Its own key may get those first, so it must know if the other half has some too.
+pub fn widest_likely_name(scope: &Scope, piece: &Piece, hits: &[Hit], counter: &mut Counter) -> Prefix {
+    let others = within(hits, piece.prefix.sibling());
+    let are_flooded = flood_samples(scope, piece.prefix, counter.trimmed(others)) > 1.0;
+    are_flooded.then(|| possible_wider_name(scope, piece, others, counter)).flatten().unwrap_or(piece.prefix)
 }
 
 /// How many of a prefix's addresses can have samples here.

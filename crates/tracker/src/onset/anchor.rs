@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::Weighing;
 use super::parts::Attack;
+use super::timing::THIN_SAMPLES;
 use super::window::RECENT_MS;
 use crate::intake::Entry;
 use crate::routers::RouterIndex;
@@ -22,6 +23,8 @@ const NEWS: u16 = 64;
 const MANY: u16 = 32;
 /// A cache is swept about this often, so each of its exports tells of about this much time.
 const SLOT_MS: Ms = 1000;
+/// A sample that is worth weighing is weighed within this long.
+pub const POLL_LAG_MS: Ms = 75;
 
 pub struct Anchor {
     /// What is found is dated by this.
@@ -68,8 +71,8 @@ impl Weighing<'_> {
     /// which suits a thin one, and which liars cannot draw away.
     /// A young attack has an anchor too, for its other parts.
     pub fn anchors(&self) -> Vec<Anchor> {
-        let mut anchors = vec![Anchor::at(self.now)];
-        if self.key.log.late().is_empty() {
+        let mut anchors = vec![Anchor::at(self.present())];
+        if self.key.log.late().is_empty() || self.has_caught_up() {
             return anchors;
         }
         let liars = self.terms.groups.iter().map(|group| group.liars(self.routers));
@@ -85,6 +88,34 @@ impl Weighing<'_> {
             agreed_at.map(|at| if self.has_lasted(liars) { self.staggered(at) } else { self.anchor(at) }),
         );
         anchors
+    }
+
+    /// The windows of a thin or lasting rise end with its latest sample. If they ended now, a twin that looked 10 ms
+    /// later would find another rate, and a slow ramp's next chance is seconds away.
+    ///
+    /// So do those of a rise that has stopped while it waited for its turn. Overload then delays a flood, but loses none.
+    fn present(&self) -> Ms {
+        let unseen_ms = self.key.rise.waited_ms(self.now).min(self.now - self.key.rise.latest_at);
+        if unseen_ms > POLL_LAG_MS {
+            return self.now - unseen_ms;
+        }
+        let is_marginal = self.key.log.len() < THIN_SAMPLES || self.key.rise.fills_all_windows(self.now);
+        if !is_marginal || self.routers.senders.is_some() {
+            return self.now;
+        }
+        let lately = self.now - POLL_LAG_MS..=self.now;
+        let times = self.key.log.latest(NEWS.into()).map(|entry| entry.at);
+        times.filter(|at| lately.contains(at)).max().unwrap_or(self.now)
+    }
+
+    /// Whether the late samples are a backlog that has been weighed. Each further look at it would be a chance of a
+    /// lucky name that a twin which never stalled does not get.
+    fn has_caught_up(&self) -> bool {
+        !self.key.rise.has_late_news
+            && self.attacks.is_empty()
+            && self.is_warm()
+            && self.routers.senders.is_none()
+            && self.key.log.late().iter().all(|entry| self.routers[entry.router].is_prompt(self.now))
     }
 
     /// Whether most of the rise lies outside its routers' busiest slots. One burst must not be staggered, or it would
@@ -107,7 +138,7 @@ impl Weighing<'_> {
     /// add up, although the quickest caches' have been learned before the slowest tell of the same time.
     fn staggered(&self, at: Ms) -> Anchor {
         let mut ends = vec![self.now; self.routers.len()];
-        for entry in self.key.log.late() {
+        for entry in self.key.log.late().iter() {
             let coverage = &self.routers[entry.router].coverage;
             ends[usize::from(entry.router)] = match coverage.inactive_timeout_ms {
                 0 => at,
@@ -171,8 +202,8 @@ impl Weighing<'_> {
 
     fn anchor(&self, at: Ms) -> Anchor {
         let mut ends = vec![self.now; self.routers.len()];
-        let is_near = |entry: &&Entry| self.has_risen(entry) && (entry.at - at).abs() <= RECENT_MS;
-        for entry in self.key.log.since(at - RECENT_MS).filter(is_near).chain(self.key.log.late()) {
+        let is_near = |entry: &Entry| self.has_risen(entry) && (entry.at - at).abs() <= RECENT_MS;
+        for entry in self.key.log.since(at - RECENT_MS).filter(is_near).chain(self.key.log.late().iter()) {
             ends[usize::from(entry.router)] = at;
         }
         Anchor::new(at, ends)

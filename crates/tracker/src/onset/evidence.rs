@@ -1,13 +1,15 @@
 //! Each router's figures for one shape in one window: its samples, and how many of them are usual or explained.
 
-use floodwatch_model::claim::{Class, Shape, Size};
+use floodwatch_model::shape::{Class, Shape, Size};
 use floodwatch_rule::poisson::{Count, rise_nats};
 use floodwatch_rule::sieve::{self, Sieve, Sorted};
-use floodwatch_rule::tiers::{self, Demand};
+use floodwatch_rule::tiers::{self, Demand, FLOOR};
 use floodwatch_rule::trim::{excess, trimmed};
 
 use super::window::{RouterSamples, Window};
 use crate::intake::Entry;
+use crate::key::baselines::doubt_per_s;
+use crate::key::learning::YOUNG_MS;
 use crate::prefix::Prefix;
 
 /// Large DNS answers, fragments and handshakes can each be this share of a network's calm packets.
@@ -29,12 +31,18 @@ pub struct RouterEvidence<'a> {
     pub expected: f32,
     /// How many more would come with the rise in its other traffic, if all were one harmless service.
     pub explained: f32,
+    /// How many the baseline of that traffic has taken off those.
+    pub credit: f32,
 }
 
 impl RouterEvidence<'_> {
     /// Other traffic that has left a router, as in a failover, is no evidence beyond the noise of one sample.
     pub fn unexplained(&self) -> f32 {
-        self.samples - self.expected - self.explained.max(-1.0)
+        self.excess() - self.explained.max(-1.0)
+    }
+
+    pub fn excess(&self) -> f32 {
+        self.samples - self.expected
     }
 
     pub fn excess_packets(&self) -> f32 {
@@ -55,6 +63,8 @@ pub struct Evidence<'a> {
     pub shared_expected: f32,
     /// How much of what the routers' other traffic explains is only the shared baseline of that traffic.
     pub shared_credit: f32,
+    /// Whether [a constant](Self::with_least_baseline) stands in for all that has been learned.
+    pub has_least_baseline: bool,
 }
 
 /// How far the routers are trusted.
@@ -76,6 +86,7 @@ impl<'a> Evidence<'a> {
             routers: Vec::new(),
             shared_expected: 0.0,
             shared_credit: 0.0,
+            has_least_baseline: false,
         };
         let share = match sieve.shape() {
             Shape::OneSize(_, length) | Shape::Spray(length) => {
@@ -95,7 +106,7 @@ impl<'a> Evidence<'a> {
     /// For a part of a block. It expects no more than its own areas have.
     pub fn localized(mut self) -> Self {
         let Window { of: weighing, liars, .. } = *self.window;
-        let (key, doubt) = (weighing.key, weighing.doubt_per_s() * self.window.seconds());
+        let (key, doubt) = (weighing.key, self.doubt_per_s() * self.window.seconds());
         let drawn_on = Class::ALL.into_iter().filter(|&class| self.sieve.draws_on(class));
         let most_pps: f32 = drawn_on.map(|class| key.most_pps_in(self.victim, class, weighing.routers)).sum();
         let usual_packets = self.sum(liars, |router| router.expected * router.weight)
@@ -178,10 +189,13 @@ impl<'a> Evidence<'a> {
                 Sorted::Explains(each) => explained_packets += entry.weight * each,
             }
         }
+        // Handshakes may grow by a part of the floor in packets. Of padded ones, that is all of the floor in bits.
+        let are_padded = self.shape() == Shape::Only(Class::Syn) && bits / FLOOR.bps > packets / FLOOR.pps;
         let [mut baseline_pps, mut usually_explained_pps] = [0.0; 2];
         for row in own.rows.iter().filter(|_| own.is_warm) {
             let share = if self.sieve.draws_on(row.class) { share } else { 0.0 };
-            baseline_pps += row.baseline_pps_for(self.shape()) * share;
+            let most_pps = if are_padded { row.level.settled() } else { f32::INFINITY };
+            baseline_pps += row.baseline_pps_for(self.shape()).min(most_pps) * share;
             // A cold key's rows are only bounds, which must not take away what explains its shape.
             if self.window.of.is_warm() {
                 usually_explained_pps += row.level.recent.min(row.baseline_pps)
@@ -205,6 +219,7 @@ impl<'a> Evidence<'a> {
             weight,
             expected,
             explained: explained_packets / weight,
+            credit: usually_explained_pps * self.window.seconds() / weight,
         }
     }
 
@@ -233,10 +248,29 @@ impl<'a> Evidence<'a> {
             weight_of(self.class()) / self.window.weight_of(self.class(), weighing.routers.typical_weight);
         self.shared_expected = finer
             * self.window.expected(expected_per_s + self.rare_share() * credit_per_s)
-            + weighing.doubt_per_s() * self.window.seconds();
+            + self.doubt_per_s() * self.window.seconds();
+        let of_carpet = weighing.key.rise.naming.share_of_carpet(self.shape(), self.victim);
+        let pps = of_carpet.map_or(0.0, |it| it.mean_pps(self.window));
+        if pps > 0.0 && self.victim.is_host() {
+            let [samples, packets] = [self.sum(liars, |it| it.samples), self.sum(liars, |it| it.packets)];
+            self.shared_expected += pps * self.window.seconds() * samples / packets.max(1.0);
+        }
         // The shared baseline of other traffic can only cancel other traffic that is there.
         let explained = trimmed(self.routers.iter().map(|router| router.explained.max(0.0)), liars);
         self.shared_credit = (finer * self.window.expected(credit_per_s)).min(explained);
+    }
+
+    /// How far the baselines may be short. The shape's own routers may have been silent for most of the key's history.
+    fn doubt_per_s(&self) -> f32 {
+        let Window { of: weighing, liars, .. } = *self.window;
+        let exposure_ms =
+            |it: &RouterEvidence| weighing.key.baselines.learned_ms(it.own.index, weighing.routers);
+        let is_young = |it: &RouterEvidence| it.samples > 0.0 && it.own.is_warm && exposure_ms(it) < YOUNG_MS;
+        if weighing.routers.senders.is_some() || !self.routers.iter().any(is_young) {
+            return weighing.doubt_per_s();
+        }
+        let doubted = self.sum(liars, |it| it.samples * doubt_per_s(exposure_ms(it)));
+        (doubted / self.sum(liars, |it| it.samples).max(1.0)).max(weighing.doubt_per_s())
     }
 
     fn is_cold(&self, router: &RouterEvidence) -> bool {
@@ -255,7 +289,7 @@ impl<'a> Evidence<'a> {
         let [packets, bits] = [self.sum(loudest, |it| it.packets), self.sum(loudest, |it| it.bits)];
         let multiple = (packets / presumed.pps).max(bits / presumed.bps) / self.window.seconds();
         let presumed_share = if presumed.pps > 0.0 { (3.0 * multiple).recip().min(1.0) } else { 0.0 };
-        let mut evidence = self.clone();
+        let mut evidence = Self { has_least_baseline: false, ..self.clone() };
         evidence.routers.retain(|router| presumed.pps.is_finite() || !self.is_cold(router));
         for router in
             evidence.routers.iter_mut().filter(|router| router.samples > 0.0 && self.is_cold(router))

@@ -1,14 +1,14 @@
 //! Describes a shape that has passed the rule: its vectors, its entrances, and which samples are its own from now on.
 
 use floodwatch_model::attack::{REFLECTORS, Vector};
-use floodwatch_model::claim::{Class, Shape, Size};
 use floodwatch_model::run::VectorSet;
+use floodwatch_model::shape::{Class, Shape, Size};
 use floodwatch_rule::survey::Survey;
 use floodwatch_rule::{sieve, tiers};
 
 use super::evidence::Evidence;
 use super::parts::Attack;
-use super::timing::Timing;
+use super::timing::{THIN_SAMPLES, Timing};
 use crate::classes::ClassSet;
 use crate::flood::selector::{Mark, Selector};
 use crate::group::Group;
@@ -56,6 +56,8 @@ pub struct Finding {
     pub group: Group,
     /// When it was last delivered, as of the window's anchor.
     pub age_ms: Ms,
+    /// Whether every earlier window has been weighed, so that no backlog holds an earlier part of it.
+    pub is_earliest: bool,
     /// Without the loudest routers.
     pub rate: Size,
     /// As [`Timing::steady_share`].
@@ -67,7 +69,7 @@ pub struct Finding {
 }
 
 impl Evidence<'_> {
-    /// None for later fragments that follow no amplifier's answer.
+    /// None if its samples show no vector yet, as later fragments that follow no amplifier's answer do.
     pub fn describe(&self, loudest: usize, timing: Timing) -> Option<Finding> {
         let samples = self.sum(loudest, |router| router.samples);
         let showing = self.routers.iter().filter(|router| router.samples > 2.0 * router.expected);
@@ -78,6 +80,7 @@ impl Evidence<'_> {
             shape: self.shape(),
             group: self.window.group.clone(),
             age_ms: timing.latest_ms,
+            is_earliest: false,
             rate: timing.rate(self, loudest),
             steady_share: timing.steady_share(self, loudest),
             samples,
@@ -124,14 +127,15 @@ impl Evidence<'_> {
             kind.selector.mark = Mark::SourcePort(port);
             (kind.vectors, kind.source_ports) = (Vector::Reflection.into(), vec![port]);
         } else if self.sieve.draws_on(Class::Service) {
-            let is_ntp = self.count(loudest, |entry| entry.source_port == NTP_PORT) > samples / 4.0;
+            let ntp = self.count(loudest, |entry| entry.source_port == NTP_PORT);
             let others = self.count(loudest, |entry| Class::reflector(entry.source_port).is_none());
-            self.name_reflectors(
-                &mut kind,
-                loudest,
-                others.max(samples / 4.0),
-                is_ntp && self.are_ends_of_ntp(loudest)?,
-            );
+            let are_ends = ntp > samples / 4.0 && self.are_ends_of_ntp(loudest)?;
+            let named = self.name_reflectors(&mut kind, loudest, others.max(samples / 4.0), are_ends);
+            // Plain UDP needs its share too. Among liars' samples, a part or a thin flood may show no name at all.
+            let can_wait = shape == Shape::Only(Class::Service) || samples < THIN_SAMPLES as f32;
+            if named.is_none() && ntp + others <= samples / 4.0 && can_wait {
+                return None;
+            }
         }
         Some(kind)
     }

@@ -3,20 +3,26 @@
 //! For each group and [`window`], the risen classes suggest some [`shapes`]. The [`evidence`] for each goes to the
 //! [`trial`], and the first to pass becomes a [`finding`]. In a block, the shape's addresses first choose its names.
 
-mod anchor;
+pub mod anchor;
+mod bursts;
 pub mod evidence;
 pub mod finding;
+mod loud;
+mod moments;
 pub mod parts;
+mod plenty;
+mod ramps;
 mod senders;
 mod shapes;
 pub mod timing;
 mod trial;
+mod tunnels;
 pub mod window;
 
-use floodwatch_model::claim::{Shape, Size};
+use floodwatch_model::shape::{Shape, Size};
 use floodwatch_rule::tiers::{self, Demand};
 
-use self::anchor::Anchor;
+use self::anchor::{Anchor, POLL_LAG_MS};
 use self::evidence::{Evidence, Trust};
 use self::finding::{Finding, Role};
 use self::parts::Attack;
@@ -27,11 +33,11 @@ use crate::classes::ClassSet;
 use crate::group::Group;
 use crate::intake::Entry;
 use crate::key::Key;
-use crate::key::baselines::RISE;
+use crate::key::baselines::{LEAST_LEARNED_MS, RISE, doubt_per_s};
 use crate::listings::Terms;
 use crate::prefix::Prefix;
 use crate::routers::{RouterIndex, Routers};
-use crate::time::{Ms, WINDOWS_MS, seconds};
+use crate::time::{Ms, WINDOWS_MS};
 
 /// A flood that needs a longer window than this is too thin for any deadline, so it is never waited for.
 const SUSPECT_WINDOW_MS: Ms = WINDOWS_MS[1];
@@ -67,12 +73,16 @@ pub struct Outcome {
     pub lacking: [Option<u32>; WINDOWS_MS.len()],
     /// If only the lack of a baseline keeps a flood from being confirmed, the length of its window.
     pub doubted_ms: Option<Ms>,
+    /// Whether that flood has been seen to begin.
+    pub has_grown: bool,
     /// Whether a large flood lacks only more samples like those that have come.
     pub is_suspect: bool,
     /// Whether a block's thinning may be all that keeps a flood from being named.
     pub wants_finer_samples: bool,
     /// None if no window of a block has had its carpets named.
     pub undecided: Option<carpets::Undecided>,
+    /// A size that has turned out to be a tunnel's or an upload's.
+    pub tunnel: Option<Shape>,
     /// How many samples were looked at.
     pub work: usize,
 }
@@ -90,14 +100,16 @@ impl Outcome {
 }
 
 impl Weighing<'_> {
-    /// Weighs so many of the windows, shortest first, and stops at the first shape that is confirmed.
+    /// Weighs the key's [`moments`], and then so many of the windows, shortest first. It stops at the first shape that
+    /// is confirmed.
     pub fn weigh(&self, windows: usize) -> Outcome {
-        let mut outcome = Outcome { work: LEAST_WORK + self.key.log.late().len(), ..Outcome::default() };
+        let moments = self.moments();
+        let mut outcome = self.weigh_moments(&moments.times, windows);
+        outcome.work += LEAST_WORK + self.key.log.late().len();
+        let rest = if moments.are_complete { ClassSet::ALL - ClassSet::NEVER_LEARNED } else { ClassSet::ALL };
         for anchor in self.anchors() {
-            self.weigh_at(&anchor, windows, &mut outcome);
-            if !outcome.confirmed.is_empty() {
-                outcome.confirmed.iter_mut().for_each(|finding| finding.age_ms += self.now - anchor.at);
-                break;
+            if outcome.confirmed.is_empty() {
+                self.weigh_at(&anchor, windows, rest, &mut outcome);
             }
         }
         outcome
@@ -126,7 +138,7 @@ impl Weighing<'_> {
     /// How far the baselines may be short. A key that was picked as the tracker started has the shorter history.
     fn doubt_per_s(&self) -> f32 {
         let exposure_ms = self.key.baselines.exposure_ms;
-        let own = if exposure_ms > 0 { 2.0 / seconds(exposure_ms).max(2.0) } else { 0.0 };
+        let own = if exposure_ms > 0 { doubt_per_s(exposure_ms) } else { 0.0 };
         self.routers.doubt_per_s().max(own)
     }
 
@@ -151,17 +163,28 @@ impl Weighing<'_> {
         if showing.nth(liars).is_some() { windows } else { (2..windows).find(has_plenty).unwrap_or(windows) }
     }
 
-    fn weigh_at(&self, anchor: &Anchor, windows: usize, outcome: &mut Outcome) {
-        let has_ceiling = self.seeks_volume() && self.terms.listed.has_ceiling();
-        let candidates = WINDOWS_MS.into_iter().zip(self.candidates(anchor, self.telling_windows(windows)));
+    fn weigh_at(&self, anchor: &Anchor, windows: usize, classes: ClassSet, outcome: &mut Outcome) {
+        let has_ceiling =
+            classes != ClassSet::NEVER_LEARNED && self.seeks_volume() && self.terms.listed.has_ceiling();
+        if (classes & self.key.rise.classes).is_empty() && !has_ceiling {
+            return;
+        }
+        let candidates = self.candidates(anchor, self.telling_windows(windows));
+        let candidates = WINDOWS_MS.into_iter().zip(candidates.into_iter().map(|risen| risen & classes));
         let candidates: Vec<_> = candidates.filter(|(_, risen)| has_ceiling || !risen.is_empty()).collect();
         let Some(&(longest_ms, _)) = candidates.last() else { return };
-        let gathered = self.gather(anchor, longest_ms);
+        let all = (!self.has_plenty()).then(|| (self.gather(anchor, longest_ms), [1; _]));
         for group in &self.terms.groups {
             for &(length_ms, risen) in &candidates {
-                let window = Window { ends_at: anchor.at, ..self.window(group, &gathered, length_ms) };
+                let &(ref gathered, strides) = match &all {
+                    Some(all) => all,
+                    None => &self.gather_enough(anchor, length_ms),
+                };
+                let window =
+                    Window { ends_at: anchor.at, strides, ..self.window(group, gathered, length_ms) };
                 weigh_window(&window, risen, outcome);
                 if !outcome.confirmed.is_empty() {
+                    outcome.confirmed.iter_mut().for_each(|finding| finding.age_ms += self.now - anchor.at);
                     return;
                 }
             }
@@ -183,11 +206,16 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
     }
     for shape in window.shapes(risen) {
         outcome.work += window.routers.iter().map(|own| own.entries.len() + own.rows.len()).sum::<usize>();
-        let (sieve, demand) = (window.sieve(shape), Demand::of(shape));
+        let (sieve, mut demand) = (window.sieve(shape), Demand::of(shape));
         let suspicion = demand.for_suspicion().filter(|_| window.length_ms <= SUSPECT_WINDOW_MS);
-        let evidence = Evidence::new(window, &sieve, window.of.key.prefix);
+        let evidence = Evidence::new(window, &sieve, window.of.key.prefix).with_least_baseline();
         if evidence.is_of_one_host_in_a_block() {
             continue;
+        }
+        if window.of.key.rise.tunnel == Some(shape) {
+            demand = demand.beyond_luck(shape);
+        } else if evidence.is_of_a_tunnel() || evidence.is_of_an_upload() {
+            (outcome.tunnel, demand) = (Some(shape), demand.beyond_luck(shape));
         }
         outcome.wants_finer_samples |= evidence.is_worth_finer_samples(&demand);
         let least = suspicion.as_ref().unwrap_or(&demand);
@@ -219,13 +247,19 @@ fn weigh_victim(mut plain: Evidence, demand: &Demand, suspicion: Option<&Demand>
     match evidence.judge(trust, demand) {
         Verdict::Flood(timing) => return outcome.confirmed.extend(evidence.describe(liars, timing)),
         Verdict::Unripe(wait_ms) if length_ms == WINDOWS_MS[0] => {
+            let lag_ms = Some(weighing.now - plain.window.ends_at).filter(|&it| it <= POLL_LAG_MS);
+            let wait_ms = wait_ms - lag_ms.unwrap_or(0);
             outcome.unripe_ms = Some(outcome.unripe_ms.map_or(wait_ms, |other| other.min(wait_ms)));
         }
         Verdict::Short(share) => outcome.fall_short(evidence.window, share),
         Verdict::Unripe(_) | Verdict::NoFlood => {}
     }
     if presuming.is_some() && outcome.doubted_ms.is_none() && plain.judge(trust, demand).is_flood() {
-        outcome.doubted_ms = Some(length_ms);
+        // What has stood level from the start is becoming its own baseline, so waiting for that tells nothing.
+        let has_grown = if weighing.key.rise.has_grown { Some(true) } else { plain.has_grown(liars) };
+        outcome.has_grown |= has_grown == Some(true);
+        let is_learning = !weighing.routers.is_warm() && weighing.routers.exposure_ms() >= LEAST_LEARNED_MS;
+        outcome.doubted_ms = (has_grown != Some(false) || !is_learning).then_some(length_ms);
     }
     // With no baseline, nearly every busy block would be suspect.
     let suspect = if plain.victim.is_host() { &plain } else { evidence };

@@ -4,8 +4,8 @@
 //! vectors would be missing from the filters, and their packets from the size. So a class that has tripled together
 //! with a flood, and has a tenth of the victim's excess, gets a track too. That track ends with the flood at the latest.
 
-use floodwatch_model::claim::{Class, Shape, Size};
 use floodwatch_model::run::VectorSet;
+use floodwatch_model::shape::{Class, Shape, Size};
 use floodwatch_rule::sieve::Sieve;
 use floodwatch_rule::tiers::Demand;
 use floodwatch_rule::trim;

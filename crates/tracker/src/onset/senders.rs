@@ -1,6 +1,6 @@
 //! Who sends a shape's samples: how many sources, and whether their connections come back.
 
-use floodwatch_model::claim::{Class, Shape};
+use floodwatch_model::shape::{Class, Shape};
 use floodwatch_rule::poisson::by_chance;
 use floodwatch_rule::trim::{share_out, trimmed};
 
@@ -54,7 +54,8 @@ impl<'a> Evidence<'a> {
     }
 
     /// The distinct sources of the rise. Calm traffic of the same shape has many, so its share is taken off.
-    pub fn sources(&self, loudest: usize) -> f32 {
+    /// So is a new service's, if the sources that keep coming back have most of the `unexplained` samples.
+    pub fn sources(&self, loudest: usize, unexplained: f32) -> f32 {
         // The shorter the lists are, the less a swing in the calm traffic can add to them.
         let listed = |each: usize| self.sum(loudest, |router| router.samples.min(each as f32));
         let doubling = std::iter::successors(Some(1), |each| (*each < SOURCES).then_some(2 * each));
@@ -65,13 +66,18 @@ impl<'a> Evidence<'a> {
         };
         let mut lists: Vec<Vec<u16>> = self.routers.iter().map(list).collect();
         share_out(&mut lists.iter_mut().collect::<Vec<_>>());
+        let repeats = self.routers.iter().zip(&lists).map(|(router, list)| {
+            let share = 1.0 - list.len() as f32 / router.samples.clamp(1.0, each as f32);
+            if share > 0.5 { share * router.samples } else { 0.0 }
+        });
+        let with_service = f32::from(trimmed(repeats, loudest) >= unexplained / 2.0);
 
         let calm_if_even = listed(each) * self.expected(loudest) / self.sum(loudest, |router| router.samples);
         // A scan's few lists are cut short, and the many calm ones are not.
         let showing = self.routers.iter().filter(|router| router.samples > 0.0).count().max(1);
         let calm_by_router = self.sum(loudest, |router| {
-            let calm_share =
-                (router.expected + self.shared_expected / showing as f32) / router.samples.max(1.0);
+            let own = router.expected + with_service * router.explained.max(0.0);
+            let calm_share = (own + self.shared_expected / showing as f32) / router.samples.max(1.0);
             router.samples.min(each as f32) * calm_share.min(1.0)
         });
         let calm = calm_if_even.max(calm_by_router);

@@ -1,7 +1,7 @@
 //! Which shapes a window's risen classes could have.
 
-use floodwatch_model::claim::Class::{self, *};
-use floodwatch_model::claim::Shape;
+use floodwatch_model::shape::Class::{self, *};
+use floodwatch_model::shape::Shape;
 use floodwatch_rule::sieve::{SMALL_TALK, Sieve};
 use floodwatch_rule::survey::Survey;
 use floodwatch_rule::tiers;

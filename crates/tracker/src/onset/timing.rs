@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use floodwatch_model::claim::Size;
-use floodwatch_rule::poisson::by_chance;
+use floodwatch_model::shape::Size;
+use floodwatch_rule::poisson::{by_chance, even_share};
 use floodwatch_rule::tiers;
 use floodwatch_rule::trim::trimmed;
 
@@ -16,10 +16,15 @@ use crate::time::{Ms, SHORTEST_STRETCH_MS, seconds};
 
 /// Traffic that spans no more than this is one burst: 50 ms, and a little for jitter in its delivery.
 pub const BURST_MS: Ms = 54;
+/// Among fewer samples than this, a single one can decide a name.
+pub const THIN_SAMPLES: usize = 64;
 /// Up to this many in a window, calm samples come by chance alone. More of them swing with their traffic.
 const SPARSE_SAMPLES: f32 = 6.0;
 /// This share of a flood's samples may be a trickle before or after it.
 const TRICKLE_SHARE: f32 = 1.0 / 32.0;
+/// Before its last few milliseconds, a flood has at least this part of the samples that an even rate would give.
+const LEAST_OF_EVEN_SHARE: f32 = 1.0 / 8.0;
+const BUNCH_MS: Ms = BURST_MS * 3 / 4;
 
 /// Ages behind the end of the window.
 #[derive(Clone, Copy, Debug)]
@@ -39,16 +44,45 @@ pub struct Timing {
 impl Timing {
     /// None unless the traffic is recent.
     pub fn of(evidence: &Evidence, loudest: usize) -> Option<Self> {
+        Self::with_sparse(SPARSE_SAMPLES, evidence, loudest)
+    }
+
+    /// For traffic that fills the window. Its baseline is its own past, and no calm traffic that could swing.
+    pub fn of_ramp(evidence: &Evidence, loudest: usize) -> Option<Self> {
         let (now, length_ms) = (evidence.window.of.now, evidence.window.length_ms);
-        let (samples, expected) =
-            (evidence.sum(loudest, |router| router.samples), evidence.expected(loudest));
+        let mut timing = Self::with_sparse(f32::INFINITY, evidence, loudest)?.over(length_ms);
+        // Its onset is sought from its latest sample, so no baseline may choose that one.
+        if timing.first_ms > length_ms / 2 {
+            timing.latest_ms = lowest(evidence, loudest, [0, 0], |entry| now - entry.at)?;
+        }
+        Some(timing)
+    }
+
+    /// A tracker that has just restarted doubts its baselines. That may excuse a burst, but must not time what has
+    /// lasted: with its first samples taken for strays, a thin flood would have a higher rate than at the twin.
+    fn with_sparse(sparse_samples: f32, evidence: &Evidence, loudest: usize) -> Option<Self> {
+        let (weighing, expected) = (evidence.window.of, evidence.expected(loudest));
+        let doubtful = Self::expecting(expected, sparse_samples, evidence, loudest)?;
+        let learned =
+            (evidence.learned(loudest) - weighing.doubt_per_s() * evidence.window.seconds()).max(0.0);
+        let is_thin = evidence.routers.iter().map(|router| router.samples).sum::<f32>() < THIN_SAMPLES as f32;
+        let is_slow = evidence.has_least_baseline && evidence.window.length_ms > RECENT_MS;
+        if !(is_thin || is_slow) || doubtful.is_one_burst() || !weighing.is_warm() {
+            return Some(doubtful);
+        }
+        Self::expecting(learned, sparse_samples, evidence, loudest)
+    }
+
+    fn expecting(expected: f32, sparse_samples: f32, evidence: &Evidence, loudest: usize) -> Option<Self> {
+        let (now, length_ms) = (evidence.window.of.now, evidence.window.length_ms);
+        let samples = evidence.sum(loudest, |router| router.samples);
         let strays = |expected| {
             [0.0, TRICKLE_SHARE]
                 .map(|share| (samples * share + by_chance(expected)).min(samples / 2.0 - 0.5) as usize)
         };
         // Only recent samples can be a flood's latest, so only that time's calm is among those, as far as it is sparse.
         let recent_share = (RECENT_MS as f32 / length_ms as f32).min(1.0);
-        let late_strays = strays(f32::max(expected * recent_share, expected - SPARSE_SAMPLES));
+        let late_strays = strays(f32::max(expected * recent_share, expected - sparse_samples));
 
         let first_ms = -lowest(evidence, loudest, strays(expected), |entry| entry.at - now)?;
         let latest_ms = lowest(evidence, loudest, late_strays, |entry| now - entry.at)?;
@@ -60,19 +94,35 @@ impl Timing {
     }
 
     /// None if the traffic has tripled within the window. Otherwise it is a ramp, whose baseline is its own past.
-    ///
-    /// So all of it counts against the floor. It then passes that at the same sample on any tracker, whatever each has
-    /// learned of it.
+    /// So all of it counts against the floor.
     pub fn as_ramp(&self, evidence: &Evidence, loudest: usize) -> Option<Self> {
         let (now, length_ms) = (evidence.window.of.now, evidence.window.length_ms);
         let since = evidence.count(loudest, |entry| entry.at >= now - self.first_ms);
         let before = evidence.sum(loudest, |router| router.samples) - since;
         let is_level = RISE * before * seconds(self.first_ms) >= since * seconds(length_ms - self.first_ms);
-        (is_level && !tiers::is_service(evidence.shape())).then_some(Self {
-            lasted_ms: length_ms,
-            is_gross: true,
-            ..*self
-        })
+        (is_level && !tiers::is_service(evidence.shape())).then_some(self.over(length_ms))
+    }
+
+    fn over(self, length_ms: Ms) -> Self {
+        Self { lasted_ms: length_ms, is_gross: true, ..self }
+    }
+
+    /// The relative deviation of the rate. A few samples of a coarse router can outweigh all those of the fine ones.
+    pub fn noise(&self, evidence: &Evidence, loudest: usize) -> f32 {
+        let counted =
+            |router: &RouterEvidence| if self.is_gross { router.packets } else { router.excess_packets() };
+        let packets = evidence.sum(loudest, counted).max(1.0);
+        evidence.sum(loudest, |router| (counted(router) / packets).powi(2) / router.samples.max(1.0)).sqrt()
+    }
+
+    /// Whether all but a trickle of its samples came in well under a burst's time. Chance can give a few routers more
+    /// of a trickle than their share, and that then passes for the start.
+    pub fn is_bunched(&self, evidence: &Evidence, loudest: usize) -> bool {
+        let from = evidence.window.of.now - self.latest_ms - BUNCH_MS;
+        let calm = by_chance(evidence.expected(loudest)).floor();
+        let even_share = 1.0 - BUNCH_MS as f32 / (self.first_ms - self.latest_ms).max(BURST_MS) as f32;
+        evidence.count(loudest, |entry| entry.at < from) - calm
+            < LEAST_OF_EVEN_SHARE * even_share * evidence.sum(loudest, |router| router.samples)
     }
 
     pub fn is_one_burst(&self) -> bool {
@@ -116,10 +166,7 @@ impl Timing {
         let (from, length_ms) = (evidence.window.of.now - self.first_ms, self.first_ms - self.latest_ms + 1);
         let third_of = |entry: &Entry| (3 * (entry.at - from)).div_euclid(length_ms.max(1));
         let thirds = [0, 1, 2].map(|third| evidence.count(loudest, |entry| third_of(entry) == third));
-        // The emptiest is low by chance too.
-        let fewest = thirds.into_iter().fold(f32::INFINITY, f32::min) + 1.0;
-        let even_share = 3.0 * (fewest + fewest.sqrt()) / thirds.iter().sum::<f32>();
-        even_share.max(self.lasted_ms as f32 / SHORTEST_STRETCH_MS as f32).min(1.0)
+        even_share(&thirds).max(self.lasted_ms as f32 / SHORTEST_STRETCH_MS as f32).min(1.0)
     }
 
     /// How much of its rate counts against a limit. What has lasted under a second needs a higher rate, by the root
@@ -127,6 +174,18 @@ impl Timing {
     pub fn counted_share(&self) -> f32 {
         seconds(self.lasted_ms).sqrt().min(1.0)
     }
+}
+
+/// How many of one router's lowest values may be a trickle's. It goes by their weights, since a router that has reached
+/// its limit tells of the same flood in far fewer samples.
+fn trickle(own: &mut [(Ms, f32)]) -> usize {
+    own.sort_by_key(|&(value, _)| value);
+    let mut room = f64::from(TRICKLE_SHARE) * own.iter().map(|&(_, weight)| f64::from(weight)).sum::<f64>();
+    let fits = |&&(_, weight): &&(Ms, f32)| {
+        room -= f64::from(weight);
+        room >= 0.0
+    };
+    own.iter().take_while(fits).count()
 }
 
 /// The lowest value that is neither calm traffic's nor a trickle's, without the routers that are loudest there.
@@ -138,11 +197,13 @@ fn lowest(
     value_of: impl Fn(&Entry) -> Ms,
 ) -> Option<Ms> {
     // Each is its value and then its router's place, since plain numbers sort several times faster than pairs.
-    let (mut samples, mut totals) = (Vec::new(), Vec::new());
+    let (mut samples, mut totals, mut trickles, mut own) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     for (place, router) in evidence.routers.iter().enumerate() {
-        let before = samples.len();
-        samples.extend(evidence.own(router).map(|entry| value_of(entry) << u16::BITS | place as Ms));
-        totals.push(samples.len() - before);
+        own.clear();
+        own.extend(evidence.own(router).map(|entry| (value_of(entry), entry.weight)));
+        samples.extend(own.iter().map(|&(value, _)| value << u16::BITS | place as Ms));
+        totals.push(own.len());
+        trickles.push(trickle(&mut own));
     }
     samples.sort_unstable();
     let (mut counts, mut routers_with) = (vec![0; totals.len()], vec![0; samples.len() + 1]);
@@ -154,7 +215,7 @@ fn lowest(
         routers_with[counts[place]] += 1;
         kept += usize::from(routers_with[counts[place]] > loudest);
         // Once a router is past its own trickle, it backs the value with all of its samples.
-        if counts[place] == 1 + (totals[place] as f32 * TRICKLE_SHARE) as usize {
+        if counts[place] == 1 + trickles[place] {
             left_out.push(Reverse(totals[place]));
             if left_out.len() > loudest {
                 backing += left_out.pop().map_or(0, |Reverse(least)| least);

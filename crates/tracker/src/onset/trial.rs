@@ -3,15 +3,14 @@
 //! Every figure is trimmed by its own size, so a liar gains nothing by being loud in one and quiet in another.
 
 use floodwatch_model::attack::Vector;
-use floodwatch_model::claim::Size;
-use floodwatch_rule::poisson::difference_nats;
+use floodwatch_model::shape::Size;
+use floodwatch_rule::poisson::{difference_nats, sure_share};
 use floodwatch_rule::sources::Traffic;
 use floodwatch_rule::tiers::{self, Demand};
 
 use super::evidence::{Evidence, Trust};
 use super::timing::{BURST_MS, Timing};
-use crate::time::Ms;
-use crate::time::seconds;
+use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
 /// A rate overrules an excuse only if it passes its limit by this many deviations of sampling.
 pub const SURE_DEVIATIONS: f32 = 4.0;
@@ -19,7 +18,7 @@ pub const SURE_DEVIATIONS: f32 = 4.0;
 #[derive(Clone, Copy, Debug)]
 pub enum Verdict {
     Flood(Timing),
-    /// It could still be one burst. In this long, any further datagram can show that it is not.
+    /// It could still be one burst. A sample that surely passed this long from now, or later, can show that it is not.
     Unripe(Ms),
     /// It would pass if its samples grew by this share.
     Short(f32),
@@ -34,10 +33,16 @@ impl Verdict {
 
 impl Evidence<'_> {
     pub fn judge(&self, trust: Trust, demand: &Demand) -> Verdict {
-        let stands = self.stands(trust, demand) && self.outweighs_a_lull(trust.loudest, demand);
-        let timing = stands.then(|| Timing::of(self, trust.loudest)).flatten();
-        match timing {
-            Some(timing) if timing.is_one_burst() => Verdict::Unripe((BURST_MS + 1 - timing.first_ms).max(0)),
+        if !(self.stands(trust, demand) && self.outweighs_a_lull(trust.loudest, demand)) {
+            return Verdict::NoFlood;
+        }
+        let is_ramp = self.window.length_ms == LONGEST_WINDOW_MS
+            && tiers::is_never_learned(self.shape())
+            && self.is_standing(trust.loudest);
+        match if is_ramp { Timing::of_ramp(self, trust.loudest) } else { Timing::of(self, trust.loudest) } {
+            Some(timing) if timing.is_one_burst() || timing.is_bunched(self, trust.loudest) => {
+                Verdict::Unripe(BURST_MS + 1 - timing.first_ms)
+            }
             Some(timing) => self.judge_size_and_sources(trust, demand, timing),
             None => Verdict::NoFlood,
         }
@@ -62,7 +67,7 @@ impl Evidence<'_> {
     /// Whether it passes its limit beyond the noise of sampling, and comes from enough sources.
     fn judge_size_and_sources(&self, trust: Trust, demand: &Demand, timing: Timing) -> Verdict {
         let (shape, victim, limits) = (self.shape(), self.victim.into(), &self.window.of.terms.limits);
-        let (rate, noise) = (timing.rate(self, trust.loudest), self.noise(trust.loudest));
+        let (rate, noise) = (timing.rate(self, trust.loudest), timing.noise(self, trust.loudest));
         let multiple_of = |rate: Size, limit: Size| (rate.pps / limit.pps).max(rate.bps / limit.bps);
 
         let limit = tiers::limit(shape, victim, limits);
@@ -70,7 +75,7 @@ impl Evidence<'_> {
         let usual_multiple =
             multiple * self.expected(trust.loudest) / self.sum(trust.loudest, |it| it.samples);
         let needed =
-            tiers::headroom(shape, victim, limits, usual_multiple) * (1.0 + demand.doubt(limits) * noise);
+            tiers::headroom(shape, victim, limits, usual_multiple) * demand.margin(shape, limits, noise);
         let ceilings = multiple_of(rate, tiers::ceiling(victim, limits)) * timing.counted_share();
         let samples_needed = if ceilings >= demand.small { demand.samples } else { demand.samples_if_small };
         let samples_needed = samples_needed.max(demand.samples_against_calls(rate.pps));
@@ -78,27 +83,26 @@ impl Evidence<'_> {
             Some(ramp) => multiple_of(ramp.rate(self, trust.loudest), limit) * ramp.counted_share(),
             None => multiple * timing.counted_share(),
         };
-        let shortfall = f32::max(needed / counted, samples_needed / self.unexplained(trust, demand)) - 1.0;
+        let unexplained = self.unexplained(trust, demand);
+        let shortfall = f32::max(needed / counted, samples_needed / unexplained) - 1.0;
         if shortfall > 0.0 {
             return Verdict::Short(shortfall);
+        }
+        let may_be_luck =
+            self.window.length_ms < LONGEST_WINDOW_MS && counted < (SURE_DEVIATIONS * noise).exp();
+        if may_be_luck && self.is_standing(trust.loudest) || self.is_tail_of_a_burst(timing, trust.loudest) {
+            return Verdict::NoFlood;
         }
 
         let is_to_host = self.victim.is_host();
         let could_be_upload = is_to_host && tiers::vector(shape) == Vector::Ack;
         let lone_connections = if could_be_upload { self.lone_connections(trust.loudest) } else { 0.0 };
-        let ceilings = ceilings / (1.0 + SURE_DEVIATIONS * noise);
+        let ceilings = ceilings * sure_share(noise, SURE_DEVIATIONS);
         let sources_needed =
-            Traffic { shape, is_to_host, ceilings, lone_connections }.sources_needed(*demand);
-        match sources_needed == 0.0 || self.sources(trust.loudest) >= sources_needed {
+            Traffic { shape, is_to_host, ceilings, lone_connections, unexplained }.sources_needed(*demand);
+        match sources_needed == 0.0 || self.sources(trust.loudest, unexplained) >= sources_needed {
             true => Verdict::Flood(timing),
             false => Verdict::NoFlood,
         }
-    }
-
-    /// The relative deviation of the rate. A few samples of a coarse router can outweigh all those of the fine ones.
-    fn noise(&self, loudest: usize) -> f32 {
-        let packets = self.sum(loudest, |router| router.excess_packets()).max(1.0);
-        self.sum(loudest, |router| (router.excess_packets() / packets).powi(2) / router.samples.max(1.0))
-            .sqrt()
     }
 }

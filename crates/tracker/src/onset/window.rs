@@ -1,15 +1,17 @@
 //! Lays a key's log out by router, and cuts it into windows.
 
-use floodwatch_model::claim::{CLASSES, Class};
+use floodwatch_model::shape::{CLASSES, Class};
 use floodwatch_rule::survey::{Header, Survey};
 
 use super::Weighing;
 use super::anchor::Anchor;
+use super::loud::LoudSamples;
+use super::plenty::Strides;
 use crate::classes::ClassSet;
 use crate::group::Group;
 use crate::intake::Entry;
 use crate::key::baselines::Row;
-use crate::routers::{Router, RouterIndex};
+use crate::routers::{PICKING_MS, Router, RouterIndex};
 use crate::sampling::{Breadth, SamplingPolicy, floor_seconds};
 use crate::time::{Ms, WINDOWS_MS, seconds};
 
@@ -38,6 +40,7 @@ pub struct Window<'a> {
     /// The time of its anchor. Its samples have been moved so that it seems to end now.
     pub ends_at: Ms,
     pub length_ms: Ms,
+    pub strides: Strides,
     pub routers: Vec<RouterSamples<'a>>,
 }
 
@@ -54,13 +57,14 @@ impl Window<'_> {
     /// What one of its samples stands for on average, from a router that samples one in `router_weight`.
     pub fn weight_of(&self, class: Class, router_weight: f32) -> f32 {
         let Weighing { key, now, .. } = *self.of;
-        let weight = key.policy().thinned(class, router_weight);
+        let (weight, stride) =
+            (key.policy().thinned(class, router_weight), self.strides[class as usize] as f32);
         let fine_ms = key.fine.end.min(now) - key.fine.start.max(now - self.length_ms);
         if fine_ms <= 0 {
-            return weight;
+            return stride * weight;
         }
         let fine = SamplingPolicy { breadth: Breadth::Host, ..key.policy() }.thinned(class, router_weight);
-        weight / (1.0 + (weight / fine - 1.0) * seconds(fine_ms) / self.seconds())
+        stride * weight / (1.0 + (weight / fine - 1.0) * seconds(fine_ms) / self.seconds())
     }
 
     /// The most that one length can be of a class's baseline.
@@ -81,20 +85,21 @@ impl Survey for Window<'_> {
 
 impl<'a> Weighing<'a> {
     /// The samples of the last `length_ms`, each with its age behind the end of its router's windows.
-    fn aged(&self, anchor: &Anchor, length_ms: Ms) -> impl Iterator<Item = (&'a Entry, Ms)> {
+    pub(super) fn aged(&self, anchor: &Anchor, length_ms: Ms) -> impl Iterator<Item = (Entry, Ms)> {
         let age = move |entry: &Entry| anchor.end_for(entry.router) - entry.at;
         let entries = self.key.log.since(anchor.earliest - length_ms);
-        entries.map(move |entry| (entry, age(entry))).filter(move |(_, age)| (0..=length_ms).contains(age))
+        entries.map(move |entry| (entry, age(&entry))).filter(move |(_, age)| (0..=length_ms).contains(age))
     }
 
     /// For each of the first windows, the risen classes whose plain totals could be a flood. Liars can only add to those.
     pub fn candidates(&self, anchor: &Anchor, windows: usize) -> Vec<ClassSet> {
         let [mut samples, mut floor_s] = [[[0.0f32; CLASSES]; WINDOWS_MS.len()]; 2];
-        let mut recent = ClassSet::default();
+        let (mut recent, mut loud) = (ClassSet::default(), LoudSamples::default());
         for (entry, age) in self.aged(anchor, WINDOWS_MS[windows - 1]) {
             let band = WINDOWS_MS.iter().filter(|&&length| length < age).count();
             samples[band][entry.class as usize] += 1.0;
             floor_s[band][entry.class as usize] += floor_seconds(entry.weight, entry.length);
+            loud.add(self, &entry, band);
             if age <= RECENT_MS {
                 recent |= entry.class.into();
             }
@@ -109,13 +114,15 @@ impl<'a> Weighing<'a> {
             };
             let is_cold_block = self.key.is_cold_block(self.routers);
             let all: f32 = if is_cold_block { samples[..=window].iter().flatten().sum() } else { 0.0 };
+            let usual_of_loud = loud.usual(window);
             let could_be = |&class: &Class| {
                 // Forwarded samples are thinned, so they can be fewer than the baseline's even in a flood.
                 let is_comparable = self.is_warm()
                     && self.routers.senders.is_none()
                     && self.key.gauges.risen_areas(self.now, class).is_none();
                 let baseline_per_s = if is_comparable { self.key.gauges.baseline_per_s(class) } else { 0.0 };
-                let doubled = 2.0 * (baseline_per_s + self.doubt_per_s()) * seconds(WINDOWS_MS[window]);
+                let doubled = 2.0 * (baseline_per_s + self.doubt_per_s()) * seconds(WINDOWS_MS[window])
+                    + f32::from(is_comparable) * usual_of_loud[class as usize];
                 total(&samples, class) >= (policy.least_rise(class) + doubled).max(COLD_BLOCK_SHARE * all)
                     && total(&floor_s, class) >= policy.least_floor_s(class) / 2.0
             };
@@ -126,14 +133,18 @@ impl<'a> Weighing<'a> {
 
     /// The samples of the last `length_ms` by router, newest first. Their times are moved so that all windows end now.
     pub fn gather(&self, anchor: &Anchor, length_ms: Ms) -> Vec<Entry> {
-        let aged = self.aged(anchor, length_ms);
-        let mut order: Vec<_> =
-            aged.map(|(entry, age)| (u32::from(entry.router) << 16 | age as u32, entry)).collect();
-        order.sort_unstable_by_key(|&(order, _)| order);
-        order
-            .into_iter()
-            .map(|(order, entry)| Entry { at: self.now - Ms::from(order as u16), ..*entry })
-            .collect()
+        self.lay_out(self.aged(anchor, length_ms))
+    }
+
+    pub(super) fn lay_out(&self, aged: impl Iterator<Item = (Entry, Ms)>) -> Vec<Entry> {
+        let entries: Vec<_> = aged.map(|(entry, age)| Entry { at: self.now - age, ..entry }).collect();
+        // Plain numbers sort several times faster than entries do.
+        let number = |(place, entry): (u64, &Entry)| {
+            u64::from(entry.router) << 48 | ((self.now - entry.at) as u64) << 32 | place
+        };
+        let mut order: Vec<_> = (0..).zip(&entries).map(number).collect();
+        order.sort_unstable();
+        order.into_iter().map(|number| entries[number as u32 as usize]).collect()
     }
 
     /// `gathered` must reach back at least `length_ms`.
@@ -149,13 +160,27 @@ impl<'a> Weighing<'a> {
                 router: &self.routers[index],
                 entries: &own[..own.partition_point(|entry| entry.at >= self.now - length_ms)],
                 rows: rows.next_if(|own| own[0].router == index).unwrap_or_default(),
-                is_warm: self.key.baselines.has_learned(index, self.routers),
+                is_warm: false,
             })
         };
         // A cold key's rows are only lower bounds, so they say nothing of a router that has no samples.
         let matters = |own: &RouterSamples| !own.entries.is_empty() || self.is_warm() && !own.rows.is_empty();
-        let routers =
-            std::iter::from_fn(next).filter(|own| group.counts(own.router) && matters(own)).collect();
-        Window { of: self, group, liars: group.liars(self.routers), ends_at: self.now, length_ms, routers }
+        let mut routers: Vec<_> =
+            std::iter::from_fn(next).filter(|own| matters(own) && group.counts(own.router)).collect();
+        for own in &mut routers {
+            // A router's first seconds leave no row if the key was picked only after them.
+            own.is_warm = self.key.baselines.has_learned(own.index, self.routers)
+                && (!own.rows.is_empty()
+                    || self.key.baselines.learned_ms(own.index, self.routers) >= PICKING_MS);
+        }
+        Window {
+            of: self,
+            group,
+            liars: group.liars(self.routers),
+            ends_at: self.now,
+            length_ms,
+            strides: [1; _],
+            routers,
+        }
     }
 }

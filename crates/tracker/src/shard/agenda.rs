@@ -63,16 +63,16 @@ pub struct WaitingRoom {
 struct Lanes {
     by_age: VecDeque<(Ms, Digest)>,
     /// By the bits of a positive float, which sort as it does.
-    by_volume: BinaryHeap<(u32, Digest)>,
-    is_turn_of_volume: bool,
+    by_rate: BinaryHeap<(u32, Digest)>,
+    is_turn_of_rate: bool,
 }
 
 impl WaitingRoom {
-    /// A rise that liars alone could cause must be given no `volume`, or their decoys would fill that lane.
-    pub fn add(&mut self, due: Ms, key: Digest, breadth: Breadth, volume: Option<f32>) {
+    /// A rise that liars alone could cause must be given no `rate`, or their decoys would fill that lane.
+    pub fn add(&mut self, due: Ms, key: Digest, breadth: Breadth, rate: Option<f32>) {
         let lanes = if breadth == Breadth::Host { &mut self.hosts } else { &mut self.blocks };
         lanes.by_age.push_back((due, key));
-        lanes.by_volume.extend(volume.map(|volume| (volume.to_bits(), key)));
+        lanes.by_rate.extend(rate.map(|rate| (rate.to_bits(), key)));
     }
 
     pub fn take(&mut self) -> Option<Digest> {
@@ -96,11 +96,11 @@ impl WaitingRoom {
 
 impl Lanes {
     fn take(&mut self) -> Option<Digest> {
-        self.is_turn_of_volume = !self.is_turn_of_volume;
-        let largest = self.is_turn_of_volume.then(|| self.by_volume.pop()).flatten();
+        self.is_turn_of_rate = !self.is_turn_of_rate;
+        let largest = self.is_turn_of_rate.then(|| self.by_rate.pop()).flatten();
         let key = largest.map(|(_, key)| key).or_else(|| self.by_age.pop_front().map(|(_, key)| key));
         if self.by_age.is_empty() {
-            self.by_volume.clear();
+            self.by_rate.clear();
         }
         key
     }

@@ -1,12 +1,13 @@
 //! A sample's way through a shard. It counts for the narrowest flood that claims it. Otherwise it goes to its host and
 //! to each block around that: into the log if the key is followed, and else into the counters that pick keys.
 
-use floodwatch_model::claim::Class;
+use floodwatch_model::shape::Class;
 
 use super::picker::RECENT_S;
 use super::reviews::is_released;
 use super::table::KeyId;
 use super::tap::Tapped;
+use super::trail::Trail;
 use super::{Context, Shard};
 use crate::chance::Digest;
 use crate::flood::FloodId;
@@ -15,14 +16,18 @@ use crate::key::Key;
 use crate::key::baselines::Baselines;
 use crate::key::gauges::Arrival;
 use crate::key::learning::YOUNG_MS;
-use crate::key::log::PROMPT_MS;
 use crate::listings::Listed;
+use crate::onset::timing::BURST_MS;
 use crate::prefix::Prefix;
 use crate::room::Urgency;
 use crate::sampling::SamplingPolicy;
+use crate::time::PROMPT_MS;
 
 /// A key whose recent count is this many times its usual one has only just become busy.
 const SUDDEN: f32 = 3.0;
+/// While a flooded block waits to be weighed, its hosts need this many times the count that picks a key. It may be a
+/// carpet, and keys for all of its hosts would cost several times as much as its name.
+const COUNT_IN_WAITING_BLOCK: f32 = 8.0;
 
 /// One sample on its way to one key.
 pub struct Step {
@@ -45,36 +50,30 @@ impl Shard {
     /// The time goes in cache misses. So each part of the work is done for the whole batch before the next, with no
     /// branch that waits on memory, and the misses overlap.
     pub fn count(&mut self, context: Context, batch: &[Observation]) {
-        self.picker.set_second(context.routers.second);
         self.counted += batch.len();
         let mut steps = std::mem::take(&mut self.steps);
-        for (place, observation) in (0..).zip(batch) {
-            let host = Prefix::host(observation.entry.destination);
-            let step = |key: Prefix| Step {
-                observation: place,
-                key: None,
-                length: key.length(),
-                digest: self.keys.digester.of(key),
-            };
-            steps.push(step(host));
-            if observation.block_weight > 0.0 || !self.carpets.is_empty() || context.now < self.fine_until {
-                host.blocks(observation.listed.length).for_each(|block| steps.push(step(block)));
+        let mut hosts = std::mem::take(&mut self.hosts);
+        hosts
+            .extend((0..).zip(batch).map(|(place, it)| self.step(place, Prefix::host(it.entry.destination))));
+        self.find_keys(batch, &mut hosts, |_| true);
+        self.prefetch_floods(&hosts);
+        for host in hosts.drain(..) {
+            let (place, observation) = (host.observation, &batch[host.observation as usize]);
+            let has_blocks =
+                observation.block_weight > 0.0 || !self.carpets.is_empty() || context.now < self.fine_until;
+            let has_blocks = has_blocks && !self.ends_at_host(&host, observation);
+            steps.push(host);
+            if has_blocks {
+                let blocks = Prefix::host(observation.entry.destination).blocks(observation.listed.length);
+                blocks.for_each(|block| steps.push(self.step(place, block)));
             }
         }
-        for step in &mut steps {
-            step.key = self.keys.find_digest(step.digest);
-            let class = batch[step.observation as usize].entry.class;
-            match step.key {
-                Some(id) => self.keys[id].prefetch(class),
-                None => self.picker.prefetch(step.digest, class),
-            }
+        self.find_keys(batch, &mut steps, |step| step.length < 128);
+        for (step, key) in steps.iter().filter_map(|step| Some((step, &self.keys[step.key?]))) {
+            let entry = &batch[step.observation as usize].entry;
+            key.prefetch_lists(entry);
+            self.room.prefetch(step.digest, entry, key.log.len());
         }
-        for step in &steps {
-            step.key
-                .into_iter()
-                .for_each(|id| self.keys[id].prefetch_lists(&batch[step.observation as usize].entry));
-        }
-        self.prefetch_floods(&steps);
         for path in steps.chunk_by(|one, next| one.observation == next.observation) {
             self.count_one(context, &batch[path[0].observation as usize], path);
         }
@@ -82,13 +81,47 @@ impl Shard {
         self.steps = steps;
     }
 
-    /// A sample reaches its flood's tallies through its tracks, so each gets a pass.
+    #[inline]
+    fn step(&self, observation: u32, key: Prefix) -> Step {
+        Step { observation, key: None, length: key.length(), digest: self.keys.digester.of(key) }
+    }
+
+    #[inline]
+    fn find_keys(&self, batch: &[Observation], steps: &mut [Step], is_new: impl Fn(&Step) -> bool) {
+        steps
+            .iter_mut()
+            .filter(|it| is_new(it))
+            .for_each(|step| step.key = self.keys.find_digest(step.digest));
+        for step in steps.iter().filter(|it| is_new(it)) {
+            let observation = &batch[step.observation as usize];
+            match step.key {
+                Some(id) => self.keys[id].prefetch(observation.entry.class),
+                None if step.entry(observation).is_some() => {
+                    self.picker.prefetch(step.digest, observation.entry.class)
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// Whether a flood on the host takes the sample, and no block has any use for it.
+    #[inline]
+    fn ends_at_host(&self, host: &Step, observation: &Observation) -> bool {
+        let is_claimed = |id| self.keys[id].claims.iter().any(|claim| claim.takes(&observation.entry));
+        !self.floods.is_empty()
+            && observation.listed.forwarded_share.is_none()
+            && host.key.is_some_and(is_claimed)
+    }
+
+    /// A sample reaches its flood's tallies through a claim, the flood and its tracks, so each gets a pass.
     fn prefetch_floods(&self, steps: &[Step]) {
         if self.floods.is_empty() {
             return;
         }
         let keys = || steps.iter().filter_map(|step| step.key);
         let floods = || keys().filter_map(|id| self.keys[id].claims.first()?.flood());
+        keys().for_each(|id| self.keys[id].prefetch_claim());
+        floods().for_each(|id| self.floods[id].prefetch());
         floods().for_each(|id| self.floods[id].prefetch_tracks());
         floods().for_each(|id| self.floods[id].prefetch_tallies());
     }
@@ -108,7 +141,8 @@ impl Shard {
             if let Some(flood) = claim.flood() {
                 self.give_to_flood(context, flood, observation);
             }
-            path = &path[..usize::from(!claim.is_exclusive())];
+            let own_key = || path.iter().position(|step| step.length <= claim.selector.victim.length());
+            path = if claim.is_exclusive() { &[] } else { &path[..=own_key().unwrap_or(0)] };
         }
         for step in path {
             if context.now < self.fine_until
@@ -118,9 +152,7 @@ impl Shard {
                 continue;
             }
             let Some(entry) = step.entry(observation) else { continue };
-            if let Some(id) =
-                step.key.or_else(|| self.count_unfollowed(context, &entry, step, observation.listed))
-            {
+            if let Some(id) = step.key.or_else(|| self.count_unfollowed(context, &entry, step, observation)) {
                 self.log(context, id, step.digest, entry, is_late);
             }
         }
@@ -165,8 +197,8 @@ impl Shard {
         let entry = Entry { weight, ..entry };
         key.log.push(entry, is_late, &mut self.room);
         if has_risen {
-            if !key.is_cold_block(routers) {
-                self.signs.on_rise(now, key.rise.latest_at);
+            if !key.is_cold_block(routers) && !routers.has_many_liars() {
+                self.signs.on_rise(now, &mut key.rise);
             }
             key.rise.add(now, &entry).into_iter().for_each(|due| self.to_weigh.add(due, digest));
             key.rise.has_late_news |= is_late;
@@ -207,13 +239,23 @@ impl Shard {
         context: Context,
         entry: &Entry,
         step: &Step,
-        listed: Listed,
+        &Observation { listed, is_slow, .. }: &Observation,
     ) -> Option<KeyId> {
         let prefix = Prefix::new(entry.destination, step.length);
         let share = listed.policy(prefix).pick_share(entry.class, entry.weight, entry.length);
-        let count = self.picker.add(step.digest, entry.class, share)?;
+        let count = self.picker.add(step.digest, entry.class, share);
+        let is_kept =
+            prefix.is_host() && Trail::keeps(entry.class) && !is_slow && context.routers.are_whole_cell();
+        if count.is_none() && !is_kept {
+            return None;
+        }
         // An earlier sample of the batch may have picked it.
-        self.keys.find_digest(step.digest).or_else(|| self.pick(context, entry, prefix, listed, count))
+        let id =
+            self.keys.find_digest(step.digest).or_else(|| self.pick(context, entry, prefix, listed, count?));
+        if id.is_none() && is_kept {
+            self.trail.add(context.now, step.digest, *entry);
+        }
+        id
     }
 
     #[cold]
@@ -225,9 +267,12 @@ impl Shard {
         listed: Listed,
         count: f32,
     ) -> Option<KeyId> {
+        if self.can_wait_for_a_key(context, entry, prefix, listed, count) {
+            return None;
+        }
         let usual_per_s = self.picker.usual_counts_per_s(self.keys.digester.of(prefix), entry.class);
         let urgency = match count / RECENT_S > SUDDEN * usual_per_s {
-            true if prefix.is_host() => Urgency::SuddenHost,
+            true if prefix.is_host() => Urgency::SuddenHost { count },
             true => Urgency::SuddenBlock,
             false => Urgency::Standing,
         };
@@ -245,7 +290,37 @@ impl Shard {
         key.baselines.shared[entry.class as usize].prior = prior;
         key.gauges.set_drains(&key.baselines, context.routers, policy);
         key.charged_to = Some(payer);
+        if prefix.is_host() {
+            self.log_trail(context, id);
+        }
         Some(id)
+    }
+
+    fn log_trail(&mut self, context: Context, id: KeyId) {
+        let (host, digest) = (self.keys[id].prefix, self.keys.digester.of(self.keys[id].prefix));
+        for (now, entry) in self.trail.of_host(context.now, digest, host.first()) {
+            self.log(Context { now, ..context }, id, digest, entry, entry.at < now - PROMPT_MS);
+        }
+    }
+
+    /// While weighing is behind, a flood gets no second key: neither a carpet's host, nor the block around one victim.
+    fn can_wait_for_a_key(
+        &self,
+        context: Context,
+        entry: &Entry,
+        key: Prefix,
+        listed: Listed,
+        count: f32,
+    ) -> bool {
+        let Some(behind_since) = self.waiting.waiting_since() else { return false };
+        let may_be_a_carpet =
+            |block| count < COUNT_IN_WAITING_BLOCK && self.keys[block].rise.is_large_and_waiting();
+        let has_host = || self.keys.find(Prefix::host(entry.destination)).is_some();
+        context.routers.is_warm()
+            && match key.is_host() {
+                true => self.keys.narrowest_around(key, listed.length).is_some_and(may_be_a_carpet),
+                false => context.now > behind_since + BURST_MS && has_host(),
+            }
     }
 
     /// Follows a key that is not followed yet, at no router's expense.

@@ -8,10 +8,10 @@ use crate::flood::FloodId;
 use crate::flood::selector::Selector;
 use crate::intake::{Entry, Observation};
 use crate::key::baselines::Baselines;
-use crate::key::log::PROMPT_MS;
 use crate::prefix::Prefix;
 use crate::room::Urgency;
 use crate::routers::RouterIndex;
+use crate::time::PROMPT_MS;
 
 impl Shard {
     /// None if no sample could have picked that key, or the router has no room for another.
@@ -19,8 +19,9 @@ impl Shard {
         self.keys.find(prefix).or_else(|| {
             let listed = context.listings.listed(prefix)?;
             let is_key = prefix.narrowest_key(listed.length) == Some(prefix);
-            let payer =
-                is_key.then(|| self.room.ask_for_key(context.now, router, prefix, Urgency::SuddenHost));
+            let payer = is_key.then(|| {
+                self.room.ask_for_key(context.now, router, prefix, Urgency::SuddenHost { count: 1.0 })
+            });
             payer.flatten().map(|payer| {
                 let id = self.follow(context, prefix, listed);
                 self.keys[id].charged_to = Some(payer);
@@ -47,11 +48,13 @@ impl Shard {
             self.give_to_flood(context, flood, &observation);
         }
         let (digest, key) = (self.keys.digester.of(prefix), &mut self.keys[id]);
-        if claim.is_none_or(|claim| !claim.is_exclusive() && prefix.is_host())
+        let is_its_key =
+            |victim: Prefix| prefix.is_host() || victim.narrowest_key(listed.length) == Some(prefix);
+        if claim.is_none_or(|claim| !claim.is_exclusive() && is_its_key(claim.selector.victim))
             && let Some(weight) = self.room.admit(now, digest, &entry, key.log.len())
         {
             let entry = Entry { weight, ..entry };
-            key.log.insert(entry, is_late, &mut self.room);
+            key.log.insert(now, entry, is_late, &mut self.room);
             if let Some(due) = risen.has(entry.class).then(|| key.rise.add(now, &entry)).flatten() {
                 self.to_weigh.add(due, digest);
             }

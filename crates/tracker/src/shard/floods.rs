@@ -14,6 +14,7 @@ use crate::flood::ending::LEAST_CALM_MS;
 use crate::flood::selector::Mark;
 use crate::flood::{Flood, FloodId};
 use crate::intake::Entry;
+use crate::key::baselines::RISE;
 use crate::key::{Claim, Holder};
 use crate::listings::Terms;
 use crate::onset::Weighing;
@@ -23,7 +24,7 @@ use crate::onset::window::RECENT_MS;
 use crate::prefix::Prefix;
 use crate::report::Reporter;
 use crate::routers::RouterIndex;
-use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms};
+use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, PROMPT_MS};
 
 /// Once a victim has this many floods, the next takes its whole class. So a flood that hops through lengths or ports
 /// cannot make each sample pass more claims than this.
@@ -31,6 +32,8 @@ const MOST_MARKED_FLOODS: usize = 16;
 /// What it costs to advance a flood, in samples: its tallies are sorted and searched several times over.
 const ADVANCE_WORK: usize = 256;
 const WORK_PER_TALLY: usize = 8;
+/// Open floods give way to those that wait for a name, for up to this long.
+const GIVES_WAY_MS: Ms = 1000;
 
 impl Shard {
     pub(super) fn begin(
@@ -58,14 +61,23 @@ impl Shard {
         if are_counted {
             finding.age_ms = 0;
         }
-        let backlog_from = key.log.late().iter().filter(|it| selector.selects(it)).map(|it| it.at).min();
+        // A backlog that has been weighed and held no flood is one no longer.
+        let is_news = |entry: &Entry| {
+            key.rise.has_late_news
+                || context.routers[entry.router].is_slow
+                || context.routers.senders.is_some()
+        };
+        let backlog = key.log.late().iter().filter(|it| selector.selects(it) && is_news(it));
+        let backlog_from = backlog.map(|it| it.at).min().filter(|_| !finding.is_earliest);
         let carpet = open_carpet(context, key, terms, &flood, &finding);
         // How much more the log holds depends on when the key last learned, which must not date a ramp.
+        // Nor must the moment of this weighing, so the time is counted back from the flood's latest sample.
         let from = match (context.routers.senders, backlog_from) {
             (Some(_), _) => LONG_AGO,
-            (None, None) => context.now - LONGEST_WINDOW_MS,
+            _ if finding.is_earliest => context.now - finding.age_ms - LONGEST_WINDOW_MS + PROMPT_MS,
+            (None, None) => context.now - LONGEST_WINDOW_MS + (PROMPT_MS - finding.age_ms).max(0),
             (None, Some(at)) => Ms::min(context.now - LONGEST_WINDOW_MS, at - RECENT_MS),
-        };
+        } - key.rise.waited_ms(context.now);
         key.log.take(&mut self.room, |entry| {
             let is_own = selector.selects(entry);
             if is_own
@@ -77,6 +89,10 @@ impl Shard {
             }
             is_own && role == Role::Shaped
         });
+        let waited_ms = key.rise.waited_ms(context.now);
+        if waited_ms > PROMPT_MS && self.room.overflowed_at > context.now - waited_ms {
+            flood.facts.gappy_until = self.room.overflowed_at;
+        }
         flood.set_carriers(self.carriers(context, id, terms));
         flood.begin(context.now, finding, backlog_from.is_some(), context.routers, reporter);
         self.install(context, id, flood, carpet);
@@ -206,7 +222,8 @@ impl Shard {
 
     pub(super) fn advance_next(&mut self, context: Context, reporter: &mut Reporter) -> Option<usize> {
         let Context { now, routers, listings, .. } = context;
-        let (_, id) = self.to_advance.take_due(now)?;
+        let (due, id) =
+            self.to_advance.take_due(now - self.waiting.waiting_since().map_or(0, |_| GIVES_WAY_MS))?;
         let reviewed = self.review(context, id);
         if let Some(until) = self.carpets.get(&id).and_then(|carpet| carpet.holds_until(now)) {
             self.floods[id].report_lag(now, routers, reporter);
@@ -220,6 +237,8 @@ impl Shard {
                 .filter(|it| it.facts.kind.role != Role::Part);
             self.floods[id].facts.followed_until = leading.map(Flood::last_seen).max().unwrap_or(Ms::MAX);
         }
+        // Half of an excuse counts against a flood that is open, so a host goes on with twice its share.
+        let carpets_pps = 2.0 * (RISE - 1.0) * self.share_of_carpets_pps(&self.floods[id]);
         let flood = &mut self.floods[id];
         // A victim that is no longer protected gets no more samples, so its flood ends by itself.
         if self.relisted.remove(&id)
@@ -236,9 +255,9 @@ impl Shard {
                     carpet.is_some_and(|it| it.has_released(now, address))
                 })
         });
-        flood.excuse(key, unlearned_pps, routers);
+        flood.excuse(key, unlearned_pps + carpets_pps, routers);
         let work = ADVANCE_WORK + WORK_PER_TALLY * flood.tallies();
-        flood.advance(now, routers, reporter);
+        flood.advance(now, routers, self.was_behind && now > due + GIVES_WAY_MS, reporter);
         match flood.is_over() {
             true => self.end(context, id, reporter),
             false => self.to_advance.add(flood.next_due(now), id),

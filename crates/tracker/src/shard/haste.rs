@@ -5,10 +5,13 @@
 
 use super::agenda::Schedule;
 use crate::chance::Digest;
+use crate::key::rise::Rise;
 use crate::time::{LONG_AGO, Ms};
 
 /// A rise or a ripe flood that has had no sample for this long is too thin for a few milliseconds to matter.
 const LINGER_MS: Ms = 50;
+/// In calm, so many samples seldom follow the one that has filled a gauge.
+const KEEN_STREAK: u8 = 4;
 /// An owner may take two of its usual pauses between reads to act on a hurry.
 const NOTICE_MS: Ms = 10;
 
@@ -36,10 +39,11 @@ impl Default for Signs {
 }
 
 impl Signs {
-    /// A sample has found its gauge full, as the key's last one did `before`. In calm that happens to single samples.
+    /// A sample has found its gauge full, and the rise has yet to count it.
     #[inline]
-    pub fn on_rise(&mut self, now: Ms, before: Ms) {
-        if now < before + LINGER_MS {
+    pub fn on_rise(&mut self, now: Ms, rise: &mut Rise) {
+        rise.streak = if now < rise.latest_at + LINGER_MS { rise.streak.saturating_add(1) } else { 0 };
+        if rise.streak >= if rise.lacks_at_most(KEEN_STREAK.into()) { 1 } else { KEEN_STREAK } {
             self.risen_at = now;
         }
     }

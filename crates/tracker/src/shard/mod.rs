@@ -13,6 +13,7 @@ mod picker;
 mod reviews;
 pub mod table;
 pub mod tap;
+mod trail;
 pub mod unwatched;
 mod upkeep;
 mod weighing;
@@ -27,10 +28,12 @@ use self::picker::Picker;
 use self::reviews::Carpets;
 use self::table::{KeyId, KeyTable};
 use self::tap::Tapped;
+use self::trail::Trail;
 use self::unwatched::Unwatched;
 use crate::calm::Doubts;
 use crate::chance::Digest;
 use crate::flood::{Flood, FloodId};
+use crate::intake::Observation;
 use crate::listings::Listings;
 use crate::report::{Report, Reporter};
 use crate::room::{Payer, Room, Usage};
@@ -40,6 +43,8 @@ use crate::time::{LONG_AGO, Ms};
 /// How many samples' worth of each kind of work one poll does. That takes a millisecond or two, so new samples
 /// never wait for long.
 const WORK_PER_POLL: usize = 32_768;
+/// So many samples are counted together.
+const BATCH: usize = 128;
 /// Sizes renew the lease of an open alarm, and a steady flood is measured only once in a lease. So one size is repeated.
 const REPEAT_SIZE_EVERY_MS: Ms = 250;
 
@@ -64,7 +69,10 @@ pub struct Shard {
     pub signs: Signs,
     /// What the forwarder has yet to take.
     pub tapped: Vec<Tapped>,
+    /// The samples that are yet to be counted.
+    pub inbox: Vec<Observation>,
     picker: Picker,
+    trail: Trail,
     /// The floods that are on more than a host. While there are none, most samples need not look at any block.
     carpets: Carpets,
     /// Until then some block logs the samples that blocks are usually spared.
@@ -80,22 +88,31 @@ pub struct Shard {
     waiting: WaitingRoom,
     /// How many samples have come since the last poll. Learning and floods get that much more work, to keep pace.
     counted: usize,
+    /// What the last poll did, or would have done if it had been a whole one.
+    last_work: usize,
+    /// Whether it left some of what was due.
+    was_behind: bool,
+    /// Both are empty between two batches.
+    hosts: Vec<Step>,
     steps: Vec<Step>,
     repeat_size_at: Ms,
 }
 
 impl Shard {
-    pub fn new(memory_bytes: usize, seed: u64) -> Self {
+    /// So many `shards` share the memory.
+    pub fn new(memory_bytes: usize, shards: usize, seed: u64) -> Self {
         Self {
             keys: KeyTable::new(seed),
             floods: Slab::new(),
-            room: Room::new(memory_bytes / 16 * 13, seed),
+            room: Room::new(memory_bytes / 16 * 13, shards, seed),
             unwatched: Unwatched::default(),
             refined: Unwatched::default(),
             doubts: Doubts::default(),
             signs: Signs::default(),
             tapped: Vec::new(),
-            picker: Picker::new(memory_bytes / 16 * 3),
+            inbox: Vec::new(),
+            picker: Picker::new(memory_bytes / 16 * 3, shards),
+            trail: Trail::new(memory_bytes / 32 / shards),
             carpets: Carpets::default(),
             fine_until: LONG_AGO,
             surging: Vec::new(),
@@ -105,15 +122,32 @@ impl Shard {
             to_weigh: Schedule::default(),
             waiting: WaitingRoom::default(),
             counted: 0,
+            last_work: 0,
+            was_behind: false,
+            hosts: Vec::new(),
             steps: Vec::new(),
             repeat_size_at: 0,
         }
     }
 
-    /// Does what is due, up to a limit. Returns how many samples' worth of work that was.
-    pub fn poll(&mut self, context: Context, reporter: &mut Reporter) -> usize {
+    pub fn flush(&mut self, context: Context) {
+        let mut inbox = std::mem::take(&mut self.inbox);
+        inbox.chunks(BATCH).for_each(|batch| self.count(context, batch));
+        inbox.clear();
+        self.inbox = inbox;
+    }
+
+    /// A guess at the next poll's.
+    pub fn likely_work(&self) -> usize {
+        self.last_work + 2 * self.inbox.len()
+    }
+
+    /// Does what is due, up to one of so many `slices` of the limit. Returns how many samples' worth of work that was.
+    pub fn poll(&mut self, context: Context, slices: usize, reporter: &mut Reporter) -> usize {
+        self.picker.set_second(context.routers.second);
+        self.flush(context);
         let counted = std::mem::take(&mut self.counted);
-        let limit = WORK_PER_POLL + 8 * counted;
+        let limit = (WORK_PER_POLL + 4 * counted) / slices;
         let reviewed = work_up_to(limit, || self.review_next(context));
         if context.now >= self.repeat_size_at && !self.floods.is_empty() {
             self.repeat_size_at = context.now + REPEAT_SIZE_EVERY_MS;
@@ -122,13 +156,17 @@ impl Shard {
             }
         }
         self.admit_due_rises(context);
-        let weighed = work_up_to(WORK_PER_POLL + counted, || self.weigh_next(context, reporter));
+        let weighed =
+            work_up_to((WORK_PER_POLL / slices + counted) / 2, || self.weigh_next(context, reporter));
         let is_ripening = |key| self.keys.find_digest(key).is_some_and(|id| self.keys[id].rise.is_ripening);
         self.signs.forget_decided(context.now, is_ripening);
-        reviewed
+        let work = reviewed
             + weighed
             + work_up_to(limit, || self.advance_next(context, reporter))
-            + work_up_to(limit, || self.learn_next(context))
+            + work_up_to(limit, || self.learn_next(context, reporter));
+        self.was_behind = self.has_backlog(context.now);
+        self.last_work = if self.was_behind { work * slices } else { work };
+        work
     }
 
     /// Whether the last poll left some of what was due.

@@ -5,7 +5,7 @@
 //! table, so that the common classes do not blur the rare ones, in which a few samples are a flood.
 
 use branches::prefetch_read_data;
-use floodwatch_model::claim::{CLASSES, Class};
+use floodwatch_model::shape::{CLASSES, Class};
 
 use crate::chance::Digest;
 use crate::routers::MEMORY_MS;
@@ -16,39 +16,74 @@ const LASTING_S: f32 = MEMORY_MS as f32 / 1e3;
 
 /// With this many counters for each count a second, collisions add 3% of the rate that picks a key.
 const COUNTERS_PER_COUNT: f32 = 256.0;
+/// Four of an amplifier's answers can be a flood, so one collision there can give twins different dates.
+const SPARSER_FOR_AMPLIFIERS: f32 = 16.0;
+/// A table that is larger than this has only as many as keep collisions from picking keys. Those seldom do if a count
+/// takes many samples, so the counters for each count go by a sample's share of it.
+const SMALL_TABLE: f32 = 65_536.0;
+const COUNTERS_PER_SHARE: f32 = 400.0;
+const LEAST_PER_COUNT: f32 = 48.0;
 const FEWEST_COUNTERS: usize = 16;
 /// Shares that should add up to one may fall short by this.
 const ROUNDING: f32 = 1e-3;
+/// How often a table is walked. Its unit grows by e^32 meanwhile, which a float can hold.
+const RENEW_EVERY_S: u32 = 256;
 
-/// It fades only when it is touched, so nothing ever walks a table.
+/// No counter is touched to make it fade. Its table's unit grows instead (forward decay: Cormode and others, 2009).
 #[derive(Clone, Copy, Default)]
 struct Counter {
     recent: f32,
     lasting: f32,
-    /// The second in which it was last touched.
-    second: u32,
 }
 
 impl Counter {
-    /// The recent and the lasting count now. Squares of `1 / (1 + x / 2)` stand in for the exponential.
+    const ONE: Self = Self { recent: 1.0, lasting: 1.0 };
+
     #[inline]
-    fn counts(self, second: u32) -> (f32, f32) {
-        let idle_s = (second - self.second) as f32;
-        let [recent, lasting] = [RECENT_S, LASTING_S].map(|fade_s| (1.0 + idle_s * (0.5 / fade_s)).powi(-2));
-        (self.recent * recent, self.lasting * lasting)
+    fn with(self, other: Self, join: impl Fn(f32, f32) -> f32) -> Self {
+        Self { recent: join(self.recent, other.recent), lasting: join(self.lasting, other.lasting) }
     }
 }
 
-/// It grows with its traffic.
+/// It grows and shrinks with its traffic.
 struct Table {
     counters: Vec<Counter>,
-    added_this_second: f32,
+    /// The counters for each count a second, while it is small.
+    sparseness: f32,
+    /// What one count is now.
+    unit: Counter,
+    /// The counts of this second, and the counters that a large table needs for those.
+    added: f32,
+    needed: f32,
+    /// The most counters that any second has wanted since it was last walked.
+    most_wanted: f32,
 }
 
 impl Table {
     #[inline]
     fn place(&self, key: Digest) -> usize {
         key as usize & (self.counters.len() - 1)
+    }
+
+    #[inline]
+    fn wanted(&self, small: f32) -> f32 {
+        (self.added * self.sparseness).min(small).max(self.needed)
+    }
+
+    /// Sets its unit back to one, and gives back the room that a storm has left. No key's count is lowered by that.
+    fn renew(&mut self) {
+        let wanted = (2 * std::mem::take(&mut self.most_wanted) as usize).max(FEWEST_COUNTERS);
+        let size = wanted.next_power_of_two().min(self.counters.len());
+        let (kept, others) = self.counters.split_at_mut(size);
+        for other in others.chunks(size) {
+            kept.iter_mut().zip(other).for_each(|(own, &other)| *own = own.with(other, f32::max));
+        }
+        let unit = std::mem::replace(&mut self.unit, Counter::ONE);
+        kept.iter_mut().for_each(|it| {
+            *it = it.with(unit, |count, unit| if count > ROUNDING { count / unit } else { 0.0 })
+        });
+        self.counters.truncate(size);
+        self.counters.shrink_to_fit();
     }
 }
 
@@ -58,19 +93,49 @@ pub struct Picker {
     quota: usize,
     /// What is left of the other half.
     spare: usize,
+    /// Its part of a [`SMALL_TABLE`].
+    small: f32,
     second: u32,
 }
 
 impl Picker {
-    pub fn new(memory_bytes: usize) -> Self {
-        let table = |_| Table { counters: vec![Counter::default(); FEWEST_COUNTERS], added_this_second: 0.0 };
-        let spare = memory_bytes / 2 / size_of::<Counter>();
-        Self { tables: std::array::from_fn(table), quota: spare / CLASSES, spare, second: 0 }
+    /// It is one of so many, which share the memory.
+    pub fn new(memory_bytes: usize, pickers: usize) -> Self {
+        let table = |class| Table {
+            sparseness: match class {
+                Class::Amplified | Class::Tail => SPARSER_FOR_AMPLIFIERS * COUNTERS_PER_COUNT,
+                _ => COUNTERS_PER_COUNT,
+            },
+            counters: vec![Counter::default(); FEWEST_COUNTERS],
+            unit: Counter::ONE,
+            added: 0.0,
+            needed: 0.0,
+            most_wanted: 0.0,
+        };
+        let spare = memory_bytes / pickers / 2 / size_of::<Counter>();
+        Self {
+            tables: Class::ALL.map(table),
+            quota: spare / CLASSES,
+            spare,
+            small: SMALL_TABLE / pickers as f32,
+            second: 0,
+        }
     }
 
     pub fn set_second(&mut self, second: u32) {
-        if std::mem::replace(&mut self.second, second) != second {
-            self.tables.iter_mut().for_each(|table| table.added_this_second = 0.0);
+        let growth = Counter { recent: RECENT_S.recip().exp(), lasting: LASTING_S.recip().exp() };
+        while self.second < second {
+            self.second += 1;
+            for (turn, table) in (0..).zip(&mut self.tables) {
+                table.unit = table.unit.with(growth, |unit, growth| unit * growth);
+                (table.most_wanted, table.added, table.needed) =
+                    (table.most_wanted.max(table.wanted(self.small)), 0.0, 0.0);
+                if (self.second + turn).is_multiple_of(RENEW_EVERY_S) {
+                    self.spare += table.counters.len().saturating_sub(self.quota);
+                    table.renew();
+                    self.spare -= table.counters.len().saturating_sub(self.quota);
+                }
+            }
         }
     }
 
@@ -84,24 +149,26 @@ impl Picker {
     #[inline]
     pub fn add(&mut self, key: Digest, class: Class, share: f32) -> Option<f32> {
         let table = &mut self.tables[class as usize];
-        table.added_this_second += share;
-        while table.added_this_second * COUNTERS_PER_COUNT > table.counters.len() as f32 {
-            let beyond_quota = if 2 * table.counters.len() > self.quota { table.counters.len() } else { 0 };
+        table.added += share;
+        table.needed += share * (share * COUNTERS_PER_SHARE).clamp(LEAST_PER_COUNT, COUNTERS_PER_COUNT);
+        while table.wanted(self.small) > table.counters.len() as f32 {
+            let beyond_quota =
+                (2 * table.counters.len()).saturating_sub(self.quota.max(table.counters.len()));
             let Some(spare) = self.spare.checked_sub(beyond_quota) else { break };
             self.spare = spare;
             table.counters.extend_from_within(..);
         }
         let place = table.place(key);
-        let (recent, lasting) = table.counters[place].counts(self.second);
-        table.counters[place] =
-            Counter { recent: recent + share, lasting: lasting + share, second: self.second };
-        Some(recent + share).filter(|&count| count >= 1.0 - ROUNDING)
+        let counter = &mut table.counters[place];
+        *counter = counter.with(table.unit, |count, unit| count + share * unit);
+        (counter.recent >= (1.0 - ROUNDING) * table.unit.recent).then(|| counter.recent / table.unit.recent)
     }
 
     /// What a key has had before its last few seconds, in counts a second.
     pub fn usual_counts_per_s(&self, key: Digest, class: Class) -> f32 {
         let table = &self.tables[class as usize];
-        let (recent, lasting) = table.counters[table.place(key)].counts(self.second);
+        let Counter { recent, lasting } =
+            table.counters[table.place(key)].with(table.unit, |count, unit| count / unit);
         (lasting - recent).max(0.0) / self.watched_s()
     }
 
@@ -110,12 +177,26 @@ impl Picker {
         let remembered = counts_per_s * self.watched_s();
         let table = &mut self.tables[class as usize];
         let place = table.place(key);
-        let (recent, lasting) = table.counters[place].counts(self.second);
-        table.counters[place] = Counter { recent, lasting: lasting.max(remembered), second: self.second };
+        let lasting = &mut table.counters[place].lasting;
+        *lasting = lasting.max(remembered * table.unit.lasting);
     }
 
     /// How much time the lasting counts stand for.
     fn watched_s(&self) -> f32 {
         -LASTING_S * (-(self.second as f32 + 1.0) / LASTING_S).exp_m1()
     }
+}
+
+#[test]
+fn a_steady_key_keeps_its_rate_for_an_hour_and_a_storm_gives_its_room_back() {
+    let mut picker = Picker::new(1 << 24, 1);
+    let spare = picker.spare;
+    (1..4000).for_each(|key| _ = picker.add(2 * key, Class::Syn, 0.4));
+    assert!(picker.spare < spare);
+    for second in 1..3600 {
+        picker.set_second(second);
+        assert_eq!(picker.add(1, Class::Syn, 0.1), None);
+        assert!(second < 200 || (picker.usual_counts_per_s(1, Class::Syn) - 0.1).abs() < 0.01);
+    }
+    assert_eq!(picker.spare, spare);
 }

@@ -5,8 +5,8 @@ use rustc_hash::FxHashMap;
 
 use super::table::KeyId;
 use super::{Context, Shard};
-use crate::carpets::BaselineAround;
 use crate::carpets::open::{OpenCarpet, Review};
+use crate::carpets::{BaselineAround, Released};
 use crate::classes::ClassSet;
 use crate::flood::{Flood, FloodId};
 use crate::intake::Entry;
@@ -37,12 +37,14 @@ pub fn open_carpet(
     let samples_per_s =
         finding.entrances.iter().map(|&(router, size)| size.pps / routers[router].weight).sum();
     let mut carpet = OpenCarpet::new(now, samples_per_s);
+    carpet.share.set(now, finding.rate.pps / selector.victim.addresses() as f32);
     carpet.release(now, finding.apart.clone());
     if !selector.victim.is_host() && !key.log.late().is_empty() {
         let floor = tiers::floor(Prefix::host(selector.victim.first()).into(), &terms.limits);
         let calm_pps = flood.facts.baseline.trimmed_pps(group.liars(routers));
         let review = Review { now, carpet: selector.victim, routers, group, floor, calm_pps: &|_| calm_pps };
-        carpet.review_backlog(&review, key.log.iter().filter(|entry| selector.selects(entry)));
+        let backlog: Vec<_> = key.log.iter().filter(|entry| selector.selects(entry)).collect();
+        carpet.review_backlog(&review, backlog.iter());
     }
     carpet
 }
@@ -65,6 +67,33 @@ impl Shard {
         let known = (!key.is_warm(context.routers)).then(|| around.find_map(BaselineAround::of));
         drop(around);
         self.keys[id].rise.naming.baseline_around = known.flatten();
+    }
+
+    pub(super) fn note_releases(&mut self, now: Ms, id: KeyId) {
+        let Key { prefix: key, listed, .. } = self.keys[id];
+        let blocks = (!self.carpets.is_empty()).then(|| self.keys.around(key, listed.length).chain([id]));
+        let mut released = Vec::new();
+        for flood in blocks.into_iter().flatten().flat_map(|block| self.keys[block].floods()) {
+            let Some(carpet) = self.carpets.get(&flood) else { continue };
+            let (classes, share) = (self.floods[flood].facts.kind.selector.classes, carpet.share);
+            released.extend(carpet.released_of(now, key).map(|prefix| Released { prefix, classes, share }));
+        }
+        self.keys[id].rise.naming.released = released;
+    }
+
+    /// How many packets a second of a host's flood are only its share of the carpets around it.
+    pub(super) fn share_of_carpets_pps(&self, flood: &Flood) -> f32 {
+        let own = (flood.victim().is_host() && !self.carpets.is_empty())
+            .then(|| self.keys.find(flood.key))
+            .flatten();
+        let blocks = own.into_iter().flat_map(|id| self.keys.around(flood.key, self.keys[id].listed.length));
+        let share_pps = |carpet: &Flood| {
+            let is_alike = !(carpet.facts.kind.vectors & flood.facts.kind.vectors).is_empty();
+            let size =
+                carpet.last_size().filter(|_| is_alike && carpet.victim().contains(flood.victim()))?.size;
+            Some(size.sure.pps as f32 / carpet.victim().addresses() as f32)
+        };
+        blocks.flat_map(|block| self.keys[block].floods()).filter_map(|id| share_pps(&self.floods[id])).sum()
     }
 
     pub(super) fn review_next(&mut self, context: Context) -> Option<usize> {

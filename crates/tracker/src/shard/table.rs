@@ -51,6 +51,11 @@ impl KeyTable {
         prefix.blocks(listed_length).filter_map(|block| self.find(block))
     }
 
+    /// None unless the narrowest block around the prefix is followed.
+    pub fn narrowest_around(&self, prefix: Prefix, listed_length: u8) -> Option<KeyId> {
+        self.find(prefix.blocks(listed_length).next()?)
+    }
+
     /// The followed keys that a sample for `address` counts for, narrowest first.
     pub fn on_path(&self, address: u128, listed_length: u8) -> impl Iterator<Item = KeyId> {
         let host = Prefix::host(address);

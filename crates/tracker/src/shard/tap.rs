@@ -1,6 +1,6 @@
 //! Finds the keys that a judge must weigh, and copies their samples out for the [forwarder](crate::forward).
 
-use floodwatch_model::claim::{Class, Shape};
+use floodwatch_model::shape::{Class, Shape};
 use floodwatch_rule::poisson::{Count, difference_nats, rise_nats};
 use floodwatch_rule::tiers::Demand;
 use floodwatch_rule::trim::trimmed;
@@ -10,21 +10,30 @@ use super::{Context, Shard};
 use crate::chance::Digest;
 use crate::classes::ClassSet;
 use crate::flood::selector::Selector;
+use crate::group::Group;
 use crate::intake::Entry;
-use crate::key::{Claim, Holder};
+use crate::key::{Claim, Holder, Key};
 use crate::listings::Terms;
 use crate::onset::Weighing;
 use crate::onset::finding::Role;
 use crate::onset::window::{RouterSamples, Window};
-use crate::routers::MEMORY_MS;
+use crate::prefix::Prefix;
+use crate::routers::{MEMORY_MS, Router};
 use crate::sampling::floor_seconds;
-use crate::time::{Ms, WINDOWS_MS, seconds};
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, WINDOWS_MS, seconds};
 
 /// A rise is forwarded if calm traffic gives it once in e^PROMISING_NATS windows at most: 400. Two samples of a rare
 /// class are enough for that.
 const PROMISING_NATS: f32 = 6.0;
 /// How often a key that is forwarded is tested again.
 pub const RETEST_MS: Ms = 1000;
+
+/// So many of a block's latest samples show whether a host stands apart from the carpet on it.
+const TELLING_SAMPLES: usize = 1024;
+/// So many show whether one host has most of them.
+const VOTING_SAMPLES: usize = 64;
+/// Each key costs an excerpt for each router. With so many, a flood's three keys would take a large part of a judge's core.
+const MANY_ROUTERS: usize = 256;
 
 pub enum Tapped {
     Risen {
@@ -52,46 +61,115 @@ impl Shard {
         terms: &Terms,
         windows: usize,
     ) -> usize {
+        let hosts_work = self.leave_to_loudest_host(context, id, windows).unwrap_or(0);
         let (Context { now, routers, .. }, key) = (context, &self.keys[id]);
         let (passed_at, passed) = key.rise.forwarded;
         let passed = if now < passed_at + RETEST_MS { passed } else { ClassSet::default() };
         let untested: ClassSet = key.rise.classes.iter().filter(|&class| !passed.has(class)).collect();
         let weighing = Weighing { now, routers, key, terms, attacks: &[], seeks_unconfirmed: false };
-        let (classes, work) = promising_classes(&weighing, untested, windows);
+        let (mut classes, mut work) = promising_classes(&weighing, untested, windows, &[]);
+        work += hosts_work;
+        let carpets = self.carpets_that_explain(now, id, classes);
+        if !carpets.is_empty() {
+            let rest = promising_classes(&weighing, classes, windows, &carpets);
+            (classes, work) = (rest.0, work + rest.1);
+            self.keys[id].log.take(&mut self.room, |entry| carpets.iter().any(|it| it.selects(entry)));
+        }
         if classes.is_empty() {
             return work;
         }
-        let (digest, key) = (self.keys.digester.of(key.prefix), &mut self.keys[id]);
+        let (digest, key) = (self.keys.digester.of(self.keys[id].prefix), &mut self.keys[id]);
         key.rise.forwarded = (now, passed | classes);
         self.tapped.push(Tapped::Risen { key: digest, classes });
         if !std::mem::replace(&mut key.is_forwarded, true) {
             let prompt = key.log.len() - key.log.late().len();
-            let log = key.log.iter().enumerate().filter(|(_, it)| it.at > routers[it.router].learnable_until);
-            let sample = |(place, &entry)| Tapped::Sample {
-                key: digest,
-                entry,
-                is_late: place >= prompt,
-                flood: None,
-            };
+            let log = key.log.iter().enumerate();
+            let sample =
+                |(place, entry)| Tapped::Sample { key: digest, entry, is_late: place >= prompt, flood: None };
             self.tapped.extend(log.map(sample));
         }
         work
     }
 
-    pub fn stop_tapping(&mut self, key: Digest) {
-        if let Some(id) = self.keys.find_digest(key) {
-            self.keys[id].is_forwarded = false;
+    /// Takes a forwarded host's rise out of the block in which it has most samples, so that the blocks around a victim
+    /// do not send its flood again. Returns the work of testing that host.
+    fn leave_to_loudest_host(&mut self, context: Context, block: KeyId, windows: usize) -> Option<usize> {
+        let key = &self.keys[block];
+        if key.prefix.is_host()
+            || context.routers.len() < MANY_ROUTERS
+            || context.listings.duty.names_floods()
+        {
+            return None;
         }
+        let mut latest = Vec::from_iter(key.log.latest(VOTING_SAMPLES).map(|entry| entry.destination));
+        latest.sort_unstable();
+        let most = latest.chunk_by(u128::eq).find(|same| 2 * same.len() > VOTING_SAMPLES)?;
+        let host = Prefix::host(most[0]);
+        let id = self.keys.find(host)?;
+        let work = self.tap_if_risen(context, id, &context.listings.terms(host)?, windows);
+        let (passed_at, classes) = self.keys[id].rise.forwarded;
+        if context.now < passed_at + RETEST_MS {
+            self.keys[block].log.take(&mut self.room, |it| host.has(it.destination) && classes.has(it.class));
+        }
+        Some(work)
     }
 
-    /// A judge has given some of the samples so far to a flood.
-    pub fn keep_from_learning(&mut self, context: Context, selector: Selector) {
-        let Some(listed) = context.listings.listed(selector.victim) else { return };
-        let Some(prefix) = selector.victim.narrowest_key(listed.length) else { return };
+    /// The named carpets of which a host has no more than its even share. Their own keys forward those samples, and
+    /// thousands of hosts must not send them again.
+    fn carpets_that_explain(&self, now: Ms, id: KeyId, risen: ClassSet) -> Vec<Selector> {
+        let Key { prefix, listed, .. } = self.keys[id];
+        let blocks = || self.keys.around(prefix, listed.length).map(|block| &self.keys[block]);
+        let Some(narrowest) = (prefix.is_host() && !risen.is_empty()).then(|| blocks().next()).flatten()
+        else {
+            return Vec::new();
+        };
+        let stands_apart = |carpet: &Selector| {
+            let (mut all, mut samples) = (0.0, 0.0);
+            let latest = narrowest.log.latest(TELLING_SAMPLES);
+            for entry in latest.filter(|it| carpet.selects(it) && now < it.at + LONGEST_WINDOW_MS) {
+                (all, samples) = (all + 1.0, samples + f32::from(prefix.has(entry.destination)));
+            }
+            let parts =
+                f32::from(prefix.length() - narrowest.prefix.length().max(carpet.victim.length())).exp2();
+            all == 0.0
+                || rise_nats([Count { samples, expected: all / parts }].into_iter(), 0.0, 0, 0)
+                    >= PROMISING_NATS
+        };
+        let carpets = blocks().flat_map(|block| &block.claims).map(|claim| claim.selector);
+        carpets
+            .filter(|it| {
+                it.victim != prefix
+                    && it.victim.contains(prefix)
+                    && !(it.classes & risen).is_empty()
+                    && !stands_apart(it)
+            })
+            .collect()
+    }
+
+    pub fn forwarded_hosts_in(&self, carpet: Prefix) -> Vec<Digest> {
+        let keys = self.keys.within(carpet).map(|id| &self.keys[id]);
+        keys.filter(|key| key.is_forwarded && key.prefix.is_host())
+            .map(|key| self.keys.digester.of(key.prefix))
+            .collect()
+    }
+
+    /// The host's samples so far are the carpet's, and it is tested again with its next.
+    pub fn leave_to_carpet(&mut self, key: Digest, carpet: &Selector) {
+        let Some(key) = self.keys.find_digest(key).map(|id| &mut self.keys[id]) else { return };
+        (key.is_forwarded, key.rise.forwarded.0) = (false, LONG_AGO);
+        key.log.take(&mut self.room, |entry| carpet.selects(entry));
+    }
+
+    /// A judge has given some of the samples so far to a flood. Says whether that flood is new here.
+    pub fn keep_from_learning(&mut self, context: Context, selector: Selector) -> bool {
+        let Some(listed) = context.listings.listed(selector.victim) else { return false };
+        let Some(prefix) = selector.victim.narrowest_key(listed.length) else { return false };
         let id = self.keys.find(prefix).unwrap_or_else(|| self.follow(context, prefix, listed));
         let key = &mut self.keys[id];
         let holder = Holder::Ended { until: context.now };
-        match key.claims.iter_mut().find(|claim| claim.selector == selector && claim.flood().is_none()) {
+        let known = key.claims.iter_mut().find(|claim| claim.selector == selector && claim.flood().is_none());
+        let is_new = known.is_none();
+        match known {
             Some(claim) => claim.holder = holder,
             None => key.add_claim(Claim { selector, role: Role::Shaped, holder }),
         }
@@ -100,18 +178,26 @@ impl Shard {
                 self.keys[id].stale_classes |= selector.classes;
             }
         }
+        is_new
     }
 }
 
-fn promising_classes(weighing: &Weighing, untested: ClassSet, windows: usize) -> (ClassSet, usize) {
+fn promising_classes(
+    weighing: &Weighing,
+    untested: ClassSet,
+    windows: usize,
+    left_out: &[Selector],
+) -> (ClassSet, usize) {
     let (mut found, mut work) = (ClassSet::default(), 1);
     for anchor in weighing.anchors() {
         for &length_ms in &WINDOWS_MS[..windows] {
             if found == untested {
                 return (found, work);
             }
-            let gathered = weighing.gather(&anchor, length_ms);
-            for group in &weighing.terms.groups {
+            let mut gathered = weighing.gather(&anchor, length_ms);
+            gathered.retain(|entry| !left_out.iter().any(|it| it.selects(entry)));
+            let groups = weighing.terms.groups.iter();
+            for group in groups.filter(|group| gathered.len() >= fewest_samples(weighing, group)) {
                 let window = weighing.window(group, &gathered, length_ms);
                 let is_near_ceiling = is_near_ceiling(&window);
                 found |=
@@ -123,17 +209,37 @@ fn promising_classes(weighing: &Weighing, untested: ClassSet, windows: usize) ->
     (found, work)
 }
 
+/// A judge leaves out f routers, so a flood needs more samples than that. A sender waits for half of its share of those.
+/// Where hundreds may lie, a key with fewer would always seem to have risen, since all of its baselines could be liars'.
+fn fewest_samples(weighing: &Weighing, group: &Group) -> usize {
+    (weighing.key.policy().share * group.liars(weighing.routers) as f32 / 2.0) as usize
+}
+
 fn has_risen(window: &Window, class: Class) -> bool {
     let (key, policy) = (window.of.key, window.of.key.policy());
     // An amplifier's answers and their later fragments are one shape.
     let is_fragment = |class| matches!(class, Class::Amplified | Class::Head | Class::Tail);
     let counts = |other: Class| other == class || is_fragment(other) && is_fragment(class);
     let entries = window.routers.iter().flat_map(|own| own.entries).filter(|entry| counts(entry.class));
+    if entries.clone().count() < fewest_samples(window.of, window.group) {
+        return false;
+    }
+    // A router's latest weight may be that of a moment's overload. One with no sample is taken to have backed off no
+    // further in the window than those that have some.
+    let usual_weight = |router: &Router| policy.thinned(class, router.learned_weight());
+    let backoff =
+        entries.clone().map(|it| it.weight / usual_weight(&window.of.routers[it.router])).sum::<f32>()
+            / entries.clone().count() as f32;
     let floor_s: f32 = entries.map(|entry| floor_seconds(entry.weight, entry.length)).sum();
     let count = |own: &RouterSamples| {
         let weights = own.entries.iter().filter(|entry| counts(entry.class)).map(|entry| entry.weight);
         let samples = weights.clone().count() as f32;
-        let weight = (weights.sum::<f32>() / samples).max(policy.thinned(class, own.router.weight));
+        let weight = match samples > 0.0 {
+            true => weights.sum::<f32>() / samples,
+            false => {
+                policy.thinned(class, own.router.weight).min(usual_weight(own.router) * backoff.max(1.0))
+            }
+        };
         let pps: f32 = own.rows.iter().filter(|row| counts(row.class)).map(|row| row.baseline_pps).sum();
         Count { samples, expected: pps * window.seconds() / weight }
     };
@@ -145,8 +251,18 @@ fn has_risen(window: &Window, class: Class) -> bool {
     has_risen_in_quiet_areas(window, class)
         || policy.can_flood(class)
             && floor_s >= policy.least_floor_s(class) * window.seconds()
-            && rise_nats(counts.clone(), expected, 0, window.liars) >= PROMISING_NATS
+            && rise_nats(counts.clone(), expected, 0, window.liars) >= promising_nats(window, class)
             && outweighs_a_lull(window, class, counts, expected)
+}
+
+/// A sender that hears most of a group can wait for its share of the evidence that the judge will demand.
+fn promising_nats(window: &Window, class: Class) -> f32 {
+    let least_demanding = match class {
+        Class::Udp | Class::Service => Shape::Spray(0),
+        Class::Head | Class::Tail => Shape::Amplified,
+        _ => Shape::Only(class),
+    };
+    PROMISING_NATS.max(window.of.key.policy().share * Demand::of(least_demanding).nats)
 }
 
 /// Hundreds of blocks have standing traffic of the classes that services send, and a young baseline may be a lull in any
@@ -163,7 +279,7 @@ fn outweighs_a_lull(
     }
     let samples = counts.clone().map(|count| count.samples).sum();
     let expected = trimmed(counts.map(|count| count.expected), window.liars) + shared;
-    difference_nats(samples, expected, learned_s(window) / window.seconds()) >= PROMISING_NATS
+    difference_nats(samples, expected, learned_s(window) / window.seconds()) >= promising_nats(window, class)
 }
 
 /// While a baseline is made of few samples, many areas are quiet by chance. So each may have had two more.

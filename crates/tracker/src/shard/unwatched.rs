@@ -15,7 +15,7 @@ use crate::routers::{MEMORY_MS, Routers};
 use crate::time::{LONGEST_WINDOW_MS, Ms};
 
 /// Which keys of a prefix have missed samples.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Extent {
     OwnKey,
     AllWithin,

@@ -1,6 +1,6 @@
 //! When each key learns, when it is given up, and what a change of the prefix list does to it.
 
-use floodwatch_model::claim::{CLASSES, Class};
+use floodwatch_model::shape::{CLASSES, Class};
 
 use super::picker::RECENT_S;
 use super::table::KeyId;
@@ -10,7 +10,8 @@ use crate::key::Key;
 use crate::key::learning::YOUNG_MS;
 use crate::listings::Listings;
 use crate::prefix::Prefix;
-use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms};
+use crate::report::Reporter;
+use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, PROMPT_MS};
 
 /// How often a young key learns. An old one changes slowly, and learns half as often.
 const LEARN_EVERY_MS: Ms = 3000;
@@ -32,10 +33,18 @@ impl Shard {
         self.to_learn.add(now + wait_ms + every_ms, id);
     }
 
-    pub(super) fn learn_next(&mut self, context: Context) -> Option<usize> {
+    pub(super) fn learn_next(&mut self, context: Context, reporter: &mut Reporter) -> Option<usize> {
         let Context { now, day, routers, listings } = context;
         let (_, id) = self.to_learn.take_due(now)?;
         let mut work = LEAST_WORK + self.drop_claimed_samples(now, id);
+        // A flood that has waited this long must not become its own baseline.
+        if self.keys[id].rise.waited_ms(now) > PROMPT_MS {
+            work += self.weigh(context, id, reporter);
+            if self.keys[id].rise.waited_ms(now) > 0 {
+                self.schedule_learning(context, id);
+                return Some(work);
+            }
+        }
         // An ended flood has taken samples from time that is still to be learned, unless the key has started afresh.
         let unlearned_from =
             if self.keys[id].baselines.is_warm() { now - LONGEST_WINDOW_MS - LEARN_EVERY_MS } else { now };
@@ -149,7 +158,7 @@ fn usual_counts_per_s(key: &Key, class: Class, context: Context) -> f32 {
 
 fn is_idle(key: &Key, context: Context) -> bool {
     let mut counts = [0.0; CLASSES];
-    let stays_low = |entry: &crate::intake::Entry| {
+    let stays_low = |entry: crate::intake::Entry| {
         counts[entry.class as usize] += key.policy().pick_share(entry.class, entry.weight, entry.length);
         counts[entry.class as usize] < IDLE_RECENT
     };

@@ -12,14 +12,20 @@ use crate::onset::finding::Finding;
 use crate::onset::window::RECENT_MS;
 use crate::onset::{Outcome, Weighing};
 use crate::report::{Report, Reporter, UnconfirmedFlood, rate_of};
-use crate::time::Ms;
+use crate::time::{Ms, WINDOWS_MS};
 
 /// A key rests for a millisecond for every so many samples that it took to weigh, which bounds its share of a core.
 const WORK_PER_REST_MS: usize = 512;
 /// Liars can swell that work, so they must not be able to delay a key for longer than this.
 const LONGEST_REST_MS: Ms = 25;
 /// A block's samples also go through the address tree.
-const BLOCK_WORK_PER_SAMPLE: usize = 8;
+const BLOCK_WORK_PER_SAMPLE: usize = 2;
+/// A block with more victims than this seldom turns out to be one carpet, and each that is named makes it cheaper to
+/// weigh. So while hosts wait, its work counts this many times.
+const CROWD: f32 = 2.0;
+const CROWDED_CHARGE: usize = 8;
+/// So many samples are checked for a claim in the time that one takes to weigh.
+const DROPPED_PER_WORK: usize = 4;
 /// So many of a block's latest samples show whether one host has most of them.
 const TELLING_SAMPLES: usize = 128;
 /// Late samples are seconds old, and cold blocks have all risen. Neither is worth weighing more often than this.
@@ -28,6 +34,8 @@ const UNHURRIED_REST_MS: Ms = 100;
 const FINE_MS: Ms = 4000;
 /// How often a carpet asks whether the block around it has decided.
 const UNDECIDED_REST_MS: Ms = 10;
+/// Within this long, even a sender that is short of pages has sent each flooded block's samples twice.
+const CATCHING_UP_MS: Ms = 350;
 /// An unconfirmed flood is first reported when it has stayed so for this long, and then every second.
 const UNCONFIRMED_AFTER_MS: Ms = 250;
 const UNCONFIRMED_EVERY_MS: Ms = 1000;
@@ -40,8 +48,13 @@ impl Shard {
             let Some(id) = self.keys.find_digest(digest) else { continue };
             let (breadth, rise) = (self.keys[id].policy().breadth, &mut self.keys[id].rise);
             if rise.turn == Turn::Due(due) {
-                rise.wait();
-                self.waiting.add(due, digest, breadth, rise.honest_volume(context.routers.liars()));
+                rise.wait(context.now);
+                self.waiting.add(
+                    due,
+                    digest,
+                    breadth,
+                    rise.honest_rate(context.now, context.routers.liars()),
+                );
             }
         }
     }
@@ -52,17 +65,13 @@ impl Shard {
             .find_digest(self.waiting.take()?)
             .filter(|&id| self.keys[id].rise.turn == Turn::Waiting);
         let work = id.map_or(1, |id| self.weigh(context, id, reporter));
-        self.waiting.charge(work);
+        let is_crowded = |id| self.keys[id].rise.naming.taken_victims(context.now) > CROWD;
+        self.waiting.charge(work * if id.is_some_and(is_crowded) { CROWDED_CHARGE } else { 1 });
         Some(work)
     }
 
-    fn weigh(&mut self, context: Context, id: KeyId, reporter: &mut Reporter) -> usize {
-        let looked_at = self.begin_floods(context, id, reporter);
-        looked_at * if self.keys[id].prefix.is_host() { 1 } else { BLOCK_WORK_PER_SAMPLE }
-    }
-
     /// Begins every flood that the key shows, one shape after another, each from the samples that the last has left.
-    fn begin_floods(&mut self, context: Context, id: KeyId, reporter: &mut Reporter) -> usize {
+    pub(super) fn weigh(&mut self, context: Context, id: KeyId, reporter: &mut Reporter) -> usize {
         let Context { now, routers, listings, .. } = context;
         let key = &self.keys[id];
         let windows = key.rise.windows_due(now, (!key.is_cold_block(routers)).then(|| key.log.len()));
@@ -80,21 +89,25 @@ impl Shard {
         }
         self.note_carpets_within(id);
         self.note_baseline_around(context, id);
+        self.note_releases(now, id);
         loop {
-            work += self.drop_claimed_samples(now, id);
+            work += self.drop_claimed_samples(now, id) / DROPPED_PER_WORK;
             let key = &self.keys[id];
             let seeks_unconfirmed = key.rise.seeks_unconfirmed(now, windows);
             let attacks = &self.attacks_in(context, id);
             let outcome =
                 Weighing { now, routers, key, terms: &terms, attacks, seeks_unconfirmed }.weigh(windows);
-            work += outcome.work;
+            work += outcome.work * if key.prefix.is_host() { 1 } else { BLOCK_WORK_PER_SAMPLE };
             let Some(classes) = outcome.confirmed.first().map(|finding| finding.kind.selector.classes) else {
                 self.conclude(context, id, windows, outcome, reporter);
                 return work;
             };
             // A flood in a backlog may be over, which only the watermarks can show. It must not be shown as open.
             if routers.are_marks_stale && outcome.confirmed.iter().all(|it| it.age_ms >= LEAST_CALM_MS) {
-                self.weigh_again_at(now + UNDECIDED_REST_MS, id);
+                self.weigh_again_at(now, now + UNDECIDED_REST_MS, id);
+                return work;
+            }
+            if self.wait_for_wider_excerpts(context, id, &outcome.confirmed[0]) {
                 return work;
             }
             if !std::mem::replace(&mut has_asked_blocks, true) && !self.is_lone_host(id, classes) {
@@ -113,6 +126,30 @@ impl Shard {
         }
     }
 
+    /// A judge that first hears a carpet seconds late is sent each of its hosts and blocks, in no order, and any of them
+    /// passes the rule at once. So they wait for the whole.
+    fn wait_for_wider_excerpts(
+        &mut self,
+        Context { now, routers, .. }: Context,
+        id: KeyId,
+        finding: &Finding,
+    ) -> bool {
+        let (key, selector, until) =
+            (&self.keys[id], finding.kind.selector, routers.heard_since + CATCHING_UP_MS);
+        let stands_apart = || {
+            self.keys.narrowest_around(key.prefix, key.listed.length).is_some()
+                && self.is_lone_host(id, selector.classes)
+        };
+        let is_old =
+            || key.log.iter().any(|it| it.at + CATCHING_UP_MS < routers.heard_since && selector.selects(&it));
+        let waits = now < until && is_old() && !stands_apart();
+        if waits {
+            self.doubts.be_blind_until(until);
+            self.weigh_again_at(now, until.min(now + UNHURRIED_REST_MS), id);
+        }
+        waits
+    }
+
     /// A host that has most of the rise in its narrowest block is no part of a carpet, so no block need be asked.
     fn is_lone_host(&self, id: KeyId, classes: ClassSet) -> bool {
         let Key { prefix, listed, .. } = self.keys[id];
@@ -121,8 +158,7 @@ impl Shard {
             latest.map(|it| if prefix.has(it.destination) { it.weight } else { -it.weight }).sum::<f32>()
                 > 0.0
         };
-        let narrowest = prefix.blocks(listed.length).next().and_then(|block| self.keys.find(block));
-        prefix.is_host() && narrowest.is_none_or(has_most_of)
+        prefix.is_host() && self.keys.narrowest_around(prefix, listed.length).is_none_or(has_most_of)
     }
 
     /// A part of a carpet must not be named before the whole, so the blocks that have risen with it go first.
@@ -150,18 +186,17 @@ impl Shard {
         let selector = finding.kind.selector;
         let ready_at = |block: KeyId| {
             let rise = &self.keys[block].rise;
-            rise.ripe_at(now)
-                .or(rise.naming.may_contain(now, selector.victim).then_some(now + UNDECIDED_REST_MS))
+            rise.ripe_at(now).or(rise.naming.may_contain(now, finding).then_some(now + UNDECIDED_REST_MS))
         };
         let Some(due) = self.blocks_risen_in(id, selector.classes).filter_map(ready_at).max() else {
             return false;
         };
-        self.weigh_again_at(due, id);
+        self.weigh_again_at(now, due, id);
         true
     }
 
-    fn weigh_again_at(&mut self, due: Ms, id: KeyId) {
-        self.keys[id].rise.turn = Turn::Due(due);
+    fn weigh_again_at(&mut self, now: Ms, due: Ms, id: KeyId) {
+        self.keys[id].rise.put_off(now, due);
         self.to_weigh.add(due, self.keys.digester.of(self.keys[id].prefix));
     }
 
@@ -192,11 +227,14 @@ impl Shard {
             self.fine_until = now + FINE_MS;
             key.log_finely(now..self.fine_until);
         }
+        key.rise.has_grown |= outcome.has_grown;
+        key.rise.tunnel = outcome.tunnel.or(key.rise.tunnel);
         if outcome.is_suspect {
             key.rise.was_suspect = true;
             self.doubts.suspect(now);
         }
-        let rest_ms = match key.is_cold_block(context.routers) || key.log.late().len() > WORK_PER_REST_MS {
+        let can_wait = key.is_cold_block(context.routers) || key.has_stale_rise(now, context.routers);
+        let rest_ms = match can_wait || key.log.late().len() > WORK_PER_REST_MS {
             true if outcome.unripe_ms.is_none() => UNHURRIED_REST_MS,
             _ => ((outcome.work / WORK_PER_REST_MS) as Ms).min(LONGEST_REST_MS),
         };
@@ -206,7 +244,7 @@ impl Shard {
         key.rise.on_weighed(now, windows, rest_ms, outcome.unripe_ms);
         key.rise.await_samples(&outcome.lacking[..windows]);
         if let Some(undecided) = outcome.undecided {
-            key.rise.naming.undecided = undecided;
+            key.rise.naming.undecided.update(now, WINDOWS_MS[windows - 1], undecided);
         }
         outcome.flooded_routers.into_iter().for_each(|router| key.distrust(router, now));
 

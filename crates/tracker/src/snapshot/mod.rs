@@ -3,15 +3,19 @@
 //! Rows are named by their routers, so any tracker can take those that are in its cell. What the routers share is
 //! divided by their number.
 
-mod former;
+mod keys;
+mod means;
 mod restore;
 
-use floodwatch_model::claim::Class;
+use std::collections::BTreeSet;
+
 use floodwatch_model::names::VantageId;
+use floodwatch_model::shape::Class;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use self::keys::SavedKeys;
 use crate::key::Key;
 use crate::key::areas::Areas;
 use crate::key::baselines::LENGTH_LEVELS;
@@ -19,13 +23,14 @@ use crate::key::level::Level;
 use crate::list_digest::ListDigest;
 use crate::prefix::Prefix;
 use crate::routers::Routers;
+use crate::shard::Context;
 use crate::shard::unwatched::Extent;
-use crate::shard::{Context, Shard};
+use crate::shards::Shards;
 
-/// The first byte. The lower numbers are the formats of [`former`].
+/// The first byte. The lower numbers are those of earlier releases.
 const VERSION: u8 = 4;
 /// So many rows are copied in about a quarter of a millisecond. The rest of a key costs as much as a hundred.
-const SLICE_ROWS: usize = 16_384;
+const SLICE_ROWS: usize = 8192;
 const ROWS_PER_KEY: usize = 100;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -43,7 +48,7 @@ pub struct Snapshot {
     routers: Vec<SavedRouter>,
     /// How many routers shared the pools. It is more than are listed if this is a part of a snapshot.
     sharing_routers: u32,
-    keys: Vec<SavedKey>,
+    keys: SavedKeys,
     /// Any other key that is missing was quiet, unless the list has changed.
     unwatched: Vec<(IpNet, Extent)>,
     list: Option<ListDigest>,
@@ -86,13 +91,20 @@ struct SavedRow {
     level: Level,
 }
 
+/// Where a slice of keys begins.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cursor {
+    shard: usize,
+    first: Prefix,
+}
+
 impl Snapshot {
     /// It has no keys yet.
     pub(crate) fn begin(
         Context { now, routers, .. }: Context,
         taken_at: UnixMs,
         list: &ListDigest,
-        shard: &Shard,
+        shards: &Shards,
     ) -> Self {
         let saved = routers.iter().map(|(_, router)| SavedRouter {
             vantage: router.vantage,
@@ -100,29 +112,35 @@ impl Snapshot {
             exposure_ms: router.exposure_ms.cast_unsigned(),
         });
         // The counters are not saved, and they are all that is known of the keys that had no room.
-        let overrun = shard.room.overrun_blocks(now, routers.liars()).map(|block| (block, Extent::AllWithin));
-        let unwatched = shard.unwatched.cold(routers).chain(overrun);
+        let overrun = shards.all.iter().flat_map(|shard| shard.room.overrun_blocks(now, routers.liars()));
+        let cold = shards.all.iter().flat_map(|shard| shard.unwatched.cold(routers));
+        let unwatched: BTreeSet<_> = cold.chain(overrun.map(|block| (block, Extent::AllWithin))).collect();
         Self {
             taken_at,
             routers: saved.collect(),
             sharing_routers: routers.roster as u32,
-            keys: Vec::new(),
-            unwatched: unwatched.map(|(prefix, extent)| (prefix.into(), extent)).collect(),
+            keys: SavedKeys::default(),
+            unwatched: unwatched.into_iter().map(|(prefix, extent)| (prefix.into(), extent)).collect(),
             list: Some(list.clone()),
         }
     }
 
     /// Adds a slice of the keys, from `first` on. Gives the first of the next slice, if there is one.
-    pub(crate) fn add_keys(&mut self, routers: &Routers, shard: &Shard, first: Prefix) -> Option<Prefix> {
+    pub(crate) fn add_keys(
+        &mut self,
+        routers: &Routers,
+        shards: &Shards,
+        Cursor { shard, first }: Cursor,
+    ) -> Option<Cursor> {
         let mut work = 0;
-        for key in shard.keys.from(first) {
+        for key in shards.all.get(shard)?.keys.from(first) {
             if work >= SLICE_ROWS {
-                return Some(key.prefix);
+                return Some(Cursor { shard, first: key.prefix });
             }
             work += ROWS_PER_KEY + key.baselines.rows.len();
             self.keys.extend(Some(SavedKey::of(key, routers)).filter(SavedKey::says_anything));
         }
-        None
+        Some(Cursor { shard: shard + 1, first: Prefix::default() })
     }
 
     /// Of two snapshots of a router, the later is the better.
@@ -137,8 +155,11 @@ impl Snapshot {
     /// The part that some of its routers take with them.
     pub fn of_routers(mut self, is_wanted: impl Fn(VantageId) -> bool) -> Self {
         self.routers.retain(|router| is_wanted(router.vantage));
-        self.keys.iter_mut().for_each(|key| key.rows.retain(|row| is_wanted(row.vantage)));
-        self.keys.retain(SavedKey::says_anything);
+        let narrowed = self.keys.iter().map(|mut key| {
+            key.rows.retain(|row| is_wanted(row.vantage));
+            key
+        });
+        self.keys = narrowed.filter(SavedKey::says_anything).collect();
         self
     }
 
@@ -146,10 +167,9 @@ impl Snapshot {
         postcard::to_extend(self, vec![VERSION]).expect("all of it can be encoded")
     }
 
-    /// It also reads the baselines that earlier releases saved.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Unreadable> {
         let snapshot = match bytes.split_first().ok_or(Unreadable::Damaged)? {
-            (..VERSION, rest) => former::read(rest),
+            (..VERSION, _) => None,
             (&VERSION, rest) => postcard::from_bytes(rest).ok(),
             (&later, _) => return Err(Unreadable::Later(later)),
         };
@@ -157,7 +177,7 @@ impl Snapshot {
     }
 
     fn is_sane(&self) -> bool {
-        let is_sane = |key: &SavedKey| {
+        let is_sane = |key: SavedKey| {
             let shared = key.shared.iter().flat_map(|shared| [shared.pool, Level::standing(shared.prior)]);
             let lengths = key.lengths.iter().flat_map(|lengths| **lengths);
             key.rows
@@ -168,7 +188,7 @@ impl Snapshot {
                 .chain(key.areas.iter().flat_map(Areas::levels))
                 .all(Level::is_sane)
         };
-        self.keys.iter().all(is_sane)
+        self.keys.decode().all(|key| key.is_some_and(is_sane))
             && self.routers.iter().all(|router| Level::standing(router.weight).is_sane())
     }
 }

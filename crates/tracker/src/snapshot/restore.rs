@@ -1,6 +1,6 @@
 //! Takes a snapshot's baselines into a tracker, which may have its own for other routers.
 
-use floodwatch_model::claim::Class;
+use floodwatch_model::shape::Class;
 use rustc_hash::FxHashSet;
 
 use super::{SavedKey, Snapshot};
@@ -12,6 +12,7 @@ use crate::prefix::Prefix;
 use crate::routers::{MEMORY_MS, RouterIndex, Routers};
 use crate::shard::unwatched::Extent;
 use crate::shard::{Context, Shard};
+use crate::shards::Shards;
 use crate::time::Ms;
 
 /// Whose baselines are replaced.
@@ -48,42 +49,51 @@ impl Snapshot {
         context: Context,
         replaced: Replaced,
         list: &ListDigest,
-        shard: &mut Shard,
+        shards: &mut Shards,
     ) {
         if replaced.routers.is_empty() {
             return;
         }
         let relisted = self.list.as_ref().map(|former| list.changes_since(former)).unwrap_or_default();
-        relisted.iter().for_each(|&prefix| shard.unwatched.add(prefix, Extent::AllWithin, context));
-        self.unwatched.iter().for_each(|&(net, extent)| shard.unwatched.add(net.into(), extent, context));
-        for id in Vec::from_iter(shard.keys.within(Prefix::default())) {
-            let quiet_ms = shard.unwatched.exposure_ms(shard.keys[id].prefix, context.routers);
-            replaced.forget(&mut shard.keys[id], quiet_ms);
+        for shard in &mut shards.all {
+            relisted.iter().for_each(|&prefix| shard.unwatched.add(prefix, Extent::AllWithin, context));
+            self.unwatched.iter().for_each(|&(net, extent)| shard.unwatched.add(net.into(), extent, context));
+            for id in Vec::from_iter(shard.keys.within(Prefix::default())) {
+                let quiet_ms = shard.unwatched.exposure_ms(shard.keys[id].prefix, context.routers);
+                replaced.forget(&mut shard.keys[id], quiet_ms);
+            }
         }
-        for saved in &self.keys {
+        for saved in self.keys.iter() {
             let prefix = Prefix::from(saved.net);
             let Some(listed) = context.listings.listed(prefix) else { continue };
+            let shard = shards.of_mut(prefix);
             let id = shard.keys.find(prefix).unwrap_or_else(|| shard.follow(context, prefix, listed));
             let key = &mut shard.keys[id];
-            replaced.bring(saved, key, context);
+            replaced.bring(&saved, key, context);
             // The loudest router pays, so a liar's decoys stay on its own account.
             let loudest = key.baselines.rows.iter().max_by_key(|row| row.level.usual().to_bits());
             if let Some(row) = loudest.filter(|_| key.charged_to.is_none() && key.claims.is_empty()) {
                 key.charged_to = Some(shard.room.take_back_key(row.router));
             }
         }
-        relisted.into_iter().for_each(|prefix| make_blocks_cold(context, prefix, shard));
-        for id in Vec::from_iter(shard.keys.within(Prefix::default())) {
-            if let Some(terms) = context.listings.terms(shard.keys[id].prefix) {
-                shard.keys[id].settle(context.routers, &terms);
-                for flood in shard.keys[id].floods() {
-                    shard.floods[flood].take_baseline(
-                        context.now,
-                        &shard.keys[id],
-                        &terms.limits,
-                        context.routers,
-                    );
-                }
+        for shard in &mut shards.all {
+            relisted.iter().for_each(|&prefix| make_blocks_cold(context, prefix, shard));
+            settle(context, shard);
+        }
+    }
+}
+
+fn settle(context: Context, shard: &mut Shard) {
+    for id in Vec::from_iter(shard.keys.within(Prefix::default())) {
+        if let Some(terms) = context.listings.terms(shard.keys[id].prefix) {
+            shard.keys[id].settle(context.routers, &terms);
+            for flood in shard.keys[id].floods() {
+                shard.floods[flood].take_baseline(
+                    context.now,
+                    &shard.keys[id],
+                    &terms.limits,
+                    context.routers,
+                );
             }
         }
     }

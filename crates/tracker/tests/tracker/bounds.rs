@@ -47,6 +47,18 @@ fn more_victims_than_there_is_room_for_are_all_named_and_a_large_one_at_once() {
 }
 
 #[test]
+fn a_large_flood_is_named_while_a_crowd_takes_every_turn() {
+    // They are under the floor, so they keep their keys.
+    let crowd = Stream { hosts: 8 * MANY, ..services(1e4, 22.0..99.0) };
+    let floods = [0, 1, 2, 3].map(|k| gre(Ipv4Addr::new(10, k, 2, 3), 8e6, 25.0 + f64::from(k)..99.0));
+    let runs = Cell::new(floods.iter().cloned().chain([crowd])).run(29.0).runs();
+    for Stream { first, seconds, .. } in floods {
+        let named_s = runs.iter().find(|run| run.0 == host(first)).map(|run| run.1.start);
+        assert!(named_s.is_some_and(|at| at < seconds.start + 1.0), "{first} was named at {named_s:?}");
+    }
+}
+
+#[test]
 fn services_that_had_no_room_are_no_attacks_when_they_get_some() {
     Cell::new([services(1.6e4, 0.0..50.0), latecomers()]).run(90.0).assert_calm();
 }

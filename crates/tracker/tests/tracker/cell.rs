@@ -10,7 +10,7 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Boot, Incarnation, JudgeId, Owner, OwnerClock, RunIds};
 use floodwatch_model::sample::{Coverage, Delivery, Sample};
 use floodwatch_model::time::{Mono, Now};
-use floodwatch_tracker::{Prefix, Report, Roster, Settings, Snapshot, Tracker};
+use floodwatch_tracker::{Intake, Prefix, Report, Roster, Settings, Snapshot, Summary, Tracker};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Poisson;
@@ -55,12 +55,26 @@ impl Stream {
     }
 }
 
-/// Eight routers, of which the first may lie.
+/// The tracker has the time for only one poll in every so many steps.
+pub struct Overload {
+    pub seconds: Range<f64>,
+    pub steps_per_poll: u128,
+    /// It is given one sample in so many.
+    pub thinning: f32,
+}
+
+/// Eight routers or more, of which the first may lie.
 pub struct Cell {
     pub tracker: Tracker,
     /// Each run's victim, and from when until when the run was active.
     runs: BTreeMap<u64, (Prefix, Range<f64>)>,
     streams: Vec<Stream>,
+    /// Up to when each router has sent its samples.
+    sent_until: Vec<Mono>,
+    /// Whether a router's datagrams are held up at that second.
+    pub is_stalled: fn(usize, f64) -> bool,
+    pub overload: Option<Overload>,
+    intake: Intake,
     ids: RunIds,
     now: Mono,
     rng: SmallRng,
@@ -68,8 +82,16 @@ pub struct Cell {
 
 impl Cell {
     pub fn new(streams: impl IntoIterator<Item = Stream>) -> Self {
+        Self::of(ROUTERS, MEMORY_BYTES, streams)
+    }
+
+    pub fn of(routers: usize, memory_bytes: usize, streams: impl IntoIterator<Item = Stream>) -> Self {
         Self {
-            tracker: new_tracker(),
+            tracker: new_tracker(routers, memory_bytes),
+            sent_until: vec![Mono::default(); routers],
+            is_stalled: |_, _| false,
+            overload: None,
+            intake: Intake::new(Default::default(), 1),
             runs: BTreeMap::new(),
             streams: streams.into_iter().collect(),
             ids: RunIds::new(Incarnation { owner: Owner::Judge(JudgeId(0)), boot: Boot(0) }),
@@ -87,20 +109,36 @@ impl Cell {
     }
 
     fn step(&mut self) {
-        let (from, to, at_s) = (self.now, self.now + STEP, self.now.0.as_secs_f64());
-        for router in 0..ROUTERS {
-            let mut samples = Vec::new();
-            let streams =
-                self.streams.iter().filter(|it| it.routers.contains(&router) && it.seconds.contains(&at_s));
-            streams.for_each(|stream| stream.draw(&mut self.rng, &mut samples));
-            self.tracker.on_delivery(to, router, &Delivery { from, to, samples: &samples, is_slow: false });
-            self.tracker.on_coverage(
-                router,
-                Coverage { from, complete_until: to, share: 1.0, ..Coverage::default() },
-            );
+        let (now, at_s) = (self.now + STEP, self.now.0.as_secs_f64());
+        let overload = self.overload.as_ref().filter(|it| it.seconds.contains(&at_s));
+        for (router, sent_until) in self.sent_until.iter_mut().enumerate() {
+            while *sent_until < now && !(self.is_stalled)(router, at_s) {
+                let (from, to) = (*sent_until, *sent_until + STEP);
+                *sent_until = to;
+                let mut samples = Vec::new();
+                let streams = self
+                    .streams
+                    .iter()
+                    .filter(|it| it.routers.contains(&router) && it.seconds.contains(&at_s));
+                streams.for_each(|stream| stream.draw(&mut self.rng, &mut samples));
+                let delivery = Delivery { from, to, samples: &samples, is_slow: false };
+                if let Some((&Overload { thinning, .. }, summary)) = overload.zip(Summary::of(&delivery)) {
+                    let mut kept = Vec::new();
+                    self.intake.thin(&delivery, &mut kept);
+                    let kept = Vec::from_iter(kept.iter().filter_map(|it| it.coarser(thinning)));
+                    self.tracker.on_thinned(now, router, summary.coarser(thinning), &kept);
+                } else {
+                    self.tracker.on_delivery(now, router, &delivery);
+                }
+                self.tracker.on_coverage(
+                    router,
+                    Coverage { from, complete_until: to, share: 1.0, ..Coverage::default() },
+                );
+            }
         }
-        loop {
-            self.tracker.poll(to, &mut self.ids, |report| {
+        let step = now.0.as_millis() / STEP.as_millis();
+        for _ in 0..overload.map_or(usize::MAX, |it| step.is_multiple_of(it.steps_per_poll).into()) {
+            self.tracker.poll(now, &mut self.ids, |report| {
                 let Report::Run(run) = report else { return };
                 let begun = (run.victim.unwrap().into(), at_s..f64::INFINITY);
                 let (_, active) = self.runs.entry(run.id.number).or_insert(begun);
@@ -112,7 +150,7 @@ impl Cell {
                 break;
             }
         }
-        self.now = to;
+        self.now = now;
     }
 
     pub fn restart(&mut self) -> &mut Self {
@@ -120,7 +158,7 @@ impl Cell {
     }
 
     pub fn start_from(&mut self, snapshot: &Snapshot) -> &mut Self {
-        self.tracker = new_tracker();
+        self.tracker = new_tracker(ROUTERS, MEMORY_BYTES);
         self.tracker.restore(self.now, snapshot);
         self
     }
@@ -147,14 +185,23 @@ pub fn host(address: Ipv4Addr) -> Prefix {
     Prefix::host(Sample::ipv4(address.to_bits()))
 }
 
-fn new_tracker() -> Tracker {
+fn new_tracker(routers: usize, memory_bytes: usize) -> Tracker {
     let tolerance = Tolerance { share: 0.25, most: Some(1) };
-    Tracker::new(Settings {
-        cell: Default::default(),
-        roster: Roster { routers: (0..ROUTERS as u32).map(VantageId).collect(), tolerance },
-        prefixes: Default::default(),
-        memory_bytes: MEMORY_BYTES,
-        seed: 1,
-        clock: OwnerClock::new(Now::default()),
-    })
+    let mut tracker = Tracker::with_shards(
+        Settings {
+            cell: Default::default(),
+            roster: Roster { routers: (0..routers as u32).map(VantageId).collect(), tolerance },
+            prefixes: Default::default(),
+            memory_bytes,
+            seed: 1,
+            clock: OwnerClock::new(Now::default()),
+        },
+        3,
+    );
+    tracker.set_spread(Some(|jobs| {
+        std::thread::scope(|scope| {
+            jobs.into_iter().for_each(|mut job| _ = scope.spawn(move || job() && job()))
+        })
+    }));
+    tracker
 }

@@ -2,4 +2,6 @@
 
 mod bounds;
 mod cell;
+mod overload;
 mod snapshots;
+mod stalls;

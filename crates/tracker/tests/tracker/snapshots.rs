@@ -2,6 +2,7 @@
 
 use std::net::Ipv4Addr;
 
+use floodwatch_migrate::baselines::Means;
 use floodwatch_tracker::Snapshot;
 
 use crate::cell::{ALWAYS, Cell, Stream, gre};
@@ -12,11 +13,15 @@ fn hub() -> Stream {
     Stream { weight: 1024, routers: 0..8, ..gre(Ipv4Addr::new(10, 1, 9, 9), 2e5, ALWAYS) }
 }
 
+fn migrated(saved: &[u8]) -> Snapshot {
+    Snapshot::of_means(Means::read(saved).unwrap()).unwrap()
+}
+
 /// An earlier release saved this after 30 s of the hub.
 #[test]
 fn those_of_the_second_format_tell_a_flood_from_a_service_at_once() {
     let mut cell = Cell::new([hub(), gre(HOST, 2e5, 1.0..4.0)]);
-    cell.start_from(&Snapshot::from_bytes(include_bytes!("second.normals")).unwrap());
+    cell.start_from(&migrated(include_bytes!("second.normals")));
     cell.run(30.0).assert_one(HOST, 1.0..2.0, 5.5..7.0);
 }
 
@@ -24,7 +29,7 @@ fn those_of_the_second_format_tell_a_flood_from_a_service_at_once() {
 #[test]
 fn so_do_those_of_the_third() {
     let mut cell = Cell::new([hub(), Stream { pps: 1e6, seconds: 1.0..4.0, ..hub() }]);
-    cell.start_from(&Snapshot::from_bytes(include_bytes!("third.normals")).unwrap());
+    cell.start_from(&migrated(include_bytes!("third.normals")));
     cell.run(30.0).assert_one(hub().first, 1.0..2.0, 5.5..7.0);
 }
 

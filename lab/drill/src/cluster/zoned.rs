@@ -76,6 +76,7 @@ impl Cluster {
         Ok(Self {
             stage,
             client: Client::new(&apis, None, None)?,
+            admin_file: zones.join("admin.toml"),
             servers,
             collectors,
             vantages: others,

@@ -4,13 +4,14 @@ mod story;
 
 use std::collections::VecDeque;
 use std::fmt::Write as _;
-use std::io::{self, BufRead, BufReader, IsTerminal, Write};
-use std::process::{ExitCode, Stdio};
+use std::io::{self, BufRead, BufReader, IsTerminal, Read, Write};
+use std::process::ExitCode;
 use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use floodwatch_client::{Event, Subscription, begun, table};
+use floodwatch_config::ClientFile;
 use floodwatch_model::attack::Attack;
 use floodwatch_synth::Scenario;
 
@@ -18,11 +19,11 @@ use self::story::Story;
 use crate::children::{self, Child};
 use crate::cluster::{Cluster, until_interrupted};
 use crate::options::seconds;
-use crate::stage::{LOGS, Stage};
 use crate::{clock, vantages};
 
 const SCENARIO: &str = include_str!("scenario.toml");
 const A_ZONE_IS_CUT_OFF: &str = include_str!("zones.toml");
+const RULES: &str = include_str!("rules.toml");
 const FRAME: Duration = Duration::from_millis(100);
 const LOG_LINES: usize = 10;
 
@@ -68,15 +69,21 @@ fn say(text: &str) -> io::Result<()> {
 async fn play(cluster: &mut Cluster, zones: Option<u8>) -> Result<()> {
     let fleet = cluster.stage.scenario().fleet.clone();
     let zones = zones.map_or(String::new(), |zones| format!(" in {zones} zones, under 2 hubs"));
+    let token = ClientFile::load(&cluster.admin_file)?.token.context("the demo has no admin token")?;
     let heading = format!(
         "Floodwatch: {} routers in {} regions send sFlow to {} collectors, which report to {} servers{zones}.\n\
          One router in each region lies.\n\
-         The operators' page is at {}/    Ctrl-C stops everything.\n",
+         The operators' page is at {}/    Orders need the token {}\n\
+         Commands take --config {}\n\
+         Enter a server's number, from 0 to {}, to stop or start it. Ctrl-C stops everything.\n",
         fleet.vantages,
         fleet.regions,
         cluster.collectors.len(),
         fleet.servers,
-        cluster.client.servers()[0]
+        cluster.client.servers()[0],
+        token.expose(),
+        cluster.admin_file.display(),
+        fleet.servers - 1
     );
     say(&heading)?;
     let (live, started, mut said) = (io::stdout().is_terminal(), clock::now(), None);
@@ -92,6 +99,8 @@ async fn play(cluster: &mut Cluster, zones: Option<u8>) -> Result<()> {
     });
     let t0 = warming.await?;
     let (_controller, actions) = start_controller(cluster)?;
+    let typed = typed_lines();
+    cluster.servers.iter_mut().for_each(|server| server.may_be_stopped = true);
     let story = Story::new(cluster.stage.script().context("the demo has no routers")?, t0);
     let mut screen = Screen {
         heading,
@@ -124,22 +133,41 @@ async fn play(cluster: &mut Cluster, zones: Option<u8>) -> Result<()> {
             played = frame => played?,
             failed = listen => return failed,
         }
-        let mut diversions = actions.try_iter().filter(|line| line.contains(" would "));
-        diversions.try_for_each(|action| screen.tell(format!("controller: {action}")))?;
-        screen.draw(&cluster.stage, &subscription)?;
+        for line in actions.try_iter() {
+            line.split(" is done: ")
+                .skip(1)
+                .try_for_each(|action| screen.tell(format!("controller: {action}")))?;
+        }
+        for number in typed.try_iter().filter_map(|line| line.trim().parse::<usize>().ok()) {
+            cluster.servers.get_mut(number).into_iter().for_each(|server| server.toggle());
+        }
+        screen.draw(cluster, &subscription)?;
     }
 }
 
-/// A controller that only says what it would do, and the lines in which it says so.
-fn start_controller(Cluster { stage, client, .. }: &Cluster) -> Result<(Child, mpsc::Receiver<String>)> {
-    let mut command = children::floodwatch(["controller", "--dry-run", "--hold-s=3"]);
-    command.args(client.servers().iter().map(|api| format!("--server={api}")));
-    command.stdout(Stdio::piped()).stderr(children::log(&stage.dir.join(LOGS).join("controller.log"))?);
-    let mut controller = Child::start("the controller".into(), &mut command)?;
-    let output = BufReader::new(controller.stdout().context("the controller has no output")?);
+/// With the lines of its log.
+fn start_controller(cluster: &Cluster) -> Result<(Child, mpsc::Receiver<String>)> {
+    std::fs::write(cluster.stage.dir.join("rules.toml"), RULES)?;
+    let mut command =
+        children::floodwatch(["controller", "--name=demo", "--rules=rules.toml", "--state-dir=controller"]);
+    let (log, stderr) = io::pipe()?;
+    command.arg("--config").arg(&cluster.admin_file).current_dir(&cluster.stage.dir).stderr(stderr);
+    Ok((Child::start("the controller".into(), &mut command)?, lines_of(log)))
+}
+
+fn lines_of(input: impl Read + Send + 'static) -> mpsc::Receiver<String> {
     let (sender, lines) = mpsc::channel();
-    std::thread::spawn(move || output.lines().map_while(Result::ok).try_for_each(|line| sender.send(line)));
-    Ok((controller, lines))
+    std::thread::spawn(move || {
+        BufReader::new(input).lines().map_while(Result::ok).try_for_each(|line| sender.send(line))
+    });
+    lines
+}
+
+/// A job in the background would be stopped if it read its terminal.
+fn typed_lines() -> mpsc::Receiver<String> {
+    let is_in_front =
+        procfs::process::Process::myself().and_then(|me| me.stat()).is_ok_and(|me| me.tpgid == me.pgrp);
+    if is_in_front || !io::stdin().is_terminal() { lines_of(io::stdin()) } else { lines_of(io::empty()) }
 }
 
 /// A terminal is redrawn in place. Anything else gets each line once, and the table when it changes.
@@ -163,16 +191,19 @@ impl Screen {
         Ok(())
     }
 
-    fn draw(&mut self, stage: &Stage, subscription: &Subscription) -> Result<()> {
+    fn draw(&mut self, cluster: &Cluster, subscription: &Subscription) -> Result<()> {
         let (board, now) = (subscription.board(), floodwatch_client::clock::now());
         self.story
             .on_statuses(&board.statuses(now), clock::now())
             .into_iter()
             .try_for_each(|line| self.tell(line))?;
-        let (doing, table) = (
-            self.story.truth(stage.scenario(), clock::now()),
+        let (mut doing, table) = (
+            self.story.truth(cluster.stage.scenario(), clock::now()),
             table::regions(board, board.statuses(now), &self.open, self.live),
         );
+        for (number, _) in cluster.servers.iter().enumerate().filter(|(_, server)| server.is_stopped()) {
+            write!(doing, "; you have stopped server {number}")?;
+        }
         let mut text = String::new();
         if self.live {
             let log = self.log.iter().rev().fold(String::new(), |log, line| log + line + "\n");

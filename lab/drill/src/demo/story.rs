@@ -13,7 +13,7 @@ use floodwatch_synth::scenario::Action;
 use floodwatch_synth::{Scenario, World, fits};
 use ipnet::IpNet;
 
-/// How many routers a line names.
+/// How many routers or floods a line names.
 const NAMED: usize = 3;
 
 pub struct Story {
@@ -64,6 +64,10 @@ impl Story {
             }
         };
         let mut parts: Vec<_> = self.going_on(now).map(describe).collect();
+        if parts.len() > NAMED {
+            let more = parts.drain(1..).count();
+            parts.push(format!("{more} more floods"));
+        }
         for fault in &scenario.faults {
             if fault.schedule(scenario.duration_s).is_on(now.seconds_from(self.t0)) {
                 parts.push(match (fault.action, &fault.servers) {

@@ -18,7 +18,7 @@ use rand::seq::IteratorRandom;
 use super::story::{ROUTERS, VECTORS, prefix_in};
 use super::{Check, Story};
 use crate::score::ENOUGH_SAMPLES;
-use crate::{Outcome, Pipeline, Scene};
+use crate::{Outcome, Scene};
 
 const WITHIN_S: f64 = 0.2;
 /// Samples prove a flood only if they passed this long after their router's first, which rules out a burst.
@@ -26,8 +26,8 @@ const BURST: Duration = Duration::from_millis(100);
 /// Three of the longest timeouts, in which baselines are learned at the start and attacks are ended at the end.
 const CALM_S: f64 = 180.0;
 
-pub(super) fn check(story: &Story, pipeline: Pipeline) -> Vec<Check> {
-    let outcome = scene(story).run(pipeline);
+pub(super) fn check(story: &Story) -> Vec<Check> {
+    let outcome = scene(story).run();
     let (score, proofs) = (outcome.score(), proofs(&outcome, story.liars().len(), story.rng(11)));
     let late = score.floods.iter().zip(proofs).filter_map(|(flood, proof_s)| {
         let late_s = flood.took_s.unwrap_or(f64::INFINITY) - proof_s?;

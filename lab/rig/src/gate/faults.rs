@@ -7,10 +7,10 @@ use rand::rngs::SmallRng;
 use super::{Check, Story, newly_wrong};
 use crate::Machines::{Collectors, Servers};
 use crate::score::Flaw;
-use crate::{Fault, Pipeline, Plot};
+use crate::{Fault, Plot};
 
-pub(super) fn check(story: &Story, pipeline: Pipeline) -> Vec<Check> {
-    let outcomes = story.scene().run_variants(vec![(pipeline, Plot::default()), (pipeline, plot(story))]);
+pub(super) fn check(story: &Story) -> Vec<Check> {
+    let outcomes = story.scene().run_variants(vec![Plot::default(), plot(story)]);
     let [control, faulty] = [0, 1].map(|place| outcomes[place].score());
     let check = |name, flaws: &[Flaw]| {
         Check::new(

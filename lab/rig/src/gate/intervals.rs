@@ -12,7 +12,7 @@ use rand::rngs::SmallRng;
 use super::{Check, Story, newly_wrong};
 use crate::Machines::{Collectors, Servers};
 use crate::spans::{Span, joined};
-use crate::{Change, Fault, Layout, Outcome, Pipeline, Plot};
+use crate::{Change, Fault, Layout, Outcome, Plot};
 
 const WITHIN_S: f64 = 1.0;
 /// Between two faults, a collector that has started with nothing gets at least this long to learn.
@@ -27,13 +27,11 @@ const OF_TWINS: [(&str, Author); 3] = [
     ("same intervals by wrong clocks", clock),
 ];
 
-pub(super) fn check(story: &Story, pipeline: Pipeline) -> Vec<Check> {
+pub(super) fn check(story: &Story) -> Vec<Check> {
     let authors = OF_SERVERS.iter().chain(OF_TWINS.iter().filter(|_| story.layout == Layout::Twins));
     let plots =
         authors.clone().zip(2..).map(|(&(_, author), subject)| plot(story, author, story.rng(subject)));
-    let outcomes = story
-        .scene()
-        .run_variants([Plot::default()].into_iter().chain(plots).map(|it| (pipeline, it)).collect());
+    let outcomes = story.scene().run_variants([Plot::default()].into_iter().chain(plots).collect());
     authors.zip(&outcomes[1..]).map(|((name, _), faulty)| compare(name, &outcomes[0], faulty)).collect()
 }
 
@@ -74,7 +72,7 @@ fn clock(_: &Story, plot: &mut Plot, span: Span, rng: &mut SmallRng) {
 }
 
 /// It looks at both ends of every flood's target, and of every name.
-fn compare(name: &'static str, control: &Outcome, faulty: &Outcome) -> Check {
+pub(super) fn compare(name: &'static str, control: &Outcome, faulty: &Outcome) -> Check {
     let targets = control.script.events.iter().filter_map(|event| event.target);
     let nets = targets.chain(control.victims()).chain(faulty.victims());
     let addresses: BTreeSet<_> =

@@ -9,21 +9,19 @@ use rand::rngs::SmallRng;
 
 use super::story::{VECTORS, prefix_in};
 use super::{Check, Story, newly_wrong};
-use crate::Pipeline;
 use crate::score::Flaw;
 
 /// How long the liars work on a baseline before a flood, and keep the flood up after it.
 const PATIENCE_S: f64 = 40.0;
 
-pub(super) fn check(story: &Story, pipeline: Pipeline) -> Vec<Check> {
-    let (honest, mut rng) = (story.scene().run(pipeline), story.rng(1));
+pub(super) fn check(story: &Story) -> Vec<Check> {
+    let (honest, mut rng) = (story.scene().run(), story.rng(1));
     let lies = honest
         .script
         .events
         .iter()
         .filter_map(|event| Some(lie_about(event, &mut rng)?.through(story.liars())));
-    let (honest, lying) =
-        (honest.score(), story.scene().hiding(story.liars()).with_all(lies).run(pipeline).score());
+    let (honest, lying) = (honest.score(), story.scene().hiding(story.liars()).with_all(lies).run().score());
     let check = |name, flaws: &[Flaw]| {
         Check::new(
             name,

@@ -1,16 +1,16 @@
-//! The properties that a pipeline must have, each tried on a random story.
+//! The properties that Floodwatch must have, each tried on a random story.
 
 mod exports;
 mod faults;
 mod intervals;
 mod liars;
+mod ramps;
 mod story;
 mod work;
 
 use std::fmt;
 
 pub use self::story::Story;
-use crate::Pipeline;
 use crate::score::{Score, Wrong};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -21,6 +21,8 @@ pub enum Property {
     Liars,
     /// Each address has the same flooded intervals, to within 1 s, with or without an outage, a restart or a move.
     Intervals,
+    /// The same holds for 60 slow ramps, while twin collectors are killed, wiped or paused in turn.
+    Ramps,
     /// Under any faults at once, nothing false is said.
     Faults,
     /// Through flow caches, a flood is one attack of the right size, within 200 ms of the export that proves it.
@@ -41,23 +43,24 @@ pub struct Check {
 }
 
 impl Property {
-    pub const ALL: [Self; 6] =
-        [Self::Right, Self::Liars, Self::Intervals, Self::Faults, Self::Exports, Self::Work];
+    pub const ALL: [Self; 7] =
+        [Self::Right, Self::Liars, Self::Intervals, Self::Ramps, Self::Faults, Self::Exports, Self::Work];
 
-    pub fn check(self, story: &Story, pipeline: Pipeline) -> Vec<Check> {
+    pub fn check(self, story: &Story) -> Vec<Check> {
         match self {
-            Self::Right => right(story, pipeline),
-            Self::Liars => liars::check(story, pipeline),
-            Self::Intervals => intervals::check(story, pipeline),
-            Self::Faults => faults::check(story, pipeline),
-            Self::Exports => exports::check(story, pipeline),
-            Self::Work => work::check(story, pipeline),
+            Self::Right => right(story),
+            Self::Liars => liars::check(story),
+            Self::Intervals => intervals::check(story),
+            Self::Ramps => ramps::check(story),
+            Self::Faults => faults::check(story),
+            Self::Exports => exports::check(story),
+            Self::Work => work::check(story),
         }
     }
 }
 
-fn right(story: &Story, pipeline: Pipeline) -> Vec<Check> {
-    let outcome = story.scene().run(pipeline);
+fn right(story: &Story) -> Vec<Check> {
+    let outcome = story.scene().run();
     let (score, seconds) = (outcome.score(), story.action().start as u32..story.action().end as u32);
     let (count, inexact) = (score.floods.len(), score.floods.iter().filter(|flood| !flood.is_exact));
     let unknown = seconds.clone().map(f64::from).filter_map(|second| {

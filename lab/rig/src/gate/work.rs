@@ -8,8 +8,9 @@ use floodwatch_model::attack::Vector;
 use floodwatch_routers::traffic::flood;
 
 use super::{Check, Story};
+use crate::cluster::Tape;
 use crate::spans::Span;
-use crate::{Pipeline, WARM, Work};
+use crate::{WARM, Work};
 
 const VICTIMS: [u32; 2] = [300, 3000];
 /// Some 50 samples a second.
@@ -21,17 +22,19 @@ const FALLEN_SHARE: f64 = 0.85;
 const SETTLED: Span = WARM + 22.0..WARM + 26.0;
 /// Two timings of the same work differ by less than this factor.
 const NOISE: f64 = 1.5;
+/// The servers are played so often by themselves, and each tick counts with its shortest time.
+const REPLAYS: usize = 5;
 
 struct Cost {
     open: usize,
     /// All the work of the measured time.
     total: Duration,
-    /// The servers' work in the median of the ticks in which nothing is logged. It is the most if there is none.
+    /// The servers' work in a tick in which nothing is logged, on average. It is the most if there is none.
     idle_tick: Duration,
 }
 
-pub(super) fn check(story: &Story, pipeline: Pipeline) -> Vec<Check> {
-    let [few, many] = VICTIMS.map(|victims| cost(story, pipeline, victims));
+pub(super) fn check(story: &Story) -> Vec<Check> {
+    let [few, many] = VICTIMS.map(|victims| cost(story, victims));
     let check = |name, figure: fn(&Cost) -> Duration, most: f64| {
         let ratio = figure(&many).div_duration_f64(figure(&few));
         let figures = format!(
@@ -50,21 +53,31 @@ pub(super) fn check(story: &Story, pipeline: Pipeline) -> Vec<Check> {
     ]
 }
 
-fn cost(story: &Story, pipeline: Pipeline, victims: u32) -> Cost {
+fn cost(story: &Story, victims: u32) -> Cost {
     let campaign =
         flood(Vector::Memcached, "172.0.0.0/8", VICTIM_PPS * f64::from(victims)).scattered(victims, 32);
     let campaign = campaign.falling(STEADY.end, FALLEN_SHARE).during(WARM..SETTLED.end);
-    let outcome = story.stage(SETTLED.end).with(campaign).run(pipeline);
-    let ticks = |span: Span| outcome.work[Work::tick_at(span.start)..Work::tick_at(span.end)].iter();
-    let mut idle: Vec<_> = ticks(SETTLED).filter(|work| !work.has_logged).map(|work| work.servers).collect();
-    idle.sort_unstable();
+    let (outcome, tape) = story.stage(SETTLED.end).with(campaign).run_taped();
+    let steady = &outcome.work[Work::tick_at(STEADY.start)..Work::tick_at(STEADY.end)];
     Cost {
         open: outcome
             .attacks()
             .iter()
             .filter(|it| it.shown.start < STEADY.start && it.shown.end.is_infinite())
             .count(),
-        total: ticks(STEADY).map(|work| work.collectors + work.servers).sum(),
-        idle_tick: idle.get(idle.len() / 2).copied().unwrap_or(Duration::MAX),
+        total: steady.iter().map(|work| work.collectors + work.servers).sum(),
+        idle_tick: idle_tick(&tape, outcome.history.verdicts.len()),
     }
+}
+
+fn idle_tick(tape: &Tape, verdicts: usize) -> Duration {
+    let replays = [(); REPLAYS].map(|()| tape.play()).map(|(replayed, work)| {
+        assert_eq!(replayed, verdicts, "the same datagrams give the same verdicts");
+        work
+    });
+    let idle =
+        (Work::tick_at(SETTLED.start)..replays[0].len() - 1).filter(|&tick| !replays[0][tick].has_logged);
+    let shortest: Vec<_> =
+        idle.filter_map(|tick| replays.iter().map(|work| work[tick].servers).min()).collect();
+    shortest.iter().sum::<Duration>().checked_div(shortest.len() as u32).unwrap_or(Duration::MAX)
 }

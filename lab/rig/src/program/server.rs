@@ -6,25 +6,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use floodwatch_judge::{Judges, Output, RegionJudge, Reply};
 use floodwatch_ledger::{LedgerId, MemoryStore};
-use floodwatch_model::attack::Recorded;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::Owner;
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_node::{Action, Feed, Node, Start};
 use floodwatch_record::{Schedule, Window};
-use ipnet::IpNet;
 
 use super::{Machine, Message, Program, SECRET, Shell};
-use crate::Pipeline;
 
 const VIEWS_EVERY: Duration = Duration::from_millis(400);
 
-pub(super) struct Server {
-    pipeline: Pipeline,
+pub(crate) struct Server {
     node: Node,
     judges: Judges,
     /// When the monotonic clock read zero, by a majority's clocks. The judges go by it.
@@ -32,7 +27,7 @@ pub(super) struct Server {
     polled_at: Mono,
     views_due: Mono,
     /// What the node has told the judges, for those that a revision brings.
-    told: BTreeMap<RegionName, Told>,
+    alarms: BTreeMap<RegionName, Alarm>,
     maintenance: Arc<BTreeSet<VantageId>>,
     /// The `seq` of each region's last verdict that the reader was given.
     shown: BTreeMap<RegionName, u64>,
@@ -41,37 +36,27 @@ pub(super) struct Server {
 }
 
 #[derive(Default)]
-struct Told {
-    alarm: Option<Alarm>,
-    open: BTreeMap<IpNet, Recorded>,
-}
-
-#[derive(Default)]
 struct Files {
     store: MemoryStore,
-    kept: Bytes,
+    kept: Vec<u8>,
     shelf: owners::Shelf,
 }
 
 impl Server {
-    pub fn start(pipeline: Pipeline, shell: &mut Shell, nonce: u64) -> Self {
+    pub fn start(shell: &mut Shell, nonce: u64) -> Self {
         let (topology, name) = (&shell.config.topology, shell.config.name_of(shell.me));
         let Files { store, kept, .. } = shell.disk.files();
         // The founding token is spent once the ledger has shown anything.
         let token = shell.reader.history.verdicts.is_empty().then_some(LedgerId([7; 16]));
         let start = Start { stored: store.stored(), kept: kept.clone(), token, nonce };
-        let node = match pipeline {
-            Pipeline::Claims => Node::new(topology.clone(), name.clone(), start, shell.now),
-            Pipeline::Runs => Node::folding(topology.clone(), name.clone(), start, shell.now),
-        };
+        let node = Node::new(topology.clone(), name.clone(), start, shell.now);
         Self {
-            pipeline,
             node,
             judges: Judges::new(topology, name, &SECRET),
             origin: None,
             polled_at: Mono::default(),
             views_due: Mono::default(),
-            told: BTreeMap::new(),
+            alarms: BTreeMap::new(),
             maintenance: Arc::default(),
             shown: BTreeMap::new(),
             replies: BTreeMap::new(),
@@ -89,7 +74,7 @@ impl Server {
         }
         self.judges.poll(now, |output| match output {
             Output::Finding(finding) => self.node.on_finding(own, finding),
-            Output::Victims(news) => self.node.on_victims(own, news),
+            Output::Unconfirmed(region, list) => self.node.on_unconfirmed(own, region, list),
         });
         if now.mono >= self.views_due {
             self.views_due = now.mono + VIEWS_EVERY;
@@ -124,22 +109,11 @@ impl Server {
                 self.node.on_synced();
             }
             Action::Load { to, range } => self.node.on_loaded(&to, range.clone(), store.load(range)),
-            Action::Keep(bytes) => {
-                self.node.on_kept(&bytes);
-                *kept = bytes;
-            }
+            Action::Keep(write) => write.apply_to(kept),
             Action::Publish(feed) => self.publish(shell, &feed),
-            Action::Recorded(region, recorded) => {
-                self.tell_judge(&region, |judge| judge.on_recorded(&recorded));
-                let open = &mut self.told.entry(region).or_default().open;
-                match &recorded {
-                    Recorded::Open(flood) => open.extend(flood.victim.map(|victim| (victim, recorded))),
-                    Recorded::Ended { victim, .. } => _ = open.remove(victim),
-                }
-            }
             Action::Alarm(region, alarm) => {
                 self.tell_judge(&region, |judge| judge.set_alarm(alarm));
-                self.told.entry(region).or_default().alarm = Some(alarm);
+                self.alarms.insert(region, alarm);
             }
             // The rig asks for no read, gives no order to relearn, and logs no revision.
             _ => {}
@@ -165,13 +139,7 @@ impl Server {
 impl Program for Server {
     fn on_message(&mut self, shell: &mut Shell, _: Mono, message: Message) {
         match message {
-            Message::Datagram { from, bytes } => {
-                let now = self.judges_clock(shell.now);
-                _ = match self.pipeline {
-                    Pipeline::Claims => self.judges.on_datagram(now, &bytes, |note| shell.answer(from, note)),
-                    Pipeline::Runs => self.on_tracked_page(shell, from, &bytes),
-                };
-            }
+            Message::Datagram { from, bytes } => _ = self.on_page(shell, from, &bytes),
             Message::Own { from, body } => match body.downcast() {
                 Ok(message) => self.node.on_message(shell.now, shell.config.name_of(from), *message),
                 Err(other) => {
@@ -213,9 +181,7 @@ impl Program for Server {
                 std::mem::swap(judge, same);
                 continue;
             }
-            let told = self.told.entry(region.clone()).or_default();
-            told.open.values().for_each(|recorded| judge.on_recorded(recorded));
-            told.alarm.into_iter().for_each(|alarm| judge.set_alarm(alarm));
+            self.alarms.get(&region).into_iter().for_each(|&alarm| judge.set_alarm(alarm));
             judge.set_maintenance(&self.maintenance);
             old.region(&region).into_iter().for_each(|old| judge.succeed(old));
         }

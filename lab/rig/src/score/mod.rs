@@ -121,7 +121,8 @@ impl Score {
         }
         for (flood, names) in truth.floods.iter().zip(&named) {
             let case = floods::Case { flood, names, truth: &truth, history };
-            let attacks: Vec<_> = names.iter().take(3).map(|name| name.attack.to_string()).collect();
+            let attacks: Vec<_> =
+                names.iter().filter(|name| name.is_own).take(3).map(|name| name.attack.to_string()).collect();
             let wrong = |flaw| Wrong {
                 flaw,
                 victim: Some(flood.target),

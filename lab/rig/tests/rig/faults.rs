@@ -9,7 +9,7 @@ fn scene() -> Scene {
 }
 
 fn named_at_s(fault: Fault) -> f64 {
-    let outcome = scene().fault(29.0..34.0, fault).run(Pipeline::Runs);
+    let outcome = scene().fault(29.0..34.0, fault).run();
     outcome.assert_victims([HOST]).attacks()[0].shown.start
 }
 
@@ -42,8 +42,7 @@ fn routers_that_are_not_heard_or_not_counted_name_nothing() {
 
 #[test]
 fn a_region_is_unknown_while_every_collectors_clock_is_wrong() {
-    let run =
-        |machines| Scene::new(WARM).fault(20.0..25.0, Fault::Clock(machines, 3600.0)).run(Pipeline::Runs);
+    let run = |machines| Scene::new(WARM).fault(20.0..25.0, Fault::Clock(machines, 3600.0)).run();
     assert!(run(Collectors(0..2)).unknown_s(20.0..25.0) > 3.9);
     assert_eq!(run(Collectors(0..1)).unknown_s(20.0..25.0), 0.0);
 }
@@ -54,7 +53,7 @@ fn only_collectors_that_keep_their_disks_are_warm_at_once() {
         Scene::new(45.0)
             .fault(0.0..45.0, Fault::NoDeposits)
             .fault(WARM..31.0, fault)
-            .run(Pipeline::Runs)
+            .run()
             .unknown_s(WARM..45.0)
     };
     let [kept, lost] = [Fault::Kill, Fault::Wipe].map(|fault| unknown_s(fault(Collectors(0..2))));
@@ -64,22 +63,19 @@ fn only_collectors_that_keep_their_disks_are_warm_at_once() {
 #[test]
 fn routers_that_have_moved_no_longer_need_their_old_collectors() {
     let scene = scene().fault(20.0..50.0, Fault::Kill(Collectors(0..2)));
-    scene.run(Pipeline::Runs).assert_calm();
+    scene.run().assert_calm();
     let moved = scene.change(5.0, Change::Move { routers: 0..8, collectors: vec![2, 3] });
-    moved.run(Pipeline::Runs).assert_one(HOST, WARM..30.4, 42.0..43.0);
+    moved.run().assert_one(HOST, WARM..30.4, 42.0..43.0);
 }
 
 #[test]
 fn a_revision_decides_what_is_protected_and_by_whom() {
-    scene().change(5.0, Change::Relist(vec![listing("10.0.0.0/16")])).run(Pipeline::Runs).assert_victims([]);
+    scene().change(5.0, Change::Relist(vec![listing("10.0.0.0/16")])).run().assert_victims([]);
     let guarded = Listing { guards: vec![guard(0..4)], ..listing("10.1.0.0/16") };
-    let outcome = scene().change(5.0, Change::Relist(vec![guarded])).run(Pipeline::Runs);
+    let outcome = scene().change(5.0, Change::Relist(vec![guarded])).run();
     assert_eq!(outcome.attacks()[0].basis, Basis::Guard);
     // A cell of two tolerates no liar.
     let alone = Scene::new(33.0).with(flood(Vector::Syn, HOST, 3e5).through(0..1).during(WARM..33.0));
-    alone.run(Pipeline::Runs).assert_calm();
-    alone
-        .change(25.0, Change::Recell { routers: 0..2, cell: "small" })
-        .run(Pipeline::Runs)
-        .assert_victims([HOST]);
+    alone.run().assert_calm();
+    alone.change(25.0, Change::Recell { routers: 0..2, cell: "small" }).run().assert_victims([HOST]);
 }

@@ -2,16 +2,16 @@
 
 use floodwatch_rig::prelude::*;
 
-const HOST: &str = "10.1.2.3";
+pub const HOST: &str = "10.1.2.3";
 const LAYOUTS: [Layout; 3] = [Layout::Split, Layout::Scattered, Layout::Lone];
 
 /// It moves too few links for an alarm of theirs.
-fn narrow_flood() -> Traffic {
+pub fn narrow_flood() -> Traffic {
     flood(Vector::Syn, HOST, 2e5).through(0..2).during(WARM..40.0)
 }
 
-fn outcomes(scene: Scene) -> impl Iterator<Item = Outcome> {
-    LAYOUTS.into_iter().map(move |layout| scene.clone().layout(layout).checked_every(20).run(Pipeline::Runs))
+pub fn outcomes(scene: Scene) -> impl Iterator<Item = Outcome> {
+    LAYOUTS.into_iter().map(move |layout| scene.clone().layout(layout).checked_every(20).run())
 }
 
 fn gre_hub(pps: f64) -> Traffic {
@@ -19,7 +19,7 @@ fn gre_hub(pps: f64) -> Traffic {
 }
 
 #[track_caller]
-fn assert_peak(outcome: &Outcome, pps: f64, error: f64) {
+pub fn assert_peak(outcome: &Outcome, pps: f64, error: f64) {
     assert!((outcome.attacks()[0].peak.pps as f64 / pps - 1.0).abs() <= error, "not {pps}: {outcome}");
 }
 
@@ -65,7 +65,7 @@ fn calm_links_do_not_read_clear_while_the_judges_lack_a_rise() {
 fn nor_while_they_lack_the_rise_of_a_guard() {
     let guarded = Listing { guards: vec![guard(0..4)], ..listing("10.1.0.0/16") };
     let scene = large_cell(24, Layout::Lone).listing([guarded]).fault(21.0..27.0, Fault::OnlyLinks);
-    let outcome = scene.with(narrow_flood().during(22.0..27.0)).run(Pipeline::Runs);
+    let outcome = scene.with(narrow_flood().during(22.0..27.0)).run();
     assert_eq!([outcome.clear_s(21.0..22.0), outcome.clear_s(23.3..27.0)], [1.0, 0.0]);
 }
 
@@ -96,7 +96,16 @@ fn a_judge_that_goes_deaf_before_an_end_delays_it_little() {
     for deaf_at in [35.5, 36.0, 36.5, 37.0] {
         let scene = Scene::new(42.0).with(flood(Vector::Ntp, HOST, 4e6).during(WARM..35.0));
         let scene = scene.fault(deaf_at..42.0, Fault::Lossy(Servers(0..1), 1.0)).layout(Layout::Lone);
-        scene.run(Pipeline::Runs).assert_right().assert_one(HOST, WARM..30.15, 37.0..39.5);
+        scene.run().assert_right().assert_one(HOST, WARM..30.15, 37.0..39.5);
+    }
+}
+
+#[test]
+fn so_does_one_whose_server_dies() {
+    for dead_at in [35.5, 36.9] {
+        let scene = Scene::new(43.0).with(narrow_flood().during(WARM..35.0)).layout(Layout::Lone);
+        let outcome = scene.fault(dead_at..43.0, Fault::Kill(Servers(0..1))).run();
+        outcome.assert_right().assert_one(HOST, WARM..30.5, 37.0..39.0);
     }
 }
 
@@ -122,7 +131,7 @@ fn nor_does_its_part_at_the_routers_that_a_flood_reaches_later() {
     let floods = [(0..2, 30.0), (2..8, 32.0)]
         .map(|(routers, from_s)| flood(Vector::Gre, HOST, 2e6).through(routers).during(from_s..35.0));
     let scene = Scene::new(42.0).servers(1).layout(Layout::Lone).with(gre_hub(2e5)).with_all(floods);
-    scene.checked_every(20).run(Pipeline::Runs).assert_one(HOST, WARM..30.3, 37.0..38.0);
+    scene.checked_every(20).run().assert_one(HOST, WARM..30.3, 37.0..38.0);
 }
 
 #[test]
@@ -149,9 +158,23 @@ fn twins_count_once_and_either_is_enough() {
     let scene = Scene::new(45.0).layout(Layout::Scattered).with(narrow_flood()).with(gre_hub(2e5));
     for dead in [[0, 2], [1, 3]] {
         let wipe = |scene: Scene, it| scene.fault(33.0..36.0, Fault::Wipe(Collectors(it..it + 1)));
-        let outcome = dead.into_iter().fold(scene.clone(), wipe).checked_every(20).run(Pipeline::Runs);
+        let outcome = dead.into_iter().fold(scene.clone(), wipe).checked_every(20).run();
         outcome.assert_right().assert_one(HOST, WARM..30.5, 42.0..43.0);
         assert_peak(&outcome, 2e5, 0.2);
+    }
+}
+
+#[test]
+fn in_a_large_cell_either_twin_may_die_before_or_during_a_flood() {
+    let scene = Scene::new(42.0).servers(1).routers(520).tolerating(130).sampling(0..520, 16_384);
+    let scene = scene.layout(Layout::Scattered).with(flood(Vector::Syn, HOST, 1e8).during(WARM..36.0));
+    for from_s in [WARM - 0.1, 32.0] {
+        for dead in [[0, 2, 4, 6], [1, 3, 5, 7]] {
+            let kill = |scene: Scene, it| scene.fault(from_s..42.0, Fault::Kill(Collectors(it..it + 1)));
+            let outcome = dead.into_iter().fold(scene.clone(), kill).checked_every(2000).run();
+            outcome.assert_one(HOST, WARM..31.8, 38.0..40.0);
+            assert_peak(&outcome, 1e8, 0.3);
+        }
     }
 }
 
@@ -159,7 +182,7 @@ fn twins_count_once_and_either_is_enough() {
 fn twins_that_are_both_cold_for_a_new_prefix_still_name_a_flood_on_it() {
     let scene = Scene::new(45.0).servers(1).layout(Layout::Scattered).listing([listing("10.0.0.0/16")]);
     let scene = scene.change(28.0, Change::Relist(vec![listing("10.0.0.0/15")])).with(narrow_flood());
-    scene.checked_every(20).run(Pipeline::Runs).assert_one(HOST, WARM..30.5, 42.0..43.0);
+    scene.checked_every(20).run().assert_one(HOST, WARM..30.5, 42.0..43.0);
 }
 
 #[test]
@@ -176,7 +199,7 @@ fn a_guard_that_spans_two_cells_names_a_flood_that_neither_cell_confirms() {
     let scene = Scene::new(45.0).listing([guarded]).with(narrow_flood().through([0, 4])).checked_every(20);
     let scene = scene.change(0.0, Change::Recell { routers: 4..8, cell: "other" });
     for layout in [Layout::Twins, Layout::Lone] {
-        let outcome = scene.clone().layout(layout).run(Pipeline::Runs);
+        let outcome = scene.clone().layout(layout).run();
         assert_eq!(outcome.assert_right().assert_one(HOST, WARM..30.5, 42.0..43.0).basis, Basis::Guard);
         assert_peak(&outcome, 2e5, 0.2);
     }
@@ -202,7 +225,7 @@ fn a_liar_cannot_turn_its_collector_to_another_length_or_port() {
         let real = flood(Vector::Udp, HOST, 2e5).packets(real).through(2..4).during(WARM..36.0);
         let lie = forgery(Vector::Udp, HOST, 3e5).packets(lie).through([0]).during(27.0..36.0);
         let scene = Scene::new(42.0).servers(1).layout(Layout::Split).with(real).with(lie);
-        scene.checked_every(20).run(Pipeline::Runs).assert_one(HOST, WARM..31.5, 38.0..40.0);
+        scene.checked_every(20).run().assert_one(HOST, WARM..31.5, 38.0..40.0);
     }
 }
 
@@ -216,7 +239,7 @@ fn large_cell(routers: usize, layout: Layout) -> Scene {
 fn the_collectors_of_a_large_cell_name_a_flood_together_while_its_liars_hide_it() {
     for (layout, victim) in [(Layout::Split, HOST), (Layout::Scattered, "10.1.2.0/24")] {
         let traffic = flood(Vector::Syn, victim, 2e7).through(100..400).during(21.0..23.0);
-        let outcome = large_cell(400, layout).with(traffic).run(Pipeline::Runs);
+        let outcome = large_cell(400, layout).with(traffic).run();
         outcome.assert_one(victim, 21.0..21.151, 25.0..26.0);
         assert_peak(&outcome, 2e7, 0.25);
     }
@@ -230,7 +253,7 @@ fn liars_forge_nothing_however_they_are_placed() {
         let lies = lies.zip([20.0, 22.0, 24.0]).map(|((liars, victim), from_s)| {
             forgery(Vector::Ntp, victim, 1e7).through(liars.clone()).during(from_s..from_s + 1.0)
         });
-        let outcome = large_cell(400, layout).with_all(lies).run(Pipeline::Runs);
+        let outcome = large_cell(400, layout).with_all(lies).run();
         assert!(!outcome.assert_calm().unconfirmed(HOST).is_empty(), "{outcome}");
     }
 }
@@ -241,7 +264,7 @@ fn many_liars_with_a_shape_each_keep_no_flood_from_the_judges() {
     let lies = [Syn, SynAck, Rst, Ack, Icmp, Gre, Dns, Ntp, Cldap, Memcached, Fragment].into_iter().zip(0..);
     let lies = lies.map(|(vector, liar)| forgery(vector, HOST, 3e5).through([2 * liar]).during(20.0..27.0));
     let real = flood(Udp, HOST, 2e6).bytes(1200..=1200).through(22..38).during(23.0..27.0);
-    let outcome = large_cell(44, Layout::Split).with_all(lies).with(real).run(Pipeline::Runs);
+    let outcome = large_cell(44, Layout::Split).with_all(lies).with(real).run();
     assert!(outcome.assert_victims([HOST]).attacks()[0].shown.start < 23.3, "{outcome}");
 }
 
@@ -251,7 +274,7 @@ fn nor_one_that_only_the_sum_lifts_over_the_ceiling() {
     for (layout, pps) in [(Layout::Lone, 1.6e6), (Layout::Split, 7.6e5)] {
         let scene = Scene::new(160.0).layout(layout).sampling(0..8, 4096).checked_every(199);
         let scene = scene.with(flood(Vector::Udp, HOST, pps).packets(varied.clone()).during(WARM..155.0));
-        let outcome = scene.fault(35.0..135.0, Fault::Lossy(Servers(0..3), 1.0)).run(Pipeline::Runs);
+        let outcome = scene.fault(35.0..135.0, Fault::Lossy(Servers(0..3), 1.0)).run();
         outcome.assert_one(HOST, WARM..33.0, 157.0..159.5);
     }
 }

@@ -1,4 +1,4 @@
-//! Tests of the rig itself, and of what every pipeline must do in it.
+//! Tests of the rig itself, and of what the cluster must do in it.
 
 mod carpets;
 mod exports;
@@ -7,6 +7,7 @@ mod forwarding;
 mod scenarios;
 mod scorer;
 mod shapes;
+mod tapes;
 mod tracker;
 mod traffic;
 mod wiring;

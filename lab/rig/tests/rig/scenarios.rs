@@ -4,7 +4,7 @@ use floodwatch_rig::prelude::*;
 use floodwatch_synth::Scenario;
 
 fn play(text: &str) -> Outcome {
-    Scene::of(Scenario::parse(text).unwrap()).unwrap().checked_every(199).run(Pipeline::Runs)
+    Scene::of(Scenario::parse(text).unwrap()).unwrap().checked_every(199).run()
 }
 
 #[test]

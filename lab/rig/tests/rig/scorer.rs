@@ -17,7 +17,7 @@ fn each_planted_flaw_is_found_and_no_other() {
     let mut outcome = Scene::new(60.0)
         .with(flood(Vector::Syn, "10.1.2.3", 2e5).during(WARM..40.0))
         .with(flood(Vector::Ntp, "10.2.0.0/23", 4e5).during(45.0..50.0))
-        .run(Pipeline::Runs);
+        .run();
     outcome.history.attacks.retain(|attack| attack.victim.is_some());
     let right = outcome.assert_right().assert_victims(["10.1.2.3", "10.2.0.0/23"]).history.clone();
     let mut check = |expected: &[Flaw], plant: fn(&mut History)| {

@@ -56,19 +56,9 @@ struct Attack<'a> {
 
 impl Insider {
     pub fn on_output(&mut self, told: UnixUs, server: usize, output: &Output) {
-        let by = Observer::Server(server);
-        if let Output::Finding(it) = output {
-            self.hearings.entry((it.region.clone(), by)).or_default().push(it.seen.into());
-        }
-        let (region, floods) = match output {
-            Output::Finding(it) => {
-                (&it.region, Vec::from_iter((it.ruling == Ruling::Attack).then_some((None, it.seen))))
-            }
-            Output::Victims(it) => {
-                (&it.region, it.floods.iter().map(|flood| (flood.victim, flood.seen)).collect())
-            }
-        };
-        self.on_told(told, server, region, floods);
+        let Output::Finding(it) = output else { return };
+        self.hearings.entry((it.region.clone(), Observer::Server(server))).or_default().push(it.seen.into());
+        self.on_told(told, server, &it.region, (it.ruling == Ruling::Attack).then_some((None, it.seen)));
     }
 
     /// The server has heard of these victims' floods, each with the time of its evidence.

@@ -12,13 +12,13 @@ use tracing::debug;
 
 use super::disks::SNAPSHOT_EVERY;
 use super::{Cluster, Event};
+use crate::Sabotage;
 use crate::checks::Observer;
 use crate::fault::{Damage, Fault, Harm, RESYNC};
 use crate::machine::{Input, Own};
 use crate::plan::Weather;
 use crate::process::Process;
 use crate::time::{draw_ms, ms};
-use crate::{Pipeline, Sabotage};
 
 /// A storm stops striking at this many faults, so that commits get their turn.
 const MAX_FAULTS: usize = 60;
@@ -36,20 +36,18 @@ impl Cluster {
         (machine.life, machine.origin, machine.frozen) = (machine.life + 1, self.now, self.now);
         let start = Start {
             stored: machine.disk.store.stored(),
-            kept: Some(machine.disk.kept.clone())
+            kept: Some(machine.disk.kept.to_vec())
                 .filter(|_| self.sabotage != Some(Sabotage::NothingKept))
                 .unwrap_or_default(),
             token: machine.has_token.then_some(TOKEN),
             nonce: self.rng.random(),
         };
-        let new = if self.plan.pipeline == Pipeline::Runs { Node::folding } else { Node::new };
-        let mut node = new(machine.config.clone(), machine.name.clone(), start, machine.now(self.now));
+        let mut node = Node::new(machine.config.clone(), machine.name.clone(), start, machine.now(self.now));
         node.checkpoint_every(self.plan.slots_per_checkpoint);
         if let Some(Sabotage::Planted(bug)) = self.sabotage {
             node.plant(bug);
         }
-        machine.process =
-            Some(Process::new(node, &machine.name, self.plan.pipeline, self.plan.script.is_some()));
+        machine.process = Some(Process::new(node, &machine.name, self.plan.script.is_some()));
         machine.deluded = None;
         self.resume(server);
     }

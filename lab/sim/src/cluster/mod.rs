@@ -7,6 +7,7 @@ mod operator;
 mod owners;
 mod serve;
 mod siege;
+pub mod sight;
 mod wakes;
 
 use std::time::Duration;
@@ -95,7 +96,7 @@ impl Cluster {
         readers.loses_cursors = sabotage == Some(Sabotage::LostCursor);
         Self {
             network: Network::new(plan.delay(), plan.links_share_queues),
-            sites: Sites::new(&plan, now, &mut rng),
+            sites: Sites::new(&plan, now),
             owners: Vec::new(),
             insider: Insider::default(),
             faults: Vec::new(),
@@ -113,10 +114,15 @@ impl Cluster {
         }
     }
 
-    pub fn run(mut self) -> Outcome {
+    pub fn run(self) -> Outcome {
+        self.run_observed(|_| {})
+    }
+
+    pub fn run_observed(mut self, mut observe: impl FnMut(sight::Sight)) -> Outcome {
         self.add_owners();
         while let Some((at, event)) = self.agenda.pop() {
             self.now = at;
+            observe(sight::Sight(&self));
             match event {
                 Event::StepSites => self.step_sites(),
                 Event::Look if self.is_over() => break,
@@ -161,7 +167,7 @@ impl Cluster {
     }
 
     fn step_sites(&mut self) {
-        for (leaves, server, report) in self.sites.step(&self.plan, self.now, &mut self.rng) {
+        for (leaves, server, report) in self.sites.step(self.now) {
             let arrives = leaves.max(self.now) + self.network.draw_delay(&mut self.rng);
             self.agenda.add(arrives, Event::Input(server, Input::Report(report)));
         }
@@ -241,7 +247,7 @@ mod tests {
             (1, Harm::FailingSync, 3413, 3512),
         ];
         let mut rng = SmallRng::seed_from_u64(60_484_568);
-        let mut plan = Plan::draw(60_484_568, crate::pipeline(), Detector::Real, &mut rng);
+        let mut plan = Plan::draw(60_484_568, Detector::Real, &mut rng);
         let fault =
             |(server, harm, from, to)| plan.fault(server, harm, Span::new(T0 + ms(from), T0 + ms(to)));
         (plan.faults, plan.storm) = (schedule.map(fault).into(), Span::default());

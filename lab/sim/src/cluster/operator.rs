@@ -105,10 +105,12 @@ impl Cluster {
         let (machine, topology) = (&mut self.machines[server], &self.plan.revisions[place]);
         let is_listed = topology.servers().iter().any(|it| it.name == machine.name);
         let Some(process) = machine.process.as_mut() else { return };
+        // Two fetches may end in either order, but a server takes only the last that its log has named.
+        let is_named = process.node.revision().is_some_and(|named| usize::from(named.digest[0]) == place);
         if is_listed && topology.revision() >= machine.config.revision() {
             machine.config = topology.clone();
             process.reconfigure(now, topology.clone(), &machine.name);
-        } else if !is_listed && topology.revision() < machine.config.revision() {
+        } else if !is_listed && is_named && topology.revision() < machine.config.revision() {
             // A guest judges by the revision in force, and meets its peers by its own file.
             process.reconfigure(now, topology.clone(), &machine.name);
         }

@@ -15,7 +15,6 @@ use super::{Cluster, Event};
 use crate::Sabotage;
 use crate::fault::Harm;
 use crate::machine::{Input, Own};
-use crate::process::Detection;
 use crate::readers::Request;
 use crate::time::{ms, unix_ms};
 
@@ -86,7 +85,7 @@ impl Cluster {
                 machine.timer.take_if(|due| *due <= self.now);
                 self.poll_judges(server, now);
             }
-            Input::Own(_, Own::Synced | Own::Kept(_)) if sync_fails => self.crash(server),
+            Input::Own(_, Own::Synced | Own::Kept) if sync_fails => self.crash(server),
             Input::Own(_, Own::Synced) => {
                 machine.disk.sync();
                 process.node.on_synced();
@@ -94,10 +93,7 @@ impl Cluster {
                 self.ambush(server);
                 self.strike_at_write(server);
             }
-            Input::Own(_, Own::Kept(bytes)) => {
-                process.node.on_kept(&bytes);
-                machine.disk.kept = bytes;
-            }
+            Input::Own(_, Own::Kept) => machine.disk.sync_kept(),
             Input::Own(_, Own::Loaded(to, range)) => {
                 process.node.on_loaded(&to, range.clone(), machine.disk.load(range))
             }
@@ -121,17 +117,7 @@ impl Cluster {
         let stamp = tracing::enabled!(tracing::Level::TRACE).then(|| self.stamp(server));
         let is_owed = self.most_clocks_are_right() && !self.is_removed(server);
         let process = self.machines[server].process.as_mut()?;
-        if let (Some(Sabotage::SilenceIsCalm), Detection::Scripted(judges)) =
-            (self.sabotage, &mut process.detection)
-        {
-            judges.take_silence_for_calm(now);
-        }
-        let (mut outputs, is_ready) =
-            (process.poll_judges(now, unix_ms(self.now)), process.node.is_ready(now));
-        if is_ready && let Some((_, Output::Victims(mut news))) = process.saved.pop_first() {
-            news.floods.iter_mut().for_each(|flood| (flood.since, flood.seen) = (now.wall, now.wall));
-            outputs.push(Output::Victims(news));
-        }
+        let (outputs, is_ready) = (process.poll_judges(now, unix_ms(self.now)), process.node.is_ready(now));
         for (region, victim, seen) in process.sights.drain(..).filter(|_| is_owed) {
             self.insider.on_told(self.now, server, &region, [(victim, seen)]);
         }
@@ -142,16 +128,9 @@ impl Cluster {
             }
             match (self.sabotage, output) {
                 (Some(Sabotage::Forgetful), _) if !is_ready => {}
-                (Some(Sabotage::Ghosts), Output::Victims(news)) if !is_ready && !news.floods.is_empty() => {
-                    process.saved.insert(news.region.clone(), Output::Victims(news));
-                }
                 (Some(Sabotage::SlowFindings), Output::Finding(it)) if it.seen.since(it.since) < ms(150) => {}
-                (Some(Sabotage::SlowFindings), Output::Victims(mut news)) => {
-                    news.floods.retain(|it| it.seen.since(it.since) >= ms(150));
-                    process.node.on_victims(now, news);
-                }
                 (_, Output::Finding(finding)) => process.node.on_finding(now, finding),
-                (_, Output::Victims(news)) => process.node.on_victims(now, news),
+                (_, Output::Unconfirmed(region, list)) => process.node.on_unconfirmed(now, region, list),
             }
         }
         Some(())
@@ -162,7 +141,10 @@ impl Cluster {
             Action::Send { to, message } => self.send(server, self.number(&to), message),
             Action::Load { .. } if self.sabotage == Some(Sabotage::NoCatchUp) => {}
             Action::Load { to, range } => self.after_disk(server, Own::Loaded(to, range)),
-            Action::Keep(bytes) => self.after_disk(server, Own::Kept(bytes)),
+            Action::Keep(write) => {
+                self.machines[server].disk.unkept.push(write);
+                self.after_disk(server, Own::Kept);
+            }
             Action::Write(write) => {
                 trace!(
                     "{} writes {:?}",
@@ -189,11 +171,9 @@ impl Cluster {
             }
             Action::Publish(feed) => self.publish(server, feed),
             Action::Answer { up_to, feed } => self.answer(server, up_to, &feed),
-            Action::Recorded(region, recorded) => {
-                self.machines[server].process.as_mut()?.on_recorded(region, recorded)
-            }
             Action::Alarm(region, alarm) => self.machines[server].process.as_mut()?.set_alarm(&region, alarm),
             Action::Revision(revision) => self.on_revision(server, &revision),
+            Action::Scribe(_) => unreachable!("the node keeps its scribe"),
             // Scripted sites have no normals.
             Action::Relearn(..) => {}
         }

@@ -9,7 +9,6 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{Plan, parts_of};
-use crate::Pipeline;
 use crate::fault::{Harm, REJOIN};
 use crate::time::{T0, draw_ms, ms};
 
@@ -91,7 +90,7 @@ impl Change {
     /// of the members know it.
     pub(super) fn add_to_truth(self, plan: &Plan, truth: &mut Truth) {
         // Only a member folds runs, and only those of cells that it has. The second server to restart is surely one.
-        if self == AddCell && plan.pipeline == Pipeline::Runs && plan.topology.servers().len() > 3 {
+        if self == AddCell && plan.topology.servers().len() > 3 {
             let early =
                 truth.floods.iter_mut().filter(|flood| flood.span.start < T0 + STEP + ms(LONGEST_RESTART_MS));
             early.for_each(|flood| flood.expect = Expect::NotClear);

@@ -21,11 +21,11 @@ use rand::seq::IndexedRandom;
 use self::change::Change;
 pub use self::members::Command;
 use self::members::Move;
-pub use self::owners::{FIRST_PPS, Mishap, Seat};
+pub use self::owners::{Mishap, Seat};
 pub use self::victims::{Blow, Script};
+use crate::Detector;
 use crate::fault::{self, Fault, Harm, REJOIN, YOUNGEST_SNAPSHOT};
 use crate::time::{BOOT, T0, draw_ms, ms, pick};
-use crate::{Detector, Pipeline};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Weather {
@@ -62,7 +62,6 @@ struct Shape {
 }
 
 pub struct Plan {
-    pub pipeline: Pipeline,
     pub weather: Weather,
     /// In the drill's own format.
     scenario: String,
@@ -114,7 +113,7 @@ fn parts_of(topology: &Topology) -> Parts {
 }
 
 impl Plan {
-    pub fn draw(seed: u64, pipeline: Pipeline, detector: Detector, rng: &mut impl Rng) -> Self {
+    pub fn draw(seed: u64, detector: Detector, rng: &mut impl Rng) -> Self {
         let weather = match rng.random_range(0..10) {
             // Not drawn, so that the seeds that once failed keep their plans.
             _ if seed % 16 == 15 => Weather::Rebound,
@@ -129,11 +128,10 @@ impl Plan {
         };
         let shape = Shape::draw(weather, rng);
         let (scenario, trouble) = traffic::draw(shape, weather, rng);
-        let mut world = traffic::world(Scenario::parse(&scenario).expect("a valid scenario"), weather);
-        world.pipeline = pipeline;
+        let world = traffic::world(Scenario::parse(&scenario).expect("a valid scenario"), weather);
         let mut topology = Arc::new(world.topology(shape.members).expect("a valid topology"));
         let mut script = (detector == Detector::Scripted || needs_a_script(seed)).then(|| Script::of(&world));
-        if let Some(script) = script.as_mut().filter(|_| pipeline == Pipeline::Runs) {
+        if let Some(script) = &mut script {
             script.owners = Seat::draw_all(topology.cells().len(), rng);
             topology = owners::with_collectors(&topology, &script.owners).into();
         }
@@ -141,7 +139,6 @@ impl Plan {
         let mut plan = Self {
             weather,
             scenario,
-            pipeline,
             script,
             world,
             revisions: vec![topology.clone()],

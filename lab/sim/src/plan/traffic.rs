@@ -4,10 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use floodwatch_audit::{Span, Truth, Victim};
-use floodwatch_judge::victims::tiers;
-use floodwatch_model::claim::WINDOWS_MS;
 use floodwatch_model::groups::Limits;
 use floodwatch_model::time::TICK;
+use floodwatch_rule::tiers;
 use floodwatch_synth::scenario::{Kind, Scenario};
 use floodwatch_synth::{TrueFlood, World};
 use ipnet::IpNet;
@@ -17,6 +16,8 @@ use super::change::{Change, STEP};
 use super::{Shape, Weather};
 use crate::time::{T0, ms, pick};
 
+/// The tracker's window in which a flood above the ceiling is found.
+const WINDOW_MS: u32 = 600;
 const KINDS: &[&str] = &["udp", "syn", "amplification", "carpet"];
 const STRATEGIES: &[&str] =
     &["raise", "suppress", "invert", "invert", "edge", "creep", "equivocate", "replay", "future", "silent"];
@@ -82,7 +83,7 @@ fn margin(world: &World, flood: &TrueFlood, lacks_the_last: bool) -> Option<f64>
     rates.sort_by(f64::total_cmp);
     let quiet: f64 = rates[..rates.len() - 2 * (rates.len() / 4)].iter().sum();
     let ceiling = f64::from(tiers::ceiling(victim, &Limits::default()).pps);
-    let filled = (Span::of(flood.spell, T0).length().as_secs_f64() * 1e3 / f64::from(WINDOWS_MS[1])).min(1.0);
+    let filled = (Span::of(flood.spell, T0).length().as_secs_f64() * 1e3 / f64::from(WINDOW_MS)).min(1.0);
     Some(filled * quiet * flood.intensity / flood.targets.len() as f64 / (2.0 * ceiling))
 }
 
@@ -96,7 +97,7 @@ pub(super) fn add_to_truth(world: &World, weather: Weather, longer_calm: Duratio
         };
         owed.aimed &= margin > 1.0;
         // The window may fill after the deadline, so an outage until the name is due excuses it.
-        let named_within = ms(WINDOWS_MS[1].into()) + 3 * TICK + truth.network_delay;
+        let named_within = ms(WINDOW_MS.into()) + 3 * TICK + truth.network_delay;
         let wait = owed.span.overlap(Span::new(owed.span.start, owed.span.start + named_within));
         owed.aimed &= !truth.outages.iter().any(|outage| outage.overlaps(wait));
     }

@@ -55,7 +55,6 @@ pub struct Script {
     pub wrong_clock: Option<(Span, i64)>,
     /// When the sites are down for a restart.
     pub(super) restarts: Vec<Span>,
-    /// Empty if the sites send claims.
     pub owners: Vec<Seat>,
     /// Each with a place in `owners`.
     pub mishaps: Vec<(usize, Mishap, Span)>,

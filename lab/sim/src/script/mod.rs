@@ -2,10 +2,8 @@
 
 mod judge;
 mod owner;
-mod site;
 mod tracker;
 
 pub use self::judge::Judges;
 pub use self::owner::{Body, Owner, Page};
-pub use self::site::{Report, report};
 pub use self::tracker::{Sight, Sights};

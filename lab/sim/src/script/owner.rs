@@ -13,7 +13,7 @@ use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
 use floodwatch_model::wire::calm::Calm;
 use floodwatch_model::wire::runs::{News, ReceiptPage, RunsPage, page_of};
-use floodwatch_runs::{Outbox, Write};
+use floodwatch_runs::Outbox;
 
 use super::tracker::{Sights, Tracker};
 use crate::time::ms;
@@ -66,7 +66,7 @@ impl Owner {
         let me = Incarnation { owner: run::Owner::Collector(self.id), boot };
         let clock = OwnerClock::new(Now { wall, mono: Mono::default() });
         let witness = |vantage| Witness { vantage, pps: 0, baseline_pps: 0 };
-        let tracker = Tracker::new(Run {
+        let mut tracker = Tracker::new(Run {
             routers: self.cell.roster.len() as u32,
             witnesses: self.cell.roster.iter().map(|seat| witness(seat.vantage)).collect(),
             baseline: Some(Rate::default()),
@@ -75,6 +75,7 @@ impl Owner {
         });
         let outbox =
             Outbox::restore(me, clock, Mono::default(), &self.file).expect("it wrote the file itself");
+        outbox.handovers().for_each(|handover| tracker.adopt(wall, &handover));
         let (sizes_due, receipt_due) = Default::default();
         self.life = Some(Life { me, started_at: at, clock, tracker, outbox, sizes_due, receipt_due });
     }
@@ -111,11 +112,7 @@ impl Owner {
             life.sizes_due = now + SIZES_EVERY;
             news.push(News::Sizes { sender: life.me, sizes: page_of(life.tracker.sizes()) });
         }
-        match life.outbox.take_write(now) {
-            Some(Write::Append(bytes)) => self.file.extend(bytes),
-            Some(Write::Replace(bytes)) => self.file = bytes,
-            None => {}
-        }
+        life.outbox.take_write(now).into_iter().for_each(|write| write.apply_to(&mut self.file));
         life.outbox.check_invariants();
         news.into_iter().map(|news| Body::Runs(RunsPage { region: self.cell.region.clone(), news })).collect()
     }

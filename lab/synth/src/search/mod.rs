@@ -2,12 +2,11 @@
 //! a real judge of their own on them. Each slot they try several stories on copies of that judge, and
 //! tell the one that does their goal most good. The best story is kept and varied, so they climb.
 //!
-//! Their claims about victims are not searched: those follow from the traffic that they forge.
+//! What they say of victims is not searched: that follows from the traffic that they forge.
 
 mod aim;
 mod story;
 
-use floodwatch_daemon::Pipeline;
 use floodwatch_judge::links::Judge;
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::keys::Sender;
@@ -31,7 +30,6 @@ const VARIATIONS: usize = 3;
 pub(crate) struct Coalition {
     judge: Judge,
     first: VantageId,
-    pipeline: Pipeline,
     /// Pages, with the time at which each reaches the judge.
     in_flight: Vec<(UnixMs, Vec<u8>)>,
     kinds: Vec<FloodKind>,
@@ -44,18 +42,11 @@ pub(crate) struct Coalition {
 
 impl Coalition {
     /// The cell's vantages have consecutive numbers. `kinds` are those of the floods that it ever has.
-    pub fn new(
-        cell: &Cell,
-        tolerance: Tolerance,
-        kinds: Vec<FloodKind>,
-        pipeline: Pipeline,
-        rng: SmallRng,
-    ) -> Self {
+    pub fn new(cell: &Cell, tolerance: Tolerance, kinds: Vec<FloodKind>, rng: SmallRng) -> Self {
         Self {
             judge: Judge::new(cell, tolerance),
             first: cell.roster[0].vantage,
             in_flight: Vec::new(),
-            pipeline,
             kinds,
             story: Story::SILENCE,
             told: UnixMs(0),
@@ -75,7 +66,7 @@ impl Coalition {
             let Ok(Envelope { sender, header, .. }) = Envelope::parse(&page) else { continue };
             if header.kind == Kind::Links {
                 let copy = if let Sender::Collector(id) = sender { id.0 as usize % 2 } else { 0 };
-                _ = links::read(parts_of_link_page(self.pipeline, &page).1, |vantage, age_ms, report| {
+                _ = links::read(parts_of_link_page(&page).1, |vantage, age_ms, report| {
                     let end = UnixMs(header.stamp.0.saturating_sub(age_ms));
                     self.judge.on_report(now, copy, (vantage.0 - self.first.0) as usize, end, report);
                 });

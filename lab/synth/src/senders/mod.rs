@@ -1,11 +1,11 @@
 //! The real collector's cores, as one lone vantage or as a pair of collectors that hear the same routers.
 
-mod claims;
+mod batch;
 mod runs;
 mod twin;
+mod weigher;
 
 use floodwatch_collector::tracking::Plan;
-use floodwatch_daemon::Pipeline;
 use floodwatch_model::keys::{Sender, SenderKey};
 use floodwatch_model::link::LinkReport;
 use floodwatch_model::sample::Delivery;
@@ -14,15 +14,15 @@ use floodwatch_model::wire;
 use floodwatch_model::wire::calm::Calm;
 use floodwatch_score::Counts;
 
-use crate::common::Common;
-
 /// A router is named by its place in the plan's one cell.
 pub(crate) trait Senders: Send {
     fn on_counts(&mut self, router: usize, delivery: &Delivery, counts: &Counts);
     fn on_answer(&mut self, now: Now, to: Sender, datagram: &[u8]);
     /// Each page goes to every judge.
     fn poll(&mut self, now: Now, send: &mut dyn FnMut(Sender, &[u8]));
-    fn link_report(&self, now: Mono, router: usize) -> LinkReport;
+    /// From now on they weigh on a thread of their own, and must be polled in every millisecond.
+    fn weigh_apart(&mut self);
+    fn link_report(&mut self, now: Mono, router: usize) -> LinkReport;
     /// Like the daemon, they come back knowing nothing but what they saved.
     fn restart(&mut self, now: Now, plan: &Plan);
     /// The plan may lack the last routers of the one before.
@@ -30,22 +30,13 @@ pub(crate) trait Senders: Send {
 }
 
 /// `twin` is the other collector of a pair.
-pub(crate) fn start(
-    common: &Common,
-    plan: &Plan,
-    twin: Option<SenderKey>,
-    now: Now,
-    seed: u64,
-) -> Box<dyn Senders> {
-    match common.world.pipeline {
-        Pipeline::Claims => Box::new(claims::Pair::new(plan, twin, common.prefixes.clone(), seed)),
-        Pipeline::Runs => Box::new(runs::Pair::new(plan, twin, now, seed)),
-    }
+pub(crate) fn start(plan: &Plan, twin: Option<SenderKey>, now: Now, seed: u64) -> Box<dyn Senders> {
+    Box::new(runs::Pair::new(plan, twin, now, seed))
 }
 
 /// The head of a sealed link page, and its reports.
-pub fn parts_of_link_page(pipeline: Pipeline, page: &[u8]) -> (&[u8], &[u8]) {
+pub fn parts_of_link_page(page: &[u8]) -> (&[u8], &[u8]) {
     let body = &page[wire::HEADER_LEN..][..page.len() - wire::MIN_LEN];
-    let reports = Calm::read(body).ok().filter(|_| pipeline == Pipeline::Runs).map_or(body, |(_, rest)| rest);
+    let reports = Calm::read(body).map_or(body, |(_, rest)| rest);
     body.split_at(body.len() - reports.len())
 }

@@ -1,5 +1,8 @@
 //! Senders that report runs: one real collector, and the twin that repeats it.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use floodwatch_collector::tracking::{Collector, Plan};
 use floodwatch_model::keys::{Sender, SenderKey};
 use floodwatch_model::link::LinkReport;
@@ -11,10 +14,16 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::Senders;
+use super::batch::Batch;
 use super::twin::Twin;
+use super::weigher::Weigher;
 
 pub(super) struct Pair {
-    first: Collector,
+    first: Arc<Collector>,
+    batch: Batch,
+    weighs_apart: bool,
+    /// It starts with the first poll that needs it.
+    weigher: Option<Weigher>,
     sender: Sender,
     twin: Option<Twin>,
     seeds: SmallRng,
@@ -24,13 +33,22 @@ impl Pair {
     pub fn new(plan: &Plan, twin: Option<SenderKey>, now: Now, seed: u64) -> Self {
         let mut seeds = SmallRng::seed_from_u64(seed);
         let twin = twin.map(|twin| Twin::new([plan.key.clone(), twin]));
-        Self { first: Collector::new(plan, now, seeds.random()), sender: plan.key.sender, twin, seeds }
+        let first = Collector::new(plan, now, seeds.random()).into();
+        Self {
+            first,
+            batch: Batch::default(),
+            weighs_apart: false,
+            weigher: None,
+            sender: plan.key.sender,
+            twin,
+            seeds,
+        }
     }
 }
 
 impl Senders for Pair {
     fn on_counts(&mut self, router: usize, delivery: &Delivery, counts: &Counts) {
-        self.first.on_counted(0, router, delivery, Some(counts));
+        self.batch.push(router, delivery, counts);
     }
 
     fn on_answer(&mut self, now: Now, _: Sender, datagram: &[u8]) {
@@ -45,26 +63,43 @@ impl Senders for Pair {
     }
 
     fn poll(&mut self, now: Now, send: &mut dyn FnMut(Sender, &[u8])) {
-        self.first.poll(now, |_, page| {
+        self.batch.empty_into(&self.first);
+        let mut send = |_: &[usize], page: &[u8]| {
             send(self.sender, page);
             self.twin.iter().for_each(|twin| send(twin.sender(), twin.copy(page, &mut [0; MAX_LEN])));
-        });
+        };
+        if !self.weighs_apart {
+            return self.first.poll(now, send);
+        }
+        let weigher = self.weigher.get_or_insert_with(|| Weigher::start(self.first.clone(), now));
+        weigher.pages.try_iter().for_each(|page| send(&[], &page));
+        let due = self.first.report(|| now, 0, send);
+        weigher.set_clock(now + Duration::from_millis(1));
+        due.inspect(|_| weigher.wake());
     }
 
-    fn link_report(&self, now: Mono, router: usize) -> LinkReport {
+    fn weigh_apart(&mut self) {
+        self.weighs_apart = true;
+    }
+
+    fn link_report(&mut self, now: Mono, router: usize) -> LinkReport {
+        self.batch.empty_into(&self.first);
         self.first.link_report(now, 0, router)
     }
 
     fn restart(&mut self, now: Now, plan: &Plan) {
+        self.weigher.take().into_iter().for_each(Weigher::stop);
         let (saved, outboxes) = (self.first.save(now.mono), self.first.stop(now, |_, _| {}));
-        self.first = Collector::new(plan, now, self.seeds.random());
-        self.first.restore(now.mono, &saved);
+        let mut first = Collector::new(plan, now, self.seeds.random());
+        first.restore(now.mono, &saved);
         for (region, file) in outboxes {
-            self.first.restore_outbox(now.mono, &region, &file).expect("it has just written that");
+            first.restore_outbox(now.mono, &region, &file).expect("it has just written that");
         }
+        self.first = first.into();
     }
 
     fn revise(&mut self, now: Mono, plan: &Plan) {
-        self.first.revise(now, plan);
+        self.weigher.take().into_iter().for_each(Weigher::stop);
+        Arc::get_mut(&mut self.first).expect("its thread has ended").revise(now, plan);
     }
 }

@@ -14,6 +14,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use floodwatch_client::words::printable;
 use floodwatch_config::read_text;
+use smol_str::SmolStr;
 
 use self::email::Email;
 use self::pagerduty::PagerDuty;
@@ -21,8 +22,8 @@ use self::template::Template;
 use self::web::Web;
 use super::notice::{Message, Step};
 use crate::output::{Busy, Syslog};
-use crate::rules::SyslogTarget;
 use crate::rules::notify::{Common, NotifySettings, ServiceKeys};
+use crate::rules::{SyslogTarget, digest};
 
 #[derive(Clone, Debug, Default)]
 pub struct Failure {
@@ -42,6 +43,9 @@ pub struct Channel {
     pub keys: Common,
     /// With no slash at its end.
     pub page_url: String,
+    /// The same at each controller that would send the same messages to the same people. None for PagerDuty, which joins
+    /// them itself, and for a local syslog.
+    pub receiver: Option<SmolStr>,
     service: Service,
     timeout: Duration,
 }
@@ -57,11 +61,14 @@ enum Service {
 
 impl Channel {
     pub fn new(
-        NotifySettings { common, service }: &NotifySettings,
+        settings @ NotifySettings { common, service }: &NotifySettings,
         folder: &Path,
         server: &str,
         timeout: Duration,
     ) -> Result<Self> {
+        let is_shared =
+            !matches!(service, ServiceKeys::PagerDuty { .. } | ServiceKeys::Syslog { address: None, .. });
+        let receiver = is_shared.then(|| digest(&format!("{settings:?}")));
         let (kind, service) = match service.clone() {
             ServiceKeys::Slack(keys) => {
                 ("slack", Service::Slack(Web::new(keys.url, None, keys.ca_file, folder)?))
@@ -80,7 +87,7 @@ impl Channel {
         };
         let page_url =
             common.page_url.as_ref().map_or(server, |url| url.as_str()).trim_end_matches('/').into();
-        Ok(Self { kind, keys: common.clone(), page_url, service, timeout })
+        Ok(Self { kind, keys: common.clone(), page_url, receiver, service, timeout })
     }
 
     pub async fn send(&self, message: &Message) -> Result<(), Failure> {

@@ -117,7 +117,7 @@ fn a_controller_that_starts_beside_another_takes_over_its_choice() {
         rig
     });
     junior.restart_without_cluster();
-    junior.plan.on_senior_routes(&senior.reported_routes());
+    junior.plan.on_seniors(&senior.as_senior());
     junior.list_open_attacks();
     junior.wait(1);
     senior.has(&[A]);
@@ -133,7 +133,7 @@ fn a_junior_controller_exchanges_its_choice_for_the_seniors_unless_its_own_is_tw
         begin_at(&mut junior, "10.0.2.7", own_size);
         begin_at(&mut junior, "10.0.1.7", 10);
         assert!(junior.plan.has_queue());
-        junior.plan.on_senior_routes(&senior.reported_routes());
+        junior.plan.on_seniors(&senior.as_senior());
         junior.wait(1);
         junior.has(&[expected]);
     }
@@ -146,7 +146,7 @@ fn a_rule_that_is_only_held_yields_to_the_same_victims_next_flood() {
     rig.end(&ntp);
     rig.begin_with("r0", "10.0.1.7", |began| began.vectors = vec![Vector::Memcached]);
     let ports = rig.in_force.keys().filter_map(|own| own.filter.unwrap().source_port);
-    assert_eq!(Vec::from_iter(ports), [11_211]);
+    assert_eq!(Vec::from_iter(ports), [11_211.into()]);
 }
 
 #[test]
@@ -159,4 +159,39 @@ fn a_kept_rule_that_matches_a_part_of_the_next_flood_has_its_rank() {
     });
     rig.begin_with("r0", "10.0.2.7", |began| (began.vectors, began.bps) = (vec![Vector::Ntp], 1));
     assert!(rig.in_force.keys().map(|own| own.prefix).eq([net("10.0.1.7"); 2]));
+}
+
+#[test]
+fn with_a_full_budget_a_junior_announces_only_what_its_senior_has_or_has_left_room_for() {
+    for (seniors_choice, is_working, expected) in
+        [(Some("10.0.1.7"), true, A), (None, true, B), (Some("10.0.4.7"), false, B)]
+    {
+        let [mut senior, mut junior] = [(); 2].map(|()| Rig::new("max_routes = 1"));
+        junior.plan.on_seniors(&senior.as_senior());
+        let first = junior.begin("10.0.3.7");
+        begin_at(&mut junior, "10.0.1.7", 1);
+        begin_at(&mut junior, "10.0.2.7", 1);
+        junior.end(&first);
+        junior.wait(1);
+        junior.has(&[]);
+
+        seniors_choice.into_iter().for_each(|victim| begin_at(&mut senior, victim, 1));
+        let mut seniors = senior.as_senior();
+        seniors.values_mut().for_each(|own| own.is_working = is_working);
+        junior.plan.on_seniors(&seniors);
+        junior.wait(1);
+        junior.has(&[expected]);
+        assert_eq!(junior.count("divert"), 2);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the receiver has more than its budget")]
+fn known_bug_two_controllers_can_each_give_the_last_place_to_another_attack() {
+    let [mut senior, mut junior] = [(); 2].map(|()| Rig::new("max_routes = 1"));
+    junior.plan.on_seniors(&senior.as_senior());
+    senior.begin("10.0.1.7");
+    junior.begin("10.0.2.7");
+    senior.in_force.append(&mut junior.in_force);
+    assert!(senior.in_force.len() <= 1, "the receiver has more than its budget");
 }

@@ -1,6 +1,7 @@
 mod alerts;
 mod budgets;
 mod deliveries;
+mod filters;
 mod growth;
 mod holds;
 mod limits;

@@ -20,7 +20,7 @@ use smol_str::SmolStr;
 use super::speaker::FakeSpeaker;
 use crate::delivery::{Delivery, Failure};
 use crate::event::{Alert, Measure, News, Sync, Target, rule};
-use crate::listing::ReportedRoute;
+use crate::listing::{ReportedRoute, Senior, Seniors};
 use crate::plan::{Outgoing, Plan};
 use crate::rules::{Rules, Speaker};
 use crate::state::{Fact, State};
@@ -71,7 +71,7 @@ pub struct Rig {
     pub alerts: Vec<Vec<Alert>>,
     pub syncs: Vec<Sync>,
     /// Every order that has been given.
-    past_orders: Vec<Order>,
+    pub past_orders: Vec<Order>,
     /// The servers' record of unconfirmed floods.
     pub past_unconfirmed: Vec<UnconfirmedFlood>,
     /// What the next start finds in its file.
@@ -303,6 +303,7 @@ impl Rig {
             kind,
             prefix,
             attack,
+            rule: None,
             by,
             note,
             given_ms,
@@ -395,6 +396,12 @@ impl Rig {
 
     pub fn reported_routes(&self) -> Vec<ReportedRoute> {
         self.report.0.values().filter_map(|row| ReportedRoute::of(row, &self.report.1)).collect()
+    }
+
+    pub fn as_senior(&self) -> Seniors {
+        let routes = Some(self.reported_routes());
+        let senior = Senior { is_working: true, queued: 0, heard_ms: self.now.wall, routes };
+        [(self.report.1["out"].clone(), senior)].into()
     }
 
     fn send_report(&mut self) {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use floodwatch_model::attack::Unconfirmed;
+use floodwatch_model::mitigation::DiversionState;
 use floodwatch_model::mitigation::OrderKind::{Blackhole, Release};
 
 use super::rig::{COMMAND, Rig, net};
@@ -173,4 +174,34 @@ fn an_order_that_ran_out_in_an_outage_stays_over_though_the_ledger_still_lists_i
     rig.plan.on_orders(&rig.orders, rig.now.wall);
     rig.flush();
     assert_eq!(rig.told, ["blackhole 10.0.1.0/24", "unblackhole 10.0.1.0/24"]);
+}
+
+#[test]
+fn the_routes_of_an_output_that_left_with_the_folder_are_listed_until_it_is_back_or_given_up() {
+    let elsewhere = "[output.out]\nkind = 'command'\nprogram = 'y'\n";
+    let put_back = format!("{elsewhere}[output.old]\nkind = 'command'\nprogram = 'x'\nactions = []");
+    for (rules, releases) in [(put_back, 1), (format!("give_up = ['out']\n{elsewhere}"), 0)] {
+        let mut rig = Rig::new("");
+        rig.begin("10.0.1.7");
+        rig.saved = Default::default();
+        for _ in 0..2 {
+            rig.restart_with(elsewhere);
+            assert_eq!(rig.reasons(DiversionState::Withdrawing), ["the address of its receiver is lost"]);
+            assert!(rig.plan.trouble().is_some());
+        }
+        rig.reload(&rules);
+        assert_eq!((rig.count("release"), rig.plan.trouble()), (releases, None));
+        assert!(rig.reasons(DiversionState::Withdrawing).is_empty());
+    }
+}
+
+#[test]
+#[should_panic(expected = "its route is withdrawn")]
+fn known_bug_an_output_that_leaves_with_the_folder_keeps_its_routes() {
+    let mut rig = Rig::new("");
+    rig.begin("10.0.1.7");
+    rig.saved = Default::default();
+    rig.restart_with("[output.out]\nkind = 'command'\nprogram = 'y'\n");
+    rig.wait(60);
+    assert_eq!(rig.count("release"), 1, "its route is withdrawn");
 }

@@ -354,6 +354,24 @@ fn a_confirmation_from_before_a_restore_takes_back_no_later_release() {
 }
 
 #[test]
+fn a_confirmation_that_came_through_a_hub_takes_back_no_later_release_in_the_zone() {
+    for restarts in [false, true] {
+        let mut rig = Rig::new("[[policy]]\nconfirm = true");
+        let attack = rig.begin("10.0.1.7");
+        rig.given = 1 << 45;
+        rig.order(Confirm, &attack.to_string());
+        rig.end(&attack);
+        (rig.given, rig.orders, rig.past_orders) = (1, Vec::new(), Vec::new());
+        if restarts {
+            rig.restart();
+        }
+        rig.has(&[A]);
+        rig.order(Release, A);
+        rig.has(&[]);
+    }
+}
+
+#[test]
 fn a_held_diversion_is_back_when_an_ordered_blackhole_ends() {
     let mut rig = Rig::new("");
     let attack = rig.begin("10.0.1.7");

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use axum::http::StatusCode;
 use floodwatch_config::{Configuration, ServerConfig, Tables};
-use floodwatch_model::names::ServerName;
+use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::topology::Topology;
 use floodwatch_record::{ConfigChange, ConfigVersion, Revision};
 use floodwatch_setup::Edit;
@@ -113,11 +113,14 @@ impl Draft {
         if version == last.version() {
             return Ok(Self { outcomes, proposal: None });
         }
+        let touched = (state.in_force.tokens == own.cluster.tokens)
+            .then(|| with_other_cells(&own.topology, &state.topology));
         let next = state.into_version(version, own, members)?;
         let entry = ConfigVersion {
             number: version,
             revision: Revision { number: revision, digest: next.digest(), members: wanted.clone() },
             changes: changes.into_iter().flatten().map(abridged).collect(),
+            touched,
         };
         let handout = Handout::plan(own, next, [members.clone(), wanted], linked_by).map_err(conflict)?;
         Ok(Self { outcomes, proposal: Some(Proposal { entry, handout }) })
@@ -172,6 +175,14 @@ impl State {
         }
         Ok(next)
     }
+}
+
+fn with_other_cells(old: &Topology, new: &Topology) -> Vec<RegionName> {
+    let [old, new] =
+        [old, new].map(|it| BTreeSet::from_iter(it.cells().iter().map(|cell| (&cell.region, &cell.name))));
+    let mut regions: Vec<_> = old.symmetric_difference(&new).map(|(region, _)| (*region).clone()).collect();
+    regions.dedup();
+    regions
 }
 
 fn abridged(ConfigChange { by, summary }: ConfigChange) -> ConfigChange {

@@ -37,7 +37,7 @@ pub struct Options {
 }
 
 pub fn run(options: &Options) -> Result<()> {
-    let (seeds, pipelines) = (options.runs.seeds(), &options.runs.pipelines);
+    let seeds = options.runs.seeds();
     table::print_heading();
     for file in &options.files {
         let name = file.file_stem().unwrap_or_default().to_string_lossy();
@@ -49,11 +49,8 @@ pub fn run(options: &Options) -> Result<()> {
             scene.fault(0.0..f64::MAX, Fault::Lossy(Machines::Servers(0..usize::MAX), loss))
         };
         let scene = options.report_loss.into_iter().fold(scene, lossy);
-        let run = |&seed: &u64| {
-            let outcomes = scene.clone().seed(seed).run_each(pipelines);
-            outcomes.iter().map(|outcome| listed(&name, outcome, options)).collect()
-        };
-        table::print(&name, pipelines, seeds.par_iter().map(run).collect(), options.details);
+        let run = |&seed: &u64| listed(&name, &scene.clone().seed(seed).run(), options);
+        table::print(&name, seeds.par_iter().map(run).collect(), options.details);
     }
     Ok(())
 }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use floodwatch_rig::Layout;
 use floodwatch_rig::gate::{Check, Property, Story};
-use floodwatch_rig::{Layout, Pipeline};
 use rayon::prelude::*;
 
 #[derive(clap::Args)]
@@ -26,38 +26,28 @@ pub struct Options {
 pub fn run(options: &Options) -> bool {
     let (seeds, mut has_held) = (options.runs.seeds(), true);
     for &property in &options.properties {
-        for &pipeline in &options.runs.pipelines {
-            let checks: Vec<_> =
-                seeds.par_iter().flat_map(|&seed| listed(options, property, pipeline, seed)).collect();
-            let mut sums = BTreeMap::<_, [usize; 2]>::new();
-            for check in checks {
-                let [failures, cases] = sums.entry(check.name).or_default();
-                *failures += check.failures.len();
-                *cases += check.cases;
-            }
-            for (name, [failures, cases]) in sums {
-                let word = if failures == 0 { "holds" } else { "FAILS" };
-                println!(
-                    "{word}  {:6}  {name}: {failures} failures in {cases} cases",
-                    format!("{pipeline:?}")
-                );
-                has_held &= failures == 0;
-            }
+        let checks: Vec<_> = seeds.par_iter().flat_map(|&seed| listed(options, property, seed)).collect();
+        let mut sums = BTreeMap::<_, [usize; 2]>::new();
+        for check in checks {
+            let [failures, cases] = sums.entry(check.name).or_default();
+            *failures += check.failures.len();
+            *cases += check.cases;
+        }
+        for (name, [failures, cases]) in sums {
+            let word = if failures == 0 { "holds" } else { "FAILS" };
+            println!("{word}  {name}: {failures} failures in {cases} cases");
+            has_held &= failures == 0;
         }
     }
     has_held
 }
 
-fn listed(options: &Options, property: Property, pipeline: Pipeline, seed: u64) -> Vec<Check> {
+fn listed(options: &Options, property: Property, seed: u64) -> Vec<Check> {
     let Options { minutes, layout, .. } = *options;
-    let checks =
-        property.check(&Story { seed, minutes, layout, checked_every: options.runs.checked_every }, pipeline);
+    let checks = property.check(&Story { seed, minutes, layout, checked_every: options.runs.checked_every });
     for Check { name, failures, figures, .. } in &checks {
         let lines = figures.as_ref().map_or(&failures[..], std::slice::from_ref);
-        lines
-            .iter()
-            .take(options.list)
-            .for_each(|line| println!("  {pipeline:?}, seed {seed}, {name}: {line}"));
+        lines.iter().take(options.list).for_each(|line| println!("  seed {seed}, {name}: {line}"));
     }
     checks
 }

@@ -1,4 +1,4 @@
-//! Measures the pipelines side by side, on the same datagrams.
+//! Measures detection from datagram to verdict, in virtual time.
 
 mod evaluate;
 mod gate;
@@ -9,18 +9,17 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use floodwatch_rig::Pipeline;
 
 /// About once a second. It is prime, so that in time the checks meet every phase of a tick.
 const CHECKED_EVERY: u32 = 199;
 
 #[derive(Parser)]
 enum Command {
-    /// Play scenarios, and print what each pipeline made of them
+    /// Play scenarios, and print what the cluster made of them
     Evaluate(evaluate::Options),
-    /// Try the properties that a pipeline must have on long random stories. Exits 1 if any fails
+    /// Try the properties that must always hold on long random stories. Exits 1 if any fails
     Gate(gate::Options),
-    /// Play a folder of recorded datagrams, and print each pipeline's history as a line of JSON
+    /// Play a folder of recorded datagrams, and print the history as a line of JSON
     Replay(replay::Options),
 }
 
@@ -32,8 +31,6 @@ struct Runs {
     /// How many seeds, counting up. RAYON_NUM_THREADS says how many run at once
     #[arg(long, default_value_t = 1)]
     runs: u64,
-    #[arg(long, value_enum, value_delimiter = ',', default_values_t = Pipeline::ALL)]
-    pipelines: Vec<Pipeline>,
     /// Assert the cores' invariants after every so many steps of 5 ms
     #[arg(long, value_name = "STEPS", default_value_t = CHECKED_EVERY, value_parser = clap::value_parser!(u32).range(1..))]
     checked_every: u32,

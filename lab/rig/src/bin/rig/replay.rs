@@ -11,7 +11,7 @@ use floodwatch_model::groups::{Listing, PrefixList, Tolerance};
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::topology::DEFAULT_TOLERATED_LIARS;
 use floodwatch_rig::spans::Span;
-use floodwatch_rig::{Cluster, Deployment, Fault, Machines, Pipeline, Placement, Plot};
+use floodwatch_rig::{Cluster, Deployment, Fault, Machines, Placement, Plot};
 use ipnet::IpNet;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -21,8 +21,6 @@ use serde_json::json;
 pub struct Options {
     /// It holds roster.csv, prefixes.csv and sflow, which may be a named pipe
     dir: PathBuf,
-    #[arg(long, value_enum, value_delimiter = ',', default_values_t = Pipeline::ALL)]
-    pipelines: Vec<Pipeline>,
     #[arg(long, default_value_t = DEFAULT_TOLERATED_LIARS)]
     tolerated_liars: f64,
     #[arg(long)]
@@ -71,11 +69,8 @@ pub fn run(options: &Options) -> Result<()> {
     let (mut input, deployment) = (BufReader::with_capacity(1 << 20, file), deployment(options)?);
     let places: BTreeMap<_, _> = deployment.routers.iter().map(|router| router.vantage.0).zip(0..).collect();
     let plot = Plot { faults: options.kill.clone(), changes: Vec::new() };
-    let cluster = |&pipeline| {
-        Cluster::new(pipeline, deployment.clone(), plot.clone(), 0.0, options.seed)
-            .checked_every(crate::CHECKED_EVERY)
-    };
-    let (mut clusters, mut bytes) = (Vec::from_iter(options.pipelines.iter().map(cluster)), Vec::new());
+    let mut cluster = Cluster::new(deployment, plot, 0.0, options.seed).checked_every(crate::CHECKED_EVERY);
+    let mut bytes = Vec::new();
     while !input.fill_buf()?.is_empty() {
         let at_s = f64::from_le_bytes(field(&mut input)?);
         let (vantage, len) = (u32::from_le_bytes(field(&mut input)?), u32::from_le_bytes(field(&mut input)?));
@@ -84,16 +79,14 @@ pub fn run(options: &Options) -> Result<()> {
             *places.get(&vantage).with_context(|| format!("vantage {vantage} is not on the roster"))?;
         bytes.resize(len as usize, 0);
         input.read_exact(&mut bytes).context("the dump is cut short")?;
-        clusters.iter_mut().for_each(|cluster| cluster.on_datagram(at_s, router, &bytes));
+        cluster.on_datagram(at_s, router, &bytes);
     }
-    for (pipeline, cluster) in options.pipelines.iter().zip(clusters) {
-        let (history, _) = cluster.finish();
-        let line = json!({
-            "pipeline": format!("{pipeline:?}"), "verdicts": history.verdicts, "unconfirmed": history.unconfirmed,
-            "clear": history.clear, "attack": history.alarmed, "broken": history.broken,
-        });
-        println!("{line}");
-    }
+    let (history, _) = cluster.finish();
+    let line = json!({
+        "verdicts": history.verdicts, "unconfirmed": history.unconfirmed,
+        "clear": history.clear, "attack": history.alarmed, "broken": history.broken,
+    });
+    println!("{line}");
     Ok(())
 }
 

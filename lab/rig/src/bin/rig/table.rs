@@ -1,9 +1,9 @@
-//! The table of figures, with a row for each workload and pipeline.
+//! The table of figures, with a row for each workload.
 
 use std::collections::BTreeMap;
 
+use floodwatch_rig::Outcome;
 use floodwatch_rig::score::{Catch, ENOUGH_SAMPLES, Flaw, Score};
-use floodwatch_rig::{Outcome, Pipeline};
 use floodwatch_routers::EventKind;
 
 /// The bounds between the rows of [`Row::print_details`], in samples a second beyond the loudest routers.
@@ -114,24 +114,19 @@ impl Row {
 
 pub fn print_heading() {
     let headings = Vec::from_iter(Row::default().cells().iter().map(|(heading, _)| format!("{heading:>7}")));
-    println!("{:22} {}  otherwise wrong", "", headings.join(" "));
+    println!("{:15} {}  otherwise wrong", "", headings.join(" "));
 }
 
-/// `runs` has a row for each pipeline, for each seed.
-pub fn print(name: &str, pipelines: &[Pipeline], runs: Vec<Vec<Row>>, has_details: bool) {
-    let mut sums: Vec<_> = pipelines.iter().map(|_| Row::default()).collect();
-    for (place, row) in runs.into_iter().flat_map(|rows| rows.into_iter().enumerate()) {
-        sums[place].add(row);
-    }
-    for (pipeline, row) in pipelines.iter().zip(sums) {
-        let mut others = BTreeMap::<_, usize>::new();
-        let flaws =
-            row.score.wrong.iter().map(|it| it.flaw).filter(|it| !matches!(it, Flaw::False | Flaw::Wide));
-        flaws.for_each(|flaw| *others.entry(flaw).or_default() += 1);
-        let cells = Vec::from_iter(row.cells().iter().map(|(_, cell)| format!("{cell:>7}")));
-        println!("{name:15} {:6} {}  {others:?}", format!("{pipeline:?}"), cells.join(" "));
-        if has_details {
-            row.print_details();
-        }
+/// Prints the sum of the rows.
+pub fn print(name: &str, rows: Vec<Row>, has_details: bool) {
+    let mut sum = Row::default();
+    rows.into_iter().for_each(|row| sum.add(row));
+    let mut others = BTreeMap::<_, usize>::new();
+    let flaws = sum.score.wrong.iter().map(|it| it.flaw).filter(|it| !matches!(it, Flaw::False | Flaw::Wide));
+    flaws.for_each(|flaw| *others.entry(flaw).or_default() += 1);
+    let cells = Vec::from_iter(sum.cells().iter().map(|(_, cell)| format!("{cell:>7}")));
+    println!("{name:15} {}  {others:?}", cells.join(" "));
+    if has_details {
+        sum.print_details();
     }
 }

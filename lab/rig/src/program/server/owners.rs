@@ -1,4 +1,4 @@
-//! A server's dealings with collectors that report runs.
+//! A server's dealings with collectors.
 
 use std::collections::BTreeMap;
 
@@ -10,14 +10,14 @@ use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_model::wire::{self, DropReason, Kind};
 
 use super::{Files, Server};
-use crate::program::runs::Errand;
+use crate::program::collector::Errand;
 use crate::program::{Machine, Shell};
 
 /// The last baselines that each collector has left of each cell.
 pub(super) type Shelf = BTreeMap<(Machine, CellId), Baselines>;
 
 impl Server {
-    pub(super) fn on_tracked_page(
+    pub(super) fn on_page(
         &mut self,
         shell: &mut Shell,
         from: Machine,
@@ -27,7 +27,7 @@ impl Server {
         let (page, judge) = self.judges.open(bytes)?;
         let region = judge.assignment().region.clone();
         let is_held = |batch| self.node.holds(&region, batch);
-        if let Some(runs) = judge.on_tracked_page(now, &page, is_held, |note| shell.answer(from, note))? {
+        if let Some(runs) = judge.on_page(now, &page, is_held, |note| shell.answer(from, note))? {
             self.node.on_runs(shell.now, page.stamp(), runs);
         }
         if let Sender::Collector(id) = page.sender() {

@@ -162,3 +162,66 @@ fn a_flood_inside_a_carpet_that_only_the_judges_sum_confirms_is_not_learned() {
     ];
     assert_eq!(still_open(&run(&scene.layout(Layout::Lone), traffic)), [net("10.1.2.3")]);
 }
+
+#[test]
+fn the_neighbours_of_a_host_that_stands_out_stay_in_their_carpet() {
+    let carpets = Vec::from_iter((1..=12).map(|case| format!("10.{}.2.128/26", 2 * case)));
+    let hosts = Vec::from_iter((1..=12).map(|case| format!("10.{}.2.179", 2 * case)));
+    let loud =
+        (0..).zip(&hosts).map(|(case, host)| ntp(host, 3e5).during(32.0 + f64::from(case) / 12.0..36.0));
+    let traffic = carpets.iter().map(|carpet| ntp(carpet, 1e6)).chain(loud).map(|it| it.bytes(1400..=1400));
+    let outcome = run(&scene(40.0).sampling(0..8, 2048), traffic);
+    outcome.assert_victims(carpets.iter().chain(&hosts).map(String::as_str));
+    assert_eq!(still_open(&outcome).len(), carpets.len(), "{outcome}");
+}
+
+#[test]
+fn a_crowd_elsewhere_in_its_block_hides_no_carpet_of_pings_fragments_or_sprayed_udp() {
+    let carpet = "10.1.2.192/26";
+    let [pings, fragments] = [Vector::Icmp, Vector::Fragment].map(|vector| flood(vector, carpet, 6e4));
+    for flood in [pings, fragments, spray(carpet, 6e4)] {
+        let crowd = service(Role::Game, "10.1.2.0/26", 6e5).during(WARM..40.0);
+        run(&scene(40.0), [crowd, flood.during(32.0..40.0)]).assert_victims([carpet]);
+    }
+}
+
+#[test]
+fn no_carpet_reads_clear_while_nearly_all_exports_are_lost() {
+    let scene = scene(45.0).fault(35.0..45.0, Fault::Exports { routers: 0..8, loss: 0.95, delay_s: 0.0 });
+    for seed in seeds(6) {
+        let outcome = run(&scene.clone().seed(seed), [syn("10.1.2.0/23", 6e5).during(40.0..45.0)]);
+        assert_eq!(outcome.clear_s(41.2..45.0), 0.0, "it read clear");
+    }
+}
+
+#[test]
+fn the_parts_that_a_cell_sees_of_a_guards_carpet_are_no_attacks_of_their_own() {
+    let guarded = Listing { guards: vec![guard(4..8)], ..listing("10.1.0.0/16") };
+    let scene = scene(44.0).listing([guarded]).change(0.0, Change::Recell { routers: 4..8, cell: "edge" });
+    let traffic = [syn("10.1.2.0/24", 1e6).through(4..8), syn("10.1.2.0/25", 1e5).through(0..4)];
+    run(&scene, traffic).assert_one("10.1.2.0/24", WARM..31.0, 42.0..43.5);
+}
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_a_crowd_elsewhere_in_its_block_hides_a_carpet_of_gre() {
+    let crowd = service(Role::Game, "10.1.2.0/26", 6e5).during(WARM..40.0);
+    let carpet = flood(Vector::Gre, "10.1.2.192/26", 6e4).during(32.0..40.0);
+    run(&scene(40.0), [crowd, carpet]).assert_victims(["10.1.2.192/26"]);
+}
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_a_busy_neighbour_in_the_same_sixteenth_hides_a_carpet() {
+    let traffic = [service(Role::Web, "10.1.2.1", 3e6), syn("10.1.2.8/29", 8e4).bytes(60..=60)];
+    run(&scene(40.0), traffic).assert_victims(["10.1.2.8/29"]);
+}
+
+#[test]
+#[should_panic = "too small"]
+fn limit_a_carpet_lacks_what_enters_through_the_cell_of_a_denser_one_around_it() {
+    let scene = scene(40.0).change(0.0, Change::Recell { routers: 4..8, cell: "second" });
+    let inner = |pps| syn("10.1.2.0/25", pps).during(33.0..40.0);
+    let traffic = [syn("10.1.2.0/24", 2e6).through(0..4), inner(6e5).through(0..4), inner(2e5).through(4..8)];
+    assert!(attack_on(&run(&scene, traffic), "10.1.2.0/25").peak.pps > 400_000, "it is too small");
+}

@@ -79,7 +79,17 @@ fn a_carpet_takes_no_size_or_vector_from_a_hosts_flood_before_it_or_after() {
 }
 
 #[test]
-fn nor_does_a_carpet_take_the_vector_of_one_that_has_just_stopped() {
+fn a_carpets_end_is_not_dated_by_the_first_samples_of_a_later_flood_on_one_of_its_hosts() {
+    for seed in seeds(24) {
+        let carpet = ntp("10.1.0.0/20", 1e6).during(WARM..33.0);
+        let host = ntp(HOST, 1.5e5).during(34.3 + 0.03 * (seed % 24) as f64..37.0);
+        let outcome = run(&scene(40.0).seed(seed).sampling(0..8, 4096), [carpet, host]);
+        assert!(attack_on(&outcome, "10.1.0.0/20").dated.end < 33.5, "seed {seed}\n{outcome}");
+    }
+}
+
+#[test]
+fn a_carpet_takes_no_vector_of_one_that_has_just_stopped() {
     let (wide, narrow) = ("10.1.0.0/22", "10.1.2.0/24");
     for [first, second] in [[wide, narrow], [narrow, wide]] {
         let floods = [
@@ -143,4 +153,23 @@ fn a_host_that_outlasts_a_carpet_in_a_backlog_neither_prolongs_it_nor_gives_it_a
         let carpet = attack_on(outcome.assert_victims(["10.1.16.0/20", "10.1.30.21"]), "10.1.16.0/20");
         assert!(carpet.vectors == [Vector::Ntp] && carpet.dated.end < 42.0, "{outcome}");
     }
+}
+
+#[test]
+fn a_carpets_smaller_vector_that_outlasts_the_larger_dates_its_end() {
+    let carpets = Vec::from_iter((1..=10).map(|case| format!("10.{}.2.0/24", 2 * case)));
+    let vectors = (0..).zip(&carpets).flat_map(|(case, carpet)| {
+        [ntp(carpet, 4e5).during(WARM..34.0), syn(carpet, 7e4 + 1e4 * f64::from(case)).during(30.3..35.5)]
+    });
+    let outcome = run(&scene(42.0), vectors);
+    assert!(outcome.attacks().iter().all(|it| (it.dated.end - 35.5).abs() < 0.5), "{outcome}");
+}
+
+#[test]
+fn a_later_carpet_does_not_hold_a_hosts_attack_open() {
+    let traffic = [ntp("10.1.2.9", 5e5).during(WARM..34.0), ntp("10.1.2.0/26", 6e5).during(31.0..42.0)];
+    assert_eq!(
+        still_open(run(&scene(42.0), traffic).assert_victims(["10.1.2.9", "10.1.2.0/26"])),
+        [net("10.1.2.0/26")]
+    );
 }

@@ -6,6 +6,7 @@ mod campaigns;
 mod company;
 mod ends;
 mod names;
+mod parts;
 mod revisions;
 
 use std::ops::Range;
@@ -35,7 +36,7 @@ fn layouts(until_s: f64) -> impl Iterator<Item = Scene> {
 }
 
 fn run(scene: &Scene, traffic: impl IntoIterator<Item = Traffic>) -> Outcome {
-    scene.clone().with_all(traffic).run(Pipeline::Runs)
+    scene.clone().with_all(traffic).run()
 }
 
 fn syn(victim: &str, pps: f64) -> Traffic {

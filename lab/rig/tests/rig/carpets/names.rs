@@ -9,7 +9,7 @@ fn a_carpet_has_one_exact_name() {
         ["2001:db8:7:9::/64", "2001:db8:7:1000::/56", "2001:db8:7::/48", "2001:db8:10::/46", "2001:db8::/32"];
     for scene in scenes(56.0) {
         for (carpet, pps) in v4.into_iter().chain(v6).flat_map(|carpet| [(carpet, 4e5), (carpet, 2e7)]) {
-            scene.clone().with(syn(carpet, pps)).run(Pipeline::Runs).assert_right().assert_victims([carpet]);
+            scene.clone().with(syn(carpet, pps)).run().assert_right().assert_victims([carpet]);
         }
     }
 }
@@ -27,7 +27,7 @@ fn scattered_victims_each_have_their_own() {
     for scene in scenes(38.0) {
         for (block, count, length, pps) in campaigns {
             let traffic = syn(block, pps * f64::from(count)).scattered(count, length);
-            let victims = scene.clone().with(traffic).run(Pipeline::Runs).victims();
+            let victims = scene.clone().with(traffic).run().victims();
             // Two that lie side by side share a name.
             let named: u128 = victims.iter().map(|name| 1 << length.saturating_sub(name.prefix_len())).sum();
             assert_eq!(named, count.into(), "{victims:?}");
@@ -45,8 +45,7 @@ fn so_do_carpets_that_lie_apart_in_one_block() {
     ];
     for scene in layouts(46.0) {
         for carpets in sets {
-            let outcome =
-                scene.clone().with_all(carpets.iter().map(|&(to, pps)| syn(to, pps))).run(Pipeline::Runs);
+            let outcome = scene.clone().with_all(carpets.iter().map(|&(to, pps)| syn(to, pps))).run();
             outcome.assert_right().assert_victims(carpets.iter().map(|&(to, _)| to));
         }
     }
@@ -63,8 +62,7 @@ fn a_host_in_a_carpet_is_an_attack_of_its_own_and_adds_nothing_to_the_carpet() {
                 (Vector::Ntp, 4e6, 34.0),
             ] {
                 let host = flood(vector, "10.1.2.9", pps).during(from_s..38.0);
-                let outcome =
-                    scene.clone().with(syn(carpet, 8e5).during(WARM..44.0)).with(host).run(Pipeline::Runs);
+                let outcome = scene.clone().with(syn(carpet, 8e5).during(WARM..44.0)).with(host).run();
                 outcome.assert_right().assert_victims([carpet, "10.1.2.9"]);
             }
         }
@@ -101,7 +99,7 @@ fn a_carpet_that_narrows_ends_and_what_is_left_has_its_names_before_that() {
     for scene in layouts(58.0) {
         for (carpet, left, names) in scenes_of.clone() {
             let scene = scene.clone().with(syn(carpet, 6e5).during(WARM..34.0)).with(left.during(34.0..52.0));
-            let outcome = scene.run(Pipeline::Runs);
+            let outcome = scene.run();
             assert_eq!(outcome.assert_right().victims().len(), 1 + names, "{:?}", outcome.victims());
             assert_eq!(outcome.clear_s(32.0..52.0), 0.0);
         }
@@ -115,7 +113,7 @@ fn a_carpet_on_any_run_of_addresses_is_named_throughout() {
         let last = first + 35 + 67 * seed % 260;
         let pieces = ipnet::Ipv4Subnets::new(first.into(), last.into(), 0);
         let floods = pieces.map(|it| syn(&it.to_string(), 11e3 * f64::from(1 << (32 - it.prefix_len()))));
-        let outcome = scene.with_all(floods).run(Pipeline::Runs);
+        let outcome = scene.with_all(floods).run();
         // Under eight addresses at either end are hosts, and these are under their floor.
         for address in (first + 7..last - 7).map(std::net::Ipv4Addr::from) {
             let flooded = outcome.flooded(&address.to_string());

@@ -12,7 +12,7 @@ fn flows_whose_samples_are_seconds_apart_add_little_to_the_peak_as_they_end() {
         println!("{timeout_s} s, {sources} sources");
         let end_s = LATER + 1.5 * timeout_s + 6.0;
         let scene = scene(end_s + timeout_s + 10.0).exporting(0..8, Format::Ipfix, timeout_s);
-        let outcome = scene.with(long_flows(sources, 5e5, LATER..end_s)).run(Pipeline::Runs);
+        let outcome = scene.with(long_flows(sources, 5e5, LATER..end_s)).run();
         let attack = outcome.assert_one(HOST, LATER..LATER + timeout_s + 2.0, end_s..end_s + timeout_s + 6.0);
         assert_true_to(attack, 5e5, LATER..end_s);
     }
@@ -22,7 +22,7 @@ fn flows_whose_samples_are_seconds_apart_add_little_to_the_peak_as_they_end() {
 fn an_attack_stays_open_until_its_long_flows_are_first_exported() {
     for sources in [10, 20, 30] {
         let scene = scene(260.0).exporting(0..8, Format::Ipfix, 60.0).inactive_timeout(0..8, 1.0);
-        let outcome = scene.with(long_flows(sources, 5e5, LATER..190.0)).run(Pipeline::Runs);
+        let outcome = scene.with(long_flows(sources, 5e5, LATER..190.0)).run();
         assert_true_to(outcome.assert_one(HOST, LATER..162.0, 192.0..256.0), 5e5, LATER..190.0);
     }
 }
@@ -35,7 +35,7 @@ fn a_caches_last_sweep_begins_no_second_attack() {
             flood(Vector::Ntp, &format!("10.{}.2.3", case + 1), pps).sources(sources).port(80).during(lasting)
         };
         let scene = scene(190.0).exporting(0..8, Format::Netflow9, timeout_s).with_all((0..12).map(flood));
-        let outcome = scene.run(Pipeline::Runs);
+        let outcome = scene.run();
         assert_eq!(outcome.assert_right().attacks().len(), 12, "{outcome}");
     }
 }
@@ -45,7 +45,7 @@ fn a_cache_with_a_timeout_of_a_second_shows_a_flood_in_its_next_sweeps() {
     for format in [Format::Ipfix, Format::Netflow9, Format::Netflow5] {
         println!("{format:?}");
         for flood in [forged(1e6, WARM..40.0), long_flows(100, 1e6, WARM..40.0)] {
-            let outcome = scene(48.0).exporting(0..8, format, 1.0).with(flood).run(Pipeline::Runs);
+            let outcome = scene(48.0).exporting(0..8, format, 1.0).with(flood).run();
             assert_true_to(outcome.assert_one(HOST, 31.0..32.25, 42.0..47.0), 1e6, WARM..40.0);
         }
     }
@@ -54,7 +54,7 @@ fn a_cache_with_a_timeout_of_a_second_shows_a_flood_in_its_next_sweeps() {
 #[test]
 fn a_flood_in_the_first_sweep_after_a_restart_is_not_stretched() {
     let scene = scene(60.0).exporting(0..8, Format::Ipfix, 1.0).with(forged(4e6, WARM..41.0));
-    let outcome = scene.fault(40.0..40.1, Fault::Kill(Collectors(0..1))).run(Pipeline::Runs);
+    let outcome = scene.fault(40.0..40.1, Fault::Kill(Collectors(0..1))).run();
     assert_true_to(outcome.assert_one(HOST, WARM..32.2, 41.0..50.0), 4e6, WARM..41.0);
 }
 
@@ -67,8 +67,7 @@ fn a_part_of_a_cached_flood_has_a_vector_only_if_it_has_a_tenth() {
                     Blend::new(sources.into(), vec![(1.0, udp(EPHEMERAL, Port::Is(80), [62, 182]))]);
                 let part = flood(Vector::Udp, HOST, part_pps).packets(small_talk).during(60.0..80.0);
                 let scene = scene(90.0 + timeout_s).exporting(0..8, Format::Netflow9, timeout_s);
-                let outcome =
-                    scene.with_all([long_flows(sources, 1e6, 60.0..80.0), part]).run(Pipeline::Runs);
+                let outcome = scene.with_all([long_flows(sources, 1e6, 60.0..80.0), part]).run();
                 let attack = outcome.assert_one(HOST, 60.0..62.0 + timeout_s, 82.0..87.0 + timeout_s);
                 assert_eq!(attack.vectors, vectors, "{timeout_s} s, {sources} sources");
             }
@@ -79,14 +78,14 @@ fn a_part_of_a_cached_flood_has_a_vector_only_if_it_has_a_tenth() {
 #[test]
 fn a_short_flood_has_the_size_that_caches_add_to_it_after_its_end() {
     let scene = scene(175.0).exporting(2..8, Format::Ipfix, 60.0).with(forged(1e6, LATER..106.0));
-    let outcome = scene.run(Pipeline::Runs);
+    let outcome = scene.run();
     assert_true_to(outcome.assert_one(HOST, LATER..100.4, 108.0..172.0), 1e6, LATER..106.0);
 }
 
 #[test]
 fn one_cache_confirms_a_flood_that_one_prompt_router_showed_long_before() {
     let flood = forged(4e5, LATER..106.0).through(0..2);
-    let outcome = scene(180.0).exporting(0..1, Format::Netflow9, 60.0).with(flood).run(Pipeline::Runs);
+    let outcome = scene(180.0).exporting(0..1, Format::Netflow9, 60.0).with(flood).run();
     assert_true_to(outcome.assert_one(HOST, 115.0..117.5, 116.0..172.0), 4e5, LATER..106.0);
 }
 
@@ -94,14 +93,13 @@ fn one_cache_confirms_a_flood_that_one_prompt_router_showed_long_before() {
 fn a_liar_that_poses_as_a_cache_delays_no_end() {
     let scene =
         scene(112.0).exporting(0..1, Format::Ipfix, 60.0).with(forged(1e6, LATER..106.0).through(1..8));
-    scene.run(Pipeline::Runs).assert_one(HOST, LATER..100.2, 108.0..109.1);
+    scene.run().assert_one(HOST, LATER..100.2, 108.0..109.1);
 }
 
 #[test]
 fn a_liar_beside_a_slow_cache_does_not_prolong_a_flood() {
     let scene = scene(200.0).exporting(1..2, Format::Netflow9, 60.0).with(forged(1e6, LATER..125.0));
-    let outcome =
-        scene.with(forgery(Vector::Syn, HOST, 1.2e5).through(0..1).during(125.0..200.0)).run(Pipeline::Runs);
+    let outcome = scene.with(forgery(Vector::Syn, HOST, 1.2e5).through(0..1).during(125.0..200.0)).run();
     assert_true_to(outcome.assert_one(HOST, LATER..100.2, 127.0..193.0), 1e6, LATER..125.0);
 }
 
@@ -118,7 +116,7 @@ fn the_samples_of_a_thin_flood_add_up_over_unlike_timeouts() {
         flood(Vector::Udp, &format!("10.{case}.2.3"), 4.5e4).bytes(540..=540).port(80).sources(u32::MAX)
     };
     let scene = unlike_caches(150.0).with_all((1..=10).map(|case| flood(case).during(LATER..130.0)));
-    let outcome = scene.run(Pipeline::Runs);
+    let outcome = scene.run();
     assert!(outcome.attacks().len() >= 8, "{outcome}");
 }
 
@@ -128,5 +126,5 @@ fn unlike_timeouts_do_not_stretch_a_burst_into_a_flood() {
         let at_s = LATER + 0.37 * f64::from(case);
         flood(Vector::Ntp, &format!("10.{case}.2.3"), 4e6 * f64::from(case)).during(at_s..at_s + 0.01)
     };
-    unlike_caches(135.0).with_all((1..=10).map(burst)).run(Pipeline::Runs).assert_victims([]);
+    unlike_caches(135.0).with_all((1..=10).map(burst)).run().assert_victims([]);
 }

@@ -3,10 +3,7 @@
 use super::*;
 
 fn play(layout: Layout, mix: &[Traffic]) -> Outcome {
-    scene(50.0)
-        .layout(layout)
-        .with_all(mix.iter().map(|part| part.clone().during(WARM..38.0)))
-        .run(Pipeline::Runs)
+    scene(50.0).layout(layout).with_all(mix.iter().map(|part| part.clone().during(WARM..38.0))).run()
 }
 
 #[track_caller]
@@ -62,7 +59,7 @@ fn only_a_host_that_has_dns_is_excused_a_gigabit_of_large_answers() {
     let mix = [large_answers(8.5e4), short_answers(3.7e5)];
     assert!(assert_named(HOST, &mix).vectors.contains(&Vector::Dns));
     let resolver = scene(45.0).with_all([large_answers(4e3), short_answers(2e4)]);
-    resolver.with_all(mix.map(|part| part.during(WARM..38.0))).run(Pipeline::Runs).assert_victims([]);
+    resolver.with_all(mix.map(|part| part.during(WARM..38.0))).run().assert_victims([]);
 }
 
 #[test]
@@ -138,7 +135,7 @@ fn udp_of_any_lengths_to_scattered_ports_is_a_flood() {
     }
     // A block's samples are thinned.
     let carpet = traffic("10.1.2.0/24", FORGED, &[(3.5e5, botnet)]).during(WARM..38.0);
-    let outcome = scene(50.0).sampling(0..8, 256).with(carpet).run(Pipeline::Runs);
+    let outcome = scene(50.0).sampling(0..8, 256).with(carpet).run();
     outcome.assert_one("10.1.2.0/24", WARM..34.0, 39.5..50.0);
 }
 
@@ -147,7 +144,7 @@ fn calls_and_subscribers_may_use_many_ports() {
     // Each call keeps to its router.
     let calls = |router| from(2000.0, 1e5, udp(EPHEMERAL, EPHEMERAL, [882, 1232])).through([router]);
     let scene = scene(65.0).with_all((0..3).map(|router| calls(router).during(WARM..60.0)));
-    scene.run(Pipeline::Runs).assert_calm();
+    scene.run().assert_calm();
     assert_left_alone(&[from(FORGED, 3e5, udp(Any, Kept(10_000, 10_063), [882, 1232]))]);
     assert_left_alone(&[
         from(FORGED, 1e5, udp(Any, Any, [46, 1382])),

@@ -27,7 +27,7 @@ fn hostile(pps: f64) -> [(Vec<(f64, Shape)>, Vector); 14] {
 fn each_shape_is_named_within_100_ms_of_its_first_datagrams_sized_and_ended() {
     for (layout, (shapes, vector)) in LAYOUTS.into_iter().flat_map(|it| hostile(5e6).map(|case| (it, case))) {
         let scene = scene(36.0).layout(layout).carrier(|routers| routers.flush_ms = 5.0);
-        let outcome = scene.with(traffic(HOST, FORGED, &shapes).during(WARM..32.0)).run(Pipeline::Runs);
+        let outcome = scene.with(traffic(HOST, FORGED, &shapes).during(WARM..32.0)).run();
         let attack = outcome.assert_one(HOST, WARM..30.1, 34.0..35.0);
         assert_eq!(attack.vectors, [vector]);
         assert!((4_000_000..6_250_000).contains(&attack.peak.pps), "{attack}");
@@ -35,8 +35,7 @@ fn each_shape_is_named_within_100_ms_of_its_first_datagrams_sized_and_ended() {
     }
 }
 
-#[test]
-fn one_burst_of_50_ms_names_nothing() {
+fn bursts() -> Scene {
     let mut scene = scene(48.0);
     for (case, (burst, trickle)) in hostile(5e7).into_iter().zip(hostile(2e3)).enumerate() {
         let at_s = WARM + 0.5 * case as f64;
@@ -44,7 +43,29 @@ fn one_burst_of_50_ms_names_nothing() {
         // A little of the same before and after must not pass for its start or its end.
         scene = scene.with_all((case % 2 == 0).then(|| traffic(&host(case), FORGED, &trickle.0)));
     }
-    scene.run(Pipeline::Runs).assert_victims([]);
+    scene
+}
+
+#[test]
+fn one_burst_of_50_ms_names_nothing() {
+    // On all but the first, chance gives two routers more than their share of a trickle.
+    for seed in [1, 11, 18, 20, 66] {
+        bursts().seed(seed).run().assert_victims([]);
+    }
+}
+
+#[test]
+fn a_trickle_does_not_prolong_a_burst_that_is_entering_or_leaving_a_window() {
+    let mut scene = scene(44.0);
+    for case in 0..24 {
+        let at_s = WARM + 0.5 * case as f64;
+        let [burst, trickle] = [5e7, 2e3].map(|pps| traffic(&host(case), FORGED, &hostile(pps)[0].0));
+        scene = scene.with(burst.during(at_s..at_s + 0.05)).with(trickle);
+    }
+    // This trickle has no baseline yet.
+    let [burst, trickle] = [5e7, 4e3].map(|pps| traffic(&host(24), FORGED, &[(pps, syn())]));
+    let scene = scene.with(burst.during(33.0..33.05)).with(trickle.during(WARM..44.0));
+    (1..8).for_each(|seed| _ = scene.clone().seed(seed).run().assert_victims([]));
 }
 
 #[test]
@@ -56,7 +77,7 @@ fn floods_that_border_on_services_are_named_and_ended_like_any_other() {
         (4096, FORGED, 1.7e6, udp(Is(53), Is(80), [982, 1481]), 30.6),
     ] {
         let flood = traffic(HOST, sources, &[(pps, shape)]).during(WARM..33.0);
-        let outcome = scene(37.0).sampling(0..8, sampling).with(flood).run(Pipeline::Runs);
+        let outcome = scene(37.0).sampling(0..8, sampling).with(flood).run();
         outcome.assert_one(HOST, WARM..by_s, 35.0..36.0);
     }
 }
@@ -72,7 +93,7 @@ fn an_ack_does_not_excuse_flags_that_no_connection_sends() {
     let flood = |(case, &(flags, _))| {
         traffic(&host(case), FORGED, &[(1e5, to_web(flags | ACK, [46, 1081]))]).during(WARM..35.0)
     };
-    let outcome = scene(40.0).with_all(cases.iter().enumerate().map(flood)).run(Pipeline::Runs);
+    let outcome = scene(40.0).with_all(cases.iter().enumerate().map(flood)).run();
     for (case, (_, vector)) in cases.into_iter().enumerate() {
         let attack = only_attack_on(&outcome, &host(case));
         assert_eq!(attack.vectors, [vector]);
@@ -87,7 +108,7 @@ fn tcp_with_unknown_flags_is_not_called_an_ack_flood_but_one_router_cannot_renam
             let scene =
                 scene(37.0).layout(layout).exporting(0..8, Format::IpfixPackets, 0.0).without_flags(flagless);
             let flood = traffic(HOST, FORGED, &[(4.8e6, to_web(ACK, [46; 2]))]).during(WARM..33.0);
-            let outcome = scene.with(flood).run(Pipeline::Runs);
+            let outcome = scene.with(flood).run();
             assert_eq!(outcome.assert_one(HOST, WARM..30.15, 35.0..36.0).vectors, [vector]);
         }
     }
@@ -100,7 +121,7 @@ fn an_ntp_flood_is_also_udp_only_if_a_tenth_of_it_is_short() {
     {
         let shapes = [(2e7, ntp()), (short_pps, Shape { bytes: [108, 281], ..ntp() })];
         let scene = scene(42.0).sampling(0..8, 4096).with(traffic(HOST, FORGED, &shapes).during(WARM..35.0));
-        let outcome = scene.run(Pipeline::Runs);
+        let outcome = scene.run();
         assert_eq!(outcome.assert_one(HOST, WARM..30.12, 36.0..41.0).vectors, named, "{short_pps}");
     }
 }
@@ -110,7 +131,7 @@ fn a_flood_of_udp_explains_no_flood_of_handshakes() {
     let outcome = scene(45.0)
         .with(traffic(HOST, FORGED, &[(3e6, udp(Any, Any, [1382; 2]))]).during(WARM..40.0))
         .with(traffic(HOST, FORGED, &[(2e5, syn())]).during(32.0..40.0))
-        .run(Pipeline::Runs);
+        .run();
     assert_eq!(outcome.assert_one(HOST, WARM..30.2, 41.0..43.0).vectors, [Vector::Syn, Vector::Udp]);
 }
 
@@ -139,7 +160,7 @@ fn mixes_like_those_of_real_floods_are_named_at_100_000_packets_a_second() {
     let flood = |(case, (sources, shapes, _)): (_, &(_, Vec<_>, _))| {
         traffic(&host(case), *sources, shapes).during(WARM..35.0)
     };
-    let outcome = scene(40.0).with_all(cases.iter().enumerate().map(flood)).run(Pipeline::Runs);
+    let outcome = scene(40.0).with_all(cases.iter().enumerate().map(flood)).run();
     for (case, (.., vector)) in cases.iter().enumerate() {
         let attack = only_attack_on(&outcome, &host(case));
         assert!(attack.shown.start < 31.0 && attack.vectors.contains(vector), "{attack}");

@@ -24,7 +24,7 @@ fn services(pps: f64) -> impl Iterator<Item = Traffic> {
 #[test]
 fn a_service_that_starts_is_neither_an_attack_nor_unconfirmed() {
     for service in services(2e5) {
-        let outcome = scene(55.0).with(service.during(WARM..50.0)).run(Pipeline::Runs);
+        let outcome = scene(55.0).with(service.during(WARM..50.0)).run();
         assert!(outcome.assert_calm().history.unconfirmed.is_empty(), "{:?}", outcome.history.unconfirmed);
     }
 }
@@ -33,7 +33,7 @@ fn a_service_that_starts_is_neither_an_attack_nor_unconfirmed() {
 fn a_service_that_fails_over_is_no_attack() {
     let before = services(2e5).map(|it| it.through(1..2).during(0.0..40.0));
     let after = services(2e5).map(|it| it.through(2..8).during(40.0..55.0));
-    scene(55.0).with_all(before.chain(after)).run(Pipeline::Runs).assert_victims([]);
+    scene(55.0).with_all(before.chain(after)).run().assert_victims([]);
 }
 
 #[test]
@@ -41,20 +41,26 @@ fn a_scan_does_not_borrow_the_sources_of_calm_traffic() {
     let (calm, scan) =
         (traffic("10.1.0.0/16", FORGED, &[(3e4, syn())]), |pps| traffic("10.1.0.0/16", 3.0, &[(pps, syn())]));
     let wide = scene(60.0).tolerating(0).with_all([calm.clone(), scan(2e5).during(WARM..60.0)]);
-    wide.run(Pipeline::Runs).assert_victims([]);
+    wide.run().assert_victims([]);
     for seed in 0..4 {
         let narrow = scene(90.0).seed(seed).routers(32).tolerating(0).sampling(0..32, 8192);
-        narrow
-            .with_all([calm.clone(), scan(6e5).through(0..1).during(60.0..90.0)])
-            .run(Pipeline::Runs)
-            .assert_victims([]);
+        narrow.with_all([calm.clone(), scan(6e5).through(0..1).during(60.0..90.0)]).run().assert_victims([]);
+    }
+}
+
+#[test]
+fn a_scan_does_not_borrow_the_sources_of_a_crowd_that_comes_with_it() {
+    for routers in [0..1, 0..8] {
+        let scan = traffic("10.1.0.0/16", 3.0, &[(1.5e5, syn())]).through(routers);
+        let both = [scan, traffic("10.1.0.0/16", FORGED, &web(3e5))].map(|it| it.during(WARM..45.0));
+        scene(45.0).tolerating(0).with_all(both).run().assert_victims([]);
     }
 }
 
 #[test]
 fn a_speed_test_is_acknowledgements_and_uploads_with_hardly_a_request() {
     let test = traffic(HOST, FORGED, &[[46; 2], [1500; 2]].map(|bytes| (8e5, to_web(ACK, bytes))));
-    scene(40.0).with(test.during(WARM..40.0)).run(Pipeline::Runs).assert_victims([]);
+    scene(40.0).with(test.during(WARM..40.0)).run().assert_victims([]);
 }
 
 #[test]
@@ -63,7 +69,7 @@ fn a_networks_own_large_answers_are_normal_from_a_cold_start() {
     scene(38.0)
         .with(traffic(block, FORGED, &[downloads(1e6), vec![(1.5e5, answer)]].concat()))
         .with(traffic(block, FORGED, &[(2e6, answer)]).during(WARM..33.0))
-        .run(Pipeline::Runs)
+        .run()
         .assert_one(block, WARM..30.6, 35.0..36.0);
 }
 
@@ -72,8 +78,16 @@ fn a_few_coarse_samples_do_not_excuse_one_source_from_being_many() {
     let test = traffic(HOST, 1.0, &[(1.5e5, udp(Is(11_211), Is(27_015), [1482; 2]))]).coarser(64);
     for seed in 0..10 {
         let scene = scene(90.0).seed(seed).tolerating(0).with(test.clone().through(0..1).during(60.0..90.0));
-        scene.run(Pipeline::Runs).assert_victims([]);
+        scene.run().assert_victims([]);
     }
+}
+
+#[test]
+fn four_samples_in_a_row_do_not_put_one_flow_above_the_ceiling() {
+    // Its sender has drawn a reflector's port.
+    let flow = |case| traffic(&host(case), 1.0, &[(1.5e5, udp(Is(3389), Is(27_015), [1480; 2]))]);
+    let flows = (0..50).map(|case| flow(case).coarser(128).through([case % 8]).during(60.0..90.0));
+    scene(90.0).tolerating(0).with_all(flows).run().assert_victims([]);
 }
 
 #[test]
@@ -81,5 +95,28 @@ fn a_standing_service_does_not_rise_when_its_router_drowns() {
     let hub = |case| traffic(&host(case), 200.0, &[(1e5, bare(GRE, [582; 2]))]).through([case % 8]);
     let hubs =
         (0..20).flat_map(|case| [hub(case).during(0.0..60.0), hub(case).coarser(128).during(60.0..70.0)]);
-    scene(70.0).tolerating(0).with_all(hubs).run(Pipeline::Runs).assert_victims([]);
+    scene(70.0).tolerating(0).with_all(hubs).run().assert_victims([]);
+}
+
+#[test]
+fn a_vpn_that_has_shown_its_other_sizes_is_not_named_for_a_run_of_full_packets() {
+    let vpn = |case, full: f64| {
+        let shapes = [(full, [1432; 2]), (1.0 - full, [82, 1382])];
+        traffic(&host(case), 2000.0, &shapes.map(|(share, bytes)| (1e5 * share, udp(Any, Is(1194), bytes))))
+    };
+    let vpns =
+        (1..20).flat_map(|case| [vpn(case, 0.65).during(WARM..32.0), vpn(case, 0.86).during(32.0..45.0)]);
+    let flood = traffic(&host(0), FORGED, &[(1e6, udp(Any, Is(1194), [1432; 2]))]).during(38.0..41.0);
+    let outcome =
+        scene(45.0).tolerating(0).with_all(vpns).with_all([vpn(0, 0.65).during(WARM..45.0), flood]).run();
+    outcome.assert_one(&host(0), 38.0..39.5, 43.0..44.0);
+}
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_caches_that_start_as_a_neighbour_stops_pass_for_a_carpet_of_acks() {
+    let caches =
+        |to| traffic(to, FORGED, &[(4e5, to_web(ACK, [46, 80])), (8e3, to_web(ACK | PSH, [132, 881]))]);
+    let before = traffic("10.1.2.3", FORGED, &web(1e5)).during(0.0..40.0);
+    scene(55.0).with_all([before, caches("10.1.2.128/29").during(40.0..55.0)]).run().assert_victims([]);
 }

@@ -170,3 +170,11 @@ fn a_slow_ramp_has_one_date_whatever_its_collectors_have_learned_of_it() {
         assert!(dates.iter().all(|it| (it - usual).abs() < 0.1), "{dates:?}, and not {usual}");
     }
 }
+
+#[test]
+fn a_cold_start_is_in_doubt_only_about_traffic_that_it_could_yet_name() {
+    let standing = scene(25.0).with(gre_hub("10.1.2.0/24", 3e4));
+    assert_eq!(run(standing.clone()).assert_calm().unknown_s(14.5..25.0), 0.0);
+    let outcome = run(standing.with(flood(Vector::Gre, "10.1.2.0/24", 1e6).during(5.8..25.0)));
+    assert_eq!(outcome.assert_victims(["10.1.2.0/24"]).clear_s(7.0..25.0), 0.0);
+}

@@ -91,3 +91,20 @@ fn a_flood_that_moves_between_cells_and_back_is_not_added_to_itself() {
     let floods = visits.map(|(routers, seconds)| syn(1e6, seconds).through(routers));
     assert_peak(run(two_cells(40.0).with_all(floods)).assert_one(HOST, WARM..30.15, 38.0..39.0), 1e6, 0.25);
 }
+
+#[test]
+#[should_panic = "it was not shown from"]
+fn known_bug_a_trickle_in_another_cell_holds_a_guards_attack_open() {
+    let listing = Listing { guards: vec![guard(4..8)], ..listing("10.1.2.0/24") };
+    let floods = [ntp(2e6, WARM..45.0).through(4..8), ntp(4e4, WARM..45.0).through(0..4).coarser(16)];
+    run(two_cells(62.0).listing([listing]).with_all(floods)).assert_one(HOST, WARM..31.0, 47.0..55.0);
+}
+
+#[test]
+#[should_panic = "and not 1000000"]
+fn known_bug_a_hiding_router_of_a_guard_across_cells_passes_for_a_standby() {
+    let listing = Listing { guards: vec![guard(3..7)], ..listing("10.1.2.0/24") };
+    let traffic = [web(HOST, 1e5).through(3..7), syn(7.5e5, 60.0..64.0).through(4..7)];
+    let outcome = run(two_cells(68.0).listing([listing]).with_all(traffic));
+    assert_peak(outcome.assert_victims([HOST]).attacks()[0], 1e6, 0.12);
+}

@@ -55,13 +55,31 @@ fn calm_waits_for_a_flood_that_takes_long_to_be_sure_of_but_not_for_a_liar() {
     }
 }
 
-#[test]
-fn an_upload_that_is_suspect_holds_calm_back_for_less_than_a_lease() {
+fn upload() -> Scene {
     let segment = |flags| tcp(flags, Port::Any, Port::Is(443), [1440; 2]);
     let segments =
         Blend::new(20.0, vec![(39.0, segment(packet::ACK)), (1.0, segment(packet::ACK | packet::PSH))]);
-    let outcome = run(scene(36.0).with(service(Role::Web, HOST, 1.7e6).packets(segments).during(WARM..36.0)));
-    assert_eq!(outcome.assert_victims([]).unknown_s(WARM..36.0), 0.0);
+    scene(36.0).with(service(Role::Web, HOST, 1.7e6).packets(segments).during(WARM..36.0))
+}
+
+#[test]
+fn an_upload_from_a_few_servers_is_not_named_though_its_first_samples_hold_no_push() {
+    for (servers, ports, until_s) in [(20.0, Port::Any, 30.7), (44.0, EPHEMERAL, 30.19)] {
+        let segments = Blend::new(servers, vec![(1.0, tcp(packet::ACK, ports, Port::Is(443), [1440; 2]))]);
+        let first = service(Role::Web, HOST, 1.7e6).packets(segments).during(WARM..until_s);
+        (1..5).for_each(|seed| {
+            _ = run(scene(33.0).seed(seed).tolerating(0).with(first.clone())).assert_victims([])
+        });
+    }
+}
+
+#[test]
+fn an_upload_that_is_suspect_holds_calm_back_for_less_than_a_lease() {
+    assert_eq!(run(upload()).assert_victims([]).unknown_s(WARM..36.0), 0.0);
+    // These have a run with few pushes, after pushes have been seen.
+    for seed in [0, 4, 9, 20] {
+        run(upload().seed(seed).checked_every(199)).assert_victims([]);
+    }
 }
 
 #[test]

@@ -197,3 +197,24 @@ fn liars_that_forge_samples_or_fall_silent_at_random_change_nothing() {
     let wrong: Vec<_> = wrong.collect();
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }
+
+#[test]
+fn a_liar_that_is_not_the_loudest_dates_no_flood_early() {
+    let truth = [web(HOST, 5e4), syn(4e4, 40.0..50.0).through(2..8), syn(2e6, 40.0..50.0).through(1..2)];
+    let lie = forgery(Vector::Syn, HOST, 2e4).through(0..1).during(32.0..40.0);
+    let outcome = run(scene(54.0).with_all(truth).with(lie));
+    assert_dated(outcome.assert_victims([HOST]).attacks()[0], 40.0..50.0, 1.0);
+}
+
+#[test]
+fn forged_ntp_does_not_make_plain_udp_of_a_thin_floods_shorter_answers() {
+    let answers = [(3.0, [1400; 2]), (1.0, [600, 1100])];
+    let answers = answers.map(|(share, bytes)| (share, udp(Port::Is(53), Port::Is(80), bytes)));
+    let traffic = (1..20).map(|block| format!("10.{block}.2.3")).flat_map(|host| {
+        let real = flood(Vector::Dns, &host, 3e4).packets(Blend::new(1e4, answers.into()));
+        [real.through(3..8), forgery(Vector::Ntp, &host, 3e4).bytes(108..=200).through(0..3)]
+    });
+    let scene = scene(42.0).routers(12).tolerating(3).checked_every(199);
+    let outcome = run(scene.with_all(traffic.map(|it| it.during(WARM..42.0))));
+    assert_eq!(outcome.attacks().iter().filter(|it| it.vectors == [Vector::Dns]).count(), 19, "{outcome}");
+}

@@ -10,6 +10,8 @@ mod limits;
 mod maintenance;
 mod moves;
 mod onsets;
+mod outages;
+mod ramps;
 mod rates;
 mod restarts;
 mod revisions;
@@ -58,7 +60,7 @@ fn long_layouts(until_s: f64) -> [Scene; 2] {
 }
 
 fn run(scene: Scene) -> Outcome {
-    scene.run(Pipeline::Runs)
+    scene.run()
 }
 
 fn syn(pps: f64, seconds: Range<f64>) -> Traffic {

@@ -178,3 +178,22 @@ fn a_twin_that_wakes_makes_no_attack_of_the_gaps_between_pulses() {
         assert!(attacks.len() <= 3 && attacks.iter().all(|attack| attack.peak.pps > 700_000), "{outcome}");
     }
 }
+
+#[test]
+fn a_collector_that_restarts_while_the_servers_are_down_parts_its_kept_flood_from_the_next() {
+    let scene = scene(56.0).with_all([syn(5e5, WARM..34.0), syn(5e5, 42.0..45.0)]);
+    let scene = scene.fault(33.5..34.5, Fault::Kill(Collectors(0..1)));
+    let outcome = run(scene.fault(29.0..50.0, Fault::Kill(Servers(0..1))));
+    let attacks = outcome.assert_victims([HOST; 2]).attacks();
+    assert!(attacks.iter().all(|attack| attack.shown.end < 51.5), "{outcome}");
+}
+
+#[test]
+fn a_quorum_that_returns_just_after_a_pulse_records_no_attack_on_whole_links_beside_it() {
+    for killed_s in [34.0, 37.0, 38.0] {
+        let pulses = syn(5e5, WARM..41.0).pulsed(2.7, 5.5);
+        let scene = Scene::new(54.0).layout(Layout::Split).checked_every(199).sampling(0..8, 4096);
+        let outcome = run(scene.with(pulses).fault(killed_s..killed_s + 4.0, Fault::Kill(Servers(0..2))));
+        outcome.assert_victims([HOST; 2]);
+    }
+}

@@ -84,6 +84,18 @@ fn traffic_that_a_new_list_counts_for_another_key_is_no_rise_whatever_fails_mean
 }
 
 #[test]
+fn a_lull_in_the_first_seconds_of_a_services_own_routers_is_not_its_baseline() {
+    let traffic = [spray("10.1.0.0/18", 1e6, 0.0..82.0).through(1..4), web("10.1.0.0/16", 2e5)];
+    let exempt = limited("10.1.0.0/18", Limits { is_exempt: true, ..Limits::default() });
+    let scene = scene(82.0).checked_every(200).with_all(traffic);
+    let relisted = scene.clone().listing([listing("10.1.0.0/16"), exempt]);
+    let relisted = relisted.change(46.0, Change::Relist(vec![listing("10.1.0.0/16")]));
+    for (scene, silent_from_s) in [(relisted, 46.0), (scene, 0.0)] {
+        run(scene.fault(silent_from_s..65.0, Fault::Silence(1..4))).assert_victims([]);
+    }
+}
+
+#[test]
 fn a_new_prefixs_cached_flows_are_no_rise_however_late_they_are_exported() {
     for (caches, timeout_s) in [(0..4, 15.0), (0..4, 60.0), (0..3, 60.0)] {
         let scene =

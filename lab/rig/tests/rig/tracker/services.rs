@@ -39,6 +39,16 @@ fn a_standing_service_of_any_shape_is_normal_from_a_cold_start() {
 }
 
 #[test]
+fn chance_does_not_make_a_flood_of_a_web_servers_handshakes() {
+    let servers = || (1..=250).map(|block| service(Role::Web, &format!("10.{block}.2.3"), 2.5e5));
+    // On each, one server's SYNs rise by over 11 nats in some window.
+    for seed in [11, 33] {
+        let scene = scene(60.0).seed(seed).tolerating(0).sampling(0..8, 32_768).checked_every(1999);
+        run(scene.with_all(servers())).assert_victims([]);
+    }
+}
+
+#[test]
 fn clients_that_reconnect_at_once_may_send_only_syns_for_a_round_trip() {
     let scene =
         scene(33.0).sampling(0..8, 256).with(service(Role::Web, HOST, 3e4)).with(syn(5e4, WARM..30.12));

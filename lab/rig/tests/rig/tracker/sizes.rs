@@ -144,3 +144,17 @@ fn so_have_short_pulses_while_they_go_on() {
     let outcome = run(scene(39.0).with(syn(2e6, WARM..30.4)).with(pulses));
     assert_peak(outcome.attacks()[0], 8e6, 0.25);
 }
+
+/// The routers stand still for half a second, and then send what they have missed as if it were new.
+#[test]
+fn samples_that_arrive_together_in_mid_flood_do_not_double_its_peak() {
+    let hosts = Vec::from_iter((1..=16).map(|case| format!("10.{}.2.3", 2 * case)));
+    let traffic = (0..).zip(&hosts).flat_map(|(case, host)| {
+        let back_s = 32.0 + f64::from(case) / 16.0;
+        [(3e5, WARM..back_s - 0.5), (1.2e6, back_s..back_s + 0.125), (3e5, back_s..back_s + 0.3)]
+            .map(|(pps, seconds)| flood(Vector::Syn, host, pps).during(seconds))
+    });
+    let outcome = run(scene(37.0).checked_every(199).with_all(traffic));
+    outcome.assert_victims(hosts.iter().map(String::as_str));
+    outcome.attacks().iter().for_each(|attack| assert_peak(attack, 3e5, 0.5));
+}

@@ -7,14 +7,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use floodwatch_routers::trial::SETTLE_S;
+use floodwatch_routers::SETTLE_S;
 use floodwatch_routers::{Event, EventKind, Player, Script};
 use floodwatch_synth::Scenario;
 use serde_json::{Value, json};
 
 const FIRST_PORT: u16 = 6343;
 
-pub fn write(scenario: &Scenario, script: Arc<Script>, dir: &Path) -> Result<()> {
+pub fn write(scenario: &Scenario, script: Arc<Script>, dir: &Path, has_datagrams: bool) -> Result<()> {
     let (carrier, table) = (&script.carrier, &script.carrier.table);
     let end_s = table.warm_up_s + scenario.duration_s + SETTLE_S;
     let collectors: Vec<_> = (0..table.collectors as u16)
@@ -31,6 +31,9 @@ pub fn write(scenario: &Scenario, script: Arc<Script>, dir: &Path) -> Result<()>
     fs::write(dir.join("roster.csv"), carrier.roster_csv(&collectors))?;
     fs::write(dir.join("prefixes.csv"), carrier.prefixes_csv())?;
     fs::write(dir.join("truth.json"), serde_json::to_vec_pretty(&json!({"net": net, "events": events}))?)?;
+    if !has_datagrams {
+        return Ok(());
+    }
 
     let mut out = BufWriter::with_capacity(1 << 20, File::create(dir.join("sflow"))?);
     let (mut player, mut frame) = (Player::whole(script.clone()), Vec::new());

@@ -1,7 +1,6 @@
 //! Works with a scenario's routers without a cluster.
 
 mod dump;
-mod evaluate;
 
 use std::path::{Path, PathBuf};
 
@@ -18,11 +17,12 @@ enum Command {
         file: PathBuf,
         /// DIR/sflow may be a named pipe. It is written last
         dir: PathBuf,
+        /// Leave out DIR/sflow
+        #[arg(long)]
+        no_datagrams: bool,
         #[command(flatten)]
         changes: Changes,
     },
-    /// Play scenarios at the shipping collector and judges in virtual time, and say what they made of them
-    Evaluate(evaluate::Options),
 }
 
 #[derive(clap::Args)]
@@ -37,13 +37,12 @@ struct Changes {
 
 fn main() -> Result<()> {
     match Command::parse() {
-        Command::Dump { file, dir, changes } => {
+        Command::Dump { file, dir, no_datagrams, changes } => {
             let scenario = changes.load(&file)?;
             let script =
                 Script::new(&scenario).with_context(|| format!("{} has no [routers]", file.display()))?;
-            dump::write(&scenario, script.into(), &dir)
+            dump::write(&scenario, script.into(), &dir, !no_datagrams)
         }
-        Command::Evaluate(options) => evaluate::run(&options),
     }
 }
 

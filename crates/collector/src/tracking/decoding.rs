@@ -1,0 +1,113 @@
+//! What a reading thread does before it needs the rest of its cell: it decodes, adds up and thins.
+//!
+//! Each router has a lock of its own, so any number of threads can do that for one cell. A thread holds its [`Decoding`]
+//! until it has passed all of that on. So whoever holds them all finds no watermark ahead of its samples.
+
+use std::sync::Arc;
+
+use floodwatch_flow::{Refused, Scratch};
+use floodwatch_model::sample::Delivery;
+use floodwatch_model::time::{Mono, Now};
+use floodwatch_score::Counts;
+use floodwatch_telemetry::publisher::Recorder;
+use floodwatch_tracker::Intake;
+
+use super::expected::Expectations;
+use super::exporter::{Arrival, SharedExporter};
+use super::queue::{Event, Queue};
+use crate::links::LinkNews;
+
+/// A router's state is fetched from memory while this many datagrams before its own are read.
+const AHEAD: usize = 4;
+
+pub(super) struct Decoding {
+    exporters: Arc<[SharedExporter]>,
+    pub harvest: Harvest,
+    /// Our clocks when a judge last answered. It does so only if they agree with its own.
+    pub checked_clock: Option<Now>,
+}
+
+/// What has been made of the deliveries, and is yet to be passed on.
+pub(super) struct Harvest {
+    pub expected: Expectations,
+    pub intake: Intake,
+    pub queue: Queue,
+    /// Each with its router's place.
+    pub news: Vec<(usize, LinkNews)>,
+    /// For telemetry, once that has begun.
+    pub recorder: Option<Recorder>,
+}
+
+impl Harvest {
+    #[inline]
+    fn add(&mut self, router: usize, arrived: Mono, delivery: &Delivery, counts: Option<&Counts>) {
+        let unexpected = self.expected.sift(*delivery);
+        self.queue.push_delivery(&mut self.intake, router, arrived, &unexpected);
+        self.news.push((router, LinkNews::of(delivery, unexpected.samples, counts)));
+        self.recorder.iter_mut().for_each(|it| it.record(router, delivery));
+    }
+}
+
+impl Decoding {
+    pub fn new(exporters: Arc<[SharedExporter]>, expected: Expectations, intake: Intake) -> Self {
+        Self {
+            exporters,
+            harvest: Harvest { expected, intake, queue: Queue::default(), news: Vec::new(), recorder: None },
+            checked_clock: None,
+        }
+    }
+
+    pub fn on_datagrams(
+        &mut self,
+        now: Now,
+        arrivals: &[Arrival],
+        scratch: &mut Scratch,
+        mut on_new: impl FnMut(usize),
+    ) {
+        arrivals.iter().for_each(|arrival| self.exporters[arrival.router].prefetch_lock());
+        arrivals.iter().take(AHEAD).for_each(|next| self.prefetch(next));
+        for (place, arrival) in arrivals.iter().enumerate() {
+            arrivals.get(place + AHEAD).into_iter().for_each(|next| self.prefetch(next));
+            if self.on_datagram(now, arrival, scratch) {
+                on_new(place);
+            }
+        }
+    }
+
+    fn prefetch(&self, arrival: &Arrival) {
+        self.exporters[arrival.router].lock().prefetch(arrival.bytes);
+    }
+
+    /// False for a copy of an earlier datagram, and for one beyond its router's share.
+    fn on_datagram(&mut self, now: Now, arrival: &Arrival, scratch: &mut Scratch) -> bool {
+        let (&Arrival { router, at, port, bytes }, harvest) = (arrival, &mut self.harvest);
+        let exporter = &mut *self.exporters[router].lock();
+        if !exporter.admit(now.mono, at) {
+            return false;
+        }
+        let deliver = |delivery: Delivery| {
+            exporter.has_cache = delivery.is_slow;
+            harvest.add(router, at, &delivery, None);
+        };
+        exporter.decoder.set_clock(now);
+        exporter.decoder.set_checked_clock(self.checked_clock);
+        let records_before = exporter.decoder.counters().samples;
+        let result = exporter.decoder.on_datagram(at, port, bytes, scratch, deliver);
+        let records = exporter.decoder.counters().samples - records_before;
+        exporter.charge(arrival, records);
+        if exporter.decoder.is_partial() {
+            harvest.news.push((router, LinkNews::Partial));
+        }
+        if exporter.decoder.has_no_backlog() {
+            harvest.news.push((router, LinkNews::NoBacklog));
+        }
+        if exporter.decoder.has_grown() {
+            harvest.queue.push(router, Event::Grown);
+        }
+        result != Err(Refused::Duplicate)
+    }
+
+    pub fn on_counted(&mut self, router: usize, delivery: &Delivery, counts: Option<&Counts>) {
+        self.harvest.add(router, delivery.to, delivery, counts);
+    }
+}

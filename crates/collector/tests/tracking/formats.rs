@@ -1,0 +1,41 @@
+//! The files that collectors of 0.6.0 wrote in an outage of their servers.
+
+use floodwatch_collector::tracking::Collector;
+use floodwatch_model::attack::Vector;
+use floodwatch_model::run::{Boot, Incarnation, Owner, OwnerClock, Run};
+use floodwatch_model::wire::budget::Budget;
+use floodwatch_runs::Outbox;
+
+use crate::bench::{Bench, START, STEP, judges_of_a_part};
+
+fn is_on(run: &Run, victim: &str, vector: Vector) -> bool {
+    run.victim == victim.parse().ok() && run.vectors.iter().eq([vector])
+}
+
+#[test]
+fn an_outbox_of_format_1_opens_whole() {
+    let file = include_bytes!("../fixtures/v1.runs");
+    let me = Incarnation { owner: Owner::Collector(Default::default()), boot: Boot(1) };
+    let outbox = Outbox::restore(me, OwnerClock::new(START), START.mono, file).unwrap();
+    for (victim, vector) in [("10.1.0.7/32", Vector::Ntp), ("10.1.1.7/32", Vector::Syn)] {
+        assert!(outbox.runs().any(|run| is_on(run, victim, vector) && run.routers == 5), "{victim}");
+    }
+}
+
+/// It starts at that step, and hears seven of its cell's eight routers.
+fn in_a_split_cell(step: u32) -> Bench {
+    let now = START + step * STEP;
+    let mut bench = Bench { now, judges: judges_of_a_part(7, 8), ..Bench::new(7, 8, Budget::MOST) };
+    bench.plan.cells[0].roster = 8;
+    bench.collector = Collector::new(&bench.plan, now, 1);
+    bench
+}
+
+#[test]
+fn the_flood_on_a_tape_of_format_1_is_named() {
+    let mut bench = in_a_split_cell(6_000);
+    let file = include_bytes!("../fixtures/v1.tape");
+    bench.collector.restore_tape(bench.now, bench.plan.cells[0].id, file).unwrap();
+    bench.play(30, 0);
+    assert!(bench.ledger.runs.iter().any(|run| is_on(run, "10.0.0.1/32", Vector::Syn)));
+}

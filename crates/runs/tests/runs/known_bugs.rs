@@ -1,0 +1,74 @@
+//! Wrong records that `docs/known-issues.md` and `docs/limits.md` list. Each test asks for the right one.
+
+use floodwatch_model::attack::Vector;
+use floodwatch_model::run::{OwnerClock, Run, RunState};
+use floodwatch_model::time::{Now, UnixMs};
+use floodwatch_runs::Outbox;
+
+use crate::bench::Bench;
+use crate::parts::{collector, date, mono};
+
+const HOST: &str = "10.0.0.7/32";
+
+#[test]
+#[should_panic = "left: [(-5000, None)]"]
+fn limit_a_flood_takes_the_wrong_time_of_most_members() {
+    let mut bench = Bench::new();
+    bench.server_error_ms = -5000;
+    bench.begin(0, 0, HOST, 1000);
+    bench.until(1000);
+    assert_eq!(bench.dates(HOST), [(0, None)]);
+}
+
+#[test]
+#[should_panic = "left: [(-60000, Some(-55000))]"]
+fn known_bug_a_wrong_clock_misdates_a_flood_if_its_owner_restarts_before_it_is_told_the_time() {
+    let mut bench = Bench::new();
+    let slow = |date: UnixMs| UnixMs(date.0 - 60_000);
+    let clock = OwnerClock::new(Now { wall: slow(date(0)), mono: mono(0) });
+    let mut before = Outbox::new(bench.senders[0].me, clock);
+    let run = bench.draft(0, 0, HOST, 1000);
+    bench.until(7000);
+    let mut run = Run { last_seen_at: date(5000), state: RunState::Closed { calm: bench.calm() }, ..run };
+    run.redate(slow);
+    before.put(mono(7000), run);
+    let (me, file) = (collector(0, 2), before.whole_file(mono(7000)));
+    bench.senders[0].me = me;
+    bench.senders[0].outbox = Outbox::restore(me, clock, mono(7000), &file).unwrap();
+    bench.until(9000);
+    assert_eq!(bench.dates(HOST), [(0, Some(5000))]);
+}
+
+#[test]
+#[should_panic = "left: [(0, Some(5000)), (5000, None)]"]
+fn known_bug_late_word_of_an_earlier_onset_makes_a_second_attack() {
+    let mut bench = Bench::new();
+    bench.senders[1].is_cut_off = true;
+    bench.begin(1, 1, HOST, 1000);
+    bench.until(5000);
+    bench.begin(0, 0, HOST, 1000);
+    bench.until(10_000);
+    bench.cut_all(false);
+    bench.until(12_000);
+    assert_eq!(bench.dates(HOST), [(0, None)]);
+}
+
+#[test]
+#[should_panic = "it has the next pulse's vector"]
+fn known_bug_an_attack_keeps_the_vector_of_a_pulse_that_silence_had_joined_to_it() {
+    let mut bench = Bench::new();
+    let [_, twin] = [0, 1].map(|sender| bench.begin(sender, 0, HOST, 1000));
+    bench.until(2500);
+    bench.cut_all(true);
+    bench.until(5000);
+    bench.close(&twin);
+    bench.until(12_000);
+    bench.senders[2].is_cut_off = false;
+    let next = Run { vectors: Vector::Dns.into(), ..bench.draft(2, 1, HOST, 1000) };
+    bench.put(next);
+    bench.until(14_000);
+    bench.senders[1].is_cut_off = false;
+    bench.until(16_000);
+    assert_eq!(bench.dates(HOST), [(0, Some(3000)), (12_000, None)]);
+    assert_eq!(bench.attacks_on(HOST)[0].vectors, [Vector::Syn], "it has the next pulse's vector");
+}

@@ -1,0 +1,48 @@
+//! Keeps what no judge has heard, so that a flood is recorded even if it ends while all of its judges are down.
+//!
+//! A sender that may lie sends no run. So while nobody answers, it writes its pages onto a *tape* as well. Once a judge
+//! is back it sends that, and keeps it on its disk until one has weighed it. A judge gathers its senders' tapes, and plays them in the
+//! order of time to a tracker of their own. That gives the runs that its live tracker would have given.
+
+mod deck;
+mod playback;
+mod recorder;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::deck::Deck;
+pub use self::recorder::{Recorder, Unsaved};
+use crate::time::Ms;
+
+/// Older pages are not played. A judge can date nothing more than a day before its start.
+pub const LONGEST_MS: Ms = 23 * 3_600_000;
+
+/// A part of a tape. One with no bytes asks how far the judges have got.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Piece {
+    pub tape: u32,
+    pub tape_bytes: u32,
+    pub offset: u32,
+    pub bytes: Vec<u8>,
+}
+
+/// How far a judge has got with a tape.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    LacksFrom(u32),
+    InHand,
+    /// Its runs have had the time to reach both the ledger and the server's disk.
+    Weighed,
+}
+
+/// The most that a sender of so many routers keeps. A router's part holds a quarter of an hour of one flood, unless the whole
+/// cell would then need over 128 MiB at each judge.
+fn most_bytes(routers: usize, roster: usize) -> usize {
+    routers * ((128 << 20) / roster.max(64))
+}
+
+/// Each page of a tape follows its length, in two bytes. None at the end, or if the page is cut short.
+fn take_page<'a>(tape: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = u16::from_le_bytes(*tape.split_off(..2)?.first_chunk()?);
+    tape.split_off(..usize::from(length))
+}

@@ -1,0 +1,124 @@
+//! A sender's tapes: the one that it writes, and the one that it sends.
+
+use floodwatch_model::wire::MAX_BODY;
+
+use super::{Piece, Stage, most_bytes, take_page};
+use crate::forward::page::Item;
+use crate::forward::pager::{Outgoing, Pager};
+use crate::forward::rise::REPEAT_MS;
+use crate::routers::Routers;
+use crate::time::Ms;
+
+/// A piece fills a page, but for the page's head and its own.
+const PIECE_BYTES: usize = MAX_BODY - 32;
+
+#[derive(Default)]
+pub struct Recorder {
+    /// Pages, each after its length in two bytes.
+    written: Vec<u8>,
+    /// The rest is dropped if an answer comes after all.
+    kept_bytes: usize,
+    sending: Option<Sending>,
+    /// How much of `written` the sender's file has. None if the file must be written anew.
+    saved_bytes: Option<usize>,
+    has_changed: bool,
+}
+
+/// Pages for the sender's file.
+pub enum Unsaved {
+    More(Vec<u8>),
+    All(Vec<u8>),
+}
+
+struct Sending {
+    id: u32,
+    bytes: Vec<u8>,
+    offset: usize,
+    ask_at: Ms,
+}
+
+impl Recorder {
+    pub fn is_full(&self, routers: &Routers) -> bool {
+        self.written.len() + 2 + MAX_BODY > most_bytes(routers.iter().count(), routers.roster)
+    }
+
+    pub fn write(&mut self, page: &[u8]) {
+        self.written.extend((page.len() as u16).to_le_bytes().iter().chain(page));
+    }
+
+    /// No judge can still learn from the live pages what has been written so far.
+    pub fn keep(&mut self) {
+        self.has_changed |= self.kept_bytes < self.written.len();
+        self.kept_bytes = self.written.len();
+    }
+
+    pub fn take_unsaved(&mut self) -> Option<Unsaved> {
+        let (sent, kept) =
+            (self.sending.as_ref().map_or(&[][..], |it| &it.bytes), &self.written[..self.kept_bytes]);
+        std::mem::take(&mut self.has_changed).then(|| match self.saved_bytes.replace(kept.len()) {
+            Some(saved_bytes) => Unsaved::More(kept[saved_bytes..].to_vec()),
+            None => Unsaved::All([sent, kept].concat()),
+        })
+    }
+
+    /// Its next change then gives all of its pages.
+    pub fn on_save_failed(&mut self) {
+        self.saved_bytes = None;
+    }
+
+    /// Takes pages from before a restart. The sender's monotonic clock now reads `ahead_ms` more at the same date.
+    pub fn restore(&mut self, mut pages: &[u8], ahead_ms: Ms) {
+        while let Some((&written_at, rest)) = take_page(&mut pages).and_then(<[u8]>::split_first_chunk) {
+            let written_at = u32::from_le_bytes(written_at).wrapping_add(ahead_ms as u32);
+            self.write(&[&written_at.to_le_bytes(), rest].concat());
+        }
+        self.kept_bytes = self.written.len();
+    }
+
+    /// Whether it waits for any judge to answer.
+    pub fn has_unsent(&self) -> bool {
+        self.kept_bytes > 0
+    }
+
+    /// `id` must differ from those of the sender's earlier tapes, also before a restart.
+    pub fn on_answer(&mut self, now: Ms, id: u32, stage: Option<(u32, Stage)>) {
+        match (&mut self.sending, stage) {
+            (Some(sending), Some((id, Stage::LacksFrom(offset)))) if sending.id == id => {
+                sending.offset = sending.offset.min(offset as usize)
+            }
+            (Some(sending), Some((id, Stage::Weighed))) if sending.id == id => {
+                (self.sending, self.saved_bytes, self.has_changed) = (None, None, true)
+            }
+            _ => {}
+        }
+        self.written.truncate(self.kept_bytes);
+        if self.has_unsent() && self.sending.is_none() {
+            let sending =
+                Some(Sending { id, bytes: std::mem::take(&mut self.written), offset: 0, ask_at: now });
+            let saved_bytes = (self.saved_bytes == Some(self.kept_bytes)).then_some(0);
+            *self = Self { sending, saved_bytes, has_changed: self.has_changed, ..Self::default() };
+        }
+    }
+
+    /// It takes what the live pages have left of `pages`.
+    pub fn send(&mut self, now: Ms, pages: usize, pager: &mut Pager<impl FnMut(Outgoing)>) {
+        let Some(sending) = &mut self.sending else { return };
+        while pager.sent < pages && sending.offset < sending.bytes.len() {
+            pager.push(&sending.next_piece(PIECE_BYTES), false, false);
+            pager.finish();
+        }
+        if now >= sending.ask_at {
+            sending.ask_at = now + 4 * REPEAT_MS;
+            pager.push(&sending.next_piece(0), false, true);
+        }
+    }
+}
+
+impl Sending {
+    fn next_piece(&mut self, most_bytes: usize) -> Item {
+        let end = self.bytes.len().min(self.offset + most_bytes);
+        let offset = std::mem::replace(&mut self.offset, end);
+        let bytes = self.bytes[offset..end].to_vec();
+        Item::Tape(Piece { tape: self.id, tape_bytes: self.bytes.len() as u32, offset: offset as u32, bytes })
+    }
+}

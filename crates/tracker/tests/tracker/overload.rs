@@ -1,0 +1,57 @@
+//! More floods than a tracker has the time for.
+
+use std::net::Ipv4Addr;
+
+use floodwatch_tracker::Tracker;
+
+use crate::cell::{Cell, Overload, Stream, gre};
+
+const VICTIMS: usize = 2000;
+
+fn campaign(pulses: &[(f64, f64)], overload: Overload) -> Cell {
+    campaign_in(Tracker::DEFAULT_MEMORY_BYTES, pulses, overload)
+}
+
+fn campaign_in(memory_bytes: usize, pulses: &[(f64, f64)], overload: Overload) -> Cell {
+    let floods = |&(from, until)| Stream {
+        hosts: VICTIMS as u32,
+        ..gre(Ipv4Addr::new(10, 0, 0, 1), 1.2e5, from..until)
+    };
+    let mut cell = Cell::of(8, memory_bytes, pulses.iter().map(floods));
+    cell.overload = Some(overload);
+    cell
+}
+
+#[test]
+fn floods_that_stop_while_they_wait_for_their_turn_are_named_afterwards() {
+    let mut cell =
+        campaign(&[(22.0, 25.0)], Overload { seconds: 22.0..42.0, steps_per_poll: 150, thinning: 1.0 });
+    assert!(cell.run(41.0).runs().len() < VICTIMS / 2, "most have to wait");
+    let runs = cell.run(50.0).runs();
+    assert_eq!(runs.len(), VICTIMS);
+    assert!(runs.iter().all(|(victim, active)| victim.is_host() && active.end.is_finite()));
+}
+
+#[test]
+fn the_gaps_between_thinned_samples_end_no_flood_when_they_are_tested_late() {
+    let mut cell =
+        campaign(&[(22.0, 99.0)], Overload { seconds: 25.0..37.0, steps_per_poll: 20, thinning: 16.0 });
+    cell.run(37.0).overload = Some(Overload { seconds: 37.0..39.0, steps_per_poll: 20, thinning: 1.0 });
+    let runs = cell.run(40.0).runs();
+    assert_eq!((runs.len(), runs.iter().filter(|(_, active)| active.end.is_finite()).count()), (VICTIMS, 0));
+}
+
+#[test]
+fn a_tracker_that_is_far_behind_still_parts_two_pulses() {
+    let overload = Overload { seconds: 24.0..40.0, steps_per_poll: 45, thinning: 1.0 };
+    let runs = campaign(&[(22.0, 28.0), (34.0, 38.0)], overload).run(45.0).runs();
+    assert_eq!(runs.len(), 2 * VICTIMS);
+    assert!(runs.iter().all(|(_, active)| active.end.is_finite()));
+}
+
+#[test]
+fn the_gaps_in_an_overfull_log_end_no_flood_that_has_waited() {
+    let overload = Overload { seconds: 22.0..30.0, steps_per_poll: 45, thinning: 1.0 };
+    let runs = campaign_in(32 << 20, &[(22.0, 99.0)], overload).run(36.0).runs();
+    assert_eq!((runs.len(), runs.iter().filter(|(_, active)| active.end.is_finite()).count()), (VICTIMS, 0));
+}

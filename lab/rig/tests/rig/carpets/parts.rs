@@ -1,0 +1,80 @@
+//! No part of an even carpet is an attack of its own.
+
+use super::*;
+
+/// Each lies in a /16 of its own.
+fn carpets(count: u8, tail: &str) -> Vec<String> {
+    (1..=count).map(|block| format!("10.{}.{tail}", 2 * block)).collect()
+}
+
+/// The liar takes the loudest router's place, so that a host needs fewer honest samples.
+#[test]
+fn a_lucky_host_is_not_named_just_before_its_carpet() {
+    let carpets = carpets(40, "7.64/26");
+    let traffic = carpets.iter().zip(0..).flat_map(|(carpet, place)| {
+        let at_s = WARM + 1.0 + 0.137 * f64::from(place);
+        let lie = forgery(Vector::Ntp, carpet, 2e7).coarser(10).through(0..1);
+        [ntp(carpet, 1.5e6).during(at_s..at_s + 0.5), lie.during(at_s - 0.5..at_s + 0.1)]
+    });
+    for scene in scenes(38.0) {
+        let scene = scene.routers(12).hiding(0..1).carrier(|routers| routers.flush_ms = 100.0);
+        run(&scene, traffic.clone()).assert_victims(carpets.iter().map(String::as_str));
+    }
+}
+
+#[test]
+fn a_host_that_had_its_own_flood_is_not_named_again_as_its_carpet_stops() {
+    let (carpets, hosts) = (carpets(4, "7.64/26"), carpets(4, "7.93"));
+    let floods = carpets.iter().zip(&hosts).zip(0..).flat_map(|((carpet, host), place)| {
+        let end_s = 39.0 + 0.27 * f64::from(place);
+        // Its samples have the host weighed again once the carpet's rate has fallen.
+        let lie = forgery(Vector::Ntp, carpet, 1.4e6).through(0..1).during(end_s - 1.0..43.0);
+        [ntp(carpet, 1.4e6).during(WARM..end_s), ntp(host, 6e5).during(32.0..34.0), lie]
+    });
+    for scene in scenes(43.0) {
+        run(&scene, floods.clone()).assert_victims(carpets.iter().chain(&hosts).map(String::as_str));
+    }
+}
+
+#[test]
+fn a_judge_that_restarts_in_a_carpet_adds_no_attack() {
+    let carpets = carpets(3, "4.0/22");
+    for (layout, servers) in [(Layout::Split, 1..3), (Layout::Lone, 2..3)] {
+        for scene in scenes(45.0) {
+            let scene =
+                scene.layout(layout).servers(3).fault(35.4..38.9, Fault::Kill(Servers(servers.clone())));
+            let floods = carpets.iter().map(|carpet| ntp(carpet, 7e5).during(31.0..41.0));
+            run(&scene, floods).assert_right().assert_victims(carpets.iter().map(String::as_str));
+        }
+    }
+}
+
+#[test]
+fn a_denser_part_of_an_open_carpet_is_not_named_by_halves() {
+    let names: Vec<_> = (1..20)
+        .map(|block| [format!("10.{}.0.0/22", 2 * block), format!("10.{}.1.0/24", 2 * block)])
+        .collect();
+    let floods = names.iter().flat_map(|[carpet, part]| {
+        [flood(Vector::Ntp, carpet, 6e5).during(WARM..36.0), flood(Vector::Ntp, part, 6e5).during(32.0..36.0)]
+    });
+    let scene = Scene::new(36.0).layout(Layout::Single).servers(1).checked_every(199);
+    let outcome = scene.with_all(floods).run();
+    assert!(outcome.victims().len() > names.len(), "{outcome}");
+    assert!(
+        outcome.victims().iter().all(|it| [22, 24].contains(&it.prefix_len())),
+        "{:?}",
+        outcome.victims()
+    );
+}
+
+#[test]
+fn a_short_flood_on_a_host_does_not_revive_its_carpet_in_a_long_backlog() {
+    let (carpet, host) = ("10.2.0.0/22", "10.2.1.7");
+    let floods = [
+        flood(Vector::Icmp, carpet, 6e5).during(WARM..45.0),
+        flood(Vector::Icmp, host, 2e5).during(49.0..53.0),
+    ];
+    let scene = Scene::new(105.0).servers(1).checked_every(199).with_all(floods.map(|it| it.bytes(84..=84)));
+    let outcome = scene.fault(40.0..100.0, Fault::Pause(Collectors(1..2))).run();
+    outcome.assert_right().assert_victims([carpet, host]);
+}

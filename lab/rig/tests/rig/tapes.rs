@@ -1,0 +1,138 @@
+//! Floods that no judge heard while they lasted. Their senders keep them on tapes.
+
+use floodwatch_rig::prelude::*;
+
+use crate::forwarding::{HOST, assert_peak, narrow_flood, outcomes};
+
+#[track_caller]
+fn assert_dates(outcome: &Outcome, address: &str, spans: &[[f64; 2]]) {
+    let dates = outcome.flooded(address).into_iter().flat_map(|span| [span.start, span.end]);
+    let errors = Vec::from_iter(dates.clone().zip(spans.concat()).map(|(date, truth)| (date - truth).abs()));
+    assert!(dates.count() == 2 * spans.len() && errors.iter().all(|&error| error < 0.5), "{outcome}");
+}
+
+#[test]
+fn floods_that_end_while_no_judge_hears_are_recorded_afterwards() {
+    let all = || Servers(0..3);
+    for outage in [Fault::Kill(all()), Fault::Pause(all()), Fault::Lossy(all(), 1.0)] {
+        let pulses = [30.0..30.5, 36.0..42.0].map(|span| narrow_flood().during(span));
+        let carpet = flood(Vector::Ntp, "10.7.7.0/24", 1e6).through(2..5).during(33.0..36.0);
+        for outcome in outcomes(Scene::new(58.0).with_all(pulses).with(carpet).fault(28.0..50.0, outage)) {
+            assert_dates(&outcome, HOST, &[[30.0, 30.5], [36.0, 42.0]]);
+            assert_dates(&outcome, "10.7.7.7", &[[33.0, 36.0]]);
+            assert!(
+                outcome.attacks().len() == 3 && outcome.attacks().iter().all(|it| it.shown.is_empty()),
+                "{outcome}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_kept_flood_has_its_size_and_outlasts_judges_that_die_again_before_they_have_weighed_it() {
+    let scene = Scene::new(66.0).servers(1).with(narrow_flood().during(WARM..45.0));
+    let kill = |scene: Scene, span| scene.fault(span, Fault::Kill(Servers(0..1)));
+    for outcome in outcomes([28.0..50.0, 51.3..58.0].into_iter().fold(scene, kill)) {
+        assert_dates(&outcome, HOST, &[[WARM, 45.0]]);
+        assert_peak(&outcome, 2e5, 0.2);
+    }
+}
+
+#[test]
+fn an_end_that_no_judge_heard_has_its_date() {
+    let scene =
+        Scene::new(65.0).servers(1).with(narrow_flood()).fault(34.0..52.0, Fault::Kill(Servers(0..1)));
+    for outcome in outcomes(scene) {
+        assert_dates(&outcome, HOST, &[[WARM, 40.0]]);
+        assert_eq!(outcome.attacks().len(), 1, "{outcome}");
+    }
+}
+
+/// The flood goes on after the outage.
+fn hear_an_onset_late(outage_until_s: f64) {
+    let scene = Scene::new(56.0).servers(1).with(narrow_flood().during(WARM..52.0));
+    for outcome in outcomes(scene.fault(28.0..outage_until_s, Fault::Kill(Servers(0..1)))) {
+        let attack = outcome.assert_one(HOST, outage_until_s..outage_until_s + 1.0, 54.0..55.0);
+        assert_peak(&outcome, 2e5, 0.3);
+        assert!((attack.dated.start - WARM).abs() < 0.5, "it is dated late: {outcome}");
+    }
+}
+
+#[test]
+fn a_flood_that_judges_first_hear_seconds_late_has_its_date_and_size() {
+    hear_an_onset_late(38.0);
+}
+
+#[test]
+#[should_panic(expected = "it is dated late")]
+fn known_bug_a_flood_that_outlasts_its_judges_outage_is_dated_ten_seconds_back_at_most() {
+    hear_an_onset_late(46.0);
+}
+
+#[test]
+fn dense_carpets_that_judges_first_hear_seconds_late_get_their_own_names() {
+    let victims = ["10.7.7.64/26", "10.9.4.0/22", "10.10.4.0/22", "10.12.0.0/20"];
+    let floods = victims.map(|it| flood(Vector::Syn, it, 2e6).through(0..4).during(WARM..37.0));
+    let scene = Scene::new(37.0).servers(1).with_all(floods).fault(28.0..35.0, Fault::Kill(Servers(0..1)));
+    for layout in [Layout::Split, Layout::Lone] {
+        scene.clone().layout(layout).run().assert_victims(victims);
+    }
+}
+
+#[test]
+fn judges_that_return_do_not_join_a_pulse_to_the_one_before() {
+    let pulses =
+        [33.0..35.0, 39.0..45.0].map(|span| flood(Vector::Syn, HOST, 1e6).through(0..4).during(span));
+    // They fail before the first pulse, or in it.
+    for from_s in [32.0, 34.0] {
+        let scene = Scene::new(50.0).servers(1).with_all(pulses.clone());
+        for outcome in outcomes(scene.fault(from_s..42.0, Fault::Kill(Servers(0..1)))) {
+            assert_dates(&outcome, HOST, &[[33.0, 35.0], [39.0, 45.0]]);
+        }
+    }
+}
+
+#[test]
+fn a_liars_tape_is_no_attack() {
+    let scene =
+        Scene::new(48.0).servers(1).with(forgery(Vector::Ntp, HOST, 2e6).through([7]).during(WARM..35.0));
+    outcomes(scene.fault(28.0..40.0, Fault::Kill(Servers(0..1))))
+        .for_each(|outcome| _ = outcome.assert_calm());
+}
+
+#[test]
+fn each_pulse_in_the_backlog_of_paused_senders_is_recorded() {
+    let pulses = [31.0..33.0, 38.0..40.0].map(|span| narrow_flood().during(span));
+    for outcome in outcomes(
+        Scene::new(52.0).servers(1).with_all(pulses).fault(WARM..44.0, Fault::Pause(Collectors(0..8))),
+    ) {
+        assert_dates(&outcome, HOST, &[[31.0, 33.0], [38.0, 40.0]]);
+    }
+}
+
+#[test]
+fn a_kept_flood_outlasts_restarts_of_its_senders() {
+    let pulses = [30.0..32.0, 42.0..44.0].map(|span| narrow_flood().during(span));
+    let scene = Scene::new(64.0).servers(1).with_all(pulses).fault(28.0..58.0, Fault::Kill(Servers(0..1)));
+    let restart = |scene: Scene, span| scene.fault(span, Fault::Kill(Collectors(0..8)));
+    for outcome in outcomes([33.0..34.0, 48.0..49.0].into_iter().fold(scene, restart)) {
+        assert_dates(&outcome, HOST, &[[30.0, 32.0], [42.0, 44.0]]);
+    }
+}
+
+#[test]
+fn senders_keep_a_tape_that_only_a_server_with_no_quorum_has_weighed() {
+    let scene = Scene::new(66.0).with(narrow_flood().during(WARM..32.0)).layout(Layout::Split);
+    let scene =
+        scene.fault(28.0..45.0, Fault::Kill(Servers(0..1))).fault(56.0..66.0, Fault::Kill(Servers(0..1)));
+    assert_dates(&scene.fault(28.0..58.0, Fault::Isolate(Servers(1..3))).run(), HOST, &[[WARM, 32.0]]);
+}
+
+#[test]
+fn a_paused_judge_does_not_take_its_pause_for_calm() {
+    let scene = Scene::new(58.0).servers(1).with(narrow_flood().during(WARM..37.0));
+    for outcome in outcomes(scene.fault(32.0..52.0, Fault::Pause(Servers(0..1)))) {
+        assert_dates(&outcome, HOST, &[[WARM, 37.0]]);
+        assert_eq!(outcome.attacks().len(), 1, "{outcome}");
+    }
+}
