@@ -1,5 +1,7 @@
 # The switch from claims to runs, and why it was taken back
 
+**fdd9c4fb put runs back on main,** because claims lose floods. The features built on runs have yet to be removed, and 0.6.0's data has no migration. The rest of this entry is older.
+
 Runs have three times been made the only pipeline, and each time failed [the gate](one-rig.md). Each time one commit put the claims back. The third is the merge "Keep claims, since runs fail the largest drill".
 **Its first parent holds the switch and all that is built on it,** which is also the branch `next`: profiles, mined rules, traffic, customers, moving a region, and a cell on many cores. `git revert -m 1` of that merge brings all of it back.
 Where claims are the default, `FLOODWATCH_PIPELINE=runs` selects the runs of the first try. The two trees store runs differently under the same unreleased format numbers, so if one is released, the other needs new numbers and a migration.
