@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::fmt;
 
 use anyhow::{Result, ensure};
-use floodwatch_model::names::{ServerName, check_label};
+use floodwatch_model::names::ServerName;
 use serde::{Deserialize, Serialize};
 
 /// The names of the two tokens that `init` writes into the servers' files.
@@ -29,15 +29,11 @@ pub enum Role {
     Admin,
     /// Read, and copy the ledger and the configuration
     Hub,
-    /// Read one customer's attacks and traffic, and nothing else
-    Customer,
 }
 
 impl Role {
     pub fn includes(self, other: Self) -> bool {
-        self == other
-            || self == Self::Admin
-            || other == Self::Read && !matches!(self, Self::Provisioner | Self::Customer)
+        self == other || self == Self::Admin || other == Self::Read && self != Self::Provisioner
     }
 }
 
@@ -70,8 +66,6 @@ pub struct InitialTokens {
 pub struct TokenEntry {
     pub name: TokenName,
     pub role: Role,
-    /// For the role `customer`: the name, exactly as the prefix list has it.
-    pub customer: Option<String>,
     /// Oldest first: one, two during a rotation, or none once revoked.
     pub digests: Vec<TokenDigest>,
     /// For `reader` and `admin`: the token in the servers' files counts too. Without a table it always does.
@@ -84,7 +78,7 @@ pub struct TokenEntry {
 impl TokenEntry {
     /// With no token yet.
     pub fn new(name: TokenName, role: Role) -> Self {
-        Self { name, role, customer: None, digests: Vec::new(), initial: false, identity_header: None }
+        Self { name, role, digests: Vec::new(), initial: false, identity_header: None }
     }
 }
 
@@ -102,12 +96,7 @@ pub(crate) fn with_initial(mut tokens: Vec<TokenEntry>) -> Vec<TokenEntry> {
 
 pub(crate) fn check(tokens: &[TokenEntry]) -> Result<()> {
     let (mut names, mut digests) = (HashSet::new(), HashSet::new());
-    for TokenEntry { name, role, customer, digests: own, initial, identity_header } in tokens {
-        ensure!(
-            (*role == Role::Customer) == customer.is_some(),
-            "token {name} needs both the role customer and a customer's name, or neither: give --role customer --customer NAME"
-        );
-        customer.as_deref().map(check_label).transpose()?;
+    for TokenEntry { name, digests: own, initial, identity_header, .. } in tokens {
         ensure!(names.insert(name.as_str().to_lowercase()), "two tokens are named {name}: remove one");
         ensure!(own.iter().all(|digest| digests.insert(digest)), "a digest of token {name} is listed twice");
         let has_initial = [INITIAL_READER, INITIAL_ADMIN].contains(&name.as_str());

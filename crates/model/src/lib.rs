@@ -3,7 +3,6 @@
 pub mod attack;
 mod calendar;
 pub mod controller_report;
-pub mod customer;
 pub mod export;
 pub mod finding;
 pub mod flowspec;

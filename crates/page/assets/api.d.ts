@@ -64,12 +64,6 @@ interface Sizes {
 
 type TrafficSeries = Pick<Sizes, "from_ms" | "step_ms" | "pps" | "bps">;
 
-interface CustomerAttack extends Attack {
-  mitigation: { action: string; prefix: string; rule: string | null; since_ms: number | null; in_force: boolean }[];
-  matched_share: number | null;
-  discarded_share: number | null;
-}
-
 interface AttackProfile {
   samples: number;
   sources: { prefix: string; share: number }[];

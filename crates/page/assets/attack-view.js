@@ -159,7 +159,6 @@ export class AttackView {
       ["Confirmed by", `${BASES[attack.basis]}${attack.slow ? ", from cached flows: the times are coarse" : ""}`],
       ["Region", el("a", { href: `#${region}` }, region)],
       ["Also attacked in", elsewhere.length > 0 && regionLinks(elsewhere)],
-      ["Report", customer && el("a", { href: `#/report?${new URLSearchParams({ customer, attack: id })}` }, "For the customer")],
       ["Id", id],
     ];
     return el("dl", {}, ...facts.map(([name, fact]) => fact && el("div", { "data-key": name }, el("dt", {}, name), el("dd", {}, fact))));

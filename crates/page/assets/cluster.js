@@ -37,8 +37,6 @@ export class ZonesMissed extends Error {}
 
 export class Cluster {
   token = "";
-  /** @type {(token: string) => void} called when the token turns out to be a customer's */
-  onCustomer = () => {};
   /** @type {ClusterView | undefined} unset while no server answers */
   view;
   /** @type {Map<string, string>} each server's name by its base URL */
@@ -255,10 +253,8 @@ export class Cluster {
     // While the token is being changed, one server at a time, a prompt would cover a wall that still works.
     if (response.status === 401 && !post && token === this.token && !this.#live.size) this.#onRefused();
     // What a proxy refuses is no JSON, and so no `Refusal`.
-    const isRefusal = response.status >= 400 && response.status < 500;
-    const { code, error } = isRefusal || (response.status === 503 && post) ? await response.json() : {};
-    if (code === "not-for-customers" && !post) this.onCustomer(token);
-    if (isRefusal) throw new Refusal(response.status, error);
+    if (response.status >= 400 && response.status < 500) throw new Refusal(response.status, (await response.json()).error);
+    const { code, error } = response.status === 503 && post ? await response.json() : {};
     if (code === "zones-missed") throw new ZonesMissed(error);
     if (!response.ok) throw new Error(`${path}: ${response.status}`);
     return response;

@@ -6,7 +6,6 @@ import { Attacks } from "./attacks.js";
 import { Board } from "./board.js";
 import { now, sleep } from "./clock.js";
 import { Cluster } from "./cluster.js";
-import { CustomerView, serveCustomer } from "./customer-view.js";
 import { byId, show } from "./dom.js";
 import { showAlerts, showCluster, showSummary } from "./header.js";
 import { MitigationView } from "./mitigation-view.js";
@@ -54,7 +53,6 @@ function chosenView() {
   const query = new URLSearchParams(search);
   if (name === "attack") return new AttackView(floor, id);
   if (name === "search") return new SearchView(floor, query);
-  if (name === "report" && query.get("customer")) return new CustomerView(query);
   if (name === "traffic") return new TrafficView(query);
   if (name === "unconfirmed") return new UnconfirmedList(floor, query);
   if (name === "routers") return new RoutersView(floor, query.get("region"));
@@ -135,39 +133,25 @@ document.addEventListener("keydown", ({ key, target }) => {
   if (document.querySelector("dialog[open]") || target instanceof HTMLInputElement) return;
   if (key === "Escape" && location.hash) location.hash = "";
 });
-if (cluster.token && cluster.token === sessionStorage.getItem("customer's token")) {
-  login.addEventListener("submit", () => location.reload());
-  serveCustomer(cluster);
-} else {
-  serveOperator();
-}
+document.addEventListener("visibilitychange", draw);
+byId("floor").addEventListener("focusin", ({ target }) => (place = /** @type {HTMLElement} */ (target)));
+addEventListener("hashchange", () => turn(true));
+takeOrders(cluster, floor);
+setInterval(draw, DRAW_MS);
+setInterval(drawLists, 250);
+turn(true);
 
-function serveOperator() {
-  cluster.onCustomer = (own) => {
-    sessionStorage.setItem("customer's token", own);
-    cluster.onCustomer = () => {};
-    location.reload();
-  };
-  document.addEventListener("visibilitychange", draw);
-  byId("floor").addEventListener("focusin", ({ target }) => (place = /** @type {HTMLElement} */ (target)));
-  addEventListener("hashchange", () => turn(true));
-  takeOrders(cluster, floor);
-  setInterval(draw, DRAW_MS);
-  setInterval(drawLists, 250);
-  turn(true);
-
-  every(1000, () => cluster.refreshView());
-  every(1000, () => pollTrial(cluster));
-  every(2000, () => cluster.checkLedger());
-  every(100, () => attacks.poll(cluster));
-  every(1000, () => attacks.pollLargest(cluster));
-  every(100, () => floor.mitigation.poll(cluster));
-  every(1000, () => floor.routers.pollUnheard(cluster));
-  every(1000, () => floor.routers.pollCoverage(cluster));
-  every(250, () => floor.routers.pollNames(cluster));
-  every(100, () => panel?.pollVantages(cluster));
-  every(250, () => panel?.pollGauges(cluster));
-  every(100, () => panel?.pollHistory(cluster, newestSeq));
-  cluster.follow(0);
-  cluster.follow(1);
-}
+every(1000, () => cluster.refreshView());
+every(1000, () => pollTrial(cluster));
+every(2000, () => cluster.checkLedger());
+every(100, () => attacks.poll(cluster));
+every(1000, () => attacks.pollLargest(cluster));
+every(100, () => floor.mitigation.poll(cluster));
+every(1000, () => floor.routers.pollUnheard(cluster));
+every(1000, () => floor.routers.pollCoverage(cluster));
+every(250, () => floor.routers.pollNames(cluster));
+every(100, () => panel?.pollVantages(cluster));
+every(250, () => panel?.pollGauges(cluster));
+every(100, () => panel?.pollHistory(cluster, newestSeq));
+cluster.follow(0);
+cluster.follow(1);

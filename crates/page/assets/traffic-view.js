@@ -102,9 +102,7 @@ export class TrafficView {
     const width = chartWidth(byId("view-body"));
     const charts = series.pps.length > 0 && el("div", { class: "pair" }, sizeChart(series, "bps", [], width), sizeChart(series, "pps", [], width));
     const note = charts ? `Each step is the mean of ${words.age(series.step_ms)}. Times are in UTC.` : "Nothing has been recorded for this period yet.";
-    const { customer } = this.#query;
-    const report = customer && el("p", {}, el("a", { href: `#/report?${new URLSearchParams({ customer })}` }, "This customer's report"));
-    return [this.#choose("hours", PERIODS), charts, el("p", { class: "quiet" }, note), report];
+    return [this.#choose("hours", PERIODS), charts, el("p", { class: "quiet" }, note)];
   }
 
   /** @param {Top} top */

@@ -20,7 +20,6 @@ pub fn asset(path: &str) -> Option<Asset> {
         "/chips.js" => (SCRIPT, include_str!("../assets/chips.js")),
         "/clock.js" => (SCRIPT, include_str!("../assets/clock.js")),
         "/cluster.js" => (SCRIPT, include_str!("../assets/cluster.js")),
-        "/customer-view.js" => (SCRIPT, include_str!("../assets/customer-view.js")),
         "/dom.js" => (SCRIPT, include_str!("../assets/dom.js")),
         "/header.js" => (SCRIPT, include_str!("../assets/header.js")),
         "/main.js" => (SCRIPT, include_str!("../assets/main.js")),

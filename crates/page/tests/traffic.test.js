@@ -93,37 +93,6 @@ test("an attack shows what it is made of, what came before it, and what routers 
   assert.match(floodwatch(`attacks ${id}`), /^Source ports +123 \(100%\)$/m);
 });
 
-test("the customer sees that attack on the same page, with no router, and an operator has it as a report", limit, async () => {
-  site.run(BINARY, `token add site portal --role customer --customer ${CUSTOMER}`);
-  floodwatch("apply site");
-  const own = await site.browser.newPage();
-  own.on("pageerror", (error) => errors.push(error));
-  own.setDefaultTimeout(90_000);
-  await own.goto(site.direct);
-  await own.locator("#token").fill(/^token = "(.*)"/m.exec(readFileSync(join(site.dir, "site/tokens/portal.toml"), "utf8"))[1]);
-  await own.getByRole("button", { name: "Connect" }).click();
-  const row = /10\.0\.0\.77.*still open.*divert 10\.0\.0\.0\/24 after [\d.]+ s.*100%/;
-  await own.locator("#report tr", { hasText: row }).waitFor();
-  await own.getByRole("link", { name: "1 hour" }).click();
-  await own.locator("#report h3", { hasText: "1 attack in the 1 hour" }).waitFor();
-  await own.locator("figure").first().waitFor();
-  assert.equal(await own.locator("#view-title").innerText(), `Attacks on ${CUSTOMER}`);
-  const [download] = await Promise.all([own.waitForEvent("download"), own.getByRole("link", { name: "Download as CSV" }).click()]);
-  assert.match(readFileSync(await download.path(), "utf8"), row);
-  await own.getByRole("link", { name: flood.victim }).click();
-  await own.locator("[data-key='Source ports']", { hasText: "123100%" }).waitFor();
-  assert.doesNotMatch(await own.locator("body").innerText(), /edge\d|scrubber|ams-1\b|Routers/);
-
-  await own.goto("about:blank");
-  await own.setContent(floodwatch(`report --customer ${CUSTOMER} --html`));
-  await own.locator("tr", { hasText: row }).waitFor();
-  assert.ok((await own.locator("h1").innerText()).startsWith(`1 attack on ${CUSTOMER} from`));
-  await own.close();
-  assert.match(floodwatch(`report ${id} --csv`), /^ams-\d+-1,10\.0\.0\.77\/32,ntp,.*,divert 10\.0\.0\.0\/24 after .*,1$/m);
-  await page.getByRole("link", { name: "For the customer" }).click();
-  await page.locator("#report tr", { hasText: row }).waitFor();
-  await page.goBack();
-});
 
 test("a flood from the customer is listed and told of, and diverts nothing", limit, async () => {
   const outbound = { vector: "syn", victim: "192.0.2.9", routers: [site.routers[3]], samples: 30, network: "10.0.0.0" };

@@ -29,9 +29,6 @@ pub enum Command {
         /// [default: the role that the name has]
         #[arg(long)]
         role: Option<Role>,
-        /// For the role customer: the name, exactly as the prefix list has it
-        #[arg(long, value_name = "NAME")]
-        customer: Option<String>,
         /// For a proxy: the header in which it names the person behind each request
         #[arg(long, value_name = "HEADER")]
         identity_header: Option<String>,
@@ -82,11 +79,9 @@ pub fn run(command: Command) -> Result<()> {
 fn run_in(dir: &Path, command: &Command, token: &Secret) -> Result<Deployment> {
     let deployment = match command {
         Command::List { .. } => return Deployment::open(dir),
-        Command::Add { name, role, customer, identity_header, .. } => {
+        Command::Add { name, role, identity_header, .. } => {
             let deployment = change(dir, name, *role, |entry| {
                 entry.role = role.unwrap_or(entry.role);
-                entry.customer =
-                    customer.clone().or(entry.customer.take().filter(|_| entry.role == Role::Customer));
                 entry.identity_header = identity_header.clone().or(entry.identity_header.take());
                 entry.digests.push(TokenDigest::of(token.expose()));
                 Ok(())
@@ -138,7 +133,7 @@ fn admin_tokens(cluster: &ClusterFile) -> Vec<Option<TokenDigest>> {
 }
 
 fn list(cluster: &ClusterFile) -> Result<()> {
-    for TokenEntry { name, role, customer, digests, initial, identity_header } in cluster.all_tokens() {
+    for TokenEntry { name, role, digests, initial, identity_header } in cluster.all_tokens() {
         let state = match digests.len() + usize::from(initial) {
             0 => ", revoked".into(),
             1 => String::new(),
@@ -146,8 +141,7 @@ fn list(cluster: &ClusterFile) -> Result<()> {
         };
         let proxy =
             identity_header.map(|header| format!(", a proxy that sends {header}")).unwrap_or_default();
-        let customer = customer.map(|name| format!(" {name:?}")).unwrap_or_default();
-        writeln!(io::stdout(), "{name}: {role}{customer}{proxy}{state}")?;
+        writeln!(io::stdout(), "{name}: {role}{proxy}{state}")?;
     }
     Ok(())
 }

@@ -69,11 +69,11 @@ fn figures(rate: Rate) -> [String; 2] {
     [rate.pps.to_string(), rate.bps.to_string()]
 }
 
-pub fn joined(items: impl IntoIterator<Item = impl ToString>) -> String {
+fn joined(items: impl IntoIterator<Item = impl ToString>) -> String {
     items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(" ")
 }
 
-pub fn row(out: &mut impl Write, fields: impl Iterator<Item = String>) -> io::Result<()> {
+fn row(out: &mut impl Write, fields: impl Iterator<Item = String>) -> io::Result<()> {
     writeln!(out, "{}", fields.map(|text| field(&text)).collect::<Vec<_>>().join(","))
 }
 

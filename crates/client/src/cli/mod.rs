@@ -14,7 +14,6 @@ mod maintenance;
 mod orders;
 mod profile;
 mod provision;
-mod report;
 mod status;
 mod times;
 mod traffic;
@@ -80,12 +79,6 @@ Examples:
     Unconfirmed(unconfirmed::Args),
     #[command(flatten)]
     Traffic(traffic::Command),
-    /// Print a customer's attacks, what was done about each, and whether that worked
-    #[command(after_help = "\
-Examples:
-  floodwatch report --config reader.toml --customer acme --since 2027-01-01 --html > acme.html
-  floodwatch report --config reader.toml r3-8-1 --csv")]
-    Report(report::Args),
     /// List the routers, and what their judges make of each
     #[command(after_help = "Example:\n  floodwatch vantages --config reader.toml --trouble")]
     Vantages(vantages::Args),
@@ -169,7 +162,6 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::Attacks(args) => attacks::run(args).await?,
             Command::Unconfirmed(args) => unconfirmed::run(args).await?,
             Command::Traffic(command) => traffic::run(command).await?,
-            Command::Report(args) => report::run(args).await?,
             Command::Vantages(args) => vantages::run(args).await?,
             Command::Maintenance(command) => maintenance::run(command).await?,
             Command::Orders(command) => orders::run(command).await?,

@@ -29,7 +29,7 @@ use floodwatch_client::clock;
 use floodwatch_config::{HubFile, MISSED_HEADER, OWED_TOKENS_PATH, Role};
 use floodwatch_model::names::{RegionName, ZoneName, list};
 use floodwatch_server::shared::{
-    Admission, Answer, Callers, Refusal, cors_for, guard, no_parameters, with_common_routes, with_portal,
+    Admission, Answer, Callers, Refusal, cors_for, guard, no_parameters, with_common_routes,
 };
 use futures_util::future::join_all;
 use serde::Serialize;
@@ -155,8 +155,9 @@ impl Hub {
             .merge(operate)
             .merge(provision)
             .merge(administer);
-        with_portal(with_common_routes(routes).with_state(self.clone()), admission)
+        with_common_routes(routes)
             .layer(cors_for(self.file.token_digests.reader.is_some()))
+            .with_state(self.clone())
     }
 
     fn view(&self) -> Arc<View> {

@@ -42,10 +42,6 @@ pub struct Admission {
 #[derive(Clone, Copy)]
 pub struct Source(pub IpAddr);
 
-/// Marks a request that the portal makes on a customer's behalf. It may read, and carries no token.
-#[derive(Clone, Copy)]
-pub struct FromPortal;
-
 /// What a request has shown. A body or a quorum can take any time to come, so a handler asks again just before
 /// its request takes effect.
 #[derive(Clone)]
@@ -129,11 +125,6 @@ pub async fn guard(
 ) -> Answer<Response> {
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let from = request.extensions().get::<Source>().expect("every connection has one").0;
-    let place = request.extensions().get::<Arc<Place>>().expect("every connection has one").clone();
-    if needed == Role::Read && request.extensions().get::<FromPortal>().is_some() {
-        place.on_admitted();
-        return Ok(next.run(request).await);
-    }
     // A provisioner reads nothing but the list that it keeps.
     let is_provisioner =
         uri.path() == prefixes::PATH && callers.borrow().admit(request.headers(), Role::Provisioner).is_ok();
@@ -143,7 +134,7 @@ pub async fn guard(
         refused.inc();
         warn!("refused {method} {} from {from}: {refusal}", uri.path());
     })?;
-    place.on_admitted();
+    request.extensions().get::<Arc<Place>>().expect("every connection has one").on_admitted();
     let permit = Permit { callers, headers: credentials(request.headers()), needed };
     let revoked = uri.path().ends_with("/stream").then(|| permit.clone().until_revoked());
     request.extensions_mut().insert(permit);

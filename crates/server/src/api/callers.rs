@@ -39,8 +39,6 @@ pub struct Callers {
     pub version: u64,
     /// Only digests are compared, so the time that a lookup takes says nothing about any token.
     by_digest: HashMap<TokenDigest, (Caller, Option<String>)>,
-    /// Whose each customer's token is.
-    customers: HashMap<TokenDigest, String>,
     /// On loopback, reading needs no token.
     anybody: Option<Caller>,
     /// Until the server has fetched the configuration, it cannot tell a named token from a wrong one.
@@ -70,11 +68,7 @@ impl Callers {
             other.role.includes(own.role)
         };
         self.by_digest.retain(|digest, (own, header)| {
-            self.customers.get(digest) == other.customers.get(digest)
-                && other
-                    .by_digest
-                    .get(digest)
-                    .is_some_and(|other| *header == other.1 && lesser(own, &other.0))
+            other.by_digest.get(digest).is_some_and(|other| *header == other.1 && lesser(own, &other.0))
         });
         self.anybody.iter_mut().zip(&other.anybody).for_each(|(own, other)| _ = lesser(own, other));
         self
@@ -85,7 +79,7 @@ impl Callers {
         let has_own = cluster.tokens.iter().any(|entry| entry.role == Role::Controller);
         let reading = if has_own { Role::Read } else { Role::Controller };
         let shared = |name: &str, role| Caller { name: name.into(), role, is_shared: true };
-        let (mut by_digest, mut customers) = (HashMap::new(), HashMap::new());
+        let mut by_digest = HashMap::new();
         for entry in cluster.all_tokens() {
             let caller = match (entry.name.as_str(), entry.role) {
                 (INITIAL_READER, Role::Read) => shared(INITIAL_READER, reading),
@@ -97,11 +91,10 @@ impl Callers {
                 _ => Some(initial.admin),
             };
             let digests = entry.digests.into_iter().chain(initial.filter(|_| entry.initial));
-            customers.extend(digests.clone().filter_map(|it| Some((it, entry.customer.clone()?))));
             by_digest.extend(digests.map(|it| (it, (caller.clone(), entry.identity_header.clone()))));
         }
         let anybody = initial.reader.is_none().then(|| shared("anybody", reading));
-        Self { version: 0, by_digest, customers, anybody, has_only_seeds: cluster.is_seeds() }
+        Self { version: 0, by_digest, anybody, has_only_seeds: cluster.is_seeds() }
     }
 
     pub fn of(config: &ServerConfig) -> Self {
@@ -120,18 +113,6 @@ impl Callers {
             return Err(forbidden(format!("{name} has the role {role}: this needs {}", wanted(needed))));
         }
         Ok(caller)
-    }
-
-    /// None unless the token is a customer's.
-    pub fn customer(&self, headers: &HeaderMap) -> Option<Answer<String>> {
-        let digest = shown(headers)?;
-        let (name, is_known) = (self.customers.get(&digest)?, self.by_digest.contains_key(&digest));
-        let admitted = if is_known {
-            self.admit(headers, Role::Customer)
-        } else {
-            self.stranger(headers, Role::Customer)
-        };
-        Some(admitted.map(|_| name.clone()))
     }
 
     /// Whether one that was admitted earlier still has that role.
@@ -197,7 +178,6 @@ fn wanted(role: Role) -> &'static str {
         Role::Operator => "an operator's token or the admin token",
         Role::Provisioner => "a provisioner's token or the admin token",
         Role::Admin => "the admin token",
-        Role::Customer => "a customer's token",
         Role::Hub => "a hub's token",
     }
 }

@@ -23,7 +23,6 @@ pub mod orders;
 mod outbound;
 mod page;
 mod parameters;
-pub mod portal;
 pub mod prefixes;
 mod profile;
 pub mod provision;
@@ -228,8 +227,9 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .merge(provision)
         .merge(administer)
         .merge(copy);
-    portal::with_portal(with_common_routes(routes).with_state(api.clone()), admission)
+    with_common_routes(routes)
         .layer(access::cors_for(api.revisions.config().read_token.is_some()))
+        .with_state(api)
 }
 
 /// The page, the API's description, and the rules for every request.

@@ -2,7 +2,6 @@
 
 use axum::Json;
 use utoipa::OpenApi;
-use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
@@ -68,23 +67,6 @@ pub async fn document() -> Json<utoipa::openapi::OpenApi> {
     document.components.get_or_insert_default().add_security_schemes_from_iter(
         ["read", "controller", "operator", "provisioner", "admin"].map(bearer),
     );
-    let for_customer = ParameterBuilder::new()
-        .name("for_customer")
-        .parameter_in(ParameterIn::Query)
-        .description(Some("Answer as that customer's token is answered: with no router, and one attack with its `mitigation`"))
-        .schema(Some(<String as utoipa::PartialSchema>::schema()))
-        .build();
-    for path in [
-        "attacks",
-        "attacks/{id}",
-        "attacks/{id}/sizes",
-        "attacks/{id}/profile",
-        "attacks/{id}/samples.pcap",
-        "traffic",
-    ] {
-        let own = document.paths.paths.get_mut(&format!("/v1/{path}")).and_then(|path| path.get.as_mut());
-        own.expect("it is described").parameters.get_or_insert_default().push(for_customer.clone());
-    }
     let refusal = |why| {
         ResponseBuilder::new()
             .description(why)

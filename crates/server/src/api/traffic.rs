@@ -36,9 +36,6 @@ const DEFAULT_TOP_ROWS: usize = 10;
 pub struct GraphSelection {
     /// The whole name, in either case. By default, all protected addresses together.
     customer: Option<String>,
-    /// Take no customer whose name differs in case.
-    #[serde(default)]
-    exact: bool,
     /// Unix milliseconds, or RFC 3339. By default an hour before `until`.
     since: Option<String>,
     /// By default now.
@@ -61,7 +58,7 @@ pub async fn graph(
     State(api): State<Arc<Api>>,
     query: Result<Query<GraphSelection>, QueryRejection>,
 ) -> Answer<Response> {
-    let Query(GraphSelection { customer, exact, since, until, addable }) = query?;
+    let Query(GraphSelection { customer, since, until, addable }) = query?;
     let (since, until) = parameters::period(since.as_deref(), until.as_deref())?;
     let until = until.unwrap_or(api.telemetry.clock.now().wall);
     let period = Period { from: since.unwrap_or(until - DEFAULT_PERIOD), until };
@@ -69,10 +66,7 @@ pub async fn graph(
     let account = customer.map_or(Ok(Account::ALL), |name| {
         let unknown =
             || Refusal::new(StatusCode::NOT_FOUND, format!("the prefix list has no customer named {name:?}"));
-        customers
-            .find(&name)
-            .filter(|&found| !exact || found == Account::of(Some(&name)))
-            .ok_or_else(|| unknown().with_code("no-customer"))
+        customers.find(&name).ok_or_else(|| unknown().with_code("no-customer"))
     })?;
     let series = api.telemetry.series(&api.peers, account, period).await;
     let series =
