@@ -5,7 +5,7 @@ FastNetMon takes. It took 3.6 to 4.4 cores, and a collector with no saved normal
 
 ## Method
 
-`experiments/collector` builds `collector-speed`, which reads a dump as `lab/replay` does. Ours had one region of 1,250 routers, from the outside checker.
+`experiments/collector`, last in 0.6.0, builds `collector-speed`, which reads a dump as `lab/replay` does. Ours had one region of 1,250 routers, from the outside checker.
 
 | command | what it does |
 |---|---|
