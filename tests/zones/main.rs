@@ -1,7 +1,6 @@
 //! `docs/zones.md`, step by step, on real servers, collectors and hubs.
 
 mod administration;
-mod expected;
 mod fleet;
 mod folders;
 mod likeness;

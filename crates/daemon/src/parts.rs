@@ -36,8 +36,6 @@ pub enum Question {
     Labels { page: u32 },
     /// A collector leaves a piece of its baselines.
     Leave { of: Summary, number: u32, piece: Vec<u8> },
-    /// All the traffic that operators expect. Only a server with a quorum offers that text.
-    Expected,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,8 +49,6 @@ pub enum Answer {
     /// It follows no question. A server that a sender has not asked lately sends it to the sender's port for
     /// routers, with its own address for reports: the sender may know only servers that are gone.
     Invitation(String),
-    /// None if nothing is expected.
-    Expected(Option<Summary>),
 }
 
 /// A part is the sender's own text and the prefix list, which is the same for all.
@@ -115,7 +111,7 @@ impl Question {
 
     fn padded_len(&self) -> usize {
         match self {
-            Self::NewerThan { .. } | Self::Expected => OFFER_LEN,
+            Self::NewerThan { .. } => OFFER_LEN,
             Self::Piece { .. } | Self::Labels { .. } | Self::Leave { .. } => wire::MAX_BODY,
         }
     }

@@ -16,7 +16,6 @@ use floodwatch_model::unconfirmed::UnconfirmedSighting;
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::{CellView, VantageState, VantageView};
 use floodwatch_model::wire::budget::Budget;
-use floodwatch_model::wire::expected::{Expected, ExpectedPart};
 use floodwatch_model::wire::note::{MAX_LEVELS, MAX_OUT, Maintenance, Note, Relearn};
 use floodwatch_model::wire::{self, DropReason, Kind};
 
@@ -60,7 +59,6 @@ pub struct RegionJudge {
     alarm: Option<Alarm>,
     /// Whether that may be out of date.
     is_cut_off: bool,
-    expected: Arc<[Expected]>,
 }
 
 struct SourceState {
@@ -72,9 +70,6 @@ struct SourceState {
     out_from: VantageId,
     /// The place among its vantages at which the next note's levels start.
     levels_from: usize,
-    /// Levels and expectations do not fit in one note, so they take turns.
-    had_levels: bool,
-    expected_from: u64,
     vouched: Vouched,
     last_stamp: UnixMs,
     /// How many of its vantages may see a victim that this judge has yet to hear of. It is kept only while the judge is new.
@@ -92,8 +87,6 @@ impl RegionJudge {
             out: BTreeSet::new(),
             out_from: VantageId::default(),
             levels_from: 0,
-            had_levels: false,
-            expected_from: 0,
             vouched: Vouched::default(),
             last_stamp: UnixMs(0),
             unvouched: 0,
@@ -108,7 +101,6 @@ impl RegionJudge {
             acquainted: None,
             alarm: None,
             is_cut_off: false,
-            expected: Arc::default(),
             assignment,
         }
     }
@@ -193,13 +185,8 @@ impl RegionJudge {
         let maintenance = Maintenance { from: *out_from, out };
         *out_from = maintenance.next().unwrap_or_default();
         let is_cut_off = self.is_cut_off || alarm.is_none();
-        let mut note = Note { alarm, relearn, is_cut_off, maintenance, ..Note::default() };
-        let SourceState { had_levels, expected_from, .. } = &mut self.sources[source];
-        *had_levels = alarm == Some(Alarm::Volume) && (self.expected.is_empty() || !*had_levels);
-        if !*had_levels {
-            *expected_from =
-                note.expected.insert(ExpectedPart::of(&self.expected, *expected_from)).next().unwrap_or(0);
-        } else {
+        let mut note = Note { alarm, relearn, is_cut_off, maintenance, levels: Vec::new() };
+        if alarm == Some(Alarm::Volume) {
             let (vantages, from) =
                 (&self.assignment.sources[source].vantages, &mut self.sources[source].levels_from);
             let turn = vantages.iter().skip(*from).take(MAX_LEVELS);
@@ -247,14 +234,6 @@ impl RegionJudge {
     /// Whether its server has no quorum.
     pub fn set_cut_off(&mut self, is_cut_off: bool) {
         self.is_cut_off = is_cut_off;
-    }
-
-    /// They are sorted by order. Each sender hears of the newest first.
-    pub fn set_expected(&mut self, expected: &Arc<[Expected]>) {
-        self.expected = expected.clone();
-        self.sources
-            .iter_mut()
-            .for_each(|state| state.expected_from = expected.last().map_or(0, |own| own.order));
     }
 
     /// Takes these vantages out of service, and brings all others back.

@@ -62,22 +62,11 @@ pub enum OrderKind {
     Resume,
     /// Put a Flowspec `rule` in force for `prefix`, attacked or not.
     Filter,
-    /// The traffic to `prefix` that the `rule` matches is no attack. Detection ignores it.
-    Expect,
-    /// `attack` is a false alarm. If it is open, its traffic is expected too.
-    Dismiss,
-    /// A `note` on `attack`, open or ended.
-    Note,
 }
 
 impl OrderKind {
     pub fn has_rule(self) -> bool {
-        matches!(self, Self::Filter | Self::Expect)
-    }
-
-    /// Whether it belongs to an attack's record, and so may come after that has ended.
-    pub fn is_remark(self) -> bool {
-        matches!(self, Self::Dismiss | Self::Note)
+        self == Self::Filter
     }
 
     /// What it puts in force by itself.
@@ -161,10 +150,6 @@ pub struct OrderPage {
     /// The cluster's time, by which they stand.
     #[serde(default)]
     pub now_ms: Option<UnixMs>,
-    /// With `all=true`: every attack that has been dismissed, however long ago.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[schema(value_type = Vec<String>)]
-    pub dismissed: Vec<AttackId>,
 }
 
 /// A ledger counts its orders. A hub makes an order's id from its date in milliseconds, which no count reaches.
@@ -180,7 +165,7 @@ impl OrderPage {
         let newest: BTreeMap<_, _> = routes.map(|order| (order.prefix, order.id)).collect();
         let is_on_top = |order: &Order| !is_route(order) || newest.get(&order.prefix) == Some(&order.id);
         let (orders, replaced) = standing.into_iter().partition(is_on_top);
-        Self { orders, replaced, now_ms: Some(now), dismissed: Vec::new() }
+        Self { orders, replaced, now_ms: Some(now) }
     }
 }
 

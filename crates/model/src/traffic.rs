@@ -108,8 +108,6 @@ pub enum AddressFinding {
     NoTraffic,
     BelowFloor,
     WithinBaseline,
-    /// An operator expects some traffic to it, which detection leaves out.
-    Expected,
     /// It has risen above the floor, and detection has found no flood's shape in it.
     NoFloodShape,
 }

@@ -67,7 +67,6 @@ fn a_report_of_an_earlier_release_is_refused_by_its_version() {
 #[test]
 fn the_fullest_note_fits() {
     let note = Note {
-        expected: None,
         maintenance: Maintenance { from: VantageId(u32::MAX), out: vec![VantageId(u32::MAX); MAX_OUT] },
         alarm: Some(Alarm::Volume),
         relearn: Some(Relearn { at: UnixMs(u64::MAX), is_forced: true }),
@@ -128,19 +127,4 @@ proptest! {
         prop_assert!(count <= bytes.len());
         prop_assert!(open(&[&wire::MAGIC[..], &bytes].concat(), &key()).is_err());
     }
-}
-
-#[test]
-fn the_longest_expectations_fit_in_a_note() {
-    use floodwatch_model::wire::expected::{Expected, ExpectedPart};
-
-    let filter = serde_json::json!({"protocol": "icmp", "source_port": "10000-20000", "destination_port": "10000-20000",
-        "longer_than": 10_000, "shorter_than": 20_000, "tcp_flags": "only-fin-syn-rst-psh-ack", "first_fragment": true});
-    let (prefix, filter) = ("2001:db8::1/128".parse().unwrap(), serde_json::from_value(filter).unwrap());
-    let all = [Expected { order: u64::MAX, prefix, filter, until: UnixMs(u64::MAX) }; 9];
-    let maintenance = Maintenance { from: VantageId(u32::MAX), out: vec![VantageId(u32::MAX); MAX_OUT] };
-    let note = Note { maintenance, expected: Some(ExpectedPart::of(&all, u64::MAX)), ..Note::default() };
-    let body = &mut [0; floodwatch_model::wire::MAX_BODY];
-    let length = note.write(body);
-    assert_eq!(Note::read(&body[..length]), Ok(note));
 }

@@ -192,7 +192,7 @@ interface Vantage {
 
 type Coverage = Record<"roster" | "late" | "silent" | "abstaining" | "maintenance" | "suspect", number>;
 
-type OrderKind = "divert" | "blackhole" | "release" | "confirm" | "acknowledge" | "pause" | "resume" | "filter" | "expect" | "dismiss" | "note";
+type OrderKind = "divert" | "blackhole" | "release" | "confirm" | "acknowledge" | "pause" | "resume" | "filter";
 
 interface Rule {
   match: Record<string, string | number | boolean | null | undefined>;

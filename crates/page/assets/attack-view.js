@@ -114,14 +114,11 @@ export class AttackView {
     const isProposed = waiting.some(({ state, attacks }) => state === "proposed" && attacks.includes(attack.id));
     /** @type {(OrderKind | false)[]} */
     const kinds = isOpen ? [!acknowledged && "acknowledge", isProposed && "confirm", "filter", "divert", "blackhole"] : [];
-    const dismissed = orders.findLast(({ kind }) => kind === "dismiss");
-    kinds.push((isOpen || !dismissed) && "dismiss", "note");
     return el(
       "p",
       { class: "actions" },
       el("span", { class: `badge ${isOpen ? "attack" : "clear"}`, "data-key": "state" }, !isOpen ? "✓ ended" : this.#isLive ? "▲ open" : "▲ open when last heard"),
       acknowledged && el("span", { "data-key": "acknowledged" }, `Acknowledged by ${acknowledged.by}`),
-      dismissed && el("span", { "data-key": "dismissed" }, `A false alarm, says ${dismissed.by}`),
       ...kinds.map((kind) => kind && el("span", { "data-key": kind }, orderButton(kind, attack))),
       widest && el("span", { "data-key": "release" }, orderButton("release", { id: attack.id, victim: widest, meant: attack.victim })),
     );

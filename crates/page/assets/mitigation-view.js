@@ -31,7 +31,7 @@ export class MitigationView {
       el("section", {}, el("h3", {}, `${title} (${isSure ? words.number(count) : "not known"})`), count > 0 && body());
     const doubt = isFresh ? "No controller has reported. One that is down withdraws nothing." : "No server answers. This is what was last heard.";
     return [
-      el("p", { class: "actions" }, orderButton("filter"), orderButton("divert"), orderButton("release"), orderButton("expect"), (!all || !pause) && orderButton("pause"), (!all || pause) && orderButton("resume")),
+      el("p", { class: "actions" }, orderButton("filter"), orderButton("divert"), orderButton("release"), (!all || !pause) && orderButton("pause"), (!all || pause) && orderButton("resume")),
       el("div", {}, !isKnown && el("p", { class: "advisory" }, doubt)),
       section("Controllers", page.controllers.length, isKnown, () => controllers(page.controllers, this.#floor.time(), isFresh)),
       section("Waiting", page.waiting.length, isKnown, () => diversionTable(this.#floor, page.waiting)),

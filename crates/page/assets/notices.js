@@ -39,7 +39,7 @@ export function showNotices({ mitigation }) {
  */
 function outcomeOf({ kind, prefix, attack, by, rule }, mitigation) {
   const { page, isKnown } = mitigation;
-  if (["acknowledge", "expect", "dismiss", "note"].includes(kind)) return { look: "plain", text: "" };
+  if (kind === "acknowledge") return { look: "plain", text: "" };
   if (!page || !isKnown) return { look: "waits", text: "What came of it is not known." };
   if (!page.controllers.some(({ up }) => up)) return { look: "waits", text: "No controller is up to carry it out." };
   const net = prefix ? bits(prefix) : "";

@@ -19,13 +19,10 @@ const KINDS = {
     lasts: "1 hour",
     effect: "Withdraws every route and rule inside this prefix, and a wider one that only attacks inside it have earned, also for attacks that go on. Later attacks are mitigated as usual.",
   },
-  expect: { verb: "Expect traffic", needs: "prefix", lasts: "1 day", effect: "Detection ignores this traffic, so an attack that it has raised ends with its routes. Other floods on the prefix are still attacks." },
-  dismiss: { verb: "False alarm", needs: "attack", lasts: "1 day", effect: "Marks this attack as false, and gives its routes no hold. If it is open, the protocol and port of its traffic are expected, which ends it." },
-  note: { verb: "Add a note", needs: "attack", effect: "The note stays with this attack." },
   pause: { verb: "Withdraw everything", lasts: "1 hour", effect: "Withdraws every route and rule of every customer, and lets no policy act." },
   resume: { verb: "Resume", effect: "The policies act again." },
 };
-const SPANS_S = [900, 3600, 4 * 3600, 24 * 3600, 7 * 24 * 3600];
+const SPANS_S = [900, 3600, 4 * 3600, 24 * 3600];
 
 /**
  * @param {OrderKind} kind
@@ -110,7 +107,7 @@ export function takeOrders(cluster, { mitigation }) {
     show(byId("order-effect"), effect, kind === "confirm" && proposed(mitigation.proposals(attack)));
     show(byId("order-give"), kind === "filter" ? "Preview" : verb);
     show(byId("order-preview"));
-    offerRule(kind);
+    offerRule(kind === "filter");
     show(byId("order-error"));
     field("give").ariaDisabled = null;
     field("for").replaceChildren(el("option", { value: "" }, lasts), ...SPANS_S.map((s) => el("option", { value: s }, words.age(s * 1000))));
@@ -165,8 +162,8 @@ export function takeOrders(cluster, { mitigation }) {
     const given = (name) => (!field(name).disabled && field(name).value.trim()) || undefined;
     const { kind, attack, from, meant, warned, key, closed, doubts, spans } = draft;
     const prefix = given("prefix")?.replace(/^[^/]*$/, (host) => `${host}/${host.includes(":") ? 128 : 32}`);
-    const rule = kind === "filter" || kind === "expect" ? typedRule() : undefined;
-    if (kind === "filter" && rule && prefix && !warned.has(prefix)) return showPreview(prefix, rule, draft);
+    const rule = kind === "filter" ? typedRule() : undefined;
+    if (rule && prefix && !warned.has(prefix)) return showPreview(prefix, rule, draft);
     if (kind === "release" && prefix) {
       field("give").ariaDisabled = "true";
       const lines = await losses(cluster, prefix, from);

@@ -17,10 +17,8 @@ function offerValue() {
   Object.assign(field("value"), { disabled: !example, placeholder: example ?? "", value: "" });
 }
 
-/** @param {OrderKind} kind */
-export function offerRule(kind) {
-  const isAsked = kind === "filter" || kind === "expect";
-  for (const name of ["action", "value"]) field(name).parentElement?.toggleAttribute("hidden", kind !== "filter");
+/** @param {boolean} isAsked */
+export function offerRule(isAsked) {
   Object.assign(fields, { hidden: !isAsked, disabled: !isAsked });
   for (const own of fields.elements) /** @type {HTMLInputElement} */ (own).value = "";
   offerValue();

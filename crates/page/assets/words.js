@@ -3,8 +3,6 @@
 const TICK_MS = 50;
 const SIGNS = { attack: "▲", clear: "✓", unknown: "?" };
 const DONE = { divert: "diverted", blackhole: "blackholed", flowspec: "filtered" };
-/** @type {Partial<Record<OrderKind, string>>} */
-const ORDERS = { acknowledge: "Acknowledged", confirm: "Confirmed", expect: "Expected:", dismiss: "Marked as a false alarm", note: "Noted" };
 const PLAIN_VECTORS = ["other", "fragment", "volume", "reflection", "chargen", "portmap", "memcached", "ubiquiti"];
 
 /** @param {Status} status */
@@ -101,6 +99,6 @@ export const hold = (ms) => (ms > 0 ? `${age(ms, true)} left of its hold` : "its
 export function order({ kind, prefix, attack, rule, note }) {
   const terms = Object.entries({ ...rule?.match, ...rule?.then }).filter(([, value]) => value || value === 0);
   const detail = terms.map(([name, value]) => `, ${name.replace("_", " ")}${value === true ? "" : ` ${value}`}`).join("");
-  const what = ORDERS[kind] ?? `Ordered: ${kind}`;
+  const what = kind === "acknowledge" ? "Acknowledged" : kind === "confirm" ? "Confirmed" : `Ordered: ${kind}`;
   return `${what}${prefix && !attack ? ` ${prefix}` : ""}${detail}${note ? ` (“${note}”)` : ""}`;
 }

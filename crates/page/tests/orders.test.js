@@ -114,34 +114,6 @@ test("the page says what the router has", { timeout: 900_000 }, async (t) => {
     site.floods.delete(own);
   });
 
-  await step("a false alarm ends with its route, hides no other flood, and takes a note", async () => {
-    site.floods.clear();
-    await go("");
-    await reads(page, "ams", "clear");
-    flood("ntp", "10.0.3.7");
-    await openAttack("10.0.3.7");
-    await routerHas("10.0.3.0/24");
-    await give(/^False alarm/);
-    await shows("#view .actions", /ended.*A false alarm, says noor/);
-    await routerHas("10.0.3.0/24", false);
-    await page.getByRole("button", { name: /^Add a note/ }).click();
-    await page.fill("#order-note", "<b>a test</b>");
-    await page.fill("#order-token", site.noorsToken);
-    await page.click("#order-give");
-    await shows("#timeline tr", /Noted \(“<b>a test<\/b>”\).*noor/);
-    await go("#/mitigation");
-    await shows("#view tr", /Expected: 10\.0\.3\.7\/32, protocol udp, \w+ port/);
-
-    flood("syn", "10.0.3.7");
-    await routerHas("10.0.3.0/24");
-    await page.getByRole("button", { name: /^Expect/ }).click();
-    await page.fill("#order-prefix", "10.0.3.0/24");
-    await page.fill("#rule-protocol", "tcp");
-    await page.fill("#order-token", site.noorsToken);
-    await page.click("#order-give");
-    await routerHas("10.0.3.0/24", false);
-  });
-
   await step("rules mitigate only the flood that they match", async () => {
     await go("");
     const ntp = flood("ntp", "10.0.2.7");

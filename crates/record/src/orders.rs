@@ -1,22 +1,18 @@
 //! Operators' orders, and which of them still stand.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::flowspec::{Match, Rule};
-use floodwatch_model::mitigation::OrderKind::{
-    Blackhole, Confirm, Dismiss, Divert, Expect, Filter, Note, Pause, Release, Resume,
-};
+use floodwatch_model::mitigation::OrderKind::{Blackhole, Confirm, Divert, Filter, Pause, Release, Resume};
 use floodwatch_model::mitigation::{Order, OrderKind, OrderPage};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
-use floodwatch_model::wire::expected::{Expected, MAX_EXPECTED};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-/// How many of the last orders the state holds, beside those that stand and as many remarks. The log keeps all.
+/// How many of the last orders the state holds, beside those that stand. The log keeps all.
 const MOST_KEPT: usize = 4_000;
 /// How many routes and rules may be in force by order. Controllers read the whole list several times a second.
 pub const MOST_ROUTES: usize = 1_000;
@@ -50,9 +46,6 @@ pub struct Orders {
     /// The last tries that found no room, by nonce and date. A copy that is proposed later must not find some.
     #[serde(skip)]
     refused: VecDeque<([u8; 16], UnixMs)>,
-    /// Every attack that has been marked as false. It stays so when its order is no longer kept.
-    #[serde(skip)]
-    pub(crate) dismissed: Arc<BTreeSet<AttackId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,9 +95,6 @@ impl Orders {
                 _ => given.piece_of(&kept.given).into_iter().for_each(|piece| kept.marks.release(piece)),
             }
         }
-        if given.kind == Dismiss {
-            Arc::make_mut(&mut self.dismissed).extend(given.attack.clone());
-        }
         self.push(given);
         self.make_room(is_open);
     }
@@ -120,8 +110,6 @@ impl Orders {
                 needed.insert(kept.id);
             }
         }
-        let remarks = self.kept.iter().rev().filter(|kept| kept.given.kind.is_remark());
-        needed.extend(remarks.take(MOST_KEPT).map(|kept| kept.id));
         self.kept.retain(|kept| kept.id > last_old || needed.contains(&kept.id));
     }
 
@@ -156,12 +144,7 @@ impl Orders {
         let standing = self.kept.iter().filter(|kept| kept.binds(given.at, &is_open)).map(|kept| &kept.given);
         let alike = standing.clone().filter(|it| it.kind == given.kind || it.is_route() && given.is_route());
         let subjects: BTreeSet<_> = alike.map(|it| (it.prefix, &it.attack, it.filter())).collect();
-        let most = match given.kind {
-            Expect => MAX_EXPECTED,
-            _ if given.is_route() => MOST_ROUTES,
-            _ => MOST_STANDING,
-        };
-        subjects.len() < most
+        subjects.len() < if given.is_route() { MOST_ROUTES } else { MOST_STANDING }
             || subjects.contains(&(given.prefix, &given.attack, given.filter()))
             || standing.into_iter().any(|it| given.ends(it) || given.piece_of(it).is_some())
     }
@@ -216,26 +199,6 @@ impl Orders {
         self.kept.iter().map(move |kept| (kept.given.nonce, kept.to_order(), kept.binds(UnixMs(0), &is_open)))
     }
 
-    /// Oldest first, and by the log alone.
-    pub fn expected(&self) -> Vec<Expected> {
-        self.kept.iter().filter(|kept| kept.is_unended()).filter_map(Kept::to_expected).collect()
-    }
-
-    /// Each expectation that is kept and bears on `net`, with when it was given. One that was replaced lasted until then.
-    pub fn expectations_on(&self, net: IpNet) -> Vec<(UnixMs, Expected)> {
-        let given_at = |id| Some(self.kept[self.kept.binary_search_by_key(&id, |it| it.id).ok()?].given.at);
-        let dated = |kept: &Kept| {
-            let own = kept.to_expected().filter(|it| it.prefix.contains(&net) || net.contains(&it.prefix))?;
-            let until = kept.ended_by.and_then(given_at).map_or(own.until, |ended| ended.min(own.until));
-            Some((kept.given.at, Expected { until, ..own }))
-        };
-        self.kept.iter().filter_map(dated).collect()
-    }
-
-    pub fn dismissed(&self) -> impl Iterator<Item = AttackId> {
-        self.dismissed.iter().cloned()
-    }
-
     /// Those that have neither expired nor been ended.
     pub fn standing(&self, now: UnixMs, is_open: impl Fn(&AttackId) -> bool) -> OrderPage {
         let standing = self.kept.iter().filter(|kept| kept.binds(now, &is_open));
@@ -259,9 +222,7 @@ impl Given {
     fn ends(&self, earlier: &Self) -> bool {
         match (self.kind, earlier.kind) {
             (Divert | Blackhole, Divert | Blackhole) => self.prefix == earlier.prefix,
-            (Filter, Filter) | (Expect, Expect) => {
-                (self.prefix, self.filter()) == (earlier.prefix, earlier.filter())
-            }
+            (Filter, Filter) => (self.prefix, self.filter()) == (earlier.prefix, earlier.filter()),
             (Release, Divert | Blackhole | Filter | Release) => {
                 self.prefix.zip(earlier.prefix).is_some_and(|(own, theirs)| own.contains(&theirs))
             }
@@ -297,7 +258,7 @@ impl Marks {
 
 impl Kept {
     fn is_unended(&self) -> bool {
-        self.ended_by.is_none() && !self.marks.has_expired && !matches!(self.given.kind, Resume | Note)
+        self.ended_by.is_none() && !self.marks.has_expired && self.given.kind != Resume
     }
 
     fn stands(&self, now: UnixMs) -> bool {
@@ -308,23 +269,13 @@ impl Kept {
         self.is_unended() && self.given.until() <= at
     }
 
-    /// An order about an attack stands for as long as that is open. A dismissal must still reach its held routes.
+    /// An order about an attack stands for as long as that is open.
     fn is_current(&self, is_open: impl Fn(&AttackId) -> bool) -> bool {
-        self.given.kind == Dismiss || self.given.attack.as_ref().is_none_or(is_open)
+        self.given.attack.as_ref().is_none_or(is_open)
     }
 
     fn binds(&self, now: UnixMs, is_open: impl Fn(&AttackId) -> bool) -> bool {
         self.stands(now) && self.is_current(is_open)
-    }
-
-    fn to_expected(&self) -> Option<Expected> {
-        let given = Some(&self.given).filter(|given| given.kind == Expect)?;
-        Some(Expected {
-            order: self.id,
-            prefix: given.prefix?,
-            filter: given.filter()?,
-            until: given.until(),
-        })
     }
 
     fn to_order(&self) -> Order {

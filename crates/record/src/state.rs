@@ -62,7 +62,6 @@ enum Part<C, F> {
     Folds(RegionName, F, Vec<BeginExtras>),
     Tenure(RegionName, Arc<Tenure>),
     Touched(Touched),
-    Dismissed(Vec<AttackId>),
 }
 
 impl State {
@@ -176,8 +175,6 @@ impl State {
     pub fn checkpoint(&self) -> Vec<u8> {
         let regions = self.regions.iter().map(|(name, region)| Part::Region(name.clone(), &region.core));
         let orders = (!self.orders.is_empty()).then(|| Part::Orders(self.orders.clone()));
-        let dismissed =
-            self.orders.dismissed.first().map(|_| Part::Dismissed(self.orders.dismissed().collect()));
         let maintenance = (self.maintenance.number > 0).then(|| Part::Maintenance(self.maintenance.clone()));
         let format_3 = self.is_format_3.then(|| Part::Format3 {
             ends: self.regions.iter().map(|(name, region)| (name.clone(), region.to_ends())).collect(),
@@ -204,7 +201,6 @@ impl State {
                 .chain(folds)
                 .chain(moved.map(|(name, region)| Part::Tenure(name.clone(), region.tenure.clone())))
                 .chain(self.touched.clone().map(Part::Touched))
-                .chain(dismissed)
                 .collect::<Vec<_>>(),
         )
     }
@@ -223,7 +219,6 @@ impl State {
                 Part::Tenure(name, tenure) => state.regions.get_mut(&name).ok_or(BadBytes)?.tenure = tenure,
                 Part::Touched(touched) => state.touched = Some(touched),
                 Part::Orders(orders) => state.orders = orders,
-                Part::Dismissed(ids) => state.orders.dismissed = Arc::new(ids.into_iter().collect()),
                 Part::Maintenance(schedule) => state.maintenance = schedule,
                 Part::Revision(revision) => {
                     (state.version, state.revision) = (revision.number, Some(revision))

@@ -238,26 +238,3 @@ fn a_filter_replaces_only_one_with_the_same_match_and_a_release_or_a_pause_ends_
     log.give(OrderKind::Pause, "", None);
     assert_eq!(log.standing(2_000)[0], [6, 7]);
 }
-
-#[test]
-fn a_note_outlasts_thousands_of_orders_and_an_expectation_outlasts_a_pause() {
-    let mut log = Log::new();
-    let note = log.give(OrderKind::Note, "r-9-1", None);
-    log.give(OrderKind::Expect, "10.0.1.0/24 53", Some(9_000));
-    for _ in 0..4_001 {
-        log.give(OrderKind::Pause, "", None);
-    }
-    assert!(log.state.orders().with_nonce(note.nonce).is_some());
-    assert_eq!((log.standing(2_000)[0].clone(), log.state.orders().expected().len()), (vec![2, 4_003], 1));
-}
-
-#[test]
-fn an_attack_stays_dismissed_when_its_order_is_no_longer_kept() {
-    let mut log = Log::new();
-    let dismissal = log.give(Dismiss, "r-9-1", Some(2_000));
-    log.state.apply(&Entry::Expired(UnixMs(2_000)));
-    (0..4_001).for_each(|_| _ = log.give(OrderKind::Note, "r-9-2", None));
-    let restarted = State::restore(&log.state.checkpoint()).unwrap();
-    assert_eq!(restarted.orders().with_nonce(dismissal.nonce), None);
-    assert!(restarted.orders().dismissed().eq(dismissal.attack));
-}

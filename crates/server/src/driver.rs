@@ -226,8 +226,6 @@ impl Driver {
         self.metrics.recorder_busy_seconds.set(busy_for.as_secs_f64());
         self.metrics.recorder_dropped.inc_by(dropped_items - self.metrics.recorder_dropped.get());
         self.disk.store().on_lost(self.node.lost_slots());
-        // First, since senders believe the list of a server that has a quorum.
-        self.node.take_expected().into_iter().for_each(|expected| self.ingest.set_expected(expected));
         self.ingest.set_cut_off(!feed.is_confirmed());
         self.ingest.confirm_revision(feed.is_confirmed().then(|| feed.config_version()));
         self.pulse.beat(trouble(&feed));

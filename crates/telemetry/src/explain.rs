@@ -29,7 +29,6 @@ pub struct AddressFacts {
     survey: Survey,
     pub attacks: Vec<AttackId>,
     pub is_unconfirmed: bool,
-    pub is_expected: bool,
 }
 
 impl AddressFacts {
@@ -44,7 +43,6 @@ impl AddressFacts {
             survey,
             attacks: Vec::new(),
             is_unconfirmed: false,
-            is_expected: false,
         }
     }
 
@@ -56,7 +54,6 @@ impl AddressFacts {
         self.survey.add(other.survey);
         self.attacks.extend(other.attacks);
         self.is_unconfirmed |= other.is_unconfirmed;
-        self.is_expected |= other.is_expected;
     }
 
     pub fn explain(self) -> Explanation {
@@ -113,7 +110,6 @@ impl AddressFacts {
             (kinds.iter().all(|kind| kind.pps == 0), AddressFinding::NoTraffic),
             (!reaches_floor(&mut kinds.iter()), AddressFinding::BelowFloor),
             (!reaches_floor(&mut kinds.iter().filter(has_risen)), AddressFinding::WithinBaseline),
-            (self.is_expected, AddressFinding::Expected),
         ];
         findings
             .into_iter()
@@ -137,9 +133,6 @@ fn reason(finding: AddressFinding) -> &'static str {
         AddressFinding::WithinBaseline => {
             "The address's traffic is usual for it. An attack needs a kind of packet at three times its baseline, \
              and above the floor."
-        }
-        AddressFinding::Expected => {
-            "An operator expects some traffic to the address, so that is no attack. The rest shows no flood so far."
         }
         AddressFinding::NoFloodShape => {
             "The address's traffic has risen above its floor, but its samples do not show a flood so far: the mix of \

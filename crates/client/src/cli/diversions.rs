@@ -6,10 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_model::attack::{Attack, AttackId};
-use floodwatch_model::flowspec::Rule;
 use floodwatch_model::mitigation::{
-    ControllerStatus, Diversion, DiversionPage, DiversionState, Order, OrderKind, OutputStatus,
-    is_controller_name,
+    ControllerStatus, Diversion, DiversionPage, DiversionState, Order, OutputStatus, is_controller_name,
 };
 use floodwatch_model::names::list;
 use floodwatch_model::time::UnixMs;
@@ -109,10 +107,6 @@ pub(super) fn orders(orders: &[Order]) -> String {
     let row = |order: &Order| {
         let subject = order.attack.as_ref().map(ToString::to_string).or(order.prefix.map(|p| p.to_string()));
         let missed = (!order.missed.is_empty()).then(|| format!("NOT IN ZONE {}", list(&order.missed)));
-        let words = |rule: Rule| match order.kind {
-            OrderKind::Expect => rule.filter.to_string(),
-            _ => rule.to_string(),
-        };
         [
             order.id.to_string(),
             word(&order.kind),
@@ -120,8 +114,10 @@ pub(super) fn orders(orders: &[Order]) -> String {
             order.by.to_string(),
             time(Some(order.given_ms)),
             order.ended_by.map_or_else(|| time(order.expires_ms), |id| format!("order {id}")),
-            Vec::from_iter(missed.into_iter().chain(order.rule.map(words)).chain(order.note.clone()))
-                .join("; "),
+            Vec::from_iter(
+                missed.into_iter().chain(order.rule.map(|rule| rule.to_string())).chain(order.note.clone()),
+            )
+            .join("; "),
         ]
     };
     columns(["ORDER", "KIND", "FOR", "BY", "GIVEN", "UNTIL", "NOTE"], orders.iter().map(row))

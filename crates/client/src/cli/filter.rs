@@ -13,7 +13,8 @@ use crate::words::count;
 use crate::{Client, Error};
 
 #[derive(clap::Args)]
-pub struct Packets {
+#[group(skip)]
+pub struct Args {
     /// tcp, udp, icmp, gre or a number
     #[arg(long)]
     protocol: Option<Protocol>,
@@ -32,13 +33,6 @@ pub struct Packets {
     /// Match only non-initial fragments
     #[arg(long)]
     fragments: bool,
-}
-
-#[derive(clap::Args)]
-#[group(skip)]
-pub struct Args {
-    #[command(flatten)]
-    packets: Packets,
     /// Have each router let so many bits a second through, such as 1e8
     #[arg(long, value_name = "RATE")]
     rate_bps: Option<f64>,
@@ -56,22 +50,24 @@ pub struct Args {
     pub yes: bool,
 }
 
-impl Packets {
-    pub fn rule(&self, then: Treatment) -> Result<Rule> {
-        let Self { protocol, source_port, port: destination_port, length, tcp_flags, fragments: fragment } =
-            *self;
-        let filter =
-            Match { protocol, source_port, destination_port, tcp_flags, fragment, ..Match::default() };
-        let filter = length.map_or(filter, |lengths| filter.with_lengths(lengths.range()));
-        filter.check().and(then.check()).map_err(anyhow::Error::msg)?;
-        Ok(Rule { filter, then })
-    }
-}
-
 impl Args {
     pub fn rule(&self) -> Result<Rule> {
-        let Self { mark, redirect, rate_bps, .. } = *self;
-        self.packets.rule(Treatment { mark, redirect, rate_bps: rate_bps.map(|rate| rate as u64) })
+        let Self {
+            protocol,
+            source_port,
+            port: destination_port,
+            tcp_flags,
+            fragments: fragment,
+            redirect,
+            mark,
+            ..
+        } = *self;
+        let filter =
+            Match { protocol, source_port, destination_port, tcp_flags, fragment, ..Match::default() };
+        let filter = self.length.map_or(filter, |lengths| filter.with_lengths(lengths.range()));
+        let then = Treatment { mark, redirect, rate_bps: self.rate_bps.map(|rate| rate as u64) };
+        filter.check().and(then.check()).map_err(anyhow::Error::msg)?;
+        Ok(Rule { filter, then })
     }
 }
 

@@ -109,54 +109,6 @@ Examples:
         #[command(flatten)]
         giver: Giver,
     },
-    /// Say that some traffic is no attack (needs an operator's token)
-    #[command(after_help = "\
-Detection ignores that traffic, so an attack that it has raised ends, and so do its routes. Other floods on the prefix
-are still attacks. To end it early, give it again with --for 1s.
-
-Example:
-  floodwatch expect --config admin.toml 203.0.113.77 --protocol udp --port 27015 --for 7d")]
-    Expect {
-        /// The destination: a prefix or an address
-        #[arg(value_parser = prefix)]
-        prefix: IpNet,
-        #[command(flatten)]
-        packets: filter::Packets,
-        /// Such as 90s, 30m, 2h or 7d [default: 1d]
-        #[arg(long = "for", value_name = "TIME", value_parser = seconds)]
-        for_s: Option<u32>,
-        #[command(flatten)]
-        giver: Giver,
-    },
-    /// Mark an attack as a false alarm (needs an operator's token)
-    #[command(after_help = "\
-Its routes get no hold. If it is open, the protocol and port of its traffic are expected on its victim, which ends it.
-
-Example:
-  floodwatch dismiss --config admin.toml r3-8-1 --for 7d --note 'a game launch'")]
-    Dismiss {
-        /// An attack's id. A flood in several regions has one for each: join them with commas
-        #[arg(value_name = "ATTACK", required = true, value_delimiter = ',')]
-        attacks: Vec<AttackId>,
-        /// For how long its traffic is expected [default: 1d]
-        #[arg(long = "for", value_name = "TIME", value_parser = seconds)]
-        for_s: Option<u32>,
-        #[command(flatten)]
-        giver: Giver,
-    },
-    /// Add a note to an attack, open or ended (needs an operator's token)
-    #[command(
-        after_help = "Example:\n  floodwatch note --config admin.toml r3-8-1 'acme got a ransom letter'"
-    )]
-    Note {
-        /// An attack's id
-        attack: AttackId,
-        /// One line
-        #[arg(conflicts_with = "note")]
-        text: String,
-        #[command(flatten)]
-        giver: Giver,
-    },
     /// List what is diverted, what waits, the orders and the controllers
     #[command(after_help = "\
 Examples:
@@ -224,20 +176,6 @@ pub async fn run(command: Command) -> Result<()> {
             }
             (if all { OrderKind::Pause } else { OrderKind::Release }, prefix, None, for_s, giver)
         }
-        Command::Expect { prefix, packets, for_s, giver } => {
-            rule = Some(packets.rule(Default::default())?);
-            (OrderKind::Expect, Some(prefix), None, for_s, giver)
-        }
-        Command::Dismiss { attacks, for_s, giver } => {
-            for attack in attacks {
-                give(&giver, NewOrder { attack: Some(attack), for_s, ..giver.order(OrderKind::Dismiss) })
-                    .await?;
-            }
-            return Ok(());
-        }
-        Command::Note { attack, text, giver } => {
-            (OrderKind::Note, None, Some(attack), None, Giver { note: Some(text), ..giver })
-        }
         Command::Resume(giver) => (OrderKind::Resume, None, None, None, giver),
         Command::Confirm { attack, giver } => (OrderKind::Confirm, None, Some(attack), None, giver),
         Command::Acknowledge { attack, giver } => (OrderKind::Acknowledge, None, Some(attack), None, giver),
@@ -252,7 +190,7 @@ async fn give(giver: &Giver, order: NewOrder) -> Result<()> {
         return Ok(write_json_line(&mut io::stdout(), &order)?);
     }
     write!(io::stdout(), "{}", diversions::orders(std::slice::from_ref(&order)))?;
-    if kind.is_remark() || matches!(kind, OrderKind::Acknowledge | OrderKind::Expect) {
+    if kind == OrderKind::Acknowledge {
         return Ok(());
     }
     let page = match outcome(&client, &order).await {

@@ -7,7 +7,6 @@ use anyhow::{Context, Result, bail, ensure};
 use floodwatch_daemon::parts::{Answer, Edition, Offer, PIECE_LEN, Question, Summary};
 use floodwatch_daemon::shelf::{LABELS_PER_PAGE, Label};
 use floodwatch_model::wire;
-use floodwatch_model::wire::expected::Expected;
 use floodwatch_tables::{Blob, Digest};
 use tokio::net::UdpSocket;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -68,15 +67,6 @@ impl<'a> Fetcher<'a> {
             page += 1;
         }
         Ok(labels)
-    }
-
-    /// An error unless the server has a quorum.
-    pub(super) async fn expected(&self) -> Result<Vec<Expected>> {
-        match self.ask(&[Question::Expected]).await.remove(0) {
-            Some(Answer::Expected(Some(text))) => Ok(self.text(text).await?.decode()?),
-            Some(Answer::Expected(None)) => Ok(Vec::new()),
-            _ => bail!("no answer"),
-        }
     }
 
     pub(super) async fn leave(&self, deposit: &Blob) -> Result<()> {

@@ -6,7 +6,6 @@
 mod clock;
 mod crew;
 mod deposits;
-mod expected;
 mod fetch;
 mod follow;
 mod forward;
@@ -86,7 +85,6 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
     let mut collector = Collector::new(&revision.tracking, clock::now(), rand::random());
     let outboxes = Outboxes::restore(&local.state, &mut collector)?;
     let shared = Arc::new(Shared::new(revision, collector, local.forwarding.start()?, tap));
-    let state_age = state.as_ref().map(State::age);
     *shared.unrestored.lock() = state;
     shared.restore_into(&shared.revision.read());
     let (saving, path) = (shared.clone(), local.state.clone());
@@ -120,7 +118,6 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
         }
     });
     let ended = runtime.block_on(async {
-        expected::fetch(&shared, state_age).await;
         let start = |source: &Source| start_traffic(source, &shared, most, threads, &mut tasks);
         tokio::select! {
             biased;

@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 use floodwatch_config::Address;
 use floodwatch_daemon::parts::Answer;
 use floodwatch_model::groups::PrefixList;
-use floodwatch_model::wire::expected::Expected;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 use super::clock;
@@ -154,15 +153,6 @@ impl Shared {
             self.collector.read().restore_templates(&tap.on_roster(clock::now().mono, &routers, saved));
         }
         state.into_iter().for_each(|state| state.restore(&self.collector.read()));
-    }
-
-    /// It replaces the saved state's, also while that waits for a revision with routers.
-    pub(super) fn set_expected(&self, expected: Vec<Expected>) {
-        let cells = self.cells();
-        match cells.revision.plan.has_routers() {
-            true => cells.collector.set_expected(&expected),
-            false => self.unrestored.lock().get_or_insert_default().set_expected(expected),
-        }
     }
 
     /// A datagram from no router of the roster.

@@ -12,7 +12,6 @@ use anyhow::{Context, Result, ensure};
 use floodwatch_migrate::baselines as migrate;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::wire::expected::Expected;
 use tracing::error;
 
 use super::clock;
@@ -26,7 +25,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// That is 17 GB a day.
 const WRITTEN_BYTES_PER_S: f64 = 200_000.0;
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct State(Saved);
 
 /// Until the next save. A large file is written less often, except while its baselines are young and change quickly.
@@ -43,14 +42,6 @@ pub(super) fn lock(state: &Path) -> Option<File> {
 impl State {
     pub(super) fn of(collector: &Collector) -> Self {
         Self(collector.save(clock::now().mono))
-    }
-
-    pub(super) fn age(&self) -> Duration {
-        clock::now().wall.since(self.0.at)
-    }
-
-    pub(super) fn set_expected(&mut self, expected: Vec<Expected>) {
-        self.0.expected = expected;
     }
 
     pub(super) fn templates(&self) -> &[(VantageId, Vec<u8>)] {
@@ -120,7 +111,7 @@ mod tests {
     const SENDER: Sender = Sender::Collector(CollectorId(3));
 
     fn saved() -> State {
-        State(Saved { at: UnixMs(5), templates: vec![(VantageId(1), vec![1, 2, 3])], ..Saved::default() })
+        State(Saved { at: UnixMs(5), baselines: Vec::new(), templates: vec![(VantageId(1), vec![1, 2, 3])] })
     }
 
     #[test]

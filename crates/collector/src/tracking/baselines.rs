@@ -9,7 +9,6 @@ use floodwatch_migrate::baselines as migrate;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
-use floodwatch_model::wire::expected::Expected;
 use floodwatch_score::Baseline;
 use floodwatch_tracker::Snapshot;
 use parking_lot::MutexGuard;
@@ -52,7 +51,7 @@ impl From<migrate::State> for Saved {
             };
             Baselines { cell: CellId::default(), routers, normals }
         };
-        Self { at, baselines: cells.into_iter().map(baselines).collect(), templates, expected: Vec::new() }
+        Self { at, baselines: cells.into_iter().map(baselines).collect(), templates }
     }
 }
 
@@ -70,7 +69,6 @@ pub struct Saved {
     pub baselines: Vec<Baselines>,
     /// Each router's templates and sampling rates, as its decoder keeps them.
     pub(crate) templates: Vec<(VantageId, Vec<u8>)>,
-    pub(crate) expected: Vec<Expected>,
 }
 
 /// Whether others may know more of a router.
@@ -94,21 +92,17 @@ impl Collector {
         let mut saved = Saved { at: self.clock.date(now), ..Saved::default() };
         for cell in &self.cells {
             saved.baselines.push(cell.baselines(now));
-            saved.expected.extend(cell.free_decoding().harvest.expected.all());
             let exporters = cell.feeds.lock().exporters.clone();
             for (&vantage, exporter) in cell.plan.routers.iter().zip(&*exporters) {
                 saved.templates.extend(exporter.lock().decoder.save().map(|templates| (vantage, templates)));
             }
         }
-        saved.expected.sort_by_key(|own| own.order);
-        saved.expected.dedup();
         saved
     }
 
     /// Call it before any traffic.
     pub fn restore(&self, now: Mono, saved: &Saved) {
         self.offer(now, &saved.baselines);
-        self.set_expected(&saved.expected);
         if self.clock.date(now).since(saved.at) <= Baseline::SHELF_LIFE {
             self.restore_templates(&saved.templates);
         }

@@ -112,9 +112,6 @@ impl Collector {
         former: &mut [TrackedCell],
     ) -> TrackedCell {
         let seed = self.rng.next_u64();
-        // A new cell goes by what another has been told.
-        let mut expected =
-            former.first().map(|it| it.free_decoding().harvest.expected.clone()).unwrap_or_default();
         let mut feeds = Feeds::new(plan, next, seed);
         let mut weigher = Weigher::new(self.ids.clone(), self.clock, self.rng.next_u64());
         let mut channel = Channel::new(plan.key.clone(), next.tag, feeds.links.spare_per_s);
@@ -124,7 +121,6 @@ impl Collector {
         }
         if let Some(before) = former.iter_mut().find(|cell| cell.plan.is_continued_by(next)) {
             feeds.succeed(before.feeds.get_mut());
-            expected.clone_from(&before.free_decoding().harvest.expected);
             std::mem::swap(&mut weigher, before.weigher.get_mut());
         }
         weigher.revise(now, plan, next, self.rng.next_u64());
@@ -135,7 +131,7 @@ impl Collector {
         }
         let decoding = |rank: usize| {
             let intake = Intake::new(plan.prefixes.clone(), seed.rotate_left(rank as u32));
-            Decoding::new(feeds.exporters.clone(), expected.clone(), intake).into()
+            Decoding::new(feeds.exporters.clone(), intake).into()
         };
         TrackedCell {
             plan: next.clone(),

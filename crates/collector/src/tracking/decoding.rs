@@ -12,7 +12,6 @@ use floodwatch_score::Counts;
 use floodwatch_telemetry::publisher::Recorder;
 use floodwatch_tracker::Intake;
 
-use super::expected::Expectations;
 use super::exporter::{Arrival, SharedExporter};
 use super::queue::{Event, Queue};
 use crate::links::LinkNews;
@@ -29,7 +28,6 @@ pub(super) struct Decoding {
 
 /// What has been made of the deliveries, and is yet to be passed on.
 pub(super) struct Harvest {
-    pub expected: Expectations,
     pub intake: Intake,
     pub queue: Queue,
     /// Each with its router's place.
@@ -41,18 +39,17 @@ pub(super) struct Harvest {
 impl Harvest {
     #[inline]
     fn add(&mut self, router: usize, arrived: Mono, delivery: &Delivery, counts: Option<&Counts>) {
-        let unexpected = self.expected.sift(*delivery);
-        self.queue.push_delivery(&mut self.intake, router, arrived, &unexpected);
-        self.news.push((router, LinkNews::of(delivery, unexpected.samples, counts)));
+        self.queue.push_delivery(&mut self.intake, router, arrived, delivery);
+        self.news.push((router, LinkNews::of(delivery, counts)));
         self.recorder.iter_mut().for_each(|it| it.record(router, delivery));
     }
 }
 
 impl Decoding {
-    pub fn new(exporters: Arc<[SharedExporter]>, expected: Expectations, intake: Intake) -> Self {
+    pub fn new(exporters: Arc<[SharedExporter]>, intake: Intake) -> Self {
         Self {
             exporters,
-            harvest: Harvest { expected, intake, queue: Queue::default(), news: Vec::new(), recorder: None },
+            harvest: Harvest { intake, queue: Queue::default(), news: Vec::new(), recorder: None },
             checked_clock: None,
         }
     }

@@ -13,7 +13,6 @@
 mod baselines;
 mod cell;
 mod decoding;
-mod expected;
 mod exporter;
 mod feeds;
 mod meter;
@@ -35,7 +34,6 @@ use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{Incarnation, OwnerClock, RunIds};
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now};
-use floodwatch_model::wire::expected::Expected;
 use floodwatch_model::wire::note::Note;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_model::wire::{DropReason, Envelope, Kind};
@@ -137,12 +135,6 @@ impl Collector {
         self.cells[cell].feeds.lock().meters[router].iter_mut().for_each(|meter| meter.on_blind());
     }
 
-    /// Replaces all that it knows of the traffic that operators expect.
-    pub fn set_expected(&self, expected: &[Expected]) {
-        let decodings = self.cells.iter().flat_map(|cell| &cell.decodings);
-        decodings.for_each(|it| it.lock().harvest.expected.edit(|all| *all = expected.into()));
-    }
-
     /// Takes a judge's note, or a server's receipt. It waits for no weighing.
     pub fn on_answer(&self, now: Now, datagram: &[u8]) -> Result<(), DropReason> {
         let answer = Envelope::parse(datagram)?;
@@ -162,10 +154,6 @@ impl Collector {
             let note = Note::read(open(Kind::Note)?)?;
             for mut decoding in cell.decodings.iter().map(Mutex::lock) {
                 decoding.checked_clock = Some(now);
-                if let Some(part) = note.expected.as_ref().filter(|_| !note.is_cut_off) {
-                    decoding.harvest.expected.edit(|all| part.update(all));
-                    decoding.harvest.expected.expire(now.wall);
-                }
             }
             let mut feeds = cell.feeds.lock();
             if feeds.links.on_note(now.mono, &note) {
@@ -182,9 +170,8 @@ impl Collector {
         let (mut feeds, mut now) = (cell.feeds.lock(), clock());
         if feeds.is_tick_due(now.mono) {
             drop(feeds);
-            let mut halted = cell.halt_decoding();
+            let _halted = cell.halt_decoding();
             (feeds, now) = (cell.feeds.lock(), clock());
-            halted.iter_mut().for_each(|it| it.harvest.expected.expire(now.wall));
             feeds.tick(now.mono);
         }
         if feeds.links.is_due(now.mono) {

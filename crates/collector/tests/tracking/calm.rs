@@ -3,13 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_model::flowspec::{Match, TcpFlags};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
 use floodwatch_model::time::LEASE;
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::wire::budget::Budget;
-use floodwatch_model::wire::expected::Expected;
 
 use crate::bench::{Bench, judges_of_a_part};
 
@@ -175,30 +173,4 @@ fn a_flood_that_a_cold_collector_cannot_name_is_not_clear() {
     bench.play(4, 1);
     assert!(bench.flood().is_some());
     assert_eq!(bench.clear_until(), None);
-}
-
-#[test]
-fn expected_traffic_is_calm_through_a_restart_hides_no_other_flood_and_runs_out() {
-    let mut bench = Bench::new(40, 40, Budget::MOST);
-    bench.play(20, 0);
-    let filter = Match { tcp_flags: Some(TcpFlags::Syn), ..Match::default() };
-    let (prefix, until) = ("10.0.0.0/24".parse().unwrap(), bench.now.wall + Duration::from_secs(30));
-    bench.judges.regions()[0].set_expected(&[Expected { order: 1, prefix, filter, until }].into());
-    bench.play(1, 0);
-    bench.restart_collector(true);
-    bench.loss = 1.0;
-    bench.play(1, 1);
-    bench.loss = 0.0;
-    bench.play(5, 1);
-    assert!(bench.ledger.runs.is_empty() && !bench.rulings().contains(&Ruling::Attack));
-    assert_eq!(bench.rulings().last(), Some(&Ruling::Clear));
-
-    bench.flags = Sample::RST;
-    bench.play(1, 1);
-    assert!(bench.flood().is_some());
-    bench.flags = Sample::SYN;
-    bench.play(19, 1);
-    assert!(bench.ledger.active.is_empty());
-    bench.play(4, 1);
-    assert!(!bench.ledger.active.is_empty());
 }

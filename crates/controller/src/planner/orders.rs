@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{Action, Order, OrderKind};
@@ -15,9 +14,6 @@ use super::request::{Class, Rank, Request, Standing};
 use crate::event::{Cause, Measure, Route, Target};
 use crate::rules::{Lengths, PrefixMap, Rules};
 use crate::state::{AttackState, Victim};
-
-/// An attack ends within this of its last sample, however thin it was.
-const ENDS_WITHIN: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Default)]
 pub struct Orders {
@@ -136,8 +132,7 @@ impl Orders {
         };
         let applies = |order: &&Order| {
             let is_taken_back = attack.confirmation.as_ref().is_some_and(|given| given.order > order.id);
-            (order.kind == OrderKind::Release && was_in_view(order) && !is_taken_back)
-                || (!is_open && calls_false(order, attack))
+            order.kind == OrderKind::Release && was_in_view(order) && !is_taken_back
         };
         let mut releases = Vec::from_iter(self.overlapping(victim.net).filter(applies).chain(&self.pauses));
         releases.sort_by_key(|order| Reverse(order.id));
@@ -178,19 +173,6 @@ impl Orders {
         order.replaced_by.is_some()
             && order.prefix.is_some_and(|prefix| self.of(prefix).any(replaces))
             && can_divert(order, rules)
-    }
-}
-
-/// Whether the attack has ended because an operator called it a false alarm, so that it gets no hold. One that went on
-/// had another flood in it.
-fn calls_false(order: &Order, attack: &AttackState) -> bool {
-    let Some(ended) = attack.ended.filter(|ended| ended.start() <= order.given_ms + ENDS_WITHIN) else {
-        return false;
-    };
-    match order.kind {
-        OrderKind::Dismiss => order.attack == attack.id,
-        OrderKind::Expect => (attack.cause.epoch..=ended).contains(&order.given_ms.epoch()),
-        _ => false,
     }
 }
 

@@ -32,12 +32,7 @@ pub async fn list(
     let reading = hub.read(&hub.all_zones()).await;
     let (book, now) = (&reading.view.orders, reading.view.time(clock::now()));
     let page = match all {
-        true => OrderPage {
-            orders: book.all(),
-            replaced: Vec::new(),
-            now_ms: Some(now),
-            dismissed: book.dismissed.clone(),
-        },
+        true => OrderPage { orders: book.all(), replaced: Vec::new(), now_ms: Some(now) },
         false => OrderPage::of_standing(book.standing_at(now), now),
     };
     Ok(listed(page, &reading.missed(hub.all_zones())))

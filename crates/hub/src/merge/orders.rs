@@ -11,8 +11,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use floodwatch_config::MAX_ZONES;
-use floodwatch_model::attack::AttackId;
-use floodwatch_model::mitigation::Order;
+use floodwatch_model::mitigation::{Order, OrderKind};
 use floodwatch_model::time::UnixMs;
 use floodwatch_node::StandingOrders;
 use floodwatch_record::{Orders, State};
@@ -60,7 +59,6 @@ pub struct OrderBook {
     ids: HashMap<(usize, u64), u64>,
     /// For the streams.
     pub standing: Arc<StandingOrders>,
-    pub dismissed: Vec<AttackId>,
 }
 
 impl OrderBook {
@@ -80,8 +78,7 @@ impl OrderBook {
         let all: BTreeMap<_, _> = joined.collect();
         let standing = all.values().filter(|(_, stands)| *stands).map(|(order, _)| order.clone()).collect();
         let changes = zones.iter().map(|zone| zone.orders.changes()).sum();
-        let dismissed = zones.iter().flat_map(|zone| zone.orders.source.dismissed()).collect();
-        Self { all, ids, standing: StandingOrders::new(changes, standing).into(), dismissed }
+        Self { all, ids, standing: StandingOrders::new(changes, standing).into() }
     }
 
     /// Oldest first.
@@ -129,7 +126,7 @@ fn join(
     }
     let stands = copies.iter().any(|(_, kept)| kept.stands);
     // An order about an attack belongs to that attack's zone alone.
-    if stands && order.attack.is_none() {
+    if stands && !matches!(order.kind, OrderKind::Confirm | OrderKind::Acknowledge) {
         // The zones log an expiry at slightly different times, which is no fault.
         let has = |index| {
             copies.iter().any(|(zone, it)| *zone == index && (it.stands || it.order.ended_by.is_none()))

@@ -2,7 +2,6 @@
 
 pub mod budget;
 pub mod calm;
-pub mod expected;
 pub mod links;
 pub mod note;
 mod reason;

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::DropReason;
-use super::expected::ExpectedPart;
 use crate::link::{Alarm, Level};
 use crate::names::VantageId;
 use crate::time::UnixMs;
@@ -26,8 +25,6 @@ pub struct Note {
     pub maintenance: Maintenance,
     /// In a flood of the usual mix: the normals that the sender's links last had, in turn.
     pub levels: Vec<(VantageId, Level)>,
-    /// None in a note that has levels.
-    pub expected: Option<ExpectedPart>,
 }
 
 /// The sender's vantages that are in maintenance, in turn. Judges confirm no flood that needs one of those.

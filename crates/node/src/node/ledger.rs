@@ -99,10 +99,6 @@ impl Node {
     }
 
     fn show_orders(&mut self) {
-        let expected = self.orders().expected();
-        if expected != self.expected.0 {
-            self.expected = (expected, true);
-        }
         self.publisher.tail().orders = StandingOrders::of(&self.state, self.applied.number).into();
     }
 

@@ -21,7 +21,6 @@ use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::run::Boot;
 use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::topology::Topology;
-use floodwatch_model::wire::expected::Expected;
 use floodwatch_record::{ConfigVersion, Given, State};
 
 pub use self::orders::OrderError;
@@ -81,8 +80,6 @@ pub struct Node {
     /// The revisions that were replaced lately, and until when each may still be run.
     grace: Vec<(Option<u64>, Mono)>,
     wanted_orders: Vec<Given>,
-    /// What the orders expect, and whether the judges have yet to be told.
-    expected: (Vec<Expected>, bool),
     arriving: transfers::Arriving,
     wanted_maintenance: floodwatch_record::Schedule,
     /// The number of the schedule before the one in force, and when that changed here.
@@ -134,7 +131,6 @@ impl Node {
             wanted_version: None,
             grace: Vec::new(),
             wanted_orders: Vec::new(),
-            expected: Default::default(),
             arriving: Default::default(),
             wanted_maintenance: Default::default(),
             last_schedule: (0, now.mono),

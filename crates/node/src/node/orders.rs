@@ -5,7 +5,6 @@ use std::time::Duration;
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{Order, OrderKind, OrderPage};
 use floodwatch_model::time::{Now, UnixMs};
-use floodwatch_model::wire::expected::{Expected, MAX_EXPECTED};
 use floodwatch_record::{Given, Key, MOST_ROUTES, MOST_STANDING, Orders};
 
 use super::Node;
@@ -22,17 +21,11 @@ pub enum OrderError {
     TooManyRoutes,
     #[error("{MOST_STANDING} orders of this kind stand: wait for some to end, or release a wider prefix")]
     TooMany,
-    #[error("{MAX_EXPECTED} expectations stand: end some first")]
-    TooManyExpected,
 }
 
 impl OrderError {
     fn no_room(given: &Given) -> Self {
-        match given.kind {
-            OrderKind::Expect => Self::TooManyExpected,
-            _ if given.is_route() => Self::TooManyRoutes,
-            _ => Self::TooMany,
-        }
+        if given.is_route() { Self::TooManyRoutes } else { Self::TooMany }
     }
 }
 
@@ -46,7 +39,7 @@ impl Node {
         given.at = time.best;
         // It must not run out early, whichever of the clocks turns out to be right.
         given.expires = lasts.map(|lasts| time.at_most() + lasts);
-        if let Some(id) = given.attack.as_ref().filter(|_| !given.kind.is_remark()) {
+        if let Some(id) = &given.attack {
             let begin = self.state.region(&id.region).open().get(&Key::of(id));
             given.prefix = begin.ok_or_else(|| OrderError::NotOpen(id.clone()))?.victim;
         }
@@ -68,11 +61,6 @@ impl Node {
     pub fn outcome(&self, given: &Given) -> Option<Result<Order, OrderError>> {
         let order = || self.orders().with_nonce(given.nonce).ok_or_else(|| OrderError::no_room(given));
         self.orders().is_settled(given).then(order)
-    }
-
-    /// All the traffic that is expected, if that has changed since the last call.
-    pub fn take_expected(&mut self) -> Option<&[Expected]> {
-        std::mem::take(&mut self.expected.1).then_some(&self.expected.0)
     }
 
     pub fn orders(&self) -> &Orders {

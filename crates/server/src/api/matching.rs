@@ -12,7 +12,6 @@ use floodwatch_model::flowspec::Match;
 use floodwatch_model::headers::Header;
 use floodwatch_model::mitigation::{Diversion, FilterPreview, MatchedTraffic};
 use floodwatch_model::time::UnixMs;
-use floodwatch_telemetry::profile::largest_shares;
 use floodwatch_telemetry::wire::{self, ONSET_MARGIN, Sighting, Subject};
 use futures_util::future::join_all;
 use serde::Deserialize;
@@ -21,7 +20,6 @@ use utoipa::IntoParams;
 use super::error::{Answer, Refusal};
 use super::{Api, parameters};
 
-const NEARLY_ALL: f64 = 0.9;
 const MOST_PREVIEWED_ATTACKS: usize = 8;
 
 impl Api {
@@ -45,30 +43,6 @@ impl Api {
             })
         };
         matched(flood, is_matched).share
-    }
-
-    /// The protocol and the port that nearly all of an open attack's flood has. A destination port goes before a source port.
-    pub(super) async fn service_of(&self, attack: &Arc<Attack>) -> Option<Match> {
-        self.telemetry.watch(attack).await;
-        let flood = self.telemetry.gathered(attack).await.present;
-        let shared = |of: fn(&Header, Match) -> Option<Match>| {
-            let service = |own: &Sighting| {
-                of(&own.header, Match { protocol: Some(own.header.protocol.into()), ..Match::default() })
-            };
-            largest_shares(&flood, service)
-                .next()
-                .filter(|&(_, share)| share >= NEARLY_ALL)
-                .map(|(filter, _)| filter)
-        };
-        shared(|own, all| {
-            own.has_ports().then(|| Match { destination_port: Some(own.destination_port.into()), ..all })
-        })
-        .or_else(|| {
-            shared(|own, all| {
-                own.has_ports().then(|| Match { source_port: Some(own.source_port.into()), ..all })
-            })
-        })
-        .or_else(|| shared(|own, all| (!own.has_ports() && own.fragment.is_none()).then_some(all)))
     }
 }
 

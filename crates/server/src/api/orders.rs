@@ -8,7 +8,6 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use floodwatch_model::flowspec::Rule;
 use floodwatch_model::mitigation::{NewOrder, Order, OrderKind, OrderPage};
 use floodwatch_node::OrderError;
 use floodwatch_record::Given;
@@ -23,7 +22,6 @@ use super::error::{Answer, Refusal};
 
 /// How long a release or a pause stands by default, so that a forgotten one leaves nobody unprotected.
 const RESPITE_S: u32 = 3_600;
-const EXPECTED_FOR_S: u32 = 86_400;
 const COMMIT_WAIT: Duration = Duration::from_secs(3);
 const COMMIT_POLL: Duration = Duration::from_millis(5);
 const MAX_NAME_CHARS: usize = 64;
@@ -52,7 +50,7 @@ pub async fn list(
     let page = api.call(move |node, now| match all {
         true => {
             let (orders, now_ms) = (node.orders().all().collect(), Some(node.time(now).best));
-            OrderPage { orders, replaced: Vec::new(), now_ms, dismissed: node.orders().dismissed().collect() }
+            OrderPage { orders, replaced: Vec::new(), now_ms }
         }
         false => node.order_page(now),
     });
@@ -76,37 +74,11 @@ pub async fn give(
     body: Bytes,
 ) -> Answer<Json<Order>> {
     let order = read_order(&body)?;
-    let (mut given, lasts) = checked(giver(&permit.caller()?, &order), order).map_err(invalid)?;
+    let (given, lasts) = checked(giver(&permit.caller()?, &order), order).map_err(invalid)?;
     let caller = permit.caller_in(&*api.confirmed_read().await?).await?;
-    if let Some(id) = given.attack.as_ref().filter(|_| given.kind.is_remark()) {
-        let attack = api.attack_by_id(id).await?;
-        given.prefix = attack.victim;
-        if given.kind == OrderKind::Dismiss && attack.ended_ms.is_none() {
-            let unclear = || {
-                Refusal::new(
-                    StatusCode::CONFLICT,
-                    "its samples share no protocol and port: say what to expect",
-                )
-            };
-            let rule =
-                Some(Rule { filter: api.service_of(&attack).await.ok_or_else(unclear)?, ..Rule::default() });
-            let nonce = given.nonce.map(|byte| !byte);
-            commit(
-                &api,
-                &caller,
-                Given { nonce, kind: OrderKind::Expect, attack: None, rule, ..given.clone() },
-                lasts,
-            )
-            .await?;
-        }
-    }
-    commit(&api, &caller, given, lasts).await.map(Json)
-}
-
-async fn commit(api: &Api, caller: &Caller, given: Given, lasts: Option<Duration>) -> Answer<Order> {
     let refusal = |error| match error {
         OrderError::NotOpen(_) => Refusal::new(StatusCode::NOT_FOUND, error).with_code("no-attack"),
-        _ => Refusal::new(StatusCode::CONFLICT, error),
+        OrderError::TooManyRoutes | OrderError::TooMany => Refusal::new(StatusCode::CONFLICT, error),
     };
     let given = api.call(move |node, now| node.give(now, given, lasts)).await?.map_err(refusal)?;
     let committed = timeout(COMMIT_WAIT, async {
@@ -127,7 +99,7 @@ async fn commit(api: &Api, caller: &Caller, given: Given, lasts: Option<Duration
         order.id,
         order.kind
     );
-    Ok(order)
+    Ok(Json(order))
 }
 
 pub fn read_order(body: &[u8]) -> Answer<NewOrder> {
@@ -152,47 +124,37 @@ fn unreadable(error: serde_json::Error) -> Refusal {
 
 /// With how long it stands.
 fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duration>)> {
-    use OrderKind::{Acknowledge, Confirm, Dismiss, Expect, Note, Pause, Release};
+    use OrderKind::{Acknowledge, Confirm, Pause, Release};
     use anyhow::ensure;
 
     let NewOrder { kind, prefix, attack, rule, for_s, note, key, .. } = order;
     let words = rule.map(|rule| rule.to_string()).unwrap_or_default();
     let key = key.map(|key| format!("{kind:?} {prefix:?} {attack:?}{words} {key}"));
     let needs = |needed| if needed { "needs" } else { "takes no" };
-    let (needs_prefix, needs_attack) = (
-        kind.action().is_some() || matches!(kind, Release | Expect),
-        kind.is_remark() || matches!(kind, Confirm | Acknowledge),
-    );
+    let (needs_prefix, needs_attack) =
+        (kind.action().is_some() || kind == Release, matches!(kind, Confirm | Acknowledge));
     ensure!(prefix.is_some() == needs_prefix, "this kind of order {} prefix", needs(needs_prefix));
     ensure!(attack.is_some() == needs_attack, "this kind of order {} attack", needs(needs_attack));
     ensure!(rule.is_some() == kind.has_rule(), "this kind of order {} rule", needs(kind.has_rule()));
     if let Some(rule) = rule {
         rule.filter.check().and(rule.then.check()).map_err(anyhow::Error::msg)?;
-        ensure!(kind != Expect || rule.then == Default::default(), "an expectation takes only a match");
     }
     if let Some(prefix) = prefix {
         ensure!(prefix == prefix.trunc(), "{prefix} has host bits: did you mean {}?", prefix.trunc());
         ensure!(prefix.prefix_len() > 0 || kind == Release, "a default route cannot be ordered");
     }
-    ensure!(
-        for_s.is_none() || needs_prefix || matches!(kind, Pause | Dismiss),
-        "this kind of order takes no for_s"
-    );
+    ensure!(for_s.is_none() || needs_prefix || kind == Pause, "this kind of order takes no for_s");
     ensure!(for_s != Some(0), "for_s must be at least 1");
     let fits =
         |text: &str, most| (1..=most).contains(&text.chars().count()) && !text.contains(char::is_control);
     ensure!(fits(&by, MAX_NAME_CHARS), "by must be one line of 1 to {MAX_NAME_CHARS} characters");
     let note = note.filter(|note| !note.is_empty());
-    ensure!(kind != Note || note.is_some(), "this kind of order needs note");
     let is_brief = note.as_ref().is_none_or(|note| fits(note, MAX_NOTE_CHARS));
     ensure!(is_brief, "note must be one line of at most {MAX_NOTE_CHARS} characters");
 
     let digest = key.map(|key| *blake3::hash(key.as_bytes()).as_bytes());
     let nonce = digest.and_then(|digest| digest.first_chunk().copied()).unwrap_or_else(rand::random);
-    let lasts =
-        for_s
-            .or(matches!(kind, Release | Pause).then_some(RESPITE_S))
-            .or(matches!(kind, Expect | Dismiss).then_some(EXPECTED_FOR_S));
+    let lasts = for_s.or(matches!(kind, Release | Pause).then_some(RESPITE_S));
     let (at, expires, up_to) = Default::default();
     let given = Given { nonce, kind, prefix, attack, by: by.into(), note, at, expires, up_to, rule };
     Ok((given, lasts.map(|seconds| Duration::from_secs(seconds.into()))))

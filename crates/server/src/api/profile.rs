@@ -8,10 +8,8 @@ use axum::extract::{Path, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use floodwatch_model::attack::{Attack, AttackId};
-use floodwatch_model::headers::{AttackHeaders, Header, RouterHeaders};
+use floodwatch_model::headers::AttackHeaders;
 use floodwatch_model::profile::AttackProfile;
-use floodwatch_model::time::UnixMs;
-use floodwatch_model::wire::expected::Expected;
 use floodwatch_telemetry::archive::{AttackFile, Part};
 use floodwatch_telemetry::pcap;
 use floodwatch_telemetry::profile::Profile;
@@ -44,31 +42,12 @@ impl Api {
     }
 
     pub(super) async fn headers(&self, attack: Arc<Attack>) -> AttackHeaders {
-        let Some(victim) = attack.victim.filter(|_| attack.ended_ms.is_none()) else {
+        if attack.ended_ms.is_some() {
             return AttackHeaders::default();
-        };
-        let expectations = self.call(move |node, _| node.orders().expectations_on(victim));
-        let (expectations, ()) = tokio::join!(expectations, self.telemetry.watch(&attack));
-        let headers = self.telemetry.with_subscriber(move |subscriber, now| {
-            let (mut headers, expectations) =
-                (subscriber.headers(now, &attack)?, expectations.unwrap_or_default());
-            headers.routers.iter_mut().for_each(|it| leave_out_lapsed(it, &expectations, now.wall));
-            Some(headers)
-        });
-        headers.await.unwrap_or_default()
+        }
+        self.telemetry.watch(&attack).await;
+        self.telemetry.with_subscriber(move |it, now| it.headers(now, &attack)).await.unwrap_or_default()
     }
-}
-
-/// Detection never saw the traffic that was expected, so nothing says that it was calm. Once it is no longer expected,
-/// it would otherwise forbid every rule against itself.
-fn leave_out_lapsed(router: &mut RouterHeaders, expectations: &[(UnixMs, Expected)], now: UnixMs) {
-    let is_expected = |header: &Header, at| {
-        expectations.iter().any(|(given_at, own)| (*given_at..own.until).contains(&at) && own.matches(header))
-    };
-    let packets = |headers: &[Header]| headers.iter().map(|header| header.weight).sum::<f32>();
-    let before = packets(&router.calm).max(f32::MIN_POSITIVE);
-    router.calm.retain(|header| !is_expected(header, header.at_ms) || is_expected(header, now));
-    router.calm_pps *= packets(&router.calm) / before;
 }
 
 /// What an attack's flood is made of

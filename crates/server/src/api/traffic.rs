@@ -149,8 +149,6 @@ pub async fn explain(
     let (open, survey) = tokio::try_join!(api.open_attacks(None), api.survey(wire::Query::Address(address)))?;
     let mut facts = AddressFacts::new(address, api.revisions.config().topology.prefixes(), survey);
     let (now, history) = (api.telemetry.clock.now().wall, api.unconfirmed.clone());
-    let expectations = api.call(move |node, _| node.orders().expectations_on(address.into())).await?;
-    facts.is_expected = expectations.iter().any(|(_, own)| now < own.until);
     api.compute(move || {
         let own = OpenAttacks::sorted_among([&*open], Sort::Newest, None, |it| {
             it.victim.is_some_and(|victim| victim.contains(&address))

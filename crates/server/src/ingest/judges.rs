@@ -12,7 +12,6 @@ use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::run::Handover;
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::wire::DropReason;
-use floodwatch_model::wire::expected::Expected;
 use floodwatch_model::wire::note::Relearn;
 use floodwatch_node::REVISION_GRACE;
 use parking_lot::{Mutex, MutexGuard};
@@ -28,7 +27,6 @@ pub enum Order {
     CutOff(bool),
     /// The vantages that are out of service from now on.
     Maintenance(Arc<BTreeSet<VantageId>>),
-    Expected(Arc<[Expected]>),
 }
 
 /// Senders take a revision a moment after the servers. For this long the judges that it replaces work on beside
@@ -46,7 +44,6 @@ pub struct Judges {
     /// For the judges that a new revision brings.
     alarms: HashMap<RegionName, Alarm>,
     out: Arc<BTreeSet<VantageId>>,
-    expected: Arc<[Expected]>,
 }
 
 /// The judges of one revision.
@@ -93,7 +90,6 @@ impl Judges {
             vantages: seats.map(|seat| (seat.vantage, None)).collect(),
             alarms: HashMap::new(),
             out: Arc::default(),
-            expected: Arc::default(),
         }
     }
 
@@ -113,10 +109,6 @@ impl Judges {
             Order::Maintenance(out) => {
                 self.all().for_each(|judge| judge.lock().set_maintenance(&out));
                 self.out = out;
-            }
-            Order::Expected(expected) => {
-                self.all().for_each(|judge| judge.lock().set_expected(&expected));
-                self.expected = expected;
             }
             Order::Entrances(all) => {
                 for mut judge in self.all().map(Mutex::lock) {
@@ -155,7 +147,6 @@ impl Judges {
                     let region = judge.assignment().region.clone();
                     self.alarms.get(&region).into_iter().for_each(|&alarm| judge.set_alarm(alarm));
                     judge.set_maintenance(&self.out);
-                    judge.set_expected(&self.expected);
                     judge.set_joining(|vantage| *next.vantages.get(&vantage)?);
                     let old =
                         self.current.regions().map(Mutex::lock).find(|old| old.assignment().region == region);

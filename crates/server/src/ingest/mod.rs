@@ -27,11 +27,9 @@ use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::run::Owner;
 use floodwatch_model::wire;
-use floodwatch_model::wire::expected::Expected;
 use floodwatch_model::wire::note::Relearn;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_node::HeldBatches;
-use floodwatch_tables::Blob;
 use floodwatch_udp::{Port, Rhythm};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
@@ -134,11 +132,6 @@ impl Ingest {
     /// Call it with each feed, since a new revision's judges do not know it.
     pub fn set_cut_off(&self, is_cut_off: bool) {
         self.0.orders.lock().push(Order::CutOff(is_cut_off));
-    }
-
-    pub fn set_expected(&self, expected: &[Expected]) {
-        self.0.orders.lock().push(Order::Expected(expected.into()));
-        *self.0.parts.expected.lock() = expected.first().map(|_| Blob::encode(&expected));
     }
 
     pub fn set_maintenance(&self, out: BTreeSet<VantageId>) {

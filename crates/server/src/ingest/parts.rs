@@ -43,8 +43,6 @@ pub struct Parts {
     pub uptake: Mutex<Uptake>,
     /// The version that a quorum has confirmed to be the last, and when that was told.
     pub confirmed: Mutex<Option<(u64, Instant)>>,
-    /// The list of the traffic that operators expect, unless that is empty.
-    pub expected: Arc<Mutex<Option<Blob>>>,
 }
 
 struct Asked {
@@ -70,7 +68,6 @@ struct Catalogue {
 /// What the answering thread keeps from one version to the next.
 struct Answerer {
     lists: Arc<Mutex<Lists>>,
-    expected: Arc<Mutex<Option<Blob>>>,
     texts: Texts,
     shelf: Shelf,
 }
@@ -90,7 +87,6 @@ impl Parts {
             lists,
             uptake,
             confirmed: None.into(),
-            expected: Arc::default(),
         });
         let (own, shelf) = (parts.clone(), Shelf::open(&config.data_dir)?);
         thread::Builder::new().name("parts".into()).spawn(move || own.serve(&questions, &port, shelf))?;
@@ -145,8 +141,7 @@ impl Parts {
 
     fn serve(&self, questions: &Receiver<Asked>, port: &Port, shelf: Shelf) {
         let mut counted = Instant::now();
-        let (lists, expected) = (self.lists.clone(), self.expected.clone());
-        let mut answerer = Answerer { lists, expected, texts: Texts::default(), shelf };
+        let mut answerer = Answerer { lists: self.lists.clone(), texts: Texts::default(), shelf };
         loop {
             if let Ok(asked) = questions.recv_timeout(COUNT_EVERY) {
                 let Asked { question, key, sequence, origin, .. } = &asked;
@@ -221,10 +216,6 @@ impl Answerer {
                 let Sender::Collector(from) = sender else { return None };
                 self.shelf.on_piece(from, of, (number, piece.clone()), |it| topology.place_of(it).is_some());
                 Some(Answer::Taken)
-            }
-            Question::Expected => {
-                let text = confirmed.map(|_| self.expected.lock().clone())?;
-                Some(Answer::Expected(text.map(|text| self.texts.offer(None, &text))))
             }
             _ if !catalogue.is_offered.load(Relaxed) => None,
             // A sender may run a revision that was never applied, or a version that a restore has lost.

@@ -324,23 +324,3 @@ fn limit_a_release_crosses_an_alarm_that_begins_just_after_the_hold() {
     std::mem::take(&mut rig.hung).iter().for_each(|release| rig.obey(release));
     assert!(!rig.in_force.is_empty(), "its route goes after the alarm");
 }
-
-#[test]
-fn a_false_alarm_gets_no_hold_unless_another_flood_has_kept_it_open() {
-    use floodwatch_model::mitigation::OrderKind::{Dismiss, Expect};
-
-    for (kind, goes_on_s, expected) in
-        [(Expect, 2, &[][..]), (Dismiss, 2, &[]), (Expect, 30, &[A]), (Dismiss, 30, &[A])]
-    {
-        let mut rig = Rig::new("");
-        let attack = rig.begin("10.0.1.7");
-        rig.order(kind, &if kind == Expect { A.into() } else { attack.to_string() });
-        rig.wait(goes_on_s);
-        rig.has(&[A]);
-        rig.end(&attack);
-        rig.has(expected);
-        let next = rig.begin("10.0.1.7");
-        rig.end(&next);
-        rig.has(&[A]);
-    }
-}
