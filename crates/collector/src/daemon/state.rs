@@ -18,7 +18,8 @@ use super::clock;
 use crate::tracking::{Collector, Saved};
 
 const MAGIC: [u8; 3] = *b"FWB";
-const VERSION: u8 = 3;
+/// Only `FLOODWATCH_PIPELINE=runs` of 0.6.0 wrote version 3, and its data is disposable.
+const VERSION: u8 = 4;
 const MAX_FILE_BYTES: u64 = 1 << 30;
 pub(super) const SHORTEST_PAUSE: Duration = Duration::from_secs(5);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
@@ -69,7 +70,10 @@ impl State {
         let Some((owner, saved)) = Self::decode(&bytes) else {
             let aside = path.with_added_extension("unreadable");
             fs::rename(path, &aside).with_context(|| format!("cannot set the unreadable {name} aside"))?;
-            error!("the baseline is damaged or of a later version; moved it to {}", aside.display());
+            error!(
+                "the baseline is damaged, or of a later release or `FLOODWATCH_PIPELINE=runs`; moved it to {}",
+                aside.display()
+            );
             return Ok(None);
         };
         let is_heir =
@@ -141,17 +145,15 @@ mod tests {
     }
 
     #[test]
-    fn a_state_of_format_3_and_a_deposit_of_format_1_open_whole() {
-        let (_, State(saved)) = State::decode(include_bytes!("../../tests/fixtures/v3.state")).unwrap();
+    fn a_deposit_of_format_1_opens_whole() {
         let deposit = Blob::from(include_bytes!("../../tests/fixtures/v1.deposit").to_vec());
         let (heading, deposited) = deposit.decode::<(Heading, Baselines)>().unwrap();
-        assert_eq!((Heading::of(&deposit), saved.baselines.len()), (Some(heading), 2));
-        for Baselines { routers, normals, .. } in saved.baselines.iter().chain([&deposited]) {
-            let snapshot =
-                floodwatch_tracker::Snapshot::from_bytes(normals.destinations.as_ref().unwrap()).unwrap();
-            assert!(snapshot.routers().eq(routers.iter().map(|(vantage, _)| *vantage)));
-            assert_eq!([routers.len(), normals.links.len()], [5; 2]);
-        }
+        assert_eq!(Heading::of(&deposit), Some(heading));
+        let Baselines { routers, normals, .. } = deposited;
+        let snapshot =
+            floodwatch_tracker::Snapshot::from_bytes(normals.destinations.as_ref().unwrap()).unwrap();
+        assert!(snapshot.routers().eq(routers.iter().map(|(vantage, _)| *vantage)));
+        assert_eq!([routers.len(), normals.links.len()], [5; 2]);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! The files that collectors of 0.6.0 wrote in an outage of their servers.
+//! The files that collectors wrote in an outage of their servers.
 
 use floodwatch_collector::tracking::Collector;
 use floodwatch_model::attack::Vector;
@@ -13,8 +13,8 @@ fn is_on(run: &Run, victim: &str, vector: Vector) -> bool {
 }
 
 #[test]
-fn an_outbox_of_format_1_opens_whole() {
-    let file = include_bytes!("../fixtures/v1.runs");
+fn an_outbox_of_format_2_opens_whole() {
+    let file = include_bytes!("../fixtures/v2.runs");
     let me = Incarnation { owner: Owner::Collector(Default::default()), boot: Boot(1) };
     let outbox = Outbox::restore(me, OwnerClock::new(START), START.mono, file).unwrap();
     for (victim, vector) in [("10.1.0.7/32", Vector::Ntp), ("10.1.1.7/32", Vector::Syn)] {

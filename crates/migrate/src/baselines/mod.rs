@@ -1,4 +1,4 @@
-//! The state file of a collector or lone vantage: version 1 up to 0.3.0, and version 2 in 0.4.0 and 0.5.0.
+//! The state file of a collector or lone vantage: version 1 up to 0.3.0, and version 2 from 0.4.0 to 0.6.0.
 
 mod links;
 mod means;
@@ -9,7 +9,7 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::wire::CellTag;
 
-pub use self::means::{KeyMeans, Means, RouterMean};
+pub use self::means::{KeyMeans, KeyPeaks, Means, Peak, RouterMean};
 
 pub struct State {
     pub sender: Sender,

@@ -8,6 +8,7 @@
 
 mod batch;
 mod ids;
+mod signature;
 mod size;
 mod vectors;
 mod witness;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::batch::{Batch, BatchId, Heartbeat, Lane, Marks, Receipt, SenderClock, SizeNow, Watched};
 pub use self::ids::{Boot, Incarnation, JudgeId, Owner, OwnerClock, RunId, RunIds};
+pub use self::signature::{Mark, Role, Signature};
 pub use self::size::{Curve, Size};
 pub use self::vectors::VectorSet;
 pub use self::witness::Witness;
@@ -73,6 +75,8 @@ pub struct Run {
     pub is_group_calm: bool,
     /// What the owner knew when it last confirmed the flood.
     pub judged_under: Versions,
+    /// None on whole links, and for a flood that an earlier release named.
+    pub signature: Option<Signature>,
 }
 
 /// A run's states, in the only order in which it can pass through them.
@@ -172,6 +176,7 @@ pub struct Handover {
     pub baseline: Option<Rate>,
     pub is_slow: bool,
     pub outlasts_faults: bool,
+    pub signature: Option<Signature>,
 }
 
 impl Run {
@@ -196,6 +201,7 @@ impl Run {
             outlasts_faults: false,
             is_group_calm: false,
             judged_under: Versions::default(),
+            signature: None,
         }
     }
 
@@ -271,6 +277,7 @@ impl Run {
             baseline: self.baseline,
             is_slow: self.is_slow,
             outlasts_faults: self.outlasts_faults,
+            signature: self.signature,
         }
     }
 }

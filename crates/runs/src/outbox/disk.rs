@@ -17,7 +17,7 @@ use crate::fold::likely_last_sight;
 use crate::frames;
 
 /// The last byte is the format's version.
-const MAGIC: [u8; 4] = *b"FWO\x01";
+const MAGIC: [u8; 4] = *b"FWO\x02";
 /// A change is written this long after it was made, together with all that have followed it. That a run has gone
 /// on counts as a change.
 const WRITE_AFTER: Duration = Duration::from_millis(200);
@@ -54,7 +54,7 @@ impl Write {
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("this is no outbox, or a later release wrote it")]
+#[error("this is no outbox, or one of a later release or of `FLOODWATCH_PIPELINE=runs`")]
 pub struct BadOutbox;
 
 #[derive(Serialize, Deserialize)]

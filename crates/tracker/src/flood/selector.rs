@@ -1,6 +1,7 @@
 //! Which samples belong to a flood.
 
 use floodwatch_model::attack::{REFLECTORS, Vector};
+pub use floodwatch_model::run::Mark;
 use floodwatch_model::run::VectorSet;
 use floodwatch_model::shape::{Class, Shape};
 use floodwatch_rule::tiers;
@@ -8,16 +9,6 @@ use floodwatch_rule::tiers;
 use crate::classes::ClassSet;
 use crate::intake::Entry;
 use crate::prefix::Prefix;
-
-/// What narrows a flood down within its classes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub enum Mark {
-    Any,
-    Length(u16),
-    SourcePort(u16),
-    /// A bit for each of [`REFLECTORS`] that it comes from. Later fragments have no ports, and all count.
-    Reflectors(u32),
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Selector {

@@ -1,6 +1,7 @@
 //! Describes a shape that has passed the rule: its vectors, its entrances, and which samples are its own from now on.
 
 use floodwatch_model::attack::{REFLECTORS, Vector};
+pub use floodwatch_model::run::Role;
 use floodwatch_model::run::VectorSet;
 use floodwatch_model::shape::{Class, Shape, Size};
 use floodwatch_rule::survey::Survey;
@@ -26,16 +27,6 @@ const LONG_FOR_EACH_SHORT: f32 = 8.0;
 const NOISE_DEVIATIONS: f32 = 3.0;
 /// Within this share of that ratio, either name will do.
 const LEAST_ERROR: f32 = 0.15;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Role {
-    /// It has a hostile shape, and takes its samples out of every log.
-    Shaped,
-    /// It has only risen together with another flood on its victim.
-    Part,
-    /// It is all of its victim's traffic.
-    Volume,
-}
 
 /// What a flood is called.
 #[derive(Clone, Debug)]

@@ -1,23 +1,29 @@
-//! Baselines of which only the means are known. Each is taken to have stood for days.
+//! The baselines of earlier releases. Each is taken to have stood for days.
 
-use floodwatch_migrate::baselines::{KeyMeans, Means, RouterMean};
+use floodwatch_migrate::baselines::{KeyMeans, KeyPeaks, Means, Peak, RouterMean};
+use floodwatch_model::shape::Class;
 use floodwatch_model::time::UnixMs;
 
 use super::{SavedKey, SavedRouter, SavedRow, SavedShared, Snapshot};
+use crate::key::baselines::{LENGTH_LEVELS, has_lengths};
 use crate::key::level::Level;
 use crate::prefix::Prefix;
+use crate::routers::MEMORY_MS;
 use crate::shard::unwatched::Extent;
 
 impl Snapshot {
     /// None if they are damaged.
-    pub fn of_means(Means { routers, keys, are_keys_missing }: Means) -> Option<Self> {
+    pub fn of_means(Means { routers, keys, mut peaks, are_keys_missing }: Means) -> Option<Self> {
         let router =
             |RouterMean { vantage, weight, exposure_ms }| SavedRouter { vantage, weight, exposure_ms };
         let snapshot = Self {
             taken_at: UnixMs(0),
             sharing_routers: routers.len() as u32,
             routers: routers.into_iter().map(router).collect(),
-            keys: keys.into_iter().map(key).collect(),
+            keys: keys
+                .into_iter()
+                .map(|means| key(peaks.remove(&means.net).unwrap_or_default(), means))
+                .collect(),
             unwatched: Vec::from_iter(
                 are_keys_missing.then(|| (Prefix::default().into(), Extent::AllWithin)),
             ),
@@ -27,17 +33,39 @@ impl Snapshot {
     }
 }
 
-fn key(KeyMeans { net, exposure_ms, shared, rows }: KeyMeans) -> SavedKey {
-    let of_all = |(class, prior, pool)| SavedShared { class, prior, pool: Level::standing(pool) };
-    let of_router = |(vantage, class, pps)| SavedRow { vantage, class, level: Level::standing(pps) };
+fn key(peaks: KeyPeaks, KeyMeans { net, exposure_ms, shared, rows }: KeyMeans) -> SavedKey {
+    let of_all = |(class, prior, pool)| SavedShared {
+        class,
+        prior,
+        pool: level(pool, peaks.pools[class as usize].highest()),
+    };
+    let of_router = |(place, (vantage, class, pps)): (usize, _)| {
+        let peak = peaks.rows.get(place).copied().map_or(0.0, Peak::highest);
+        SavedRow { vantage, class, level: level(pps, peak) }
+    };
     SavedKey {
         net,
         exposure_ms,
         is_newly_watched: false,
         day: None,
         shared: shared.into_iter().map(of_all).collect(),
-        rows: rows.into_iter().map(of_router).collect(),
-        lengths: None,
+        rows: rows.into_iter().enumerate().map(of_router).collect(),
+        // The peaks of a younger key count the time before it as idle.
+        lengths: lengths(&peaks).filter(|_| exposure_ms >= MEMORY_MS.cast_unsigned()),
         areas: None,
     }
+}
+
+/// The peak counts for a whole week from now.
+fn level(mean: f32, peak: f32) -> Level {
+    Level::with(mean, peak / 2.0, mean.max(peak))
+}
+
+/// Lengths were learned anew at each start. What their peaks lack of the classes' may be of any length.
+fn lengths(peaks: &KeyPeaks) -> Option<Box<[Level; LENGTH_LEVELS]>> {
+    let classes = Class::ALL.into_iter().filter(|&class| has_lengths(class));
+    let total: f32 = classes.map(|class| peaks.totals[class as usize].highest()).sum();
+    let each = peaks.lengths.map(Peak::highest);
+    let lacking = (total - each.iter().sum::<f32>()).max(0.0);
+    (total > 0.0).then(|| each.map(|peak| level(peak + lacking, peak + lacking)).into())
 }

@@ -33,6 +33,17 @@ fn so_do_those_of_the_third() {
     cell.run(30.0).assert_one(hub().first, 1.0..2.0, 5.5..7.0);
 }
 
+/// A collector of 0.6.0 wrote this after five minutes of the hub, and ten without it.
+#[test]
+fn a_service_that_is_paused_at_the_upgrade_returns_as_no_flood() {
+    let (head, body) = include_bytes!("paused-0.6.0.state").split_at(36);
+    let means = floodwatch_migrate::baselines::read(head[3], body).unwrap().cells.remove(0).destinations;
+    let mut cell =
+        Cell::new([Stream { routers: 1..8, seconds: 5.0..40.0, ..hub() }, gre(HOST, 2e5, 1.0..4.0)]);
+    cell.start_from(&Snapshot::of_means(means.unwrap()).unwrap());
+    cell.run(40.0).assert_one(HOST, 1.0..2.0, 5.5..7.0);
+}
+
 #[test]
 fn damaged_ones_are_refused_or_else_safe_to_run_on() {
     let mut cell = Cell::new([hub()]);
