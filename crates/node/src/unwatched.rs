@@ -12,12 +12,18 @@ use floodwatch_runs::{IDLE_HEARTBEAT, LIVE_FOR};
 /// An owner with no flood says only now and then that it is watching. A longer silence is a gap that still lasts.
 const SILENCE: Duration = IDLE_HEARTBEAT.saturating_add(LIVE_FOR);
 
+/// Whether an idle owner may have watched a gap, and not yet have said so. It is then asked, and has [`LIVE_FOR`] to answer.
+pub(crate) fn has_recent_gap(log: &WatchLog, now: UnixMs) -> bool {
+    log.last_gap_end().is_some_and(|until| now.since(until) < IDLE_HEARTBEAT)
+}
+
 /// Oldest first. Gaps of several cells are one if they overlap. None lies before a cell was first watched.
 pub(crate) fn gaps(topology: &Topology, region: &RegionName, log: &WatchLog, now: UnixMs) -> Vec<Unwatched> {
     let mut of_cells: Vec<(UnixMs, Option<UnixMs>, &CellName)> = Vec::new();
     for cell in topology.cells_of(region) {
         let id = topology.cell_id(&cell.name);
-        of_cells.extend(log.gaps(id).map(|gap| (gap.from, Some(gap.until), &cell.name)));
+        let unfilled = log.gaps(id).filter(|gap| now.since(gap.until) > LIVE_FOR);
+        of_cells.extend(unfilled.map(|gap| (gap.from, Some(gap.until), &cell.name)));
         let silent_since =
             log.extent(id).map(|extent| extent.until).filter(|&until| now.since(until) > SILENCE);
         of_cells.extend(silent_since.map(|since| (since, None, &cell.name)));

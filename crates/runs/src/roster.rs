@@ -140,13 +140,23 @@ impl Roster {
         }
     }
 
+    /// For each witness that has left the run's cell for another, the place of that one.
+    fn moved_witnesses(&self, run: &Run) -> impl Iterator<Item = usize> + Clone {
+        let is_other =
+            |place: &usize| matches!(run.group, GroupId::Cell(own) if self.cells.get(&own) != Some(place));
+        run.witnesses
+            .iter()
+            .filter_map(|witness| Some(self.topology.place_of(witness.vantage)?.0))
+            .filter(is_other)
+    }
+
+    pub(crate) fn spans_cells(&self, run: &Run) -> bool {
+        self.moved_witnesses(run).next().is_some()
+    }
+
     /// The cell of the region that the run's witnesses are in now, if most have left its own.
     pub(crate) fn new_cell_of(&self, region: &RegionName, run: &Run) -> Option<CellId> {
-        let GroupId::Cell(own) = run.group else { return None };
-        let own = self.cells.get(&own);
-        let places =
-            run.witnesses.iter().filter_map(|witness| Some(self.topology.place_of(witness.vantage)?.0));
-        let elsewhere = places.filter(|place| Some(place) != own);
+        let elsewhere = self.moved_witnesses(run);
         let cell = &self.topology.cells()[elsewhere.clone().next()?];
         (cell.region == *region && 2 * elsewhere.count() > run.witnesses.len())
             .then(|| self.topology.cell_id(&cell.name))

@@ -28,6 +28,8 @@ pub enum Fault {
     Pause(Machines),
     /// They reach no other server or collector. A collector still hears its routers.
     Isolate(Machines),
+    /// Nothing passes between the two sets of machines.
+    Cut(Machines, Machines),
     /// They lose this share of what they should judge, each by its own luck: a collector of its routers'
     /// datagrams, and a server of what passes between it and the collectors.
     Lossy(Machines, f64),
@@ -138,10 +140,16 @@ impl Fault {
             _ => Some(to),
         };
         let is_judged_by = |machines: &Machines| judge.is_some_and(|judge| machines.contains(judge));
+        let passes = |senders: &Machines, receivers: &Machines| {
+            from.is_some_and(|from| senders.contains(from)) && receivers.contains(to)
+        };
         match self {
             Self::Isolate(machines)
                 if from.is_some_and(|from| machines.contains(from) || machines.contains(to)) =>
             {
+                Damage { loss: 1.0, delay_s: 0.0 }
+            }
+            Self::Cut(some, others) if passes(some, others) || passes(others, some) => {
                 Damage { loss: 1.0, delay_s: 0.0 }
             }
             Self::NoDeposits if matches!(message, Message::Own { from: Machine::Sender(_), .. }) => {

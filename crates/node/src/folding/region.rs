@@ -17,6 +17,7 @@ use super::migration::Takeover;
 use super::pace::{Pace, URGENT_BYTES};
 use crate::clock::Time;
 use crate::links::Links;
+use crate::unwatched::has_recent_gap;
 
 /// So many pages of sizes are passed on in a tick, for the servers that do not hear the region's owners.
 const RELAYED_PAGES: usize = 4;
@@ -223,13 +224,12 @@ impl FoldedRegion {
 }
 
 fn receipt(state: &FoldState, ledger: u64, time: Time, to: Incarnation) -> Receipt {
-    let time = time.is_known().then_some(time.earliest);
     Receipt {
         to,
         ledger,
         folds: state.position().number,
         marks: state.marks(to),
-        time,
-        wants_heartbeats: state.waiting() > 0,
+        time: time.is_known().then_some(time.earliest),
+        wants_heartbeats: state.waiting() > 0 || has_recent_gap(state.watched(), time.best),
     }
 }

@@ -149,7 +149,8 @@ impl Fleet {
                     .map(|run| SizeNow { number: run.id.number, size: size(run.sizes.peak().sure.pps / 2) }),
             );
             let sizes = stamp.0.is_multiple_of(500).then_some(News::Sizes { sender: tracker.me, sizes });
-            for news in tracker.outbox.poll(mono).into_iter().map(News::Batch).chain(sizes) {
+            let idle = stamp.0.is_multiple_of(1000).then_some(News::Idle(tracker.me));
+            for news in tracker.outbox.poll(mono).into_iter().map(News::Batch).chain(sizes).chain(idle) {
                 for &server in &tracker.servers {
                     let now = self.cluster.now(server);
                     self.cluster.hosts[server].node.on_runs(
@@ -292,6 +293,27 @@ fn a_time_in_which_neither_twin_watched_is_named_and_so_is_a_long_silence() {
     assert_eq!(gaps(&mut fleet), [(at(7), Some(at(12)))]);
     fleet.play(70_000);
     assert_eq!(gaps(&mut fleet), [(at(7), Some(at(12))), (at(20), None)]);
+}
+
+#[test]
+fn a_twins_restart_leaves_no_unwatched_time_while_the_other_watches() {
+    let mut fleet = Fleet::new();
+    let cell = CellId::first_named(&"e1".parse().unwrap());
+    for second in 0..30 {
+        let from = fleet.time();
+        fleet.play(1000);
+        let period = Period { from, until: fleet.time() };
+        fleet.trackers[1].outbox.watch(cell, period);
+        if !(10..20).contains(&second) {
+            fleet.trackers[0].outbox.watch(cell, period);
+        }
+        // Like an owner that has just started, one with a flood tells at once what it has watched.
+        if second == 20 {
+            fleet.begin(0, net(A), 100_000);
+        }
+    }
+    let now = fleet.now(3);
+    assert_eq!(fleet.hosts[3].node.unwatched(now), []);
 }
 
 #[test]

@@ -56,6 +56,11 @@ impl WatchLog {
         pairs.map(|pair| Period { from: pair[0].until, until: pair[1].from })
     }
 
+    /// Of any cell.
+    pub fn last_gap_end(&self) -> Option<UnixMs> {
+        self.0.values().filter_map(|stretches| Some(stretches.get(1..)?.last()?.from)).max()
+    }
+
     /// After clocks were set back, what lies in the future has not been watched yet.
     pub(super) fn forget_after(&mut self, now: UnixMs) {
         for stretches in self.0.values_mut() {

@@ -53,6 +53,8 @@ pub(super) struct Extent {
     pub standing: Standing,
     /// Its owner is cold, and a warm one has heard calm.
     pub is_overruled: bool,
+    /// Some of its witnesses have since moved to another cell.
+    pub spans_cells: bool,
 }
 
 /// When a run that was still active at `active_at` was last flooded, to within [`DATING_ERROR`] if it ended then.
@@ -168,6 +170,7 @@ impl Extent {
             calm_until,
             standing: Standing::Over,
             is_overruled: false,
+            spans_cells: false,
         }
     }
 }

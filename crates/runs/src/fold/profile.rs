@@ -27,8 +27,9 @@ pub fn former_release() -> Owner {
     Owner::Judge(JudgeId::default())
 }
 
-fn is_total(run: &Run) -> bool {
-    run.id.by.owner == former_release()
+/// Whether no other cell's run can have the same packets.
+fn adds_up(run: &Run, extent: &Extent) -> bool {
+    run.id.by.owner != former_release() && !extent.spans_cells
 }
 
 /// The runs of one attack, sorted by group and owner.
@@ -63,7 +64,12 @@ impl<'a> Parts<'a> {
         }
         let peak = self.peak(|extent| extent.sure_until).max(recorded.peaks());
         let routers = |group: &[(&Run, Extent)]| {
-            group.iter().filter(|(run, _)| !is_total(run)).map(|(run, _)| run.routers).max().unwrap_or(0)
+            group
+                .iter()
+                .filter(|(run, extent)| adds_up(run, extent))
+                .map(|(run, _)| run.routers)
+                .max()
+                .unwrap_or(0)
         };
         let routers = over_groups(&self.runs, routers, u32::saturating_add, u32::max).max(recorded.routers);
         Profile {
@@ -120,7 +126,7 @@ impl<'a> Parts<'a> {
         };
         let sum = add_up(&self.runs, |(run, extent)| {
             let is_pausing = run.sizes.at(at + SKEW) == Size::default();
-            if is_flooded(extent) && !is_pausing && !is_total(run) {
+            if is_flooded(extent) && !is_pausing && adds_up(run, extent) {
                 run.sizes.at(at)
             } else {
                 Size::default()

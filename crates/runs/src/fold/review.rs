@@ -149,6 +149,8 @@ impl<'a> Review<'a> {
             overruled.extend(&attack.overruled);
         }
         covers.extend(context.state.spans_on(self.victim).map(Cover::from));
+        let last_end = covers.iter().map(|cover| cover.period.until).max();
+        let last_end = last_end.filter(|_| self.outcome.progress.attack.is_none());
         let mut timeline = Timeline::new(self.outcome.progress.attack, covers);
         for (place, held) in self.runs.iter().enumerate() {
             let run = &held.run;
@@ -159,9 +161,14 @@ impl<'a> Review<'a> {
             } else if is_refused && self.senders.follows(held) {
                 self.review_in(REVIEW_EVERY);
             }
-            let is_void = matches!(run.state, RunState::Absent { .. })
+            // The removal of a prefix or group ends its attack at once, but the owner follows the flood until it hears of that.
+            let outlasts_removal =
+                last_end.is_some_and(|end| run.first_seen_at <= end) && !context.may_be_listed(run);
+            let is_void = outlasts_removal
+                || matches!(run.state, RunState::Absent { .. })
                 || (run.is_cold() && overruled.contains(&run.id));
-            let extent = (!is_refused && !is_void).then(|| self.extent_of(held));
+            let extent = (!is_refused && !is_void)
+                .then(|| Extent { spans_cells: context.roster.spans_cells(run), ..self.extent_of(held) });
             self.extents.push(extent);
             if let Some(extent) = extent {
                 self.lay_out_run(&mut timeline, place, extent);

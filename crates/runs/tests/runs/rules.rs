@@ -361,6 +361,19 @@ fn a_leg_ends_when_its_group_or_its_prefix_is_removed() {
 }
 
 #[test]
+fn an_owner_that_hears_of_a_removal_late_adds_no_second_attack() {
+    let mut bench = Bench::new();
+    let [first, twin] = [0, 1].map(|sender| bench.begin(sender, 0, HOST, 1000));
+    bench.until(5900);
+    bench.roster = bench.roster.followed_by(topology(|parts| parts.prefixes = list("11.0.0.0/8")), 2);
+    bench.put(Run { routers: first.routers + 1, ..first });
+    bench.until(7500);
+    bench.put(Run { last_seen_at: date(7500), state: RunState::Unheard, ..twin });
+    bench.until(20_000);
+    assert!(matches!(bench.dates(HOST)[..], [(0, Some(4000..=7500))]), "{:?}", bench.dates(HOST));
+}
+
+#[test]
 fn while_the_members_clocks_disagree_attacks_begin_but_none_ends() {
     let mut bench = Bench::new();
     bench.until(1000);

@@ -68,7 +68,9 @@ pub struct Lull {
     pub reach_ms: Ms,
     /// What a sample of a typical witness stands for now.
     pub witnesses_weight: f32,
-    /// The most that it stood for in the lull, if overload thinned it. A test that is behind cannot go by the present.
+    /// The flood's samples would weigh no more than this in the lull, however far a sender had merged the earlier ones.
+    pub most_weight: f32,
+    /// The most that a witness's sample stood for in the lull, if overload thinned it. A test that is behind cannot go by the present.
     pub thinned_weight: f32,
 }
 
@@ -152,7 +154,7 @@ impl EndTest {
         }
         // A router backs off under load, and samples more finely again afterwards.
         let weight = self.weight * self.witnesses_weight.map_or(1.0, |then| lull.witnesses_weight / then);
-        let weight = weight.max(lull.thinned_weight);
+        let weight = weight.min(lull.most_weight).max(lull.thinned_weight);
         let haste = if self.sibling_stopped_at.is_some() { END_NATS / JOINT_END_NATS } else { 1.0 };
         let if_flooded = expected + self.ruled_out_pps(thresholds) / weight * heard_s;
         let may_be_thin = is_strong && lull.reach_ms > EDGE_MS && excess_samples > THINNEST_PER_S * heard_s;

@@ -112,13 +112,23 @@ impl<'a> Scope<'a> {
         self.facts.policy.thinned(class, self.routers[router].weight)
     }
 
-    /// Whether this is a judge that has heard all but f of the group's routers for most of that time. Senders with
-    /// nothing to forward tell of their progress only every second.
-    fn has_judge_heard_group(&self, span: Range<Ms>) -> bool {
+    fn is_judge(&self) -> bool {
+        self.routers.senders.is_some()
+    }
+
+    /// The weight by which chance leaves gaps between samples of `weight`, if their routers `sampled` at that one.
+    /// A judge's senders merge samples evenly, so their heavy ones leave no long gap by chance.
+    fn unmerged(&self, weight: f32, sampled: f32) -> f32 {
+        if self.is_judge() { weight.min(sampled) } else { weight }
+    }
+
+    /// Whether all but f of the group's routers were heard for most of that time. A judge's senders with nothing to
+    /// forward tell of their progress only every second.
+    fn has_heard_group(&self, span: Range<Ms>) -> bool {
         let members = self.routers.iter().filter(|(_, router)| self.group.counts(router));
         let unheard =
             members.filter(|(_, it)| 2 * it.coverage.heard_ms(span.clone()) <= span.end - span.start);
-        self.routers.senders.is_some() && unheard.count() <= self.liars
+        unheard.count() <= self.liars
     }
 
     /// Whether sampling can hardly have put a router so far above its baseline, for so many seconds.

@@ -232,9 +232,8 @@ impl EdgeSearch<'_> {
         let lasting_pps = LASTING_SHARE_OF_FLOOR * scope.facts.thresholds().begins_pps;
         let drain_pps = if edge == Edge::First { drain_pps.max(lasting_pps) } else { drain_pps };
         let edge_pps = lasting_pps.max(EDGE_SHARE * flood_pps);
-        // A sender thins evenly, so its heavy samples leave no long gap by chance.
         let sampled = kept.iter().map(|sum| scope.weight_of(sum.tally.router)).reduce(f32::max);
-        let weight = sampled.filter(|_| scope.routers.senders.is_some()).map_or(weight, |it| it.min(weight));
+        let weight = sampled.map_or(weight, |sampled| scope.unmerged(weight, sampled));
         let pause_packets = edge_pps * seconds(calm_needed_ms(2.0 * edge_pps, weight));
 
         // A twin that had no backlog dates a ramp from one longest window before it passed its limit.

@@ -153,6 +153,10 @@ impl Track {
 
     /// Takes in the time that has become complete. A quiet track can begin only if it `may_begin`.
     pub fn advance(&mut self, scope: &Scope, may_begin: bool, reporter: &mut Reporter) {
+        // The fold adds a run to those of other cells only while all its witnesses are in its own.
+        if matches!(self.state, State::Active(_)) && self.witnesses.has_any_departed(scope) {
+            self.abandon(scope, reporter);
+        }
         while !self.is_quiet() || may_begin && self.try_to_begin(scope, scope.now, reporter) {
             let complete_until = self.witnesses.complete_until(scope).min(scope.facts.followed_until);
             let mut step_ms = if self.is_fading() { KEEN_MS } else { STEP_MS };
@@ -207,12 +211,14 @@ impl Track {
         let mut stretch = Stretch::new(scope, span.clone(), tallies());
         stretch.sums.retain(|sum| is_heard(&sum.tally));
         let trimmed = stretch.trimmed(loudest, seconds(hearing.heard_ms));
+        let witnesses_weight = self.witnesses.typical_weight(scope);
         let lull = Lull {
             samples: trimmed,
             length_ms: hearing.unbroken_ms,
             heard_ms: hearing.heard_ms,
             reach_ms: stretch.latest(loudest).map_or(0, |at| at - self.last_seen),
-            witnesses_weight: self.witnesses.typical_weight(scope),
+            witnesses_weight,
+            most_weight: scope.unmerged(f32::INFINITY, witnesses_weight).max(trimmed.weight),
             thinned_weight: match span.start < scope.facts.gappy_until {
                 true => f32::INFINITY,
                 false => self.witnesses.thinned_weight_since(scope, span.start),
@@ -229,12 +235,21 @@ impl Track {
         };
         let is_old = |heard_from| hearing.heard_ms == 0 || self.last_seen + lull.reach_ms <= heard_from;
         match self.test.decide(lull, self.thresholds(scope)) {
-            // The samples are from the silence or before it. The next run begins only on what is heard afterwards.
+            // A few strays only delay the end of an active run, but a new run on them could be an attack of its own.
+            Decision::Seen
+                if matches!(self.state, State::Unheard { .. })
+                    && trimmed.excess_samples < Demand::of(scope.facts.shape).samples => {}
+            // The samples are from the silence or before it. They lengthen no run across a gap, in which another owner
+            // may have heard calm.
             Decision::Seen if matches!(self.state, State::Unheard { heard_from, .. } if is_old(heard_from)) =>
             {
-                self.last_seen =
+                let seen_at =
                     find_edge(Edge::Last, scope, span.clone(), tallies(), trimmed.excess_pps, loudest);
                 self.witnesses.renew(scope, &self.tallies, span.start, self.kept_from);
+                if seen_at >= self.last_seen + LEAST_CALM_MS {
+                    self.begin(scope, Onset::of(&stretch, trimmed, seen_at), reporter);
+                }
+                (self.last_seen, self.tested_until) = (seen_at, span.end);
                 self.abandon(scope, reporter);
             }
             Decision::Seen => {
@@ -321,7 +336,14 @@ impl Track {
     fn notice_silence(&mut self, scope: &Scope, reporter: &mut Reporter) {
         let until = self.tested_until;
         let lately = until - LEAST_CALM_MS..until;
-        let is_silent = lately.start >= self.last_seen && self.witnesses.are_silent(scope, lately);
+        // An owner that hears little would need a long calm for an end, and must not hold the flood against the others.
+        let hears_little = |span: Range<Ms>| {
+            matches!(self.state, State::Active(_))
+                && (scope.is_judge() && !scope.has_heard_group(span.clone())
+                    || self.witnesses.are_partly_unheard(scope, span))
+        };
+        let is_silent = lately.start >= self.last_seen
+            && (self.witnesses.are_silent(scope, lately.clone()) || hears_little(lately));
         let is_given_up = until - self.last_seen >= SILENCE_HOLDS_MS;
         if !(is_silent || is_given_up) {
             return;
@@ -364,7 +386,7 @@ impl Track {
         if let State::Active(account) = &mut self.state {
             account.measure_rest(scope, &self.tallies, self.last_seen);
         }
-        let is_group_calm = scope.has_judge_heard_group(self.heard_part(calm.clone()));
+        let is_group_calm = scope.is_judge() && scope.has_heard_group(self.heard_part(calm.clone()));
         let (progress, calm) = (self.progress(scope), reporter.period(self.heard_part(calm)));
         match self.become_quiet() {
             State::Active(account) | State::Unheard { account, .. } => {

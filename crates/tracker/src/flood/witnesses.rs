@@ -10,7 +10,7 @@ use super::Scope;
 use super::stretch::{RouterSum, Stretch};
 use super::tallies::{Tallies, Tally};
 
-use crate::routers::{Router, RouterIndex};
+use crate::routers::{Router, RouterIndex, Standing};
 use crate::time::{LONG_AGO, Ms};
 
 /// For how long silent witnesses hold a flood open.
@@ -143,6 +143,15 @@ impl Witnesses {
     /// Whether more than f of them were not heard at all.
     pub fn are_silent(&self, scope: &Scope, span: Range<Ms>) -> bool {
         self.covered_ms(scope, span) == Some(0)
+    }
+
+    /// Whether more than f of them were not heard for all of the span.
+    pub fn are_partly_unheard(&self, scope: &Scope, span: Range<Ms>) -> bool {
+        self.covered_ms(scope, span.clone()).is_some_and(|heard_ms| heard_ms < span.end - span.start)
+    }
+
+    pub fn has_any_departed(&self, scope: &Scope) -> bool {
+        self.list.iter().any(|witness| scope.routers[witness.router].standing == Standing::Departed)
     }
 
     fn covered_ms(&self, scope: &Scope, span: Range<Ms>) -> Option<Ms> {

@@ -4,6 +4,7 @@ mod carpets;
 mod exports;
 mod faults;
 mod forwarding;
+mod hearing;
 mod scenarios;
 mod scorer;
 mod shapes;

@@ -75,6 +75,20 @@ fn witnesses_that_move_to_a_silent_collector_still_hold_their_attack() {
 }
 
 #[test]
+fn routers_that_change_cells_in_a_flood_count_once() {
+    for layout in [Layout::Twins, Layout::Lone] {
+        // The second cell is new, or has the flood already.
+        for settled in [8..8, 5..8] {
+            let scene = scene(55.0).layout(layout).checked_every(199).with(syn(8e5, WARM..50.0));
+            let scene = scene.change(0.0, Change::Recell { routers: settled, cell: "second" });
+            let outcome = scene.change(40.0, Change::Recell { routers: 3..8, cell: "second" }).run();
+            let attack = outcome.assert_one(HOST, WARM..30.3, 52.0..54.0);
+            assert!(attack.routers == 8 && (7e5..9e5).contains(&(attack.peak.pps as f64)), "{outcome}");
+        }
+    }
+}
+
+#[test]
 fn a_quiet_cell_keeps_its_place_among_the_entrances_of_a_loud_one() {
     let scene = scene(38.0).routers(36).checked_every(199);
     let scene = scene.change(0.0, Change::Recell { routers: 32..36, cell: "quiet" });

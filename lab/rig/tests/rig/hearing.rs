@@ -1,0 +1,53 @@
+//! An owner that hears little must not join the floods that others hear apart, nor record the time between them.
+
+use floodwatch_rig::prelude::*;
+
+use crate::forwarding::HOST;
+
+fn assert_pulses_stay_apart(scene: Scene, traffic: Traffic, pulses: &[[f64; 2]]) {
+    let scene =
+        scene.with_all(pulses.iter().map(|&[from_s, until_s]| traffic.clone().during(from_s..until_s)));
+    for seed in 1..=4 {
+        let outcome = scene.clone().seed(seed).checked_every(200).run();
+        let flooded = outcome.flooded(HOST);
+        let is_near = |(span, [from_s, until_s]): (&std::ops::Range<f64>, &[f64; 2])| {
+            (span.start - from_s).abs() < 1.0 && (span.end - until_s).abs() < 1.0
+        };
+        assert!(flooded.len() == pulses.len() && flooded.iter().zip(pulses).all(is_near), "{outcome}");
+    }
+}
+
+const CLOSE_PULSES: [[f64; 2]; 4] = [[30.0, 33.0], [36.5, 39.5], [43.0, 46.0], [49.5, 52.5]];
+
+#[test]
+fn a_judge_that_loses_most_pages_records_no_gap_between_pulses() {
+    let scene = Scene::new(80.0).layout(Layout::Lone).fault(28.0..80.0, Fault::Lossy(Servers(2..3), 0.92));
+    assert_pulses_stay_apart(scene.sampling(0..8, 2048), flood(Vector::Syn, HOST, 6e5), &CLOSE_PULSES);
+}
+
+#[test]
+fn nor_does_a_twin_that_loses_most_datagrams() {
+    let scene = Scene::new(80.0).fault(28.0..80.0, Fault::Lossy(Collectors(1..2), 0.92));
+    assert_pulses_stay_apart(scene.sampling(0..8, 2048), flood(Vector::Syn, HOST, 3e5), &CLOSE_PULSES);
+}
+
+#[test]
+fn a_judge_that_hears_few_of_the_senders_joins_no_floods() {
+    let cut = Fault::Cut(Collectors(0..5), Servers(2..3));
+    let scene =
+        Scene::new(75.0).layout(Layout::Lone).tolerating(2).sampling(0..8, 2048).fault(28.0..75.0, cut);
+    assert_pulses_stay_apart(
+        scene,
+        flood(Vector::Ntp, HOST, 1e5),
+        &[[30.0, 35.0], [41.0, 46.0], [52.0, 57.0]],
+    );
+}
+
+#[test]
+fn the_thinned_backlog_of_a_paused_sender_delays_no_end() {
+    let scene = Scene::new(65.0).layout(Layout::Split).sampling(0..8, 2048).servers(1);
+    let syn = |victim: &str| flood(Vector::Syn, victim, 2e5).through(0..4);
+    let others = (2..20).map(|number| syn(&format!("10.{number}.2.3")).during(32.0..37.5));
+    let scene = scene.with_all(others).fault(WARM..38.0, Fault::Pause(Collectors(0..2)));
+    assert_pulses_stay_apart(scene, syn(HOST), &[[32.0, 37.5], [44.0, 47.0]]);
+}
