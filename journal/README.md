@@ -29,7 +29,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [what-calm-and-haste-cost](what-calm-and-haste-cost.md) | What the tracker cost in time and work, and what was won back |
 | [the-drills-milliseconds](the-drills-milliseconds.md) | Keeping the log free for alarms, and what a large split cell costs |
 | [zones-and-hubs](zones-and-hubs.md) | Zones and hubs |
-| [moving-a-region](moving-a-region.md) | Moving a region between zones |
+| [moving-a-region](moving-a-region.md) | Moving a region between zones, which is not released |
 | [telemetry](telemetry.md) | Profiles, traffic graphs and outbound floods, beside the ledger |
 | [customer-portal](customer-portal.md) | Showing a customer only its own attacks |
 | [forwarding](forwarding.md) | Victims behind lone vantages and split cells |

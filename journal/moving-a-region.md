@@ -44,3 +44,7 @@ An independent test, run by a model, then moved a region 14 times among 252 floo
 - **Four first moves in five never ended.** A restarted collector that heard the old zone before the new one began a new round. Its calm counted only once a fold had marked that round, and a sealed region has no folds. A round with no runs now needs no mark.
 - **Verdicts alone misdate the floods near the seal.** Every open attack was taken to have lasted until the seal, up to 5.5 s too long if a dead twin held it open. And a collector's run could be folded before the takeover, which left the attack with no length.
   So the arrival now carries the held runs, up to 512 KiB, and the fold treats them as those of dead owners. A date for each attack would have been smaller, but lacks the calm that parts two pulses.
+
+## Taken out before 0.7.0
+
+0.7.0 only fixes bugs, so moves were removed before their stored forms were frozen. To bring them back, revert the commit "Remove moving a region between zones". They came with 875625ec and be0a5e86. The fixes to hubs in the first of those stay.

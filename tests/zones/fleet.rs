@@ -40,18 +40,6 @@ pub struct Fleet {
 impl Fleet {
     /// Every region reads clear at both hubs.
     pub fn start() -> Self {
-        let mut fleet = Self::init(".", "zone");
-        for (zone, port) in [("eu", 6343), ("us", 6344)] {
-            fleet.start_servers(zone);
-            fleet.start_collector(zone, port);
-        }
-        (0..2).for_each(|hub| fleet.start_hub(hub));
-        HUBS.iter().for_each(|hub| fleet.until_reading(hub, "clear clear clear"));
-        fleet
-    }
-
-    /// Only the routers run. `column` heads the roster's zones.
-    pub fn init(folder: &str, column: &str) -> Self {
         enter_private_network();
         let mut fleet = Self {
             running: BTreeMap::new(),
@@ -68,7 +56,7 @@ impl Fleet {
         fleet.write(
             "roster.csv",
             &format!(
-                "vantage,region,{column},exporter,agent,collectors\n{}",
+                "vantage,region,zone,exporter,agent,collectors\n{}",
                 String::from_iter((1..=12).map(row))
             ),
         );
@@ -76,11 +64,19 @@ impl Fleet {
             "prefixes.csv",
             "prefix,customer,vantages\n203.0.113.0/24,acme,\n198.51.100.0/24,shop,9-10\n",
         );
-        fleet.run(&format!("init {folder} --roster roster.csv --prefixes prefixes.csv --max-liars 1"), 0);
-        fleet.token =
-            ClientFile::load(&fleet.path(folder).join("admin.toml")).unwrap().token.unwrap().expose().into();
+        fleet.run("init . --roster roster.csv --prefixes prefixes.csv --max-liars 1", 0);
+        fleet.token = ClientFile::load(&fleet.path("admin.toml")).unwrap().token.unwrap().expose().into();
+        for (zone, port) in [("eu", 6343), ("us", 6344)] {
+            fleet.start_servers(zone);
+            fleet.spawn(
+                &format!("{zone}-collector"),
+                &format!("collector --config {zone}/collectors/127.0.0.1-{port}.toml"),
+            );
+        }
+        (0..2).for_each(|hub| fleet.start_hub(hub));
         let floods = Arc::downgrade(&fleet.floods);
         thread::spawn(move || export(floods));
+        HUBS.iter().for_each(|hub| fleet.until_reading(hub, "clear clear clear"));
         fleet
     }
 
@@ -109,18 +105,10 @@ impl Fleet {
         });
     }
 
-    /// It is named after the zone that `REGIONS` gives its port, and keeps its state whichever file it has.
-    pub fn start_collector(&mut self, folder: &str, port: u16) {
-        let (_, zone, _) = REGIONS.iter().find(|region| region.2 == port).unwrap();
-        let command =
-            format!("collector --config {folder}/collectors/127.0.0.1-{port}.toml --state {port}.state");
-        self.spawn(&format!("{zone}-collector"), &command);
-    }
-
     /// It reaches the zone `us` by a link that can be cut.
     pub fn start_hub(&mut self, hub: usize) {
         let mut file: HubFile = read_toml(&self.path(&format!("hub-h{hub}.toml"))).unwrap();
-        for url in file.zones.iter_mut().skip(1).flat_map(|zone| &mut zone.servers) {
+        for url in &mut file.zones[1].servers {
             let relay = relay::start(url.socket_addrs(|| None).unwrap()[0], self.is_us_cut.clone());
             url.set_port(Some(relay.port())).unwrap();
         }

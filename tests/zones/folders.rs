@@ -90,6 +90,7 @@ fn a_mistake_is_named_and_writes_nothing() {
     run(dir, ROSTER, "init site --roster roster.csv").unwrap();
     run(dir, "vantage,region,zone\n1,a,\n", "init plain --roster roster.csv").unwrap();
     for (roster, folder, cause) in [
+        (&ROSTER.replace("fra;eu", "fra;us")[..], "site", "cannot move"),
         ("vantage,region,zone\n3,ams,eu\n", "site", "no router of zone us"),
         ("vantage,region\n3,ams\n", "site", "needs the column zone"),
         (ROSTER, "plain", "has no zones"),
@@ -98,22 +99,4 @@ fn a_mistake_is_named_and_writes_nothing() {
         let error = run(dir, roster, &format!("init {folder} --update --roster roster.csv")).unwrap_err();
         assert!(error.contains(cause), "{cause}: {error}");
     }
-}
-
-#[test]
-fn a_region_takes_its_guards_and_its_revoked_keys_to_its_new_zone() {
-    let dir = TempDir::new().unwrap();
-    let (dir, path) = (dir.path(), |zone| dir.path().join("site").join(zone).join("cluster.toml"));
-    fs::write(dir.join("prefixes.csv"), "prefix,vantages\n192.0.2.0/24,1-2\n192.0.2.0/24,4\n").unwrap();
-    let roster = format!("{ROSTER}5;fra;eu\r\n");
-    run(dir, &roster, "init site --roster roster.csv --prefixes prefixes.csv").unwrap();
-    let revoked = fs::read_to_string(path("eu")).unwrap() + "\n[[key]]\nvantage = 5\ngenerations = []\n";
-    fs::write(path("eu"), revoked).unwrap();
-    let update = |roster: &str| run(dir, roster, "init site --update --roster roster.csv");
-    let moved = roster.replace("fra;eu", "fra;us");
-    assert!(update(&moved.replace("nyc;us", "nyc;eu")).unwrap_err().contains("an update of its own"));
-    assert!(update(&moved).unwrap().contains("Region fra moves to zone us"));
-    let [eu, us] = ["eu", "us"].map(|zone| read_toml::<ClusterFile>(&path(zone)).unwrap());
-    assert_eq!([eu.prefixes.guards().len(), us.prefixes.guards().len(), us.moves.len()], [0, 2, 1]);
-    assert!(eu.moves == us.moves && us.keys[0].vantage.0 == 5 && us.keys[0].generations.is_empty());
 }

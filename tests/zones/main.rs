@@ -3,8 +3,8 @@
 mod administration;
 mod fleet;
 mod folders;
+mod following;
 mod likeness;
-mod moving;
 mod reading;
 mod relay;
 #[path = "../support/mod.rs"]

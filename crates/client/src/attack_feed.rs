@@ -68,8 +68,6 @@ pub struct AttackFeed {
     /// While one is being fetched, the streams serve only the board.
     snapshot: JoinSet<(Duration, Snapshot)>,
     told: Told,
-    /// The highest count of moves that the statuses had given when the last snapshot was asked for.
-    moves: u32,
 }
 
 #[derive(Default)]
@@ -109,7 +107,6 @@ impl AttackFeed {
             patience,
             snapshot,
             told,
-            moves: 0,
         };
         feed.fetch_snapshot(Duration::ZERO);
         feed
@@ -195,7 +192,7 @@ impl AttackFeed {
         let is_fetching = !self.snapshot.is_empty();
         match event {
             Event::Restored(gone) => {
-                (self.open, self.moves) = (None, 0);
+                self.open = None;
                 self.fetch_snapshot(Duration::ZERO);
                 Some(AttackUpdate::Restored(gone))
             }
@@ -207,11 +204,6 @@ impl AttackFeed {
                 self.told.if_new(error).map(AttackUpdate::Trouble)
             }
             Event::Orders(orders) => Some(AttackUpdate::Orders(orders)),
-            Event::Statuses(statuses) if statuses.moves > self.moves => {
-                self.moves = statuses.moves;
-                self.fetch_snapshot(Duration::ZERO);
-                Some(AttackUpdate::Statuses)
-            }
             Event::Statuses(_) if is_fetching => Some(AttackUpdate::Statuses),
             _ if is_fetching => None,
             Event::Connected(_) => {

@@ -13,7 +13,7 @@ use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::CollectorId;
 use floodwatch_model::names::{CellName, ClusterName, RegionName, ServerName, VantageId, check_label};
 use floodwatch_model::topology::{
-    COLLECTORS_PER_ROUTER, Cell, Collector, DEFAULT_TOLERATED_LIARS, MAX_VANTAGES, Move, Parts, Seat, Server,
+    COLLECTORS_PER_ROUTER, Cell, Collector, DEFAULT_TOLERATED_LIARS, MAX_VANTAGES, Parts, Seat, Server,
     Topology,
 };
 use ipnet::IpNet;
@@ -64,9 +64,6 @@ pub struct ClusterFile {
     /// The ids of the cells whose ids do not follow from their names, because they were renamed.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub cell_ids: BTreeMap<CellName, CellIdEntry>,
-    /// The regions that have changed their zone. `init --update` keeps this.
-    #[serde(rename = "move", default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub moves: BTreeMap<RegionName, Move>,
     #[serde(rename = "key", default, skip_serializing_if = "Vec::is_empty")]
     pub keys: Vec<KeyEntry>,
     #[serde(rename = "collector", default, skip_serializing_if = "Vec::is_empty")]
@@ -273,7 +270,6 @@ impl ClusterFile {
             cells,
             kept_judges: BTreeMap::new(),
             cell_ids: BTreeMap::new(),
-            moves: BTreeMap::new(),
             keys: Vec::new(),
             collectors: Vec::new(),
             routers: Vec::new(),
@@ -289,7 +285,6 @@ impl ClusterFile {
     /// Raises `version` if the roster now needs that.
     pub fn fit_version(&mut self) {
         if !self.cell_ids.is_empty()
-            || !self.moves.is_empty()
             || self
                 .routers
                 .iter()
@@ -326,7 +321,7 @@ impl ClusterFile {
             "a file with `regions` is a seeds.toml, which is only for starting a server: use the deployment's cluster.toml"
         );
         let cell_ids = self.cell_ids.iter().map(|(name, id)| (name.clone(), CellId(id.0))).collect();
-        Ok(Topology::try_from(self.parts()?)?.with_cell_ids(cell_ids)?.with_moves(self.moves.clone())?)
+        Ok(Topology::try_from(self.parts()?)?.with_cell_ids(cell_ids)?)
     }
 
     pub(crate) fn parts(&self) -> Result<Parts> {

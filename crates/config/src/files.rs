@@ -35,7 +35,7 @@ pub enum ClusterVersion {
     #[default]
     First = 1,
     WithSecretMark = 2,
-    /// With the ids of renamed cells, the moves of regions, or the settings of routers' exports.
+    /// With the ids of renamed cells, or the settings of routers' exports.
     WithCellIds = 3,
 }
 

@@ -53,9 +53,6 @@ pub struct Statuses {
     /// At a hub, the `ledger` of each zone. A reader that goes between the hub and one of those forgets nothing.
     #[serde(default)]
     pub zone_ledgers: Vec<String>,
-    /// At a zone's server, it rises when a region leaves or arrives with its open attacks. Fetch those again then.
-    #[serde(default)]
-    pub moves: u32,
 }
 
 impl Statuses {

@@ -119,26 +119,3 @@ pub struct ServerView {
     /// Whether it has caught up.
     pub ready: bool,
 }
-
-/// How far a region has come on its way to another zone.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MoveView {
-    pub region: RegionName,
-    pub number: u32,
-    pub to: ZoneName,
-    pub stage: MoveStage,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum MoveStage {
-    /// The hub cannot reach the new zone.
-    Unreached,
-    /// The new zone lacks some of the history. Another request goes on with it.
-    Copying,
-    /// The new zone does not hear enough of the region's routers.
-    Unheard,
-    /// The old zone may now give the region up.
-    Ready,
-    Arrived,
-}

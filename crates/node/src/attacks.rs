@@ -8,7 +8,7 @@ use floodwatch_model::names::RegionName;
 use floodwatch_model::run::Size;
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::folded::VictimState;
-use floodwatch_record::{Begin, Key, RegionState, State};
+use floodwatch_record::{Begin, Key, State};
 
 use crate::cursor::Cursor;
 use crate::sizes::{SizeOfAttack, SizesNow};
@@ -64,14 +64,7 @@ impl Open {
 
 impl OpenAttacks {
     pub(crate) fn of(cursor: Cursor, state: &State) -> Self {
-        Self::of_regions(cursor, state.regions().filter(|(_, state)| !state.tenure().is_sealed()))
-    }
-
-    pub(crate) fn of_regions<'a>(
-        cursor: Cursor,
-        regions: impl Iterator<Item = (&'a RegionName, &'a RegionState)>,
-    ) -> Self {
-        let regions = regions.filter_map(|(name, state)| {
+        let regions = state.regions().filter_map(|(name, state)| {
             let open = state.open().iter().map(|(&key, begin)| Open {
                 key,
                 begin: begin.clone(),
@@ -84,12 +77,6 @@ impl OpenAttacks {
 
     pub fn with_sizes(self, sizes: SizesNow) -> Self {
         Self { sizes, ..self }
-    }
-
-    pub fn only(&self, is_kept: impl Fn(&RegionName) -> bool) -> Self {
-        let mut only = self.clone();
-        only.regions.retain(|name, _| is_kept(name));
-        only
     }
 
     fn find(&self, region: &RegionName, key: Key) -> Option<&Open> {

@@ -28,11 +28,7 @@ pub struct Cursor {
 impl Cursor {
     /// Before a ledger's first verdict.
     pub fn at_start(ledger: LedgerId) -> Self {
-        Self::before_slot(ledger, 1)
-    }
-
-    pub fn before_slot(ledger: LedgerId, slot: u64) -> Self {
-        Self { ledger, place: Place { slot, entry: 0 } }
+        Self { ledger, place: Place::after_slot(0) }
     }
 
     /// The slot with which a stream goes on.

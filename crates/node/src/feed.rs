@@ -13,7 +13,7 @@ use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{Heads, Statuses};
 use floodwatch_model::time::Mono;
 use floodwatch_model::verdict::Verdict;
-use floodwatch_record::{State, Tenure};
+use floodwatch_record::State;
 use serde::Serialize;
 
 use crate::cursor::{Cursor, Place};
@@ -70,8 +70,6 @@ pub(crate) struct Tail {
     /// Each region's newest `seq`, and a place that is after it.
     pub regions: BTreeMap<RegionName, (u64, Place)>,
     pub orders: Arc<StandingOrders>,
-    /// Only of the regions that have moved, or are moving.
-    pub tenures: BTreeMap<RegionName, Arc<Tenure>>,
 }
 
 impl Tail {
@@ -79,25 +77,10 @@ impl Tail {
     pub(crate) fn at(Link { number: head, hash }: Link, state: &State) -> Self {
         let seqs = state.regions().filter_map(|(name, region)| Some((name.clone(), region.head()?.seq)));
         let regions = seqs.map(|(region, seq)| (region, (seq, Place::after_slot(head)))).collect();
-        let mut tail = Self { head, hash, last_begin: head, regions, ..Self::default() };
-        tail.follow_moves(state);
-        tail
+        Self { head, hash, last_begin: head, regions, ..Self::default() }
     }
 
-    fn follow_moves(&mut self, state: &State) {
-        for (name, region) in state.regions().filter(|(_, region)| region.tenure().progress() > 0) {
-            let before = self.tenures.insert(name.clone(), region.tenure().clone());
-            let seq = region.head().map_or(0, |head| head.seq);
-            if before.is_none_or(|before| !Arc::ptr_eq(&before, region.tenure()))
-                || self.regions.get(name).is_none_or(|(known, _)| *known < seq)
-            {
-                self.regions.insert(name.clone(), (seq, Place::after_slot(self.head)));
-            }
-        }
-    }
-
-    /// `state` is the one after that slot.
-    pub(crate) fn push(&mut self, slot: ShownSlot, state: &State) {
+    pub(crate) fn push(&mut self, slot: ShownSlot) {
         (self.head, self.hash) = (self.head + 1, slot.slot.link().hash);
         for (verdict, entry) in slot.entries.iter().zip(1..) {
             if let Some(verdict) = verdict {
@@ -105,7 +88,6 @@ impl Tail {
                 self.last_begin = if verdict.began.is_empty() { self.last_begin } else { self.head };
             }
         }
-        self.follow_moves(state);
         self.bytes += slot.slot.bytes().len();
         self.slots.push_back(Arc::new(slot));
         while self.slots.len() > RECENT_SLOTS || self.bytes > RECENT_BYTES {
@@ -172,16 +154,6 @@ impl Feed {
         self.tail.regions.get(region).map_or(0, |&(seq, _)| seq)
     }
 
-    /// Of the regions that have moved, or are moving.
-    pub fn tenures(&self) -> &BTreeMap<RegionName, Arc<Tenure>> {
-        &self.tail.tenures
-    }
-
-    /// Whether another ledger may have later verdicts of the region.
-    pub fn is_sealed(&self, region: &RegionName) -> bool {
-        self.tenures().get(region).is_some_and(|tenure| tenure.is_sealed())
-    }
-
     /// Of every region that is configured, or has a verdict.
     pub fn heads(&self) -> Heads {
         let names = self.statuses.regions.iter().map(|status| &status.region).chain(self.tail.regions.keys());
@@ -194,7 +166,6 @@ impl Feed {
         let newest_first = self.tail.slots.iter().flat_map(|slot| slot.entries.iter().flatten()).rev();
         let mut found: Vec<_> = newest_first.filter(|v| v.region == *region).take(missed).cloned().collect();
         found.reverse();
-        // Those that were copied from another ledger are missing here.
-        (found.len() == missed && found.first().is_none_or(|first| first.seq == after + 1)).then_some(found)
+        (found.len() == missed).then_some(found)
     }
 }

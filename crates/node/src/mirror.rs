@@ -52,7 +52,7 @@ impl Mirror {
         let shown = |entry: &Entry| entry.verdict().map(|record| Shared::new(record.to_verdict()));
         let entries: Vec<_> = entries.iter().map(shown).collect();
         let verdicts = entries.iter().flatten().cloned().collect();
-        self.publisher.tail().push(ShownSlot { entries, slot: slot.clone() }, &self.state);
+        self.publisher.tail().push(ShownSlot { entries, slot: slot.clone() });
         self.head = slot.link();
         Ok(verdicts)
     }
@@ -60,10 +60,6 @@ impl Mirror {
     /// The status of a region for which nobody vouches.
     pub fn unvouched(&self, region: &RegionName, why: &str) -> RegionStatus {
         status::unconfirmed(region, self.state.region(region).is_alarm_open(), &Reason::Ledger(why.into()))
-    }
-
-    pub fn moving(&self, region: &RegionName) -> RegionStatus {
-        status::unconfirmed(region, self.state.region(region).is_alarm_open(), &Reason::Moving)
     }
 
     /// A feed with these statuses, if subscribers should be sent one now. Otherwise try again by [`Self::due`].
@@ -85,10 +81,10 @@ impl Mirror {
         self.publisher.due()
     }
 
-    /// As the ledger holds them, with no size now. Those of sealed regions are among them.
+    /// As the ledger holds them, with no size now.
     pub fn open_attacks(&self) -> Option<OpenAttacks> {
         let cursor = Cursor { ledger: self.ledger?, place: Place::after_slot(self.head.number) };
-        Some(OpenAttacks::of_regions(cursor, self.state.regions()))
+        Some(OpenAttacks::of(cursor, &self.state))
     }
 
     pub fn unwatched(&self, topology: &Topology, now: UnixMs) -> Vec<Unwatched> {

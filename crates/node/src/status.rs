@@ -17,7 +17,6 @@ pub(crate) enum Reason {
     Ledger(String),
     Revision(u64),
     NoConfiguration,
-    Moving,
     NoVerdict,
     AlarmPending,
     NoJudge(CellName),
@@ -42,9 +41,6 @@ impl fmt::Display for Reason {
             }
             Self::NoConfiguration => {
                 f.write_str("this server has no configuration yet: a new cluster needs `floodwatch apply`")
-            }
-            Self::Moving => {
-                f.write_str("the region is moving between zones, which `floodwatch apply` completes")
             }
             Self::NoVerdict => f.write_str("the region's first verdict is not recorded yet"),
             Self::AlarmPending => f.write_str("a flood was seen, and its alarm is not recorded yet"),

@@ -53,8 +53,6 @@ struct Stream {
     /// None until a confirmed feed says where "now" is. An unconfirmed one may be far in the past.
     cursor: Option<Cursor>,
     only: Option<BTreeSet<RegionName>>,
-    /// It waits before this slot.
-    barrier: Option<u64>,
     page: VecDeque<Slot>,
     /// The version of the feed with which the store was last asked in vain.
     starved_at: Option<u64>,
@@ -83,7 +81,6 @@ impl Subscriber {
         let stream = Stream {
             cursor: cursor.or(end),
             only: None,
-            barrier: None,
             page: VecDeque::new(),
             starved_at: None,
             starved_since: None,
@@ -99,11 +96,6 @@ impl Subscriber {
     /// Leaves out the verdicts and statuses of all other regions.
     pub fn only(&mut self, regions: BTreeSet<RegionName>) {
         self.stream.only = Some(regions);
-    }
-
-    /// The stream does not enter that slot, until the next call.
-    pub fn wait_before(&mut self, slot: Option<u64>) {
-        self.stream.barrier = slot;
     }
 
     /// The `id` of the event that `step` last returned. None before the stream has a position: send no `id`.
@@ -176,7 +168,7 @@ impl Stream {
 
     fn next_verdict(&mut self, feed: &Feed) -> Option<Step> {
         let place = &mut self.cursor.as_mut()?.place;
-        while place.slot <= feed.tail.head && Some(place.slot) != self.barrier {
+        while place.slot <= feed.tail.head {
             let is_wanted = |region: &RegionName| self.only.as_ref().is_none_or(|only| only.contains(region));
             while self.page.pop_front_if(|slot| slot.number() < place.slot).is_some() {}
             let entry = match (feed.tail.slot(place.slot), self.page.front()) {

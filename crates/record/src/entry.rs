@@ -11,7 +11,6 @@ use crate::folded::Fold;
 use crate::maintenance::Schedule;
 use crate::orders::Given;
 use crate::record::Record;
-use crate::transfer::Transfer;
 use crate::version::ConfigVersion;
 
 /// The first byte of an [`Entry::Folded`].
@@ -38,8 +37,6 @@ pub enum Entry {
     Configured(ConfigVersion, UnixMs),
     /// What the fold made of some batches of runs, with the verdict if there is one.
     Folded(Box<Fold>),
-    /// A step of a region's move between zones.
-    Transferred(Box<Transfer>),
 }
 
 /// A configuration that is put in force. The file itself, which names keys, stays out of the log.
@@ -80,18 +77,11 @@ impl Entry {
         }
     }
 
-    /// Reads no more of an entry than its verdict. The rest of a fold is five times as long. This is for the history, so
-    /// unlike the other ways to a verdict it also gives one that another ledger has decided.
+    /// Reads no more of an entry than its verdict. The rest of a fold is five times as long.
     pub fn verdict_in(bytes: &[u8]) -> Option<Record> {
         match bytes.split_first()? {
             (&FOLDED, fold) => Fold::verdict_in(fold),
-            _ => match Self::decode(bytes).ok()? {
-                Self::Transferred(transfer) => match *transfer {
-                    Transfer::Copied(copied) => Some(copied.0),
-                    _ => None,
-                },
-                entry => entry.into_verdict(),
-            },
+            _ => Self::decode(bytes).ok()?.into_verdict(),
         }
     }
 

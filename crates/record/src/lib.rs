@@ -13,7 +13,6 @@ mod record;
 mod region;
 mod state;
 mod targets;
-mod transfer;
 mod version;
 
 pub use entry::{BadBytes, Entry, Revision};
@@ -24,5 +23,4 @@ pub use record::{Begin, Change, End, Key, Profile, Record, Summary, attack};
 pub use region::{Head, MAX_SPANS, RegionState, Span};
 pub use state::{Revised, State};
 pub use targets::target_of;
-pub use transfer::{Arrival, Copied, Delivery, Parting, Tenure, Transfer};
 pub use version::{ConfigChange, ConfigVersion};

@@ -16,7 +16,6 @@ use crate::folded::{Fold, FoldState, OpenIndex};
 use crate::net_index::NetIndex;
 use crate::record::{Begin, End, Key, Record, Summary};
 use crate::targets::target_of;
-use crate::transfer::Tenure;
 
 /// How many ended attacks are remembered, so that a judge that was cut off does not begin them again.
 pub const MAX_SPANS: usize = 4096;
@@ -79,7 +78,6 @@ pub struct RegionState {
     targets: BTreeMap<Key, IpNet>,
     open_index: OpenIndex,
     pub(crate) folds: FoldState,
-    pub(crate) tenure: Arc<Tenure>,
 }
 
 impl From<Core> for RegionState {
@@ -118,10 +116,6 @@ impl RegionState {
         &self.folds
     }
 
-    pub fn tenure(&self) -> &Arc<Tenure> {
-        &self.tenure
-    }
-
     /// The open attack on exactly this victim.
     pub fn key_of(&self, victim: Option<IpNet>) -> Option<Key> {
         victim.map_or(self.without_victim, |victim| self.victims.at(victim).next())
@@ -137,7 +131,7 @@ impl RegionState {
         self.victims.inside(victim)
     }
 
-    /// The attacks on exactly this victim that no fold of this ledger has ended.
+    /// The attacks on exactly this victim that ended before the region's first fold.
     pub fn spans_on(&self, victim: Option<IpNet>) -> impl Iterator<Item = Span> {
         let of_links =
             self.spans().take_while(move |_| victim.is_none()).filter(|span| span.victim.is_none());
@@ -208,7 +202,7 @@ impl RegionState {
         assert_eq!(self.is_alarm_open(), !self.open().is_empty());
     }
 
-    /// For a verdict that no fold of this ledger has made. Folds remember their own ended attacks.
+    /// For a verdict from before the folds, which remember their own ended attacks.
     pub(crate) fn apply(&mut self, record: &Record, is_format_3: bool) {
         self.apply_begins(record);
         record.ended.iter().for_each(|end| self.end(end, is_format_3));

@@ -1,7 +1,7 @@
 //! What the whole log adds up to, and its checkpoint.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::names::RegionName;
@@ -15,7 +15,6 @@ use crate::maintenance::{Absences, Schedule};
 use crate::orders::{Notes, Orders};
 use crate::record::Key;
 use crate::region::{Core, Ends, RegionState};
-use crate::transfer::Tenure;
 use crate::version::{ConfigVersion, Touched};
 
 /// Equal logs give equal checkpoints, byte for byte.
@@ -60,7 +59,6 @@ enum Part<C, F> {
     Version(u64),
     /// What a region's folds add up to, and the new fields of each of its open attacks.
     Folds(RegionName, F, Vec<BeginExtras>),
-    Tenure(RegionName, Arc<Tenure>),
     Touched(Touched),
 }
 
@@ -71,9 +69,6 @@ impl State {
                 self.regions.entry(record.region.clone()).or_default().apply(record, self.is_format_3)
             }
             Entry::Folded(fold) => self.regions.entry(fold.region.clone()).or_default().apply_fold(fold),
-            Entry::Transferred(transfer) => {
-                self.regions.entry(transfer.region().clone()).or_default().apply_transfer(transfer)
-            }
             Entry::Order(given) if self.is_format_3 => {
                 self.orders.apply(given, |id| is_open(&self.regions, id))
             }
@@ -183,11 +178,7 @@ impl State {
         });
         let version =
             self.revision().filter(|it| it.number != self.version).map(|_| Part::Version(self.version));
-        let folded = self
-            .regions
-            .iter()
-            .filter(|(_, region)| region.folds().position().number > 0 || region.tenure.progress() > 0);
-        let moved = self.regions.iter().filter(|(_, region)| region.tenure.progress() > 0);
+        let folded = self.regions.iter().filter(|(_, region)| region.folds().position().number > 0);
         let folds =
             folded.map(|(name, region)| Part::Folds(name.clone(), region.folds(), region.to_extras()));
         entry::encode(
@@ -199,7 +190,6 @@ impl State {
                 .chain(self.revised.map(Part::Revised))
                 .chain(version)
                 .chain(folds)
-                .chain(moved.map(|(name, region)| Part::Tenure(name.clone(), region.tenure.clone())))
                 .chain(self.touched.clone().map(Part::Touched))
                 .collect::<Vec<_>>(),
         )
@@ -216,7 +206,6 @@ impl State {
                 Part::Folds(name, folds, extras) => {
                     state.regions.get_mut(&name).ok_or(BadBytes)?.restore_folds(folds, extras)
                 }
-                Part::Tenure(name, tenure) => state.regions.get_mut(&name).ok_or(BadBytes)?.tenure = tenure,
                 Part::Touched(touched) => state.touched = Some(touched),
                 Part::Orders(orders) => state.orders = orders,
                 Part::Maintenance(schedule) => state.maintenance = schedule,
@@ -240,7 +229,5 @@ impl State {
 }
 
 fn is_open(regions: &BTreeMap<RegionName, RegionState>, attack: &AttackId) -> bool {
-    regions
-        .get(&attack.region)
-        .is_some_and(|region| !region.tenure.is_sealed() && region.open().contains_key(&Key::of(attack)))
+    regions.get(&attack.region).is_some_and(|region| region.open().contains_key(&Key::of(attack)))
 }

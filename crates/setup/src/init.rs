@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{CellEntry, ClusterFile, KeyEntry, WholeList, read_text};
+use floodwatch_config::{CellEntry, ClusterFile, WholeList, read_text};
 use floodwatch_model::groups::PrefixList;
-use floodwatch_model::names::{ClusterName, RegionName, VantageId, list};
-use floodwatch_model::topology::{MAX_REGIONS, MAX_SERVERS, MAX_VANTAGES, Move};
+use floodwatch_model::names::{ClusterName, VantageId, list};
+use floodwatch_model::topology::{MAX_REGIONS, MAX_SERVERS, MAX_VANTAGES};
 
 use crate::bounds::Groups;
 use crate::changes::{changes, ranges, some_of};
@@ -81,20 +81,14 @@ pub(crate) struct Inputs {
     pub routers: Option<Vec<Router>>,
     /// Unless a zone has its share of the list here, `--prefixes` is read once the roster is known.
     pub prefixes: Option<PrefixList>,
-    pub moves: Vec<(RegionName, Move)>,
-    /// Of the routers that come from another zone.
-    pub revoked: Vec<KeyEntry>,
 }
 
 pub fn run(args: &Args) -> Result<()> {
     let roster = args.roster.as_deref().map(|path| import(path, roster::import)).transpose()?;
-    if roster.as_ref().is_some_and(|it| !it.zones.is_empty())
-        || ZonedFolder::open(&args.dir)?.is_some()
-        || args.zones.adopts()
-    {
+    if roster.as_ref().is_some_and(|it| !it.zones.is_empty()) || ZonedFolder::open(&args.dir)?.is_some() {
         return zones::init::run(args, roster);
     }
-    ensure!(args.zones.is_empty(), "--zone-hosts and --hub-hosts need a roster with the column zone");
+    ensure!(args.zones.is_empty(), "--zone-hosts needs a roster with the column zone");
     let inputs = Inputs { routers: roster.map(|roster| roster.routers), ..Inputs::default() };
     let _turn = args.update.then(|| take_turn(&args.dir)).transpose()?;
     // Printed last, so that a closed pipe cannot leave the folder half written.
@@ -228,9 +222,6 @@ impl Args {
 
     fn change(&self, inputs: Inputs, cluster: &mut ClusterFile, in_force: &ClusterFile) -> Result<()> {
         cluster.ca = self.ca.as_deref().map(read_authorities).transpose()?.or(cluster.ca.take());
-        cluster.moves.extend(inputs.moves);
-        cluster.keys.retain(|key| inputs.revoked.iter().all(|revoked| revoked.vantage != key.vantage));
-        cluster.keys.extend(inputs.revoked);
         inputs.routers.iter().for_each(|routers| roster::correct(cluster, in_force, routers));
         if let Some(prefixes) = inputs.prefixes {
             cluster.prefixes = Arc::new(prefixes);

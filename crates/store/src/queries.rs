@@ -42,17 +42,6 @@ impl Store {
 
     /// The verdicts after `after`, oldest first. It may be short, but is empty only at the end of this disk.
     pub fn verdicts(&self, region: &RegionName, after: u64, limit: usize) -> Result<Vec<Verdict>> {
-        self.verdicts_as(region, after, limit, Record::to_verdict)
-    }
-
-    /// The same, in another form than the one that readers get.
-    pub fn verdicts_as<T>(
-        &self,
-        region: &RegionName,
-        after: u64,
-        limit: usize,
-        form: fn(&Record) -> T,
-    ) -> Result<Vec<T>> {
         let is_indexed = self.is_indexed();
         let count = self.indexed_seq(region).saturating_sub(after).min(limit.min(MOST_VERDICTS) as u64);
         if count == 0 {
@@ -68,7 +57,7 @@ impl Store {
             self.0.index.verdicts(region)?.rows(after + 1, count as usize).into_iter().zip(after + 1..)
         {
             match reader.verdict(row, region, seq) {
-                Ok(record) => page.push(form(&record)),
+                Ok(record) => page.push(record.to_verdict()),
                 Err(error) if page.is_empty() => return Err(error),
                 Err(_) => break,
             }

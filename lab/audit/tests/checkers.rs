@@ -170,7 +170,6 @@ impl Run {
         let mut record = Record::default();
         let body = |status: &RegionStatus| Statuses {
             zone_ledgers: Vec::new(),
-            moves: 0,
             regions: vec![status.clone()],
             now_ms: UnixMs(0),
             ledger: None,

@@ -33,7 +33,7 @@ impl Request {
 enum Connection {
     Closed { until: UnixUs },
     Opening,
-    Open(Box<Subscriber>),
+    Open(Subscriber),
 }
 
 struct Stream {
@@ -177,7 +177,7 @@ impl Readers {
             };
             let stream = &mut self.streams[index];
             if stream.connections == number {
-                stream.connection = Connection::Open(Subscriber::new(stream.cursor, feed.clone())?.into());
+                stream.connection = Connection::Open(Subscriber::new(stream.cursor, feed.clone())?);
                 if let StreamId::Reader { reader, .. } = stream.id {
                     let reader = &mut self.readers[reader as usize];
                     reader.board.on_connected(server, reader.now(request.asked).mono);

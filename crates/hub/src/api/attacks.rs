@@ -36,7 +36,8 @@ pub async fn list(
         if selection.open || before.is_some() { Vec::new() } else { newest_gaps(gaps.collect(), &search) };
     let Found { attacks, next, is_incomplete } = match selection.open {
         true => {
-            let open: Vec<_> = zones.iter().filter_map(|&zone| reading.view.open_attacks(zone)).collect();
+            let open: Vec<_> =
+                zones.iter().filter_map(|&zone| reading.view.zones[zone].open.clone()).collect();
             let sort = selection.sort;
             let page =
                 move || search_open(open.iter().map(|own| &**own), (sort, before.as_ref()), &search, limit);
@@ -76,20 +77,21 @@ pub async fn part(
 impl Hub {
     /// Only a fresh copy can say that there is no such attack.
     async fn attack(&self, reading: &Reading, id: &AttackId) -> Answer<Attack> {
-        let zone = reading.view.zone_of(&id.region).ok_or_else(|| Refusal::no_region(&id.region))?;
+        let zone = self.zone_of(&id.region)?;
         let missing = || match reading.is_fresh[zone] {
             true => {
                 Refusal::new(StatusCode::NOT_FOUND, format!("there is no attack {id}")).with_code("no-attack")
             }
             false => self.out_of_reach(zone),
         };
-        let open = reading.view.open_attacks(zone).filter(|open| open.knows(id)).ok_or_else(missing)?;
+        let open =
+            reading.view.zones[zone].open.as_ref().filter(|open| open.knows(id)).ok_or_else(missing)?;
         if let Some(attack) = open.get(id) {
             return Ok(attack);
         }
         let own = id.clone();
         let stored = self.zones[zone].archive.read(move |store| store.attack(&own)).await;
-        as_of(&open, stored.map_err(Refusal::unavailable)?.ok_or_else(missing)?)
+        as_of(open, stored.map_err(Refusal::unavailable)?.ok_or_else(missing)?)
     }
 
     /// As [`Self::read`], with the sizes of each zone that has open attacks. A size of zero means that a flood has stopped,
@@ -118,7 +120,7 @@ impl Hub {
     pub(super) async fn open_attacks(&self) -> Answer<(Reading, Vec<Attack>)> {
         let (reading, sizes) = self.read_with_sizes(&self.all_zones()).await;
         self.compute(move || {
-            let open = (0..reading.view.zones.len()).filter_map(|zone| reading.view.open_attacks(zone));
+            let open = reading.view.zones.iter().filter_map(|zone| zone.open.as_ref());
             let open = open.flat_map(|open| open.newest(None, usize::MAX));
             let open = open.map(|attack| sized(attack, &reading.view, &sizes)).collect();
             (reading, open)

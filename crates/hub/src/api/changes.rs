@@ -133,13 +133,8 @@ impl Hub {
         let view = self.view();
         let zone = |index: usize| {
             let topology = self.known(index).ok_or_else(|| self.out_of_reach(index))?.topology.clone();
-            let regions = view.zones[index]
-                .feed
-                .heads()
-                .regions
-                .into_keys()
-                .filter(|region| !view.is_elsewhere(index, region))
-                .chain(topology.regions().to_vec());
+            let regions =
+                view.zones[index].feed.heads().regions.into_keys().chain(topology.regions().to_vec());
             Ok(Home { zone: view.zones[index].name.clone(), regions: regions.collect(), topology })
         };
         self.all_zones().into_iter().map(zone).collect::<Answer<_>>().map(Homes)

@@ -5,7 +5,6 @@ mod changes;
 mod controllers;
 mod diversions;
 mod lists;
-mod moves;
 mod one_zone;
 mod orders;
 mod prefixes;
@@ -141,7 +140,6 @@ impl Hub {
             .route("/v1/admin/cluster", get(whole).put(whole).post(whole))
             .route("/v1/admin/changes", get(whole))
             .route(&format!("{OWED_TOKENS_PATH}{{zone}}"), post(tokens::owe))
-            .route("/v1/admin/moves", post(moves::advance))
             .route("/zones/{zone}/v1/admin/backup", post(one_zone::backup))
             .route("/zones/{zone}/v1/admin/cluster", get(zone).put(zone).post(zone))
             .route("/zones/{zone}/v1/admin/changes", get(zone))

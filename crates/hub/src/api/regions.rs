@@ -30,10 +30,8 @@ pub async fn view(State(hub): State<Arc<Hub>>, region: Region, parts: Parts) -> 
 
 pub async fn heads(State(hub): State<Arc<Hub>>) -> Response {
     let reading = hub.read(&hub.all_zones()).await;
-    let mut heads: Vec<_> = reading.view.zones.iter().flat_map(|zone| zone.feed.heads().regions).collect();
-    // Of a region that has moved, the last counts.
-    heads.sort();
-    listed(Heads { regions: heads.into_iter().collect() }, &reading.missed(hub.all_zones()))
+    let regions = reading.view.zones.iter().flat_map(|zone| zone.feed.heads().regions).collect();
+    listed(Heads { regions }, &reading.missed(hub.all_zones()))
 }
 
 /// An empty page says that the history ends, so only a fresh copy gives one.

@@ -46,13 +46,8 @@ pub async fn recorded(
     };
     let mut shares = Vec::new();
     for &zone in zones {
-        let Some(open) = view.open_attacks(zone) else { continue };
-        let heads = view.zones[zone]
-            .feed
-            .heads()
-            .regions
-            .into_iter()
-            .filter(|(name, _)| !view.is_elsewhere(zone, name));
+        let Some(open) = &view.zones[zone].open else { continue };
+        let heads = view.zones[zone].feed.heads().regions.into_iter();
         for (region, head) in
             heads.filter(|(name, head)| *head > 0 && search.region.as_ref().is_none_or(|it| it == name))
         {
@@ -61,7 +56,7 @@ pub async fn recorded(
                 hub.zones[zone].archive.read(move |store| share(store, region, head, search, before, limit));
             let mut share = share.await.map_err(Refusal::unavailable)?;
             let in_view = share.attacks.into_iter().filter(|(_, stored)| open.knows(&stored.id));
-            let told = in_view.map(|(rank, stored)| Ok((rank, as_of(&open, stored)?)));
+            let told = in_view.map(|(rank, stored)| Ok((rank, as_of(open, stored)?)));
             share.attacks =
                 told.filter(|it: &Answer<_>| it.is_ok() || !share.has_lost).collect::<Answer<_>>()?;
             shares.push(share);

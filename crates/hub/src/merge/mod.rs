@@ -12,13 +12,11 @@
 
 mod chain;
 mod copy;
-mod moves;
 mod orders;
 mod replica;
 mod subscriber;
 mod view;
 
-pub use moves::Pending;
 pub use orders::OrderBook;
 pub use replica::{HangUp, Replica, Ticket};
 pub use subscriber::{Refused, Step, Subscriber};

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use floodwatch_client::Board;
 use floodwatch_ledger::{Gap, Link, Slot, Stored, Write};
-use floodwatch_model::names::{ClusterName, RegionName, ZoneName};
+use floodwatch_model::names::{RegionName, ZoneName};
 use floodwatch_model::status::{RegionStatus, Statuses};
 use floodwatch_model::time::{LEASE, Mono, Now};
 use floodwatch_model::topology::Topology;
@@ -48,21 +48,17 @@ struct Told {
     server: usize,
     arrived: Now,
     head: Link,
-    is_confirmed: bool,
     statuses: Statuses,
 }
 
 pub struct Replica {
     zone: ZoneName,
-    cluster: ClusterName,
     /// The last that the zone has listed.
     regions: BTreeSet<RegionName>,
     topology: Option<Arc<Topology>>,
     copy: Copy,
     told: VecDeque<Told>,
     board: Board,
-    /// When the last statuses arrived that had a quorum behind them. They confirm no region if all are moving.
-    confirmed_at: Option<Mono>,
     /// The time at the last read: this machine's, as far as the reads have allowed that.
     clock: Option<Now>,
     /// When a server was last heard, and the number of its newest slot.
@@ -76,16 +72,14 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub fn open(zone: ZoneName, cluster: ClusterName, regions: &[RegionName], stored: &Stored) -> Self {
+    pub fn open(zone: ZoneName, regions: &[RegionName], stored: &Stored) -> Self {
         Self {
             zone,
-            cluster,
             regions: regions.iter().cloned().collect(),
             topology: None,
             copy: Copy::open(stored),
             told: VecDeque::new(),
             board: Board::default(),
-            confirmed_at: None,
             clock: None,
             heard: None,
             obstacle: None,
@@ -128,7 +122,7 @@ impl Replica {
         }
         // Another ledger takes over only with a quorum, from one without, and only if it goes on from this copy.
         let is_own = Some(ledger) == self.copy.ledger;
-        if !is_own && (!is_confirmed || self.is_in_touch(arrived)) {
+        if !is_own && (!is_confirmed || self.board.is_in_touch(arrived)) {
             self.heard = Some((arrived.mono, 0)).filter(|_| !self.is_talking(arrived.mono)).or(self.heard);
             return Err(HangUp::OtherLedger);
         }
@@ -144,7 +138,7 @@ impl Replica {
         self.heard = Some((arrived.mono, head.number.max(farthest)));
         match statuses.filter(|_| self.copy.chain.fit(head) == Fit::Held && Some(ledger) == self.copy.ledger)
         {
-            Some(statuses) => self.told.push_back(Told { server, arrived, head, is_confirmed, statuses }),
+            Some(statuses) => self.told.push_back(Told { server, arrived, head, statuses }),
             // A long history crosses the link only once.
             None if self.received() == before => return Err(HangUp::Behind),
             None => {}
@@ -155,7 +149,7 @@ impl Replica {
 
     /// A server with a quorum has said how to get past the next slot, which every server has lost.
     pub fn on_skip(&mut self, now: Now, skip: Skip) {
-        if Some(skip.checkpoint.members.ledger) == self.copy.ledger || !self.is_in_touch(now) {
+        if Some(skip.checkpoint.members.ledger) == self.copy.ledger || !self.board.is_in_touch(now) {
             self.copy.skip(skip);
         }
     }
@@ -177,7 +171,7 @@ impl Replica {
         let earlier = self.copy.mirror.ledger;
         self.copy.on_synced();
         if earlier.is_some() && earlier != self.copy.mirror.ledger {
-            (self.board, self.confirmed_at, self.reads, self.fresh_as_of) = Default::default();
+            (self.board, self.reads, self.fresh_as_of) = Default::default();
         }
     }
 
@@ -213,10 +207,9 @@ impl Replica {
         let (due, waiting) =
             std::mem::take(&mut self.told).into_iter().partition(|told| told.head.number <= synced);
         self.told = waiting;
-        for Told { server, arrived, is_confirmed, statuses, .. } in VecDeque::into_iter(due) {
+        for Told { server, arrived, statuses, .. } in VecDeque::into_iter(due) {
             if statuses.ledger == ledger {
                 self.board.on_statuses(self.in_zone(arrived), server, &statuses);
-                self.confirmed_at = self.confirmed_at.max(is_confirmed.then_some(arrived.mono));
             }
         }
         let now = self.in_zone(now);
@@ -244,13 +237,6 @@ impl Replica {
         Now { wall: then.wall + now.mono.since(then.mono) - then.mono.since(now.mono), ..now }
     }
 
-    fn is_in_touch(&self, now: Now) -> bool {
-        let is_sealed = |region| self.copy.mirror.state().region(region).tenure().is_sealed();
-        self.board.is_in_touch(now)
-            || self.confirmed_at.is_some_and(|at| now.mono.since(at) < LEASE)
-                && self.regions.iter().all(is_sealed)
-    }
-
     fn is_talking(&self, now: Mono) -> bool {
         self.heard.is_some_and(|(at, _)| now.since(at) < LEASE)
     }
@@ -261,7 +247,7 @@ impl Replica {
         if self.copy.is_unreadable {
             return Some(format!("zone {zone}: {}", HangUp::LaterRelease));
         }
-        if self.is_in_touch(now) {
+        if self.board.is_in_touch(now) {
             self.obstacle = None;
             return None;
         }
@@ -281,9 +267,8 @@ impl Replica {
         let statuses = self.board.statuses(now);
         self.regions = statuses.iter().map(|status| status.region.clone()).collect();
         let checked = |status: RegionStatus| {
-            let state = self.copy.mirror.state().region(&status.region);
-            match status.seq == state.head().map(|head| head.seq) && status.alarm_open.is_some() {
-                _ if state.tenure().is_sealed() => self.copy.mirror.moving(&status.region),
+            let seq = self.copy.mirror.state().region(&status.region).head().map(|head| head.seq);
+            match status.seq == seq && status.alarm_open.is_some() {
                 true => status,
                 false => self.copy.mirror.unvouched(&status.region, &self.catching_up()),
             }
@@ -306,7 +291,6 @@ impl Replica {
             topology.map(|topology| self.copy.mirror.unwatched(topology, feed.statuses().now_ms).into());
         ZoneView {
             name: self.zone.clone(),
-            cluster: self.cluster.clone(),
             was_in_touch: trouble.is_none() || last.is_some_and(|last| last.was_in_touch),
             trouble,
             fresh_as_of: self.fresh_as_of,

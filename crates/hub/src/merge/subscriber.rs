@@ -1,7 +1,4 @@
 //! One reader's stream at a hub. It is a server's own subscriber for each zone, taken in turn, under one cursor.
-//!
-//! Only a region's move orders two zones. The new zone's lane waits before the arrival, until the old zone's has passed the
-//! seal. So once a stream is past an arrival, no verdict from before that is news to its reader.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -84,13 +81,7 @@ impl Subscriber {
             1.. if partless(true) > 0 => return Err(Refused::Undecided),
             _ => {}
         }
-        let slots: Vec<_> = parts.iter().map(|part| part.map(|part| part.slot())).collect();
         let lane = |(index, part): (usize, Option<Cursor>)| {
-            // A reader of one zone alone follows its regions to wherever they have moved since.
-            let arrival = view.zones[index].feed.ledger().zip(barrier(view, index, 0, |zone| slots[zone]));
-            let part = part.or(arrival
-                .filter(|_| !unplaced.reads_others_whole)
-                .map(|(ledger, slot)| Cursor::before_slot(ledger, slot)));
             let (zone, is_fresh, is_decided) =
                 (&view.zones[index], is_fresh[index], unplaced.parts.is_empty());
             let whole = zone
@@ -128,7 +119,7 @@ impl Subscriber {
 
     /// The slot with which each zone goes on, if it has a place.
     pub fn slots(&self) -> impl Iterator<Item = Option<u64>> {
-        (0..self.lanes.len()).map(|zone| self.slot_in(zone))
+        self.lanes.iter().map(|lane| Some(lane.subscriber.cursor()?.slot()))
     }
 
     /// Answers a [`Step::Load`].
@@ -143,10 +134,8 @@ impl Subscriber {
         if self.patience == Some(0) && may_interrupt {
             return self.statuses(view);
         }
-        // A lane that passes a seal frees another, whose turn may be over.
-        let passes = 1 + view.zones.iter().filter(|zone| zone.arrivals().next().is_some()).count();
-        for index in (0..self.lanes.len()).cycle().skip(self.turn).take(passes * self.lanes.len()) {
-            let step = match self.step_lane(index, view) {
+        for index in (self.turn..self.lanes.len()).chain(0..self.turn) {
+            let step = match self.step_lane(index, &view.zones[index]) {
                 node::Step::Verdict(verdict) => Step::Verdict(verdict),
                 node::Step::Load { after } => Step::Load { zone: index, after },
                 node::Step::Close | node::Step::Stuck => return Step::Close,
@@ -167,24 +156,15 @@ impl Subscriber {
     }
 
     /// It only notes that statuses are due, and goes on to the lane's next step.
-    fn step_lane(&mut self, index: usize, view: &View) -> node::Step {
-        let zone = &view.zones[index];
+    fn step_lane(&mut self, index: usize, zone: &ZoneView) -> node::Step {
         let is_fresh = zone.feed.is_confirmed() && zone.fresh_as_of >= Some(self.began);
         if is_fresh && !self.lanes[index].is_fresh && self.refresh(index, zone).is_err() {
             return node::Step::Close;
         }
-        // The reader's place in a zone that this hub lacks may be before a seal.
-        let slot_in = |zone| self.slot_in(zone).or((!self.unplaced.parts.is_empty()).then_some(0));
-        let barrier = barrier(view, index, self.slot_in(index).unwrap_or(0), slot_in);
-        self.lanes[index].subscriber.wait_before(barrier);
-        let mut feed = self.lanes[index].feed(zone);
+        let lane = &mut self.lanes[index];
+        let mut feed = lane.feed(zone);
         loop {
-            let step = self.lanes[index].subscriber.step(&feed);
-            if matches!(&step, node::Step::Verdict(verdict) if self.has_overtaken(view, verdict)) {
-                continue;
-            }
-            let lane = &mut self.lanes[index];
-            match step {
+            match lane.subscriber.step(&feed) {
                 node::Step::Verdict(verdict) if Some(verdict.epoch) < lane.not_before => continue,
                 node::Step::Statuses(_) => {}
                 node::Step::Wait if lane.is_fresh && lane.not_before.take().is_some() => {
@@ -194,19 +174,6 @@ impl Subscriber {
             }
             self.patience.get_or_insert(MOST_VERDICTS_BEFORE_STATUSES);
         }
-    }
-
-    fn slot_in(&self, zone: usize) -> Option<u64> {
-        Some(self.lanes[zone].subscriber.cursor()?.slot())
-    }
-
-    fn has_overtaken(&self, view: &View, verdict: &Verdict) -> bool {
-        view.zones.iter().enumerate().any(|(index, zone)| {
-            let mut later = zone
-                .arrivals()
-                .filter(|(region, arrival)| **region == verdict.region && arrival.seq >= verdict.seq);
-            later.any(|(_, arrival)| self.slot_in(index) > Some(arrival.slot))
-        })
     }
 
     /// A lane with no place gets one now.
@@ -245,18 +212,6 @@ impl Lane {
     fn feed(&self, zone: &ZoneView) -> Arc<Feed> {
         if self.is_vouched() { zone.feed.clone() } else { zone.doubted() }
     }
-}
-
-/// The slot of the zone's first arrival from `first` on that follows a seal which the reader has yet to pass.
-fn barrier(view: &View, zone: usize, first: u64, slot_in: impl Fn(usize) -> Option<u64>) -> Option<u64> {
-    let is_ahead = |(cluster, seal): &(_, u64)| {
-        view.zone_with(cluster).and_then(&slot_in).is_some_and(|slot| slot <= *seal)
-    };
-    let arrivals = view.zones[zone].arrivals().map(|(_, arrival)| arrival);
-    arrivals
-        .filter(|arrival| arrival.slot >= first && arrival.after.iter().any(is_ahead))
-        .map(|arrival| arrival.slot)
-        .min()
 }
 
 fn subscribe(

@@ -1,10 +1,9 @@
 //! All that a hub may tell readers at one moment, as one immutable value.
 
-use std::cmp::Reverse;
 use std::sync::{Arc, OnceLock};
 
 use floodwatch_model::attack::Unwatched;
-use floodwatch_model::names::{ClusterName, RegionName, ZoneName};
+use floodwatch_model::names::{RegionName, ZoneName};
 use floodwatch_model::status::{RegionStatus, Status, Statuses};
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_node::{Cursors, Feed, OpenAttacks, Shared};
@@ -16,7 +15,6 @@ use super::orders::{OrderBook, ZoneOrders};
 #[derive(Clone)]
 pub struct ZoneView {
     pub name: ZoneName,
-    pub cluster: ClusterName,
     /// It is confirmed while the hub hears a server with a quorum. It may still be a moment behind.
     pub feed: Arc<Feed>,
     /// Why the feed is not confirmed.
@@ -26,7 +24,7 @@ pub struct ZoneView {
     /// Whether a feed has been confirmed since the hub's start. Until then the copy may be of any age.
     pub was_in_touch: bool,
     /// None until the hub has copied a slot.
-    pub(super) open: Option<Arc<OpenAttacks>>,
+    pub open: Option<Arc<OpenAttacks>>,
     pub(super) orders: Arc<ZoneOrders>,
     pub maintenance: Arc<Schedule>,
     pub unwatched: Arc<[Unwatched]>,
@@ -88,6 +86,10 @@ impl View {
         Self { zones, orders, made: now, statuses: OnceLock::new() }
     }
 
+    pub fn zone_of(&self, region: &RegionName) -> Option<usize> {
+        self.zones.iter().position(|zone| zone.has_region(region))
+    }
+
     /// The median of the times of the zones that are heard, so that no one zone's wrong clocks end another's leases.
     /// This machine's clock breaks a tie.
     pub fn time(&self, now: Now) -> UnixMs {
@@ -124,29 +126,23 @@ impl View {
         let (now_ms, mut regions) = (self.time(now), Vec::new());
         for (zone, statuses) in self.zones.iter().zip(parts) {
             let shortened = |until: UnixMs| until.min(now_ms + until.since(zone.time(now)));
-            let leased = statuses.regions.iter().map(|own| match own.valid_until_ms.map(shortened) {
+            regions.extend(statuses.regions.iter().map(|own| match own.valid_until_ms.map(shortened) {
                 Some(until) if until <= now_ms => unknown(own.clone(), "the lease ran out"),
                 valid_until_ms => RegionStatus { valid_until_ms, ..own.clone() },
-            });
-            regions.extend(leased.map(|status| (Reverse(zone.title(&status.region)), status)));
+            }));
         }
-        regions.sort_by(|a, b| (&a.1.region, a.0).cmp(&(&b.1.region, b.0)));
-        regions.dedup_by(|(Reverse(lesser), twin), (Reverse(title), kept)| {
+        regions.sort_by(|a, b| a.region.cmp(&b.region));
+        regions.dedup_by(|twin, kept| {
             let is_twin = twin.region == kept.region;
-            if is_twin && title.clashes_with(*lesser) {
+            if is_twin {
                 let alarm_open = [twin.alarm_open, kept.alarm_open].contains(&Some(true)).then_some(true);
                 let own = RegionStatus { seq: None, epoch: None, alarm_open, ..kept.clone() };
                 *kept = unknown(own, "two zones have a region of this name: rename one");
             }
             is_twin
         });
-        Statuses {
-            regions: regions.into_iter().map(|(_, status)| status).collect(),
-            now_ms,
-            ledger: self.ledger(),
-            zone_ledgers: self.zones.iter().filter_map(|zone| zone.feed.statuses().ledger.clone()).collect(),
-            moves: 0,
-        }
+        let zone_ledgers = self.zones.iter().filter_map(|zone| zone.feed.statuses().ledger.clone()).collect();
+        Statuses { regions, now_ms, ledger: self.ledger(), zone_ledgers }
     }
 }
 

@@ -30,7 +30,6 @@ pub struct Topology {
     joined: Vec<usize>,
     /// Only those that do not follow from the cells' names.
     cell_ids: BTreeMap<CellName, CellId>,
-    moves: BTreeMap<RegionName, Move>,
     /// Each vantage's cell and seat, sorted by vantage.
     places: Vec<(VantageId, u32, u32)>,
 }
@@ -62,7 +61,6 @@ impl TryFrom<Parts> for Topology {
             revision,
             version: revision,
             cell_ids: BTreeMap::new(),
-            moves: BTreeMap::new(),
             tolerance,
             servers,
             regions,
@@ -111,7 +109,6 @@ impl Topology {
             prefixes: Arc::default(),
             joined: Vec::new(),
             cell_ids: BTreeMap::new(),
-            moves: BTreeMap::new(),
             places: Vec::new(),
         })
     }
@@ -252,17 +249,6 @@ impl Topology {
         let ids = topology.cells.iter().map(|cell| hex::encode(topology.cell_id(&cell.name).0));
         distinct("cell id", "cells", MAX_CELLS, ids)?;
         Ok(topology)
-    }
-
-    pub fn moves(&self) -> &BTreeMap<RegionName, Move> {
-        &self.moves
-    }
-
-    pub fn with_moves(self, moves: BTreeMap<RegionName, Move>) -> Result<Self, TopologyError> {
-        match moves.iter().find(|(region, last)| last.to != self.cluster && self.regions.contains(region)) {
-            Some((region, last)) => Err(TopologyError::Moved(region.clone(), last.to.clone())),
-            None => Ok(Self { moves, ..self }),
-        }
     }
 
     pub fn cells_of(&self, region: &RegionName) -> impl Iterator<Item = &Cell> {

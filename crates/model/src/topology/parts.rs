@@ -80,17 +80,6 @@ pub struct Collector {
     pub vantages: Vec<VantageId>,
 }
 
-/// A region's latest change of zone. Each zone that has ever had the region knows it. A zone goes by its cluster's name here.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Move {
-    /// It counts the region's moves, from 1.
-    pub number: u32,
-    /// Every other zone that has had the region, or was to get it.
-    pub from: Vec<ClusterName>,
-    pub to: ClusterName,
-}
-
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum TopologyError {
     #[error("tolerated_liars is {0}: set it between 0 and {MAX_TOLERATED_LIARS}")]
@@ -123,8 +112,6 @@ pub enum TopologyError {
     NoExporter(VantageId),
     #[error("vantages {0} and {1} reach the collector at {2} from one exporter: give each its own agent")]
     SameExporter(VantageId, VantageId, SocketAddr),
-    #[error("region {0} has moved to {1}: remove its routers here")]
-    Moved(RegionName, ClusterName),
 }
 
 /// What a topology is made of, before it is checked and placed.

@@ -35,7 +35,7 @@ impl Takeover {
         !self.peaks.is_empty()
     }
 
-    /// `state` must be the newest. Unless another zone has said when these floods were last seen, that is taken to be
+    /// `state` must be the newest. Nobody remembers when these floods were last seen, so that is taken to be
     /// this server's start.
     pub(super) fn take_runs(
         &mut self,
@@ -60,12 +60,7 @@ impl Takeover {
         }
         // The ledger has admitted them already.
         let versions = Versions { config: u64::MAX, maintenance: u64::MAX };
-        let moved = (state.tenure().arrived_by() > 0).then_some(state.tenure().parting.followed_until);
-        let last_seen_at = |begin: &Begin| moved.map_or(started_at, |until| until.max(begin.began));
-        begins
-            .iter()
-            .flat_map(|begin| runs_of(roster, region, begin, last_seen_at(begin), versions))
-            .collect()
+        begins.iter().flat_map(|begin| runs_of(roster, region, begin, started_at, versions)).collect()
     }
 }
 

@@ -146,7 +146,7 @@ impl FoldedRegion {
         if state.key_of(None).is_none() {
             self.links.forget_hits();
         }
-        if !is_confirmed || !state.is_recorded_here(roster.topology().moves().get(&self.name)) {
+        if !is_confirmed {
             return;
         }
         if time.is_known() && (self.takeover.has_peaks() || !self.own.outbox.has_inherited_run()) {
@@ -203,9 +203,6 @@ impl FoldedRegion {
         time: Time,
         most_bytes: usize,
     ) -> Option<Fold> {
-        if !state.region(&self.name).is_recorded_here(roster.topology().moves().get(&self.name)) {
-            return None;
-        }
         let folds = state.region(&self.name).folds();
         let fold_time =
             FoldTime { mono: time.mono, best: time.best, latest: time.is_known().then_some(time.latest) };

@@ -85,7 +85,7 @@ impl Node {
             shown
         });
         let shown = ShownSlot { entries: entries.collect(), slot: slot.clone() };
-        self.publisher.tail().push(shown, &self.state);
+        self.publisher.tail().push(shown);
         self.applied = slot.link();
         self.recording.add(Input::Applied(now.mono, slot.clone()), Need::Vital);
         self.tell_scribe(ScribeTask::Apply(slot.clone()));
@@ -142,7 +142,6 @@ impl Node {
         let (is_current, needed_slot) =
             (self.lacked_revision(now.mono).is_none(), self.recording.offers_need_slot);
         self.recording.offer.take_if(|offer| !is_current || offer.after_slot < needed_slot);
-        let transfers = self.owed_transfers().into_iter().map(OfferedEntry::from);
         let revision = self.wanted_version.iter().filter(|wanted| self.is_owed(wanted)).cloned();
         let offered = self.recording.offer.iter().flat_map(|offer| offer.entries.iter().cloned());
         // The regions that do not fit have the next slot to themselves, since the others must wait a tick.
@@ -151,7 +150,7 @@ impl Node {
             .map(|it| Entry::Configured(it, time.best))
             .chain(expired.map(Entry::Expired))
             .chain(orders);
-        let mut owed = owed.map(OfferedEntry::from).chain(offered).chain(transfers).peekable();
+        let mut owed = owed.map(OfferedEntry::from).chain(offered).peekable();
         let format = owed.peek().filter(|_| !self.state.is_format_3()).map(|_| Entry::Format3.into());
         for entry in format.into_iter().chain(owed) {
             let Some(left) = room.checked_sub(entry.bytes.len() + ENTRY_OVERHEAD) else { break };

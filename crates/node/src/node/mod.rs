@@ -8,7 +8,6 @@ mod reads;
 mod recording;
 mod revision;
 mod runs;
-mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -80,7 +79,6 @@ pub struct Node {
     /// The revisions that were replaced lately, and until when each may still be run.
     grace: Vec<(Option<u64>, Mono)>,
     wanted_orders: Vec<Given>,
-    arriving: transfers::Arriving,
     wanted_maintenance: floodwatch_record::Schedule,
     /// The number of the schedule before the one in force, and when that changed here.
     last_schedule: (u64, Mono),
@@ -131,7 +129,6 @@ impl Node {
             wanted_version: None,
             grace: Vec::new(),
             wanted_orders: Vec::new(),
-            arriving: Default::default(),
             wanted_maintenance: Default::default(),
             last_schedule: (0, now.mono),
             clock: Clock::new(nonce),

@@ -167,9 +167,7 @@ impl Node {
         let revision = self.version().unwrap_or(0);
         if revision > self.topology.version() {
             let is_new = |name| !self.topology.regions().contains(name);
-            let alarmed = self.state.regions().filter(|&(name, state)| {
-                state.is_alarm_open() && !state.tenure().is_sealed() && is_new(name)
-            });
+            let alarmed = self.state.regions().filter(|&(name, state)| state.is_alarm_open() && is_new(name));
             regions.extend(
                 alarmed.map(|(name, _)| status::unconfirmed(name, true, &Reason::Revision(revision))),
             );
@@ -177,15 +175,8 @@ impl Node {
         // Readers end leases by it, so it errs on the late side.
         let now_ms = if time.is_known() { time.latest } else { time.best };
         let ledger = self.log.members().map(|members| members.ledger);
-        let moves =
-            self.state.regions().map(|(_, state)| state.tenure().progress()).fold(0, u32::saturating_add);
-        let statuses = Statuses {
-            regions,
-            now_ms,
-            ledger: ledger.map(|id| id.to_string()),
-            moves,
-            ..Statuses::default()
-        };
+        let statuses =
+            Statuses { regions, now_ms, ledger: ledger.map(|id| id.to_string()), ..Statuses::default() };
         let is_confirmed = self.is_confirmed(now) && self.needed_revision(now.mono, None).is_none();
         self.publisher.feed(now.mono, statuses, ledger, is_confirmed, revision)
     }
@@ -198,9 +189,6 @@ impl Node {
             }
             Some(_) if self.topology.cells().is_empty() => {
                 status::unconfirmed(name, state.is_alarm_open(), &Reason::NoConfiguration)
-            }
-            Some(_) if !state.is_recorded_here(self.topology.moves().get(name)) => {
-                status::unconfirmed(name, state.is_alarm_open(), &Reason::Moving)
             }
             Some(confirmed_for) => {
                 let explain = |cell: &CellName| self.views.explain(time.mono, &self.topology, cell);

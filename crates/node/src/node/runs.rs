@@ -60,7 +60,6 @@ impl Node {
 
     /// Notes what the page means for its region's lease. `stamp` is when its owner sent it.
     pub(super) fn note_runs(&mut self, time: Time, stamp: UnixMs, page: &RunsPage) {
-        self.note_waiting_runs(time.mono, page);
         let Some(grounds) = self.grounds.get_mut(&page.region) else { return };
         match &page.news {
             News::Batch(batch) if batch.runs.iter().any(|run| run.is_active()) => {

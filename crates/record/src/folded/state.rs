@@ -7,13 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::{GroupId, Incarnation, Marks, Run, RunId, Watched};
+use floodwatch_model::run::{GroupId, Incarnation, Marks, Run, RunId};
 use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    EndedAttacks, Fold, Position, Progress, SenderState, Uptime, Victim, VictimEdit, VictimState, WatchLog,
-};
+use super::{EndedAttacks, Fold, Position, SenderState, Uptime, Victim, VictimEdit, VictimState, WatchLog};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FoldState {
@@ -125,45 +123,11 @@ impl FoldState {
         for attack in &fold.ended {
             self.ended.push(attack.clone());
         }
-        self.add_watched(&fold.watched);
+        for &watched in &fold.watched {
+            self.watched.add(watched);
+        }
         self.revoked
             .extend(fold.revoked.iter().map(|&(vantage, version)| (vantage, (version, fold.position.at))));
-    }
-
-    pub(crate) fn add_watched(&mut self, all: &[Watched]) {
-        all.iter().for_each(|&watched| self.watched.add(watched));
-    }
-
-    /// Another ledger has gone on with the region.
-    pub(crate) fn forget_runs(&mut self) {
-        (self.senders, self.victims, self.index) = Default::default();
-    }
-
-    /// The held runs, for a ledger that has neither these heartbeats nor these timers.
-    pub(crate) fn bequest(&self) -> impl Iterator<Item = (Victim, VictimState)> {
-        self.victims.iter().map(|(&victim, state)| {
-            let mut runs = state.runs.clone();
-            for held in &mut runs {
-                let sender = self.senders.get(&held.run.id.by).filter(|it| it.marks.round == held.round);
-                held.told_at = sender.map_or(held.told_at, |it| held.told_at.max(it.current_at));
-            }
-            (
-                victim,
-                VictimState {
-                    runs,
-                    progress: Progress { attack: state.progress.attack, ..Progress::default() },
-                },
-            )
-        })
-    }
-
-    /// Goes on from another ledger's bequest, as if all of its owners had died.
-    pub(crate) fn inherit(&mut self, folded_at: UnixMs, victims: &[(Victim, VictimState)]) {
-        self.forget_runs();
-        self.position.at = self.position.at.max(folded_at);
-        self.victims.extend(victims.iter().map(|(victim, state)| (*victim, state.clone().into())));
-        self.index = Index::of(&self.victims);
-        self.make_all_due();
     }
 
     fn put_sender(&mut self, sender: Incarnation, state: Option<SenderState>) {

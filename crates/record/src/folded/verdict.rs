@@ -30,20 +30,21 @@ struct Stored<R> {
     reported_peaks: Vec<Option<Rate>>,
 }
 
-impl<'a> From<&'a Record> for Stored<&'a Record> {
-    fn from(record: &'a Record) -> Self {
+pub(super) fn serialize<S: Serializer>(verdict: &Option<Record>, serializer: S) -> Result<S::Ok, S::Error> {
+    let stored = verdict.as_ref().map(|record| {
         let changes = record.changed.iter().chain(record.ended.iter().map(|end| &end.last));
-        Self {
+        Stored {
             record,
             begins: record.began.iter().map(BeginExtras::of).collect(),
             reported_peaks: changes.map(|change| change.profile.reported_peak).collect(),
         }
-    }
+    });
+    stored.serialize(serializer)
 }
 
-impl Stored<Record> {
-    fn joined(self) -> Record {
-        let Self { mut record, begins, reported_peaks } = self;
+pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Record>, D::Error> {
+    let stored = Option::<Stored<Record>>::deserialize(deserializer)?;
+    Ok(stored.map(|Stored { mut record, begins, reported_peaks }| {
         for (begin, extras) in record.began.iter_mut().zip(begins) {
             extras.put_into(begin);
         }
@@ -52,26 +53,5 @@ impl Stored<Record> {
             change.profile.reported_peak = reported_peak;
         }
         record
-    }
-}
-
-pub(super) fn serialize<S: Serializer>(verdict: &Option<Record>, serializer: S) -> Result<S::Ok, S::Error> {
-    verdict.as_ref().map(Stored::from).serialize(serializer)
-}
-
-pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Record>, D::Error> {
-    Ok(Option::<Stored<Record>>::deserialize(deserializer)?.map(Stored::joined))
-}
-
-/// For a verdict that is always there.
-pub(crate) mod whole {
-    use super::*;
-
-    pub fn serialize<S: Serializer>(verdict: &Record, serializer: S) -> Result<S::Ok, S::Error> {
-        Stored::from(verdict).serialize(serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Record, D::Error> {
-        Stored::deserialize(deserializer).map(Stored::joined)
-    }
+    }))
 }

@@ -119,9 +119,7 @@ impl Recorded<'_> {
             .filter(|attack| attack.victim.is_some());
         let before_folds = self.context.state.spans().filter(|span| span.victim.is_some());
         let asked = recent.chain(ended.map(|attack| (attack.into(), attack.routers)));
-        // Another zone's judges have recorded whatever its attacks did not explain.
-        let routers = if self.context.state.tenure().arrived_by() > 0 { enough } else { 0 };
-        let asked = asked.chain(before_folds.map(|span| (span.into(), routers)));
+        let asked = asked.chain(before_folds.map(|span| (span.into(), 0)));
         let explaining = asked.filter(|(cover, routers)| {
             cover.period.until >= onset.from && (coincides(cover) || *routers >= enough)
         });

@@ -90,11 +90,9 @@ impl<'a> Review<'a> {
         before: &Progress,
     ) -> Outcome {
         let waiting_since = before.waiting_since.unwrap_or(now.uptime);
-        // The two disagree only after a slot was lost, or after a move with more victims than it carries.
-        let followed_until = recorded.context.state.tenure().parting.followed_until;
+        // The two disagree only after a slot was lost.
         let open = recorded.context.state.key_of(victim).map(|key| recorded.draft.attack(key).began);
-        let attack = open
-            .map(|began| before.attack.unwrap_or(Period { from: began, until: began.max(followed_until) }));
+        let attack = open.map(|began| before.attack.unwrap_or(Period { from: began, until: began }));
         let keeps = runs.iter().map(|held| senders.follows(held)).collect();
         let mut review = Self {
             recorded,

@@ -3,7 +3,6 @@ mod faults;
 mod histories;
 mod interleavings;
 mod known_bugs;
-mod moves;
 mod outages;
 mod parts;
 mod rules;

@@ -38,7 +38,6 @@ mod sizes;
 mod state;
 pub mod stream;
 pub mod traffic;
-pub(crate) mod transfer;
 pub mod unconfirmed;
 pub mod vantages;
 
@@ -209,7 +208,6 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route_layer(map_request(no_parameters))
         .route(apply::PATH, put(apply::apply).post(apply::apply_folder))
         .route("/v1/admin/changes", get(changes::list))
-        .route(transfer::PATH, post(transfer::take))
         .route_layer(only(Role::Admin));
     let copy = Router::new()
         .route(replica::STREAM, get(replica::stream))

@@ -51,10 +51,7 @@ pub async fn view(State(api): State<Arc<Api>>, region: Region) -> Answer<Json<Re
     (status = 503, description = "This server cannot vouch for that", body = Refusal),
 ))]
 pub async fn heads(State(api): State<Arc<Api>>) -> Answer<Json<Heads>> {
-    let feed = api.confirmed_read().await?;
-    let mut heads = feed.heads();
-    heads.regions.retain(|region, _| !feed.is_sealed(region));
-    Ok(Json(heads))
+    Ok(Json(api.confirmed_read().await?.heads()))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -96,11 +93,6 @@ pub async fn page_of_verdicts(
     range: &Range,
 ) -> Answer<VerdictPage> {
     let (after, limit) = (range.after.unwrap_or(0), range.limit.map_or(MAX_PAGE, |n| n.get().min(MAX_PAGE)));
-    if after >= feed.head(&region) && feed.is_sealed(&region) {
-        return Err(Refusal::unavailable(format!(
-            "another zone has the rest of the history of {region}: ask a hub"
-        )));
-    }
     if let Some(recent) = feed.verdicts_after(&region, after) {
         let verdicts = recent.iter().take(limit).map(|verdict| Verdict::clone(verdict)).collect();
         return Ok(VerdictPage { verdicts, lost: None });

@@ -81,7 +81,7 @@ impl Homes {
         let zone = &self.0[home].zone;
         ensure!(
             named.is_none_or(|named| named == zone),
-            "region {region} is in zone {zone}, and only `init --update` and `apply` can move it"
+            "region {region} is in zone {zone}, and cannot move"
         );
         let has_cell =
             |other: &&Home| other.zone != *zone && other.topology.cells().iter().any(|it| it.name == *cell);

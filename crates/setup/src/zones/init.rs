@@ -3,18 +3,18 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, Write};
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use floodwatch_config::{
-    Address, ClientFile, ClusterFile, HubEntry, MAX_ZONES, Role, Secret, TokenName, Version,
-    make_private_folder, read_toml, replace_durably,
+    Address, ClientFile, ClusterFile, HubEntry, MAX_ZONES, Role, Version, make_private_folder, read_toml,
+    replace_durably,
 };
 use floodwatch_model::groups::{Listing, PrefixList};
-use floodwatch_model::names::{ClusterName, RegionName, VantageId, ZoneName};
+use floodwatch_model::names::{RegionName, VantageId, ZoneName};
 use floodwatch_model::topology::TopologyError;
 
-use super::{ZONES, ZonedFolder, ZonesFile, moves};
+use super::{ZONES, ZonedFolder, ZonesFile};
 use crate::deployment::{CLUSTER, SECRETS};
 use crate::init::{Args, Inputs, import};
 use crate::layout::{Host, parse_host};
@@ -36,19 +36,9 @@ pub struct ZoneArgs {
     /// With a roster that has a zone column, in place of --hosts: one zone's servers. Repeat it for each zone
     #[arg(long, value_name = "ZONE=HOST,...", value_parser = parse_zone_hosts, conflicts_with = "hosts")]
     zone_hosts: Vec<(ZoneName, Vec<Host>)>,
-    /// With --zone-hosts or --adopt: each hub's host name or IP address, separated by commas
-    #[arg(long, value_delimiter = ',', value_parser = parse_host, conflicts_with = "update")]
+    /// With --zone-hosts: each hub's host name or IP address, separated by commas
+    #[arg(long, value_delimiter = ',', value_parser = parse_host, requires = "zone_hosts", conflicts_with = "update")]
     hub_hosts: Vec<Host>,
-    /// Make the running deployment of another folder the first zone of this one, so that it can be split
-    #[arg(long, value_name = "ZONE=FOLDER", value_parser = parse_adopted)]
-    #[arg(conflicts_with_all = ["update", "roster", "prefixes", "hosts", "zone_hosts", "ca", "max_liars", "tolerated_liars"])]
-    adopt: Option<(ZoneName, PathBuf)>,
-}
-
-fn parse_adopted(text: &str) -> Result<(ZoneName, PathBuf)> {
-    let (zone, folder) = text.split_once('=').context("write a zone and a folder, such as eu=prod")?;
-    let zone = zone.trim().parse()?;
-    check_name(&zone).map(|()| (zone, folder.into()))
 }
 
 fn parse_zone_hosts(text: &str) -> Result<(ZoneName, Vec<Host>)> {
@@ -59,11 +49,7 @@ fn parse_zone_hosts(text: &str) -> Result<(ZoneName, Vec<Host>)> {
 
 impl ZoneArgs {
     pub fn is_empty(&self) -> bool {
-        self.zone_hosts.is_empty() && self.hub_hosts.is_empty()
-    }
-
-    pub fn adopts(&self) -> bool {
-        self.adopt.is_some()
+        self.zone_hosts.is_empty()
     }
 }
 
@@ -76,7 +62,7 @@ pub fn run(args: &Args, roster: Option<Roster>) -> Result<()> {
     let mut folder = match ZonedFolder::open(&args.dir)? {
         Some(folder) if args.update => folder,
         None if args.update => bail!(
-            "{0} has no zones: name the roster's column #zone. To split it, begin with `floodwatch init NEW --adopt ZONE={0}`",
+            "{} has no zones, and a deployment cannot be split yet: name the roster's column #zone, or choose a new folder",
             args.dir.display()
         ),
         None if !args.dir.join(CLUSTER).exists() => new_folder(args)?,
@@ -85,20 +71,14 @@ pub fn run(args: &Args, roster: Option<Roster>) -> Result<()> {
             args.dir.display()
         ),
     };
-    if let Some((zone, old)) = &args.zones.adopt {
-        return folder.adopt(zone, old);
-    }
-    let read = |(zone, dir): (&ZoneName, PathBuf)| Ok((zone.clone(), read_toml(&dir.join(CLUSTER))?));
+    let read =
+        |(zone, dir): (&ZoneName, std::path::PathBuf)| Ok((zone.clone(), read_toml(&dir.join(CLUSTER))?));
     let existing: BTreeMap<ZoneName, ClusterFile> = folder.zones().map(read).collect::<Result<_>>()?;
     rosters.iter().try_for_each(|rosters| check_against(rosters, &existing))?;
     let mut inputs = inputs_by_zone(args, rosters, &existing)?;
     if let Some((zone, _)) = args.zones.zone_hosts.iter().find(|(zone, _)| existing.contains_key(zone)) {
         bail!("zone {zone} has its servers: to change them, edit its cluster.toml");
     }
-    let cluster_of = |zone: &_| {
-        existing.get(zone).map_or_else(|| folder.new_cluster_name(zone), |file| Ok(file.name.clone()))
-    };
-    let moved = moves::plan(&mut inputs, &existing, cluster_of)?;
     // Every new zone is checked before the first is written, so that a mistake leaves no half of a folder.
     let added = new_clusters(args, &folder, &mut inputs, &existing)?;
     let mut said = Vec::new();
@@ -115,12 +95,6 @@ pub fn run(args: &Args, roster: Option<Roster>) -> Result<()> {
     }
     folder.issue()?;
     folder.print_next_steps(args.update, &mut said)?;
-    for (region, zone) in moved {
-        writeln!(
-            said,
-            "Region {region} moves to zone {zone}. `apply` says when its collectors need their new files."
-        )?;
-    }
     Ok(io::stdout().write_all(&said)?)
 }
 
@@ -144,7 +118,11 @@ fn split_roster(Roster { routers, zones }: Roster) -> Result<Rosters> {
         rosters.len()
     );
     for zone in rosters.keys() {
-        check_name(zone)?;
+        let is_taken = ["data", "tokens"].contains(&zone.as_str()) || zone.as_str().contains('.');
+        ensure!(
+            !is_taken,
+            "a zone names a folder, so it cannot be {zone}: leave out any dot, and avoid data and tokens"
+        );
         let twin =
             rosters.keys().find(|other| *other != zone && other.as_str().eq_ignore_ascii_case(zone.as_str()));
         twin.map_or(Ok(()), |twin| {
@@ -154,16 +132,20 @@ fn split_roster(Roster { routers, zones }: Roster) -> Result<Rosters> {
     Ok(rosters)
 }
 
-fn check_name(zone: &ZoneName) -> Result<()> {
-    let is_taken = ["data", "tokens"].contains(&zone.as_str()) || zone.as_str().contains('.');
-    ensure!(
-        !is_taken,
-        "a zone names a folder, so it cannot be {zone}: leave out any dot, and avoid data and tokens"
-    );
-    Ok(())
-}
-
+/// A region's history is in its zone's ledger. In another zone its `seq` would start again at 1.
 fn check_against(rosters: &Rosters, existing: &BTreeMap<ZoneName, ClusterFile>) -> Result<()> {
+    let homes =
+        existing.iter().flat_map(|(zone, file)| file.cells.iter().map(move |cell| (&cell.region, zone)));
+    let homes: HashMap<_, _> = homes.collect();
+    for (zone, routers) in rosters {
+        for region in routers.iter().map(|router| &router.region) {
+            let home = homes.get(region).copied().unwrap_or(zone);
+            ensure!(
+                home == zone,
+                "region {region} is in zone {home}, and cannot move: give it a new name in {zone}"
+            );
+        }
+    }
     match existing.keys().find(|zone| !rosters.contains_key(zone)) {
         Some(zone) => {
             bail!("the roster has no router of zone {zone}: to retire that zone, remove it from {ZONES}")
@@ -194,7 +176,7 @@ fn inputs_by_zone(
     let inputs = |(zone, seats): (&ZoneName, &HashMap<_, _>)| {
         let routers = rosters.as_mut().and_then(|rosters| rosters.remove(zone));
         let prefixes = list.as_ref().map(|list| with_guards_among(list, |it| seats.contains_key(&it)));
-        Ok((zone.clone(), Inputs { routers, prefixes: prefixes.transpose()?, ..Inputs::default() }))
+        Ok((zone.clone(), Inputs { routers, prefixes: prefixes.transpose()? }))
     };
     regions.iter().map(inputs).collect()
 }
@@ -231,7 +213,7 @@ fn new_folder(args: &Args) -> Result<ZonedFolder> {
         args.hosts.is_empty(),
         "the roster has zones: in place of --hosts, give --zone-hosts and --hub-hosts"
     );
-    let ZoneArgs { zone_hosts, hub_hosts, .. } = &args.zones;
+    let ZoneArgs { zone_hosts, hub_hosts } = &args.zones;
     ensure!(zone_hosts.is_empty() || !hub_hosts.is_empty(), "name the hubs' machines with --hub-hosts");
     let hosts = if hub_hosts.is_empty() { vec![LOOPBACK; HUB_OFFSETS.len()] } else { hub_hosts.clone() };
     let hub = |(index, host): (usize, &Host)| {
@@ -283,7 +265,7 @@ fn new_clusters(
         while taken.iter().any(|address| address.port == first_port && hosts.contains(&address.host)) {
             first_port = port(first_port, ZONE_STRIDE)?;
         }
-        let name = folder.new_cluster_name(&zone)?;
+        let name = format!("{}-{zone}", folder.file.name).parse()?;
         let mut bare = args.bare_cluster(name, &hosts, first_port)?;
         ensure!(
             bare.leaves_loopback() != is_on_loopback,
@@ -328,25 +310,13 @@ impl ZonedFolder {
         tokens.extend(self.admit_hubs(&mut cluster)?);
         make_private_folder(&self.dir)?;
         let deployment = Deployment::create_with(&self.dir.join(zone.as_str()), cluster, secrets)?;
-        self.enter(zone, &deployment, tokens).map(|()| deployment)
-    }
-
-    pub(super) fn enter(
-        &mut self,
-        zone: ZoneName,
-        deployment: &Deployment,
-        tokens: Vec<(TokenName, Secret)>,
-    ) -> Result<()> {
         for (name, token) in tokens {
             deployment.write_token(&name, token)?;
         }
         self.file.zones.push(zone);
         self.file.zones.sort();
-        replace_durably(&self.dir.join(ZONES), toml::to_string(&self.file)?.as_bytes())
-    }
-
-    fn new_cluster_name(&self, zone: &ZoneName) -> Result<ClusterName> {
-        Ok(format!("{}-{zone}", self.file.name).parse()?)
+        replace_durably(&self.dir.join(ZONES), toml::to_string(&self.file)?.as_bytes())?;
+        Ok(deployment)
     }
 
     fn print_next_steps(&self, is_update: bool, out: &mut impl Write) -> Result<()> {
@@ -359,9 +329,9 @@ impl ZonedFolder {
         if is_update {
             writeln!(
                 out,
-                "If a zone is new, start its servers, give each hub its file, and restart the hubs in turn."
+                "If a zone's members or authorities have changed, or a zone is new, give each hub its file,"
             )?;
-            writeln!(out, "Put the update in force with:\n  {}", self.apply_command())?;
+            writeln!(out, "and restart it. Put the update in force with:\n  {}", self.apply_command())?;
             return Ok(());
         }
         let (_, zone) = self.zones().next().expect("a roster has a router");

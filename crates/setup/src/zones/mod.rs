@@ -1,11 +1,9 @@
 //! A folder with zones: an ordinary deployment in `DIR/ZONE/` for each, and beside those the files of the hubs and of
 //! their clients.
 
-mod adopt;
 mod homes;
 mod hubs;
 pub(crate) mod init;
-mod moves;
 
 use std::path::{Path, PathBuf};
 

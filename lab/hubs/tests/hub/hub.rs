@@ -64,7 +64,7 @@ impl Hub {
 
     pub fn start(&mut self, now: Now, zones: &[Zone]) {
         let copy = |(zone, disk): (&Zone, &MemoryStore)| Copy {
-            replica: Replica::open(zone.name.clone(), zone.cluster(), &zone.regions, &disk.stored()),
+            replica: Replica::open(zone.name.clone(), &zone.regions, &disk.stored()),
             streams: zone.servers.iter().map(|_| Stream::Closed { until: now.mono }).collect(),
             writing: None,
             reads: Vec::new(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_ledger::{LedgerId, Link, Slot};
-use floodwatch_model::names::{ClusterName, RegionName, ZoneName};
+use floodwatch_model::names::{RegionName, ZoneName};
 use floodwatch_model::status::{RegionStatus, Status};
 use floodwatch_model::time::{Epoch, Now, UnixMs};
 use floodwatch_model::verdict::{Ruling, Verdict};
@@ -26,8 +26,6 @@ pub struct Zone {
     pub history: BTreeMap<RegionName, Vec<(u64, Verdict)>>,
     pub servers: Vec<Server>,
     pub has_quorum: bool,
-    /// The status of a further region, which the test decides.
-    pub guest: Option<RegionStatus>,
     /// The end of the longest lease that any server has granted for each verdict.
     pub leases: BTreeMap<(RegionName, u64), UnixMs>,
 }
@@ -50,13 +48,8 @@ impl Zone {
             revised: Vec::new(),
             servers: (0..SERVERS).map(|_| Server::default()).collect(),
             has_quorum: true,
-            guest: None,
             leases: BTreeMap::new(),
         }
-    }
-
-    pub fn cluster(&self) -> ClusterName {
-        self.name.as_str().parse().unwrap()
     }
 
     pub fn head(&self) -> Link {
@@ -130,7 +123,7 @@ impl Zone {
                 ..unknown
             }
         };
-        let statuses = self.regions.iter().map(status).chain(self.guest.clone()).collect();
+        let statuses = self.regions.iter().map(status).collect();
         *feed = mirror.publish(now.mono, statuses, now.wall, self.has_quorum).or(feed.take());
     }
 

@@ -1,0 +1,65 @@
+//! A zone's members change, and a reader goes between hubs and a zone.
+
+use std::fs::{self, File};
+
+use floodwatch_config::{ClusterFile, parse_toml, read_toml, write_toml};
+use serde_json::Value;
+
+use crate::fleet::{EU, Fleet, HUBS, US, column};
+use crate::support::{Process, floodwatch, wait_for};
+
+#[test]
+fn the_hubs_follow_a_zone_to_its_new_members_with_no_new_file() {
+    let mut fleet = Fleet::start();
+    let revise = |fleet: &Fleet, edit: &dyn Fn(&mut ClusterFile)| {
+        let mut file = read_toml(&fleet.path("eu/cluster.toml")).unwrap();
+        edit(&mut file);
+        write_toml(&fleet.path("eu/cluster.toml"), &file).unwrap();
+        fleet.run("init eu --update", 0);
+    };
+    revise(&fleet, &|file| {
+        let addresses = "reports = '127.0.0.1:7430'\napi = 'http://127.0.0.1:7431'\npeer = '127.0.0.1:7432'";
+        file.servers.push(parse_toml(&format!("name = 's3'\nmember = true\n{addresses}")).unwrap());
+    });
+    fleet.spawn("successor", "server --config eu/server-s3.toml");
+    fleet.insist("apply .");
+    for _ in 0..3 {
+        revise(&fleet, &|file| drop(file.servers.remove(0)));
+        fleet.insist("apply .");
+    }
+    fleet.kill("eu-s");
+    fleet.start_hub(1);
+    fleet.flood("ams", "203.0.113.1");
+    HUBS.iter().for_each(|hub| fleet.until_reading(hub, "attack clear clear"));
+}
+
+#[test]
+fn watch_goes_from_a_hub_to_a_zone_and_back_and_prints_each_verdict_once() {
+    let mut fleet = Fleet::start();
+    let (path, command) =
+        (fleet.path("watch.log"), format!("watch --json --server {} --server {US}", HUBS[0]));
+    let _watch = Process::start(floodwatch(fleet.path("."), &command).stdout(File::create(&path).unwrap()));
+    let events =
+        || Vec::from_iter(fs::read_to_string(&path).unwrap().lines().flat_map(serde_json::from_str::<Value>));
+    let until = |region: &str, status: &str| {
+        let last = || events().into_iter().rfind(|it| it["event"] == "status" && it["region"] == region);
+        wait_for(status, || last().is_some_and(|last| last["status"] == status));
+    };
+    until("ams", "clear");
+    fleet.kill("h0");
+    fleet.flood("ams", "203.0.113.1");
+    fleet.flood("nyc", "203.0.113.2");
+    until("nyc", "attack");
+    fleet.until_reading(EU, "attack clear");
+    fleet.calm();
+    until("nyc", "clear");
+    until("ams", "unknown");
+    fleet.start_hub(0);
+    for region in ["ams", "nyc"] {
+        fleet.until_reading(HUBS[0], "clear clear clear");
+        let printed = || events().into_iter().filter(|it| it["event"] == "verdict" && it["region"] == region);
+        let recorded = column(&fleet.history(HUBS[0], region).into(), "seq");
+        wait_for("every verdict", || column(&printed().collect(), "seq") == recorded);
+    }
+    assert!(events().iter().all(|it| it["event"] == "status" || it["event"] == "verdict"));
+}
