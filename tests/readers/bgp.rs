@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use nix::sys::signal::Signal;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use serde_json::json;
 
 use crate::harness::{A, B, Bench, finish, signal};
 use crate::support::{FLOODWATCH, Process, enter_private_network};
@@ -267,29 +266,6 @@ fn flowspec_rules_pass_validation_and_match_the_vectors() {
     // 125,000 bytes a second, as a float.
     assert_eq!(lab.table().matches("(generic, 0x80060000, 0x47f42400)").count(), 8);
     lab.bench.cluster.clear("r0");
-    lab.until_the_rules_are(&[]);
-}
-
-#[test]
-#[ignore = "needs exabgp and bird2"]
-fn an_operators_rule_reaches_the_router_with_its_ranges_and_actions() {
-    let lab = Lab::new("flowspec = {}");
-    let _running = (lab.bird(), lab.exabgp(), lab.bench.controller("state"));
-    let filter = json!({"protocol": "tcp", "source_port": "1024-2047", "destination_port": 443,
-        "tcp_flags": "only-psh-ack", "longer_than": 99, "shorter_than": 201});
-    let order = |id, rule| json!({"id": id, "kind": "filter", "prefix": A, "by": "noc", "given_ms": 1, "up_to": {}, "rule": rule});
-    lab.bench.cluster.world().orders = vec![
-        order(1, json!({"match": filter, "then": {"redirect": "64500:100"}})),
-        order(2, json!({"match": {}, "then": {"mark": 8}})),
-    ];
-    let flags = "0x0/0x1 && 0x0/0x2 && 0x0/0x4 && !0x0/0x8 && !0x0/0x10";
-    let rule =
-        format!("dst {A}; proto 6; dport 443; sport 1024..2047; tcp flags {flags}; length > 99 && < 201");
-    lab.until_the_rules_are(&[&rule, &format!("dst {A}")]);
-    for action in ["(generic, 0x8008fbf4, 0x64)", "(generic, 0x80090000, 0x8)"] {
-        assert!(lab.table().contains(action), "{}", lab.table());
-    }
-    lab.bench.cluster.world().orders.clear();
     lab.until_the_rules_are(&[]);
 }
 

@@ -83,11 +83,6 @@ fn bird_reads_every_route_and_rule_over_ibgp_and_ebgp_and_loses_them_again() {
             "flow4 { dst 203.0.113.8/32; proto 6; tcp flags 0x2/0x2 && 0x0/0x10; }",
             "flow4 { dst 203.0.113.8/32; proto 17; fragment is_fragment; }",
             "flow6 { dst 2001:db8:7::8/128; next header 17; sport 123; length >= 301; }",
-            "dst 203.0.113.9/32; proto 6; dport 443; sport 1024..2047; tcp flags 0x18/0x18 && 0x0/0x7; length 100..200;",
-            "length <= 46; }",
-            "(generic, 0x8008fbf4, 0x64)",
-            "(generic, 0x80090000, 0x8)",
-            "(generic, 0x8208fa56, 0xea000007)",
             "(generic, 0x80060000, 0x0)",
             &format!("(generic, 0x80060000, {:#x})", 1e6_f32.to_bits()),
         ] {
@@ -196,7 +191,7 @@ fn ten_thousand_of_each_family_arrive_also_with_many_communities() {
     speaker.until_all_is_sent();
     let hosts = (0..10_000)
         .flat_map(|n| [format!("198.18.{}.{}/32", n / 256, n % 256), format!("2001:db8::{n:x}/128")]);
-    let routes = hosts.flat_map(|host| [route(&host, false), rule(&host, ntp(), DISCARD)]);
+    let routes = hosts.flat_map(|host| [route(&host, false), rule(&host, ntp(), FlowAction::Discard)]);
     let table = Table::from_iter(routes.enumerate().map(|(place, mut route)| {
         if let (0..1000, Route::Unicast(route)) = (place, &mut route) {
             route.communities.extend((0..200).map(|n| Community::Large(OTHER_AS, 9, n)));
@@ -266,7 +261,8 @@ fn a_peer_that_is_removed_while_the_speaker_is_down_loses_its_routes_when_that_i
 fn random_change(rng: &mut SmallRng, peer: PeerAddress, table: &mut Table) -> Change {
     let host = rng.random_range(1..10);
     let prefix = if rng.random() { format!("203.0.113.{host}/32") } else { format!("2001:db8::{host}/128") };
-    let route = if rng.random() { route(&prefix, rng.random()) } else { rule(&prefix, ntp(), DISCARD) };
+    let route =
+        if rng.random() { route(&prefix, rng.random()) } else { rule(&prefix, ntp(), FlowAction::Discard) };
     if rng.random() {
         table.insert(route.clone());
         Change::Announce { peer, route }

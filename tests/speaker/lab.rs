@@ -8,7 +8,6 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use floodwatch_bgp::{Settings, run_until};
-use floodwatch_model::flowspec::{Match, Protocol, TcpFlags, Treatment};
 use floodwatch_routes::*;
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
@@ -21,7 +20,6 @@ pub const ROUTER_6: &str = "2001:db8:ffff::1";
 pub const SPEAKER_6: &str = "2001:db8:ffff::2";
 pub const ROUTER_AS: u32 = 64_500;
 pub const OTHER_AS: u32 = 4_200_000_000;
-pub const DISCARD: Treatment = Treatment { mark: None, redirect: None, rate_bps: None };
 pub const METRICS: &str = "127.0.0.1:7400";
 
 pub struct Lab {
@@ -153,11 +151,11 @@ pub fn route(prefix: &str, is_blackhole: bool) -> Route {
     })
 }
 
-pub fn rule(destination: &str, filter: Match, then: Treatment) -> Route {
+pub fn rule(destination: &str, filter: Match, action: FlowAction) -> Route {
     Route::Flowspec(FlowRule {
         destination: destination.parse().unwrap(),
         filter,
-        then,
+        action,
         communities: [].into(),
     })
 }
@@ -165,7 +163,7 @@ pub fn rule(destination: &str, filter: Match, then: Treatment) -> Route {
 pub fn ntp() -> Match {
     Match {
         protocol: Some(Protocol::Udp),
-        source_port: Some(123.into()),
+        source_port: Some(123),
         longer_than: Some(300),
         ..Match::default()
     }
@@ -175,22 +173,12 @@ pub fn ntp() -> Match {
 pub fn assortment() -> Table {
     let syn = Match { protocol: Some(Protocol::Tcp), tcp_flags: Some(TcpFlags::Syn), ..Match::default() };
     let fragments = Match { protocol: Some(Protocol::Udp), fragment: true, ..Match::default() };
-    let (source_port, destination_port) = ("1024-2047".parse().ok(), Some(443.into()));
-    let ranges = Match { source_port, destination_port, tcp_flags: "only-psh-ack".parse().ok(), ..syn }
-        .with_lengths(100..=200);
     Table::from_iter([
         route("203.0.113.0/24", false),
         route("203.0.113.7/32", true),
         route("2001:db8:7::/48", false),
-        rule("203.0.113.8/32", syn, Treatment { rate_bps: Some(8_000_000), ..DISCARD }),
-        rule("203.0.113.8/32", fragments, DISCARD),
-        rule("203.0.113.11/32", Match::default(), Treatment { mark: Some(8), ..DISCARD }),
-        rule("2001:db8:7::8/128", ntp(), DISCARD),
-        rule("203.0.113.9/32", ranges, Treatment { redirect: "64500:100".parse().ok(), ..DISCARD }),
-        rule(
-            "203.0.113.10/32",
-            syn.with_lengths(0..=46),
-            Treatment { redirect: "4200000000:7".parse().ok(), ..DISCARD },
-        ),
+        rule("203.0.113.8/32", syn, FlowAction::Limit { rate_bps: 8_000_000 }),
+        rule("203.0.113.8/32", fragments, FlowAction::Discard),
+        rule("2001:db8:7::8/128", ntp(), FlowAction::Discard),
     ])
 }

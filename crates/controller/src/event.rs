@@ -6,13 +6,12 @@ use std::time::Duration;
 
 use floodwatch_client::table;
 use floodwatch_model::attack::{AttackId, Rate, Vector};
-use floodwatch_model::flowspec::{Rule, Treatment};
 use floodwatch_model::mitigation::Action;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Epoch, UnixMs};
 use floodwatch_model::verdict::{FloodKind, Verdict};
-use floodwatch_routes as bgp;
 pub use floodwatch_routes::Target;
+use floodwatch_routes::{self as bgp, FlowAction};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize, Serializer};
 use smol_str::SmolStr;
@@ -26,21 +25,24 @@ pub const ALERT_LIFETIME: Duration = Duration::from_secs(120);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Measure {
     pub action: Action,
-    /// Only a Flowspec rule has any but the default.
-    #[serde(flatten)]
-    pub then: Treatment,
+    /// What a Flowspec rule lets through. With none it discards.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rate_bps: Option<u64>,
 }
 
 impl Measure {
     pub fn plain(action: Action) -> Self {
-        Self { action, then: Treatment::default() }
+        Self { action, rate_bps: None }
     }
 
     pub fn of(route: &bgp::Route) -> Self {
         match route {
             bgp::Route::Unicast(route) if route.is_blackhole => Self::plain(Action::Blackhole),
             bgp::Route::Unicast(_) => Self::plain(Action::Divert),
-            bgp::Route::Flowspec(rule) => Self { action: Action::Flowspec, then: rule.then },
+            bgp::Route::Flowspec(rule) => match rule.action {
+                FlowAction::Discard => Self::plain(Action::Flowspec),
+                FlowAction::Limit { rate_bps } => Self { action: Action::Flowspec, rate_bps: Some(rate_bps) },
+            },
         }
     }
 }
@@ -243,7 +245,11 @@ impl Serialize for Event {
 
 /// A Flowspec rule in words.
 pub fn rule(target: Target, measure: Measure) -> Option<String> {
-    Some(Rule { filter: target.filter?, then: measure.then }.to_string())
+    let filter = target.filter?;
+    Some(match measure.rate_bps {
+        Some(rate) => format!("limit {filter} to {rate} bit/s"),
+        None => format!("discard {filter}"),
+    })
 }
 
 impl fmt::Display for News {

@@ -2,9 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use floodwatch_mining::ordinary;
 use floodwatch_model::attack::{REFLECTORS, Vector};
-use floodwatch_model::flowspec::{Match, Protocol, TcpFlags};
+use floodwatch_routes::{Match, Protocol, TcpFlags};
+
+/// Resolvers ask for answers of at most 1,232 bytes, which is 1,280 with the IPv6 and UDP headers.
+const LONGEST_ORDINARY_DNS: u16 = 1_280;
+/// Time is told in 76 bytes, or in some 280 with NTS. An answer to `monlist` has 468.
+const LONGEST_ORDINARY_NTP: u16 = 300;
+/// A tunnel that overflows the MTU makes two fragments, and even halves have under 850 bytes each.
+const LONGEST_ORDINARY_LATER_FRAGMENT: u16 = 900;
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Cover {
@@ -17,7 +23,7 @@ pub struct Cover {
 pub fn cover(vectors: &[Vector], source_ports: &[u16], is_broad: bool) -> Cover {
     let mut cover = Cover::default();
     let fragments =
-        Match { longer_than: (!is_broad).then_some(ordinary::LONGEST_LATER_FRAGMENT), ..udp_fragments() };
+        Match { longer_than: (!is_broad).then_some(LONGEST_ORDINARY_LATER_FRAGMENT), ..udp_fragments() };
     for &vector in vectors {
         let mut matches = narrow(vector, fragments);
         // A flood's answers can be as short as ordinary ones, and its fragments of any length and protocol.
@@ -34,8 +40,8 @@ pub fn cover(vectors: &[Vector], source_ports: &[u16], is_broad: bool) -> Cover 
 fn narrow(vector: Vector, fragments: Match) -> Vec<Match> {
     let longer_than = match vector {
         Vector::Fragment => return vec![fragments],
-        Vector::Dns => Some(ordinary::LONGEST_DNS),
-        Vector::Ntp => Some(ordinary::LONGEST_NTP),
+        Vector::Dns => Some(LONGEST_ORDINARY_DNS),
+        Vector::Ntp => Some(LONGEST_ORDINARY_NTP),
         _ => None,
     };
     let port = REFLECTORS.iter().find(|(_, reflector)| *reflector == vector).map(|&(port, _)| port);
@@ -73,7 +79,7 @@ fn all(protocol: Protocol) -> Match {
 }
 
 fn udp_from(port: u16) -> Match {
-    Match { source_port: Some(port.into()), ..all(Protocol::Udp) }
+    Match { source_port: Some(port), ..all(Protocol::Udp) }
 }
 
 fn udp_fragments() -> Match {
@@ -93,33 +99,17 @@ mod tests {
         (matches.iter().map(ToString::to_string).collect(), missed)
     }
 
-    /// What a router makes of a fixed rule. It shares no code with [`Match::matches`], so no mistake can be in both.
     fn matches(rule: &Match, packet: &Sample) -> bool {
-        assert_eq!((rule.destination_port, rule.shorter_than), (None, None));
         let has = |flags: u8| packet.flags & flags == flags;
         let is_later = has(Sample::FRAGMENT) && packet.source_port == 0;
-        let flags = |flags| match flags {
-            TcpFlags::Syn => has(Sample::SYN) && !has(Sample::ACK),
-            TcpFlags::SynAck => has(Sample::SYN | Sample::ACK),
-            TcpFlags::Ack => has(Sample::ACK) && !has(Sample::SYN) && !has(Sample::RST),
-            TcpFlags::Rst => has(Sample::RST),
-            TcpFlags::Odd => {
-                let with_syn = [Sample::PSH, Sample::FIN, Sample::RST].map(|other| Sample::SYN | other);
-                with_syn.into_iter().any(has) || has(Sample::PSH | Sample::RST)
-            }
-            TcpFlags::Only(_) => unreachable!("only mined rules test for exact flags"),
+        let flags = |flags: TcpFlags| {
+            flags.tests().iter().any(|test| has(test.set) && packet.flags & test.unset == 0)
         };
-        let number = |protocol| match protocol {
-            Protocol::Tcp => 6,
-            Protocol::Udp => 17,
-            Protocol::Icmp => 1,
-            Protocol::Gre => 47,
-            Protocol::Other(number) => number,
-        };
-        rule.protocol.is_none_or(|own| number(own) == packet.protocol)
-            && (!rule.fragment || is_later)
+        rule.protocol.is_none_or(|own| {
+            [Sample::TCP, Sample::UDP, Sample::ICMP, Sample::GRE][own as usize] == packet.protocol
+        }) && (!rule.fragment || is_later)
             && (!rule.first_fragment || (has(Sample::FRAGMENT) && !is_later))
-            && rule.source_port.is_none_or(|ports| (ports.first..=ports.last).contains(&packet.source_port))
+            && rule.source_port.is_none_or(|port| port == packet.source_port)
             && rule.longer_than.is_none_or(|bytes| packet.length - 14 > bytes)
             && rule.tcp_flags.is_none_or(flags)
     }
@@ -133,14 +123,7 @@ mod tests {
         let kinds = udp.chain(tcp).chain([(Sample::ICMP, 0, 0), (Sample::GRE, 0, 0)]);
         let all = kinds.flat_map(|(protocol, source_port, flags)| {
             let destination_port = if source_port == 0 { 0 } else { 50_000 };
-            let like = Sample {
-                destination: Sample::ipv4(1),
-                protocol,
-                source_port,
-                destination_port,
-                flags,
-                ..Sample::default()
-            };
+            let like = Sample { protocol, source_port, destination_port, flags, ..Sample::default() };
             (60..=1_514).map(move |length| Sample { length, ..like })
         });
         all.map(|packet| {

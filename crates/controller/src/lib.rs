@@ -12,7 +12,6 @@ mod event;
 mod exabgp;
 mod flowspec;
 mod listing;
-mod mining;
 mod notify;
 mod output;
 mod plan;

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use floodwatch_model::controller_report::ListRow;
-use floodwatch_model::flowspec::Treatment;
 use floodwatch_model::mitigation::{Action, Diversion, DiversionState};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
+use floodwatch_routes::Match;
 use foldhash::HashMap;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -20,17 +20,29 @@ use crate::state::MOST_PAST;
 /// What a row does not say of a route that an output may have. The servers keep it, so it outlasts the state folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Memo {
-    #[serde(flatten)]
-    pub then: Treatment,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub filter: Option<Match>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rate_bps: Option<u64>,
     pub cause: Cause,
     /// The hold of that cause does not end before this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub held_until: Option<UnixMs>,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_mined: bool,
     /// Whether its receiver is a BGP peer, which drops it with the session.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_at_peer: bool,
+}
+
+impl Memo {
+    pub fn of(Route { target, measure, cause, .. }: &Route) -> Self {
+        Self {
+            filter: target.filter,
+            rate_bps: measure.rate_bps,
+            cause: cause.clone(),
+            held_until: None,
+            is_at_peer: false,
+        }
+    }
 }
 
 /// A route in a controller's last report.
@@ -43,7 +55,6 @@ pub struct ReportedRoute {
     pub state: DiversionState,
     pub since_ms: UnixMs,
     pub held_until: Option<UnixMs>,
-    pub is_mined: bool,
     pub takes_events: bool,
 }
 
@@ -64,11 +75,11 @@ pub struct Senior {
 impl ReportedRoute {
     /// `receivers` are that report's.
     pub fn of(row: &ListRow, receivers: &BTreeMap<SmolStr, SmolStr>) -> Option<Self> {
-        let Memo { then, cause, held_until, is_mined, is_at_peer } =
+        let Memo { filter, rate_bps, cause, held_until, is_at_peer } =
             serde_json::from_str(row.memo.as_ref()?).ok()?;
-        let Diversion { prefix, action, filter, state, output, attacks, customer, by, since_ms, .. } =
+        let Diversion { prefix, action, state, output, attacks, customer, by, since_ms, .. } =
             Diversion::clone(&row.diversion);
-        let (target, measure) = (Target { prefix, filter }, Measure { action, then });
+        let (target, measure) = (Target { prefix, filter }, Measure { action, rate_bps });
         let route = Route { target, measure, cause, attacks, customer, by };
         Some(Self {
             receiver: receivers.get(output.as_ref()?)?.clone(),
@@ -78,7 +89,6 @@ impl ReportedRoute {
             state,
             since_ms: since_ms?,
             held_until,
-            is_mined,
         })
     }
 }
@@ -166,16 +176,12 @@ impl Listing {
             since_ms: Some(*since_ms),
             ..self.row_of(output, route, DiversionState::Withdrawing)
         };
-        let (held_until, is_mined, is_at_peer) = Default::default();
-        let memo =
-            Memo { then: route.measure.then, cause: route.cause.clone(), held_until, is_mined, is_at_peer };
-        self.set_route(output, route.target, Some((diversion, Some(memo))));
+        self.set_route(output, route.target, Some((diversion, Some(Memo::of(route)))));
     }
 
     pub fn row_of(&self, output: &SmolStr, route: &Route, state: DiversionState) -> Diversion {
         Diversion {
             rule: rule(route.target, route.measure),
-            filter: route.target.filter,
             output: Some(output.clone()),
             attacks: route.attacks.clone(),
             customer: route.customer.clone(),
@@ -236,7 +242,6 @@ impl Listing {
             prefix,
             action,
             rule: None,
-            filter: None,
             state,
             reason: None,
             controller: self.controller.clone(),
@@ -246,7 +251,6 @@ impl Listing {
             by: None,
             since_ms: None,
             withdrawn_ms: None,
-            held_until_ms: None,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Sampled headers of a victim's traffic, from which profiles are made and Flowspec rules are mined.
+//! Sampled headers of a victim's traffic, from which profiles are made.
 
 use std::net::{IpAddr, Ipv6Addr};
 
@@ -78,10 +78,6 @@ impl Header {
             ifindex: sample.input_interface,
             asn: sample.source_as,
         }
-    }
-
-    pub fn has_ports(&self) -> bool {
-        matches!(self.protocol, Sample::TCP | Sample::UDP) && self.fragment != Some(Fragment::Later)
     }
 
     /// The sample as detection saw it.

@@ -5,7 +5,6 @@ mod calendar;
 pub mod controller_report;
 pub mod export;
 pub mod finding;
-pub mod flowspec;
 pub mod groups;
 pub mod growth;
 pub mod headers;

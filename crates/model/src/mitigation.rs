@@ -12,7 +12,6 @@ use smol_str::SmolStr;
 use utoipa::ToSchema;
 
 use crate::attack::AttackId;
-use crate::flowspec::{Match, Rule};
 use crate::names::{RegionName, ZoneName};
 use crate::time::UnixMs;
 
@@ -60,24 +59,6 @@ pub enum OrderKind {
     /// Withdraw everything, and let no policy act.
     Pause,
     Resume,
-    /// Put a Flowspec `rule` in force for `prefix`, attacked or not.
-    Filter,
-}
-
-impl OrderKind {
-    pub fn has_rule(self) -> bool {
-        self == Self::Filter
-    }
-
-    /// What it puts in force by itself.
-    pub fn action(self) -> Option<Action> {
-        match self {
-            Self::Divert => Some(Action::Divert),
-            Self::Blackhole => Some(Action::Blackhole),
-            Self::Filter => Some(Action::Flowspec),
-            _ => None,
-        }
-    }
 }
 
 /// The body of `POST /v1/admin/orders`.
@@ -89,9 +70,7 @@ pub struct NewOrder {
     #[schema(value_type = Option<String>)]
     pub prefix: Option<IpNet>,
     pub attack: Option<AttackId>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub rule: Option<Rule>,
-    /// How long it stands. By default a diversion, blackhole or filter until it is released, and a release or pause an hour.
+    /// How long it stands. By default a diversion or blackhole until it is released, and a release or pause an hour.
     pub for_s: Option<u32>,
     /// Who gives it.
     pub by: Option<String>,
@@ -115,8 +94,6 @@ pub struct Order {
     #[schema(value_type = Option<String>)]
     pub prefix: Option<IpNet>,
     pub attack: Option<AttackId>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub rule: Option<Rule>,
     #[schema(value_type = String)]
     pub by: SmolStr,
     pub note: Option<String>,
@@ -197,8 +174,6 @@ pub struct Diversion {
     pub action: Action,
     /// What a Flowspec rule matches and does, in words.
     pub rule: Option<String>,
-    #[serde(rename = "match", default, skip_serializing_if = "Option::is_none")]
-    pub filter: Option<Match>,
     pub state: DiversionState,
     /// Why it waits, or was withdrawn.
     pub reason: Option<String>,
@@ -217,9 +192,6 @@ pub struct Diversion {
     /// When it was first sent.
     pub since_ms: Option<UnixMs>,
     pub withdrawn_ms: Option<UnixMs>,
-    /// If it is `held`, its hold does not end before this. It ends later by as long as it has stood still.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub held_until_ms: Option<UnixMs>,
 }
 
 impl DiversionState {
@@ -280,37 +252,6 @@ pub struct DiversionPage {
     pub past: Vec<Arc<Diversion>>,
     pub orders: Vec<Order>,
     pub controllers: Vec<ControllerStatus>,
-}
-
-/// The answer to `GET /v1/filter-preview`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct FilterPreview {
-    /// The largest open attacks on the prefix.
-    pub attacks: Vec<AttackId>,
-    /// Their floods.
-    pub flood: MatchedTraffic,
-    /// The prefix's own traffic.
-    pub calm: MatchedTraffic,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct MatchedTraffic {
-    /// How much of it the rule matches. Null if there are no samples.
-    pub share: Option<f64>,
-    pub pps: f64,
-    pub samples: usize,
-}
-
-impl std::iter::Sum for MatchedTraffic {
-    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
-        let (mut matched_pps, mut pps, mut samples) = (0.0, 0.0, 0);
-        for part in parts {
-            matched_pps += part.share.unwrap_or(0.0) * part.pps;
-            pps += part.pps;
-            samples += part.samples;
-        }
-        Self { share: (pps > 0.0).then(|| matched_pps / pps), pps, samples }
-    }
 }
 
 /// The answer to `GET /v1/release-preview`.

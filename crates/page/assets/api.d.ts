@@ -192,30 +192,13 @@ interface Vantage {
 
 type Coverage = Record<"roster" | "late" | "silent" | "abstaining" | "maintenance" | "suspect", number>;
 
-type OrderKind = "divert" | "blackhole" | "release" | "confirm" | "acknowledge" | "pause" | "resume" | "filter";
-
-interface Rule {
-  match: Record<string, string | number | boolean | null | undefined>;
-  then: Record<string, string | number>;
-}
-
-interface MatchedTraffic {
-  share: number | null;
-  samples: number;
-}
-
-interface FilterPreview {
-  attacks: string[];
-  flood: MatchedTraffic;
-  calm: MatchedTraffic;
-}
+type OrderKind = "divert" | "blackhole" | "release" | "confirm" | "acknowledge" | "pause" | "resume";
 
 interface Order {
   id: number;
   kind: OrderKind;
   prefix: string | null;
   attack: string | null;
-  rule?: Rule;
   by: string;
   note: string | null;
   given_ms: number;
@@ -229,7 +212,6 @@ interface Diversion {
   prefix: string;
   action: "divert" | "blackhole" | "flowspec";
   rule: string | null;
-  match?: Rule["match"];
   state: string;
   reason: string | null;
   controller: string;
@@ -239,7 +221,6 @@ interface Diversion {
   by: string | null;
   since_ms: number | null;
   withdrawn_ms: number | null;
-  held_until_ms?: number;
 }
 
 interface Controller {

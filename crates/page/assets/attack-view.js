@@ -113,7 +113,7 @@ export class AttackView {
     const [widest] = routes.concat((routes.length > 0 && attack.victim) || []).sort((a, b) => words.length(a) - words.length(b));
     const isProposed = waiting.some(({ state, attacks }) => state === "proposed" && attacks.includes(attack.id));
     /** @type {(OrderKind | false)[]} */
-    const kinds = isOpen ? [!acknowledged && "acknowledge", isProposed && "confirm", "filter", "divert", "blackhole"] : [];
+    const kinds = isOpen ? [!acknowledged && "acknowledge", isProposed && "confirm", "divert", "blackhole"] : [];
     return el(
       "p",
       { class: "actions" },

@@ -12,9 +12,9 @@ import * as words from "./words.js";
  * @param {{id?: string, extent: string}} [flood] the open one that it is shown for
  */
 export function chip({ mitigation }, done, flood) {
-  const isForAnother = flood && done.action === "flowspec" && !done.by && !done.attacks.includes(flood.id ?? "");
+  const isForAnother = flood && done.action === "flowspec" && !done.attacks.includes(flood.id ?? "");
   const doubts = [
-    isInForce(done) && (isForAnother ? "for another flood" : flood && (flood.extent === "part" || (flood.extent === "none" && done.rule)) && "in part"),
+    isInForce(done) && (isForAnother ? "for another flood" : flood?.extent === "part" && "in part"),
     !mitigation.isFresh ? "when last heard" : mitigation.isControllerDown(done) && "controller down",
   ].filter(Boolean);
   const look = isInForce(done) && !doubts.length ? "chip done" : "chip waits";

@@ -31,7 +31,7 @@ export class MitigationView {
       el("section", {}, el("h3", {}, `${title} (${isSure ? words.number(count) : "not known"})`), count > 0 && body());
     const doubt = isFresh ? "No controller has reported. One that is down withdraws nothing." : "No server answers. This is what was last heard.";
     return [
-      el("p", { class: "actions" }, orderButton("filter"), orderButton("divert"), orderButton("release"), (!all || !pause) && orderButton("pause"), (!all || pause) && orderButton("resume")),
+      el("p", { class: "actions" }, orderButton("divert"), orderButton("release"), (!all || !pause) && orderButton("pause"), (!all || pause) && orderButton("resume")),
       el("div", {}, !isKnown && el("p", { class: "advisory" }, doubt)),
       section("Controllers", page.controllers.length, isKnown, () => controllers(page.controllers, this.#floor.time(), isFresh)),
       section("Waiting", page.waiting.length, isKnown, () => diversionTable(this.#floor, page.waiting)),
@@ -81,7 +81,7 @@ export function diversionTable(floor, all, flood, customer) {
       el("b", {}, done.prefix),
       customer && done.customer && done.customer !== customer ? `${customer}, shared with ${done.customer}` : done.customer,
       chip(floor, done, flood),
-      [done.rule, done.reason, done.held_until_ms && words.hold(done.held_until_ms - floor.time())].filter(Boolean).join(": "),
+      [done.rule, done.reason].filter(Boolean).join(": "),
       [done.controller, done.output].filter(Boolean).join(" → "),
       done.by ?? "policy",
       done.since_ms !== null && el("time", {}, words.date(done.since_ms)),

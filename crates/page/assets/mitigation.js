@@ -69,7 +69,7 @@ export class Mitigation {
       const all = [...page.diversions, ...page.waiting];
       [this.page, this.#byAttack, this.#known] = [page, new Map(), new Map()];
       for (const done of all) for (const id of done.attacks) this.#byAttack.set(id, [...(this.#byAttack.get(id) ?? []), done]);
-      this.#byPrefix = Map.groupBy(all.filter((done) => (isRoute(done) ? isInForce(done) || !done.attacks.length : done.by && !done.attacks.length)), ({ prefix }) => bits(prefix));
+      this.#byPrefix = Map.groupBy(all.filter((done) => isRoute(done) && (isInForce(done) || !done.attacks.length)), ({ prefix }) => bits(prefix));
       if (knowsServers) this.#controllers = Math.max(1, page.controllers.length);
     }
     await this.#poll.rest(page && page.diversions.length + page.waiting.length);

@@ -37,7 +37,7 @@ export function showNotices({ mitigation }) {
  * @param {import("./mitigation.js").Mitigation} mitigation
  * @returns {Outcome}
  */
-function outcomeOf({ kind, prefix, attack, by, rule }, mitigation) {
+function outcomeOf({ kind, prefix, attack, by }, mitigation) {
   const { page, isKnown } = mitigation;
   if (kind === "acknowledge") return { look: "plain", text: "" };
   if (!page || !isKnown) return { look: "waits", text: "What came of it is not known." };
@@ -57,10 +57,8 @@ function outcomeOf({ kind, prefix, attack, by, rule }, mitigation) {
     return why.length ? { look: "waits", text: `It is ${why.join("; ")}.` } : { look: "plain", text: "" };
   }
   if (kind === "resume") return { look: "plain", text: "" };
-  /** @param {Diversion} done */
-  const isOrdered = (done) => (rule ? JSON.stringify(done.match) === JSON.stringify(rule.match) : done.action === kind);
-  const routes = page.diversions.filter((done) => isOrdered(done) && done.state !== "withdrawing" && isInside(done));
-  const waiting = page.waiting.filter((done) => isOrdered(done) && done.by === by && !done.attacks.length && isInside(done));
+  const routes = page.diversions.filter((done) => done.action === kind && done.state !== "withdrawing" && isInside(done));
+  const waiting = page.waiting.filter((done) => done.action === kind && done.by === by && !done.attacks.length && isInside(done));
   const why = reasons(waiting);
   const isWhole = isCovered(net, routes.map((done) => bits(done.prefix)));
   const text = `It is ${[isWhole ? "in force" : routes.length > 0 && "in force in part", ...why].filter(Boolean).join("; ") || "not in force yet"}.`;

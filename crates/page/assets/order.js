@@ -3,7 +3,6 @@
 import { Refusal, ZonesMissed } from "./cluster.js";
 import { byId, el, show } from "./dom.js";
 import { notify } from "./notices.js";
-import { offerRule, preview, typedRule } from "./rule-form.js";
 import * as words from "./words.js";
 
 /** @type {Record<OrderKind, {verb: string, effect: string, needs?: "prefix" | "attack", lasts?: string}>} */
@@ -12,7 +11,6 @@ const KINDS = {
   confirm: { verb: "Confirm", needs: "attack", effect: "The controllers carry out what their policy proposes for this attack, and whatever more it proposes as it grows, even a blackhole." },
   divert: { verb: "Divert", needs: "prefix", lasts: "until released", effect: "Every controller diverts this prefix, as far as its rules allow." },
   blackhole: { verb: "Blackhole", needs: "prefix", lasts: "until released", effect: "All traffic to this prefix is dropped, the customer's own too." },
-  filter: { verb: "Filter", needs: "prefix", lasts: "until released", effect: "Every controller announces this Flowspec rule, as far as its rules allow." },
   release: {
     verb: "Release",
     needs: "prefix",
@@ -87,7 +85,7 @@ export function takeOrders(cluster, { mitigation }) {
   const dialog = /** @type {HTMLDialogElement} */ (byId("order"));
   /**
    * Its `doubts` are the orders that it has sent with no answer. They are told of if the dialog closes.
-   * The ledger takes only one try at each, so `spans` has the times that they asked for. `warned` has the prefix whose losses or preview it shows.
+   * The ledger takes only one try at each, so `spans` has the times that they asked for. `warned` has the prefix whose losses it shows.
    * @type {{kind: OrderKind, attack: string | undefined, from: string, meant: string, warned: Set<string>, key: string, closed: AbortController, doubts: Map<string, string>, spans: Map<string, Set<number | undefined>>} | undefined}
    */
   let draft;
@@ -105,9 +103,7 @@ export function takeOrders(cluster, { mitigation }) {
     closed.signal.onabort = () => doubts.forEach((what, id) => notify(id, `${what}: no server has confirmed the order, though it may have been given.`));
     show(byId("order-title"), needs === "attack" ? `${verb} ${attack} on ${words.victim({ victim: prefix || null })}` : verb);
     show(byId("order-effect"), effect, kind === "confirm" && proposed(mitigation.proposals(attack)));
-    show(byId("order-give"), kind === "filter" ? "Preview" : verb);
-    show(byId("order-preview"));
-    offerRule(kind === "filter");
+    show(byId("order-give"), verb);
     show(byId("order-error"));
     field("give").ariaDisabled = null;
     field("for").replaceChildren(el("option", { value: "" }, lasts), ...SPANS_S.map((s) => el("option", { value: s }, words.age(s * 1000))));
@@ -119,33 +115,10 @@ export function takeOrders(cluster, { mitigation }) {
     dialog.showModal();
   });
 
-  function onEdit() {
+  field("prefix").addEventListener("input", () => {
     draft?.warned.clear();
     showLosses([], "");
-    show(byId("order-preview"));
-    if (draft?.kind === "filter") show(byId("order-give"), "Preview");
-  }
-  field("prefix").addEventListener("input", onEdit);
-  field("rule").addEventListener("input", onEdit);
-
-  /**
-   * @param {string} prefix
-   * @param {Rule} rule
-   * @param {NonNullable<typeof draft>} own
-   */
-  async function showPreview(prefix, rule, { warned, closed }) {
-    const typed = () => field("prefix").value + JSON.stringify(typedRule());
-    const asked = typed();
-    field("give").ariaDisabled = "true";
-    const lines = await preview(cluster, prefix, rule).catch((/** @type {Error} */ error) => error);
-    if (closed.signal.aborted) return;
-    field("give").ariaDisabled = null;
-    show(byId("order-error"), lines instanceof Error && lines.message);
-    if (lines instanceof Error || typed() !== asked) return;
-    warned.add(prefix);
-    show(byId("order-preview"), ...lines.map((line) => el("p", {}, line)));
-    show(byId("order-give"), KINDS.filter.verb);
-  }
+  });
 
   byId("order-cancel").addEventListener("click", () => dialog.close());
   dialog.addEventListener("close", () => {
@@ -162,8 +135,6 @@ export function takeOrders(cluster, { mitigation }) {
     const given = (name) => (!field(name).disabled && field(name).value.trim()) || undefined;
     const { kind, attack, from, meant, warned, key, closed, doubts, spans } = draft;
     const prefix = given("prefix")?.replace(/^[^/]*$/, (host) => `${host}/${host.includes(":") ? 128 : 32}`);
-    const rule = kind === "filter" ? typedRule() : undefined;
-    if (rule && prefix && !warned.has(prefix)) return showPreview(prefix, rule, draft);
     if (kind === "release" && prefix) {
       field("give").ariaDisabled = "true";
       const lines = await losses(cluster, prefix, from);
@@ -175,10 +146,10 @@ export function takeOrders(cluster, { mitigation }) {
         return showLosses(lines, meant === prefix ? "" : meant);
       }
     }
-    const order = { kind, attack, key, prefix, rule, for_s: Number(given("for")) || undefined, by: given("by"), note: given("note") };
+    const order = { kind, attack, key, prefix, for_s: Number(given("for")) || undefined, by: given("by"), note: given("note") };
     const what = [KINDS[kind].verb, attack ?? prefix].filter(Boolean).join(" ");
     const post = { token: given("token") ?? cluster.token, body: JSON.stringify(order), cancelled: closed.signal };
-    const id = `${key} ${prefix} ${JSON.stringify(rule)}`;
+    const id = `${key} ${prefix}`;
     const wasInDoubt = doubts.has(id);
     const tried = new Set(wasInDoubt ? spans.get(id) : []).add(order.for_s);
     spans.set(id, tried);

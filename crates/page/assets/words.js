@@ -92,13 +92,8 @@ export function mitigation({ action, state, reason }) {
   return state === "announced" ? DONE[action] : `${action} ${overruled || state}`;
 }
 
-/** @param {number} ms until a hold ends, unless it has stood still */
-export const hold = (ms) => (ms > 0 ? `${age(ms, true)} left of its hold` : "its hold is ending, or has stood still");
-
 /** @param {Order} order */
-export function order({ kind, prefix, attack, rule, note }) {
-  const terms = Object.entries({ ...rule?.match, ...rule?.then }).filter(([, value]) => value || value === 0);
-  const detail = terms.map(([name, value]) => `, ${name.replace("_", " ")}${value === true ? "" : ` ${value}`}`).join("");
+export function order({ kind, prefix, attack, note }) {
   const what = kind === "acknowledge" ? "Acknowledged" : kind === "confirm" ? "Confirmed" : `Ordered: ${kind}`;
-  return `${what}${prefix && !attack ? ` ${prefix}` : ""}${detail}${note ? ` (“${note}”)` : ""}`;
+  return `${what}${prefix && !attack ? ` ${prefix}` : ""}${note ? ` (“${note}”)` : ""}`;
 }

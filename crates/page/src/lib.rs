@@ -34,7 +34,6 @@ pub fn asset(path: &str) -> Option<Asset> {
         "/region.js" => (SCRIPT, include_str!("../assets/region.js")),
         "/routers-view.js" => (SCRIPT, include_str!("../assets/routers-view.js")),
         "/routers.js" => (SCRIPT, include_str!("../assets/routers.js")),
-        "/rule-form.js" => (SCRIPT, include_str!("../assets/rule-form.js")),
         "/search-view.js" => (SCRIPT, include_str!("../assets/search-view.js")),
         "/share.js" => (SCRIPT, include_str!("../assets/share.js")),
         "/size-chart.js" => (SCRIPT, include_str!("../assets/size-chart.js")),

@@ -121,9 +121,6 @@ test("the page says what the router has", { timeout: 900_000 }, async (t) => {
     await routerHas("sport 123");
     site.floods.clear();
     await reads(page, "ams", "clear");
-    await go("#/mitigation");
-    await shows("#view tr", /port 123.* min \d+ s left of its hold/);
-    await go("");
     flood("syn", "10.0.2.7");
     await shows("#attacks tr", /10\.0\.2\.7.*SYN.*flowspec refused/);
     await shows(".tile", /1 attack.*not mitigated/);
@@ -134,30 +131,6 @@ test("the page says what the router has", { timeout: 900_000 }, async (t) => {
     site.floods.add(ntp);
     await shows("#attacks tr", /10\.0\.2\.7.*filtered, in part/);
     await shows(".tile", "0 of 1 mitigated, 1 in part");
-  });
-
-  await step("an operator's rule is previewed before it can be given", async () => {
-    await openAttack("10.0.2.7");
-    await page.getByRole("button", { name: /^Filter/ }).click();
-    await page.fill("#order-token", site.noorsToken);
-    await page.fill("#rule-protocol", "udq");
-    await page.click("#order-give");
-    await shows("#order-error", /^a protocol is tcp/);
-    await page.fill("#rule-protocol", "gre");
-    await page.click("#order-give");
-    await shows("#order-preview", /match 0% of the flood/);
-    await page.fill("#rule-protocol", "tcp");
-    await page.selectOption("#rule-action", "mark");
-    await page.fill("#rule-value", "8");
-    await page.getByRole("button", { name: "Preview" }).click();
-    await shows("#order-preview", /match [1-9]\d% of the flood/);
-    await routerHas("proto 6", false);
-    await page.click("#order-give");
-    await shows("#notice .done", /Filter 10\.0\.2\.7.*in force/);
-    await shows("#view tr", /mark tcp with DSCP 8.*noor/);
-    await routerHas("proto 6");
-    await go("#/mitigation");
-    await shows("#view tr", /filter 10\.0\.2\.7\/32, protocol tcp, mark 8/);
   });
 
   await step("a flood whose collector is dead has not stopped", async () => {

@@ -7,7 +7,6 @@ mod entry;
 pub mod folded;
 mod maintenance;
 mod net_index;
-mod order_layout;
 mod orders;
 mod record;
 mod region;

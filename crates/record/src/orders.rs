@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodwatch_model::attack::AttackId;
-use floodwatch_model::flowspec::{Match, Rule};
-use floodwatch_model::mitigation::OrderKind::{Blackhole, Confirm, Divert, Filter, Pause, Release, Resume};
+use floodwatch_model::mitigation::OrderKind::{Blackhole, Confirm, Divert, Pause, Release, Resume};
 use floodwatch_model::mitigation::{Order, OrderKind, OrderPage};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
@@ -14,7 +13,7 @@ use smol_str::SmolStr;
 
 /// How many of the last orders the state holds, beside those that stand. The log keeps all.
 const MOST_KEPT: usize = 4_000;
-/// How many routes and rules may be in force by order. Controllers read the whole list several times a second.
+/// How many prefixes may be diverted or blackholed by order. Controllers read the whole list several times a second.
 pub const MOST_ROUTES: usize = 1_000;
 /// How many prefixes may be released, and how many open attacks confirmed, or acknowledged.
 pub const MOST_STANDING: usize = 4_000;
@@ -23,7 +22,7 @@ const MOST_RELEASED_PIECES: usize = 256;
 const MOST_REFUSED: usize = 1_024;
 
 /// The stored form of an [`Order`]. Its `id` follows from its place in the log.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Given {
     /// Any member may propose an order, and a client may send it again. Only the first with this counts.
     pub nonce: [u8; 16],
@@ -35,8 +34,6 @@ pub struct Given {
     pub at: UnixMs,
     pub expires: Option<UnixMs>,
     pub up_to: BTreeMap<RegionName, u64>,
-    /// Some exactly if its kind has a rule.
-    pub rule: Option<Rule>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,9 +140,9 @@ impl Orders {
     pub fn has_room(&self, given: &Given, is_open: impl Fn(&AttackId) -> bool) -> bool {
         let standing = self.kept.iter().filter(|kept| kept.binds(given.at, &is_open)).map(|kept| &kept.given);
         let alike = standing.clone().filter(|it| it.kind == given.kind || it.is_route() && given.is_route());
-        let subjects: BTreeSet<_> = alike.map(|it| (it.prefix, &it.attack, it.filter())).collect();
+        let subjects: BTreeSet<_> = alike.map(|it| (it.prefix, &it.attack)).collect();
         subjects.len() < if given.is_route() { MOST_ROUTES } else { MOST_STANDING }
-            || subjects.contains(&(given.prefix, &given.attack, given.filter()))
+            || subjects.contains(&(given.prefix, &given.attack))
             || standing.into_iter().any(|it| given.ends(it) || given.piece_of(it).is_some())
     }
 
@@ -208,11 +205,7 @@ impl Orders {
 
 impl Given {
     pub fn is_route(&self) -> bool {
-        self.kind.action().is_some()
-    }
-
-    fn filter(&self) -> Option<Match> {
-        self.rule.map(|rule| rule.filter)
+        matches!(self.kind, Divert | Blackhole)
     }
 
     fn until(&self) -> UnixMs {
@@ -222,11 +215,10 @@ impl Given {
     fn ends(&self, earlier: &Self) -> bool {
         match (self.kind, earlier.kind) {
             (Divert | Blackhole, Divert | Blackhole) => self.prefix == earlier.prefix,
-            (Filter, Filter) => (self.prefix, self.filter()) == (earlier.prefix, earlier.filter()),
-            (Release, Divert | Blackhole | Filter | Release) => {
+            (Release, Divert | Blackhole | Release) => {
                 self.prefix.zip(earlier.prefix).is_some_and(|(own, theirs)| own.contains(&theirs))
             }
-            (Pause, Divert | Blackhole | Filter | Pause) | (Resume, Pause) => true,
+            (Pause, Divert | Blackhole | Pause) | (Resume, Pause) => true,
             _ => false,
         }
     }
@@ -279,7 +271,7 @@ impl Kept {
     }
 
     fn to_order(&self) -> Order {
-        let Given { kind, prefix, attack, by, note, at, expires, up_to, rule, .. } = self.given.clone();
+        let Given { kind, prefix, attack, by, note, at, expires, up_to, .. } = self.given.clone();
         let Marks { replaced_by, released, .. } = self.marks.clone();
         let (id, ended_by, given_ms, expires_ms) = (self.id, self.ended_by, at, expires);
         Order {
@@ -287,7 +279,6 @@ impl Kept {
             kind,
             prefix,
             attack,
-            rule,
             by,
             note,
             given_ms,

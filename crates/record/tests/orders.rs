@@ -1,6 +1,5 @@
 //! Which orders stand.
 
-use floodwatch_model::flowspec::{Match, Rule};
 use floodwatch_model::mitigation::Order;
 use floodwatch_model::mitigation::OrderKind::{self, *};
 use floodwatch_model::time::{Epoch, UnixMs};
@@ -44,11 +43,9 @@ impl Log {
         log
     }
 
-    /// `subject` is a prefix or an attack. For a filter, a port follows it.
+    /// `subject` is a prefix or an attack.
     fn give(&mut self, kind: OrderKind, subject: &str, expires: Option<u64>) -> Given {
         self.nonce += 1;
-        let (subject, port) = subject.split_once(' ').unwrap_or((subject, ""));
-        let filter = Match { source_port: port.parse().ok(), ..Match::default() };
         let (prefix, attack, expires) = (subject.parse().ok(), subject.parse().ok(), expires.map(UnixMs));
         let (nonce, up_to) = (self.nonce.to_be_bytes(), Default::default());
         let given = Given {
@@ -61,7 +58,6 @@ impl Log {
             at: UnixMs(1_000),
             expires,
             up_to,
-            rule: kind.has_rule().then_some(Rule { filter, ..Rule::default() }),
         };
         self.state.apply(&Entry::Order(given.clone()));
         given
@@ -223,18 +219,4 @@ fn the_stored_layout_does_not_change() {
         b"\x03\x01\x00\x0a\x00\x01\x01\x20\x01\x06r3-8-1\x03noc\x00\xe8\x07\x00\x01\x02r3\x08",
     ];
     assert_eq!(Entry::Order(order).encode(), stored.concat());
-}
-
-#[test]
-fn a_filter_replaces_only_one_with_the_same_match_and_a_release_or_a_pause_ends_it() {
-    let mut log = Log::new();
-    log.give(Divert, "10.0.1.0/24", None);
-    for subject in ["10.0.1.0/24 53", "10.0.1.0/24 123", "10.0.1.0/24 53", "10.0.2.0/24 53"] {
-        log.give(OrderKind::Filter, subject, None);
-    }
-    assert_eq!(log.standing(2_000), [vec![1, 3, 4, 5], vec![]]);
-    log.give(Release, "10.0.1.0/24", None);
-    assert_eq!(log.standing(2_000)[0], [5, 6]);
-    log.give(OrderKind::Pause, "", None);
-    assert_eq!(log.standing(2_000)[0], [6, 7]);
 }

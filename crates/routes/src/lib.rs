@@ -3,13 +3,15 @@
 //! The controller decides each peer's whole table. A speaker only makes the peer hold that table.
 
 mod community;
+mod flowspec;
 mod messages;
 mod peer;
 mod socket;
 mod table;
 
 pub use self::community::{BLACKHOLE, Community};
+pub use self::flowspec::{Component, FlagTest, Match, Protocol, TcpFlags};
 pub use self::messages::{Change, Notice, Session, SessionState, Update};
 pub use self::peer::{PeerAddress, PeerSettings};
 pub use self::socket::{Receiver, SPEAKER_SOCKET, Sender, listen, split};
-pub use self::table::{Family, FlowRule, Route, Table, Tables, Target, UnicastRoute};
+pub use self::table::{Family, FlowAction, FlowRule, Route, Table, Tables, Target, UnicastRoute};

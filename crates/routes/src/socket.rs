@@ -69,9 +69,7 @@ impl<T: Serialize> Sender<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use floodwatch_model::flowspec::{Match, Treatment};
-
-    use crate::{BLACKHOLE, Change, FlowRule, Route, Table, Tables, UnicastRoute, Update};
+    use crate::{BLACKHOLE, Change, FlowAction, FlowRule, Match, Route, Table, Tables, UnicastRoute, Update};
 
     #[tokio::test]
     async fn a_snapshot_and_a_difference_give_the_far_end_the_same_tables() {
@@ -85,8 +83,8 @@ mod tests {
         });
         let rule = Route::Flowspec(FlowRule {
             destination: prefix,
-            filter: Match { source_port: Some(123.into()), ..Match::default() },
-            then: Treatment { rate_bps: Some(1_000_000), ..Treatment::default() },
+            filter: Match { source_port: Some(123), ..Match::default() },
+            action: FlowAction::Limit { rate_bps: 1_000_000 },
             communities: [].into(),
         });
         let changes = vec![

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
-use floodwatch_model::flowspec::{Match, Treatment};
 use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::community::Community;
+use crate::flowspec::Match;
 use crate::peer::PeerAddress;
 
 /// What BGP knows a route or a rule by: its NLRI. So a prefix can be diverted or blackholed, but not both.
@@ -70,8 +70,18 @@ pub struct UnicastRoute {
 pub struct FlowRule {
     pub destination: IpNet,
     pub filter: Match,
-    pub then: Treatment,
+    pub action: FlowAction,
     pub communities: BTreeSet<Community>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FlowAction {
+    Discard,
+    /// The rate is in bits a second, whereas BGP carries bytes.
+    Limit {
+        rate_bps: u64,
+    },
 }
 
 impl Route {

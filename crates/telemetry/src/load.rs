@@ -37,10 +37,6 @@ impl Load {
         Self([pps.max(guarded_pps), bps.max(guarded_bps), 0.0, 0.0])
     }
 
-    pub fn pps(self) -> f32 {
-        self.settled().0[0]
-    }
-
     pub fn rate(self) -> Rate {
         let [pps, bps, ..] = self.settled().0.map(|figure| figure.round() as u64);
         Rate { pps, bps }

@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use floodwatch_model::flowspec::Match;
 use floodwatch_model::headers::Header;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::outbound::OutboundFlood;
@@ -95,13 +94,6 @@ pub struct Watch {
 pub enum Query {
     Top(Measure),
     Address(IpAddr),
-    /// How much of a prefix's traffic a rule matches, outside floods and before `until`.
-    Calm {
-        prefix: IpNet,
-        until: UnixMs,
-        #[serde(with = "floodwatch_model::flowspec::as_json")]
-        filter: Match,
-    },
 }
 
 /// What a row of an answer counts.
@@ -114,10 +106,6 @@ pub enum Subject {
     Class(Class),
     Baseline(Class),
     Router(VantageId),
-    /// These three answer [`Query::Calm`]. The last counts samples in the place of packets a second.
-    Calm,
-    MatchedCalm,
-    CalmSamples,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -108,17 +108,27 @@ impl Saver {
 
 #[cfg(test)]
 mod tests {
+    use floodwatch_routes::Route;
+
     use super::*;
     use crate::tests::{diversion, settings};
 
     #[test]
-    fn tables_of_format_1_open_whole() {
+    fn tables_that_0_6_0_wrote_open_whole() {
         let Saved { tables, peers } = Saver::new("tests/fixtures/state-v1".as_ref()).load().unwrap();
-        let targets = tables[&peers[0].address].targets();
-        let targets =
-            Vec::from_iter(targets.map(|it| (it.prefix.to_string(), it.filter.map(|it| it.to_string()))));
-        let rule = "udp from port 123 over 300 bytes";
-        assert_eq!(targets, [("10.1.0.0/24".into(), None), ("10.1.0.7/32".into(), Some(rule.into()))]);
+        let words = tables[&peers[0].address].routes().map(|route| match route {
+            Route::Unicast(route) => format!("{} to {}", route.prefix, route.next_hop),
+            Route::Flowspec(rule) => format!("{} {}: {:?}", rule.destination, rule.filter, rule.action),
+        });
+        let written = [
+            "10.7.1.9/32 udp from port 123 over 300 bytes: Limit { rate_bps: 1000000 }",
+            "10.7.1.9/32 udp fragments over 900 bytes: Limit { rate_bps: 1000000 }",
+            "10.7.2.9/32 udp from port 123 over 300 bytes: Discard",
+            "10.7.2.9/32 udp fragments over 900 bytes: Discard",
+            "10.7.3.0/24 to 192.0.2.66",
+            "10.7.4.9/32 to 192.0.2.99",
+        ];
+        assert_eq!(Vec::from_iter(words), written);
         assert_eq!(peers[0].peer_as, 64_500);
     }
 

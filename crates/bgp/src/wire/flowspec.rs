@@ -2,16 +2,12 @@
 
 use std::ops::RangeInclusive;
 
-use floodwatch_model::flowspec::{FlagTest, Match, RouteTarget, Treatment};
+use floodwatch_routes::{Component, FlagTest, FlowAction, Match};
 use ipnet::IpNet;
 use rustbgpd_wire::{
     BitmaskMatch, ExtendedCommunity, FlowSpecAction, FlowSpecComponent, FlowSpecPrefix, FlowSpecRule,
     Ipv4Prefix, Ipv6Prefix, Ipv6PrefixOffset, NumericMatch,
 };
-
-/// The masks of RFC 8955, section 4.2.2.12.
-const LATER_FRAGMENT: u8 = 0x02;
-const FIRST_FRAGMENT: u8 = 0x04;
 
 pub fn nlri(destination: IpNet, filter: Match) -> FlowSpecRule {
     let prefix = match destination {
@@ -21,55 +17,56 @@ pub fn nlri(destination: IpNet, filter: Match) -> FlowSpecRule {
             offset: 0,
         }),
     };
-    let protocol = filter.protocol.map(|protocol| u16::from(protocol.number(destination.addr())));
-    let has_length = filter.longer_than.or(filter.shorter_than).is_some();
-    let fragment =
-        filter.fragment.then_some(LATER_FRAGMENT).or(filter.first_fragment.then_some(FIRST_FRAGMENT));
-    // They must be in the order of their type codes.
-    let components = [
-        Some(FlowSpecComponent::DestinationPrefix(prefix)),
-        protocol.map(|number| FlowSpecComponent::IpProtocol(range(number..=number))),
-        filter.destination_port.map(|ports| FlowSpecComponent::DestinationPort(range(ports.range()))),
-        filter.source_port.map(|ports| FlowSpecComponent::SourcePort(range(ports.range()))),
-        filter.tcp_flags.map(|flags| FlowSpecComponent::TcpFlags(any_flags(flags.tests()))),
-        has_length.then(|| FlowSpecComponent::PacketLength(range(filter.lengths()))),
-        fragment.map(|set| FlowSpecComponent::Fragment(any_flags([FlagTest { set, unset: 0 }]))),
-    ];
-    FlowSpecRule { components: components.into_iter().flatten().collect() }
+    let mut components = vec![FlowSpecComponent::DestinationPrefix(prefix)];
+    components.extend(filter.components(destination).into_iter().map(|component| match component {
+        Component::Protocol(numbers) => FlowSpecComponent::IpProtocol(any_range(
+            numbers.into_iter().map(|number| number.into()..=number.into()),
+        )),
+        Component::SourcePort(ports) => FlowSpecComponent::SourcePort(any_range(ports)),
+        Component::TcpFlags(tests) => FlowSpecComponent::TcpFlags(any_flags(&tests)),
+        Component::Length(lengths) => FlowSpecComponent::PacketLength(any_range(lengths)),
+        Component::Fragment(tests) => FlowSpecComponent::Fragment(any_flags(&tests)),
+    }));
+    FlowSpecRule { components }
 }
 
-pub fn actions(then: Treatment) -> impl Iterator<Item = ExtendedCommunity> {
-    let rate_bps = then.rate_bps.or((then == Treatment::default()).then_some(0));
-    let redirect = |RouteTarget { asn, number }| match u16::try_from(asn) {
-        Ok(asn) => FlowSpecAction::Redirect2Octet { asn, value: number },
-        Err(_) => FlowSpecAction::Redirect4Octet { asn, value: number as u16 },
+pub fn action(action: FlowAction) -> ExtendedCommunity {
+    let bytes_per_second = match action {
+        FlowAction::Discard => 0.0,
+        FlowAction::Limit { rate_bps } => rate_bps as f32 / 8.0,
     };
-    let actions = [
-        rate_bps.map(|bits| FlowSpecAction::TrafficRateBytes { asn: 0, rate: bits as f32 / 8.0 }),
-        then.redirect.map(redirect),
-        then.mark.map(|dscp| FlowSpecAction::TrafficMarking { dscp }),
-    ];
-    actions.into_iter().flatten().map(|action| ExtendedCommunity::from_flowspec_action(&action))
+    ExtendedCommunity::from_flowspec_action(&FlowSpecAction::TrafficRateBytes {
+        asn: 0,
+        rate: bytes_per_second,
+    })
 }
 
-/// One term, or two that are joined by AND.
-fn range(values: RangeInclusive<u16>) -> Vec<NumericMatch> {
-    let (low, high) = values.into_inner();
-    let equal =
-        NumericMatch { end_of_list: true, and_bit: false, lt: false, gt: false, eq: true, value: low.into() };
-    let (from, up_to) =
-        (NumericMatch { gt: true, ..equal }, NumericMatch { lt: true, value: high.into(), ..equal });
-    match (low, high) {
-        _ if low == high => vec![equal],
-        (_, u16::MAX) => vec![from],
-        (0, _) => vec![up_to],
-        _ => vec![NumericMatch { end_of_list: false, ..from }, NumericMatch { and_bit: true, ..up_to }],
-    }
-}
-
-fn any_flags(tests: impl IntoIterator<Item = FlagTest>) -> Vec<BitmaskMatch> {
+/// AND binds more tightly than OR, so a range is one term, or two that are joined by AND.
+fn any_range(ranges: impl IntoIterator<Item = RangeInclusive<u16>>) -> Vec<NumericMatch> {
     let mut terms = Vec::new();
-    for FlagTest { set, unset } in tests {
+    for (low, high) in ranges.into_iter().map(RangeInclusive::into_inner) {
+        let equal = NumericMatch {
+            end_of_list: false,
+            and_bit: false,
+            lt: false,
+            gt: false,
+            eq: true,
+            value: low.into(),
+        };
+        terms.push(NumericMatch { gt: low < high, ..equal });
+        if low < high && high < u16::MAX {
+            terms.push(NumericMatch { and_bit: true, lt: true, value: high.into(), ..equal });
+        }
+    }
+    if let Some(last) = terms.last_mut() {
+        last.end_of_list = true;
+    }
+    terms
+}
+
+fn any_flags(tests: &[FlagTest]) -> Vec<BitmaskMatch> {
+    let mut terms = Vec::new();
+    for &FlagTest { set, unset } in tests {
         let has_all = BitmaskMatch {
             end_of_list: false,
             and_bit: false,

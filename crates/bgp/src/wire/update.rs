@@ -52,7 +52,7 @@ impl Advertisement {
                         == (b.next_hop, b.local_preference, &b.communities)
                 }
                 (Self::Announce(Route::Flowspec(a)), Self::Announce(Route::Flowspec(b))) => {
-                    (a.then, &a.communities) == (b.then, &b.communities)
+                    (a.action, &a.communities) == (b.action, &b.communities)
                 }
                 (Self::Withdraw(_), Self::Withdraw(_)) => true,
                 _ => false,
@@ -138,7 +138,7 @@ impl Encoder {
                 attributes.extend(communities(&route.communities));
             }
             Route::Flowspec(rule) => {
-                attributes.push(PathAttribute::ExtendedCommunities(flowspec::actions(rule.then).collect()));
+                attributes.push(PathAttribute::ExtendedCommunities(vec![flowspec::action(rule.action)]));
                 attributes.extend(communities(&rule.communities));
             }
         }

@@ -2,7 +2,6 @@
 
 use std::io::{self, Write};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_model::attack::{Attack, AttackId};
@@ -14,9 +13,8 @@ use floodwatch_model::time::UnixMs;
 use futures_util::future::join_all;
 
 use super::{ClusterArgs, write_json_line};
-use crate::clock;
 use crate::table::columns;
-use crate::words::{age, some_of, timestamp, word};
+use crate::words::{some_of, timestamp, word};
 
 #[derive(clap::Args)]
 #[group(id = "diversions")]
@@ -114,10 +112,7 @@ pub(super) fn orders(orders: &[Order]) -> String {
             order.by.to_string(),
             time(Some(order.given_ms)),
             order.ended_by.map_or_else(|| time(order.expires_ms), |id| format!("order {id}")),
-            Vec::from_iter(
-                missed.into_iter().chain(order.rule.map(|rule| rule.to_string())).chain(order.note.clone()),
-            )
-            .join("; "),
+            Vec::from_iter(missed.into_iter().chain(order.note.clone())).join("; "),
         ]
     };
     columns(["ORDER", "KIND", "FOR", "BY", "GIVEN", "UNTIL", "NOTE"], orders.iter().map(row))
@@ -125,12 +120,7 @@ pub(super) fn orders(orders: &[Order]) -> String {
 
 fn row(done: &Diversion) -> [String; 9] {
     let withdrawn = done.withdrawn_ms.map(|at| format!("until {}", time(Some(at))));
-    let held = done.held_until_ms.map(|until| match until.since(clock::now().wall) {
-        Duration::ZERO => "its hold is ending, or has stood still".into(),
-        left => format!("{} left of its hold", age(left)),
-    });
-    let notes: Vec<_> =
-        [done.rule.clone(), withdrawn, held, done.reason.clone()].into_iter().flatten().collect();
+    let notes: Vec<_> = [done.rule.clone(), withdrawn, done.reason.clone()].into_iter().flatten().collect();
     // The API also calls a route refused if a person's order holds it back.
     let reason = done.reason.as_deref().filter(|_| done.state == DiversionState::Refused);
     let overruled =

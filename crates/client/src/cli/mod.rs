@@ -8,7 +8,6 @@ mod cluster;
 mod configuration;
 mod csv;
 mod diversions;
-mod filter;
 mod history;
 mod maintenance;
 mod orders;

@@ -8,13 +8,13 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{
-    Diversion, DiversionPage, DiversionState, NewOrder, Order, OrderKind, ReleasePreview, Unprotected,
+    Action, Diversion, DiversionPage, DiversionState, NewOrder, Order, OrderKind, ReleasePreview, Unprotected,
 };
 use ipnet::IpNet;
 use tokio::time::sleep;
 
 use super::admin::in_turn;
-use super::{ClusterArgs, diversions, filter, write_json_line};
+use super::{ClusterArgs, diversions, write_json_line};
 use crate::Client;
 use crate::table::columns;
 
@@ -37,26 +37,6 @@ Examples:
         /// Discard its traffic instead
         #[arg(long)]
         blackhole: bool,
-        /// Such as 90s, 30m, 2h or 7d [default: until it is released]
-        #[arg(long = "for", value_name = "TIME", value_parser = seconds)]
-        for_s: Option<u32>,
-        #[command(flatten)]
-        giver: Giver,
-    },
-    /// Order every controller to announce a Flowspec rule (needs an operator's token)
-    #[command(after_help = "\
-It first shows how much of the prefix's floods and of its own traffic the rule would match. At a terminal it then asks.
-The rule discards what it matches, unless it is told to limit, redirect or mark that. `release` withdraws it.
-
-Examples:
-  floodwatch filter --config admin.toml 203.0.113.77 --protocol udp --source-port 123 --for 1h
-  floodwatch filter --config admin.toml 203.0.113.0/24 --protocol tcp --tcp-flags syn --port 443 --rate-bps 1e8")]
-    Filter {
-        /// The destination: a prefix or an address
-        #[arg(value_parser = prefix)]
-        prefix: IpNet,
-        #[command(flatten)]
-        args: filter::Args,
         /// Such as 90s, 30m, 2h or 7d [default: until it is released]
         #[arg(long = "for", value_name = "TIME", value_parser = seconds)]
         for_s: Option<u32>,
@@ -135,23 +115,7 @@ pub struct Giver {
     cluster: ClusterArgs,
 }
 
-impl Giver {
-    /// It is about nothing yet.
-    fn order(&self, kind: OrderKind) -> NewOrder {
-        let now_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
-        let key = self.key.clone().or(Some(format!("{now_ns:x}-{}", std::process::id())));
-        let (by, note) = (self.by.clone().filter(|by| !by.is_empty()), self.note.clone());
-        NewOrder { kind, prefix: None, attack: None, rule: None, for_s: None, by, note, key }
-    }
-
-    /// A script is never asked: it gives no terminal, or takes what is printed.
-    fn is_a_person(&self) -> bool {
-        !self.json && io::stdin().is_terminal() && io::stderr().is_terminal()
-    }
-}
-
 pub async fn run(command: Command) -> Result<()> {
-    let mut rule = None;
     let (kind, prefix, attack, for_s, giver) = match command {
         Command::Diversions(args) => return diversions::run(args).await,
         Command::Divert { prefix, blackhole, for_s, giver } => (
@@ -161,18 +125,11 @@ pub async fn run(command: Command) -> Result<()> {
             for_s,
             giver,
         ),
-        Command::Filter { prefix, args, for_s, giver } => {
-            let (client, rule) = (giver.cluster.client()?, *rule.insert(args.rule()?));
-            if args.dry_run {
-                return filter::print_preview(&client, prefix, rule, giver.json).await;
-            }
-            write!(io::stderr(), "{}", filter::warning(&client, prefix, rule).await)?;
-            ensure!(args.yes || !giver.is_a_person() || agrees("Announce it?")?, "nothing was ordered");
-            (OrderKind::Filter, Some(prefix), None, for_s, giver)
-        }
         Command::Release { prefix, all, yes, for_s, giver } => {
             if let Some(prefix) = prefix {
-                warn_of_release(&giver.cluster.client()?, prefix, !yes && giver.is_a_person()).await?;
+                // A script is never asked: it gives no terminal, or takes what is printed.
+                let asks = !yes && !giver.json && io::stdin().is_terminal() && io::stderr().is_terminal();
+                warn_of_release(&giver.cluster.client()?, prefix, asks).await?;
             }
             (if all { OrderKind::Pause } else { OrderKind::Release }, prefix, None, for_s, giver)
         }
@@ -180,11 +137,10 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Confirm { attack, giver } => (OrderKind::Confirm, None, Some(attack), None, giver),
         Command::Acknowledge { attack, giver } => (OrderKind::Acknowledge, None, Some(attack), None, giver),
     };
-    give(&giver, NewOrder { prefix, attack, rule, for_s, ..giver.order(kind) }).await
-}
-
-async fn give(giver: &Giver, order: NewOrder) -> Result<()> {
-    let (client, kind) = (giver.cluster.client()?, order.kind);
+    let (client, by) = (giver.cluster.client()?, giver.by.filter(|by| !by.is_empty()));
+    let now_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+    let key = giver.key.or(Some(format!("{now_ns:x}-{}", std::process::id())));
+    let order = NewOrder { kind, prefix, attack, for_s, by, note: giver.note, key };
     let (_, order) = in_turn(&client, async |server| Ok(client.give(server, &order).await?)).await?;
     if giver.json {
         return Ok(write_json_line(&mut io::stdout(), &order)?);
@@ -224,24 +180,24 @@ async fn warn_of_release(client: &Client, prefix: IpNet, asks: bool) -> Result<(
         Err(error) => format!("No server says which attacks would lose their protection: {error}\n"),
     };
     write!(io::stderr(), "{warning}")?;
-    ensure!(!asks || agrees("Release it?")?, "nothing was released");
+    if asks {
+        write!(io::stderr(), "Release it? [y/N] ")?;
+        let mut answer = String::new();
+        io::stdin().read_line(&mut answer)?;
+        ensure!(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()), "nothing was released");
+    }
     Ok(())
-}
-
-fn agrees(question: &str) -> Result<bool> {
-    write!(io::stderr(), "{question} [y/N] ")?;
-    let mut answer = String::new();
-    io::stdin().read_line(&mut answer)?;
-    Ok(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()))
 }
 
 /// A controller that has not answered may yet obey it.
 fn is_refused(order: &Order, page: &DiversionPage) -> bool {
-    let Some(action) = order.kind.action() else { return false };
+    let action = match order.kind {
+        OrderKind::Divert => Action::Divert,
+        OrderKind::Blackhole => Action::Blackhole,
+        _ => return false,
+    };
     let is_for_it = |row: &&Arc<Diversion>| {
-        Some(row.prefix) == order.prefix
-            && (row.action, row.filter) == (action, order.rule.map(|rule| rule.filter))
-            && row.by.as_ref() == Some(&order.by)
+        Some(row.prefix) == order.prefix && row.action == action && row.by.as_ref() == Some(&order.by)
     };
     let rows = || page.diversions.iter().chain(&page.waiting).filter(is_for_it);
     !page.controllers.is_empty()

@@ -15,14 +15,12 @@ use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{Statuses, VerdictPage};
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedPage;
-use futures_util::FutureExt;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::bulk::Bulk;
 use super::reported::{Identity, last_routes, read_seniors};
 use crate::listing::{ReportedRoute, Seniors};
-use crate::mining::{Finding, Job};
 use crate::plan::Plan;
 use crate::planner::{Clocks, is_watched};
 use crate::sizes::Sizes;
@@ -43,7 +41,6 @@ pub enum Input {
     Feed(AttackUpdate),
     Past(Option<(OrderPage, Option<UnconfirmedPage>)>),
     Sizes(Option<GrowthPage>),
-    Mined(Job, Option<Finding>),
     LastRoutes(Option<Vec<ReportedRoute>>),
     Seniors(Seniors),
     Proof(Clocks, Option<Statuses>),
@@ -102,8 +99,7 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub fn new(args: Arc<ClusterArgs>, me: Identity, client: Client, plan: &mut Plan) -> Self {
-        plan.forget_mining_jobs();
+    pub fn new(args: Arc<ClusterArgs>, me: Identity, client: Client, plan: &Plan) -> Self {
         let client = client.as_controller().following_orders();
         let feed = AttackFeed::knowing(&client, plan.seen());
         let (is_behind, orders_given, tasks, reading, sizes, is_refused) = Default::default();
@@ -137,7 +133,7 @@ impl Intake {
     }
 
     /// From the files as they are now.
-    pub fn renewed(&self, plan: &mut Plan) -> Result<Self> {
+    pub fn renewed(&self, plan: &Plan) -> Result<Self> {
         Ok(Self::new(self.args.clone(), self.me.clone(), self.args.client()?, plan))
     }
 
@@ -176,7 +172,6 @@ impl Intake {
                     plan.on_rewound(&seen.region);
                 }
                 // What is under way may be of the old ledger.
-                plan.forget_mining_jobs();
                 (self.tasks, self.reading, self.sizes, self.grown, self.is_refused) = Default::default();
                 (self.is_proving, self.is_rereading, self.prefixes) =
                     (false, false, Some(PrefixCopy::default()));
@@ -191,7 +186,6 @@ impl Intake {
                 }
             }
             Input::Sizes(page) => self.sizes.on_page(page),
-            Input::Mined(job, finding) => plan.on_mined(&job, finding),
             Input::LastRoutes(routes) => {
                 self.is_reading_last_routes = false;
                 if let Some(routes) = routes {
@@ -280,9 +274,6 @@ impl Intake {
         }
         self.read_what_is_missing(plan);
         self.read_reports(plan);
-        for job in plan.start_mining() {
-            self.tasks.spawn(job.run(self.client.clone()).map(|(job, finding)| Input::Mined(job, finding)));
-        }
         is_current && plan.read_missed_verdict()
     }
 

@@ -150,7 +150,7 @@ pub async fn run(settings: Settings) -> Result<()> {
     channels.keys().for_each(|name| tracing::info!("notify.{name} is starting"));
     let me = Identity { name: settings.name.as_str().into(), started_ms: clock::now().wall };
     status.send_modify(|status| status.report.started_ms = me.started_ms);
-    let intake = Intake::new(settings.cluster.clone(), me, client, &mut plan);
+    let intake = Intake::new(settings.cluster.clone(), me, client, &plan);
     let notifications = match &settings.mode {
         Mode::Act { state_dir } => Some(Notifications::start(state_dir, intake.client.clone(), channels)?),
         Mode::DryRun { .. } => None,
@@ -288,7 +288,7 @@ impl Controller {
 
     fn reload(&mut self) {
         let mut reload = || {
-            let intake = self.intake.renewed(&mut self.plan)?;
+            let intake = self.intake.renewed(&self.plan)?;
             let (rules, built, channels) = self.settings.load(&self.outputs, &intake.client)?;
             self.plan.set_rules(rules);
             self.outputs.install(built, &self.plan);

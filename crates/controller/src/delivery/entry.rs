@@ -192,10 +192,9 @@ impl Entry {
 
     /// None unless the output may have a route.
     pub fn memo(&self, is_at_peer: bool) -> Option<Memo> {
-        let Route { measure, cause, .. } = &self.sent.as_ref().filter(|sent| !sent.is_refused)?.route;
+        let route = &self.sent.as_ref().filter(|sent| !sent.is_refused)?.route;
         let held_until = self.desired.wanted.as_ref().and_then(|wanted| wanted.held_until);
-        let is_mined = self.desired.wanted.as_ref().is_some_and(|wanted| wanted.is_mined);
-        Some(Memo { then: measure.then, cause: cause.clone(), held_until, is_mined, is_at_peer })
+        Some(Memo { held_until, is_at_peer, ..Memo::of(route) })
     }
 
     /// The route to list, its state and the reason for that. It `is_carried` unless its BGP session is down.

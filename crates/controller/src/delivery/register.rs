@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwatch_model::mitigation::{Diversion, DiversionState};
+use floodwatch_model::mitigation::Diversion;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_routes::Family;
@@ -478,12 +478,6 @@ impl Register {
         }
     }
 
-    /// As the target is listed.
-    pub fn state(&self, target: Target) -> Option<DiversionState> {
-        let entry = self.entries.get(&target)?;
-        entry.row(self.stage, self.is_carried(entry)).map(|(_, state, _)| state)
-    }
-
     fn is_carried(&self, entry: &Entry) -> bool {
         !self.takes_tables()
             || entry.sent.as_ref().is_some_and(|sent| self.carried.contains(&sent.route.target.family()))
@@ -491,11 +485,9 @@ impl Register {
 
     fn row(&self, entry: &Entry, effects: &Effects) -> Option<Diversion> {
         let (route, state, reason) = entry.row(self.stage, self.is_carried(entry))?;
-        let held = entry.desired.wanted.as_ref().filter(|_| state == DiversionState::Held);
         Some(Diversion {
             reason: reason.map(Into::into),
             since_ms: entry.sent.as_ref().map(|sent| sent.since_ms),
-            held_until_ms: held.and_then(|wanted| wanted.held_until),
             ..effects.listing.row_of(&self.output, route, state)
         })
     }

@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use floodwatch_model::flowspec::{Match, Ports, TcpFlags, Treatment};
-use floodwatch_routes::{Community, PeerAddress, Route, Tables, Target};
+use floodwatch_routes::{Community, FlowAction, Match, PeerAddress, Route, Tables, Target, TcpFlags};
 use ipnet::IpNet;
 
 use crate::rules::EVERY_NEIGHBOR;
@@ -115,14 +114,10 @@ impl fmt::Display for Command {
                 &route.communities
             }
             Some(Route::Flowspec(rule)) => {
-                let Treatment { mark, redirect, rate_bps } = rule.then;
-                let actions = [
-                    (rule.then == Treatment::default()).then(|| "discard".into()),
-                    rate_bps.map(|bits| format!("rate-limit {}", bits / 8)),
-                    redirect.map(|target| format!("redirect {target}")),
-                    mark.map(|dscp| format!("mark {dscp}")),
-                ];
-                actions.iter().flatten().try_for_each(|action| write!(f, " {action}"))?;
+                match rule.action {
+                    FlowAction::Discard => write!(f, " discard")?,
+                    FlowAction::Limit { rate_bps } => write!(f, " rate-limit {}", rate_bps / 8)?,
+                }
                 &rule.communities
             }
         };
@@ -142,49 +137,25 @@ impl fmt::Display for Command {
 }
 
 fn flow(prefix: IpNet, filter: Match) -> String {
-    let Match {
-        protocol,
-        source_port,
-        destination_port,
-        longer_than,
-        shorter_than,
-        tcp_flags,
-        fragment,
-        first_fragment,
-    } = filter;
+    let Match { protocol, source_port, longer_than, tcp_flags, fragment, first_fragment } = filter;
     let keyword = if prefix.addr().is_ipv4() { "protocol" } else { "next-header" };
-    let ports = |Ports { first, last }| {
-        if first == last { format!("={first}") } else { format!(">={first}&<={last}") }
+    let flags = |flags| match flags {
+        TcpFlags::Syn => "syn&!ack",
+        TcpFlags::SynAck => "syn&ack",
+        TcpFlags::Ack => "ack&!syn&!rst",
+        TcpFlags::Rst => "rst",
+        TcpFlags::Odd => "push&syn push&rst syn&fin syn&rst",
     };
-    let lengths =
-        [longer_than.map(|bytes| format!(">{bytes}")), shorter_than.map(|bytes| format!("<{bytes}"))];
-    let lengths = Vec::from_iter(lengths.into_iter().flatten()).join("&");
     let words = [
         Some(format!("flow route destination {prefix}")),
-        protocol.map(|protocol| format!("{keyword} {}", protocol.number(prefix.addr()))),
-        destination_port.map(|own| format!("destination-port {}", ports(own))),
-        source_port.map(|own| format!("source-port {}", ports(own))),
+        protocol.map(|protocol| format!("{keyword} {}", protocol.number(prefix))),
+        source_port.map(|port| format!("source-port ={port}")),
         tcp_flags.map(|own| format!("tcp-flags [ {} ]", flags(own))),
-        (!lengths.is_empty()).then(|| format!("packet-length {lengths}")),
+        longer_than.map(|bytes| format!("packet-length >{bytes}")),
         fragment.then(|| "fragment [ is-fragment ]".into()),
         first_fragment.then(|| "fragment [ first-fragment ]".into()),
     ];
     words.into_iter().flatten().collect::<Vec<_>>().join(" ")
-}
-
-/// The order of the terms is part of a rule's NLRI, so it must stay that of earlier releases.
-fn flags(flags: TcpFlags) -> String {
-    match flags {
-        TcpFlags::Syn => "syn&!ack".into(),
-        TcpFlags::SynAck => "syn&ack".into(),
-        TcpFlags::Ack => "ack&!syn&!rst".into(),
-        TcpFlags::Rst => "rst".into(),
-        TcpFlags::Odd => "push&syn push&rst syn&fin syn&rst".into(),
-        TcpFlags::Only(set) => {
-            let term = |(bit, name)| format!("{}{name}", if set >> bit & 1 == 1 { "" } else { "!" });
-            Vec::from_iter(["fin", "syn", "rst", "push", "ack"].into_iter().enumerate().map(term)).join("&")
-        }
-    }
 }
 
 #[cfg(test)]

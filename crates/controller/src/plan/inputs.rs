@@ -294,9 +294,6 @@ impl Plan {
         if is_in_touch {
             self.note_removed(statuses);
         }
-        for victim in self.mining.take_blind(is_current && is_in_touch, now) {
-            self.planner.edit(&victim, |state| state.latest.mining.is_blind = true);
-        }
         let has_read_all = is_current
             && !statuses.is_empty()
             && !self.history.is_behind(statuses.iter().map(|status| &status.region))

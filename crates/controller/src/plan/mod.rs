@@ -4,7 +4,6 @@
 //! start, the plan finds out from the ledger what its state folder cannot tell (`recovery`).
 
 mod inputs;
-mod mining;
 mod outlets;
 mod recovery;
 mod reported;
@@ -24,7 +23,6 @@ use crate::delivery::{Delivery, Link, Outlet, Stage, Told, Trail};
 use crate::effects::Effects;
 use crate::event::{Ending, MAX_VICTIMS_NAMED, News};
 use crate::listing::ReportedRoute;
-use crate::mining::Schedule;
 use crate::planner::{Change, Planner, Reason, Settled, Source};
 use crate::rules::{Customers, Rules, Speaker, Verdicts};
 use crate::state::{Fact, Phase, Victim};
@@ -39,7 +37,6 @@ pub struct Plan {
     links: BTreeMap<Speaker, Link>,
     stage: Stage,
     recovery: Recovery,
-    mining: Schedule,
     customers: Customers,
     /// The cluster's time, when the monotonic clock read so.
     cluster_time: Option<(UnixMs, Mono)>,
@@ -87,7 +84,7 @@ impl Plan {
         rules.policies.set_list(&self.customers);
         let renamed = self.replace_outlets(&rules);
         self.planner.set_rules(rules, &renamed, &Reason::own("the rules have changed"), &mut self.effects);
-        self.review_attacked();
+        self.alert_all();
         self.withdraw_forbidden();
         self.review_stranded();
         self.save_rules();
@@ -102,7 +99,6 @@ impl Plan {
             self.customers = customers;
             let reason = Reason::own("the prefix list has changed");
             self.planner.set_rules(rules, &BTreeMap::new(), &reason, &mut self.effects);
-            self.review_attacked();
             self.save_rules();
         }
     }
@@ -137,7 +133,6 @@ impl Plan {
             outlet.register.set_desired(target, desired, reason, &mut self.effects);
         }
         self.alert(&victims);
-        self.schedule_mining(&victims);
     }
 
     fn alert<'a>(&mut self, victims: impl IntoIterator<Item = &'a Victim> + Copy) {
@@ -149,10 +144,8 @@ impl Plan {
         }
     }
 
-    fn review_attacked(&mut self) {
-        let attacked = Vec::from_iter(self.planner.victims().attacked());
-        self.alert(&attacked);
-        self.schedule_mining(&attacked);
+    fn alert_all(&mut self) {
+        self.alert(&Vec::from_iter(self.planner.victims().attacked()));
     }
 
     pub fn poll(&mut self) -> Outgoing {
@@ -190,7 +183,7 @@ impl Plan {
             }
             None => outlet.next_timer(),
         };
-        self.outlets.values().filter_map(timer).chain(self.mining.next_read()).min()
+        self.outlets.values().filter_map(timer).min()
     }
 
     /// What has changed since the last call. Save it before the deliveries that came with it are made, if that is quick.

@@ -42,8 +42,6 @@ pub struct Recovery {
     missed_orders: Option<Vec<Order>>,
     /// What the last run reported to be in force at BGP peers. None until that has been read.
     pub reported: Option<BTreeMap<Grant, ReportedRoute>>,
-    /// The mined rules that it reported to be in force anywhere.
-    pub mined: Vec<Route>,
     /// The folder is no older than this.
     saved_after: UnixMs,
 }
@@ -88,7 +86,6 @@ impl Plan {
                 last_order: state.last_order,
                 missed_orders: None,
                 reported: None,
-                mined: Vec::new(),
                 saved_after: state
                     .marks
                     .values()
@@ -96,7 +93,6 @@ impl Plan {
                     .max()
                     .unwrap_or_default(),
             },
-            mining: Default::default(),
             customers: state.customers.clone(),
             cluster_time: state
                 .skew_ms
@@ -154,7 +150,7 @@ impl Plan {
         }
         self.add_strays_of_orders(&state.orders);
         self.expire_orders();
-        self.review_attacked();
+        self.alert_all();
         for alerts in self.outlets.values_mut().filter_map(|outlet| outlet.alerts.as_mut()) {
             alerts.presume_posted(self.effects.now.wall);
         }
@@ -254,9 +250,6 @@ impl Plan {
                 missed,
                 &reported,
             );
-            self.settle();
-            let mined = std::mem::take(&mut self.recovery.mined);
-            self.keep_mined(mined);
             self.settle();
             self.stage = Stage::Current;
             self.recovery.former_rules = None;

@@ -46,9 +46,6 @@ impl Plan {
             )) {
                 continue;
             }
-            if last.is_mined && last.state == DiversionState::Announced {
-                self.recovery.mined.push(last.route.clone());
-            }
             let outlets = self.outlets.values_mut().filter(|outlet| outlet.profile.receiver == last.receiver);
             let Some(outlet) = outlets.max_by_key(|outlet| outlet.register.sent(target).is_some()) else {
                 self.strand(last);

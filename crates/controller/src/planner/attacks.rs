@@ -29,9 +29,6 @@ impl Planner {
                 state
             }
             old => {
-                if let Some(held) = old.as_ref().filter(|old| !matches!(old.phase, Phase::Released(_))) {
-                    attack.mining.rules.clone_from(&held.latest.mining.rules);
-                }
                 self.inherit(victim, &mut attack);
                 let mut state = VictimState::new(attack, Phase::Open);
                 if let Some(old) = old {

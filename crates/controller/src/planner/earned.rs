@@ -5,14 +5,15 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodwatch_model::flowspec::Match;
+use floodwatch_client::words;
 use floodwatch_model::mitigation::{Action, DiversionState, Order, OrderKind};
+use floodwatch_routes::Match;
 use ipnet::IpNet;
 use smol_str::SmolStr;
 
-use super::filtering::{self, Ask};
 use super::request::Reason;
 use crate::event::{Ending, Measure, Target};
+use crate::flowspec;
 use crate::rules::{Lengths, Policy, Profile, Rules, Size, Zone, halves, overlaps};
 use crate::state::{AttackState, Grant, Victim};
 
@@ -99,11 +100,6 @@ impl<'a> Case<'a> {
     pub fn policies(self) -> impl Iterator<Item = &'a Policy> {
         let all = self.zones(self.victim.net).into_iter().flat_map(|zone| zone.policies());
         all.filter(move |policy| self.victim.is_confirmed || policy.unconfirmed)
-    }
-
-    pub fn applies(self, policy: &Policy) -> bool {
-        let size = if policy.size == Size::Sure { self.attack.peak } else { self.attack.reported_peak };
-        (self.victim.is_confirmed || policy.unconfirmed) && policy.is_reached_by(size)
     }
 
     fn zones(self, net: IpNet) -> Vec<Zone<'a>> {
@@ -199,31 +195,47 @@ impl<'a> Case<'a> {
 
     fn steps_by_policy(self, zone: &Zone, profile: &Profile, notes: &mut BTreeSet<Note>) -> Vec<Step> {
         let Self { victim, attack, .. } = self;
+        let applies = |policy: &&Policy| {
+            let size = if policy.size == Size::Sure { attack.peak } else { attack.reported_peak };
+            (victim.is_confirmed || policy.unconfirmed) && policy.is_reached_by(size)
+        };
         let mut steps = Vec::new();
-        for policy in zone.policies().filter(|policy| self.applies(policy)) {
-            let asks = match policy.action() {
-                Some(Action::Flowspec) => filtering::asks(policy, attack, |why| {
-                    notes.insert(Note::refusal(Action::Flowspec, victim.net, why));
-                }),
-                action => Vec::from_iter(action.map(Ask::route)),
+        for policy in zone.policies().filter(applies) {
+            let mut ask = |asked, filter: Option<Match>, is_broad: bool| {
+                let Some((action, _)) = profile.does(asked) else { return };
+                let measure = Measure { action, rate_bps: filter.and(policy.rate_bps()) };
+                let doubt = self.doubt(policy, action, is_broad || action == Action::Blackhole);
+                steps.push(Step { measure, filter, doubt });
             };
-            for ask in asks {
-                let Some((action, _)) = profile.does(ask.action) else { continue };
-                let measure =
-                    Measure { action, then: ask.filter.map(|_| policy.treatment()).unwrap_or_default() };
-                steps.push(Step {
-                    measure,
-                    filter: ask.filter,
-                    doubt: self.doubt(policy, Ask { action, ..ask }),
-                });
+            match policy.action() {
+                None => {}
+                Some(action @ Action::Flowspec) => {
+                    let narrow = flowspec::cover(&attack.vectors, &attack.source_ports, false).matches;
+                    let mut cover = flowspec::cover(&attack.vectors, &attack.source_ports, policy.broad);
+                    match policy.otherwise {
+                        _ if cover.missed.is_empty() && !cover.matches.is_empty() => {}
+                        Some(otherwise) => ask(otherwise, None, false),
+                        None => {
+                            let missed = words::mix(&cover.missed);
+                            let why = format!("a rule for all of {missed} would drop ordinary traffic too");
+                            notes.insert(Note::refusal(action, victim.net, why));
+                        }
+                    }
+                    if !policy.is_reached_by(attack.peak) {
+                        cover.matches.extend(&narrow);
+                    }
+                    for filter in cover.matches {
+                        ask(action, Some(filter), !narrow.contains(&filter));
+                    }
+                }
+                Some(action) => ask(action, None, false),
             }
         }
         steps
     }
 
     /// Why a person must confirm the policy's action.
-    fn doubt(self, policy: &Policy, Ask { action, is_broad, is_sure, .. }: Ask) -> Option<String> {
-        let drops_ordinary_traffic = is_broad || action == Action::Blackhole;
+    fn doubt(self, policy: &Policy, action: Action, drops_ordinary_traffic: bool) -> Option<String> {
         // The flood may spread to more routers, but what was confirmed must stay as it was proposed.
         let routers = self.attack.confirmation.as_ref().map_or(self.attack.routers, |given| given.routers);
         let needed = policy.min_routers(action);
@@ -233,8 +245,6 @@ impl<'a> Case<'a> {
             Some(format!("fewer than {needed} routers see it"))
         } else if drops_ordinary_traffic && !policy.is_reached_by(self.attack.peak) {
             Some("too few routers vouch for its size".into())
-        } else if drops_ordinary_traffic && !is_sure {
-            Some("too few routers show that the flood passes its rules".into())
         } else {
             None
         }
@@ -264,10 +274,7 @@ impl<'a> Case<'a> {
                 })
             }
         };
-        // A mined rule is known to spare only the victim's traffic.
-        let is_mined = step.filter.is_some_and(|filter| self.attack.mining.rules.contains(&filter));
-        let lengths = if is_mined { Lengths::HOST } else { profile.actions[&action] };
-        let mut pieces = self.rules.bounds.prefixes(part, lengths).unwrap_or_default();
+        let mut pieces = self.rules.bounds.prefixes(part, profile.actions[&action]).unwrap_or_default();
         let mut prefixes = Vec::new();
         while let Some(piece) = pieces.pop() {
             let is_borne = || self.zones(piece).iter().all(|zone| overlaps(zone.net, part) || bears(zone));

@@ -15,7 +15,7 @@ use super::orders::Orders;
 use super::request::{Class, Rank, Reason, Request, Standing};
 use crate::event::{Route, Target};
 use crate::rules::Rules;
-use crate::state::{AttackState, Confirmation, Grant, Mining, Phase, Victim, VictimState};
+use crate::state::{AttackState, Confirmation, Grant, Phase, Victim, VictimState};
 
 #[derive(Debug, Default)]
 pub struct Decision {
@@ -94,13 +94,11 @@ pub fn possible_routes(victim: &Victim, attack: &AttackState, rules: &Rules) -> 
     earned.earnings.iter().map(|earning| (earning.output.clone(), route(earning))).collect()
 }
 
-/// The attack as if it had reached every size, mining had failed, and a person had confirmed it.
+/// The attack as if it had reached every size, and a person had confirmed it.
 fn at_worst(attack: &AttackState) -> AttackState {
     let peak = Rate { pps: u64::MAX, bps: u64::MAX };
     let confirmation = attack.confirmation.clone().or(Some(Confirmation::default()));
-    let mining =
-        Mining { is_blind: true, falls_short: true, surely_falls_short: true, ..attack.mining.clone() };
-    AttackState { peak, reported_peak: peak, confirmation, mining, ..attack.clone() }
+    AttackState { peak, reported_peak: peak, confirmation, ..attack.clone() }
 }
 
 /// Makes the requests of one attack. They bear the name and the rank of the victim's latest, which they now serve.
@@ -156,7 +154,6 @@ impl Asker<'_> {
             rank,
             standing,
             unmatched: None,
-            is_mined: target.filter.is_some_and(|filter| attack.mining.rules.contains(&filter)),
             held_until: None,
         };
 

@@ -7,7 +7,6 @@
 mod attacks;
 mod desired;
 mod earned;
-mod filtering;
 mod grants;
 mod holds;
 mod orders;
@@ -167,14 +166,8 @@ impl Planner {
     fn obey(&mut self, prefix: IpNet, reason: Option<&Reason>, effects: &mut Effects) {
         let decision = self.orders.decide(prefix, &self.rules);
         self.tables.set(Source::Order(prefix), decision.requests, reason);
-        let refusal = |(note, Order { by, rule, .. })| Diversion {
-            by: Some(by),
-            rule: rule.map(|rule| rule.to_string()),
-            filter: rule.map(|rule| rule.filter),
-            ..row(note, effects)
-        };
-        let refusals = decision.refusals.into_iter().map(refusal).collect();
-        effects.listing.set_notes(Source::Order(prefix), refusals);
+        let refusal = decision.refusal.map(|(note, by)| Diversion { by: Some(by), ..row(note, effects) });
+        effects.listing.set_notes(Source::Order(prefix), refusal.into_iter().collect());
     }
 
     /// `targets` are what a senior controller has at the receiver of this output.

@@ -1,7 +1,7 @@
 //! The operators' orders that stand, and what they ask for.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{Action, Order, OrderKind};
@@ -27,8 +27,8 @@ pub struct Orders {
 #[derive(Debug, Default)]
 pub struct OrderDecision {
     pub requests: Vec<Request>,
-    /// The newer orders that the rules refuse, and why.
-    pub refusals: Vec<(Note, Order)>,
+    /// Why the rules refuse a newer order, and who gave that.
+    pub refusal: Option<(Note, SmolStr)>,
 }
 
 impl Orders {
@@ -52,7 +52,7 @@ impl Orders {
         self.all.binary_search_by_key(&id, |order| order.id).is_ok()
     }
 
-    /// The prefixes that an order diverts, blackholes or filters.
+    /// The prefixes that an order diverts or blackholes.
     pub fn prefixes(&self) -> BTreeSet<IpNet> {
         self.all.iter().filter_map(ordered_route).map(|(prefix, _)| prefix).collect()
     }
@@ -65,36 +65,20 @@ impl Orders {
         self.by_prefix.overlapping(net).flatten()
     }
 
-    pub fn decide(&self, prefix: IpNet, rules: &Rules) -> OrderDecision {
-        let mut rivals = BTreeMap::<_, Vec<_>>::new();
-        for order in self.of(prefix) {
-            let acting = order.kind.action().map(|action| (order, action));
-            rivals.entry(order.rule.map(|rule| rule.filter)).or_default().extend(acting);
-        }
-        let mut decision = OrderDecision::default();
-        rivals.values().for_each(|orders| self.choose(prefix, orders, rules, &mut decision));
-        decision
-    }
-
-    /// Of the orders for one route or rule, the newest that the rules accept counts. When that ends, an earlier diversion
+    /// Of the prefix's orders, the newest that the rules accept counts. When that ends, an earlier diversion
     /// resumes, but a blackhole that a diversion has replaced does not.
-    fn choose(
-        &self,
-        prefix: IpNet,
-        orders: &[(&Order, Action)],
-        rules: &Rules,
-        decision: &mut OrderDecision,
-    ) {
-        let oldest = orders.first().map_or(0, |(order, _)| order.id);
+    pub fn decide(&self, prefix: IpNet, rules: &Rules) -> OrderDecision {
+        let mut decision = OrderDecision::default();
+        let oldest = self.of(prefix).find(|order| ordered_route(order).is_some()).map_or(0, |order| order.id);
         let rank = Rank { class: Class::Ordered, weight: u64::MAX - oldest };
-        let mut first_refusal = None;
-        for &(order, action) in orders.iter().rev() {
+        for order in self.of(prefix).rev() {
+            let Some((_, action)) = ordered_route(order) else { continue };
             if order.ended_by.is_some() || self.gives_way(order, rules) {
                 continue;
             }
             let mut routes = routes_of(order, action, rules);
             if routes.is_empty() {
-                first_refusal.get_or_insert_with(|| (refusal(prefix, action, rules), order.clone()));
+                decision.refusal.get_or_insert_with(|| (refusal(prefix, action, rules), order.by.clone()));
                 continue;
             }
             let is_later_release = |other: &&Order| other.kind == OrderKind::Release && other.id > order.id;
@@ -108,13 +92,12 @@ impl Orders {
                 rank,
                 standing,
                 unmatched: None,
-                is_mined: false,
                 held_until: None,
             };
-            decision.requests.extend(routes.into_iter().map(request));
+            decision.requests = routes.into_iter().map(request).collect();
             break;
         }
-        decision.refusals.extend(first_refusal);
+        decision
     }
 
     /// The pauses, and the releases that were given with this attack in view and not taken back since. The newest
@@ -176,17 +159,21 @@ impl Orders {
     }
 }
 
-/// The prefix and the action of an order to divert, blackhole or filter.
+/// The prefix and the action of an order to divert or to blackhole.
 pub fn ordered_route(order: &Order) -> Option<(IpNet, Action)> {
-    Some((order.prefix?.trunc(), order.kind.action()?))
+    match order.kind {
+        OrderKind::Divert => Some((order.prefix?.trunc(), Action::Divert)),
+        OrderKind::Blackhole => Some((order.prefix?.trunc(), Action::Blackhole)),
+        _ => None,
+    }
 }
 
 /// The routes that carry out an order, by output. An order names its prefix and its action, so neither is changed.
 pub fn routes_of(order: &Order, action: Action, rules: &Rules) -> Vec<(SmolStr, Route)> {
     let pieces = order.prefix.and_then(|prefix| rules.bounds.prefixes(prefix, Lengths::HOST).ok());
     let route = |&prefix: &IpNet| Route {
-        target: Target { prefix, filter: order.rule.map(|rule| rule.filter) },
-        measure: Measure { action, then: order.rule.unwrap_or_default().then },
+        target: Target::route(prefix),
+        measure: Measure::plain(action),
         cause: Cause::of_order(order.id, order.given_ms),
         attacks: Vec::new(),
         customer: None,

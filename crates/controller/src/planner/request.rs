@@ -26,8 +26,6 @@ pub struct Request {
     pub standing: Standing,
     /// An attack that the rule outlasts but does not match. The rule is not listed for that attack.
     pub unmatched: Option<AttackId>,
-    /// Whether it is for a rule that was mined from samples, which the ledger does not hold.
-    pub is_mined: bool,
     /// Its victim's hold does not end before this.
     pub held_until: Option<UnixMs>,
 }
@@ -111,7 +109,6 @@ pub struct Wanted {
     pub is_held: bool,
     /// Whether no attack asks for it or keeps it.
     pub is_only_ordered: bool,
-    pub is_mined: bool,
     pub unmatched: Vec<AttackId>,
     /// The hold of its newest cause does not end before this.
     pub held_until: Option<UnixMs>,

@@ -30,7 +30,6 @@ struct Kind {
     class: Class,
     has_customer: bool,
     is_unmatched: bool,
-    is_mined: bool,
 }
 
 /// The sources that have a request of one kind.
@@ -51,7 +50,6 @@ impl Kind {
             class: request.rank.class,
             has_customer: request.route.customer.is_some(),
             is_unmatched: request.unmatched.is_some(),
-            is_mined: request.is_mined,
         }
     }
 }
@@ -135,7 +133,7 @@ impl<'a> Leaders<'a> {
     /// A person's order goes before any policy, and then the sterner measure.
     pub fn winner(&self) -> Option<&Request> {
         self.counted().max_by_key(|request| {
-            (request.is_ordered(), request.action(), Reverse(request.route.measure.then), request.rank)
+            (request.is_ordered(), request.action(), Reverse(request.route.measure.rate_bps), request.rank)
         })
     }
 
@@ -155,7 +153,7 @@ impl<'a> Leaders<'a> {
         let winner = self.winner()?;
         let is_held = |request: &Request| request.standing == Standing::Keeps { is_held: true };
         let ground = |request: &Request| match (request.standing, request.rank.class) {
-            (Standing::Asks { .. }, Class::Open | Class::Ordered) if !request.is_mined => Ground::Ledger,
+            (Standing::Asks { .. }, Class::Open | Class::Ordered) => Ground::Ledger,
             (Standing::Asks { .. }, _) => Ground::Present,
             _ => Ground::Grant,
         };
@@ -184,7 +182,6 @@ impl<'a> Leaders<'a> {
             ground: alike().map(ground).max()?,
             is_only_ordered: alike().all(Request::is_ordered),
             held_until: newest.held_until,
-            is_mined: self.counted().any(|request| request.is_mined),
             is_held: self.counted().all(is_held),
             unmatched: self.counted().filter_map(|request| request.unmatched.clone()).collect(),
         })
@@ -230,7 +227,6 @@ mod tests {
             rank: Rank { class: Class::Open, weight: random.random_range(0..100) },
             standing: *standings[..choices].choose(random).unwrap(),
             unmatched: None,
-            is_mined: false,
             held_until: Some(UnixMs(seq)),
         }
     }

@@ -61,11 +61,6 @@ impl Victims {
         selected
     }
 
-    /// The victim with just this prefix, in each region.
-    pub fn at(&self, net: IpNet) -> impl Iterator<Item = &Victim> {
-        self.by_net.get(net).into_iter().flatten()
-    }
-
     pub fn overlapping(&self, net: IpNet) -> impl Iterator<Item = &Victim> {
         self.by_net.overlapping(net).flatten()
     }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use floodwatch_config::folder_of;
 use floodwatch_model::mitigation::Action;
-use floodwatch_routes::{FlowRule, PeerAddress, PeerSettings, Route, Target, UnicastRoute};
+use floodwatch_routes::{FlowAction, FlowRule, PeerAddress, PeerSettings, Route, Target, UnicastRoute};
 use serde::{Deserialize, Serialize};
 
 use super::outputs::ActionEntry;
@@ -56,7 +56,9 @@ impl Peering {
         let communities = attributes.communities.iter().flatten().copied().collect();
         match filter {
             Some(filter) => {
-                Route::Flowspec(FlowRule { destination: prefix, filter, then: measure.then, communities })
+                let action =
+                    measure.rate_bps.map_or(FlowAction::Discard, |rate_bps| FlowAction::Limit { rate_bps });
+                Route::Flowspec(FlowRule { destination: prefix, filter, action, communities })
             }
             None => Route::Unicast(UnicastRoute {
                 prefix,

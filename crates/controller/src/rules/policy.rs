@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_model::attack::Rate;
-use floodwatch_model::flowspec::{RouteTarget, Treatment};
 use floodwatch_model::listed::Listed;
 use floodwatch_model::mitigation::Action;
 use ipnet::IpNet;
@@ -39,9 +38,6 @@ pub struct Policy {
     pub unconfirmed: bool,
     hold_s: Option<f64>,
     rate_bps: Option<f64>,
-    redirect: Option<RouteTarget>,
-    mark: Option<u8>,
-    pub adaptive: bool,
     pub broad: bool,
     pub otherwise: Option<Action>,
 }
@@ -88,12 +84,8 @@ impl Policy {
         self.min_routers.unwrap_or(if action == Action::Blackhole { 2 } else { 0 })
     }
 
-    pub fn treatment(&self) -> Treatment {
-        Treatment {
-            mark: self.mark,
-            redirect: self.redirect,
-            rate_bps: self.rate_bps.map(|rate| rate as u64),
-        }
+    pub fn rate_bps(&self) -> Option<u64> {
+        self.rate_bps.map(|rate| rate as u64)
     }
 
     pub fn hold(&self) -> Option<Duration> {
@@ -107,15 +99,16 @@ impl Policy {
         for (key, size) in [("from_pps", self.from_pps), ("from_bps", self.from_bps)] {
             ensure!(size.is_none_or(|size| (0.0..1e16).contains(&size)), "{key} must be a size like 10e9");
         }
-        self.treatment().check().map_err(anyhow::Error::msg)?;
+        // ExaBGP takes from 9,600 to 10^12 bytes a second.
+        ensure!(
+            self.rate_bps.is_none_or(|rate| (1e5..=1e12).contains(&rate)),
+            "rate_bps must be from 1e5 to 1e12"
+        );
         self.hold_s.map(hold).transpose()?;
-        let filters = self.treatment() != Treatment::default()
-            || self.adaptive
-            || self.broad
-            || self.otherwise.is_some();
+        let filters = self.rate_bps.is_some() || self.broad || self.otherwise.is_some();
         ensure!(
             !filters || self.action == Choice::Flowspec,
-            "adaptive, mark, redirect, rate_bps, broad and otherwise are for flowspec"
+            "rate_bps, broad and otherwise are for flowspec"
         );
         ensure!(self.otherwise != Some(Action::Flowspec), "otherwise must be divert or blackhole");
         if self.unconfirmed {
@@ -146,7 +139,6 @@ pub struct Policies {
     general: Vec<usize>,
     /// How many of `all` the file has.
     written: usize,
-    has_adaptive: bool,
 }
 
 /// Addresses that all have the same policies.
@@ -188,7 +180,6 @@ impl Policies {
         }
         let (listed, is_list_known) = (PrefixMap::new(BTreeMap::new()), by_customer.is_empty());
         Ok(Self {
-            has_adaptive: all.iter().any(|policy| policy.adaptive),
             all,
             by_prefix: PrefixMap::new(by_prefix),
             by_customer,
@@ -201,10 +192,6 @@ impl Policies {
 
     pub fn written(&self) -> &[Policy] {
         &self.all[..self.written]
-    }
-
-    pub fn has_adaptive(&self) -> bool {
-        self.has_adaptive
     }
 
     /// Tells whether a policy names a customer. Another thread can use it.

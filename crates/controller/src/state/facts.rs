@@ -82,7 +82,6 @@ pub struct Mark {
 /// None takes the thing away.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-#[expect(clippy::large_enum_variant, reason = "most facts are routes")]
 pub enum Fact {
     Victim(Victim, Option<Box<VictimState>>),
     Calm(RegionName, Calm),

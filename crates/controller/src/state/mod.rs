@@ -14,7 +14,7 @@ use floodwatch_model::mitigation::Action;
 
 pub use self::facts::{Calm, Fact, MOST_PAST, Mark, SavedRules, Sent, State};
 pub use self::journal::{Journal, Progress};
-pub use self::victim::{AttackState, Confirmation, Grant, Mining, Phase, Victim, VictimState, larger};
+pub use self::victim::{AttackState, Confirmation, Grant, Phase, Victim, VictimState, larger};
 use crate::rules::Rules;
 
 const FILE: &str = "state.jsonl";

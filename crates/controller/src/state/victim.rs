@@ -5,7 +5,6 @@ use std::time::Duration;
 use std::{iter, mem};
 
 use floodwatch_model::attack::{AttackId, Rate, Vector};
-use floodwatch_model::flowspec::Match;
 use floodwatch_model::mitigation::{Action, Order};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Epoch, UnixMs};
@@ -69,27 +68,6 @@ pub struct AttackState {
     pub grants: BTreeSet<Grant>,
     /// What may be in force for it besides.
     pub suspected: BTreeSet<Grant>,
-    #[serde(default, skip_serializing_if = "Mining::is_blank")]
-    pub mining: Mining,
-}
-
-/// What an attack's samples have shown to its adaptive policies. No flag is ever cleared, since what it has put in force
-/// may be hiding the flood.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mining {
-    /// The newest first. All attacks on one victim have the same.
-    pub rules: Vec<Match>,
-    /// Whether samples have failed to come, so that the rules for its vectors apply.
-    pub is_blind: bool,
-    /// Whether too much has passed the rules: by the plain sum, and whatever f routers say.
-    pub falls_short: bool,
-    pub surely_falls_short: bool,
-}
-
-impl Mining {
-    fn is_blank(&self) -> bool {
-        *self == Self::default()
-    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -171,7 +149,6 @@ impl AttackState {
             confirmation: None,
             grants: BTreeSet::new(),
             suspected: BTreeSet::new(),
-            mining: Mining::default(),
         }
     }
 

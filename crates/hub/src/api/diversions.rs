@@ -12,7 +12,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::{clock, take_newer};
 use floodwatch_model::attack::AttackId;
-use floodwatch_model::mitigation::{Diversion, DiversionPage, FilterPreview, ReleasePreview};
+use floodwatch_model::mitigation::{Diversion, DiversionPage, ReleasePreview};
 use floodwatch_server::shared::Answer;
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -135,16 +135,4 @@ pub async fn release_preview(State(hub): State<Arc<Hub>>, parts: Parts) -> Resul
         unprotected.extend(preview.unprotected.into_iter().map(|attack| (attack.id.clone(), attack)));
     }
     Ok(listed(ReleasePreview { withdrawn, unprotected: unprotected.into_values().rev().collect() }, &missed))
-}
-
-pub async fn filter_preview(State(hub): State<Arc<Hub>>, parts: Parts) -> Result<Response, Response> {
-    let Gathered { answers, missed } =
-        hub.gather(hub.all_zones(), &Request::of_caller(&parts, Bytes::new())).await?;
-    let zones: Vec<FilterPreview> = answers.into_iter().filter_map(|(_, preview)| preview).collect();
-    let preview = FilterPreview {
-        flood: zones.iter().map(|own| own.flood).sum(),
-        calm: zones.iter().map(|own| own.calm).sum(),
-        attacks: zones.into_iter().flat_map(|own| own.attacks).collect(),
-    };
-    Ok(listed(preview, &missed))
 }

@@ -112,7 +112,6 @@ impl Hub {
             .route("/v1/vantages", get(lists::vantages))
             .route("/v1/diversions", get(diversions::list))
             .route("/v1/prefixes", get(prefixes::list))
-            .route("/v1/filter-preview", get(diversions::filter_preview))
             .route("/v1/release-preview", get(diversions::release_preview))
             .route("/v1/orders", get(orders::list))
             .route("/metrics", get(state::metrics))

@@ -16,7 +16,6 @@ pub mod events;
 mod filing;
 pub mod growth;
 pub mod maintenance;
-mod matching;
 mod metered;
 mod openapi;
 pub mod orders;
@@ -181,7 +180,6 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/vantages", get(vantages::list))
         .route("/v1/diversions", get(diversions::list))
         .route(prefixes::PATH, get(prefixes::list))
-        .route("/v1/filter-preview", get(matching::preview))
         .route("/v1/release-preview", get(release::preview))
         .route("/v1/orders", get(orders::list))
         .route("/metrics", get(state::metrics))

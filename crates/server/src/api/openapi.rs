@@ -42,7 +42,6 @@ use super::{
         maintenance::list,
         maintenance::change,
         release::preview,
-        super::matching::preview,
         orders::list,
         orders::give,
         prefixes::list,

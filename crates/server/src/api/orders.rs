@@ -124,21 +124,17 @@ fn unreadable(error: serde_json::Error) -> Refusal {
 
 /// With how long it stands.
 fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duration>)> {
-    use OrderKind::{Acknowledge, Confirm, Pause, Release};
+    use OrderKind::{Acknowledge, Blackhole, Confirm, Divert, Pause, Release};
     use anyhow::ensure;
 
-    let NewOrder { kind, prefix, attack, rule, for_s, note, key, .. } = order;
-    let words = rule.map(|rule| rule.to_string()).unwrap_or_default();
-    let key = key.map(|key| format!("{kind:?} {prefix:?} {attack:?}{words} {key}"));
+    let key =
+        order.key.as_ref().map(|key| format!("{:?} {:?} {:?} {key}", order.kind, order.prefix, order.attack));
+    let NewOrder { kind, prefix, attack, for_s, note, .. } = order;
     let needs = |needed| if needed { "needs" } else { "takes no" };
     let (needs_prefix, needs_attack) =
-        (kind.action().is_some() || kind == Release, matches!(kind, Confirm | Acknowledge));
+        (matches!(kind, Divert | Blackhole | Release), matches!(kind, Confirm | Acknowledge));
     ensure!(prefix.is_some() == needs_prefix, "this kind of order {} prefix", needs(needs_prefix));
     ensure!(attack.is_some() == needs_attack, "this kind of order {} attack", needs(needs_attack));
-    ensure!(rule.is_some() == kind.has_rule(), "this kind of order {} rule", needs(kind.has_rule()));
-    if let Some(rule) = rule {
-        rule.filter.check().and(rule.then.check()).map_err(anyhow::Error::msg)?;
-    }
     if let Some(prefix) = prefix {
         ensure!(prefix == prefix.trunc(), "{prefix} has host bits: did you mean {}?", prefix.trunc());
         ensure!(prefix.prefix_len() > 0 || kind == Release, "a default route cannot be ordered");
@@ -156,6 +152,6 @@ fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duratio
     let nonce = digest.and_then(|digest| digest.first_chunk().copied()).unwrap_or_else(rand::random);
     let lasts = for_s.or(matches!(kind, Release | Pause).then_some(RESPITE_S));
     let (at, expires, up_to) = Default::default();
-    let given = Given { nonce, kind, prefix, attack, by: by.into(), note, at, expires, up_to, rule };
+    let given = Given { nonce, kind, prefix, attack, by: by.into(), note, at, expires, up_to };
     Ok((given, lasts.map(|seconds| Duration::from_secs(seconds.into()))))
 }

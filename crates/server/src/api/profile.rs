@@ -48,6 +48,12 @@ impl Api {
         self.telemetry.watch(&attack).await;
         self.telemetry.with_subscriber(move |it, now| it.headers(now, &attack)).await.unwrap_or_default()
     }
+
+    /// How much of these headers' packets the attack's Flowspec rules match. Controllers report their rules only in words,
+    /// so that is not known.
+    pub(super) fn matched_share(&self, _attack: &Attack, _flood: &[Sighting]) -> Option<f64> {
+        None
+    }
 }
 
 /// What an attack's flood is made of

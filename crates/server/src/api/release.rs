@@ -8,7 +8,9 @@ use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use floodwatch_model::attack::{Attack, AttackId};
-use floodwatch_model::mitigation::{Diversion, DiversionState, Order, ReleasePreview, Unprotected};
+use floodwatch_model::mitigation::{
+    Action, Diversion, DiversionState, Order, OrderKind, ReleasePreview, Unprotected,
+};
 use ipnet::IpNet;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -58,8 +60,10 @@ fn preview_of(
         open.iter().filter_map(|attack| Some((&attack.id, attack.victim?))).collect();
     let goes = |route: &Diversion| {
         let is_ordered = orders.iter().any(|order| {
-            (order.kind.action(), order.rule.map(|rule| rule.filter)) == (Some(route.action), route.filter)
-                && order.prefix.is_some_and(|prefix| prefix == route.prefix)
+            matches!(
+                (order.kind, route.action),
+                (OrderKind::Divert, Action::Divert) | (OrderKind::Blackhole, Action::Blackhole)
+            ) && order.prefix.is_some_and(|prefix| prefix == route.prefix)
         });
         let mut served = route.attacks.iter().filter_map(|id| victims.get(id));
         let is_earned_only_inside =

@@ -1,12 +1,10 @@
 //! One controller's list of routes, which its reports change row by row.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::iter::successors;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodwatch_model::controller_report::{ListChanges, ListRow};
 use floodwatch_model::mitigation::Diversion;
-use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 /// Some 200,000 routes. Servers copy a list in one frame of 128 MiB, and readers take an answer whole.
@@ -14,14 +12,11 @@ const MAX_BYTES: usize = 100 << 20;
 /// More than a row's JSON has besides its texts and attacks, and more than an attack's id has besides its region.
 const ROW_BYTES: usize = 340;
 const ID_BYTES: usize = 24;
-const MATCH_BYTES: usize = 220;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(from = "Vec<ListRow>", into = "Vec<ListRow>")]
 pub struct RouteList {
     rows: BTreeMap<u64, ListRow>,
-    /// The Flowspec rules, by prefix and number.
-    rules: BTreeSet<(IpNet, u64)>,
     bytes: usize,
     /// Whether a row has been left out for lack of room.
     pub is_cut: bool,
@@ -35,33 +30,16 @@ impl RouteList {
 
     pub fn apply(&mut self, ListChanges { rows, removed, .. }: ListChanges) {
         for number in removed.iter().chain(rows.iter().map(|row| &row.number)) {
-            self.remove(*number);
+            self.bytes -= self.rows.remove(number).map_or(0, |old| bytes(&old));
         }
         for row in rows {
             if self.bytes + bytes(&row) > MAX_BYTES {
                 self.is_cut = true;
             } else {
-                self.remove(row.number);
                 self.bytes += bytes(&row);
-                self.rules.extend(row.diversion.filter.map(|_| (row.diversion.prefix, row.number)));
-                self.rows.insert(row.number, row);
+                self.bytes -= self.rows.insert(row.number, row).map_or(0, |twin| bytes(&twin));
             }
         }
-    }
-
-    fn remove(&mut self, number: u64) {
-        if let Some(old) = self.rows.remove(&number) {
-            self.bytes -= bytes(&old);
-            self.rules.remove(&(old.diversion.prefix, number));
-        }
-    }
-
-    /// The Flowspec rules around `net`, for it and inside it.
-    pub fn rules_on(&self, net: IpNet) -> impl Iterator<Item = &Arc<Diversion>> {
-        let around = successors(net.supernet(), IpNet::supernet)
-            .flat_map(|wide| self.rules.range((wide, 0)..=(wide, u64::MAX)));
-        let inside = self.rules.range((net, 0)..).take_while(move |(prefix, _)| net.contains(prefix));
-        around.chain(inside).map(|(_, number)| &self.rows[number].diversion)
     }
 
     /// Whether the rows that were left out would fit now, so that the controller should send the whole list again.
@@ -88,9 +66,7 @@ fn bytes(ListRow { diversion, memo, .. }: &ListRow) -> usize {
     let Diversion { rule, reason, controller, output, attacks, customer, by, .. } = &**diversion;
     let texts = [rule.as_deref(), reason.as_deref(), output.as_deref(), customer.as_deref(), by.as_deref()];
     let texts = texts.into_iter().chain([memo.as_deref(), Some(controller)]).flatten().map(str::len);
-    ROW_BYTES
-        + diversion.filter.map_or(0, |_| MATCH_BYTES)
-        + texts.chain(attacks.iter().map(|id| ID_BYTES + id.region.as_str().len())).sum::<usize>()
+    ROW_BYTES + texts.chain(attacks.iter().map(|id| ID_BYTES + id.region.as_str().len())).sum::<usize>()
 }
 
 impl From<Vec<ListRow>> for RouteList {

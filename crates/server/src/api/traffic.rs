@@ -163,7 +163,7 @@ pub async fn explain(
 }
 
 impl Api {
-    pub(super) async fn survey(&self, query: wire::Query) -> Answer<Survey> {
+    async fn survey(&self, query: wire::Query) -> Answer<Survey> {
         let survey = self.telemetry.survey(query).await;
         survey
             .ok_or_else(|| Refusal::unavailable("too many questions about traffic are under way: try again"))

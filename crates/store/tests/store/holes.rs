@@ -111,7 +111,6 @@ fn no_later_attack_takes_the_id_of_a_lost_one_that_an_order_names() {
     let dir = tempdir().unwrap();
     let mut server = Server::with(dir.path(), 3);
     server.propose_entries([Entry::Order(Given {
-        rule: None,
         nonce: [1; 16],
         kind: OrderKind::Confirm,
         prefix: None,

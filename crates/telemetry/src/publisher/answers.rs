@@ -5,22 +5,17 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use floodwatch_model::flowspec::Match;
-use floodwatch_model::headers::Header;
-use floodwatch_model::run::Period;
 use floodwatch_model::shape::Class;
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::traffic::Measure;
-use ipnet::IpNet;
 use rustc_hash::FxHashMap;
 
 use super::past::Past;
-use super::watches::{Floods, calm_time};
 use super::{Routers, Setup};
 use crate::load::{Account, Load};
 use crate::profile::network_of;
 use crate::survey::MOST_TOP_ROWS;
-use crate::wire::{ANSWER_ROWS, Item, Query, REACH, RouterSet, Sighting, Subject};
+use crate::wire::{ANSWER_ROWS, Item, Query, RouterSet, Sighting, Subject};
 
 /// Rates are means over this long. It ends a little before now, since routers still hold the newest samples.
 const WINDOW: Duration = Duration::from_secs(4);
@@ -33,17 +28,13 @@ type Row = (RouterSet, Subject, Load);
 pub(super) fn answer(
     now: Now,
     setup: &Setup,
-    (past, floods): (&Past, &Floods),
+    past: &Past,
     routers: &impl Routers,
     (number, query): (u32, Query),
 ) -> Vec<Item> {
     let rows = match query {
         Query::Top(measure) => top(setup, present(now, past), measure),
         Query::Address(address) => of_address(setup, present(now, past), routers, address),
-        Query::Calm { prefix, until, filter } => {
-            let heard_for = now.mono.since(past.heard_since.unwrap_or(now.mono)).min(REACH);
-            calm(setup, (past, floods), prefix, Period { from: now.wall - heard_for, until }, filter)
-        }
     };
     let parts = rows.len().div_ceil(ANSWER_ROWS).max(1) as u16;
     let rows_of = |part: u16| rows.chunks(ANSWER_ROWS).nth(part.into()).unwrap_or_default().to_vec();
@@ -108,36 +99,6 @@ fn of_address(
         if let Some(&set) = setup.sets.get(&vantage) {
             *sums.entry((set, Subject::Baseline(class))).or_default() +=
                 Load::of_packets(pps, is_guard(vantage));
-        }
-    }
-    sums.into_iter().map(|((set, subject), load)| (set, subject, load)).collect()
-}
-
-fn calm(
-    setup: &Setup,
-    (past, floods): (&Past, &Floods),
-    prefix: IpNet,
-    period: Period,
-    filter: Match,
-) -> Vec<Row> {
-    let flooded = floods.on(prefix);
-    let seconds = calm_time(period, &flooded).as_secs_f32().max(1.0);
-    let is_calm = |Sighting { header, .. }: &Sighting| {
-        let is_in = |it: &Period| (it.from..=it.until).contains(&header.at_ms);
-        prefix.contains(&header.destination) && is_in(&period) && !flooded.iter().any(is_in)
-    };
-    let mut sums = BTreeMap::<_, Load>::new();
-    for Sighting { set, vantage, header } in
-        past.picks_since(Mono::default()).map(|it| it.sighting).filter(is_calm)
-    {
-        let is_guard =
-            setup.prefixes.longest(header.destination.into()).is_some_and(|row| row.is_guard(vantage));
-        let load = Load::of(&Header { weight: header.weight / seconds, ..header }, is_guard);
-        let all = [(Subject::Calm, load), (Subject::CalmSamples, Load::of_packets(1.0, is_guard))];
-        for (subject, load) in
-            all.into_iter().chain(filter.matches(&header).then_some((Subject::MatchedCalm, load)))
-        {
-            *sums.entry((set, subject)).or_default() += load;
         }
     }
     sums.into_iter().map(|((set, subject), load)| (set, subject, load)).collect()

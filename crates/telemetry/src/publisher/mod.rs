@@ -148,9 +148,7 @@ impl<Server: Clone + Ord> Publisher<Server> {
                     found.into_iter().for_each(|before| before.report(setup, rng, own.queue(is_close)));
                     let question = is_close.then(|| own.questions.pop_last()).flatten();
                     own.urgent.extend(
-                        question
-                            .into_iter()
-                            .flat_map(|it| answers::answer(now, setup, (past, floods), routers, it)),
+                        question.into_iter().flat_map(|it| answers::answer(now, setup, past, routers, it)),
                     );
                 }
             }

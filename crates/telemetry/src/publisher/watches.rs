@@ -67,7 +67,7 @@ impl Floods {
     }
 
     /// The times in which some of the victim was flooded, in order and apart.
-    pub fn on(&self, victim: IpNet) -> Vec<Period> {
+    fn on(&self, victim: IpNet) -> Vec<Period> {
         let own = self.0.iter().filter(|((other, _), _)| other.contains(&victim) || victim.contains(other));
         let widened = |(&(_, from), &until): (&(_, UnixMs), &UnixMs)| Period {
             from: from - ONSET_MARGIN,
@@ -78,11 +78,6 @@ impl Floods {
         periods.dedup_by(|next, kept| kept.overlaps(*next).then(|| *kept = kept.hull(*next)).is_some());
         periods
     }
-}
-
-pub(super) fn calm_time(period: Period, flooded: &[Period]) -> Duration {
-    let inside = |it: &Period| it.until.min(period.until).since(it.from.max(period.from));
-    period.length().saturating_sub(flooded.iter().map(inside).sum())
 }
 
 /// Gathers a victim's traffic from before its attack.
@@ -131,7 +126,8 @@ impl Before {
         if self.watch.lacks_calm {
             // Recent headers wait behind these, so they take half a second of the budget at most.
             thin(&mut self.calm, CALM_HEADERS.min((headers_per_s(setup.budget) / 2.0) as usize), rng);
-            let calm_for = calm_time(self.period, &self.flooded);
+            let inside = |it: &Period| it.until.min(self.period.until).since(it.from.max(self.period.from));
+            let calm_for = self.period.length().saturating_sub(self.flooded.iter().map(inside).sum());
             queue.push_back(Item::Calm {
                 watch,
                 count: self.calm.len() as u16,

@@ -1,7 +1,6 @@
 mod alerts;
 mod budgets;
 mod deliveries;
-mod filters;
 mod growth;
 mod holds;
 mod limits;

@@ -303,7 +303,6 @@ impl Rig {
             kind,
             prefix,
             attack,
-            rule: None,
             by,
             note,
             given_ms,
