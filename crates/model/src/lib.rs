@@ -14,7 +14,6 @@ pub mod link;
 pub mod listed;
 pub mod mitigation;
 pub mod names;
-pub mod outbound;
 pub mod profile;
 pub mod run;
 pub mod sample;

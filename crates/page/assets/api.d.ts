@@ -79,17 +79,6 @@ interface AttackProfile {
   discarded_share: number | null;
 }
 
-interface OutboundFlood {
-  customer: string | null;
-  sources: { prefix: string; share: number }[];
-  victim: string;
-  vectors: string[];
-  began_ms: number;
-  ended_ms: number | null;
-  peak_reported_pps: number;
-  peak_reported_bps: number;
-}
-
 interface TopRow {
   prefix: string | null;
   customer: string | null;

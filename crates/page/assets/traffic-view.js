@@ -9,7 +9,6 @@ import * as words from "./words.js";
 const POLL_MS = 3000;
 const HOUR_MS = 3_600_000;
 const PERIODS = new Map([[1, "1 hour"], [24, "1 day"], [168, "7 days"], [840, "35 days"]]);
-const OUTBOUND_ROWS = 100;
 const SILENT = "No server has answered. Trying again.";
 
 const field = /** @type {HTMLInputElement} */ (byId("traffic-subject"));
@@ -54,8 +53,6 @@ export class TrafficView {
   #top;
   /** @type {Explanation | string | undefined} */
   #explanation;
-  /** @type {{outbound: OutboundFlood[]} | string | undefined} */
-  #outbound;
   #query;
 
   /** @param {URLSearchParams} query */
@@ -73,7 +70,6 @@ export class TrafficView {
     if (address) this.#explanation = await ask(cluster, "/v1/explain", { address });
     else this.#series = await ask(cluster, "/v1/traffic", customer ? { customer, since } : { since });
     if (!address && !customer) this.#top = await ask(cluster, "/v1/top", { by });
-    if (!address && !customer) this.#outbound = await ask(cluster, "/v1/outbound", { since });
     await sleep(POLL_MS);
   }
 
@@ -82,7 +78,6 @@ export class TrafficView {
       section("explanation", this.#explanation, explain),
       section("graph", this.#series, (series) => this.#graph(series)),
       section("top", this.#top, (top) => this.#lists(top)),
-      section("outbound", this.#outbound, outboundList),
     ];
   }
 
@@ -122,21 +117,6 @@ export class TrafficView {
 
 /** @param {string | null} customer */
 const customerLink = (customer) => customer && el("a", { href: hashOf({ customer }) }, customer);
-
-/** @param {{outbound: OutboundFlood[]}} page */
-function outboundList({ outbound }) {
-  const rows = outbound.slice(0, OUTBOUND_ROWS).map((flood) => [
-    customerLink(flood.customer),
-    words.someOf(flood.sources.map(({ prefix }) => prefix), 3),
-    words.victim(flood),
-    words.vectors(flood),
-    words.size(flood.peak_reported_bps, flood.peak_reported_pps),
-    el("time", {}, words.date(flood.began_ms)),
-    flood.ended_ms === null ? "still going" : words.age(flood.ended_ms - flood.began_ms, true),
-  ]);
-  const list = rows.length > 0 ? table(["customer", "sources", "victim", "vectors", "peak", "began (UTC)", "for"], rows) : el("p", { class: "quiet" }, "None in this period.");
-  return [el("h3", {}, outbound.length > rows.length ? `The newest ${rows.length} outbound floods` : "Outbound floods"), list];
-}
 
 /** @param {Explanation} explanation */
 function explain({ reason, attacks, prefix, customer, bps, pps, routers, baseline_pps, floor, ceiling, kinds }) {

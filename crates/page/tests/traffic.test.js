@@ -1,8 +1,6 @@
 // Profiles and traffic, on the page and in the commands, from a real deployment. The tests follow each other.
 
 import assert from "node:assert/strict";
-import { createSocket } from "node:dgram";
-import { once } from "node:events";
 import { appendFileSync, copyFileSync, readFileSync, readdirSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
@@ -12,12 +10,7 @@ import { startSite } from "./site.js";
 
 const limit = { timeout: 180_000 };
 const CUSTOMER = "<b>Acme</b>";
-const syslog = createSocket("udp4").bind(0, "127.0.0.1").unref();
-await once(syslog, "listening");
-let told = "";
-syslog.on("message", (message) => (told += message));
-const rules = `allow = ["10.0.0.0/16"]\n[[policy]]\naction = "divert"\n[output.scrubber]\nkind = "command"\nprogram = "/bin/true"
-[notify.abuse]\nkind = "syslog"\naddress = "127.0.0.1:${syslog.address().port}"\noutbound = true\n`;
+const rules = `allow = ["10.0.0.0/16"]\n[[policy]]\naction = "divert"\n[output.scrubber]\nkind = "command"\nprogram = "/bin/true"\n`;
 const site = await startSite(after, { regions: ["ams"], size: 4, customers: [CUSTOMER], rules });
 const page = await site.browser.newPage();
 page.setDefaultTimeout(90_000);
@@ -93,18 +86,6 @@ test("an attack shows what it is made of, what came before it, and what routers 
   assert.match(floodwatch(`attacks ${id}`), /^Source ports +123 \(100%\)$/m);
 });
 
-
-test("a flood from the customer is listed and told of, and diverts nothing", limit, async () => {
-  const outbound = { vector: "syn", victim: "192.0.2.9", routers: [site.routers[3]], samples: 30, network: "10.0.0.0" };
-  site.floods.add(outbound);
-  await page.getByRole("link", { name: "Traffic" }).click();
-  await page.locator("#outbound tr", { hasText: `${CUSTOMER}10.0.0.0/24192.0.2.9SYN` }).waitFor();
-  await page.goBack();
-  while (!told.includes(`Outbound flood: syn on 192.0.2.9/32 (sent by ${CUSTOMER})`)) await sleep(200);
-  assert.match(floodwatch("outbound --since 1h"), /^<b>Acme<\/b> +10\.0\.0\.0\/24 +192\.0\.2\.9\/32 +syn /m);
-  assert.doesNotMatch(floodwatch("diversions"), /192\.0\.2\./);
-  site.floods.delete(outbound);
-});
 
 test("Wireshark reads its samples", limit, async () => {
   const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: "Download the pcap" }).click()]);

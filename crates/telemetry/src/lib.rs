@@ -12,7 +12,6 @@
 pub mod archive;
 pub mod explain;
 pub mod load;
-pub mod outbound;
 pub mod pcap;
 pub mod profile;
 pub mod publisher;

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use floodwatch_model::headers::Header;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::outbound::OutboundFlood;
 use floodwatch_model::shape::Class;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::traffic::Measure;
@@ -126,8 +125,6 @@ pub enum Item {
     },
     Interface(Interface),
     Offer(Offer),
-    /// Its end is its last sight so far. The server fills in its region.
-    Outbound(Box<OutboundFlood>),
     Statement {
         statement: u32,
         part: u16,

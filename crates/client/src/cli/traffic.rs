@@ -1,4 +1,4 @@
-//! `floodwatch top`, `floodwatch explain`, `floodwatch outbound` and `floodwatch traffic`.
+//! `floodwatch top`, `floodwatch explain` and `floodwatch traffic`.
 
 use std::io::{self, Write};
 use std::net::IpAddr;
@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use floodwatch_model::attack::Rate;
 use floodwatch_model::names::list;
-use floodwatch_model::outbound::{OutboundFlood, OutboundPage};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::traffic::{Explanation, PacketKind, Top, TopRow, TrafficSeries};
 use serde::de::DeserializeOwned;
@@ -34,18 +33,6 @@ pub enum Command {
     Explain {
         /// An IPv4 or IPv6 address
         address: IpAddr,
-        #[command(flatten)]
-        asking: Asking,
-    },
-    /// List the floods from your own prefixes to other addresses, for up to 35 days
-    #[command(after_help = "Example:\n  floodwatch outbound --since 7d --config reader.toml")]
-    Outbound {
-        /// Only those that had not ended before this: how long ago, such as 7d, or a time, such as 2027-01-05T14:00Z
-        #[arg(long, value_name = "TIME", value_parser = times::parse)]
-        since: Option<UnixMs>,
-        /// Only those that had begun by this
-        #[arg(long, value_name = "TIME", value_parser = times::parse)]
-        until: Option<UnixMs>,
         #[command(flatten)]
         asking: Asking,
     },
@@ -82,10 +69,6 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         }
         Command::Explain { address, asking } => {
             asking.print("explain", &[("address", Some(address.to_string()))], explanation).await
-        }
-        Command::Outbound { since, until, asking } => {
-            let [since, until] = [since, until].map(|time| time.map(|time| time.0.to_string()));
-            asking.print("outbound", &[("since", since), ("until", until)], outbound).await
         }
         Command::Traffic { customer, since, until, asking } => {
             let [since, until] = [since, until].map(|time| time.map(|time| time.0.to_string()));
@@ -182,24 +165,6 @@ fn explanation(it: Explanation) -> String {
     let parts =
         [format!("{}: {}\n", it.address, words::printable(&it.reason)), facts].into_iter().chain(kinds);
     Vec::from_iter(parts).join("\n") + &missing(it.missing_routers)
-}
-
-fn outbound(page: OutboundPage) -> String {
-    let row = |flood: OutboundFlood| {
-        [
-            flood.customer.as_deref().unwrap_or("-").into(),
-            words::some_of(flood.sources.iter().map(|it| it.prefix.to_string()), flood.sources.len(), 3),
-            flood.victim.to_string(),
-            words::mix(&flood.vectors),
-            words::size(flood.peak_reported_pps, flood.peak_reported_bps),
-            format!("{:.0}", timestamp(flood.began_ms)),
-            flood.ended_ms.map_or("still going".into(), |ended| words::age(ended.since(flood.began_ms))),
-        ]
-    };
-    columns(
-        ["CUSTOMER", "SOURCES", "VICTIM", "VECTORS", "REPORTED PEAK", "BEGAN", "FOR"],
-        page.outbound.into_iter().map(row),
-    )
 }
 
 fn steps(TrafficSeries { from_ms, step_ms, pps, bps }: TrafficSeries) -> String {

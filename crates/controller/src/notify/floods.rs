@@ -6,7 +6,6 @@ use std::time::Duration;
 use floodwatch_client::{AttackFeed, AttackUpdate, Client, begun, clock};
 use floodwatch_model::attack::{Attack, AttackId, Rate};
 use floodwatch_model::growth::GrowthPage;
-use floodwatch_model::outbound::{OutboundFlood, OutboundPage};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::unconfirmed::{UnconfirmedFlood, UnconfirmedPage};
 use floodwatch_model::verdict::Verdict;
@@ -23,7 +22,7 @@ const UNCONFIRMED_SINCE: Duration = Duration::from_secs(30);
 
 pub type Open = HashMap<SmolStr, Flood>;
 
-/// A liar can make up unconfirmed and outbound floods, so they are summed up apart, and hide no attack.
+/// A liar can make up unconfirmed floods, so they are summed up apart, and hide no attack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
     Attacks,
@@ -40,7 +39,7 @@ pub struct Change {
 
 enum Read {
     Sizes(Option<GrowthPage>),
-    Unconfirmed(Option<Vec<Flood>>),
+    Unconfirmed(Option<UnconfirmedPage>),
 }
 
 pub struct Floods {
@@ -48,21 +47,21 @@ pub struct Floods {
     feed: AttackFeed,
     sizes: Sizes,
     with_unconfirmed: bool,
-    with_outbound: bool,
     reads: JoinSet<Read>,
     /// By lane. None until it has been read.
     open: [Option<Open>; 2],
 }
 
 impl Floods {
-    pub fn new(client: Client, with_unconfirmed: bool, with_outbound: bool) -> Self {
+    pub fn new(client: Client, with_unconfirmed: bool) -> Self {
         let (feed, (sizes, reads, open)) = (AttackFeed::new(&client), Default::default());
-        let mut floods = Self { client, feed, sizes, with_unconfirmed, with_outbound, reads, open };
+        let mut floods = Self { client, feed, sizes, with_unconfirmed, reads, open };
         floods.read_sizes();
         floods.read_unconfirmed();
-        if !(with_unconfirmed || with_outbound) {
+        if !with_unconfirmed {
             // Former rules may have had some told of, which must end.
-            floods.reads.spawn(async { Read::Unconfirmed(Some(Vec::new())) });
+            let none = UnconfirmedPage { unconfirmed: Vec::new(), next: None };
+            floods.reads.spawn(async { Read::Unconfirmed(Some(none)) });
         }
         floods
     }
@@ -97,8 +96,7 @@ impl Floods {
     }
 
     fn read_unconfirmed(&mut self) {
-        let Self { with_unconfirmed, with_outbound, .. } = *self;
-        if !(with_unconfirmed || with_outbound) {
+        if !self.with_unconfirmed {
             return;
         }
         let (client, time) = (self.client.clone(), self.feed.cluster_time(clock::now()));
@@ -107,21 +105,7 @@ impl Floods {
             let Some(UnixMs(since)) = time.map(|time| time - UNCONFIRMED_SINCE) else {
                 return Read::Unconfirmed(None);
             };
-            let read = async {
-                let mut floods = Vec::new();
-                if with_unconfirmed {
-                    let page: UnconfirmedPage =
-                        client.fetch(&format!("/v1/unconfirmed?since={since}&limit=1000")).await.ok()?;
-                    floods.extend(page.unconfirmed.into_iter().map(unconfirmed_flood));
-                }
-                if with_outbound {
-                    let page: OutboundPage =
-                        client.fetch(&format!("/v1/outbound?since={since}")).await.ok()?;
-                    floods.extend(page.outbound.into_iter().filter_map(outbound_flood));
-                }
-                Some(floods)
-            };
-            Read::Unconfirmed(read.await)
+            Read::Unconfirmed(client.fetch(&format!("/v1/unconfirmed?since={since}&limit=1000")).await.ok())
         });
     }
 
@@ -169,8 +153,8 @@ impl Floods {
         Change { lane: Lane::Attacks, floods, is_replaced: false }
     }
 
-    fn on_unconfirmed(&mut self, floods: Vec<Flood>) -> Change {
-        let all = floods.into_iter().map(|flood| (flood.key(), flood));
+    fn on_unconfirmed(&mut self, page: UnconfirmedPage) -> Change {
+        let all = page.unconfirmed.into_iter().map(unconfirmed_flood).map(|flood| (flood.key(), flood));
         let (open, mut ended): (Open, Open) = all.rev().partition(|(_, flood)| flood.ended_ms.is_none());
         let was_open = self.open[Lane::Unconfirmed as usize].take().unwrap_or_default();
         ended.retain(|key, _| was_open.contains_key(key) && !open.contains_key(key));
@@ -199,7 +183,6 @@ fn flood_of(attack: &Attack) -> Flood {
     let Rate { pps, bps } = attack.peak().reported.at_least(attack.size().reported);
     Flood {
         id: Some(attack.id.clone()),
-        outbound: false,
         region: attack.region.clone(),
         victim: attack.victim,
         customer: attack.customer.clone(),
@@ -214,7 +197,6 @@ fn flood_of(attack: &Attack) -> Flood {
 fn unconfirmed_flood(flood: UnconfirmedFlood) -> Flood {
     Flood {
         id: None,
-        outbound: false,
         region: flood.region,
         victim: Some(flood.victim),
         customer: flood.customer,
@@ -224,19 +206,4 @@ fn unconfirmed_flood(flood: UnconfirmedFlood) -> Flood {
         peak_pps: flood.peak_reported_pps,
         peak_bps: flood.peak_reported_bps,
     }
-}
-
-fn outbound_flood(flood: OutboundFlood) -> Option<Flood> {
-    Some(Flood {
-        id: None,
-        outbound: true,
-        region: flood.region?,
-        victim: Some(flood.victim),
-        customer: flood.customer,
-        vectors: flood.vectors,
-        began_ms: flood.began_ms,
-        ended_ms: flood.ended_ms,
-        peak_pps: flood.peak_reported_pps,
-        peak_bps: flood.peak_reported_bps,
-    })
 }

@@ -10,11 +10,8 @@ use smol_str::{SmolStr, format_smolstr};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Flood {
-    /// None for an unconfirmed or an outbound flood.
+    /// None for an unconfirmed flood.
     pub id: Option<AttackId>,
-    /// Present, and true, if the customer sends the flood.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub outbound: bool,
     pub region: RegionName,
     /// None for a flood on whole links, whose size is not known either.
     pub victim: Option<IpNet>,
@@ -32,19 +29,12 @@ impl Flood {
     pub fn key(&self) -> SmolStr {
         match &self.id {
             Some(id) => format_smolstr!("{id}"),
-            None if self.outbound => {
-                let customer = self.customer.as_deref().unwrap_or_default();
-                format_smolstr!("outbound-{}-{}-{customer}", self.region, words::victim(self.victim))
-            }
             None => format_smolstr!("unconfirmed-{}-{}", self.region, words::victim(self.victim)),
         }
     }
 
     pub fn words(&self) -> String {
-        let sender = self
-            .outbound
-            .then(|| format!("sent by {}", self.customer.as_deref().unwrap_or("a listed prefix")));
-        let flood = words::flood(&self.vectors, self.victim, sender.as_deref().or(self.customer.as_deref()));
+        let flood = words::flood(&self.vectors, self.victim, self.customer.as_deref());
         format!("{flood} in {}, {}", self.region, words::size(self.peak_pps, self.peak_bps))
     }
 }
@@ -96,7 +86,6 @@ impl Message {
     pub fn new(notice: Notice, page_url: &str) -> Self {
         let Notice { event, campaign, confirmed, count, customers, floods, .. } = &notice;
         let subject = match (campaign, confirmed) {
-            (false, _) if floods[0].outbound => "Outbound flood",
             (false, true) => "Attack",
             (false, false) => "Unconfirmed flood",
             (true, true) => "Campaign",
@@ -123,7 +112,6 @@ impl Message {
         };
         let link = match &first.id {
             Some(id) if !campaign => format!("{page_url}/#/attack/{id}"),
-            _ if first.outbound => format!("{page_url}/#/traffic"),
             _ => format!("{page_url}/#{}", first.region),
         };
         Self { title: format!("{subject}{verb}: {summary}"), lines, link, notice }
@@ -135,7 +123,6 @@ impl Message {
         let flood = Flood {
             region: id.region.clone(),
             id: Some(id),
-            outbound: false,
             victim: "192.0.2.1/32".parse().ok(),
             customer: Some("Example".into()),
             vectors: vec![Vector::Ntp],

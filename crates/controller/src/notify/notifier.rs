@@ -134,6 +134,6 @@ fn wants(keys: &Common, flood: &Flood) -> bool {
         || reaches(keys.from_pps, flood.peak_pps)
         || reaches(keys.from_bps, flood.peak_bps);
     is_large
-        && (flood.id.is_some() || if flood.outbound { keys.outbound } else { keys.unconfirmed })
+        && (keys.unconfirmed || flood.id.is_some())
         && keys.customers.as_ref().is_none_or(|names| names.iter().any(is_named))
 }

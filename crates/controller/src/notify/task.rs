@@ -149,8 +149,7 @@ impl Task {
             notifiers.entry(name.clone()).or_default().retry_now();
         }
         let with_unconfirmed = channels.values().any(|channel| channel.keys.unconfirmed);
-        let with_outbound = channels.values().any(|channel| channel.keys.outbound);
-        self.floods = (!channels.is_empty()).then(|| Floods::new(client, with_unconfirmed, with_outbound));
+        self.floods = (!channels.is_empty()).then(|| Floods::new(client, with_unconfirmed));
         self.channels = channels;
     }
 

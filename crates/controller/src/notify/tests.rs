@@ -33,7 +33,6 @@ impl Rig {
     fn flood(&self, host: u32, peak_bps: u64) -> Flood {
         Flood {
             id: format!("r0-{}-1", host + 1).parse().ok(),
-            outbound: false,
             victim: Some(std::net::IpAddr::from(std::net::Ipv4Addr::from_bits((10 << 24) + host)).into()),
             customer: Some(format!("c{}", host % 10).into()),
             began_ms: UnixMs(self.now.0.as_millis() as u64),

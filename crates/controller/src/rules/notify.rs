@@ -23,13 +23,12 @@ pub struct Common {
     pub from_bps: Option<f64>,
     critical_bps: Option<f64>,
     pub unconfirmed: bool,
-    pub outbound: bool,
     #[serde(deserialize_with = "unquoted_url")]
     pub page_url: Option<Url>,
 }
 
-const COMMON_KEYS: [&str; 7] =
-    ["customers", "from_pps", "from_bps", "critical_bps", "unconfirmed", "outbound", "page_url"];
+const COMMON_KEYS: [&str; 6] =
+    ["customers", "from_pps", "from_bps", "critical_bps", "unconfirmed", "page_url"];
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(tag = "kind", rename_all = "lowercase", deny_unknown_fields)]

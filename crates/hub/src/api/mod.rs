@@ -106,7 +106,6 @@ impl Hub {
             .route("/v1/growth", get(controllers::growth))
             .route("/v1/unconfirmed", get(lists::unconfirmed))
             .route("/v1/traffic", get(traffic::graph))
-            .route("/v1/outbound", get(traffic::outbound))
             .route("/v1/top", get(traffic::top))
             .route("/v1/explain", get(traffic::explain))
             .route("/v1/vantages", get(lists::vantages))

@@ -8,7 +8,6 @@ use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
-use floodwatch_model::outbound::OutboundPage;
 use floodwatch_model::traffic::TrafficSeries;
 use floodwatch_server::shared::{Answer, TopSelection};
 use floodwatch_telemetry::explain::AddressFacts;
@@ -22,7 +21,7 @@ use super::{Hub, listed};
 use crate::zone::{Reply, Request};
 
 pub async fn graph(State(hub): State<Arc<Hub>>, parts: Parts) -> Answer<Response> {
-    hub.add_up(addable(&parts), LoadSeries::add, |sum| TrafficSeries::from(&sum)).await
+    hub.add_up(&parts, LoadSeries::add, |sum| TrafficSeries::from(&sum)).await
 }
 
 pub async fn top(
@@ -31,31 +30,23 @@ pub async fn top(
     parts: Parts,
 ) -> Answer<Response> {
     let Query(selection) = query?;
-    hub.add_up(addable(&parts), Survey::add, |sum| selection.of(sum)).await
+    hub.add_up(&parts, Survey::add, |sum| selection.of(sum)).await
 }
 
 pub async fn explain(State(hub): State<Arc<Hub>>, parts: Parts) -> Answer<Response> {
-    hub.add_up(addable(&parts), AddressFacts::add, AddressFacts::explain).await
-}
-
-pub async fn outbound(State(hub): State<Arc<Hub>>, parts: Parts) -> Answer<Response> {
-    hub.add_up(Request::of_caller(&parts, Bytes::new()), OutboundPage::add, |all| all).await
-}
-
-fn addable(parts: &Parts) -> Request {
-    let mut request = Request::of_caller(parts, Bytes::new());
-    request.path += if parts.uri.query().is_some() { "&addable=true" } else { "?addable=true" };
-    request
+    hub.add_up(&parts, AddressFacts::add, AddressFacts::explain).await
 }
 
 impl Hub {
     /// If no zone answers, a zone's refusal is the hub's.
     async fn add_up<T: DeserializeOwned, Shown: Serialize>(
         &self,
-        request: Request,
+        parts: &Parts,
         add: fn(&mut T, T),
         show: impl FnOnce(T) -> Shown,
     ) -> Answer<Response> {
+        let mut request = Request::of_caller(parts, Bytes::new());
+        request.path += if parts.uri.query().is_some() { "&addable=true" } else { "?addable=true" };
         let replies = join_all(self.all_zones().into_iter().map(|zone| self.ask(zone, &request))).await;
         let (mut sum, mut missed) = (None, Vec::new());
         for (zone, reply) in self.zones.iter().zip(&replies) {

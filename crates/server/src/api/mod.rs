@@ -19,7 +19,6 @@ pub mod maintenance;
 mod metered;
 mod openapi;
 pub mod orders;
-mod outbound;
 mod page;
 mod parameters;
 pub mod prefixes;
@@ -174,7 +173,6 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/growth", get(growth::list))
         .route("/v1/unconfirmed", get(unconfirmed::list))
         .route("/v1/traffic", get(traffic::graph))
-        .route("/v1/outbound", get(outbound::list))
         .route("/v1/top", get(traffic::top))
         .route("/v1/explain", get(traffic::explain))
         .route("/v1/vantages", get(vantages::list))

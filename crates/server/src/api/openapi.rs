@@ -6,8 +6,8 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
-    admin, apply, attacks, changes, diversions, growth, maintenance, orders, outbound, prefixes, profile,
-    provision, regions, release, reports, sizes, state, stream, traffic, unconfirmed, vantages,
+    admin, apply, attacks, changes, diversions, growth, maintenance, orders, prefixes, profile, provision,
+    regions, release, reports, sizes, state, stream, traffic, unconfirmed, vantages,
 };
 
 #[derive(OpenApi)]
@@ -28,7 +28,6 @@ use super::{
         profile::headers,
         traffic::graph,
         traffic::top,
-        outbound::list,
         traffic::explain,
         unconfirmed::list,
         vantages::list,

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use floodwatch_model::attack::Attack;
 use floodwatch_model::names::ServerName;
-use floodwatch_model::outbound::OutboundPage;
 use floodwatch_model::run::Period;
 use floodwatch_telemetry::archive::{AttackFile, Found, Lookup, Name, Part, Progress};
 use floodwatch_telemetry::load::{Account, LoadSeries};
@@ -73,19 +72,6 @@ impl Telemetry {
             series.extend(self.ask_members(peers, Lookup::Series(account, period), read).await);
         }
         series.into_iter().max_by_key(|series| series.loads.iter().flatten().count())
-    }
-
-    /// None if this server keeps none, and no member answers.
-    pub async fn outbound(self: &Arc<Self>, peers: &Peers, period: Period) -> Option<OutboundPage> {
-        let (now, read) =
-            (
-                self.clock.now().wall,
-                |found| if let Found::Outbound(page) = found { Some(page) } else { None },
-            );
-        match self.keeps() {
-            true => Some(self.with_disk(move |archive| archive.outbound(now, period)).await),
-            false => self.ask_members(peers, Lookup::Outbound(period), read).await,
-        }
     }
 
     /// The first answer that `read` takes.

@@ -40,8 +40,6 @@ impl Telemetry {
         let steps = self.subscriber.lock().take_changed_steps(now);
         let mut outcomes =
             Vec::from_iter(steps.iter().map(|(number, row)| self.archive.save_step(*number, row)));
-        let outbound = self.subscriber.lock().take_outbound();
-        outcomes.extend(outbound.into_iter().map(|(hour, floods)| self.archive.add_outbound(hour, floods)));
         let due = self.subscriber.lock().due_for_saving(now.mono);
         for attack in due {
             let gathered = self.subscriber.lock().gathered(now, &attack).filter(|_| self.keeps());
@@ -76,7 +74,6 @@ impl Telemetry {
                 let until = own.archive.last_step().unwrap_or_default().min(now.wall);
                 is_due.then(|| own.archive.prune_attacks(until, retention)).transpose()?;
                 own.archive.prune_steps(until)?;
-                own.archive.prune_outbound(until)?;
                 own.archive.roll_up(Period { from: until - LATEST - TIDY_EVERY, until })
             };
             self.blocking(tidy)

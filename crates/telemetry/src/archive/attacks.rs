@@ -131,7 +131,7 @@ impl Archive {
                 Folder::Attacks { .. } => {
                     days.push((self.sizes_in(folder).iter().map(|it| blocks(it.0)).sum::<u64>(), folder))
                 }
-                Folder::Steps { .. } | Folder::Outbound => {}
+                Folder::Steps { .. } => {}
             }
         }
         days.sort_unstable();

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::fs;
 
-use floodwatch_model::outbound::OutboundPage;
 use floodwatch_model::run::Period;
 use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
@@ -23,7 +22,6 @@ pub enum Lookup {
     Listing(Mark),
     Files(Vec<Name>),
     Series(Account, Period),
-    Outbound(Period),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -31,7 +29,6 @@ pub enum Found {
     Listing(Listing),
     Files(Vec<Vec<u8>>),
     Series(LoadSeries),
-    Outbound(OutboundPage),
 }
 
 /// How far one peer's files have been copied.
@@ -62,7 +59,7 @@ impl Progress {
                 let merged = merged.count();
                 self.lacking.drain(..merged);
             }
-            Found::Series(_) | Found::Outbound(_) => {}
+            Found::Series(_) => {}
         }
         self.lacking.retain(|(name, rank)| archive.lacks(name, *rank));
         self
@@ -118,7 +115,6 @@ impl Archive {
         match lookup {
             Lookup::Listing(mark) => Found::Listing(self.list(&mark)),
             Lookup::Files(names) => Found::Files(self.read_for_peer(&names)),
-            Lookup::Outbound(period) => Found::Outbound(self.outbound(now, period)),
             Lookup::Series(account, period) => Found::Series(self.series(now, account, period)),
         }
     }

@@ -8,7 +8,6 @@
 
 mod attacks;
 mod copying;
-mod outbound;
 mod traffic;
 
 use std::fs::{self, File};
@@ -43,9 +42,6 @@ pub enum Name {
         step_ms: u64,
         from: UnixMs,
     },
-    Outbound {
-        hour: u64,
-    },
 }
 
 /// Folders sort as the names in them do.
@@ -53,7 +49,6 @@ pub enum Name {
 enum Folder {
     Attacks { day: u64 },
     Steps { step_ms: u64 },
-    Outbound,
 }
 
 impl Name {
@@ -61,7 +56,6 @@ impl Name {
         match *self {
             Self::Attack { began, .. } => Folder::Attacks { day: began.0 / DAY_MS },
             Self::Step { step_ms, .. } => Folder::Steps { step_ms },
-            Self::Outbound { .. } => Folder::Outbound,
         }
     }
 
@@ -71,7 +65,6 @@ impl Name {
                 Self::Attack { began: UnixMs(began.parse().ok()?), id: id.parse().ok()? }
             }
             (Folder::Steps { step_ms }, None) => Self::Step { step_ms, from: UnixMs(file.parse().ok()?) },
-            (Folder::Outbound, None) => Self::Outbound { hour: file.parse().ok()? },
             _ => return None,
         })
     }
@@ -98,7 +91,6 @@ impl Archive {
         self.root.join(match folder {
             Folder::Attacks { day } => format!("attacks-{day}"),
             Folder::Steps { step_ms } => format!("traffic-{step_ms}"),
-            Folder::Outbound => "outbound-hours".into(),
         })
     }
 
@@ -106,7 +98,6 @@ impl Archive {
         self.folder_path(name.folder()).join(match name {
             Name::Attack { began, id } => format!("{}-{id}", began.0),
             Name::Step { from, .. } => from.0.to_string(),
-            Name::Outbound { hour } => hour.to_string(),
         })
     }
 
@@ -115,7 +106,6 @@ impl Archive {
         listed(&self.root, |name| match name.split_once('-')? {
             ("attacks", day) => Some(Folder::Attacks { day: day.parse().ok()? }),
             ("traffic", step_ms) => Some(Folder::Steps { step_ms: step_ms.parse().ok()? }),
-            ("outbound", "hours") => Some(Folder::Outbound),
             _ => None,
         })
     }
@@ -161,9 +151,6 @@ impl Archive {
                 self.update_attack(*began, id, |own| own.merge(AttackFile::decode(body).unwrap_or_default()))
             }
             Name::Step { .. } => self.write_if_higher(name, rank, body),
-            Name::Outbound { hour } => {
-                self.add_outbound(*hour, postcard::from_bytes(body).unwrap_or_default())
-            }
         }
     }
 

@@ -99,7 +99,7 @@ impl Archive {
     pub fn last_step(&self) -> Option<UnixMs> {
         match self.names_in(Folder::Steps { step_ms: STEP_MS }).pop()? {
             Name::Step { from, .. } => Some(from),
-            Name::Attack { .. } | Name::Outbound { .. } => None,
+            Name::Attack { .. } => None,
         }
     }
 

@@ -42,7 +42,7 @@ pub(super) fn answer(
 }
 
 /// The recent picks, with their weights in packets a second.
-pub(super) fn present(now: Now, past: &Past) -> impl Iterator<Item = Sighting> {
+fn present(now: Now, past: &Past) -> impl Iterator<Item = Sighting> {
     let heard_for = now.mono.since(past.heard_since.unwrap_or(now.mono));
     let lag = WINDOW_LAG.min(heard_for / 4);
     let (window, cache_window) = (WINDOW.min(heard_for - lag), CACHE_WINDOW.min(heard_for.max(WINDOW)));

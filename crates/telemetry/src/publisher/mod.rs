@@ -3,7 +3,6 @@
 //! Nothing is added to a server's queue until that is empty. So a backlog never grows: headers are thinned instead.
 
 mod answers;
-mod outbound;
 mod past;
 mod recorder;
 mod statements;
@@ -27,7 +26,6 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use self::outbound::Outbound;
 use self::past::{Past, Pick};
 pub use self::recorder::{Orders, Recorder, Tape};
 use self::statements::Statements;
@@ -77,8 +75,6 @@ pub struct Publisher<Server> {
     past: Past,
     floods: Floods,
     statements: Statements,
-    /// None until a router has been heard, and while no prefix is listed.
-    outbound: Option<Outbound>,
     rng: SmallRng,
 }
 
@@ -87,14 +83,7 @@ impl<Server: Clone + Ord> Publisher<Server> {
     pub fn new(seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let (past, statements) = (Past::default(), Statements::new(rng.random()));
-        Self {
-            subscriptions: BTreeMap::new(),
-            past,
-            floods: Floods::default(),
-            statements,
-            outbound: None,
-            rng,
-        }
+        Self { subscriptions: BTreeMap::new(), past, floods: Floods::default(), statements, rng }
     }
 
     pub fn set_servers(&mut self, servers: impl IntoIterator<Item = Server>) {
@@ -131,15 +120,12 @@ impl<Server: Clone + Ord> Publisher<Server> {
         routers: &impl Routers,
         mut send: impl FnMut(&Server, Vec<Item>),
     ) -> Duration {
-        self.outbound = (self.past.heard_since.is_some() && !setup.prefixes.is_empty())
-            .then(|| self.outbound.take().unwrap_or_else(|| Outbound::new(now, self.rng.random())));
         self.remember(now, setup, &tapes);
-        let outbound = self.outbound.as_mut().map(|it| it.poll(now, setup, &self.past)).unwrap_or_default();
         self.statements.close(now, self.past.heard_since);
         self.floods.forget_old(now.wall);
         self.subscriptions.values_mut().for_each(|it| it.drop_lapsed(now.mono));
         self.deal_hits(now, setup, &tapes);
-        let Self { subscriptions, past, floods, statements, rng, .. } = self;
+        let Self { subscriptions, past, floods, statements, rng } = self;
         for (server, own) in subscriptions {
             for is_close in [true, false] {
                 if own.queue(is_close).is_empty() {
@@ -151,10 +137,6 @@ impl<Server: Clone + Ord> Publisher<Server> {
                         question.into_iter().flat_map(|it| answers::answer(now, setup, past, routers, it)),
                     );
                 }
-            }
-            if !outbound.is_empty() {
-                own.bulk.retain(|item| !matches!(item, Item::Outbound(_)));
-                own.bulk.extend(outbound.iter().map(|flood| Item::Outbound(flood.clone().into())));
             }
             own.send(now.mono, setup.budget, statements, |page| send(server, page));
         }
@@ -174,10 +156,11 @@ impl<Server: Clone + Ord> Publisher<Server> {
         for taped in tapes.iter().flat_map(|tape| &tape.picks) {
             let Some(pick) = Pick::of(now, setup, taped, &mut self.rng) else { continue };
             let until = now.wall - now.mono.since(taped.at);
-            let period = Period { from: until - taped.cached_for.unwrap_or_default(), until };
-            if !self.statements.add(setup, &pick.sighting, period) {
-                self.outbound.iter_mut().for_each(|it| it.add(now.mono, setup, taped, &pick.sighting));
-            }
+            self.statements.add(
+                setup,
+                &pick.sighting,
+                Period { from: until - taped.cached_for.unwrap_or_default(), until },
+            );
             present.push(pick);
         }
     }

@@ -43,9 +43,9 @@ impl Statements {
         self.open.entry((at.0 / STEP_MS, set)).or_default();
     }
 
-    /// Its packets are spread evenly over the period. False if its destination is not protected.
-    pub fn add(&mut self, setup: &Setup, sighting: &Sighting, Period { from, until }: Period) -> bool {
-        let Some((row, load)) = setup.protected(sighting) else { return false };
+    /// Its packets are spread evenly over the period.
+    pub fn add(&mut self, setup: &Setup, sighting: &Sighting, Period { from, until }: Period) {
+        let Some((row, load)) = setup.protected(sighting) else { return };
         let until_ms = until.0.max(from.0 + 1);
         for step in from.max(until - LATEST).0 / STEP_MS..until_ms.div_ceil(STEP_MS) {
             let overlap_ms = until_ms.min((step + 1) * STEP_MS) - from.0.max(step * STEP_MS);
@@ -53,7 +53,6 @@ impl Statements {
             *customers.entry(row.and_then(|row| row.customer.clone())).or_default() +=
                 load * (overlap_ms as f32 / (until_ms - from.0) as f32 * 1000.0 / STEP_MS as f32);
         }
-        true
     }
 
     /// A sender that starts in the midst of a step has heard only a part of it. That would read as a dip, so it is dropped.

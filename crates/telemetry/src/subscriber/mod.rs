@@ -16,7 +16,6 @@ use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::headers::AttackHeaders;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{VantageId, check_label};
-use floodwatch_model::outbound::OutboundFlood;
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::topology::Topology;
 use rand::rngs::SmallRng;
@@ -27,8 +26,7 @@ use self::polls::Polls;
 use self::steps::Steps;
 use self::watchlist::Watchlist;
 use crate::archive::Row;
-use crate::load::{Account, LoadSeries};
-use crate::outbound::{HOUR_MS, OutboundLog};
+use crate::load::LoadSeries;
 use crate::profile::Profile;
 use crate::survey::{Customers, Survey};
 use crate::wire::{Interface, Item, Query, REACH, Request, Sighting, Subject, WatchId, next_page};
@@ -48,8 +46,6 @@ pub struct Subscriber {
     watchlist: Watchlist,
     steps: Steps,
     polls: Polls,
-    /// By the hour in which they began.
-    outbound: BTreeMap<u64, OutboundLog>,
     interfaces: HashMap<VantageId, HashMap<u32, Interface>>,
     rng: SmallRng,
 }
@@ -65,9 +61,9 @@ pub struct Gathered {
 
 impl Subscriber {
     pub fn new(topology: Arc<Topology>, keeps: bool, seed: u64) -> Self {
-        let (watchlist, steps, polls, outbound, interfaces) = Default::default();
+        let (watchlist, steps, polls, interfaces) = Default::default();
         let (customers, rng) = (Customers::of(topology.prefixes()).into(), SmallRng::seed_from_u64(seed));
-        Self { topology, customers, keeps, watchlist, steps, polls, outbound, interfaces, rng }
+        Self { topology, customers, keeps, watchlist, steps, polls, interfaces, rng }
     }
 
     pub fn reconfigure(&mut self, topology: Arc<Topology>, customers: Customers, keeps: bool) {
@@ -187,29 +183,9 @@ impl Subscriber {
                 });
                 self.polls.on_part(sender, number, (part, parts), rows);
             }
-            Item::Outbound(flood) if self.keeps && hears(flood.vantage) => _ = self.on_outbound(now, *flood),
-            Item::Prelude { .. } | Item::Interface(_) | Item::Outbound(_) => {}
+            Item::Prelude { .. } | Item::Interface(_) => {}
         }
         None
-    }
-
-    /// A flood that goes on is recorded anew at midnight, so that a liar can reach few of the hours' files.
-    fn on_outbound(&mut self, now: Now, mut flood: OutboundFlood) -> Option<()> {
-        let is_listed = flood
-            .customer
-            .as_deref()
-            .is_none_or(|name| self.customers.0.contains_key(&Account::of(Some(name))));
-        (is_listed && flood.sources.iter().all(|source| (0.0..=1.0).contains(&source.share))).then_some(())?;
-        flood.region = Some(self.topology.seat(flood.vantage)?.0.region.clone());
-        flood.began_ms.0 = flood.began_ms.0.clamp(now.wall.0 - now.wall.0 % (24 * HOUR_MS), now.wall.0);
-        flood.ended_ms = flood.ended_ms.clamp(Some(flood.began_ms), Some(now.wall));
-        self.outbound.entry(flood.began_ms.0 / HOUR_MS).or_default().add(flood);
-        Some(())
-    }
-
-    /// What has been reported since the last call.
-    pub fn take_outbound(&mut self) -> BTreeMap<u64, OutboundLog> {
-        std::mem::take(&mut self.outbound)
     }
 
     /// False while the first answer to a close watch is still on its way.

@@ -2,7 +2,6 @@
 
 mod archive;
 mod bench;
-mod outbound;
 mod pcap;
 mod profiles;
 mod traffic;
