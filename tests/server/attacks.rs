@@ -1,15 +1,13 @@
 //! Attacks and vantages, from a vantage's samples to the lists.
 
 use floodwatch_model::attack::{Attack, AttackPage, Vector};
-use floodwatch_model::mitigation::DiversionPage;
 use floodwatch_model::status::{Status, VantagePage};
 use floodwatch_model::view::VantageState;
-use serde_json::json;
 
 use crate::cluster::{Cluster, SERVERS};
 use crate::fleet::{Fleet, VICTIM};
 use crate::stream::Subscriber;
-use crate::support::{eventually, wait_for};
+use crate::support::wait_for;
 
 fn page(cluster: &Cluster, server: usize, query: &str) -> Option<AttackPage> {
     cluster.get(server, &format!("/v1/attacks{query}")).send().unwrap().json().ok()
@@ -146,27 +144,4 @@ fn an_ended_attacks_chart_outlasts_a_restart_of_every_server() {
         wait_for("its answer", || cluster.get(server, &path).send().is_ok());
     }
     assert!((0..3).any(|server| has_chart(&cluster, server)), "the chart is lost");
-}
-
-#[test]
-fn what_a_controller_did_stays_on_file_when_its_next_run_knows_nothing_of_it() {
-    let cluster = Cluster::running();
-    let fleet = Fleet::start(&cluster);
-    cluster.wait_until_reading(Status::Clear);
-    fleet.flood(true);
-    let attack = eventually("the attack", || page(&cluster, 0, &format!("?prefix={VICTIM}"))?.attacks.pop());
-    let dates = [attack.began_ms.0 + 200, attack.began_ms.0 + 40_000];
-    for at in dates {
-        let row = json!({"prefix": attack.victim, "action": "divert", "state": "announced", "controller": "k",
-            "output": "hook", "attacks": [attack.id], "since_ms": at});
-        let report = json!({"revision": 1, "started_ms": at, "outputs": [], "diversions": [row]});
-        let answer = cluster.http.put(cluster.url(0, "/v1/controllers/k")).json(&report).send().unwrap();
-        assert_eq!(answer.status(), 204, "{}", answer.text().unwrap());
-    }
-    wait_for("both runs' routes", || {
-        let answer = cluster.get(0, &format!("/v1/diversions?attack={}", attack.id)).send().unwrap();
-        answer.json::<DiversionPage>().is_ok_and(|page| {
-            page.past.iter().chain(&page.diversions).map(|row| row.since_ms.unwrap().0).eq(dates)
-        })
-    });
 }

@@ -9,4 +9,3 @@ mod reading;
 mod relay;
 #[path = "../support/mod.rs"]
 mod support;
-mod traffic;

@@ -205,15 +205,6 @@ impl Client {
         self.fetch_checked(path, |_| Ok(())).await
     }
 
-    /// Likewise, for an answer that is not JSON.
-    pub(crate) async fn download(&self, path: &str) -> Result<Vec<u8>, Error> {
-        let read = |server| async move {
-            let body = bounded_body(self.ask(server, path).await?).await;
-            body.map_err(|why| Error::unavailable(&self.servers[server], why))
-        };
-        self.any(read).await
-    }
-
     /// `GET path` from every server. Gives the answers that are whole in time.
     pub(crate) async fn fetch_each<T: DeserializeOwned>(&self, path: &str, within: Duration) -> Vec<T> {
         let fetch = async |server| parsed(self.ask(server, path).await.ok()?).await.ok();

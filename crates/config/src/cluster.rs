@@ -21,9 +21,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use url::Url;
 
-use crate::{
-    Address, ClusterVersion, Dscp, ProfileSettings, SecretMark, TokenEntry, VantageIds, prefixes, tokens,
-};
+use crate::{Address, ClusterVersion, Dscp, SecretMark, TokenEntry, VantageIds, prefixes, tokens};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -50,8 +48,6 @@ pub struct ClusterFile {
     /// Only `seeds.toml` has them, in place of cells. A server reads unknown for these until it has a configuration.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub regions: Vec<RegionName>,
-    #[serde(default, skip_serializing_if = "ProfileSettings::is_default")]
-    pub profiles: ProfileSettings,
     #[serde(rename = "server")]
     pub servers: Vec<ServerEntry>,
     #[serde(rename = "token", default, skip_serializing_if = "Vec::is_empty")]
@@ -264,7 +260,6 @@ impl ClusterFile {
             secret_mark: None,
             ca: None,
             regions: Vec::new(),
-            profiles: ProfileSettings::default(),
             servers,
             tokens: Vec::new(),
             cells,

@@ -15,9 +15,7 @@ use floodwatch_model::wire::budget::Budget;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Address, CellIdEntry, Dscp, RouterEntry, VantageIds, Version, folder_of, parse_toml, prefixes, read_text,
-};
+use crate::{Address, CellIdEntry, Dscp, RouterEntry, Version, folder_of, parse_toml, prefixes, read_text};
 
 /// All of it comes from `cluster.toml`, so a new issue can always overwrite the old one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,9 +62,6 @@ pub struct CollectorCell {
     pub roster: Option<usize>,
     /// In the order of the cell's `judges`.
     pub judges: Vec<Address>,
-    /// Its routers, divided by the other collector that they send to. Empty if that is the same for all.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub router_sets: Vec<VantageIds>,
     /// Those that send to this collector, sorted by vantage. Each has an exporter.
     #[serde(rename = "router", default, skip_serializing_if = "Vec::is_empty")]
     pub routers: Vec<RouterEntry>,
@@ -81,14 +76,8 @@ impl CollectorFile {
 
     /// Who the collector is, and how it reaches the servers. No change of routers or prefixes makes that stale.
     pub fn seeds(self) -> Self {
-        let seeds = |cell| CollectorCell {
-            id: None,
-            region: None,
-            roster: None,
-            router_sets: Vec::new(),
-            routers: Vec::new(),
-            ..cell
-        };
+        let seeds =
+            |cell| CollectorCell { id: None, region: None, roster: None, routers: Vec::new(), ..cell };
         Self {
             needs_prefixes: false,
             tunnel_ends: Vec::new(),

@@ -18,7 +18,6 @@ mod ids;
 mod in_force;
 mod outline;
 mod prefixes;
-mod profiles;
 mod secret;
 mod seeds;
 mod server;
@@ -40,7 +39,6 @@ pub use hub::{HubEntry, HubFile, MAX_ZONES, MISSED_HEADER, OWED_TOKENS_PATH, Owe
 pub use ids::VantageIds;
 pub use in_force::{Base, LEDGER_HEADER, Submission, WholeList};
 pub use outline::Outline;
-pub use profiles::ProfileSettings;
 pub use secret::Secret;
 pub use server::{FoundingToken, Listen, ServerConfig, ServerFile};
 pub use tokens::{INITIAL_ADMIN, INITIAL_READER, InitialTokens, Role, TokenDigest, TokenEntry, TokenName};

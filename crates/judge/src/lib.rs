@@ -21,5 +21,4 @@ pub use authenticator::{Authenticator, Reply, Verified};
 pub use entrances::Entrances;
 pub use judges::Judges;
 pub use region::{Output, RegionJudge, Vouched};
-pub use replays::Window as ReplayWindow;
 pub use weighing::{Samples, Turn, Weighed};

@@ -10,7 +10,7 @@ const BLOCKS: u32 = 32;
 
 /// The sliding window of RFC 6479. A sender that restarts counts afresh, which its newer stamps allow.
 #[derive(Clone, Debug, Default)]
-pub struct Window {
+pub(crate) struct Window {
     newest: UnixMs,
     highest: u32,
     /// A bit for each page that has come, by its number.
@@ -20,7 +20,7 @@ pub struct Window {
 }
 
 impl Window {
-    pub fn admit(&mut self, now: Mono, header: &Header, per_second: u32) -> Result<(), DropReason> {
+    pub(crate) fn admit(&mut self, now: Mono, header: &Header, per_second: u32) -> Result<(), DropReason> {
         let ahead = header.sequence.wrapping_sub(self.highest) as i32;
         let place = |block: u32| (block % BLOCKS) as usize;
         if ahead > 0 || header.stamp > self.newest {

@@ -59,51 +59,6 @@ interface Sizes {
   reported_pps: (number | null)[];
   reported_bps: (number | null)[];
   entrances: Entrance[];
-  before?: TrafficSeries;
-}
-
-type TrafficSeries = Pick<Sizes, "from_ms" | "step_ms" | "pps" | "bps">;
-
-interface AttackProfile {
-  samples: number;
-  sources: { prefix: string; share: number }[];
-  asns: { asn: number; share: number }[];
-  protocols: { protocol: number; share: number }[];
-  source_ports: { port: number; share: number }[];
-  destination_ports: { port: number; share: number }[];
-  lengths: { from: number; to: number; share: number }[];
-  tcp_flags: { flags: string; share: number }[];
-  interfaces?: { vantage: number; router: string | null; ifindex: number; name: string | null; share: number }[];
-  fragment_share: number;
-  matched_share: number | null;
-  discarded_share: number | null;
-}
-
-interface TopRow {
-  prefix: string | null;
-  customer: string | null;
-  pps: number;
-  bps: number;
-}
-
-interface Top {
-  hosts: TopRow[];
-  prefixes: TopRow[];
-  customers: TopRow[];
-}
-
-interface Explanation {
-  reason: string;
-  attacks: string[];
-  prefix: string | null;
-  customer: string | null;
-  pps: number;
-  bps: number;
-  baseline_pps: number | null;
-  floor: { pps: number; bps: number };
-  ceiling: { pps: number; bps: number };
-  routers: number;
-  kinds: { kind: string; pps: number; bps: number; baseline_pps: number | null }[];
 }
 
 interface Verdict {

@@ -7,7 +7,6 @@ import { diversionTable } from "./mitigation-view.js";
 import { extent, newestReports } from "./mitigation.js";
 import { orderButton } from "./order.js";
 import { Poll } from "./poll.js";
-import { percent, profileSection } from "./profile.js";
 import { chartWidth, sizeChart } from "./size-chart.js";
 import { totalPeak } from "./totals.js";
 import * as words from "./words.js";
@@ -24,8 +23,6 @@ export class AttackView {
   #done;
   /** @type {Sizes | undefined} */
   #sizes;
-  /** @type {AttackProfile | undefined} */
-  #profile;
   #error = "";
   #poll = new Poll();
   #floor;
@@ -68,7 +65,6 @@ export class AttackView {
     const keepIfFuller = (sizes) => (this.#sizes = !this.#sizes || known(sizes) >= known(this.#sizes) ? sizes : this.#sizes);
     // No poll waits for a server that is out of reach.
     if (!this.#error) cluster.getEach(`/v1/attacks/${id}/sizes`, SERVERS_FOR_SIZES, keepIfFuller);
-    if (!this.#error) cluster.get(`/v1/attacks/${id}/profile`).then((profile) => (this.#profile = profile ?? this.#profile));
     await this.#poll.rest(this.#error ? undefined : 1);
   }
 
@@ -91,7 +87,6 @@ export class AttackView {
       this.#facts(attack),
       el("div", { class: "pair" }, ...this.#charts(attack, done)),
       el("section", { id: "mitigation-now" }, mitigation && el("h3", {}, "Mitigation now"), mitigation),
-      profileSection(attack, this.#profile),
       el(
         "div",
         { class: "pair" },
@@ -138,8 +133,6 @@ export class AttackView {
     /** @param {Record<string, string>} query @param {string} text */
     const search = (query, text) => el("a", { href: `#/search?${new URLSearchParams(query)}`, title: "Search for its other attacks" }, text);
     const elsewhere = ended_ms === null && victim ? this.#floor.attacks.list().filter((other) => other.victim === victim && other.id !== id) : [];
-    /** @param {number | null | undefined} part */
-    const share = (part) => typeof part === "number" && (ended_ms !== null || this.#isLive ? percent(part) : "?");
     /** @type {[string, import("./dom.js").Child][]} */
     const facts = [
       ["Victim", victim ? search({ prefix: victim }, victim) : "None: whole links show the flood"],
@@ -151,8 +144,6 @@ export class AttackView {
       ["Peak", victim && unbroken(words.bothSizes(this.#peak(attack)))],
       ["Vectors", words.vectors(attack)],
       ["Source ports", source_ports.join(", ") || "No reflector's"],
-      ["Matched by rules", share(this.#profile?.matched_share)],
-      ["Discarded by routers", share(this.#profile?.discarded_share)],
       ["Confirmed by", `${BASES[attack.basis]}${attack.slow ? ", from cached flows: the times are coarse" : ""}`],
       ["Region", el("a", { href: `#${region}` }, region)],
       ["Also attacked in", elsewhere.length > 0 && regionLinks(elsewhere)],

@@ -127,19 +127,6 @@ export class Cluster {
     return [first, ...others];
   }
 
-  /**
-   * Saves the first server's answer as a file. A plain link could not carry the token.
-   * @param {string} path
-   * @param {string} name
-   */
-  async download(path, name) {
-    const headers = this.token ? { Authorization: `Bearer ${this.token}` } : undefined;
-    for (const base of this.#bases) {
-      const response = await fetch(base + path, { headers, signal: AbortSignal.timeout(BODY_MS) }).catch(() => undefined);
-      if (response?.ok) return Object.assign(document.createElement("a"), { href: URL.createObjectURL(await response.blob()), download: name }).click();
-    }
-  }
-
   get #bases() {
     return [...new Set([...this.#live, ...this.#servers.keys()])];
   }

@@ -17,8 +17,7 @@ import { RegionPanel } from "./region.js";
 import { RoutersView } from "./routers-view.js";
 import { Routers } from "./routers.js";
 import { SearchView } from "./search-view.js";
-import { TrafficView } from "./traffic-view.js";
-import { pollTrial } from "./trial.js";
+import { offerRoster, pollTrial } from "./trial.js";
 import { UnconfirmedList } from "./unconfirmed-list.js";
 import { showWall } from "./wall.js";
 
@@ -53,7 +52,6 @@ function chosenView() {
   const query = new URLSearchParams(search);
   if (name === "attack") return new AttackView(floor, id);
   if (name === "search") return new SearchView(floor, query);
-  if (name === "traffic") return new TrafficView(query);
   if (name === "unconfirmed") return new UnconfirmedList(floor, query);
   if (name === "routers") return new RoutersView(floor, query.get("region"));
   return name === "mitigation" ? new MitigationView(floor) : undefined;
@@ -63,7 +61,6 @@ function chosenView() {
 async function turn(movesFocus) {
   const view = (floor.view = chosenView());
   [byId("floor").hidden, byId("view").hidden, byId("search").hidden] = [Boolean(view), !view, !(view instanceof SearchView)];
-  byId("traffic").hidden = !(view instanceof TrafficView);
   for (const link of byId("views").querySelectorAll("a")) {
     link.ariaCurrent = String(link.hash ? location.hash.startsWith(link.hash) : !view);
   }
@@ -125,7 +122,6 @@ byId("newer").addEventListener("click", () => panel?.turn(1, newestSeq));
 byId("to-attacks").addEventListener("click", () => byId("attacks").focus());
 document.addEventListener("click", ({ target }) => {
   if (!(target instanceof HTMLElement)) return;
-  if (target.dataset["download"]) cluster.download(target.dataset["download"], target.dataset["name"] ?? "");
   if (panel) panel.cell = target.dataset["cell"] ?? panel.cell;
   if (floor.view instanceof SearchView && byId("view").contains(target)) floor.view.pager.turn(target);
 });
@@ -137,6 +133,7 @@ document.addEventListener("visibilitychange", draw);
 byId("floor").addEventListener("focusin", ({ target }) => (place = /** @type {HTMLElement} */ (target)));
 addEventListener("hashchange", () => turn(true));
 takeOrders(cluster, floor);
+offerRoster(cluster);
 setInterval(draw, DRAW_MS);
 setInterval(drawLists, 250);
 turn(true);

@@ -16,6 +16,14 @@ export async function pollTrial(cluster) {
   if (trial) showTrial(trial);
 }
 
+/** @param {import("./cluster.js").Cluster} cluster */
+export function offerRoster(cluster) {
+  byId("trial-roster").addEventListener("click", async () => {
+    const response = await fetch("v1/trial/roster.csv", { headers: cluster.token ? { Authorization: `Bearer ${cluster.token}` } : {} });
+    if (response.ok) el("a", { href: URL.createObjectURL(await response.blob()), download: "roster.csv" }).dispatchEvent(new MouseEvent("click"));
+  });
+}
+
 /** @param {Trial} trial */
 function showTrial({ listen, exporters, ignored_datagrams: ignored, traffic }) {
   const routers = exporters.filter(({ vantage }) => vantage !== null);

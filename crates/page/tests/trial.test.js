@@ -117,11 +117,6 @@ test("keeps its routers, their templates and its attacks through a restart, and 
   assert.match(run("attacks --all --config data/reader.toml"), /10\.0\.1\.1/);
   ipfix.flood = 8;
   await page.locator("#attacks tr", { hasText: /10\.9\.0\.8.*acme/ }).waitFor();
-  await page.getByRole("link", { name: "10.9.0.8", exact: true }).click();
-  await page.locator("#profile [data-key='TCP flags']", { hasText: "SYN100%" }).waitFor();
-  assert.equal(await page.locator("[data-key='Discarded by routers']").count(), 0, "this export has no forwarding status");
-  await page.getByRole("link", { name: "Traffic" }).click();
-  await page.locator("#top tr", { hasText: /10\.9\.0\.8acme/ }).waitFor();
   ipfix.flood = undefined;
 });
 

@@ -10,7 +10,6 @@ use tokio::sync::watch;
 use crate::api::Controllers;
 use crate::peers::{Desk, Errand, Outcome};
 use crate::revisions::Revisions;
-use crate::telemetry::Telemetry;
 use crate::unconfirmed::SharedHistory;
 use crate::upgrade::Upgrade;
 
@@ -20,7 +19,6 @@ pub fn desk(
     feeds: watch::Receiver<Option<Arc<Feed>>>,
     unconfirmed: SharedHistory,
     controllers: Arc<Controllers>,
-    telemetry: Arc<Telemetry>,
 ) -> impl Desk {
     move |errand| {
         Ok(match errand {
@@ -47,9 +45,6 @@ pub fn desk(
             Errand::NameRevision => Outcome::Running(revisions.config().cluster.revision),
             Errand::FetchUnconfirmed(mark) => Outcome::Unconfirmed(unconfirmed.lock().changes_for_peer(mark)),
             Errand::FetchLastReport(known) => Outcome::LastReport(controllers.later_than(&known)),
-            Errand::Telemetry(lookup) => {
-                Outcome::Telemetry(telemetry.archive.look_up(telemetry.clock.now().wall, lookup))
-            }
             Errand::Upgrade(question) => Outcome::Upgrade(upgrade.answer(question)?),
         })
     }

@@ -34,7 +34,6 @@ mod rota;
 mod scribe;
 pub mod shared;
 mod space;
-mod telemetry;
 mod tls;
 mod unconfirmed;
 mod upgrade;
@@ -63,7 +62,6 @@ use crate::ingest::Ingest;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
 use crate::revisions::{Follower, Revisions};
-use crate::telemetry::Telemetry;
 use crate::upgrade::Upgrade;
 use crate::wakes::Wakes;
 
@@ -110,7 +108,6 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
         Arc::new(Revisions::open(config, disk.store().clone(), &stored).map_err(bad_configuration)?);
     let (unconfirmed, sightings) = unconfirmed::Keeper::open(&revisions.config().data_dir);
     let controllers = Arc::new(api::Controllers::open(&revisions.config().data_dir));
-    let (telemetry, telemetry_events) = Telemetry::open(revisions.watch(), cluster_clock.over(clock.clone()));
     let (config, desk) = (
         revisions.config(),
         desk::desk(
@@ -119,7 +116,6 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
             feeds.clone(),
             unconfirmed.history.clone(),
             controllers.clone(),
-            telemetry.clone(),
         ),
     );
     let links = revisions.links();
@@ -131,9 +127,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
         metrics.ingest.clone(),
         inputs.clone(),
         sightings,
-        telemetry.events.clone(),
     )?;
-    telemetry.start_thread(ingest.port(), telemetry_events)?;
     let peers = Peers::start(
         revisions.watch_links(),
         revisions.logged(),
@@ -151,7 +145,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
         ingest.clone(),
         disk.archive(),
         metrics.clone(),
-        (unconfirmed, controllers, telemetry, routes),
+        (unconfirmed, controllers, routes),
     )?;
     let (name, listen) = (config.name.clone(), &config.listen);
     info!(reports = %listen.reports, peers = %listen.peer, api = %listen.api, "server {name} is listening");

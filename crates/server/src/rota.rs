@@ -28,20 +28,11 @@ impl Rota {
         &mut self,
         errand: impl FnOnce(&ServerName) -> Errand,
     ) -> Option<(ServerName, Outcome)> {
-        self.ask_next_among(|_| true, errand).await
-    }
-
-    pub async fn ask_next_among(
-        &mut self,
-        is_wanted: impl Fn(&ServerName) -> bool,
-        errand: impl FnOnce(&ServerName) -> Errand,
-    ) -> Option<(ServerName, Outcome)> {
         sleep(ASK_EVERY).await;
         let view = self.node.call(|node, now| node.cluster_view(now, |_| String::new())).await?;
         let mut reachable = self.peers.addresses();
         reachable
             .retain(|(name, _)| view.servers.iter().any(|server| server.name == *name && server.reachable));
-        reachable.retain(|(name, _)| is_wanted(name));
         self.turn += 1;
         let (peer, address) = reachable.swap_remove(self.turn.checked_rem(reachable.len())?);
         let outcome = timeout(PATIENCE, self.peers.ask(&peer, &address, &errand(&peer))).await.ok()?.ok()?;

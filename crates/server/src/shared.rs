@@ -18,7 +18,6 @@ pub use crate::api::regions::{Range, page_of_verdicts};
 pub use crate::api::replica::{self, Head, Skip};
 pub use crate::api::serve::listen;
 pub use crate::api::stream::{Asked, REPLAY_BYTES, Selection as StreamSelection, event_stream, lost_cursor};
-pub use crate::api::traffic::TopSelection;
 pub use crate::api::unconfirmed::{page_len as unconfirmed_page_len, rank_text};
 pub use crate::api::vantages::count_coverage;
 pub use crate::api::{no_parameters, with_common_routes};

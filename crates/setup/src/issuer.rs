@@ -1,15 +1,13 @@
 //! Each sender's part of a revision. Servers hand it to those that run, and `init` writes its seeds as a file.
 
-use std::collections::BTreeMap;
 use std::convert::identity;
 use std::sync::Arc;
 
 use anyhow::Result;
 use floodwatch_config::{
-    Address, ClusterFile, CollectorCell, CollectorFile, RouterEntry, VantageFile, VantageIds, Version,
+    Address, ClusterFile, CollectorCell, CollectorFile, RouterEntry, VantageFile, Version,
 };
 use floodwatch_model::keys::{FleetSecret, Sender};
-use floodwatch_model::names::VantageId;
 use floodwatch_model::topology::{Cell, Collector, Seat, Topology};
 use floodwatch_model::wire::budget::Budget;
 use ipnet::IpNet;
@@ -79,7 +77,6 @@ impl Issuer<'_> {
         let entry = self.cluster.collectors.iter().find(|entry| entry.id == collector.id)?;
         let topology = self.topology;
         let cell = |(cell, vantages): (usize, Vec<_>)| {
-            let router_sets = self.router_sets(&vantages);
             let (cell, seats) =
                 (&topology.cells()[cell], vantages.into_iter().filter_map(|v| topology.seat(v)));
             let routers = seats.map(|(_, seat)| RouterEntry::from(seat)).collect();
@@ -89,7 +86,6 @@ impl Issuer<'_> {
                 region: Some(cell.region.clone()),
                 roster: Some(cell.roster.len()),
                 judges: self.judges_of(cell),
-                router_sets,
                 routers,
             }
         };
@@ -111,17 +107,6 @@ impl Issuer<'_> {
             needs_prefixes: !topology.prefixes().is_empty(),
             prefixes: Arc::default(),
         })
-    }
-
-    /// Routers that send to the same collectors are a set. With only one set, there is nothing to say.
-    fn router_sets(&self, vantages: &[VantageId]) -> Vec<VantageIds> {
-        let mut sets = BTreeMap::<Vec<_>, Vec<_>>::new();
-        for vantage in vantages {
-            let own =
-                self.topology.collectors().iter().filter(|it| it.vantages.binary_search(vantage).is_ok());
-            sets.entry(own.map(|collector| collector.id).collect()).or_default().push(*vantage);
-        }
-        if sets.len() > 1 { sets.into_values().map(VantageIds::from_iter).collect() } else { Vec::new() }
     }
 
     fn servers_besides(&self, judges: &[Address]) -> Vec<Address> {

@@ -23,7 +23,6 @@ mod duty;
 mod flood;
 mod forward;
 mod group;
-mod inquiry;
 mod intake;
 mod key;
 mod list_digest;
@@ -43,9 +42,7 @@ mod tracker;
 
 pub use duty::Duty;
 pub use forward::{Assembler, Forwarder, Outgoing, SamplesPage, Unsaved, WeighedPage};
-pub use inquiry::flood_test;
 pub use intake::{Intake, Summary, Survivor};
-pub use key::baselines::RISE;
 pub use prefix::Prefix;
 pub use report::{Report, UnconfirmedFlood};
 pub use routers::MANY_LIARS;

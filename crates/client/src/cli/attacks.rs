@@ -3,9 +3,8 @@
 use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use floodwatch_model::attack::{Attack, AttackId, AttackPage};
 use floodwatch_model::names::{RegionName, list};
 use floodwatch_model::status::VantagePage;
@@ -13,7 +12,7 @@ use floodwatch_model::time::UnixMs;
 use futures_util::future::join_all;
 use serde_json::Value;
 
-use super::{ClusterArgs, csv, profile, times, write_json_line};
+use super::{ClusterArgs, csv, times, write_json_line};
 use crate::table::{self, Names};
 use crate::{Client, clock, words};
 
@@ -23,12 +22,9 @@ const DEFAULT_LIMIT: usize = 100;
 #[derive(clap::Args)]
 #[group(id = "attacks")]
 pub struct Args {
-    /// Only this attack, with its entrances and what it is made of
+    /// Only this attack, with each entrance's share
     #[arg(conflicts_with_all = ["all", "limit", "before", "search"])]
     id: Option<AttackId>,
-    /// Also write that attack's sampled headers to this file
-    #[arg(long, value_name = "FILE", requires = "id")]
-    pcap: Option<PathBuf>,
     /// Those that have ended too. A search takes them in as well
     #[arg(long)]
     all: bool,
@@ -88,10 +84,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         None => args.list(&client).await?,
     };
-    if let Some((id, file)) = args.id.as_ref().zip(args.pcap.as_ref()) {
-        let pcap = client.download(&format!("/v1/attacks/{id}/samples.pcap")).await?;
-        std::fs::write(file, pcap).with_context(|| format!("cannot write {}", file.display()))?;
-    }
     // The client has named any zone that a hub cannot reach.
     if page.incomplete && !client.has_missed_a_zone() {
         eprintln!("warning: every server has lost a part of the history, so this list may lack attacks");
@@ -116,10 +108,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     write!(out, "{}", table::attacks(&attacks, &names, clock::now().wall))?;
     if let (Some(_), [attack]) = (&args.id, &attacks[..]) {
         write!(out, "\n{}", details(attack, &names))?;
-        match client.fetch(&format!("/v1/attacks/{}/profile", attack.id)).await {
-            Ok(own) => write!(out, "\n{}", profile::in_words(&own))?,
-            Err(why) => eprintln!("warning: the attack's profile cannot be read: {why}"),
-        }
     }
     if let Some(next) = page.next {
         writeln!(out, "There are older ones: add --before {next}")?;

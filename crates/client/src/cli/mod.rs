@@ -11,11 +11,9 @@ mod diversions;
 mod history;
 mod maintenance;
 mod orders;
-mod profile;
 mod provision;
 mod status;
 mod times;
-mod traffic;
 mod unconfirmed;
 mod vantages;
 mod watch;
@@ -67,8 +65,7 @@ Examples:
   floodwatch attacks --config reader.toml --all --limit 20
   floodwatch attacks --config reader.toml --prefix 203.0.113.0/24 --since 7d
   floodwatch attacks --config reader.toml --customer acme --since 2027-01-01 --csv > acme.csv
-  floodwatch attacks --config reader.toml r3-8-1
-  floodwatch attacks --config reader.toml r3-8-1 --pcap flood.pcap")]
+  floodwatch attacks --config reader.toml r3-8-1")]
     Attacks(attacks::Args),
     /// Search the floods of the last 30 days that too few routers showed to rule out a lie
     #[command(after_help = "\
@@ -76,8 +73,6 @@ Examples:
   floodwatch unconfirmed --config reader.toml --prefix 203.0.113.0/24
   floodwatch unconfirmed --config reader.toml --vantage 17 --since 1d")]
     Unconfirmed(unconfirmed::Args),
-    #[command(flatten)]
-    Traffic(traffic::Command),
     /// List the routers, and what their judges make of each
     #[command(after_help = "Example:\n  floodwatch vantages --config reader.toml --trouble")]
     Vantages(vantages::Args),
@@ -160,7 +155,6 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::History(args) => history::run(args).await?,
             Command::Attacks(args) => attacks::run(args).await?,
             Command::Unconfirmed(args) => unconfirmed::run(args).await?,
-            Command::Traffic(command) => traffic::run(command).await?,
             Command::Vantages(args) => vantages::run(args).await?,
             Command::Maintenance(command) => maintenance::run(command).await?,
             Command::Orders(command) => orders::run(command).await?,

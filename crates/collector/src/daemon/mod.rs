@@ -15,7 +15,6 @@ mod interface;
 mod kept;
 mod outboxes;
 mod plan;
-mod publish;
 mod receive;
 mod revision;
 mod shared;
@@ -97,7 +96,6 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
     let stop = outboxes.start(shared.clone())?;
 
     dns::remember_in(local.state.with_added_extension("names"));
-    publish::start(shared.clone())?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let mut tasks = JoinSet::new();

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
-use floodwatch_config::{Address, CollectorFile, Dscp, RouterEntry, VantageFile, VantageIds};
+use floodwatch_config::{Address, CollectorFile, Dscp, RouterEntry, VantageFile};
 use floodwatch_daemon::parts::Edition;
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::ids::CellId;
@@ -53,7 +53,6 @@ pub(super) struct CellPlan {
     pub(super) roster: usize,
     pub(super) judges: Vec<Address>,
     pub(super) routers: Vec<RouterEntry>,
-    pub(super) router_sets: Vec<VantageIds>,
 }
 
 impl CellPlan {
@@ -212,7 +211,6 @@ impl Plan {
             roster: cell.roster.unwrap_or(0),
             judges: cell.judges,
             routers: cell.routers,
-            router_sets: cell.router_sets,
         });
         Self {
             revision: file.revision,
@@ -264,7 +262,6 @@ impl Plan {
                 roster,
                 judges: file.judges,
                 routers: vec![router],
-                router_sets: Vec::new(),
             }],
         }
     }

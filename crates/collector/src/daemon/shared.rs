@@ -33,7 +33,6 @@ pub(super) struct Shared {
     collector: RwLock<Collector>,
     /// That of the prefix list in use, which may be later than the revision's.
     pub(super) version: AtomicU64,
-    pub(super) prefixes: Mutex<Arc<PrefixList>>,
     pub(super) weighers: Weighers,
     /// What was on disk at the start, for as long as the collector has no routers to give it to.
     pub(super) unrestored: Mutex<Option<State>>,
@@ -81,7 +80,6 @@ impl Shared {
         Self {
             long_work: RwLock::default(),
             version: revision.plan.version.into(),
-            prefixes: revision.plan.prefixes.clone().into(),
             revision: revision.into(),
             collector: collector.into(),
             weighers: Weighers::default(),
@@ -128,7 +126,6 @@ impl Shared {
         }
         collector.set_prefixes(plan.version, &plan.prefixes);
         self.version.store(plan.version, Relaxed);
-        *self.prefixes.lock() = plan.prefixes.clone();
         true
     }
 
@@ -139,7 +136,6 @@ impl Shared {
         self.collector.write().revise(clock::now().mono, &next.tracking);
         self.restore_into(&next);
         self.version.store(next.plan.version, Relaxed);
-        *self.prefixes.lock() = next.plan.prefixes.clone();
         std::mem::swap(&mut next, &mut current);
         began.elapsed()
     }

@@ -9,7 +9,6 @@ use floodwatch_flow::{Refused, Scratch};
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_score::Counts;
-use floodwatch_telemetry::publisher::Recorder;
 use floodwatch_tracker::Intake;
 
 use super::exporter::{Arrival, SharedExporter};
@@ -32,8 +31,6 @@ pub(super) struct Harvest {
     pub queue: Queue,
     /// Each with its router's place.
     pub news: Vec<(usize, LinkNews)>,
-    /// For telemetry, once that has begun.
-    pub recorder: Option<Recorder>,
 }
 
 impl Harvest {
@@ -41,7 +38,6 @@ impl Harvest {
     fn add(&mut self, router: usize, arrived: Mono, delivery: &Delivery, counts: Option<&Counts>) {
         self.queue.push_delivery(&mut self.intake, router, arrived, delivery);
         self.news.push((router, LinkNews::of(delivery, counts)));
-        self.recorder.iter_mut().for_each(|it| it.record(router, delivery));
     }
 }
 
@@ -49,7 +45,7 @@ impl Decoding {
     pub fn new(exporters: Arc<[SharedExporter]>, intake: Intake) -> Self {
         Self {
             exporters,
-            harvest: Harvest { intake, queue: Queue::default(), news: Vec::new(), recorder: None },
+            harvest: Harvest { intake, queue: Queue::default(), news: Vec::new() },
             checked_clock: None,
         }
     }

@@ -22,7 +22,6 @@ mod region;
 mod stall;
 mod survey;
 mod tape_files;
-mod taping;
 mod telemetry;
 mod weigher;
 

@@ -15,7 +15,6 @@ use super::template::{FIRST_ID, Template, V5};
 use super::templates::Templates;
 use crate::headers::TunnelEnds;
 use crate::health::{Format, Refused};
-use crate::interfaces::InterfaceNames;
 use crate::timing::Micros;
 
 /// A jumbo datagram of the smallest useful records holds fewer.
@@ -32,9 +31,6 @@ pub struct Decoder {
     pub(super) transit: Micros,
     /// Changes with anything that a record's rate depends on.
     revision: u64,
-    pub(crate) names: InterfaceNames,
-    /// Whether any record has had a forwarding status.
-    pub(crate) marks_discards: bool,
 }
 
 /// A part of a datagram.
@@ -153,7 +149,6 @@ impl Decoder {
         let listed_timeout_ms = roster.active_timeout_s.map(|timeout_s| 1000 * u32::from(timeout_s.get()));
         let timeout_ms = sessions[place].rates.timeout_ms(id).or(listed_timeout_ms);
         let mut values = Values::default();
-        self.marks_discards |= fields.has(Field::Forwarding);
         while set.len() >= min_length && (set.len() > ALIGNMENT || !is_padding(set)) {
             reading.records += 1;
             if reading.records > MAX_RECORDS || template.read(&mut set, &mut values).is_none() {
@@ -161,8 +156,6 @@ impl Decoder {
             }
             let session = &mut sessions[place];
             if template.is_options {
-                self.names
-                    .learn(values[Field::Input].max(values[Field::Output]) as u32, values.interface_name);
                 session.rates.on_options(now, fields, &values);
                 continue;
             }

@@ -54,7 +54,6 @@ pub enum Field {
     Destination6,
     FrameSection,
     IpSection,
-    InterfaceName,
     /// Any other that a cache tells flows apart by.
     Key,
     /// One that some caches do that by, and others only take from a flow's latest packet.
@@ -106,7 +105,6 @@ impl Field {
             36 => Self::ActiveTimeout,
             48 | 302 => Self::Sampler,
             61 => Self::Direction,
-            82 => Self::InterfaceName,
             88 => Self::FragmentOffset,
             89 => Self::Forwarding,
             103 | 410 => Self::SectionLength,
@@ -134,9 +132,7 @@ impl Field {
             _ => Self::Unused,
         };
         let fits = match field {
-            Self::FrameSection | Self::IpSection | Self::InterfaceName | Self::Key | Self::Detail => {
-                length != Some(0)
-            }
+            Self::FrameSection | Self::IpSection | Self::Key | Self::Detail => length != Some(0),
             Self::Source6 | Self::Destination6 => length == Some(16),
             Self::Source4 | Self::Destination4 => length == Some(4),
             _ => matches!(length, Some(1..=8)),
@@ -197,7 +193,6 @@ pub struct Values<'a> {
     pub source6: u128,
     pub destination6: u128,
     pub section: &'a [u8],
-    pub interface_name: &'a [u8],
     /// Digests of its [`Field::Key`]s and its [`Field::Detail`]s.
     pub keys: u64,
     pub details: u64,
@@ -205,15 +200,7 @@ pub struct Values<'a> {
 
 impl Default for Values<'_> {
     fn default() -> Self {
-        Self {
-            numbers: [0; _],
-            source6: 0,
-            destination6: 0,
-            section: &[],
-            interface_name: &[],
-            keys: 0,
-            details: 0,
-        }
+        Self { numbers: [0; _], source6: 0, destination6: 0, section: &[], keys: 0, details: 0 }
     }
 }
 

@@ -128,7 +128,6 @@ fn put<'a>(values: &mut Values<'a>, field: Field, bytes: &'a [u8]) {
         Field::Source6 => values.source6 = address(),
         Field::Destination6 => values.destination6 = address(),
         Field::FrameSection | Field::IpSection => values.section = bytes,
-        Field::InterfaceName => values.interface_name = bytes,
         Field::Key => values.keys = FixedState::with_seed(values.keys).hash_one(bytes),
         Field::Detail => values.details = FixedState::with_seed(values.details).hash_one(bytes),
         _ => {}

@@ -14,7 +14,6 @@ use crate::entrances::Entrances;
 use crate::habits::{SenderName, Timing};
 use crate::headers::TunnelEnds;
 use crate::health::{Counters, Format, Refused};
-use crate::interfaces::InterfaceNames;
 use crate::scratch::Scratch;
 use crate::settings::Settings;
 use crate::timing::{Arrival, Came, ClockMark, MAX_GAP, Micros, Pace};
@@ -28,7 +27,6 @@ pub struct Feed {
     /// Only by samples that were surely taken on the way in.
     sure_entrances: Entrances,
     ports: Option<Box<Ports>>,
-    pub(crate) names: InterfaceNames,
 }
 
 impl Feed {
@@ -82,12 +80,10 @@ impl Feed {
         };
         let rate = stream.pace.weight().max(1.0);
         let listed_rate = settings.roster.sampling_rate.map_or(0, u32::from);
-        let decoded =
-            read_samples(&datagram, &settings.tunnels, listed_rate, scratch, batch, &mut |count, name| {
-                self.names.learn(count.port, name);
-                let sampled = self.samplers.on_count(now, stream.id, count);
-                self.ports.get_or_insert_default().on_count(now, count, sampled, rate);
-            });
+        let decoded = read_samples(&datagram, &settings.tunnels, listed_rate, scratch, batch, &mut |count| {
+            let sampled = self.samplers.on_count(now, stream.id, count);
+            self.ports.get_or_insert_default().on_count(now, count, sampled, rate);
+        });
         let (read, mut repeats, mut all_rated) = (scratch.samples.len(), 0, true);
         let mut trail = DropTrail { latest: stream.drops, only_grew: true, lost: lost.unwrap_or(0) };
         scratch.samplers.clear();
@@ -177,7 +173,7 @@ fn read_samples(
     listed_rate: u32,
     scratch: &mut Scratch,
     batch: &mut Batch,
-    on_count: &mut dyn FnMut(PortCount, &[u8]),
+    on_count: &mut dyn FnMut(PortCount),
 ) -> Result<(), Refused> {
     scratch.runs.clear();
     datagram.records(
@@ -192,7 +188,7 @@ fn read_samples(
                 scratch.samples.push(Sample { weight: flow.origin.rate, ..flow.reading.sample });
                 run::extend(&mut scratch.runs, flow.origin, flow.counts);
             }
-            Record::Counters(count, name) => on_count(count, name),
+            Record::Counters(count) => on_count(count),
         },
     )
 }

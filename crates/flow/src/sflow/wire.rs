@@ -15,7 +15,6 @@ const EXPANDED_FLOW_SAMPLE: u32 = 3;
 const EXPANDED_COUNTER_SAMPLE: u32 = 4;
 const INTERFACE_COUNTERS: u32 = 1;
 const LAG_COUNTERS: u32 = 7;
-const PORT_NAME: u32 = 1005;
 const RAW_HEADER: u32 = 1;
 const DECODED_ETHERNET: u32 = 2;
 const DECODED_IPV4: u32 = 3;
@@ -67,10 +66,9 @@ pub struct PortCount {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub enum Record<'a> {
+pub enum Record {
     Flow(FlowSample),
-    /// With the port's name, which is empty unless the agent gives it.
-    Counters(PortCount, &'a [u8]),
+    Counters(PortCount),
 }
 
 /// A datagram whose header has been read.
@@ -117,7 +115,7 @@ impl<'a> Datagram<'a> {
 
     /// A bad sample is the error, but spoils no other.
     #[inline(always)]
-    pub fn records(&self, tunnels: &TunnelEnds, mut each: impl FnMut(Record<'a>)) -> Result<(), Refused> {
+    pub fn records(&self, tunnels: &TunnelEnds, mut each: impl FnMut(Record)) -> Result<(), Refused> {
         let (mut samples, mut is_sound) = (Xdr(self.samples), true);
         for _ in 0..self.count {
             let (format, sample) = samples.tagged().ok_or(Refused::Malformed)?;
@@ -132,7 +130,7 @@ impl<'a> Datagram<'a> {
                 }
                 COUNTER_SAMPLE | EXPANDED_COUNTER_SAMPLE => {
                     match counter_sample(sample, format == EXPANDED_COUNTER_SAMPLE) {
-                        Some(Some((count, name))) => each(Record::Counters(count, name)),
+                        Some(Some(count)) => each(Record::Counters(count)),
                         Some(None) => {}
                         None => is_sound = false,
                     }
@@ -233,9 +231,9 @@ fn decoded_packet(format: u32, mut record: Xdr, tunnels: &TunnelEnds) -> Option<
 }
 
 #[inline(never)]
-fn counter_sample(mut xdr: Xdr<'_>, is_expanded: bool) -> Option<Option<(PortCount, &[u8])>> {
+fn counter_sample(mut xdr: Xdr, is_expanded: bool) -> Option<Option<PortCount>> {
     let records = if is_expanded { xdr.words::<4>()?[3] } else { xdr.words::<3>()?[2] };
-    let (mut count, mut lag, mut name) = (None, 0, None);
+    let (mut count, mut lag) = (None, 0);
     for _ in 0..records {
         match xdr.tagged() {
             Some((INTERFACE_COUNTERS, mut record)) => {
@@ -249,17 +247,12 @@ fn counter_sample(mut xdr: Xdr<'_>, is_expanded: bool) -> Option<Option<(PortCou
             }
             // Two padded MAC addresses come before it (sflow.org/sflow_lag.txt).
             Some((LAG_COUNTERS, mut record)) => lag = record.words::<5>().map_or(0, |[.., lag]| lag),
-            Some((PORT_NAME, mut record)) => {
-                name = record.words().and_then(|[len]| record.0.get(..len as usize))
-            }
             None if count.is_none() => return None,
             None => break,
             Some(_) => {}
         }
     }
-    Some(
-        count.map(|(port, packets, sent)| (PortCount { port, packets, sent, lag }, name.unwrap_or_default())),
-    )
+    Some(count.map(|(port, packets, sent)| PortCount { port, packets, sent, lag }))
 }
 
 #[inline]

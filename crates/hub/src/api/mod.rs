@@ -13,7 +13,6 @@ mod search;
 mod state;
 mod stream;
 mod tokens;
-mod traffic;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -105,9 +104,6 @@ impl Hub {
             .route("/v1/attacks", get(attacks::list))
             .route("/v1/growth", get(controllers::growth))
             .route("/v1/unconfirmed", get(lists::unconfirmed))
-            .route("/v1/traffic", get(traffic::graph))
-            .route("/v1/top", get(traffic::top))
-            .route("/v1/explain", get(traffic::explain))
             .route("/v1/vantages", get(lists::vantages))
             .route("/v1/diversions", get(diversions::list))
             .route("/v1/prefixes", get(prefixes::list))

@@ -51,10 +51,6 @@ pub enum Kind {
     Samples,
     /// A judge's answer to those.
     Weighed,
-    /// A sender's greeting, or its headers and traffic figures for a server that has asked.
-    Telemetry,
-    /// A server asks for those.
-    Requests,
 }
 
 /// Stands for a cell's name. A lone vantage is in one cell only, and sends the default.
@@ -150,8 +146,6 @@ impl<'a> Envelope<'a> {
                     Kind::Receipt,
                     Kind::Samples,
                     Kind::Weighed,
-                    Kind::Telemetry,
-                    Kind::Requests,
                 ]
                 .get(usize::from(kind))
                 .ok_or(DropReason::Malformed)?,

@@ -69,9 +69,6 @@ pub struct Heard {
     /// A new list that is still coming, part by part.
     #[serde(skip)]
     draft: Option<Arc<RouteList>>,
-    /// The list of its last run, until that has been filed. The present run may have lost its folder.
-    #[serde(skip)]
-    pub unfiled: Option<Arc<RouteList>>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -111,9 +108,6 @@ impl Heard {
     }
 
     fn take(&mut self, mut report: ControllerReport) {
-        if report.started_ms != self.report.started_ms && self.list.rows().next().is_some() {
-            self.unfiled.get_or_insert_with(|| self.list.clone());
-        }
         if let Some(diversions) = report.diversions.take() {
             (self.list, self.draft, self.listed_at) = (RouteList::of(diversions).into(), None, self.at);
         } else if let Some(changes) = report.changes.take() {

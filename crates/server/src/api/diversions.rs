@@ -18,7 +18,6 @@ use utoipa::IntoParams;
 use super::Api;
 use super::controllers::Heard;
 use super::error::{Answer, Refusal};
-use super::filing::{was_for, with_forgotten};
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -47,7 +46,7 @@ pub async fn list(
     let Query(Selection { attack: id, past, orders }) = query?;
     let past = past || id.is_some();
     let attack = match &id {
-        Some(id) => Some(api.attack_by_id(id).await?),
+        Some(id) => Some(api.attack(&*api.open_attacks(Some(id.region.clone())).await?, id).await?),
         None => None,
     };
     let mut page = DiversionPage::default();
@@ -60,23 +59,14 @@ pub async fn list(
         page.orders = orders.await?;
     }
     let heard = api.controllers.heard.lock().clone();
-    let file = match &attack {
-        Some(attack) if attack.ended_ms.is_some() => api.telemetry.attack_file(&api.peers, attack).await,
-        // An operator is waiting, so no peer is asked.
-        Some(open) => {
-            let open = open.clone();
-            api.telemetry.with_disk(move |archive| archive.attack(open.began_ms, &open.id)).await
-        }
-        None => Default::default(),
-    };
-    api.compute(move || Json(with_forgotten(filled(page, heard, attack, past), &file)).into_response()).await
+    api.compute(move || Json(filled(page, heard, attack, past)).into_response()).await
 }
 
 /// `page` has the orders.
 fn filled(
     mut page: DiversionPage,
     heard: BTreeMap<String, Heard>,
-    attack: Option<Arc<Attack>>,
+    attack: Option<Attack>,
     past: bool,
 ) -> DiversionPage {
     for (name, heard) in heard {
@@ -113,6 +103,15 @@ fn without_needless(all: Vec<Arc<Diversion>>) -> impl Iterator<Item = Arc<Divers
         let mut around = successors(Some(own.prefix), IpNet::supernet);
         own.state != DiversionState::Proposed || !around.any(|net| in_force.contains(&(own.action, net)))
     })
+}
+
+/// A route that a person ordered names no attack, and counts for those that it met.
+fn was_for(done: &Diversion, attack: &Attack) -> bool {
+    let covers =
+        attack.victim.is_some_and(|victim| done.prefix.contains(&victim) || victim.contains(&done.prefix));
+    let met = done.withdrawn_ms.is_none_or(|withdrawn| withdrawn >= attack.began_ms)
+        && attack.ended_ms.is_none_or(|ended| done.since_ms.is_some_and(|since| since <= ended));
+    done.attacks.contains(&attack.id) || (covers && met)
 }
 
 /// `ended` is when another order ended it, and `until` when the attack and all that was done for it had ended.

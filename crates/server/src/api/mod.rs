@@ -13,7 +13,6 @@ mod distant;
 mod diversions;
 pub mod error;
 pub mod events;
-mod filing;
 pub mod growth;
 pub mod maintenance;
 mod metered;
@@ -22,7 +21,6 @@ pub mod orders;
 mod page;
 mod parameters;
 pub mod prefixes;
-mod profile;
 pub mod provision;
 pub mod regions;
 mod release;
@@ -35,7 +33,6 @@ pub mod serve;
 mod sizes;
 mod state;
 pub mod stream;
-pub mod traffic;
 pub mod unconfirmed;
 pub mod vantages;
 
@@ -73,7 +70,6 @@ use crate::metrics::Metrics;
 use crate::peers::Peers;
 use crate::revisions::Revisions;
 use crate::rota::Rota;
-use crate::telemetry::Telemetry;
 use crate::tls;
 use crate::unconfirmed::{Keeper, SharedHistory};
 
@@ -97,7 +93,6 @@ pub(crate) struct Api {
     charts: Mutex<Charts>,
     growth: tokio::sync::Mutex<growth::GrowthLog>,
     unconfirmed: SharedHistory,
-    telemetry: Arc<Telemetry>,
     computing: Arc<Semaphore>,
 }
 
@@ -109,7 +104,7 @@ pub fn start(
     ingest: Arc<Ingest>,
     archive: Archive,
     metrics: Arc<Metrics>,
-    (unconfirmed, controllers, telemetry, more_routes): (Keeper, Arc<Controllers>, Arc<Telemetry>, Router),
+    (unconfirmed, controllers, more_routes): (Keeper, Arc<Controllers>, Router),
 ) -> Result<Runtime> {
     let config = &*revisions.config();
     let runtime =
@@ -131,13 +126,10 @@ pub fn start(
         charts: Mutex::new(Charts::restored(chart_file.read())),
         growth: growth::GrowthLog::new(None).into(),
         unconfirmed: unconfirmed.history.clone(),
-        telemetry,
         computing: Semaphore::new(WORKERS).into(),
     };
     unconfirmed.start(api.node.clone(), api.peers.clone());
-    api.telemetry.start_tasks(Rota::new(api.node.clone(), api.peers.clone()));
     let api = Arc::new(api);
-    runtime.spawn(filing::keep_filing(api.clone()));
     runtime.spawn(controllers::keep_saving(api.clone()));
     runtime.spawn(controllers::keep_copying(
         api.controllers.clone(),
@@ -159,9 +151,6 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/history", get(regions::heads))
         .route("/v1/attacks/{id}", get(attacks::one))
         .route("/v1/attacks/{id}/sizes", get(sizes::sizes))
-        .route("/v1/attacks/{id}/profile", get(profile::profile))
-        .route("/v1/attacks/{id}/samples.pcap", get(profile::samples))
-        .route("/v1/attacks/{id}/headers", get(profile::headers))
         .route("/v1/coverage", get(vantages::coverage))
         .route("/v1/cluster", get(state::cluster))
         .route("/v1/maintenance", get(maintenance::list))
@@ -172,9 +161,6 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/attacks", get(attacks::list))
         .route("/v1/growth", get(growth::list))
         .route("/v1/unconfirmed", get(unconfirmed::list))
-        .route("/v1/traffic", get(traffic::graph))
-        .route("/v1/top", get(traffic::top))
-        .route("/v1/explain", get(traffic::explain))
         .route("/v1/vantages", get(vantages::list))
         .route("/v1/diversions", get(diversions::list))
         .route(prefixes::PATH, get(prefixes::list))

@@ -61,7 +61,6 @@ pub(super) async fn sample_once(api: &Arc<Api>, last: Option<Sample>) -> Option<
     let feed = api.node.feeds.borrow().clone()?;
     if let Some(last) = last.filter(|last| last.stands(Instant::now(), &feed.heads())) {
         api.charts.lock().unchanged_until = now;
-        api.telemetry.on_same_attacks();
         return Some(last);
     }
     let (began, heads) = (Instant::now(), feed.heads());
@@ -78,7 +77,6 @@ pub(super) async fn sample_once(api: &Arc<Api>, last: Option<Sample>) -> Option<
         api.growth.blocking_lock().note(&feed.statuses().ledger, &open);
         api.ingest.set_open_attacks(&open);
         api.unconfirmed.lock().on_attacks(&open);
-        api.telemetry.on_open_attacks(&open);
         api.metrics.attacks.set(topology.regions(), open);
     };
     spawn_blocking(note).await.ok()?;

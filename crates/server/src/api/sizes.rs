@@ -1,7 +1,7 @@
 //! How each attack's size went, for its chart.
 //!
 //! This is telemetry: each server notes the sizes that it knows, and saves them as well as it can. It forgets the
-//! attacks that ended longest ago, whose charts are then read from their files.
+//! attacks that ended longest ago. The ledger keeps every attack's times and peak for good.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -13,9 +13,6 @@ use axum::extract::{Path, State};
 use floodwatch_model::attack::{Attack, AttackId, Entrance, MAX_ENTRANCES, Rate};
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::time::UnixMs;
-use floodwatch_model::traffic::TrafficSeries;
-use floodwatch_telemetry::archive::{AttackFile, Part};
-use floodwatch_telemetry::load::LoadSeries;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -51,16 +48,6 @@ pub struct Sizes {
     reported_bps: Vec<Option<u64>>,
     /// Each entrance's own largest figures, the loudest first.
     entrances: Vec<Entrance>,
-    /// All traffic to the victim in the ten minutes before the attack. Absent if that is not known.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    before: Option<TrafficSeries>,
-}
-
-impl Sizes {
-    /// A server that has missed less knows more of the attack's time.
-    fn known_ms(&self) -> u64 {
-        self.step_ms * self.pps.iter().flatten().count() as u64
-    }
 }
 
 /// A line of the charts' file.
@@ -170,7 +157,7 @@ pub struct Charts {
 
 impl From<Sizes> for Series {
     fn from(
-        Sizes { from_ms: from, step_ms, pps, bps, reported_pps, reported_bps, entrances, .. }: Sizes,
+        Sizes { from_ms: from, step_ms, pps, bps, reported_pps, reported_bps, entrances }: Sizes,
     ) -> Self {
         let point = |step: usize| {
             let [pps, bps, reported_pps, reported_bps] =
@@ -301,18 +288,6 @@ impl Charts {
             reported_pps: column(2),
             reported_bps: column(3),
             entrances: entrances.clone(),
-            before: None,
-        }
-    }
-
-    pub(super) fn file(&self, attack: &Attack, file: &mut AttackFile) {
-        let sizes = self.sizes(&attack.id);
-        if sizes.from_ms == attack.began_ms {
-            file.set(
-                Part::Chart,
-                sizes.known_ms(),
-                &serde_json::to_string(&sizes).expect("it is plain data"),
-            );
         }
     }
 }
@@ -336,25 +311,16 @@ pub async fn keep_saving(api: Arc<Api>, mut file: LineFile<Saved>) {
 
 /// How an attack's size went
 ///
-/// While it is open, another server may hold more.
+/// By this server's own notes. Another server may hold more.
 #[utoipa::path(get, path = "/v1/attacks/{id}/sizes", params(("id" = String, Path)), responses(
-    (status = 200, description = "The series, which is empty if there is none", body = Sizes),
+    (status = 200, description = "The series, which is empty if this server holds none", body = Sizes),
     (status = 400, description = "That is no attack's id", body = Refusal),
 ))]
 pub async fn sizes(
     State(api): State<Arc<Api>>,
     id: Result<Path<AttackId>, PathRejection>,
 ) -> Answer<Json<Sizes>> {
-    let Path(id) = id?;
-    let own = api.charts.lock().sizes(&id);
-    let Ok(attack) = api.attack_by_id(&id).await else { return Ok(Json(own)) };
-    let (file, _) = api.telemetry_of(&attack).await?;
-    let filed = file.get::<String>(Part::Chart).and_then(|text| serde_json::from_str::<Sizes>(&text).ok());
-    let sizes = filed.filter(|filed| filed.known_ms() > own.known_ms()).unwrap_or(own);
-    Ok(Json(Sizes {
-        before: file.get::<LoadSeries>(Part::Prelude).as_ref().map(TrafficSeries::from),
-        ..sizes
-    }))
+    Ok(Json(api.charts.lock().sizes(&id?.0)))
 }
 
 #[cfg(test)]

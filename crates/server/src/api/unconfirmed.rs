@@ -21,7 +21,7 @@ use crate::unconfirmed::{Rank, Row};
 const DEFAULT_PAGE: usize = 100;
 const MAX_PAGE: usize = 1000;
 /// A flood counts as over once no sighting has come for this long. One from another server's judge takes seconds.
-pub(super) const OVER_AFTER: Duration = Duration::from_secs(10);
+const OVER_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]

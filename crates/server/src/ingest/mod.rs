@@ -15,7 +15,6 @@ mod weighers;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::sync::mpsc::SyncSender;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -30,7 +29,7 @@ use floodwatch_model::wire;
 use floodwatch_model::wire::note::Relearn;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_node::HeldBatches;
-use floodwatch_udp::{Port, Rhythm};
+use floodwatch_udp::Rhythm;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
 
@@ -43,7 +42,6 @@ use crate::host::Clock;
 use crate::input::Input;
 use crate::lists::Lists;
 use crate::metrics::IngestMetrics;
-use crate::telemetry::Event;
 use crate::unconfirmed::Sightings;
 
 const RHYTHM: Rhythm = Rhythm {
@@ -63,7 +61,6 @@ impl Ingest {
         metrics: IngestMetrics,
         inputs: mpsc::Sender<Input>,
         unconfirmed: mpsc::Sender<Sightings>,
-        telemetry: SyncSender<Event>,
     ) -> Result<Arc<Self>> {
         let address = config.listen.reports;
         let port = sorter::bind(address, rand::random())
@@ -84,7 +81,6 @@ impl Ingest {
             clock,
             inputs,
             unconfirmed,
-            telemetry,
             metrics,
         });
         queues.start(&shared)?;
@@ -94,10 +90,6 @@ impl Ingest {
             (0..readers).map(|_| Reader::new(shared.clone())).collect(),
         )?;
         Ok(Arc::new(Self(shared)))
-    }
-
-    pub fn port(&self) -> Arc<Port> {
-        self.0.port.clone()
     }
 
     pub fn set_held(&self, held: &Arc<HeldBatches>) {

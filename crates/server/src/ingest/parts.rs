@@ -104,17 +104,16 @@ impl Parts {
         self.catalogue.read().is_offered.store(true, Relaxed);
     }
 
-    /// The key that has sealed a datagram, if that counts in the revision in force.
-    pub fn key_of(&self, envelope: &Envelope) -> Result<SenderKey, DropReason> {
-        self.catalogue.read().key_of(envelope)
-    }
-
     pub fn on_question(&self, envelope: &Envelope, origin: Origin) -> Result<(), DropReason> {
-        let (header, catalogue) = (envelope.header, self.catalogue.read().clone());
-        let key = catalogue.key_of(envelope)?;
-        let question = Question::open(envelope, &key).ok_or(DropReason::Forged)?;
+        let (&Envelope { sender, generation, header, .. }, catalogue) =
+            (envelope, self.catalogue.read().clone());
+        let known = catalogue.generations.get(&sender).filter(|known| known.contains(&generation));
+        known.ok_or(DropReason::UnknownKey)?;
+        let mut keys = catalogue.keys_of(sender, generation);
+        let (question, key) =
+            keys.find_map(|key| Some((Question::open(envelope, &key)?, key))).ok_or(DropReason::Forged)?;
         let mut queued = self.queued.lock();
-        let queued = queued.entry(key.sender).or_default();
+        let queued = queued.entry(sender).or_default();
         let asked = Asked { question, key, sequence: header.sequence, origin, catalogue: catalogue.clone() };
         let is_queued = *queued < MOST_QUEUED_EACH && self.queue.try_send(asked).is_ok();
         is_queued.then(|| *queued += 1).ok_or(DropReason::Excess)
@@ -164,15 +163,6 @@ impl Parts {
 }
 
 impl Catalogue {
-    fn key_of(&self, envelope: &Envelope) -> Result<SenderKey, DropReason> {
-        let &Envelope { sender, generation, .. } = envelope;
-        self.generations
-            .get(&sender)
-            .filter(|known| known.contains(&generation))
-            .ok_or(DropReason::UnknownKey)?;
-        self.keys_of(sender, generation).find(|key| envelope.open(key).is_ok()).ok_or(DropReason::Forged)
-    }
-
     fn keys_of(&self, sender: Sender, generation: u16) -> impl Iterator<Item = SenderKey> {
         let secrets = [&self.config.fleet_secret].into_iter().chain(&self.config.former_secret);
         secrets.map(move |secret| secret.sender_key(sender, generation))

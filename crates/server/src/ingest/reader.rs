@@ -21,7 +21,6 @@ use super::weighers::{Job, Weighers};
 use crate::host::Clock;
 use crate::input::Input;
 use crate::metrics::IngestMetrics;
-use crate::telemetry::Event;
 use crate::unconfirmed::Sightings;
 
 const VIEWS_EVERY: Duration = Duration::from_millis(250);
@@ -42,7 +41,6 @@ pub struct Shared {
     pub clock: Clock,
     pub inputs: mpsc::Sender<Input>,
     pub unconfirmed: mpsc::Sender<Sightings>,
-    pub telemetry: std::sync::mpsc::SyncSender<Event>,
     pub metrics: IngestMetrics,
 }
 
@@ -92,7 +90,7 @@ impl Reader {
 impl floodwatch_udp::Reader for Reader {
     fn take(&mut self, datagrams: &[Datagram]) {
         let shared = &*self.shared;
-        let (judges, now) = (shared.judges.read(), shared.clock.now());
+        let (judges, parts, now) = (shared.judges.read(), &shared.parts, shared.clock.now());
         for Datagram { bytes, origin, .. } in datagrams {
             let mut taken = judges.current.open(bytes).and_then(|(page, judge)| {
                 match shared.judge_page(now, &mut judge.lock(), &page, Some(*origin))? {
@@ -118,7 +116,8 @@ impl floodwatch_udp::Reader for Reader {
             match taken {
                 Ok(()) => self.accepted += 1,
                 Err(reason) => {
-                    if let Err(reason) = shared.take_aside(bytes, *origin).unwrap_or(Err(reason)) {
+                    let question = Envelope::parse(bytes).ok().filter(|it| it.header.kind == Kind::Fetch);
+                    if let Err(reason) = question.map_or(Err(reason), |it| parts.on_question(&it, *origin)) {
                         self.dropped[reason as usize] += 1;
                     }
                 }
@@ -181,19 +180,6 @@ impl floodwatch_udp::Reader for Reader {
 }
 
 impl Shared {
-    /// Queues a datagram that is for no judge. None unless it is of such a kind.
-    fn take_aside(&self, bytes: &[u8], origin: Origin) -> Option<Result<(), DropReason>> {
-        let envelope = Envelope::parse(bytes).ok()?;
-        let queue = |key| {
-            self.telemetry.try_send(Event::Datagram(key, origin, bytes.into())).or(Err(DropReason::Excess))
-        };
-        match envelope.header.kind {
-            Kind::Fetch => Some(self.parts.on_question(&envelope, origin)),
-            Kind::Telemetry => Some(self.parts.key_of(&envelope).and_then(queue)),
-            _ => None,
-        }
-    }
-
     pub fn answer(&self, to: Option<Origin>, datagram: &[u8]) {
         self.metrics.notes.inc_by(to.is_some_and(|origin| self.port.answer(&origin, datagram)).into());
     }

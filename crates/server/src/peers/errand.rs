@@ -8,7 +8,6 @@ use floodwatch_config::{Inventory, Parcel};
 use floodwatch_migrate::ledger::upgrade;
 use floodwatch_model::time::UnixMs;
 use floodwatch_tables::Digest;
-use floodwatch_telemetry::archive::{Found, Lookup};
 use serde::{Deserialize, Serialize};
 
 use crate::unconfirmed;
@@ -34,8 +33,6 @@ pub enum Errand {
     FetchLastReport(BTreeMap<String, UnixMs>),
     /// Say whether a large part of the ledger or the configuration is on its way to you.
     CheckDownloads,
-    /// Profiles and traffic graphs.
-    Telemetry(Lookup),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,7 +49,6 @@ pub enum Outcome {
     /// As JSON, like a verdict.
     LastReport(Option<String>),
     Downloading(bool),
-    Telemetry(Found),
 }
 
 /// A refusal is in words for the operator.
