@@ -15,11 +15,11 @@ use crate::tiers::Demand;
 /// Voice, games and queries are longer than the least frame, and shorter than this. They are often of one length.
 pub const SMALL_TALK: Range<u16> = 72..300;
 
-const DNS: u16 = 53;
+pub const DNS: u16 = 53;
 const NTP: u16 = 123;
 /// The frames of a resolver's usual answers. A shorter one has no room for a record, so it is truncated or a refusal,
 /// which is how rate-limited reflectors answer. A longer one has over 512 bytes of DNS, like an amplifier's smallest.
-const PLAIN_DNS: Range<u16> = 84..579;
+pub const PLAIN_DNS: Range<u16> = 84..579;
 /// The most large answers and fragments that a resolver gets for each plain answer, once chance plays no part.
 pub const LARGE_FOR_EACH_PLAIN: f32 = 0.25;
 /// Peers that run one program take their ports from one range, which is no wider than this.
@@ -179,6 +179,11 @@ impl Sieve {
         };
         if is_excuse { self.explained_by(class) } else { 0.0 }
     }
+}
+
+/// Whether nothing but that length is a hostile shape of the class.
+pub fn may_be_of_one_size(class: Class, length: u16) -> bool {
+    matches!(class, Ack | Request) || matches!(class, Udp | Service | Other) && !SMALL_TALK.contains(&length)
 }
 
 /// The classes that a shape draws on. The first is the one that it is sampled like.

@@ -74,6 +74,7 @@ pub struct Survivor {
     roll: f32,
     /// As in [`Listed`].
     fineness: f32,
+    ceiling_weight: f32,
 }
 
 impl Survivor {
@@ -97,7 +98,8 @@ impl Survivor {
     #[inline]
     fn weight_for(&self, breadth: Breadth) -> f32 {
         let Entry { class, weight, .. } = self.entry;
-        let thinned = SamplingPolicy { breadth, fineness: self.fineness, share: 1.0 }.thinned(class, weight);
+        let Self { fineness, ceiling_weight, .. } = *self;
+        let thinned = SamplingPolicy { breadth, fineness, ceiling_weight, share: 1.0 }.thinned(class, weight);
         if self.roll * thinned < weight { thinned } else { 0.0 }
     }
 }
@@ -224,7 +226,8 @@ impl Intake {
     /// None if the sample is thinned out, or is not for a protected address. The rest is not dated yet.
     #[inline]
     fn keep(&mut self, sample: &Sample, is_slow: bool) -> Option<Survivor> {
-        let fineness = self.listed(sample.destination).filter(|_| sample.destination != 0)?.fineness;
+        let listed = self.listed(sample.destination).filter(|_| sample.destination != 0)?;
+        let (fineness, ceiling_weight) = (listed.fineness, listed.ceiling_weight());
         let entry = Entry {
             destination: sample.destination,
             at: 0,
@@ -238,7 +241,8 @@ impl Intake {
             source_port: sample.source_port,
             destination_port: sample.destination_port,
         };
-        Some(Survivor { entry, roll: self.dice.roll(), fineness }).filter(|kept| kept.packets() > 0.0)
+        Some(Survivor { entry, roll: self.dice.roll(), fineness, ceiling_weight })
+            .filter(|kept| kept.packets() > 0.0)
     }
 
     /// None if the sample is too old, or its address is no longer protected.

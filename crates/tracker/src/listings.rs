@@ -18,6 +18,10 @@ use crate::sampling::{Breadth, SamplingPolicy};
 /// No limit counts as lower than this share of the default, or every single sample would pick a key.
 const LEAST_FINENESS: f32 = 1e-3;
 
+/// A host at a ceiling that is set keeps so many samples, which in the longest window give its rate to 3%.
+const CEILING_SAMPLES_PER_S: f32 = 128.0;
+const FULL_FRAME_BITS: f32 = 8.0 * 1518.0;
+
 /// What each sample needs to know about its longest listed prefix.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Listed {
@@ -50,7 +54,18 @@ impl Listed {
     #[inline]
     pub fn policy(self, key: Prefix) -> SamplingPolicy {
         let breadth = if key.is_host() { Breadth::Host } else { Breadth::Block };
-        SamplingPolicy { breadth, fineness: self.fineness, share: self.forwarded_share.unwrap_or(1.0) }
+        SamplingPolicy {
+            breadth,
+            fineness: self.fineness,
+            share: self.forwarded_share.unwrap_or(1.0),
+            ceiling_weight: self.ceiling_weight(),
+        }
+    }
+
+    #[inline]
+    pub fn ceiling_weight(self) -> f32 {
+        let pps = self.volume_ceiling.pps.min(self.volume_ceiling.bps / FULL_FRAME_BITS);
+        pps / (CEILING_SAMPLES_PER_S * self.forwarded_share.unwrap_or(1.0))
     }
 
     #[inline]

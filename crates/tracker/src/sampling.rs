@@ -88,6 +88,8 @@ pub struct SamplingPolicy {
     pub fineness: f32,
     /// The share of the key's group that this tracker hears. That share of a flood must be noticed.
     pub share: f32,
+    /// No download to a host is thinned beyond this weight, so that a ceiling which is set can be told precisely.
+    pub ceiling_weight: f32,
 }
 
 impl SamplingPolicy {
@@ -96,7 +98,9 @@ impl SamplingPolicy {
     pub fn thinned(self, class: Class, weight: f32) -> f32 {
         let Thinning { up_to_weight, most_factor } = POLICIES[class as usize].thinning[self.breadth as usize];
         let weight = weight.max(FINEST_WEIGHT);
-        (weight * most_factor).min(up_to_weight * self.fineness).max(weight)
+        let thinned = (weight * most_factor).min(up_to_weight * self.fineness);
+        let is_capped = self.breadth == Breadth::Host && matches!(class, Download | Quic);
+        thinned.min(if is_capped { self.ceiling_weight } else { thinned }).max(weight)
     }
 
     /// How much one sample is of the count at which a key is picked to be followed.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use floodwatch_model::run::{MAX_WITNESSES, Period, Run, RunState, Size, SizeNow};
+use floodwatch_model::run::{Handover, MAX_WITNESSES, Period, Run, RunState, Signature, Size, SizeNow};
 use floodwatch_model::time::UnixMs;
 
 use super::Scope;
@@ -44,8 +44,6 @@ impl Account {
         let (id, group) = (reporter.ids.next_id(), scope.group.id(reporter.cell));
         let mut run = Run::new(id, group, Some(kind.selector.victim.into()), reporter.date(first.from));
         run.confirmed_at = reporter.date(scope.now);
-        run.vectors = kind.vectors;
-        run.source_ports.clone_from(&kind.source_ports);
         let (size_now, sizer) = (first.lower_bound(ONSET_DEVIATIONS), Sizer::starting_at(first.from));
         run.sizes.record(run.first_seen_at, size_now);
         let unclosed = Some(Measurement { size: size_now, ..first });
@@ -122,6 +120,10 @@ impl Account {
         }
     }
 
+    pub fn handover(&self) -> Handover {
+        self.run.to_handover()
+    }
+
     pub fn peak(&self) -> Size {
         self.run.sizes.peak()
     }
@@ -158,7 +160,9 @@ impl Account {
         let baseline =
             scope.facts.baseline.for_run.filter(|_| progress.last_seen >= scope.facts.baseline.holds_from);
         let outlasts_faults = witnesses.outlast_faults(scope);
+        let kind = &scope.facts.kind;
         let has_changed = !is_sized_alike
+            || self.run.source_ports != kind.source_ports
             || self.run.baseline != baseline
             || self.run.judged_under != reporter.versions
             || progress.end_delay_ms > self.run.end_delay_ms.into()
@@ -167,6 +171,12 @@ impl Account {
         if has_changed {
             self.reported = Some((peak, last_change));
             self.run.baseline = baseline;
+            self.run.vectors = kind.vectors;
+            self.run.source_ports.clone_from(&kind.source_ports);
+            let (shape, baseline_pps) =
+                (scope.facts.shape, scope.facts.baseline.sure_pps(scope.routers.liars()) as u64);
+            self.run.signature =
+                Some(Signature { shape, mark: kind.selector.mark, role: kind.role, baseline_pps });
             self.run.judged_under = reporter.versions;
             self.run.witnesses = witnesses.for_run(scope);
             self.run.routers = witnesses.count as u32;

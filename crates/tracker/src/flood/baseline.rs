@@ -100,7 +100,13 @@ impl Baseline {
     }
 
     /// None if the former owner was cold.
-    pub fn handed_over(now: Ms, handover: &Handover, routers: &Routers, weight: f32) -> Option<Self> {
+    pub fn handed_over(
+        now: Ms,
+        handover: &Handover,
+        selector: &Selector,
+        routers: &Routers,
+        weight: f32,
+    ) -> Option<Self> {
         let whole = handover.baseline?;
         let row = |witness: &floodwatch_model::run::Witness| {
             let router = routers.index_of(witness.vantage).filter(|_| witness.baseline_pps > 0)?;
@@ -109,7 +115,11 @@ impl Baseline {
         let mut rows: Vec<_> = handover.witnesses.iter().filter_map(row).collect();
         rows.sort_unstable_by_key(|row| row.router);
         rows.dedup_by_key(|row| row.router);
-        let prior_pps = (whole.pps as f32 - rows.iter().map(|row| row.pps).sum::<f32>()).max(0.0);
+        let alike = handover
+            .signature
+            .filter(|it| Selector::of_shape(selector.victim, it.shape, it.mark) == *selector);
+        let pps = alike.map_or(whole.pps, |it| it.baseline_pps);
+        let prior_pps = (pps as f32 - rows.iter().map(|row| row.pps).sum::<f32>()).max(0.0);
         Some(Self { rows, prior_pps, for_run: Some(whole), holds_from: now, ..Self::none(weight) })
     }
 

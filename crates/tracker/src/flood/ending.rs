@@ -86,9 +86,9 @@ pub struct Thresholds {
 
 impl Thresholds {
     /// A few lucky samples can name a flood that is far under the floor. It must not end until it has fallen, so its
-    /// limits are no higher than the rate that it has surely had.
-    pub fn for_flood_of(self, sure_pps: f32) -> Self {
-        let share = f32::max(sure_pps / self.begins_pps, self.harmless_pps / self.lasts_pps).min(1.0);
+    /// limits are no higher than the rate that it has surely had, which is `sure_share` of what begins it.
+    pub fn for_flood_of(self, sure_share: f32) -> Self {
+        let share = f32::max(sure_share, self.harmless_pps / self.lasts_pps).min(1.0);
         Self { begins_pps: share * self.begins_pps, lasts_pps: share * self.lasts_pps, ..self }
     }
 }

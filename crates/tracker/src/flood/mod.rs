@@ -5,11 +5,14 @@
 //! [`ending`] decides whether the flood is still there, [`sizes`] measures it, and the [`account`] reports what has changed.
 
 mod account;
+mod adoption;
 mod arrears;
 pub mod baseline;
 pub mod ending;
+mod limits;
 pub mod selector;
 mod sizes;
+mod specimens;
 mod stretch;
 mod tallies;
 mod track;
@@ -20,20 +23,21 @@ use std::ops::Range;
 
 use floodwatch_model::attack::{Rate, Vector};
 use floodwatch_model::groups::Limits;
-use floodwatch_model::run::{self, Handover, SizeNow};
+use floodwatch_model::run::{MAX_SOURCE_PORTS, SizeNow};
 use floodwatch_model::shape::{Class, Shape, Size};
+use floodwatch_rule::survey::Survey;
 use floodwatch_rule::{sieve, tiers};
 
 use self::baseline::Baseline;
 use self::ending::{LEAST_CALM_MS, Thresholds};
-use self::selector::Selector;
+use self::limits::{FloodLimits, Limit};
+use self::selector::{Mark, Selector};
+use self::specimens::{Mix, Specimens};
 use self::stretch::{CARRIES_BASELINES, Stretch, Trimmed};
 use self::track::Track;
-use self::witnesses::Witness;
 use crate::group::Group;
 use crate::intake::Entry;
 use crate::key::Key;
-use crate::key::baselines::RISE;
 use crate::listings::Terms;
 use crate::onset::finding::{Finding, Kind, Role};
 use crate::onset::parts::Attack;
@@ -52,7 +56,7 @@ const KEEN_MS: Ms = 250;
 /// Sampling puts a router this far from its mean once in 30,000 looks.
 const NOISE_DEVIATIONS: f32 = 4.0;
 /// A flood goes on while it has this share of a limit that keeps services out, or of the default floor.
-const LASTING_SHARE: f32 = 0.75;
+pub const LASTING_SHARE: f32 = 0.75;
 const LASTING_SHARE_OF_FLOOR: f32 = 0.5;
 
 /// What all of a flood's tracks share.
@@ -62,31 +66,23 @@ pub struct Facts {
     pub baseline: Baseline,
     /// How much of it the rise in its victim's other traffic would explain.
     excused_pps: f32,
-    thresholds: Thresholds,
+    limits: FloodLimits,
+    /// All that the rule counted of it, if this tracker named it.
+    named_pps: f32,
+    specimens: Specimens,
+    /// Whether it may have turned into another flood, which has yet to be named. Its end waits for that.
+    pub may_have_changed: bool,
     /// A part of an attack is followed only as far as the floods that it came with have been seen.
     pub followed_until: Ms,
     /// Its samples up to here have waited in an overfull log, which may have kept none for seconds.
     pub gappy_until: Ms,
-    /// The mean length of its packets, in bits.
+    /// The mean length of its packets when it was last seen, in bits.
     packet_bits: f32,
     policy: SamplingPolicy,
     /// One for each track.
     groups: Vec<Group>,
     /// The guards' routers that carry the victim's usual traffic.
     carriers: Vec<RouterIndex>,
-}
-
-impl Facts {
-    /// A crowd that comes during a flood brings packets of its kind, which must not hold it open. Only half of what
-    /// the crowd explains counts, so that the flood does not end where it could begin.
-    fn thresholds(&self) -> Thresholds {
-        let Thresholds { begins_pps, lasts_pps, harmless_pps } = self.thresholds;
-        Thresholds {
-            begins_pps: begins_pps.max(self.excused_pps),
-            lasts_pps: lasts_pps.max(self.excused_pps / 2.0),
-            harmless_pps: harmless_pps.max(self.excused_pps / 2.0),
-        }
-    }
 }
 
 /// What one track is lent while it works.
@@ -189,17 +185,18 @@ impl Flood {
         let policy = SamplingPolicy { breadth: Breadth::Host, ..key.policy() };
         let weight = policy.thinned(sieve::classes(shape)[0], routers.typical_weight);
         let baseline = Baseline::none(weight);
-        let thresholds =
-            Thresholds { begins_pps: f32::INFINITY, lasts_pps: f32::INFINITY, harmless_pps: 0.0 };
         let (groups, carriers) = (terms.groups.clone(), Vec::new());
         let facts = Facts {
+            specimens: Specimens::of(&kind.selector, kind.vectors.contains(Vector::Dns)),
             kind,
             shape,
             baseline,
             excused_pps: 0.0,
             followed_until: Ms::MAX,
             gappy_until: LONG_AGO,
-            thresholds,
+            limits: FloodLimits::default(),
+            named_pps: f32::INFINITY,
+            may_have_changed: false,
             packet_bits,
             policy,
             groups,
@@ -242,7 +239,7 @@ impl Flood {
         if key.prefix.is_host() {
             baseline.prior_pps += key.rise.naming.share_of_carpet_pps(*shape, key.prefix).unwrap_or(0.0);
         }
-        self.set_limits(limits, routers);
+        self.facts.set_limits(limits, routers);
     }
 
     /// A judge learns a router's baseline only once that router forwards, which may be after the flood was named.
@@ -251,29 +248,12 @@ impl Flood {
         baseline.rows.extend(Baseline::of(key, &kind.selector, *shape, routers, baseline.shared_weight).rows);
         baseline.rows.sort_by_key(|row| row.router);
         baseline.rows.dedup_by_key(|row| row.router);
-        self.set_limits(limits, routers);
+        self.facts.set_limits(limits, routers);
     }
 
     /// Whether it may have kept a service from ever being learned.
     pub fn hid_usual_traffic(&self) -> bool {
         self.is_key_cold
-    }
-
-    /// A flood that listens for all that a run of those vectors can consist of.
-    pub fn like(handover: &Handover, victim: Prefix, key: &Key, terms: &Terms, routers: &Routers) -> Self {
-        let Handover { vectors, peak, .. } = *handover;
-        let selector = Selector::of_vectors(victim, vectors, &handover.source_ports);
-        let shape = match vectors.contains(Vector::Volume) {
-            true if victim.is_host() && terms.listed.has_ceiling() => Shape::Volume,
-            true => Shape::Only(Class::Download),
-            // Which shape it had is not known, so it is taken to need only the floor.
-            false => Shape::Only(
-                selector.classes.iter().find(|&it| !tiers::is_service(Shape::Only(it))).unwrap_or(Class::Udp),
-            ),
-        };
-        let role = if vectors.contains(Vector::Volume) { Role::Volume } else { Role::Shaped };
-        let kind = Kind { selector, role, vectors, source_ports: handover.source_ports.clone() };
-        Self::new(kind, shape, peak.sure.bps as f32 / peak.sure.pps.max(1) as f32, key, terms, routers)
     }
 
     pub fn victim(&self) -> Prefix {
@@ -331,7 +311,7 @@ impl Flood {
         for (place, track) in self.tracks.iter_mut().enumerate() {
             track.cut_short(&Scope::new(now, routers, &self.facts, place), ended.last_seen(), reporter);
         }
-        self.facts.thresholds.begins_pps = f32::INFINITY;
+        self.facts.limits.named = Limit::UNREACHABLE;
     }
 
     /// Other traffic goes on being learned, so its rise is what the key has learned since the flood began, and
@@ -356,59 +336,6 @@ impl Flood {
         self.facts.carriers.extend((!self.has_carrier(router)).then_some(router));
     }
 
-    fn set_limits(&mut self, limits: &Limits, routers: &Routers) {
-        let (victim, is_cold, facts) = (self.victim().into(), self.is_cold(), &mut self.facts);
-        let in_pps = |limit: Size| limit.pps.min(limit.bps / facts.packet_bits);
-        let limit_pps = match facts.kind.role {
-            Role::Part => in_pps(tiers::floor(victim, limits)) * LASTING_SHARE_OF_FLOOR,
-            Role::Shaped | Role::Volume => in_pps(tiers::limit(facts.shape, victim, limits)),
-        };
-        let keeps_services_out =
-            tiers::is_service(facts.shape) || limits.floor_pps.or(limits.floor_bps).is_some();
-        let lasts_pps = limit_pps * if keeps_services_out { LASTING_SHARE } else { LASTING_SHARE_OF_FLOOR };
-        // With no baseline, what is left after the flood may be a service as large as the rule presumed.
-        let presumed_pps = Some(in_pps(tiers::presumed(facts.shape, victim, limits)) / RISE);
-        let presumed_pps =
-            presumed_pps.filter(|pps| is_cold && pps.is_finite() && facts.baseline.holds_from == LONG_AGO);
-        let baseline_pps = facts.baseline.trimmed_pps(routers.liars()).max(presumed_pps.unwrap_or(0.0));
-        let risen_pps = LASTING_SHARE * RISE * (baseline_pps + facts.baseline.paused_pps) - baseline_pps;
-        let (begins_pps, lasts_pps) = match facts.shape {
-            // An operator's ceiling is on all traffic. If the usual traffic comes near it, that is the flood.
-            Shape::Volume if facts.baseline.sure_pps(routers.liars()) >= lasts_pps => {
-                facts.baseline = Baseline {
-                    for_run: facts.baseline.for_run,
-                    ..Baseline::none(facts.baseline.shared_weight)
-                };
-                (limit_pps, lasts_pps)
-            }
-            Shape::Volume => (limit_pps - baseline_pps, lasts_pps - baseline_pps),
-            _ => (
-                limit_pps.max((RISE - 1.0) * baseline_pps + RISE * facts.baseline.paused_pps),
-                lasts_pps.max(risen_pps),
-            ),
-        };
-        let harmless_pps = if keeps_services_out { lasts_pps } else { risen_pps };
-        facts.thresholds = Thresholds { begins_pps, lasts_pps, harmless_pps };
-    }
-
-    /// Takes the victim's new terms.
-    pub fn revise(&mut self, now: Ms, terms: &Terms, routers: &Routers, reporter: &mut Reporter) {
-        let groups = &terms.groups;
-        for place in (0..self.tracks.len()).rev() {
-            if !groups.contains(&self.facts.groups[place]) {
-                self.tracks.remove(place).abandon(&Scope::new(now, routers, &self.facts, place), reporter);
-                self.facts.groups.remove(place);
-            }
-        }
-        for group in groups {
-            if !self.facts.groups.contains(group) {
-                self.facts.groups.push(group.clone());
-                self.tracks.push(Track::quiet());
-            }
-        }
-        self.set_limits(&terms.limits, routers);
-    }
-
     #[inline]
     pub fn prefetch(&self) {
         prefetch_read_data::<_, 0>(&self.facts.groups);
@@ -430,6 +357,7 @@ impl Flood {
 
     #[inline]
     pub fn count(&mut self, entry: &Entry, routers: &Routers) {
+        self.facts.specimens.add(entry);
         for (track, group) in self.tracks.iter_mut().zip(&self.facts.groups) {
             if group.counts(&routers[entry.router]) {
                 track.tallies.push(entry.into());
@@ -443,15 +371,18 @@ impl Flood {
         now: Ms,
         finding: Finding,
         has_backlog: bool,
+        limits: &Limits,
         routers: &Routers,
         reporter: &mut Reporter,
     ) {
         let Finding { group, age_ms, mut rate, steady_share, samples, weight, mut entrances, .. } = finding;
         // The rule holds all of a host's traffic against its ceiling, but the flood is only the rise.
         if self.facts.shape == Shape::Volume {
+            self.facts.named_pps = rate.pps;
+            self.facts.set_limits(limits, routers);
             let baseline = &self.facts.baseline;
             rate.pps =
-                (rate.pps - baseline.trimmed_pps(routers.liars())).max(self.facts.thresholds.begins_pps);
+                (rate.pps - baseline.trimmed_pps(routers.liars())).max(self.facts.thresholds().begins_pps);
             entrances.retain_mut(|(router, size)| {
                 let usual_share = baseline.pps_of(*router) / size.pps;
                 *size = tiers::times(*size, 1.0 - usual_share);
@@ -470,32 +401,6 @@ impl Flood {
         }
     }
 
-    /// A group with no track of its own listens to the handover's witnesses, and a cold flood takes its baseline.
-    pub fn adopt(&mut self, now: Ms, group: &Group, handover: &Handover, limits: &Limits, routers: &Routers) {
-        if self.is_cold() {
-            let baseline = &mut self.facts.baseline;
-            if let Some(known) = Baseline::handed_over(now, handover, routers, baseline.shared_weight) {
-                *baseline = known;
-            } else if self.tracks.iter().all(Track::is_quiet) {
-                baseline.holds_from = now;
-            }
-            self.set_limits(limits, routers);
-        }
-        let place = self.facts.groups.iter().position(|own| own == group);
-        if let Some(place) = place.filter(|&place| self.tracks[place].is_quiet()) {
-            let witness = |listed: &run::Witness| {
-                Some(Witness {
-                    router: routers.index_of(listed.vantage)?,
-                    pps: listed.pps as f32,
-                    shown_at: now,
-                    outlasts_fault: handover.outlasts_faults,
-                })
-            };
-            let witnesses = handover.witnesses.iter().filter_map(witness).collect();
-            self.tracks[place].adopt(&Scope::new(now, routers, &self.facts, place), handover, witnesses);
-        }
-    }
-
     /// Lets each track take in the time that has become complete. `is_behind` says that the shard is short of time.
     pub fn advance(&mut self, now: Ms, routers: &Routers, is_behind: bool, reporter: &mut Reporter) {
         for place in 0..self.tracks.len() {
@@ -505,7 +410,45 @@ impl Flood {
             if self.tracks[place].is_quiet() && !was_quiet {
                 self.on_sibling_stopped(self.tracks[place].last_seen);
             }
+            self.facts.packet_bits =
+                self.tracks[place].seen_packet_bits.take().unwrap_or(self.facts.packet_bits);
         }
+        self.name_reflection(now, routers);
+    }
+
+    /// What it consisted of when it was last seen. None unless it has a run.
+    fn latest_mix(&self, now: Ms, routers: &Routers) -> Option<Mix> {
+        let place = self.tracks.iter().position(|track| track.account().is_some())?;
+        Some(self.tracks[place].latest_mix(&Scope::new(now, routers, &self.facts, place)))
+    }
+
+    /// A flood that takes all plain UDP leaves the rule no samples in which to find a reflection that joins it.
+    fn name_reflection(&mut self, now: Ms, routers: &Routers) {
+        let Selector { classes, mark, .. } = self.facts.kind.selector;
+        let Some(limits) =
+            self.facts.limits.by_shape.filter(|_| mark == Mark::Any && classes.has(Class::Udp))
+        else {
+            return;
+        };
+        let is_enough =
+            |it: Size| it.pps >= self.facts.thresholds_of(limits.floor, it.bps / it.pps).begins_pps;
+        let port = self.latest_mix(now, routers).and_then(|mix| mix.reflecting_port(is_enough));
+        let Kind { vectors, source_ports, .. } = &mut self.facts.kind;
+        if let Some(port) = port.filter(|_| source_ports.len() < MAX_SOURCE_PORTS)
+            && let Err(place) = source_ports.binary_search(&port)
+        {
+            source_ports.insert(place, port);
+            *vectors |= Vector::Reflection.into();
+        }
+    }
+
+    /// Of amplifiers' answers, only those of DNS come with a service.
+    pub fn can_be_explained(&self, now: Ms, routers: &Routers) -> bool {
+        let is_of_dns =
+            |mix: Mix| mix.count(|it| it.class == Class::Amplified && it.source_port != sieve::DNS) == 0.0;
+        !self.facts.shape.is_amplified()
+            || self.facts.kind.vectors.contains(Vector::Dns)
+                && self.latest_mix(now, routers).is_some_and(is_of_dns)
     }
 
     /// For tracks that must wait. A run that said nothing would be taken to have been flooded until just now.
@@ -546,7 +489,11 @@ impl Flood {
     pub fn next_due(&self, now: Ms) -> Ms {
         let is_young =
             |track: &Track| track.account().is_some_and(|account| now < account.first_seen + STEADY_MS);
-        now + if self.tracks.iter().any(|track| track.is_fading() || is_young(track)) {
+        now + if self
+            .tracks
+            .iter()
+            .any(|track| track.is_fading() || track.is_newly_adopted(now) || is_young(track))
+        {
             KEEN_MS
         } else {
             STEADY_MS
@@ -556,7 +503,7 @@ impl Flood {
     pub fn check_invariants(&self) {
         assert_eq!(self.tracks.len(), self.facts.groups.len(), "each group has one track");
         assert!(self.key.contains(self.victim()), "a flood's key has all its addresses");
-        let Thresholds { begins_pps, lasts_pps, .. } = self.facts.thresholds;
+        let Thresholds { begins_pps, lasts_pps, .. } = self.facts.thresholds();
         assert!(lasts_pps <= begins_pps, "what begins a flood keeps it going");
         self.tracks.iter().for_each(Track::check_invariants);
     }

@@ -4,7 +4,7 @@ use floodwatch_model::attack::{REFLECTORS, Vector};
 pub use floodwatch_model::run::Mark;
 use floodwatch_model::run::VectorSet;
 use floodwatch_model::shape::{Class, Shape};
-use floodwatch_rule::tiers;
+use floodwatch_rule::{sieve, tiers};
 
 use crate::classes::ClassSet;
 use crate::intake::Entry;
@@ -18,8 +18,26 @@ pub struct Selector {
 }
 
 impl Selector {
-    /// All that a flood of those vectors can consist of. A run says no more than its vectors, so this is what a
-    /// tracker that adopts it listens to, and what its baseline is of.
+    pub fn of_shape(victim: Prefix, shape: Shape, mark: Mark) -> Self {
+        let classes = match shape {
+            _ if tiers::vector(shape) == Vector::Volume => &Class::ALL,
+            _ if shape.is_amplified() => sieve::classes(Shape::Amplified),
+            _ => sieve::classes(shape),
+        };
+        Self { victim, classes: classes.iter().copied().collect(), mark }
+    }
+
+    /// Whether no sample can be of both.
+    pub fn excludes(&self, other: &Self) -> bool {
+        (self.classes & other.classes).is_empty()
+            || match (self.mark, other.mark) {
+                (Mark::Length(own), Mark::Length(other))
+                | (Mark::SourcePort(own), Mark::SourcePort(other)) => own != other,
+                _ => false,
+            }
+    }
+
+    /// All that a flood of those vectors can consist of. A run's baseline is of this, so that it holds for any shape.
     pub fn of_vectors(victim: Prefix, vectors: VectorSet, source_ports: &[u16]) -> Self {
         let reflectors = (0..).zip(REFLECTORS).filter(|&(_, (_, vector))| vectors.contains(vector));
         let reflectors = reflectors.fold(0, |bits, (place, _): (u32, _)| bits | 1 << place);

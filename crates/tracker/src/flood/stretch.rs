@@ -58,6 +58,8 @@ pub struct Trimmed {
     pub excess_pps: f32,
     /// What one of its samples stands for.
     pub weight: f32,
+    /// The mean length of its packets.
+    pub packet_bits: f32,
 }
 
 pub struct Stretch {
@@ -131,6 +133,7 @@ impl Stretch {
             excess_pps: excess(self.sums.iter().map(RouterSum::excess_pps), loudest, self.liars, 0.0)
                 - self.shared_pps,
             weight: total(|tally| tally.packets).max(1.0) / total(|tally| tally.samples).max(1.0),
+            packet_bits: total(|tally| tally.bits).max(1.0) / total(|tally| tally.packets).max(1.0),
         }
     }
 

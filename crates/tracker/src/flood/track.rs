@@ -5,12 +5,13 @@ use std::ops::Range;
 use floodwatch_model::run::{Handover, SizeNow};
 use floodwatch_model::shape::Size;
 use floodwatch_rule::tiers::Demand;
-use floodwatch_rule::trim::honest_most;
+use floodwatch_rule::trim::{honest_most, trimmed};
 
 use super::account::Account;
 use super::arrears::unbroken_ms;
 use super::ending::{Decision, EndTest, JOINT_END_MS, LEAST_CALM_MS, Lull, Thresholds, sure_pps};
 use super::sizes::{Measurement, share_of, size_of_entrances};
+use super::specimens::Mix;
 use super::stretch::{Edge, Stretch, find_edge};
 use super::tallies::{Tallies, Tally, last_bin_end};
 use super::witnesses::{GRACE_MS, SILENCE_HOLDS_MS, Witness, Witnesses};
@@ -43,7 +44,9 @@ pub struct Track {
     witnesses: Witnesses,
     test: EndTest,
     /// The highest rate that the flood has surely had, without the loudest routers.
-    sure_pps: f32,
+    sure: Size,
+    /// The mean length of its packets, if it has been seen since the flood last took this.
+    pub seen_packet_bits: Option<f32>,
     pub last_seen: Ms,
     /// The test has looked at the time up to here. A quiet track can begin only after this.
     tested_until: Ms,
@@ -59,7 +62,8 @@ impl Track {
             kept_from: LONG_AGO,
             witnesses: Witnesses::default(),
             test: EndTest::new(1.0, 1.0),
-            sure_pps: 0.0,
+            sure: Size::default(),
+            seen_packet_bits: None,
             last_seen: LONG_AGO,
             tested_until: LONG_AGO,
             is_thinned_out: false,
@@ -75,6 +79,31 @@ impl Track {
             State::Active(account) | State::Unheard { account, .. } => Some(account),
             State::Quiet | State::Adopted(_) => None,
         }
+    }
+
+    /// What another track needs to take it up.
+    pub fn handover(&self) -> Option<Handover> {
+        if let State::Adopted(handover) = &self.state {
+            Some((**handover).clone())
+        } else {
+            self.account().map(Account::handover)
+        }
+    }
+
+    pub fn is_newly_adopted(&self, now: Ms) -> bool {
+        matches!(self.state, State::Adopted(_)) && now < self.last_seen + LEAST_CALM_MS
+    }
+
+    pub fn latest_mix(&self, scope: &Scope) -> Mix {
+        let rates =
+            self.witnesses.rates().map(|(router, pps)| (router, pps + scope.facts.baseline.pps_of(router)));
+        let excess_pps = trimmed(self.witnesses.rates().map(|(_, pps)| pps), scope.liars);
+        scope.facts.specimens.at_rates(
+            self.last_seen - LEAST_CALM_MS..self.last_seen,
+            rates.collect(),
+            excess_pps,
+            scope.liars,
+        )
     }
 
     /// None unless its run is active.
@@ -94,7 +123,7 @@ impl Track {
 
     pub fn adopt(&mut self, scope: &Scope, handover: &Handover, witnesses: Vec<Witness>) {
         self.test = EndTest::needing(handover.end_delay_ms.into(), scope.facts.baseline.shared_weight);
-        self.sure_pps = handover.peak.sure.pps as f32;
+        self.sure = Size { pps: handover.peak.sure.pps as f32, bps: handover.peak.sure.bps as f32 };
         self.witnesses = Witnesses::new(witnesses, scope.liars);
         (self.last_seen, self.tested_until, self.kept_from) = (scope.now, scope.now, scope.now);
         self.state = State::Adopted(Box::new(handover.clone()));
@@ -127,7 +156,7 @@ impl Track {
         (self.last_seen, self.tested_until) = (onset.seen_at, onset.seen_at);
         self.forget_until(first_seen - 1);
         self.test = EndTest::new(onset.pps, onset.weight);
-        self.sure_pps = self.sure_pps.max(sure_pps(onset.pps, onset.samples));
+        self.raise_sure(sure_pps(onset.pps, onset.samples), scope.facts.packet_bits);
         let witness = |&(router, size): &(_, Size)| Witness::new(router, size.pps, onset.seen_at);
         let lasted_s = seconds((onset.seen_at - first_seen).max(BURST_MS));
         let shown = onset
@@ -229,12 +258,14 @@ impl Track {
         if lull.heard_ms >= LEAST_CALM_MS && self.has_lost_its_bulk(scope) {
             self.test.on_sibling_stopped(self.last_seen);
         }
+        let lasts_pps = scope.facts.lasting_pps(self.sure, span.clone(), &stretch, loudest);
+        let thresholds = Thresholds { lasts_pps, ..self.thresholds(scope) };
         let is_calm_without = |loudest| {
             let samples = stretch.trimmed(loudest, seconds(hearing.heard_ms));
-            self.test.decide(Lull { samples, ..lull }, self.thresholds(scope)) == Decision::Calm
+            self.test.decide(Lull { samples, ..lull }, thresholds) == Decision::Calm
         };
         let is_old = |heard_from| hearing.heard_ms == 0 || self.last_seen + lull.reach_ms <= heard_from;
-        match self.test.decide(lull, self.thresholds(scope)) {
+        match self.test.decide(lull, thresholds) {
             // A few strays only delay the end of an active run, but a new run on them could be an attack of its own.
             Decision::Seen
                 if matches!(self.state, State::Unheard { .. })
@@ -268,15 +299,15 @@ impl Track {
                 };
                 pause.into_iter().for_each(|pause| account.leave_out(pause));
                 self.test.on_seen(lull, span.start..seen_at, hearing.covered_ms);
-                self.sure_pps = self.sure_pps.max(sure_pps(trimmed.excess_pps, trimmed.excess_samples));
+                self.seen_packet_bits = Some(trimmed.packet_bits);
                 self.last_seen = seen_at;
                 account.measure(scope, &self.tallies, seen_at);
+                self.raise_sure(sure_pps(trimmed.excess_pps, trimmed.excess_samples), trimmed.packet_bits);
             }
             // A witness that is behind will tell whether the loudest routers lie, so it delays an end but dates none.
             Decision::Calm
                 if hearing.behind > 0 && !is_calm_without(loudest.saturating_sub(hearing.behind)) => {}
-            // Caches that are no witnesses yet may hold most of a short flood.
-            Decision::Calm if scope.now < self.exported_at(scope) => {}
+            Decision::Calm if scope.now < self.earliest_end(scope) => {}
             Decision::Calm => self.close(scope, self.last_seen..span.end, reporter),
             Decision::Undecided => self.notice_silence(scope, reporter),
         }
@@ -309,6 +340,14 @@ impl Track {
             && pps_in(seen.start..resumed_at) < pps / 4.0
             && pps_in(resumed_at..seen.end) > pps / 2.0;
         is_pause.then_some(seen.start..resumed_at)
+    }
+
+    /// Caches that are no witnesses yet may hold most of a short flood. And the rule can take a longest window to name
+    /// what the flood has turned into.
+    fn earliest_end(&self, scope: &Scope) -> Ms {
+        let named_at =
+            if scope.facts.may_have_changed { self.last_seen + LONGEST_WINDOW_MS } else { LONG_AGO };
+        self.exported_at(scope).max(named_at)
     }
 
     /// When all but f of the group's caches will have exported enough of the flood to size it.
@@ -401,7 +440,7 @@ impl Track {
 
     fn become_quiet(&mut self) -> State {
         self.forget_until(self.tested_until);
-        (self.witnesses, self.sure_pps) = Default::default();
+        (self.witnesses, self.sure) = Default::default();
         std::mem::replace(&mut self.state, State::Quiet)
     }
 
@@ -432,7 +471,7 @@ impl Track {
         let seen_at = edge(Edge::Last, from..latest);
         let span = from..seen_at;
         let (length_ms, length_s) = (span.end - span.start, seconds(span.end - span.start));
-        let stretch = Stretch::timed(scope, self.tallies.within(span), |_| length_ms);
+        let stretch = Stretch::timed(scope, self.tallies.within(span.clone()), |_| length_ms);
         let trimmed = stretch.trimmed(scope.liars, length_s);
         // In a backlog, some lucky stretch of a ramp would begin it before the rule could have.
         let is_old = from < scope.now - LONGEST_WINDOW_MS - STEP_MS;
@@ -441,15 +480,20 @@ impl Track {
         let is_flood = length_ms > BURST_MS
             && pps * length_s.sqrt().min(1.0) >= begins_pps
             && trimmed.excess_samples >= Demand::of(scope.facts.shape).samples
-            && stretch.rise_nats(length_s) >= Demand::of(scope.facts.shape).nats;
+            && stretch.rise_nats(length_s) >= Demand::of(scope.facts.shape).nats
+            && pps >= scope.facts.lasting_pps(self.sure, span, &stretch, scope.liars);
         if is_flood {
             self.begin(scope, Onset::of(&stretch, trimmed, seen_at), reporter);
         }
         is_flood
     }
 
+    fn raise_sure(&mut self, pps: f32, packet_bits: f32) {
+        self.sure = Size { pps: self.sure.pps.max(pps), bps: self.sure.bps.max(pps * packet_bits) };
+    }
+
     fn thresholds(&self, scope: &Scope) -> Thresholds {
-        scope.facts.thresholds().for_flood_of(self.sure_pps)
+        scope.facts.thresholds_after(self.sure, scope.facts.limits.named, scope.facts.packet_bits)
     }
 
     fn progress(&self, scope: &Scope) -> Progress {
@@ -457,7 +501,7 @@ impl Track {
         Progress {
             last_seen: self.last_seen,
             end_delay_ms: (self.test.calm_needed_ms(self.thresholds(scope)) + lag_ms)
-                .max(self.exported_at(scope) - self.last_seen),
+                .max(self.earliest_end(scope) - self.last_seen),
         }
     }
 

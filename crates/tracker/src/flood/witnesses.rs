@@ -186,6 +186,11 @@ impl Witnesses {
         Hearing { heard_ms, covered_ms, unbroken_ms, silent, behind }
     }
 
+    /// Each one's packets a second above its baseline.
+    pub fn rates(&self) -> impl Iterator<Item = (RouterIndex, f32)> {
+        self.list.iter().map(|it| (it.router, it.pps))
+    }
+
     /// With the loudest.
     pub fn total_pps(&self) -> f32 {
         self.list.iter().map(|witness| witness.pps).sum()

@@ -5,12 +5,11 @@ pub use floodwatch_model::run::Role;
 use floodwatch_model::run::VectorSet;
 use floodwatch_model::shape::{Class, Shape, Size};
 use floodwatch_rule::survey::Survey;
-use floodwatch_rule::{sieve, tiers};
+use floodwatch_rule::tiers;
 
 use super::evidence::Evidence;
 use super::parts::Attack;
 use super::timing::{THIN_SAMPLES, Timing};
-use crate::classes::ClassSet;
 use crate::flood::selector::{Mark, Selector};
 use crate::group::Group;
 use crate::intake::Entry;
@@ -86,9 +85,9 @@ impl Evidence<'_> {
 
     fn kind(&self, loudest: usize) -> Option<Kind> {
         let shape = self.shape();
-        let classes = sieve::classes(shape).iter().copied().collect();
+
         let mut kind = Kind {
-            selector: Selector { victim: self.victim, classes, mark: Mark::Any },
+            selector: Selector::of_shape(self.victim, shape, Mark::Any),
             role: Role::Shaped,
             vectors: tiers::vector(shape).into(),
             source_ports: Vec::new(),
@@ -101,9 +100,7 @@ impl Evidence<'_> {
             let answers = self.count(loudest, |entry| entry.class == Class::Amplified);
             let named = self.name_reflectors(&mut kind, loudest, answers * NAMED_SHARE, false)?;
             kind.selector.mark = Mark::Reflectors(named);
-            kind.selector.classes |= Class::Tail.into();
         } else if kind.vectors.contains(Vector::Volume) {
-            kind.selector.classes = ClassSet::ALL;
             kind.role = Role::Volume;
         } else if kind.vectors.contains(Vector::Ack) {
             // With no flags it may as well be SYNs, which the rule for `ack` would let through.

@@ -4,6 +4,7 @@
 //! [`trial`], and the first to pass becomes a [`finding`]. In a block, the shape's addresses first choose its names.
 
 pub mod anchor;
+pub mod beside;
 mod bursts;
 pub mod evidence;
 pub mod finding;
@@ -30,12 +31,11 @@ use self::trial::Verdict;
 use self::window::Window;
 use crate::carpets;
 use crate::classes::ClassSet;
-use crate::group::Group;
-use crate::intake::Entry;
+
 use crate::key::Key;
 use crate::key::baselines::{LEAST_LEARNED_MS, RISE, doubt_per_s};
 use crate::listings::Terms;
-use crate::prefix::Prefix;
+
 use crate::routers::{RouterIndex, Routers};
 use crate::time::{Ms, WINDOWS_MS};
 
@@ -113,22 +113,6 @@ impl Weighing<'_> {
             }
         }
         outcome
-    }
-
-    /// How many packets a second of a shape the rise in a victim's other traffic would bring, if that were a service.
-    /// What explains amplifiers' answers depends on those, which have left the log, so they get no excuse.
-    pub fn explained_pps(&self, shape: Shape, victim: Prefix, stands_apart: impl Fn(u128) -> bool) -> f32 {
-        if shape.is_amplified() || !self.is_warm() {
-            return 0.0;
-        }
-        let mut gathered = self.gather(&Anchor::at(self.now), WINDOWS_MS[1]);
-        let is_of_a_flood = |entry: &Entry| self.key.claims.iter().any(|claim| claim.takes(entry));
-        gathered.retain(|entry| {
-            victim.has(entry.destination) && !stands_apart(entry.destination) && !is_of_a_flood(entry)
-        });
-        let window = self.window(&Group::Cell, &gathered, WINDOWS_MS[1]);
-        let sieve = window.sieve(shape);
-        Evidence::new(&window, &sieve, victim).explained_pps()
     }
 
     pub fn is_warm(&self) -> bool {

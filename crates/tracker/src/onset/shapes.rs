@@ -2,7 +2,7 @@
 
 use floodwatch_model::shape::Class::{self, *};
 use floodwatch_model::shape::Shape;
-use floodwatch_rule::sieve::{SMALL_TALK, Sieve};
+use floodwatch_rule::sieve::{Sieve, may_be_of_one_size};
 use floodwatch_rule::survey::Survey;
 use floodwatch_rule::tiers;
 use floodwatch_rule::trim::trimmed;
@@ -20,9 +20,9 @@ const SHARED_PORTS: usize = 2;
 /// A host that triples a link's packets has two thirds of them. The rest is for uneven links and for sampling.
 const FILLS_LINK: f32 = 0.72;
 /// A resolver at the ceiling of packets, with one large answer in ten, gets this share of the ceiling's bits in those.
-const NEW_RESOLVER_SHARE: f32 = 0.12;
+pub const NEW_RESOLVER_SHARE: f32 = 0.12;
 /// A service that has grown by more than this factor is a new one.
-const MOST_GROWTH: f32 = 32.0;
+pub const MOST_GROWTH: f32 = 32.0;
 
 /// A value that most of one router's samples of a class have.
 struct Majority {
@@ -99,7 +99,7 @@ impl Window<'_> {
 
     /// Usual traffic through many routers outvotes a flood through a few, so the greatest rise is tried too.
     fn lengths(&self, class: Class) -> impl Iterator<Item = u16> {
-        let is_sought = move |length: &u16| matches!(class, Ack | Request) || !SMALL_TALK.contains(length);
+        let is_sought = move |length: &u16| may_be_of_one_size(class, *length);
         let commonest = self.commonest(class, |header| header.length).filter(is_sought);
         let length = |entry: &Entry| Some(entry.length).filter(is_sought);
         commonest

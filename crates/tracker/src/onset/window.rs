@@ -13,7 +13,7 @@ use crate::intake::Entry;
 use crate::key::baselines::Row;
 use crate::routers::{PICKING_MS, Router, RouterIndex};
 use crate::sampling::{Breadth, SamplingPolicy, floor_seconds};
-use crate::time::{Ms, WINDOWS_MS, seconds};
+use crate::time::{LONGEST_WINDOW_MS, Ms, WINDOWS_MS, seconds};
 
 /// A long window remembers a flood that is over. Only this long after its last samples can it still begin a track.
 pub const RECENT_MS: Ms = 2000;
@@ -47,6 +47,10 @@ pub struct Window<'a> {
 impl Window<'_> {
     pub fn seconds(&self) -> f32 {
         seconds(self.length_ms)
+    }
+
+    pub fn share_of_longest(&self) -> f32 {
+        self.length_ms as f32 / LONGEST_WINDOW_MS as f32
     }
 
     /// How many samples a rate gives that was learned in samples a second.

@@ -11,13 +11,14 @@ use super::{Context, Shard};
 use crate::carpets::open::OpenCarpet;
 use crate::classes::ClassSet;
 use crate::flood::ending::LEAST_CALM_MS;
-use crate::flood::selector::Mark;
+use crate::flood::selector::{Mark, Selector};
 use crate::flood::{Flood, FloodId};
 use crate::intake::Entry;
 use crate::key::baselines::RISE;
 use crate::key::{Claim, Holder};
 use crate::listings::Terms;
 use crate::onset::Weighing;
+use crate::onset::beside::OtherTraffic;
 use crate::onset::finding::{Finding, Kind, Role};
 use crate::onset::parts::Attack;
 use crate::onset::window::RECENT_MS;
@@ -94,7 +95,7 @@ impl Shard {
             flood.facts.gappy_until = self.room.overflowed_at;
         }
         flood.set_carriers(self.carriers(context, id, terms));
-        flood.begin(context.now, finding, backlog_from.is_some(), context.routers, reporter);
+        flood.begin(context.now, finding, backlog_from.is_some(), &terms.limits, context.routers, reporter);
         self.install(context, id, flood, carpet);
     }
 
@@ -125,9 +126,14 @@ impl Shard {
         }
         let id = self.keys.find(prefix).unwrap_or_else(|| self.follow(context, prefix, terms.listed));
         let mut missing = handover.clone();
+        let selector = handover.signature.map(|it| Selector::of_shape(victim, it.shape, it.mark));
         for flood in self.keys[id].floods() {
             let flood = &mut self.floods[flood];
-            if flood.victim() == victim && !(flood.facts.kind.vectors & handover.vectors).is_empty() {
+            let is_another = selector.is_some_and(|it| it.excludes(&flood.facts.kind.selector));
+            if flood.victim() == victim
+                && !is_another
+                && !(flood.facts.kind.vectors & handover.vectors).is_empty()
+            {
                 let vectors = flood.facts.kind.vectors & handover.vectors;
                 flood.adopt(
                     context.now,
@@ -247,14 +253,23 @@ impl Shard {
             flood.revise(now, &terms, routers, reporter);
         }
         let key = &self.keys[self.keys.find(flood.key).expect("a key is kept while it has a flood")];
-        let (shape, victim, carpet) = (flood.facts.shape, flood.victim(), self.carpets.get(&id));
-        let terms = (key.log.len() > 0).then(|| listings.terms(victim)).flatten();
-        let unlearned_pps = terms.map_or(0.0, |terms| {
-            Weighing { now, routers, key, terms: &terms, attacks: &[], seeks_unconfirmed: false }
-                .explained_pps(shape, victim, |address| {
-                    carpet.is_some_and(|it| it.has_released(now, address))
-                })
+        let (victim, carpet) = (flood.victim(), self.carpets.get(&id));
+        let terms = (key.log.len() > 0 && key.is_warm(routers)).then(|| listings.terms(victim)).flatten();
+        let weighing = terms.as_ref().map(|terms| Weighing {
+            now,
+            routers,
+            key,
+            terms,
+            attacks: &[],
+            seeks_unconfirmed: false,
         });
+        let others = weighing.map(|weighing| OtherTraffic { weighing, victim, carpet });
+        let explaining = others.as_ref().filter(|_| flood.can_be_explained(now, routers));
+        let unlearned_pps = explaining.map_or(0.0, |others| others.explained_pps(flood.facts.shape));
+        flood.facts.may_have_changed = (LEAST_CALM_MS..LONGEST_WINDOW_MS)
+            .contains(&(now - flood.last_seen()))
+            && !key.rise.is_over(now)
+            && others.is_some_and(|others| others.may_become_a_flood());
         flood.excuse(key, unlearned_pps + carpets_pps, routers);
         let work = ADVANCE_WORK + WORK_PER_TALLY * flood.tallies();
         flood.advance(now, routers, self.was_behind && now > due + GIVES_WAY_MS, reporter);

@@ -1,8 +1,10 @@
 //! What the tracker must make of floods on hosts, of services, and of its routers' faults.
 
+mod adoption;
 mod baselines;
 mod caches;
 mod cells;
+mod changing;
 mod cuts;
 mod ends;
 mod liars;
@@ -78,6 +80,32 @@ fn icmp(pps: f64, seconds: Range<f64>) -> Traffic {
 /// UDP of one size, to scattered ports. With no baseline it is named only above the ceiling.
 fn spray(victim: &str, pps: f64, seconds: Range<f64>) -> Traffic {
     flood(Vector::Udp, victim, pps).packets(only(udp(EPHEMERAL, Port::Any, [1382; 2]))).during(seconds)
+}
+
+/// UDP of varied sizes, to scattered ports.
+fn scatter(victim: &str, pps: f64, seconds: Range<f64>) -> Traffic {
+    flood(Vector::Udp, victim, pps).packets(only(udp(Port::Any, Port::Any, [300, 1300]))).during(seconds)
+}
+
+fn reflection(port: u16, pps: f64, seconds: Range<f64>) -> Traffic {
+    flood(Vector::Udp, HOST, pps).packets(only(udp(Port::Is(port), Port::Any, [700, 760]))).during(seconds)
+}
+
+/// One answer in 25 is large.
+fn resolver(pps: f64) -> Traffic {
+    let answer = |bytes| udp(Port::Is(53), Port::Any, bytes);
+    service(Role::Web, HOST, pps)
+        .packets(Blend::new(1e5, vec![(24.0, answer([90, 340])), (1.0, answer([1400; 2]))]))
+}
+
+/// So many callers each keep a port of a media server.
+fn calls(pps: f64, callers: u32) -> Traffic {
+    service(Role::Game, HOST, pps).packets(only(udp(EPHEMERAL, EPHEMERAL, [300, 1300]))).sources(callers)
+}
+
+fn downloads(gbps: f64, seconds: Range<f64>) -> Traffic {
+    let segments = only(tcp(packet::ACK, Port::Is(443), Port::Any, [1500; 2]));
+    service(Role::Web, HOST, gbps * 1e9 / 8.0 / 1518.0).packets(segments).during(seconds)
 }
 
 /// What clients send to a web server. One packet in twelve is a SYN.

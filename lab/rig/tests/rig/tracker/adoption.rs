@@ -1,0 +1,50 @@
+//! After a restart, a flood is weighed as it was before.
+
+use super::*;
+
+fn restarted(until_s: f64) -> Scene {
+    scene(until_s).checked_every(199).fault(40.0..41.0, Fault::Kill(ALL_SENDERS))
+}
+
+#[test]
+fn its_hosts_other_traffic_does_not_end_it() {
+    let data = only(tcp(packet::ACK | packet::PSH, Port::Any, Port::Is(443), [1400; 2]));
+    for traffic in [
+        [resolver(8e4), ntp(6.4e4, WARM..60.0)],
+        [web(HOST, 2.4e5), flood(Vector::Ack, HOST, 1e5).packets(data).during(WARM..60.0)],
+        [game(HOST, 1e5), spray(HOST, 1.2e5, WARM..60.0)],
+    ] {
+        run(restarted(75.0).with_all(traffic)).assert_one(HOST, WARM..35.0, 60.0..66.0);
+    }
+}
+
+#[test]
+fn nor_does_that_hold_it_open() {
+    let quic = game(HOST, 4.8e4).packets(only(udp(Port::Any, Port::Is(443), [100, 1100])));
+    let acks =
+        flood(Vector::Ack, HOST, 4e5).packets(only(tcp(packet::ACK, Port::Any, Port::Is(443), [44; 2])));
+    for (flood, other) in [(spray(HOST, 1.6e5, WARM..55.0), quic), (acks.during(WARM..55.0), web(HOST, 3e4))]
+    {
+        run(restarted(75.0).with_all([flood, other.during(50.0..75.0)])).assert_one(
+            HOST,
+            WARM..35.0,
+            55.0..60.0,
+        );
+    }
+}
+
+#[test]
+fn it_hides_no_new_vector() {
+    let outcome =
+        run(restarted(65.0).with_all([spray(HOST, 1.2e5, WARM..50.0), reflection(37_811, 3e5, 50.0..60.0)]));
+    let attack = outcome.assert_one(HOST, WARM..31.0, 60.0..64.0);
+    assert!(attack.vectors.contains(&Vector::Reflection), "{attack}");
+}
+
+#[test]
+fn a_higher_ceiling_still_ends_the_attack_on_a_service() {
+    let higher = Limits { ceiling_pps: Some(5_000_000), ceiling_bps: Some(40 << 30), ..Limits::default() };
+    let scene = restarted(70.0).listing([listing("10.1.0.0/16")]).with(game(HOST, 7e5).during(WARM..70.0));
+    let scene = scene.change(50.0, Change::Relist(vec![limited("10.1.0.0/16", higher)]));
+    run(scene).assert_one(HOST, WARM..35.0, 50.0..55.0);
+}

@@ -1,0 +1,121 @@
+//! An attack lasts just as long as its victim has a flood, however that changes and whatever else comes.
+
+use super::*;
+
+#[track_caller]
+fn assert_lasts_until(scene: Scene, victim: &str, until_s: f64) {
+    run(scene).assert_one(victim, WARM..40.0, until_s..until_s + 20.0);
+}
+
+fn under_a_ceiling_of_a_gigabit(scene: Scene) -> Scene {
+    let ceiling = Limits { ceiling_bps: Some(1_000_000_000), ..Limits::default() };
+    scene.listing([limited("10.1.0.0/16", ceiling)])
+}
+
+#[test]
+fn a_flood_that_turns_to_a_shape_which_is_slow_to_name_is_one_attack() {
+    for scene in layouts(85.0) {
+        for (victim, pps) in [(HOST, 4e4), ("10.1.2.0/24", 3.2e5)] {
+            let floods = [spray(victim, pps, WARM..40.0), scatter(victim, pps, 40.0..65.0)];
+            assert_lasts_until(scene.clone().with_all(floods), victim, 65.0);
+        }
+    }
+}
+
+#[test]
+fn so_is_one_that_turns_to_fewer_and_longer_packets() {
+    for scene in layouts(80.0) {
+        let floods = [icmp(6.4e4, WARM..40.0), icmp(8e3, 40.0..60.0).bytes(1500..=1500)];
+        assert_lasts_until(scene.with_all(floods), HOST, 60.0);
+    }
+}
+
+#[test]
+fn so_is_a_scattered_one_that_falls_under_the_ceiling() {
+    for scene in layouts(70.0) {
+        let floods = [scatter(HOST, 4e6, WARM..35.0), scatter(HOST, 5e4, 35.0..50.0)];
+        assert_lasts_until(scene.with_all(floods), HOST, 50.0);
+    }
+}
+
+#[test]
+fn a_few_short_packets_do_not_hold_a_flood_of_long_ones() {
+    let traffic = [icmp(8e3, WARM..40.0).bytes(1500..=1500), icmp(3e3, 38.0..70.0)];
+    assert_lasts_until(scene(70.0).sampling(0..8, 256).with_all(traffic), HOST, 40.0);
+}
+
+#[test]
+fn a_service_that_starts_in_a_flood_does_not_hold_it() {
+    let tunnel = calls(2e4, 1).bytes(1382..=1382);
+    let [scattered, of_one_size] = [scatter, spray].map(|flood| flood(HOST, 2.4e5, WARM..40.0));
+    let cases = [
+        (&scattered, game(HOST, 1.4e4)),
+        (&scattered, game(HOST, 2e5)),
+        (&scattered, calls(3e4, 600)),
+        (&scattered, tunnel.clone()),
+        (&of_one_size, tunnel),
+    ];
+    for scene in layouts(65.0) {
+        for (flood, service) in cases.clone() {
+            assert_lasts_until(
+                scene.clone().with_all([flood.clone(), service.during(36.0..65.0)]),
+                HOST,
+                40.0,
+            );
+        }
+    }
+}
+
+#[test]
+fn nor_does_it_end_one() {
+    for scene in layouts(90.0) {
+        for service in [game(HOST, 1e5), calls(1e5, 1), calls(1e4, 200)] {
+            let traffic = [scatter(HOST, 6e4, WARM..70.0), service.during(38.0..90.0)];
+            assert_lasts_until(scene.clone().with_all(traffic), HOST, 70.0);
+        }
+    }
+}
+
+#[test]
+fn a_resolver_that_gets_busier_in_a_flood_neither_holds_nor_ends_it() {
+    for scene in layouts(75.0) {
+        for flood in [ntp(1.6e5, WARM..55.0).source_port(53).bytes(1400..=1400), ntp(2e4, WARM..55.0)] {
+            let traffic = [resolver(3.2e4), resolver(2.9e5).during(38.0..75.0), flood];
+            assert_lasts_until(scene.clone().with_all(traffic), HOST, 55.0);
+        }
+    }
+}
+
+#[test]
+fn an_attack_lasts_while_its_host_is_above_a_ceiling() {
+    for scene in layouts(110.0) {
+        let traffic = [downloads(0.65, 0.0..110.0), downloads(2.35, WARM..36.0), downloads(0.65, 36.0..90.0)];
+        assert_lasts_until(under_a_ceiling_of_a_gigabit(scene).with_all(traffic), HOST, 90.0);
+    }
+}
+
+#[test]
+fn downloads_well_above_a_ceiling_are_named() {
+    for scene in layouts(80.0) {
+        assert_lasts_until(under_a_ceiling_of_a_gigabit(scene).with(downloads(1.5, WARM..60.0)), HOST, 60.0);
+    }
+}
+
+#[test]
+fn many_small_packets_neither_hold_nor_date_an_attack_by_a_ceiling_in_bits() {
+    for scene in layouts(60.0) {
+        let outcome =
+            run(under_a_ceiling_of_a_gigabit(scene).with_all([web(HOST, 1.6e5), downloads(5.8, WARM..40.0)]));
+        assert_dated(outcome.assert_one(HOST, WARM..31.0, 40.0..44.0), WARM..40.0, 1.0);
+    }
+}
+
+#[test]
+fn a_reflection_that_follows_scattered_udp_gets_its_vector() {
+    for scene in layouts(55.0) {
+        let outcome =
+            run(scene.with_all([scatter(HOST, 2e5, WARM..40.0), reflection(37_811, 2e5, 40.0..50.0)]));
+        let attack = outcome.assert_one(HOST, WARM..35.0, 50.0..54.0);
+        assert!(attack.vectors.contains(&Vector::Reflection), "{attack}");
+    }
+}
