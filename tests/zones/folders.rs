@@ -100,3 +100,10 @@ fn a_mistake_is_named_and_writes_nothing() {
         assert!(error.contains(cause), "{cause}: {error}");
     }
 }
+
+#[test]
+fn the_hubs_file_that_0_6_issued_is_read() {
+    let dir = TempDir::new().unwrap();
+    fs::write(dir.path().join("hub.toml"), include_str!("../fixtures/hub-0.6.0.toml")).unwrap();
+    assert_eq!(HubFile::load(&dir.path().join("hub.toml")).unwrap().zones.len(), 2);
+}

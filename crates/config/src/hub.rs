@@ -74,8 +74,10 @@ pub struct ZoneEntry {
     /// The APIs of the zone's members. The hub follows all of them.
     pub servers: Vec<Url>,
     /// The zone's revision that those come from. Once it has members with another mark, the hub follows these instead.
+    #[serde(default)]
     pub revision: u64,
-    pub members_mark: String,
+    /// A file that 0.6.0 issued has none. Its `servers` may be proxies, so the hub keeps to them.
+    pub members_mark: Option<String>,
     /// It has the role `hub`.
     pub token: Secret,
     /// PEM text of an authority to trust besides the system's.

@@ -5,14 +5,23 @@ use std::collections::BTreeMap;
 
 use floodwatch_migrate::kept as migrate;
 use floodwatch_model::names::RegionName;
+use floodwatch_runs::Outbox;
 
 /// The lower numbers are those of earlier releases.
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
 
 #[derive(Default)]
 pub(crate) struct Kept {
     pub outboxes: BTreeMap<RegionName, Vec<u8>>,
     pub migrated: migrate::Kept,
+}
+
+/// Whether a start with these kept bytes takes up all the floods in them.
+pub fn can_read_kept(bytes: &[u8]) -> bool {
+    match bytes.first() {
+        None | Some(&FORMAT) => Kept::read(bytes).outboxes.values().all(|file| Outbox::is_readable(file)),
+        Some(_) => migrate::read(bytes).is_some(),
+    }
 }
 
 impl Kept {

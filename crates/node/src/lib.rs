@@ -45,6 +45,7 @@ pub use cursor::{Cursor, CursorError};
 pub use cursors::Cursors;
 pub use feed::{Feed, Shared};
 pub use held::HeldBatches;
+pub use kept::can_read_kept;
 pub use message::Message;
 pub use mirror::Mirror;
 pub use node::{Node, OrderError, REVISION_GRACE, RelearnError, Start};

@@ -19,6 +19,7 @@ use floodwatch_record::Entry;
 use crate::cursor::{Cursor, CursorError, Place};
 use crate::feed::{Feed, Shared};
 use crate::publisher::HEARTBEAT;
+use crate::scribe::UNREADABLE;
 use crate::standing_orders::StandingOrders;
 use crate::status::{self, Reason};
 
@@ -176,7 +177,7 @@ impl Stream {
                     slot.entries.get(place.entry).map(|v| v.clone().filter(|v| is_wanted(&v.region)))
                 }
                 (None, Some(slot)) => slot.entries().get(place.entry).map(|bytes| {
-                    let record = Entry::decode(bytes).ok()?.into_verdict()?;
+                    let record = Entry::verdict_in(bytes).expect(UNREADABLE)?;
                     is_wanted(&record.region).then(|| Shared::new(record.to_verdict()))
                 }),
                 (None, None) if self.starved_at == Some(feed.version) => return None,

@@ -11,10 +11,10 @@ use crate::folded::Fold;
 use crate::maintenance::Schedule;
 use crate::orders::Given;
 use crate::record::Record;
-use crate::version::ConfigVersion;
+use crate::version::{ConfigChange, ConfigVersion};
 
 /// The first byte of an [`Entry::Folded`].
-const FOLDED: u8 = 9;
+const FOLDED: u8 = 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
@@ -33,11 +33,23 @@ pub enum Entry {
     Expired(UnixMs),
     /// A revision, and when it came into force.
     Revised(Revision, UnixMs),
-    /// A version of the configuration, and when it came into force.
-    Configured(ConfigVersion, UnixMs),
+    /// As format 5 holds a version of the configuration. It counts as having touched every region.
+    ConfiguredFormat5 {
+        number: u64,
+        revision: Revision,
+        changes: Vec<ConfigChange>,
+        at: UnixMs,
+    },
+    FoldedFormat5(Retired),
     /// What the fold made of some batches of runs, with the verdict if there is one.
     Folded(Box<Fold>),
+    /// A version of the configuration, and when it came into force.
+    Configured(ConfigVersion, UnixMs),
 }
+
+/// Holds the place of a tag that only 0.6.0's trial of runs has written, so that such data is refused and never misread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Retired {}
 
 /// A configuration that is put in force. The file itself, which names keys, stays out of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -48,8 +60,9 @@ pub struct Revision {
     pub members: BTreeSet<ServerName>,
 }
 
+/// Checksums have ruled out damage, so no peer has a better copy. Whoever meets this stops, and never skips the entry.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("these bytes are damaged, or a later release wrote them")]
+#[error("a later release wrote it, or 0.6.0 did with FLOODWATCH_PIPELINE=runs")]
 pub struct BadBytes;
 
 impl Entry {
@@ -69,6 +82,18 @@ impl Entry {
         }
     }
 
+    /// The version of the configuration that this entry puts in force, and when, in either of its formats.
+    pub fn version(&self) -> Option<(ConfigVersion, UnixMs)> {
+        match self {
+            Self::Configured(version, at) => Some((version.clone(), *at)),
+            Self::ConfiguredFormat5 { number, revision, changes, at } => Some((
+                ConfigVersion { number: *number, changes: changes.clone(), ..revision.clone().into() },
+                *at,
+            )),
+            _ => None,
+        }
+    }
+
     pub fn into_verdict(self) -> Option<Record> {
         match self {
             Self::Verdict(record) => Some(record),
@@ -78,10 +103,10 @@ impl Entry {
     }
 
     /// Reads no more of an entry than its verdict. The rest of a fold is five times as long.
-    pub fn verdict_in(bytes: &[u8]) -> Option<Record> {
-        match bytes.split_first()? {
-            (&FOLDED, fold) => Fold::verdict_in(fold),
-            _ => Self::decode(bytes).ok()?.into_verdict(),
+    pub fn verdict_in(bytes: &[u8]) -> Result<Option<Record>, BadBytes> {
+        match bytes.split_first() {
+            Some((&FOLDED, fold)) => Fold::verdict_in(fold).map_err(|_| BadBytes),
+            _ => Self::decode(bytes).map(Self::into_verdict),
         }
     }
 

@@ -8,7 +8,7 @@ use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 
-use crate::entry::{self, BadBytes, Entry, Revision};
+use crate::entry::{self, BadBytes, Entry, Retired, Revision};
 use crate::folded::FoldState;
 use crate::folded::verdict::BeginExtras;
 use crate::maintenance::{Absences, Schedule};
@@ -57,6 +57,7 @@ enum Part<C, F> {
     Revised(Revised),
     /// Left out while it is the number of the revision.
     Version(u64),
+    FoldsFormat5(Retired),
     /// What a region's folds add up to, and the new fields of each of its open attacks.
     Folds(RegionName, F, Vec<BeginExtras>),
     Touched(Touched),
@@ -87,7 +88,10 @@ impl State {
             Entry::Format3 => self.is_format_3 = true,
             Entry::Revision(revision) => self.revise(&revision.clone().into(), None),
             Entry::Revised(revision, at) => self.revise(&revision.clone().into(), Some(*at)),
-            Entry::Configured(version, at) => self.revise(version, Some(*at)),
+            Entry::Configured(..) | Entry::ConfiguredFormat5 { .. } => {
+                entry.version().iter().for_each(|(version, at)| self.revise(version, Some(*at)))
+            }
+            Entry::FoldedFormat5(retired) => match *retired {},
         }
     }
 

@@ -43,6 +43,7 @@ pub fn show(config: &ServerConfig) -> Result<ExitCode> {
 
 /// What a recovery on this disk would keep, and what it would not. It checks all of the disk.
 pub fn print_what_is_left(store: &Store, stored: &Stored) -> Result<()> {
+    store.check_contents()?;
     let left = Founding::on_what_is_left(store, stored)?;
     // Operators choose a disk by this, and another's backup can mend what hides its later slots.
     let voted = stored.meta.as_ref().and_then(Meta::voted).map_or(0, Slot::number);

@@ -175,6 +175,11 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
             token: token.filter(|_| upgrade.is_blank()),
             nonce: rand::random(),
         };
+        if !floodwatch_node::can_read_kept(&start.kept) {
+            error!(
+                "this release cannot read the floods in log/kept, so only their other judges can record them"
+            );
+        }
         let mut node = Node::new(Arc::new(config.topology.clone()), name, start, clock.now());
         node.learn_also_from(links.peers.keys().cloned());
         let (unspent, reads, feeds) = (token.map(|_| config), VecDeque::new(), publish);

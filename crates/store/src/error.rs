@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use floodwatch_migrate::ledger;
 use floodwatch_model::names::{ClusterName, RegionName};
+use floodwatch_record::BadBytes;
 
 pub type Result<T, E = StoreError> = std::result::Result<T, E>;
 
@@ -16,6 +17,10 @@ pub enum StoreError {
     Missing(PathBuf),
     #[error("a later version of floodwatch wrote this, and it was left as it is: upgrade floodwatch")]
     LaterFormat,
+    #[error("slot {0} cannot be read: {why}", why = BadBytes)]
+    UnreadableSlot(u64),
+    #[error("the checkpoint cannot be read: {}", BadBytes)]
+    UnreadableCheckpoint,
     #[error("this history belongs to cluster {found}, not to {wanted}")]
     OtherCluster { found: ClusterName, wanted: ClusterName },
     #[error("this is the history of another ledger, or one that was given up: {0}")]

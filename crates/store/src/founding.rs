@@ -9,6 +9,7 @@ use floodwatch_record::{Entry, Record, State};
 
 use crate::Store;
 use crate::archive::Reading;
+use crate::contents;
 use crate::error::{Result, StoreError};
 use crate::packer::Packer;
 use crate::remains::{Restored, Traces};
@@ -40,9 +41,10 @@ impl Founding {
     /// On as much as this disk can vouch for: its checkpoint, the slots after that, restored ones too, and then the
     /// slot that it voted for, which may have been shown.
     pub fn on_what_is_left(store: &Store, stored: &Stored) -> Result<Self> {
-        let checkpoint = stored.checkpoint.as_ref();
-        let start = checkpoint.and_then(|at| Some(Self::at(store, at.link, State::restore(&at.state).ok()?)));
-        let mut founding = start.unwrap_or_else(|| Self::at(store, Link::default(), State::default()));
+        let mut founding = match &stored.checkpoint {
+            Some(checkpoint) => Self::at(store, checkpoint.link, contents::state(&checkpoint.state)?),
+            None => Self::at(store, Link::default(), State::default()),
+        };
         // A disk without a journal cannot tell what it lacks. The scrub will.
         let (missing, base) = (stored.meta.iter().flat_map(|meta| meta.missing()), founding.base());
         let below = missing.filter(|gap| gap.first <= base.number);
@@ -56,16 +58,16 @@ impl Founding {
         self.restored = restored;
         self.restored.checkpoint.take_if(|(link, _)| link.number <= self.packer.base.number);
         loop {
-            self.adopt_archive(self.store.0.archive.end()?);
+            self.adopt_archive(self.store.0.archive.end()?)?;
             let hole = self.restored.hole_after(&self.store, self.base(), voted);
             if let Some(voted) = voted.filter(|voted| hole.is_none_or(|hole| hole.last == voted.link()))
-                && self.adopt(voted)
+                && self.adopt(voted)?
             {
                 self.slots.push(voted.clone());
             } else if let Some(hole) = hole {
                 self.missing.push(hole);
                 self.skipped.push(hole);
-                self.arrive(hole.last);
+                self.arrive(hole.last)?;
             } else {
                 return Ok(self);
             }
@@ -89,40 +91,44 @@ impl Founding {
     }
 
     /// The stored slots before `end`, as far as they follow each other.
-    fn adopt_archive(&mut self, end: u64) {
+    fn adopt_archive(&mut self, end: u64) -> Result<()> {
         loop {
             let page = self.store.0.archive.page(self.base().number + 1..end, Reading::Forwards);
-            if page.is_empty() || !page.iter().all(|slot| slot.as_ref().is_some_and(|slot| self.adopt(slot)))
-            {
-                return;
+            if page.is_empty() {
+                return Ok(());
+            }
+            for slot in page {
+                if !slot.map_or(Ok(false), |slot| self.adopt(&slot))? {
+                    return Ok(());
+                }
             }
         }
     }
 
-    fn adopt(&mut self, slot: &Slot) -> bool {
+    fn adopt(&mut self, slot: &Slot) -> Result<bool> {
         let follows = slot.prev() == self.packer.base && !self.restored.contradicts(slot);
         if follows {
-            for mut entry in slot.entries().iter().flat_map(|entry| Entry::decode(entry)) {
+            for mut entry in contents::entries(slot)? {
                 if !self.skipped.is_empty() {
                     self.traces.follow(&self.state, &mut entry);
                 }
                 self.state.apply(&entry);
             }
-            self.arrive(slot.link());
+            self.arrive(slot.link())?;
             self.voters.extend(slot.members().into_iter().flat_map(|members| &members.voters).cloned());
         }
-        follows
+        Ok(follows)
     }
 
     /// A backup's checkpoint knows what the holes before it held.
-    fn arrive(&mut self, base: Link) {
+    fn arrive(&mut self, base: Link) -> Result<()> {
         self.packer.base = base;
         if let Some((link, state)) = self.restored.checkpoint.take_if(|(link, _)| link.number <= base.number)
-            && let Ok(state) = State::restore(&state)
         {
-            self.state = state;
+            self.state = contents::state(&state)?;
             self.skipped.retain(|hole| hole.last.number > link.number);
         }
+        Ok(())
     }
 
     /// The holes so far, as far as they are known without a scrub.
@@ -204,7 +210,7 @@ impl Founding {
         }
         if self.base() != founding.prev() {
             self = Self::at(&self.store, Link::default(), State::default());
-            self.adopt_archive(founding.number());
+            self.adopt_archive(founding.number())?;
         }
         let members = founding.members().filter(|_| self.base() == founding.prev());
         let members = members.ok_or(StoreError::Incomplete)?;

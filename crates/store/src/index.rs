@@ -14,10 +14,11 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use floodwatch_ledger::{Gap, Link, Slot};
 use floodwatch_model::names::RegionName;
-use floodwatch_record::{Entry, Key, Record};
+use floodwatch_record::Key;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::contents::records;
 use crate::error::{Result, StoreError};
 use crate::folder::Folder;
 use crate::keys::{self, Keys};
@@ -82,11 +83,6 @@ impl Mark {
     }
 }
 
-/// The verdicts in a slot, each with its place.
-pub fn records(slot: &Slot) -> impl Iterator<Item = (u64, Record)> {
-    (0..).zip(slot.entries()).filter_map(|(place, entry)| Some((place, Entry::verdict_in(entry)?)))
-}
-
 impl Index {
     pub fn open(folder: &Arc<Folder>) -> Result<Self> {
         Ok(Self {
@@ -113,7 +109,7 @@ impl Index {
         let mut verdicts = BTreeMap::<_, (u64, Vec<_>)>::new();
         let (mut begins, mut keys, mut ends) = (Vec::new(), Vec::new(), Vec::new());
         for slot in slots {
-            for (place, record) in records(slot) {
+            for (place, record) in records(slot)? {
                 let first_attack = mark.begun + begins.len() as u64;
                 begins.extend(record.keyed_begins().map(|(key, _)| [slot.number(), place, key.place.into()]));
                 keys.extend(record.began.iter().map(|begin| keys::of(&record.region, begin)));

@@ -37,6 +37,11 @@ pub fn check(folder: &Folder, cluster: &ClusterName) -> Result<()> {
     }
 }
 
+/// Whether opening the folder takes it from an earlier release for good.
+pub fn is_upgrade(folder: &Folder) -> bool {
+    folder.is_writable() && folder.load::<u32>(LABEL).is_some_and(|format| format < FORMAT)
+}
+
 pub fn write(folder: &Folder, cluster: &ClusterName) -> Result<()> {
     if !folder.is_writable() {
         return Ok(());

@@ -13,6 +13,7 @@
 
 mod archive;
 mod backup;
+mod contents;
 mod damage;
 mod error;
 mod folder;
@@ -50,4 +51,4 @@ pub use store::Store;
 pub use upkeep::Upkeep;
 
 /// Of the files and the backups that this release writes. Only backups have had format 4.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;

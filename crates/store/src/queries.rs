@@ -155,9 +155,9 @@ impl<'a> Reader<'a> {
         let slot = self.last.take().filter(|last| last.number() == number);
         let slot = self.last.insert(slot.map_or_else(|| self.store.slot(number), Ok)?);
         let entry = slot.entries().get(place as usize).inspect(|entry| self.bytes += entry.len());
-        let record = Rc::new(
-            entry.and_then(|entry| Entry::verdict_in(entry)).ok_or_else(|| self.store.0.index.on_damage())?,
-        );
+        let record = entry.map(|entry| Entry::verdict_in(entry)).transpose();
+        let record = record.map_err(|_| StoreError::UnreadableSlot(number))?.flatten();
+        let record = Rc::new(record.ok_or_else(|| self.store.0.index.on_damage())?);
         if self.decoded_attacks > MOST_DECODED {
             (self.decoded, self.decoded_attacks) = Default::default();
         }

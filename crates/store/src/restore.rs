@@ -6,26 +6,28 @@ use floodwatch_ledger::{Gap, Slot};
 use floodwatch_model::names::RegionName;
 use floodwatch_record::{Record, State};
 
+use crate::contents::{self, records};
 use crate::error::{Result, StoreError};
-use crate::index::records;
 use crate::{Backup, Founding, Store};
 
 type Seqs = BTreeMap<RegionName, u64>;
 
 /// The first `seq` that each region has been given after that slot, or will be. A recovery gives out again those of a
 /// region's last verdicts, if they lay in a hole.
-fn first_seqs_after(store: &Store, mut slot: u64) -> Seqs {
-    let state = store.checkpoint().and_then(|checkpoint| State::restore(&checkpoint.state).ok());
+fn first_seqs_after(store: &Store, mut slot: u64) -> Result<Seqs> {
+    let state = store.checkpoint().map(|checkpoint| contents::state(&checkpoint.state)).transpose()?;
     let (held, mut seqs) = (store.0.held.lock().clone(), Seqs::new());
     while slot < held.head.number {
         let page = store.slots(slot).unwrap_or_default();
-        page.iter().flat_map(records).for_each(|(_, it)| _ = seqs.entry(it.region).or_insert(it.seq));
+        for slot in &page {
+            records(slot)?.into_iter().for_each(|(_, it)| _ = seqs.entry(it.region).or_insert(it.seq));
+        }
         slot = page.last().map_or_else(|| store.gap_from(slot + 1, &held).last.number, Slot::number);
     }
     for (name, region) in state.iter().flat_map(State::regions) {
         seqs.entry(name.clone()).or_insert(region.head().map_or(0, |head| head.seq) + 1);
     }
-    seqs
+    Ok(seqs)
 }
 
 impl Backup {
@@ -61,10 +63,13 @@ impl Backup {
         if !is_vouched && self.ledger != store.ledger() {
             return Err(StoreError::Foreign("this disk does not hold its last slot".into()));
         }
-        let given_again = (self.ledger != store.ledger()).then(|| first_seqs_after(store, end));
-        let is_given_up = |slot: &Slot| {
+        let given_again =
+            (self.ledger != store.ledger()).then(|| first_seqs_after(store, end)).transpose()?;
+        let is_given_up = |records: Vec<(u64, Record)>| {
             let is_taken = |seqs: &Seqs, it: Record| seqs.get(&it.region).is_none_or(|seq| *seq <= it.seq);
-            given_again.as_ref().is_some_and(|seqs| records(slot).any(|(_, record)| is_taken(seqs, record)))
+            given_again
+                .as_ref()
+                .is_some_and(|seqs| records.into_iter().any(|(_, record)| is_taken(seqs, record)))
         };
         let (mut added, mut last, mut refused) = (0, 0, Vec::new());
         for slot in self.slots()? {
@@ -77,7 +82,7 @@ impl Backup {
                 // It must never pass for history, nor displace a slot.
                 own.is_none() && slot.number() > store.head().number
             };
-            if is_lacked && is_given_up(&slot) {
+            if is_lacked && is_given_up(records(&slot)?) {
                 refused.push(Gap { first: slot.number(), last: slot.link() });
             } else if is_lacked {
                 store.0.archive.put(&[slot])?;

@@ -13,6 +13,7 @@ use floodwatch_model::names::ClusterName;
 use parking_lot::Mutex;
 
 use crate::archive::Archive;
+use crate::contents;
 use crate::damage::Damage;
 use crate::error::{Result, StoreError};
 use crate::folder::Folder;
@@ -59,13 +60,20 @@ struct Unsettled {
 }
 
 impl Store {
-    /// Opens or creates the store. It refuses a later format and another cluster's folder before it
+    /// Opens or creates the store. It refuses a format that it cannot read and another cluster's folder before it
     /// writes anything, and never fails for damage.
     pub fn open(folder: impl Into<Arc<Folder>>, cluster: &ClusterName) -> Result<(Self, Stored)> {
         let folder = folder.into();
         label::check(&folder, cluster)?;
         let (journal, records) = Journal::open(&folder)?;
         let archive = Archive::open(&folder)?;
+        if label::is_upgrade(&folder) {
+            let checkpoint = records.iter().rev().find_map(|record| record.checkpoint.clone());
+            contents::check_from(checkpoint.or_else(|| folder.load(CHECKPOINT)).as_ref(), &archive)?;
+            for slot in records.iter().flat_map(|record| record.slots.iter().chain(record.meta.voted())) {
+                contents::entries(slot)?;
+            }
+        }
         label::write(&folder, cluster)?;
 
         let mut unsettled = Unsettled { due: journal.due(), ..Unsettled::default() };

@@ -32,7 +32,7 @@ impl Collector {
     /// Call it before any traffic.
     pub fn restore_tape(&self, now: Now, cell: CellId, file: &[u8]) -> Result<(), BadOutbox> {
         let mut rest = file.strip_prefix(&MAGIC).ok_or(BadOutbox)?;
-        while let Some((Frame { wall, mono, pages }, cell)) = frames::take(&mut rest).zip(self.cell(cell)) {
+        while let Some((Frame { wall, mono, pages }, cell)) = frames::take(&mut rest)?.zip(self.cell(cell)) {
             cell.weigher.lock().forwarder.restore_tape(now.mono, Mono(mono), now.wall.since(wall), &pages);
         }
         Ok(())

@@ -32,7 +32,8 @@ struct Settings {
 
 impl Settings {
     fn of(entry: &ZoneEntry, in_force: Option<&ClusterFile>) -> Self {
-        let changed = in_force.filter(|file| file.members_mark() != entry.members_mark);
+        let changed = in_force
+            .filter(|file| entry.members_mark.as_ref().is_some_and(|mark| *mark != file.members_mark()));
         // A file that is ahead of the configuration names members that are about to come.
         let listed =
             entry.servers.iter().filter(|_| changed.is_none_or(|file| file.revision <= entry.revision));

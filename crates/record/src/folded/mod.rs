@@ -75,9 +75,9 @@ impl Fold {
         Some(Self { verdict, set_back_ms, senders, watched, revoked, ..Self::empty(region, position) })
     }
 
-    pub(crate) fn verdict_in(bytes: &[u8]) -> Option<Record> {
-        let (_, rest) = postcard::take_from_bytes::<RegionName>(bytes).ok()?;
-        verdict::deserialize(&mut postcard::Deserializer::from_bytes(rest)).ok()?
+    pub(crate) fn verdict_in(bytes: &[u8]) -> postcard::Result<Option<Record>> {
+        let (_, rest) = postcard::take_from_bytes::<RegionName>(bytes)?;
+        verdict::deserialize(&mut postcard::Deserializer::from_bytes(rest))
     }
 }
 

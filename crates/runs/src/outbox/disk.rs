@@ -95,15 +95,22 @@ pub(super) fn is_worth_writing(old: &Run, new: &Run) -> bool {
         || old.sizes != new.sizes
 }
 
+fn read_frames(file: &[u8]) -> Result<Vec<Frame<Run>>, BadOutbox> {
+    let mut rest = if MAGIC.starts_with(file) { &[] } else { file.strip_prefix(&MAGIC).ok_or(BadOutbox)? };
+    std::iter::from_fn(|| frames::take(&mut rest).transpose()).collect()
+}
+
 impl Outbox {
+    pub fn is_readable(file: &[u8]) -> bool {
+        read_frames(file).is_ok()
+    }
+
     /// The outbox of an owner that has started again, under a new boot. Its runs keep their ids. Nobody has listened
     /// since the last frame, so those that were active are unheard from then on.
     pub fn restore(me: Incarnation, clock: OwnerClock, now: Mono, file: &[u8]) -> Result<Self, BadOutbox> {
         let mut outbox = Self::new(me, clock);
-        let mut frames =
-            if MAGIC.starts_with(file) { &[] } else { file.strip_prefix(&MAGIC).ok_or(BadOutbox)? };
         let (mut runs, mut last) = (BTreeMap::new(), None);
-        while let Some(mut frame) = frames::take::<Frame<Run>>(&mut frames) {
+        for mut frame in read_frames(file)? {
             runs.extend(frame.runs.drain(..).map(|run| (run.id, run)));
             for id in &frame.removed {
                 runs.remove(id);

@@ -57,9 +57,10 @@ fn page(store: &Store, mut last: u64) -> Result<ChangePage, StoreError> {
         }
         let slots = store.load(1..=last);
         last = slots.first().ok_or(StoreError::Incomplete)?.number() - 1;
-        for entry in slots.iter().flat_map(|slot| slot.entries()).rev() {
-            if let Ok(Entry::Configured(ConfigVersion { number, revision, changes: made, .. }, at_ms)) =
-                Entry::decode(entry)
+        let entries = slots.iter().flat_map(|slot| slot.entries().iter().map(|entry| (slot.number(), entry)));
+        for (slot, entry) in entries.rev() {
+            if let Some((ConfigVersion { number, revision, changes: made, .. }, at_ms)) =
+                Entry::decode(entry).map_err(|_| StoreError::UnreadableSlot(slot))?.version()
             {
                 let listed = |ConfigChange { by, summary }| ListedChange {
                     version: number,

@@ -185,7 +185,7 @@ fn zone_entry(hub: &HubEntry, name: &ZoneName, zone: &Deployment) -> Result<Zone
         regions: zone.topology().regions().to_vec(),
         servers: zone.cluster().members_apis().cloned().collect(),
         revision: zone.cluster().revision,
-        members_mark: zone.cluster().members_mark(),
+        members_mark: Some(zone.cluster().members_mark()),
         token,
         ca,
     })

@@ -4,7 +4,7 @@
 //! verdicts as readers get them, so that `jq` reads either.
 //!
 //! If a history has holes, the header lists them, and the last checkpoint follows the header, since the slots alone no
-//! longer give the state. Format 4 is format 3 with holes. Format 5 may have them, and has new kinds of entry.
+//! longer give the state. Format 4 is format 3 with holes. Formats 5 and 6 may have them, and add kinds of entry.
 //!
 //! The versions of the configuration that the server had follow the header too, since the slots hold only their hashes.
 //!
@@ -22,15 +22,14 @@ use floodwatch_config::{Configuration, Parcel};
 use floodwatch_ledger::{Gap, LedgerId, Link, Slot, Stored};
 use floodwatch_model::names::ClusterName;
 use floodwatch_model::verdict::Verdict;
-use floodwatch_record::State;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::migration::back_up_old_ledger;
 use crate::archive::Reading;
+use crate::contents::{self, records};
 use crate::error::{Result, StoreError};
 use crate::folder::encode;
-use crate::index::records;
 use crate::remains::Restored;
 use crate::{FORMAT, Founding, SavedVersions, Store};
 
@@ -183,7 +182,7 @@ impl Store {
             for slot in self.slots(written)?.into_iter().take_while(is_before_it) {
                 written = slot.number();
                 writer.put(&SlotLine::new(&slot, false))?;
-                for (_, record) in records(&slot) {
+                for (_, record) in records(&slot)? {
                     writer.put(&record.to_verdict())?;
                     verdicts += 1;
                 }
@@ -261,7 +260,7 @@ impl Backup {
             let part = parse::<StateLine>(&line?, COMPLAINT)?.state;
             BASE64_STANDARD.decode_vec(part, &mut state).map_err(|_| bad(COMPLAINT))?;
         }
-        State::restore(&state).map_err(|_| bad(COMPLAINT))?;
+        contents::state(&state)?;
         Ok(Restored { holes: self.holes.clone(), checkpoint: self.checkpoint.map(|link| (link, state)) })
     }
 
@@ -300,6 +299,7 @@ impl Backup {
                 slot.prev() == last && checkpoint.is_none_or(|it| it.number != last.number || it == last)
             });
             let slot = slot.ok_or_else(|| bad("its chain is broken"))?;
+            contents::entries(&slot)?;
             last = slot.link();
             Ok((slot, !unconfirmed))
         }))
