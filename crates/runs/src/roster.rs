@@ -2,15 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwatch_model::groups::{Guard, Prefix};
 use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{JudgeId, Owner, Run};
+use floodwatch_model::time::Mono;
 use floodwatch_model::topology::{Cell, Collector, Topology};
 use floodwatch_record::folded::Victim;
 use ipnet::IpNet;
 use smol_str::SmolStr;
+
+/// So many earlier versions are remembered. Beyond that, the one goes that was in force most briefly for its age.
+const MOST_FORMER: usize = 32;
 
 /// One version of the configuration. Making it costs in proportion to the routers, however many prefixes there are.
 #[derive(Clone, Debug)]
@@ -22,6 +27,14 @@ pub struct Roster {
     cells: BTreeMap<CellId, usize>,
     /// The withdrawals of keys that this server has seen, by region. The next fold of each puts them in the ledger.
     revoked: BTreeMap<RegionName, BTreeMap<VantageId, u64>>,
+    /// Earlier versions, oldest first, for the floods that are reported late.
+    former: Vec<Former>,
+}
+
+#[derive(Clone, Debug)]
+struct Former {
+    roster: Arc<Roster>,
+    replaced_at: Mono,
 }
 
 impl Roster {
@@ -33,11 +46,35 @@ impl Roster {
             version,
             routers_version: version,
             revoked: BTreeMap::new(),
+            former: Vec::new(),
         }
     }
 
-    /// The roster of a later version.
-    pub fn followed_by(&self, topology: Arc<Topology>, version: u64) -> Self {
+    /// The roster of a later version, which comes into force `now`.
+    pub fn followed_by(&self, now: Mono, topology: Arc<Topology>, version: u64) -> Self {
+        let mut last = self.clone();
+        let mut former = std::mem::take(&mut last.former);
+        let next = last.successor(topology, version);
+        former.retain(|it| it.roster.version < version);
+        former.extend((last.version < version).then(|| Former { roster: last.into(), replaced_at: now }));
+        let brevity = |&place: &usize| {
+            let (from, until) = (former[place - 1].replaced_at, former[place].replaced_at);
+            now.since(from).as_micros() / (1 + until.since(from).as_millis())
+        };
+        if let Some(place) = (1..former.len()).max_by_key(brevity).filter(|_| former.len() > MOST_FORMER) {
+            former.remove(place);
+        }
+        Self { former, ..next }
+    }
+
+    /// The version that was in force `age` ago, or a later one that the run's owner knew of.
+    pub(crate) fn earlier(&self, run: &Run, now: Mono, age: Duration) -> &Self {
+        let was_in_force =
+            |it: &&Former| run.judged_under.config <= it.roster.version && now.since(it.replaced_at) < age;
+        self.former.iter().find(was_in_force).map_or(self, |it| &it.roster)
+    }
+
+    fn successor(&self, topology: Arc<Topology>, version: u64) -> Self {
         let (old, new) = (&self.topology, &topology);
         if (old.cells(), old.collectors(), old.tolerance())
             == (new.cells(), new.collectors(), new.tolerance())

@@ -75,7 +75,7 @@ impl Folding {
     }
 
     pub(crate) fn set_topology(&mut self, now: Mono, topology: Arc<Topology>) {
-        let next = self.roster.followed_by(topology.clone(), topology.version());
+        let next = self.roster.followed_by(now, topology.clone(), topology.version());
         let before = std::mem::replace(&mut self.roster, next);
         let collectors = before.topology().collectors().iter();
         let doubted: Vec<_> = collectors

@@ -10,9 +10,9 @@ use floodwatch_model::time::UnixMs;
 use super::context::Context;
 use crate::DATING_ERROR;
 
-/// What one fold has found out about each group, so that a run costs no walk over its roster.
+/// What one fold has found out about each group and version, so that a run costs no walk over its roster.
 #[derive(Default)]
-pub(super) struct Groups(BTreeMap<GroupId, Group>);
+pub(super) struct Groups(BTreeMap<(GroupId, u64), Group>);
 
 struct Group {
     /// Sorted.
@@ -23,7 +23,7 @@ struct Group {
 
 impl Group {
     fn of(context: &Context, run: &Run) -> Self {
-        let members = context.roster.members(run);
+        let members = context.roster_of(run).members(run);
         let is_doubtful = |&vantage: &VantageId| {
             context.ledger.absences().has(vantage)
                 || revocation(context, vantage).is_some()
@@ -36,7 +36,10 @@ impl Group {
 /// Whether the flood, which lasted until `last_seen_at`, stands without the routers that do not count.
 pub(super) fn admits(context: &Context, groups: &mut Groups, run: &Run, last_seen_at: UnixMs) -> bool {
     let known = run.judged_under;
-    let Group { members, doubtful } = groups.0.entry(run.group).or_insert_with(|| Group::of(context, run));
+    let Group { members, doubtful } = groups
+        .0
+        .entry((run.group, context.roster_of(run).version()))
+        .or_insert_with(|| Group::of(context, run));
     // A collector reads its routers itself, so only a judge's evidence can rest on a key that has been replaced.
     let is_rekeyed = |vantage| {
         matches!(run.id.by.owner, Owner::Judge(_))

@@ -66,6 +66,15 @@ impl<'a> Context<'a> {
             || self.roster.lists(self.region, run)
     }
 
+    /// A flood that is reported late belongs to the groups and the customer of its own time.
+    pub(super) fn roster_of(&self, run: &Run) -> &'a Roster {
+        self.roster_at(run, run.confirmed_at)
+    }
+
+    pub(super) fn roster_at(&self, run: &Run, at: UnixMs) -> &'a Roster {
+        self.roster.earlier(run, self.time.mono, self.time.best.since(at))
+    }
+
     pub(super) fn folds(&self) -> &'a FoldState {
         self.state.folds()
     }

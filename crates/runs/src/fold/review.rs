@@ -179,7 +179,10 @@ impl<'a> Review<'a> {
         let (context, run) = (self.recorded.context, &held.run);
         let extent = Extent::of(held, self.runs, self.senders, self.now.at, context.may_be_listed(run));
         let is_left = !self.senders.follows(held) && context.roster.protects(run.victim);
-        let Some(cell) = is_left.then(|| context.roster.new_cell_of(context.region, run)).flatten() else {
+        // Calm that was heard before the move stands.
+        let roster =
+            run.calm().map_or(context.roster, |calm| context.roster_at(run, calm.until + DATING_ERROR));
+        let Some(cell) = is_left.then(|| roster.new_cell_of(context.region, run)).flatten() else {
             return extent;
         };
         let watched = context.folds().watched().first_after(cell, extent.flooded.until, run.end_delay());
@@ -468,9 +471,10 @@ impl<'a> Review<'a> {
         };
         // A flood that goes on is inside a wider attack only if that one does too.
         let during = if stretch.is_over() { flooded } else { Period { from: FOR_EVER, until: FOR_EVER } };
+        let (context, first) = (self.recorded.context, parts.runs().min_by_key(|run| run.confirmed_at));
         Begin {
             victim: self.victim,
-            customer: self.recorded.context.roster.customer(self.victim),
+            customer: first.map_or(context.roster, |run| context.roster_of(run)).customer(self.victim),
             basis,
             is_slow: parts.runs().all(|run| run.is_slow),
             began: flooded.from,

@@ -1,12 +1,14 @@
 //! What restarts, backlogs and wrong clocks once did to the record.
 
 use floodwatch_model::attack::Vector;
+use floodwatch_model::groups::{Listing, PrefixList};
+use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Batch, Incarnation, Lane, OwnerClock, Period, Run, RunIds, RunState, Size};
 use floodwatch_model::time::Now;
 use floodwatch_runs::{Outbox, former_release};
 
 use crate::bench::{Bench, JUDGE, Sender};
-use crate::parts::{collector, date, mono};
+use crate::parts::{collector, date, list, mono, topology};
 
 const HOST: &str = "10.0.0.7/32";
 
@@ -266,4 +268,46 @@ fn another_victims_untold_end_does_not_part_a_slow_flood_from_its_second_vector(
     bench.cut_all(false);
     bench.until(30_000);
     assert_eq!(bench.dates(HOST), [(3000, None)]);
+}
+
+#[test]
+fn a_kept_flood_is_recorded_as_things_stood_when_it_happened() {
+    let relisted = |customer: &str, guard: std::ops::Range<u32>| {
+        let (net, guards) = ("10.0.0.0/8".parse().unwrap(), vec![guard.map(VantageId).collect()]);
+        let row = Listing { net, customer: Some(customer.into()), guards, ..Listing::default() };
+        topology(|parts| parts.prefixes = PrefixList::new(vec![row]).unwrap().into())
+    };
+    let swapped_cells = topology(|parts| {
+        let [one, other] = &mut parts.cells[..] else { unreachable!() };
+        std::mem::swap(&mut one.roster, &mut other.roster);
+    });
+    let changes = [
+        (2, relisted("acme", 0..5), None),
+        (0, relisted("next", 0..4), Some("next")),
+        (0, topology(|parts| parts.prefixes = list("11.0.0.0/8")), None),
+        (0, swapped_cells, None),
+    ];
+    for (group, next, later_customer) in changes {
+        let mut bench = Bench::new();
+        bench.cut_all(true);
+        let run = bench.begin(0, group, HOST, 1000);
+        bench.until(6000);
+        bench.close(&run);
+        // Many more versions follow than are remembered.
+        for version in 2..200 {
+            bench.until(9000 + 50 * version);
+            bench.roster = bench.roster.followed_by(mono(bench.now_ms), next.clone(), version);
+        }
+        if later_customer.is_some() {
+            bench.begin(0, group, HOST, 1000);
+        }
+        bench.until(22_000);
+        bench.cut_all(false);
+        bench.until(30_000);
+        assert_eq!(bench.dates(HOST)[..1], [(0, Some(4000))]);
+        let mut begins = Vec::from_iter(bench.verdicts.iter().flat_map(|verdict| &verdict.began));
+        begins.sort_by_key(|begin| begin.began);
+        let customers = Vec::from_iter(begins.iter().filter_map(|begin| begin.customer.as_deref()));
+        assert_eq!(customers, Vec::from_iter(["acme"].into_iter().chain(later_customer)));
+    }
 }
