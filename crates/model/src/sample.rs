@@ -39,6 +39,8 @@ impl Sample {
     pub const RST: u8 = 0x04;
     pub const PSH: u8 = 0x08;
     pub const ACK: u8 = 0x10;
+    /// A UDP header was read, and both its ports are zero. UDP has no use for TCP's bits.
+    pub const NULL_PORTS: u8 = Self::FIN;
     /// Any fragment. The first has ports and TCP flags too.
     pub const FRAGMENT: u8 = 0x20;
     /// The router says that it discarded the packet, as it does under a blackhole or a filter.

@@ -38,7 +38,7 @@ pub enum Class {
     Head,
     /// A later fragment of UDP or TCP.
     Tail,
-    /// Ordinary DNS and NTP, and UDP between equal ports.
+    /// Ordinary DNS and NTP, and UDP between equal ports other than 0.
     Service,
     Udp,
     Icmp,
@@ -116,6 +116,7 @@ impl Class {
     fn of_udp(sample: &Sample) -> Self {
         let is_head = sample.flags & Sample::FRAGMENT != 0;
         match sample.source_port {
+            0 if sample.flags & Sample::NULL_PORTS != 0 => Self::Udp,
             443 if !is_head => Self::Quic,
             53 if !is_head && sample.length < LARGE_DNS => Self::Service,
             123 if sample.length < LARGE_NTP => Self::Service,

@@ -104,6 +104,8 @@ impl<'a> Packet<'a> {
         let ports =
             payload.first_chunk().map_or(0, |&ports| u32::from_be_bytes(ports)) * u32::from(has_ports);
         let flags = payload.get(TCP_FLAGS_AT).map_or(0, |flags| flags & TCP_FLAGS) * u8::from(is_tcp);
+        let has_null_ports = (self.protocol == Sample::UDP) & (payload.first_chunk() == Some(&[0; 4]));
+        let flags = flags | (Sample::NULL_PORTS * u8::from(has_null_ports));
         let sample = Sample {
             destination: self.destination,
             source: self.source,

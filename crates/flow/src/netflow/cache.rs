@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::flow::Flow;
-use super::long_flows::MAX_TIMEOUT_MS;
+use super::long_flows::{LEAST_TIMEOUT_MS, MAX_TIMEOUT_MS};
 use crate::health::{Description, Format};
 use crate::timing::{MILLISECOND, Micros, SECOND, seconds};
 use crate::watermark::Sender;
@@ -45,6 +45,9 @@ pub struct Window {
     idlest_ms: u32,
     /// The longest active timeout that was stated for them.
     stated_ms: u32,
+    /// The oldest start that was guessed for a record which should have had one, and whether any other had a duration.
+    guessed_ms: u32,
+    has_durations: bool,
 }
 
 /// The datagrams of the second that ends at `until`.
@@ -129,7 +132,8 @@ impl Cache {
     /// How far back a record can reach: as far as recent ones have, or by the stated timeout if no flow has lasted that
     /// long lately. The cache is then found to be due only at its next sweep.
     fn timeout(&self) -> Micros {
-        let Window { oldest_ms, stated_ms, .. } = self.both_windows();
+        let all = self.both_windows();
+        let (oldest_ms, stated_ms) = (all.reach_ms(), all.stated_ms);
         let stated = if stated_ms > 0 { Micros::from(stated_ms) * MILLISECOND + SWEEP } else { 0 };
         (Micros::from(oldest_ms) * MILLISECOND).max(stated).min(MAX_TIMEOUT + GRACE)
     }
@@ -153,7 +157,7 @@ impl Cache {
             is_cached: true,
             sampling_rate: (all.packets / all.sampled).round() as u32,
             samples_per_second: (all.sampled / seconds(now - all.from).max(1.0)).into(),
-            delay: Duration::from_millis(all.oldest_ms.into()),
+            delay: Duration::from_millis(all.reach_ms().into()),
         }
     }
 }
@@ -201,9 +205,11 @@ impl Window {
             from: 0,
             sampled,
             packets: sampled * rate as f32,
-            oldest_ms,
+            oldest_ms: if flow.lacks_usual_start { idlest_ms } else { oldest_ms },
             idlest_ms,
             stated_ms,
+            guessed_ms: if flow.lacks_usual_start { oldest_ms } else { 0 },
+            has_durations: flow.has_packet_times && oldest_ms >= idlest_ms.saturating_add(LEAST_TIMEOUT_MS),
         });
     }
 
@@ -216,6 +222,13 @@ impl Window {
             oldest_ms: self.oldest_ms.max(later.oldest_ms),
             idlest_ms: self.idlest_ms.max(later.idlest_ms),
             stated_ms: self.stated_ms.max(later.stated_ms),
+            guessed_ms: self.guessed_ms.max(later.guessed_ms),
+            has_durations: self.has_durations | later.has_durations,
         }
+    }
+
+    /// How far back its records have reached. A guess counts only where no record tells.
+    fn reach_ms(&self) -> u32 {
+        if self.has_durations { self.oldest_ms } else { self.oldest_ms.max(self.guessed_ms) }
     }
 }

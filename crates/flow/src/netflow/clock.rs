@@ -1,7 +1,7 @@
 //! Turns the times in an exporter's records into ages, so that its clock need not be right.
 
 use super::fields::{Field, Fields, TimeUnit, Values};
-use super::long_flows::LEAST_TIMEOUT_MS;
+use super::long_flows::{LEAST_TIMEOUT_MS, MAX_TIMEOUT_MS};
 use super::message::Message;
 use crate::timing::{MILLISECOND, Micros, SECOND};
 
@@ -12,6 +12,8 @@ const WINDOW: Micros = 30 * SECOND;
 const EXPORT_DOUBT_MS: i64 = 1500;
 /// No cache keeps a flow for longer after its end.
 const OLDEST_END_MS: i64 = 120_000;
+/// Beyond any clock's error, and small enough that no sum overflows.
+const ANY_AGE_MS: i64 = i64::MAX / 4;
 
 #[derive(Default)]
 pub struct Clock {
@@ -19,6 +21,10 @@ pub struct Clock {
     uptime: Offset,
     /// Whether its latest telling record had the flow's end in the place of its start.
     swaps_times: bool,
+    /// By how much the newest end of any recent flow lay after its export, so usually less than zero.
+    newest_end: Offset,
+    /// Whether any record has had a start before its end. Some exporters write one time in both fields.
+    pub has_shown_duration: bool,
 }
 
 /// How far a remote clock is ahead of ours, in milliseconds. Every reading is a lower bound.
@@ -91,13 +97,27 @@ impl Clock {
             && self.are_swapped(ages, unit != TimeUnit::UptimeMs || export.uptime_ms.is_some())
         {
             let [start_ms, end_ms] = self.ages_ms(now, export, unit, [end, start]).map(Some);
+            self.has_shown_duration = true;
             return Times { start_ms, end_ms, written_start: Some(end) };
         }
         let duration = Some(values[Field::DurationMs].min(u32::MAX.into()) as i64).filter(|&it| it > 0);
         let end_ms = end.map(|_| ages[1]).or(duration.map(|duration| ages[0].saturating_sub(duration)));
         let start_ms = start.map(|_| ages[0]).or(duration.map(|duration| ages[1].saturating_add(duration)));
         let start_ms = start_ms.filter(|&start| end_ms.is_none_or(|end| start >= end));
+        self.has_shown_duration |= start_ms.zip(end_ms).is_some_and(|(start, end)| start > end);
         Times { start_ms, end_ms, written_start: start_ms.map(|_| start.unwrap_or(newest)) }
+    }
+
+    /// No cache holds all of its flows for longer than any timeout. If it seems to, they are by another clock than its
+    /// headers, and the newest end stands in for the time of the export.
+    #[inline(always)]
+    pub fn without_lag(&mut self, now: Micros, times: Times) -> Times {
+        let Some(end_ms) = times.end_ms else { return times };
+        let now_ms = (now / MILLISECOND) as i64;
+        let lag_ms = now_ms - self.newest_end.read(now, now_ms - end_ms.clamp(0, ANY_AGE_MS), ANY_AGE_MS);
+        let lag_ms = if lag_ms > i64::from(MAX_TIMEOUT_MS) + EXPORT_DOUBT_MS { lag_ms } else { 0 };
+        let [start_ms, end_ms] = [times.start_ms, times.end_ms].map(|age| Some(age?.saturating_sub(lag_ms)));
+        Times { start_ms, end_ms, ..times }
     }
 
     /// A start can lie after its end for two reasons. Some exporters swap the two fields in every record. Others have

@@ -167,17 +167,21 @@ impl Decoder {
             flow.timeout_ms = timeout_ms;
             flow.is_egress |= !flow.has_direction && roster.direction == Some(Direction::Egress);
             let times = session.clock.times(now - *transit, export, time_unit, fields, &values);
+            let times = session.clock.without_lag(now - *transit, times);
             let is_single = flow.packets == 1;
             flow.ages_ms = times.ages_ms(is_single);
             if !is_single || matches!(flow.counting, Counting::Update | Counting::Teardown) {
                 let written_ages_ms = flow.ages_ms.filter(|_| times.has_both());
-                session.long_flows.since_record_before(
-                    now,
-                    &mut flow,
-                    &values,
-                    times.written_start,
-                    timeout_ms,
-                );
+                // A start that has never differed from its end says nothing, but is all there is until a timeout is known.
+                let is_dubious =
+                    times.has_both() && !session.clock.has_shown_duration && flow.counting == Counting::Delta;
+                let (start, timeout_ms) = match is_dubious {
+                    true => (None, timeout_ms.or(session.long_flows.interval_ms()).or(Some(0))),
+                    false => (times.written_start, timeout_ms),
+                };
+                let is_guessed = start.is_none() && timeout_ms.or(session.long_flows.interval_ms()).is_none();
+                session.long_flows.since_record_before(now, &mut flow, &values, start, timeout_ms);
+                flow.lacks_usual_start = fields.has(Field::Start) && is_guessed;
                 if flow.packets == 0 {
                     continue;
                 }

@@ -71,6 +71,8 @@ pub struct Flow {
     pub ages_ms: Option<[u32; 2]>,
     /// Whether those are the times of its first and its last sampled packet.
     pub has_packet_times: bool,
+    /// Whether its template has a start, but its record no credible one, and no timeout is known to stand in for it.
+    pub(super) lacks_usual_start: bool,
 }
 
 impl Flow {

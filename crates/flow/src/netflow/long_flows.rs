@@ -76,6 +76,10 @@ impl Followed {
 }
 
 impl LongFlows {
+    pub fn interval_ms(&self) -> Option<u32> {
+        self.interval_ms
+    }
+
     /// `start` is the flow's start as it was written. `timeout_ms` is the active timeout that was announced for it.
     #[inline(never)]
     pub fn since_record_before(

@@ -2,6 +2,7 @@ use etherparse::{NetSlice, SlicedPacket, TransportSlice};
 use floodwatch_flow::TunnelEnds;
 use floodwatch_flow::headers::{self, Link, Reading};
 use floodwatch_model::sample::Sample;
+use floodwatch_model::shape::Class;
 use proptest::prelude::*;
 
 use crate::build::{VICTIM, address, damaged, ethernet, packet, syn, udp};
@@ -200,7 +201,9 @@ proptest! {
     #[test]
     fn damaged_frames_give_consistent_samples((link, frame) in any_frame(), length: u32, stripped: u32) {
         let Reading { sample, is_readable, .. } = headers::read(link, &frame, length, stripped, &own_ends());
-        prop_assert!(sample.flags & !Sample::FRAGMENT == 0 || sample.protocol == Sample::TCP);
+        let has_no_port = sample.protocol == Sample::UDP && sample.source_port | sample.destination_port == 0;
+        let allowed = Sample::FRAGMENT | (Sample::NULL_PORTS * u8::from(has_no_port));
+        prop_assert!(sample.flags & !allowed == 0 || sample.protocol == Sample::TCP);
         prop_assert!(sample.destination == 0 || is_readable);
     }
 
@@ -221,4 +224,11 @@ proptest! {
             _ => {}
         }
     }
+}
+
+#[test]
+fn udp_between_ports_zero_is_no_service_unless_its_ports_were_only_cut_off() {
+    let datagram = udp("192.0.2.1", VICTIM, [0, 0], &[0; 40]);
+    assert_eq!(Class::of(&read(Link::Ip, &datagram).sample), Class::Udp);
+    assert_eq!(Class::of(&read(Link::Ip, &datagram[..22]).sample), Class::Service);
 }

@@ -3,7 +3,7 @@
 use floodwatch_flow::Format::Ipfix;
 
 use crate::exporter::*;
-use crate::trace::{Arrival, play};
+use crate::trace::{Arrival, at, play};
 
 /// A flow begins at this time, and its records come each `TIMEOUT_MS`.
 const BEGAN_MS: u64 = 10_000;
@@ -244,5 +244,32 @@ fn flows_that_differ_in_any_likely_key_are_told_apart_however_they_come() {
     // Flows that began apart leave apart.
     for apart_ms in [1600, 2500, 4000, 4900] {
         play(two_classes(0x8001, apart_ms, counts[0])).assert_steady(20_000..140_000, 32_000.0);
+    }
+}
+
+#[test]
+fn flows_whose_clock_is_far_behind_their_headers_count_as_recent() {
+    for behind_ms in [90_000, 3_600_000, 864_000_000] {
+        let skewed = |element, ms| number(element, 8, UNIX_MS + ms - behind_ms);
+        let record = |ms| vec![number(2, 8, 80_000), skewed(152, ms - TIMEOUT_MS), skewed(153, ms)];
+        let pps = play(records(90_000, record)).pps(20_000..85_000);
+        assert!((15_500.0..16_500.0).contains(&pps), "{pps} at {behind_ms} ms behind");
+    }
+}
+
+#[test]
+fn a_cache_that_writes_each_end_as_the_start_too_makes_no_spikes() {
+    let trace = play(records(90_000, |ms| vec![number(2, 8, 80_000), time(152, ms), time(153, ms)]));
+    trace.assert_steady(25_000..85_000, 16_000.0);
+}
+
+#[test]
+fn one_record_with_no_credible_start_does_not_lengthen_its_caches_timeout() {
+    // Zero, as when the uptime wraps, and just after the end.
+    for start_ms in [0, UNIX_MS + 15_001] {
+        let start = |ms| if ms == 15_000 { number(152, 8, start_ms) } else { time(152, ms - TIMEOUT_MS) };
+        let trace = play(records(40_000, |ms| vec![number(2, 8, 80_000), start(ms), time(153, ms)]));
+        let (_, latest) = trace.coverage.iter().rfind(|(ms, _)| *ms <= 40_000).unwrap();
+        assert!(latest.complete_until >= at(28_000), "{latest:?}");
     }
 }
