@@ -7,7 +7,7 @@ use std::time::Duration;
 use floodwatch_model::groups::{Guard, Prefix};
 use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::names::{RegionName, VantageId};
-use floodwatch_model::run::{JudgeId, Owner, Run};
+use floodwatch_model::run::{JudgeId, Owner, Run, RunState};
 use floodwatch_model::time::Mono;
 use floodwatch_model::topology::{Cell, Collector, Topology};
 use floodwatch_record::folded::Victim;
@@ -191,12 +191,13 @@ impl Roster {
         self.moved_witnesses(run).next().is_some()
     }
 
-    /// The cell of the region that the run's witnesses are in now, if most have left its own.
-    pub(crate) fn new_cell_of(&self, region: &RegionName, run: &Run) -> Option<CellId> {
+    /// If most of the run's witnesses have left for another cell of the region, the same flood as an unheard run of that.
+    pub fn after_move(&self, region: &RegionName, run: &Run) -> Option<Run> {
         let elsewhere = self.moved_witnesses(run);
         let cell = &self.topology.cells()[elsewhere.clone().next()?];
         (cell.region == *region && 2 * elsewhere.count() > run.witnesses.len())
-            .then(|| self.topology.cell_id(&cell.name))
+            .then(|| GroupId::Cell(self.topology.cell_id(&cell.name)))
+            .map(|group| Run { group, state: RunState::Unheard, ..run.clone() })
     }
 
     /// The routers of the run's group, sorted.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodwatch_model::ids::GroupId;
+use floodwatch_model::names::RegionName;
 use floodwatch_model::run::{Handover, Incarnation, JudgeId, Owner, Run};
 use floodwatch_model::time::Mono;
 use floodwatch_record::folded::{FoldState, Victim};
@@ -26,6 +27,7 @@ impl Handovers {
     pub(super) fn take(
         &mut self,
         now: Mono,
+        region: &RegionName,
         state: &FoldState,
         roster: &Roster,
         me: Incarnation,
@@ -37,7 +39,10 @@ impl Handovers {
         }
         for (group, victim) in legs.by_ref().take(VICTIMS_PER_TICK).filter(|(_, victim)| victim.is_some()) {
             for run in state.handovers(group, victim).take_while(|run| run.victim == victim) {
-                for &owner in owners.entry(group).or_insert_with(|| owners_of(state, roster, run, me)).iter()
+                let moved = roster.after_move(region, run);
+                let run = moved.as_ref().unwrap_or(run);
+                for &owner in
+                    owners.entry(run.group).or_insert_with(|| owners_of(state, roster, run, me)).iter()
                 {
                     parts.entry(owner).or_default().push(run.to_handover());
                 }

@@ -154,7 +154,13 @@ impl FoldedRegion {
             self.own.put_all(time.mono, runs);
         }
         self.own.adopt(time.mono, state.folds());
-        self.unanswered.extend(self.handovers.take(time.mono, state.folds(), roster, self.own.me));
+        self.unanswered.extend(self.handovers.take(
+            time.mono,
+            &self.name,
+            state.folds(),
+            roster,
+            self.own.me,
+        ));
     }
 
     /// The batches of this server's own judges that are due.

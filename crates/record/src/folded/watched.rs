@@ -1,7 +1,6 @@
 //! When somebody was watching each cell. Where nobody was, the lack of an attack in the record means nothing.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use floodwatch_model::ids::CellId;
 use floodwatch_model::run::{Period, Watched};
@@ -40,14 +39,6 @@ impl WatchLog {
     pub fn extent(&self, cell: CellId) -> Option<Period> {
         let stretches = self.0.get(&cell)?;
         Some(stretches.first()?.hull(*stretches.last()?))
-    }
-
-    /// The first time of that `length` after `from` in which the cell was watched throughout.
-    pub fn first_after(&self, cell: CellId, from: UnixMs, length: Duration) -> Option<Period> {
-        self.0.get(&cell)?.iter().find_map(|stretch| {
-            let from = stretch.from.max(from);
-            Some(Period { from, until: from + length }).filter(|first| first.until <= stretch.until)
-        })
     }
 
     /// The times within the cell's [extent](Self::extent) in which nobody watched it, oldest first.

@@ -114,6 +114,9 @@ fn true_send_time(time: FoldTime, arrival: &Arrival) -> Option<UnixMs> {
     let arrived_by = latest - time.mono.since(arrival.at);
     // If other servers have told the sender a later time, this one may have stood still without knowing it yet.
     let at_most = not_before.map_or(arrived_by, |told| told.max(arrived_by));
+    // A stamp from the future says nothing, and the copy may have waited for this server. So the sender's receipts date it.
+    let at_most =
+        not_before.filter(|_| sent_at > at_most).map_or(at_most, |told| at_most.min(told + LEASE / 2));
     let not_before = not_before.or((sent_at + LEASE >= arrived_by).then_some(sent_at))?;
     (not_before <= arrived_by + LEASE / 4).then(|| sent_at.max(not_before).min(at_most))
 }

@@ -150,17 +150,6 @@ impl Extent {
         }
     }
 
-    /// For a run whose witnesses have left its cell, so that no calm there speaks of its flood. It is over once their
-    /// new cell has been `watched` for as long as an end takes. That cell's owners have a run by then, if it goes on.
-    pub(super) fn after_move(self, watched: Option<Period>, now: UnixMs) -> Self {
-        let given_up_at = self.flooded.until + SILENCE_HOLDS;
-        match watched {
-            Some(calm) => Self::over(self.flooded, self.sure_until, calm.until),
-            None if given_up_at <= now => Self::over(self.flooded, self.sure_until, UnixMs(0)),
-            None => Self { joins_until: given_up_at, standing: Standing::Unowned, ..self },
-        }
-    }
-
     pub(super) fn over(flooded: Period, sure_until: UnixMs, calm_until: UnixMs) -> Self {
         let until = flooded.until.max(flooded.from);
         Self {

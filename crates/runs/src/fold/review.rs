@@ -3,6 +3,7 @@
 //! A flood that goes on is recorded at once. All else may wait a little for evidence that is on its way, because a
 //! verdict cannot be taken back.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use floodwatch_model::attack::{Basis, SILENCE_HOLDS};
@@ -13,7 +14,7 @@ use floodwatch_record::folded::{Admission, HeldRun, Position, Progress, Victim};
 use floodwatch_record::{Begin, Profile};
 use serde::Serialize;
 
-use super::leg::{Extent, LONGEST_CALM, Standing, is_found_after, needs_handover};
+use super::leg::{Extent, LONGEST_CALM, Standing, is_found_after, needs_handover, sure_last_sight};
 use super::nesting::Recorded;
 use super::profile::Parts;
 use super::senders::Senders;
@@ -160,13 +161,12 @@ impl<'a> Review<'a> {
                 self.review_in(REVIEW_EVERY);
             }
             // The removal of a prefix or group ends its attack at once, but the owner follows the flood until it hears of that.
-            let outlasts_removal =
-                last_end.is_some_and(|end| run.first_seen_at <= end) && !context.may_be_listed(run);
+            let outlasts_removal = last_end.is_some_and(|end| run.first_seen_at <= end)
+                && !context.may_be_listed(&self.in_present_cell(held).run);
             let is_void = outlasts_removal
                 || matches!(run.state, RunState::Absent { .. })
                 || (run.is_cold() && overruled.contains(&run.id));
-            let extent = (!is_refused && !is_void)
-                .then(|| Extent { spans_cells: context.roster.spans_cells(run), ..self.extent_of(held) });
+            let extent = (!is_refused && !is_void).then(|| self.extent_of(held));
             self.extents.push(extent);
             if let Some(extent) = extent {
                 self.lay_out_run(&mut timeline, place, extent);
@@ -175,21 +175,27 @@ impl<'a> Review<'a> {
         timeline.into_stretches().into_iter().map(|it| it.dated_as_if_prompt(self.runs)).collect()
     }
 
-    fn extent_of(&mut self, held: &HeldRun) -> Extent {
+    fn extent_of(&self, held: &HeldRun) -> Extent {
+        let (context, placed) = (self.recorded.context, self.in_present_cell(held));
+        let extent =
+            Extent::of(&placed, self.runs, self.senders, self.now.at, context.may_be_listed(&placed.run));
+        Extent { spans_cells: context.roster.spans_cells(&held.run), ..extent }
+    }
+
+    /// If a run's witnesses have left its cell, no calm there speaks of its flood. It is then an unheard run of their new cell.
+    fn in_present_cell<'b>(&self, held: &'b HeldRun) -> Cow<'b, HeldRun> {
         let (context, run) = (self.recorded.context, &held.run);
-        let extent = Extent::of(held, self.runs, self.senders, self.now.at, context.may_be_listed(run));
-        let is_left = !self.senders.follows(held) && context.roster.protects(run.victim);
-        // Calm that was heard before the move stands.
-        let roster =
-            run.calm().map_or(context.roster, |calm| context.roster_at(run, calm.until + DATING_ERROR));
-        let Some(cell) = is_left.then(|| roster.new_cell_of(context.region, run)).flatten() else {
-            return extent;
+        let ended_before = |calm: Period| {
+            context.roster_at(run, calm.until + DATING_ERROR).after_move(context.region, run).is_none()
         };
-        let watched = context.folds().watched().first_after(cell, extent.flooded.until, run.end_delay());
-        if watched.is_none() {
-            self.await_evidence();
+        let is_left = !self.senders.follows(held) && !run.calm().is_some_and(ended_before);
+        match is_left.then(|| context.roster.after_move(context.region, run)).flatten() {
+            Some(mut run) => {
+                run.last_seen_at = sure_last_sight(held, self.senders);
+                Cow::Owned(HeldRun { run, ..held.clone() })
+            }
+            None => Cow::Borrowed(held),
         }
-        extent.after_move(watched, self.now.at)
     }
 
     fn lay_out_run(&mut self, timeline: &mut Timeline, place: usize, mut extent: Extent) {
@@ -402,8 +408,7 @@ impl<'a> Review<'a> {
             self.outcome.keeps[place] = true;
             let (held, Extent { standing, flooded, .. }) = (&self.runs[place], self.extent(place));
             if standing != Standing::Over
-                && needs_handover(held, self.runs, self.senders)
-                && self.recorded.context.roster.new_cell_of(self.recorded.context.region, &held.run).is_none()
+                && needs_handover(&self.in_present_cell(held), self.runs, self.senders)
             {
                 self.outcome.progress.handovers.push(held.run.id);
             }

@@ -4,7 +4,7 @@ use floodwatch_model::attack::Vector;
 use floodwatch_model::groups::{Listing, PrefixList};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Batch, Incarnation, Lane, OwnerClock, Period, Run, RunIds, RunState, Size};
-use floodwatch_model::time::Now;
+use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_runs::{Outbox, former_release};
 
 use crate::bench::{Bench, JUDGE, Sender};
@@ -310,4 +310,22 @@ fn a_kept_flood_is_recorded_as_things_stood_when_it_happened() {
         let customers = Vec::from_iter(begins.iter().filter_map(|begin| begin.customer.as_deref()));
         assert_eq!(customers, Vec::from_iter(["acme"].into_iter().chain(later_customer)));
     }
+}
+
+#[test]
+fn a_fast_clocks_batch_that_waited_at_a_paused_server_keeps_its_true_dates() {
+    let mut bench = Bench::new();
+    let fast = |at: UnixMs| UnixMs(at.0 + 30_000);
+    let clock = OwnerClock::new(Now { wall: fast(date(0)), mono: mono(0) });
+    bench.senders[0].outbox = Outbox::new(bench.senders[0].me, clock);
+    bench.until(5000);
+    bench.cut_all(true);
+    let mut run = bench.draft(0, 0, HOST, 1000);
+    run.redate(fast);
+    bench.put(run);
+    let batch = newest_batch(&mut bench);
+    bench.until(20_000);
+    bench.inbox.add(mono(20_000), bench.ledger.folds(), batch);
+    bench.until(30_000);
+    assert!(matches!(bench.dates(HOST)[..], [(5000..=5500, _)]), "{:?}", bench.dates(HOST));
 }

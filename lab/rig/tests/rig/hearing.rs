@@ -51,3 +51,12 @@ fn the_thinned_backlog_of_a_paused_sender_delays_no_end() {
     let scene = scene.with_all(others).fault(WARM..38.0, Fault::Pause(Collectors(0..2)));
     assert_pulses_stay_apart(scene, syn(HOST), &[[32.0, 37.5], [44.0, 47.0]]);
 }
+
+#[test]
+fn senders_that_restart_together_end_no_thin_flood() {
+    let scene = Scene::new(70.0).layout(Layout::Lone).tolerating(2).sampling(0..8, 2048).servers(1);
+    let scene = scene.fault(42.0..42.2, Fault::Kill(Collectors(0..8)));
+    for traffic in [flood(Vector::Icmp, HOST, 6e4), flood(Vector::Ntp, "10.1.2.0/24", 1.2e5)] {
+        assert_pulses_stay_apart(scene.clone(), traffic, &[[30.0, 60.0]]);
+    }
+}

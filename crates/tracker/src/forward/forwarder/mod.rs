@@ -59,6 +59,7 @@ pub struct Forwarder {
     questions: BTreeSet<Question>,
     /// The rises that last longer than the judges have been told.
     extended: BTreeSet<Digest>,
+    first_polled_at: Option<Ms>,
     polled_at: Ms,
     next_round_at: Ms,
     next_sweep_at: Ms,
@@ -91,6 +92,7 @@ impl Forwarder {
             last_line: 0,
             questions: BTreeSet::new(),
             extended: BTreeSet::new(),
+            first_polled_at: None,
             polled_at: LONG_AGO,
             next_round_at: LONG_AGO,
             next_sweep_at: LONG_AGO,
@@ -135,6 +137,7 @@ impl Forwarder {
         let (context, shards) = tracker.shards();
         let now = context.now;
         let is_unhurried = is_unhurried(context.routers);
+        self.first_polled_at.get_or_insert(now);
         let polled_at = std::mem::replace(&mut self.polled_at, now);
         if (0..now - TAIL_MS).contains(&polled_at) {
             self.backlog = Some(Backlog::of(polled_at..now));

@@ -144,6 +144,8 @@ impl Forwarder {
             return;
         }
         self.progress_at = now;
+        // A thin flood takes up to a window to rise again after a restart. Until then its lack here must end nothing.
+        let may_lack_floods = self.first_polled_at.is_some_and(|at| now < at + LONGEST_WINDOW_MS);
         for (index, router) in routers.iter() {
             let Some(progress) = excerpt::progress_of(now, router, self.counts_from) else { continue };
             let line = &self.lines[usize::from(index)];
@@ -151,6 +153,7 @@ impl Forwarder {
                 excerpts: line.announced() as u32,
                 serial: line.serial.wrapping_add(self.counts_from as u16),
                 unsent_ms: line.unsent_since().map_or(0, |since| (now - since) as u32),
+                unread_age_ms: may_lack_floods.then_some(0).or(progress.unread_age_ms),
                 ..progress
             };
             pager.push(&Item::Progress(progress), false, self.recorder.has_unsent());

@@ -75,6 +75,28 @@ fn witnesses_that_move_to_a_silent_collector_still_hold_their_attack() {
 }
 
 #[test]
+fn so_do_silent_witnesses_that_move_to_a_cell_which_is_heard() {
+    let scene =
+        scene(75.0).routers(24).tolerating(1).checked_every(199).with(syn(1e6, WARM..65.0).through(0..3));
+    let scene = scene
+        .change(0.0, Change::Recell { routers: 8..24, cell: "second" })
+        .change(0.0, Change::Move { routers: 8..24, collectors: vec![2] })
+        .change(35.0, Change::Recell { routers: 0..3, cell: "second" })
+        .change(35.0, Change::Move { routers: 0..3, collectors: vec![2] });
+    scene.fault(35.0..55.0, Fault::Silence(0..3)).run().assert_one(HOST, WARM..30.15, 67.0..70.0);
+}
+
+#[test]
+fn a_collector_that_gains_flooded_routers_without_their_baselines_does_not_learn_the_flood() {
+    let pings = flood(Vector::Icmp, HOST, 1e5).through(0..5).during(WARM..70.0);
+    let scene = scene(80.0).checked_every(199).with(pings).fault(0.0..80.0, Fault::NoDeposits);
+    let scene = scene
+        .change(35.0, Change::Recell { routers: 0..5, cell: "second" })
+        .change(35.0, Change::Move { routers: 0..5, collectors: vec![2] });
+    scene.run().assert_one(HOST, WARM..31.0, 72.0..76.0);
+}
+
+#[test]
 fn routers_that_change_cells_in_a_flood_count_once() {
     for layout in [Layout::Twins, Layout::Lone] {
         // The second cell is new, or has the flood already.
