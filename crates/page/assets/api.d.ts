@@ -162,6 +162,7 @@ interface Diversion {
   output: string | null;
   attacks: string[];
   customer: string | null;
+  other_customers?: string[];
   by: string | null;
   since_ms: number | null;
   withdrawn_ms: number | null;
@@ -180,7 +181,12 @@ interface Session {
   established: boolean;
 }
 
-interface ReleasePreview {
+/** A hub names the zones whose news its answer may lack. */
+interface Listed {
+  missed?: string[];
+}
+
+interface ReleasePreview extends Listed {
   withdrawn: Diversion[];
   unprotected: { id: string; victim: string; customer: string | null }[];
 }

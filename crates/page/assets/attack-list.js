@@ -29,7 +29,9 @@ export function showAttackList(floor, selected) {
   const open = pager.rows([...first, ...rest]);
   const range = all.length > ROWS && el("span", { class: "quiet" }, `${words.number(pager.first + 1)} to ${words.number(pager.first + open.length)}`);
   const title = `${words.count(all.length, "open attack")}${selected && ` in ${selected}`}`;
-  const stale = !attacks.isFresh && el("span", { class: "stale" }, "No server gives the list, so it may be out of date.");
+  const lack = attacks.missed && `${words.outOfReach(attacks.missed)}, so some may be missing.`;
+  const doubt = attacks.isFresh ? lack : "No server gives the list, so it may be out of date.";
+  const stale = doubt && el("span", { class: "stale" }, doubt);
   byId("attacks").hidden = byId("to-attacks").hidden = !open.length && !stale;
   show(byId("attacks-title"), open.length ? title : "Open attacks", range, stale);
   show(byId("attacks-table"), open.length > 0 && table(HEADINGS, open.map((parts) => row(floor, parts)), open.map(([{ id }]) => id)));
@@ -84,9 +86,10 @@ function row(floor, parts) {
  * @param {Floor} floor
  * @param {Row} parts
  */
-export function sizeNow({ routers }, parts) {
+export function sizeNow({ attacks, routers }, parts) {
   const total = totalNow(parts);
   if (!parts[0].victim) return "";
+  if (parts.some(({ region }) => attacks.isMissed(region))) return total.pps ? `${words.bothSizes(total)} + ?` : "?";
   if (total.pps) return words.bothSizes(total);
   return parts.every(({ region, entrances }) => routers.areHeard(region, entrances)) ? "not seen" : "?";
 }

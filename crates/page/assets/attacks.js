@@ -16,6 +16,10 @@ export class Attacks {
   #poll = new Poll();
   /** The servers' time less the page's. */
   offset = 0;
+  /** @type {string[] | undefined} the zones whose news the last list lacked */
+  missed;
+  /** @type {(region: string) => boolean} whether a region is in one of those */
+  isMissed = () => false;
 
   /** @param {Verdict} verdict */
   onVerdict(verdict) {
@@ -28,10 +32,11 @@ export class Attacks {
     this.#recent = [];
     const all = await fetchOpen(cluster);
     if (all) {
-      [this.#open, this.#sorted] = [new Map(all.map((attack) => [attack.id, attack])), undefined];
+      [this.#open, this.#sorted] = [new Map(all.attacks.map((attack) => [attack.id, attack])), undefined];
+      [this.missed, this.isMissed] = [all.missed, cluster.lacks(all)];
       this.#recent.forEach((verdict) => this.#apply(verdict));
     }
-    await this.#poll.rest(all?.length);
+    await this.#poll.rest(all?.attacks.length);
   }
 
   /** @param {import("./cluster.js").Cluster} cluster */
@@ -73,16 +78,16 @@ export class Attacks {
 
 /**
  * @param {import("./cluster.js").Cluster} cluster
- * @returns {Promise<Attack[] | undefined>} undefined unless every page came
+ * @returns {Promise<{attacks: Attack[]} & Listed | undefined>} undefined unless every page came
  */
 async function fetchOpen(cluster) {
   const pages = [];
   for (let rest = ""; ; ) {
-    /** @type {{attacks: Attack[], next: string | null} | undefined} */
+    /** @type {{attacks: Attack[], next: string | null} & Listed | undefined} */
     const page = await cluster.get(`/v1/attacks?open=true${rest}`);
     if (!page) return undefined;
-    pages.push(page.attacks);
-    if (!page.next) return pages.flat();
+    pages.push(page);
+    if (!page.next) return { ...pages.find(({ missed }) => missed), attacks: pages.flatMap(({ attacks }) => attacks) };
     rest = `&before=${page.next}`;
   }
 }

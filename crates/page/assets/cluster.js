@@ -69,7 +69,7 @@ export class Cluster {
   }
 
   /**
-   * Asks the servers in turn, the followed ones first.
+   * Asks the servers in turn, the followed ones first. If a hub lacks a zone, the other followed hub is asked too.
    * @template T
    * @param {string} path
    * @param {Post} [post]
@@ -80,7 +80,10 @@ export class Cluster {
     for (const base of this.#bases) {
       if (post?.cancelled.aborted) break;
       try {
-        return await this.#json(base, path, post);
+        const answer = await this.#json(base, path, post);
+        const other = !post && answer.missed && [...this.#live].find((live) => live !== base);
+        const second = other ? await this.#json(other, path).catch(() => answer) : answer;
+        return (second.missed?.length ?? 0) < answer.missed?.length ? second : answer;
       } catch (error) {
         if (!(failure instanceof Refusal || failure instanceof ZonesMissed)) failure = error;
         // A token may be changing, one server at a time.
@@ -125,6 +128,16 @@ export class Cluster {
     const up = this.#bases.filter((base) => this.view?.servers.some(({ name, reachable }) => reachable && name === this.#servers.get(base)));
     const others = await Promise.all(up.map((base) => this.#json(base, path).catch(() => first)));
     return [first, ...others];
+  }
+
+  /**
+   * Whether a hub's answer may lack a region's news.
+   * @param {Listed | undefined} answer
+   * @returns {(region: string) => boolean}
+   */
+  lacks({ missed } = {}) {
+    const heard = this.view?.zones?.filter(({ name }) => !missed?.includes(name)).flatMap(({ regions }) => regions);
+    return (region) => Boolean(missed) && !heard?.includes(region);
   }
 
   get #bases() {
@@ -238,7 +251,7 @@ export class Cluster {
     // A proxy answers for a dead server too.
     if (response.ok) noteContact();
     // While the token is being changed, one server at a time, a prompt would cover a wall that still works.
-    if (response.status === 401 && !post && token === this.token && !this.#live.size) this.#onRefused();
+    if ([401, 403].includes(response.status) && !post && token === this.token && !this.#live.size) this.#onRefused();
     // What a proxy refuses is no JSON, and so no `Refusal`.
     if (response.status >= 400 && response.status < 500) throw new Refusal(response.status, (await response.json()).error);
     const { code, error } = response.status === 503 && post ? await response.json() : {};

@@ -46,6 +46,12 @@ function askForToken() {
   token.select();
 }
 
+function signIn() {
+  cluster.token = token.value.trim();
+  sessionStorage.setItem("token", cluster.token);
+  byId("sign-out").hidden = false;
+}
+
 /** @returns {View | undefined} none for the wall */
 function chosenView() {
   const [, name, id = "", search] = /^#\/(\w+)\/?([^?]*)\??(.*)$/.exec(location.hash) ?? [];
@@ -112,10 +118,11 @@ async function every(ms, job) {
 
 // A token that no header can carry would fail each request before a server could refuse it.
 token.value = sessionStorage.getItem("token") ?? "";
-if (token.validity.valid) cluster.token = token.value;
-login.addEventListener("submit", () => {
-  cluster.token = token.value.trim();
-  sessionStorage.setItem("token", cluster.token);
+if (token.validity.valid) signIn();
+login.addEventListener("submit", signIn);
+byId("sign-out").addEventListener("click", () => {
+  sessionStorage.removeItem("token");
+  location.reload();
 });
 byId("older").addEventListener("click", () => panel?.turn(-1, newestSeq));
 byId("newer").addEventListener("click", () => panel?.turn(1, newestSeq));

@@ -6,6 +6,8 @@ import { orderButton } from "./order.js";
 import * as words from "./words.js";
 
 const ROWS = 500;
+/** Of one route's attacks, and of its other customers. */
+const NAMED = 3;
 
 export class MitigationView {
   title = "Mitigation";
@@ -77,16 +79,19 @@ export function diversionTable(floor, all, flood, customer) {
   const rows = shown.map((done) => {
     const attack = done.attacks.at(-1);
     const order = done.state === "proposed" && attack ? orderButton("confirm", { id: attack, victim: done.prefix }) : orderButton("release", { victim: done.prefix });
+    const [first, ...others] = new Set([customer, done.customer, done.other_customers].flatMap((names) => names ?? []));
+    const links = done.attacks.slice(-NAMED).toReversed().flatMap((id) => [el("a", { href: `#/attack/${id}` }, id), " "]);
     return [
       el("b", {}, done.prefix),
-      customer && done.customer && done.customer !== customer ? `${customer}, shared with ${done.customer}` : done.customer,
+      others.length ? `${first}, shared with ${words.someOf(others, NAMED)}` : first,
       chip(floor, done, flood),
       [done.rule, done.reason].filter(Boolean).join(": "),
       [done.controller, done.output].filter(Boolean).join(" → "),
       done.by ?? "policy",
       done.since_ms !== null && el("time", {}, words.date(done.since_ms)),
-      attack && el("a", { href: `#/attack/${attack}` }, attack),
-      done.state !== "refused" && order,
+      attack && el("span", {}, ...links, done.attacks.length > NAMED && `+${words.number(done.attacks.length - NAMED)}`),
+      // A person's order stands until it is released, even if the rules refuse it.
+      (done.state !== "refused" || (done.by && !attack)) && order,
     ];
   });
   const keys = shown.map(({ controller, output, prefix, action, rule }) => JSON.stringify([controller, output, prefix, action, rule]));

@@ -2,6 +2,7 @@
 
 import { Refusal, ZonesMissed } from "./cluster.js";
 import { byId, el, show } from "./dom.js";
+import { losses } from "./losses.js";
 import { notify } from "./notices.js";
 import * as words from "./words.js";
 
@@ -14,10 +15,10 @@ const KINDS = {
   release: {
     verb: "Release",
     needs: "prefix",
-    lasts: "1 hour",
+    lasts: "1 h",
     effect: "Withdraws every route and rule inside this prefix, and a wider one that only attacks inside it have earned, also for attacks that go on. Later attacks are mitigated as usual.",
   },
-  pause: { verb: "Withdraw everything", lasts: "1 hour", effect: "Withdraws every route and rule of every customer, and lets no policy act." },
+  pause: { verb: "Withdraw everything", lasts: "1 h", effect: "Withdraws every route and rule of every customer, and lets no policy act." },
   resume: { verb: "Resume", effect: "The policies act again." },
 };
 const SPANS_S = [900, 3600, 4 * 3600, 24 * 3600];
@@ -52,29 +53,16 @@ function proposed(proposals) {
 }
 
 /**
- * What a person must accept before a release, one line for each.
- * @param {import("./cluster.js").Cluster} cluster
- * @param {string} prefix
- * @param {string} from the attack whose button was pressed, if any
- */
-async function losses(cluster, prefix, from) {
-  /** @type {ReleasePreview | undefined} */
-  const preview = await cluster.get(`/v1/release-preview?${new URLSearchParams({ prefix })}`);
-  if (!preview) return ["No server says which."];
-  const others = preview.unprotected.filter(({ id, victim }) => (from ? id !== from : victim !== prefix));
-  return others.map(({ id, victim, customer }) => `${id} on ${words.victim({ victim })}${customer ? ` (${customer})` : ""}`);
-}
-
-/**
  * @param {string[]} lines
  * @param {string} meant
  */
 function showLosses(lines, meant) {
   const advice = meant && el("p", {}, `To release only its own attack, give the prefix ${meant}.`);
   const list = el("ul", {}, ...lines.map((line) => el("li", {}, line)));
-  show(byId("order-losses"), lines.length > 0 && el("div", {}, "These open attacks would lose their protection:", list, advice));
+  show(byId("order-losses"), lines.length > 0 && el("div", {}, "The release would also take away:", list, advice));
   field("anyway").checked = false;
   offer("anyway", lines.length > 0);
+  if (lines.length) field("give").scrollIntoView({ block: "end" });
 }
 
 /**
@@ -85,7 +73,7 @@ export function takeOrders(cluster, { mitigation }) {
   const dialog = /** @type {HTMLDialogElement} */ (byId("order"));
   /**
    * Its `doubts` are the orders that it has sent with no answer. They are told of if the dialog closes.
-   * The ledger takes only one try at each, so `spans` has the times that they asked for. `warned` has the prefix whose losses it shows.
+   * The ledger takes only one try at each, so `spans` has the times that they asked for. `warned` has the losses that it has shown.
    * @type {{kind: OrderKind, attack: string | undefined, from: string, meant: string, warned: Set<string>, key: string, closed: AbortController, doubts: Map<string, string>, spans: Map<string, Set<number | undefined>>} | undefined}
    */
   let draft;
@@ -106,7 +94,8 @@ export function takeOrders(cluster, { mitigation }) {
     show(byId("order-give"), verb);
     show(byId("order-error"));
     field("give").ariaDisabled = null;
-    field("for").replaceChildren(el("option", { value: "" }, lasts), ...SPANS_S.map((s) => el("option", { value: s }, words.age(s * 1000))));
+    const spans = SPANS_S.map((s) => el("option", { value: s }, words.age(s * 1000)));
+    field("for").replaceChildren(el("option", { value: "" }, lasts), ...spans.filter(({ textContent }) => textContent !== lasts));
     [field("prefix").value, field("note").value, field("token").value] = [prefix, "", ""];
     field("by").value = localStorage.getItem("name") ?? "";
     offer("prefix", needs === "prefix");
@@ -134,21 +123,24 @@ export function takeOrders(cluster, { mitigation }) {
     /** @param {string} name */
     const given = (name) => (!field(name).disabled && field(name).value.trim()) || undefined;
     const { kind, attack, from, meant, warned, key, closed, doubts, spans } = draft;
-    const prefix = given("prefix")?.replace(/^[^/]*$/, (host) => `${host}/${host.includes(":") ? 128 : 32}`);
+    const prefix = given("prefix");
     if (kind === "release" && prefix) {
       field("give").ariaDisabled = "true";
       const lines = await losses(cluster, prefix, from);
       if (closed.signal.aborted) return;
       field("give").ariaDisabled = null;
-      // In a campaign the list never stands still, so it is asked about once.
-      if (lines.length > 0 && !warned.has(prefix)) {
-        warned.add(prefix);
-        return showLosses(lines, meant === prefix ? "" : meant);
+      if (lines instanceof Refusal) return show(byId("order-error"), lines.message);
+      const unseen = lines.filter((line) => !warned.has(line));
+      if (unseen.length) {
+        unseen.forEach((line) => warned.add(line));
+        show(byId("order-error"));
+        return showLosses([...new Set([...unseen, ...lines])], meant === prefix ? "" : meant);
       }
     }
     const order = { kind, attack, key, prefix, for_s: Number(given("for")) || undefined, by: given("by"), note: given("note") };
     const what = [KINDS[kind].verb, attack ?? prefix].filter(Boolean).join(" ");
-    const post = { token: given("token") ?? cluster.token, body: JSON.stringify(order), cancelled: closed.signal };
+    // The tab keeps the token that it reads with, so anybody who sits down at it could order with that.
+    const post = { token: given("token") ?? "", body: JSON.stringify(order), cancelled: closed.signal };
     const id = `${key} ${prefix}`;
     const wasInDoubt = doubts.has(id);
     const tried = new Set(wasInDoubt ? spans.get(id) : []).add(order.for_s);
@@ -171,9 +163,10 @@ export function takeOrders(cluster, { mitigation }) {
       if (closed.signal.aborted) return;
       const isToken = error instanceof Refusal && [401, 403].includes(error.status);
       const known = error instanceof ZonesMissed ? `Not every zone has it: ${error.message}.` : "No server has confirmed the order, though it may have been given.";
+      const refused = post.token ? "That token may not give orders." : "You may not give orders without an operator's token.";
       const doubt = `${known} Sending it again is safe.`;
       if (error instanceof Refusal && !wasInDoubt) doubts.delete(id);
-      show(byId("order-error"), isToken ? "That token may not give orders." : error instanceof Refusal ? error.message : doubt);
+      show(byId("order-error"), isToken ? refused : error instanceof Refusal ? error.message : doubt);
       if (isToken) field("token").select();
       field("give").ariaDisabled = null;
     }

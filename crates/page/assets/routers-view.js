@@ -17,6 +17,8 @@ const TROUBLES = /** @type {const} */ ([
 export class RoutersView {
   /** @type {Vantage[] | undefined} */
   #vantages;
+  /** @type {string[] | undefined} */
+  #missed;
   #poll = new Poll();
   /** What was drawn last. A list of thousands is drawn again only when it changes. */
   #drawn = "";
@@ -38,11 +40,15 @@ export class RoutersView {
   /** @param {import("./cluster.js").Cluster} cluster */
   async poll(cluster) {
     const query = new URLSearchParams({ trouble: "true", unconfirmed: "true", ...(this.#region && { region: this.#region }) });
-    /** @type {{vantages: Vantage[]} | undefined} */
+    /** @type {{vantages: Vantage[]} & Listed | undefined} */
     const page = await cluster.ask(`/v1/vantages?${query}`).catch((error) => {
       this.#isAbsent = error instanceof Refusal && [400, 404].includes(error.status);
     });
-    if (page) [this.#vantages, this.#answer, this.#isAbsent] = [page.vantages, JSON.stringify(page), false];
+    if (page) {
+      const lacks = cluster.lacks(page);
+      [this.#vantages, this.#missed] = [page.vantages.filter(({ region }) => !lacks(region)), page.missed];
+      [this.#answer, this.#isAbsent] = [JSON.stringify([this.#vantages, this.#missed]), false];
+    }
     await this.#poll.rest(page && page.vantages.length / 4);
   }
 
@@ -63,6 +69,7 @@ export class RoutersView {
       ]);
     return [
       el("div", {}, !this.#poll.isFresh && el("p", { class: "advisory" }, "No server gives the list, so it may be out of date.")),
+      el("div", {}, this.#missed && el("p", { class: "advisory" }, `${words.outOfReach(this.#missed)}, so the state of its routers is not known.`)),
       el("p", {}, roster > 0 && `${words.number(heard)} of ${words.count(roster, "router")} are heard.`),
       el("div", { class: "narrow" }, rows.length > 0 && table(["region", "routers", ...TROUBLES.map(([trouble]) => trouble)], rows)),
       ...TROUBLES.map((trouble) => names(trouble, this.#vantages ?? [])),

@@ -19,7 +19,7 @@ export class Routers {
   /** @type {Set<string>} the regions whose names have been used since the last poll */
   #wanted = new Set();
 
-  /** Empty while no server answers. */
+  /** It has only the regions for which a server answers. */
   get coverage() {
     return isInContact() ? this.#coverage : {};
   }
@@ -73,9 +73,10 @@ export class Routers {
 
   /** @param {import("./cluster.js").Cluster} cluster */
   async pollCoverage(cluster) {
-    /** @type {{coverage: Record<string, Coverage>} | undefined} */
+    /** @type {{coverage: Record<string, Coverage>} & Listed | undefined} */
     const page = await cluster.get("/v1/coverage");
-    this.#coverage = page?.coverage ?? {};
+    const lacks = cluster.lacks(page);
+    this.#coverage = Object.fromEntries(Object.entries(page?.coverage ?? {}).filter(([region]) => !lacks(region)));
   }
 }
 

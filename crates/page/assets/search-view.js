@@ -1,7 +1,7 @@
 // Searches the attacks, open and past. The search is in the address, so it can be linked.
 
 import { attackLink, entrances, regions } from "./attack-list.js";
-import { sleep } from "./clock.js";
+import { now, sleep } from "./clock.js";
 import { Refusal } from "./cluster.js";
 import { byId, el, table } from "./dom.js";
 import { Pager, ROWS } from "./pager.js";
@@ -9,6 +9,10 @@ import { beganOf, rowsOf, totalPeak, vectorsOf } from "./totals.js";
 import { UnconfirmedList } from "./unconfirmed-list.js";
 import * as words from "./words.js";
 
+/** Attacks are recorded late after an outage, and gaps are filled, so a search is made again after this time. */
+const STANDS_MS = 5000;
+/** Or after so many times as long as it took, so that a search through years does not keep a server busy. */
+const RESTS = 10;
 const FIELDS = ["prefix", "customer", "since", "until"];
 const HEADINGS = ["victim", "customer", "vectors", "peak", "began (UTC)", "ended (UTC)", "for", "region", "entrances"];
 
@@ -52,19 +56,48 @@ function otherSearches(customers) {
   return items.length ? [el("p", {}, `That is a part of the name of ${words.count(customers.length, "customer")}:`), el("ul", {}, ...items)] : [];
 }
 
+/** What one walk through the history has found so far. */
+class Findings {
+  /** @type {Attack[]} */
+  attacks = [];
+  /** @type {string | null | undefined} where the next page starts; null at the end */
+  next;
+  /** Why some attacks may be missing. */
+  lack = "";
+  /** @type {Unwatched[]} */
+  unwatched = [];
+  standsUntil = now().mono + STANDS_MS;
+
+  /** @param {number} wanted */
+  isShortOf(wanted) {
+    return this.next !== null && this.attacks.length < wanted;
+  }
+
+  /**
+   * @param {import("./cluster.js").Cluster} cluster
+   * @param {URLSearchParams} search
+   * @param {number} wanted
+   */
+  async addPage(cluster, search, wanted) {
+    const [query, asked] = [new URLSearchParams(search), now().mono];
+    query.set("limit", String(wanted - this.attacks.length));
+    if (this.next) query.set("before", this.next);
+    /** @type {{attacks: Attack[], next: string | null, incomplete?: boolean, unwatched?: Unwatched[]} & Listed} */
+    const page = await cluster.ask(`/v1/attacks?${query}`);
+    this.next = page.next;
+    this.attacks.push(...page.attacks);
+    if (page.incomplete) this.lack = page.missed ? words.outOfReach(page.missed) : "Every server has lost a part of the history";
+    this.unwatched.push(...(page.unwatched ?? []));
+    this.standsUntil += RESTS * (now().mono - asked);
+  }
+}
+
 export class SearchView {
   title = "Search";
-  /** @type {Attack[]} */
-  #found = [];
-  /** @type {string | null | undefined} where the next page starts; null at the end */
-  #next;
+  #found = new Findings();
   pager = new Pager();
   #error = "";
   #isRefused = false;
-  /** Why some attacks may be missing. */
-  #lack = "";
-  /** @type {Unwatched[]} */
-  #unwatched = [];
   /** @type {string[] | undefined} the listed customers whose names contain the one that found nothing */
   #namesakes;
   #query = new URLSearchParams();
@@ -93,7 +126,7 @@ export class SearchView {
   }
 
   get #isSearching() {
-    return !this.#isRefused && this.#next !== null && this.#found.length < this.#wanted;
+    return !this.#isRefused && this.#found.isShortOf(this.#wanted);
   }
 
   /**
@@ -101,26 +134,23 @@ export class SearchView {
    * @param {import("./cluster.js").Cluster} cluster
    */
   async poll(cluster) {
-    while (this.#isSearching && this.#floor.view === this) {
-      this.#query.set("limit", String(this.#wanted - this.#found.length));
-      if (this.#next) this.#query.set("before", this.#next);
+    // Older pages stand still, so that no row moves to another page while a person reads through them.
+    const found = !this.pager.first && now().mono >= this.#found.standsUntil ? new Findings() : this.#found;
+    while (!this.#isRefused && found.isShortOf(this.#wanted) && this.#floor.view === this) {
       try {
-        /** @type {{attacks: Attack[], next: string | null, incomplete?: boolean, missed?: string[], unwatched?: Unwatched[]}} */
-        const page = await cluster.ask(`/v1/attacks?${this.#query}`);
-        [this.#next, this.#error] = [page.next, ""];
-        this.#found.push(...page.attacks);
-        if (page.incomplete) this.#lack = page.missed ? `Zone ${page.missed.join(", ")} is out of reach` : "Every server has lost a part of the history";
-        this.#unwatched.push(...(page.unwatched ?? []));
+        await found.addPage(cluster, this.#query, this.#wanted);
+        this.#error = "";
       } catch (error) {
         this.#isRefused = error instanceof Refusal && error.status === 400;
         this.#error = error instanceof Refusal && this.#isRefused ? error.message : "No server can vouch for the history just now. Trying again.";
         await sleep(1000);
       }
     }
+    this.#found = found;
     await this.#unconfirmed.poll(cluster);
-    if (!this.#found.length) this.#namesakes ??= await namesakes(cluster, this.#query.get("customer")?.toLowerCase());
+    if (!this.#found.attacks.length) this.#namesakes ??= await namesakes(cluster, this.#query.get("customer")?.toLowerCase());
     // What was open when it was found has grown since, and only the ledger knows how it ended.
-    for (const attack of this.pager.rows(this.#found).filter(({ ended_ms }) => ended_ms === null)) {
+    for (const attack of this.pager.rows(this.#found.attacks).filter(({ ended_ms }) => ended_ms === null)) {
       const latest = this.#floor.attacks.get(attack.id) ?? (await cluster.get(`/v1/attacks/${attack.id}`));
       Object.assign(attack, latest);
       if (!latest) return sleep(1000);
@@ -128,24 +158,26 @@ export class SearchView {
   }
 
   draw() {
-    const found = `${this.#next === null ? "" : "The newest "}${words.count(this.#found.length, "attack")}.${this.pager.first ? ` These are from number ${words.number(this.pager.first + 1)} on.` : ""}`;
-    const none = this.#unwatched.length ? "No recorded attack matches." : "No attack matches.";
-    const status = this.#error || (this.#isSearching ? "Searching…" : this.#found.length ? found : none);
-    const caveat = this.#lack && ` ${this.#lack}, so some attacks may be missing.`;
-    const rows = rowsOf(this.pager.rows(this.#found)).map((parts) => this.#row(parts));
+    const { attacks, next, lack } = this.#found;
+    const older = this.pager.first ? ` These are from number ${words.number(rowsOf(attacks.slice(0, this.pager.first)).length + 1)} on. Only the first page takes in what is recorded meanwhile.` : "";
+    const found = `${next === null ? "" : "The newest "}${words.count(rowsOf(attacks).length, "attack")}.${older}`;
+    const none = this.#found.unwatched.length ? "No recorded attack matches." : "No attack matches.";
+    const status = this.#error || (this.#isSearching ? "Searching…" : attacks.length ? found : none);
+    const caveat = lack && ` ${lack}, so some attacks may be missing.`;
+    const rows = rowsOf(this.pager.rows(attacks).sort((a, b) => b.began_ms - a.began_ms)).map((parts) => this.#row(parts));
     return [
       el("p", { role: "status", class: this.#error || caveat ? "advisory" : "quiet" }, status + caveat),
       el("div", { id: "namesakes" }, ...otherSearches(this.#namesakes ?? [])),
       el("div", { id: "unwatched" }, ...this.#gaps()),
       el("div", {}, rows.length > 0 && table(HEADINGS, rows)),
-      this.pager.buttons("Newer", rows.length > 0 && (Boolean(this.#next) || this.#found.length > this.#wanted) && "Older"),
+      this.pager.buttons("Newer", rows.length > 0 && (Boolean(next) || attacks.length > this.#wanted) && "Older"),
       el("section", { id: "unconfirmed" }, el("h3", {}, "Unconfirmed floods"), ...this.#unconfirmed.draw()),
     ];
   }
 
   #gaps() {
-    if (!this.#unwatched.length) return [];
-    const items = this.#unwatched.map((gap) => el("li", {}, words.unwatched(gap)));
+    if (!this.#found.unwatched.length) return [];
+    const items = this.#found.unwatched.map((gap) => el("li", {}, words.unwatched(gap)));
     return [el("p", { class: "advisory" }, "Nobody was watching at these times (UTC), so a flood would be missing:"), el("ul", {}, ...items)];
   }
 

@@ -9,7 +9,7 @@ const ENTRANCES = 3;
 const HEADINGS = ["victim", "customer", "reported peak", "began (UTC)", "for", "region", "shown by"];
 
 export class UnconfirmedList {
-  /** @type {{unconfirmed: UnconfirmedFlood[], next: string | null} | undefined} */
+  /** @type {{unconfirmed: UnconfirmedFlood[], next: string | null} & Listed | undefined} */
   #page;
   #askedAt = -Infinity;
   #floor;
@@ -34,10 +34,11 @@ export class UnconfirmedList {
 
   draw() {
     if (!this.#page) return [el("p", { class: "quiet" }, "Not known.")];
-    const { unconfirmed, next } = this.#page;
+    const { unconfirmed, next, missed } = this.#page;
     const found = `${next ? "The newest " : ""}${words.count(unconfirmed.length, "flood")} that too few routers showed to rule out a lie.`;
     return [
-      el("p", { class: "quiet" }, unconfirmed.length ? found : "None in the last 30 days."),
+      el("p", { class: "quiet" }, unconfirmed.length ? found : "None matches. They are kept for 30 days."),
+      el("div", {}, missed && el("p", { class: "advisory" }, `${words.outOfReach(missed)}, so some may be missing.`)),
       el("div", {}, unconfirmed.length > 0 && table(HEADINGS, unconfirmed.map((flood) => this.#row(flood)))),
     ];
   }

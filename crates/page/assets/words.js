@@ -63,6 +63,9 @@ export const sure = ({ bps, sureBps }) => (bps > 0 && sureBps <= 0.75 * bps ? ` 
 /** @param {import("./totals.js").Total} total */
 export const bothSizes = (total) => `${rate(total.bps, "bit/s")}${sure(total)}, ${rate(total.pps, "pps")}`;
 
+/** @param {string[]} zones */
+export const outOfReach = (zones) => `Zone ${zones.join(", ")} is out of reach`;
+
 /** @param {Unwatched} gap */
 export function unwatched({ region, cells, from_ms, until_ms }) {
   const until = until_ms === null ? "now" : date(until_ms);
@@ -71,7 +74,7 @@ export function unwatched({ region, cells, from_ms, until_ms }) {
 
 /** @param {number} ms */
 export function age(ms, withSeconds = false) {
-  const s = Math.max(0, (withSeconds ? Math.round : Math.floor)(ms / 1000));
+  const s = Math.max(0, Math.floor(ms / 1000));
   const [hours, minutes] = [Math.floor(s / 3600), Math.floor(s / 60) % 60];
   const parts = [hours && `${hours} h`, minutes && `${minutes} min`, (s < 60 || (withSeconds && !hours)) && `${s % 60} s`];
   return parts.filter(Boolean).join(" ");

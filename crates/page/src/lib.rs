@@ -22,6 +22,7 @@ pub fn asset(path: &str) -> Option<Asset> {
         "/cluster.js" => (SCRIPT, include_str!("../assets/cluster.js")),
         "/dom.js" => (SCRIPT, include_str!("../assets/dom.js")),
         "/header.js" => (SCRIPT, include_str!("../assets/header.js")),
+        "/losses.js" => (SCRIPT, include_str!("../assets/losses.js")),
         "/main.js" => (SCRIPT, include_str!("../assets/main.js")),
         "/mitigation-view.js" => (SCRIPT, include_str!("../assets/mitigation-view.js")),
         "/mitigation.js" => (SCRIPT, include_str!("../assets/mitigation.js")),

@@ -16,7 +16,7 @@ after(() => browser.close());
 export async function open(t, { token, host = "127.0.0.1", browserTime = SERVER_TIME } = {}) {
   const streams = [];
   let serverTime = SERVER_TIME;
-  const world = { attacks: [], unconfirmed: [], vantages: [], coverage: {}, diversions: [], waiting: [], past: [], orders: [], controllers: [], unprotected: [], prefixes: [], historyFails: false };
+  const world = { attacks: [], unconfirmed: [], vantages: [], coverage: {}, diversions: [], waiting: [], past: [], orders: [], controllers: [], unprotected: [], withdrawn: [], prefixes: [], historyFails: false };
   const servers = [0, 1].map((index) =>
     createServer(async (request, response) => {
       response.setHeader("Access-Control-Allow-Origin", "*").setHeader("Access-Control-Allow-Headers", "Authorization");
@@ -29,7 +29,7 @@ export async function open(t, { token, host = "127.0.0.1", browserTime = SERVER_
       if (token && request.headers.authorization !== `Bearer ${token}`) return response.writeHead(401).end();
       if (request.url.includes("/verdicts") && world.historyFails) return response.writeHead(503).end();
       // A status, what to say in the place of `world`, or null for no answer.
-      const own = world.answer?.(new URL(request.url, base(index)), index);
+      const own = world.answer?.(new URL(request.url, base(index)), index, request);
       if (own === null) return;
       if (request.url === "/v1/stream?updates=true&orders=true") return (streams[index] = response).flushHeaders();
       if (typeof own === "number") return response.writeHead(own).end('{"error": "refused"}');

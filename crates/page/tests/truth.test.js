@@ -4,25 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { assertFitsAPhone, tile } from "./browser.js";
 import { SERVER_TIME, open } from "./scripted.js";
-
-const limit = { timeout: Number(process.env.PATIENCE_MS ?? 120_000) };
-const CONTROLLER = { name: "ams", up: true, heard_ms: SERVER_TIME, outputs: [] };
-const ROUTE = { prefix: "203.0.113.0/24", action: "divert", state: "announced", controller: "ams", attacks: [], by: null, since_ms: null, withdrawn_ms: null };
-const ATTACK = {
-  ...{ id: "eu-1-1", region: "eu", victim: "203.0.113.7/32", vectors: ["syn"], source_ports: [], began_ms: SERVER_TIME, ended_ms: null },
-  ...{ pps: 1e6, bps: 1e9, peak_pps: 1e6, peak_bps: 1e9, routers: 1, entrances: [1], entrance_rates: [{ vantage: 1, pps: 1e6, bps: 1e9 }] },
-};
-
-/** With one controller, and one attack in `eu`. */
-async function start(t, more = {}) {
-  const stage = await open(t);
-  const { page, world, until } = stage;
-  Object.assign(world, { controllers: [CONTROLLER], attacks: [ATTACK], past: [], next: null, pps: [], bps: [], reported_pps: [], reported_bps: [], entrances: [], ...more });
-  await stage.connected();
-  await stage.say(0, "attack", 1);
-  const shows = (selector, text) => until(() => page.locator(selector, { hasText: text }).count());
-  return { ...stage, shows, go: (hash) => page.evaluate((hash) => (location.hash = hash), hash) };
-}
+import { ATTACK, CONTROLLER, ROUTE, limit, start } from "./stage.js";
 
 test("a route serves every flood in its prefix, and a part of a wider one", limit, async (t) => {
   const attacks = [ATTACK, { ...ATTACK, id: "eu-1-2", victim: "203.0.112.0/23" }];
@@ -318,14 +300,14 @@ test("an ended attack's page takes its reported peak from the chart", limit, asy
   await shows("[data-key=Peak]", "5 Gbit/s (1 Gbit/s sure), 5 Mpps");
 });
 
-test("a part of a customer's name leads to its attacks, with their ends and rounded durations", limit, async (t) => {
+test("a part of a customer's name leads to its attacks, with their ends and durations", limit, async (t) => {
   const ended = { ...ATTACK, customer: "Acme Hosting", ended_ms: SERVER_TIME + 5990 };
   const answer = ({ searchParams }) => (searchParams.get("customer") === ended.customer ? { attacks: [ended] } : undefined);
   const { page, shows, go } = await start(t, { attacks: [], prefixes: [{ customer: ended.customer }, { customer: "shop" }, {}], answer });
   await go("#/search?customer=acme");
   await shows("#namesakes", /1 customer:Acme Hosting$/);
   await page.click("#namesakes a");
-  await shows("#view tr", /Acme Hosting.*08:00:056 s/);
+  await shows("#view tr", /Acme Hosting.*08:00:055 s/);
 });
 
 test("the summary counts regions, and a released attack reads as released", limit, async (t) => {
