@@ -6,6 +6,7 @@ use std::process::Stdio;
 use std::{fs, io};
 
 use floodwatch_model::attack::AttackPage;
+use floodwatch_model::groups::{Listing, PrefixList};
 use floodwatch_model::mitigation::{DiversionPage, DiversionState, Order, OrderKind, OrderPage};
 use floodwatch_model::status::Status;
 use serde_json::{Value, json};
@@ -291,4 +292,32 @@ fn a_notification_for_a_customer_that_does_not_exist_is_listed_as_trouble() {
         let outputs = page(&cluster, 2, "").controllers.remove(0).outputs;
         outputs.iter().any(|own| own.error.as_deref() == Some("the prefix list has no customer \"a & b\""))
     });
+}
+
+#[test]
+fn ordered_routes_name_their_customers_and_a_part_that_is_left_out_says_why() {
+    let cluster = Cluster::write("http");
+    let listing = |(net, name): (&str, &str)| Listing {
+        net: net.parse().unwrap(),
+        customer: Some(name.into()),
+        guards: Vec::new(),
+        limits: Default::default(),
+    };
+    let listings = [("192.0.2.0/26", "acme"), ("192.0.2.64/26", "bank")].map(listing);
+    cluster.edit_cluster(|file| file.prefixes = PrefixList::new(listings.into()).unwrap().into());
+    let cluster = cluster.started();
+    let _one = controller(&cluster, "one", "never = ['192.0.2.128/25']");
+    for prefix in [PREFIX, "192.0.2.77"] {
+        let order = json!({"kind": "divert", "prefix": prefix, "key": "k"});
+        wait_for("the order", || {
+            cluster.admin(0, "/v1/admin/orders").json(&order).send().unwrap().status() == 200
+        });
+    }
+    let page =
+        eventually("both routes", || Some(page(&cluster, 2, "")).filter(|it| it.diversions.len() == 2));
+    let rows =
+        Vec::from_iter(page.diversions.iter().map(|it| json!([it.prefix, it.customer, it.other_customers])));
+    assert_eq!(rows, [json!(["192.0.2.0/25", "acme", ["bank"]]), json!(["192.0.2.77/32", "bank", []])]);
+    let refused = Vec::from_iter(page.waiting.iter().map(|it| json!([it.prefix, it.reason])));
+    assert_eq!(refused, [json!(["192.0.2.128/25", "it is on the never list"])]);
 }

@@ -251,6 +251,7 @@ impl Listing {
             by: None,
             since_ms: None,
             withdrawn_ms: None,
+            other_customers: Vec::new(),
         }
     }
 }

@@ -140,6 +140,11 @@ impl From<&Prefix> for Listing {
     }
 }
 
+/// Wherever a person gives a prefix, an address stands for its host.
+pub fn prefix_or_address(text: &str) -> Option<IpNet> {
+    text.parse().ok().or_else(|| text.parse::<std::net::IpAddr>().ok().map(IpNet::from))
+}
+
 impl PrefixList {
     /// The same listings give the same list, in whatever order they come.
     pub fn new(listings: Vec<Listing>) -> Result<Self, ListingError> {

@@ -81,7 +81,9 @@ pub struct NewOrder {
 
 fn typed_prefix<'de, D: Deserializer<'de>>(from: D) -> Result<Option<IpNet>, D::Error> {
     let wrong = |text| de::Error::custom(format!("{text:?} is not a prefix, such as 203.0.113.0/24"));
-    Option::<String>::deserialize(from)?.map(|text| text.parse().map_err(|_| wrong(text))).transpose()
+    Option::<String>::deserialize(from)?
+        .map(|text| crate::groups::prefix_or_address(&text).ok_or_else(|| wrong(text)))
+        .transpose()
 }
 
 /// An order that the ledger holds.
@@ -186,6 +188,10 @@ pub struct Diversion {
     pub attacks: Vec<AttackId>,
     #[schema(value_type = Option<String>)]
     pub customer: Option<SmolStr>,
+    /// The customers of the other listed prefixes that it touches. A server adds them. Absent if there is none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub other_customers: Vec<SmolStr>,
     /// Who ordered or confirmed it. Null if a policy acted by itself.
     #[schema(value_type = Option<String>)]
     pub by: Option<SmolStr>,

@@ -1,10 +1,9 @@
 //! `floodwatch diversions`.
 
 use std::io::{self, Write};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_model::attack::{Attack, AttackId};
+use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{
     ControllerStatus, Diversion, DiversionPage, DiversionState, Order, OutputStatus, is_controller_name,
 };
@@ -51,13 +50,7 @@ pub async fn run(args: Args) -> Result<()> {
         false => Ok(write!(io::stdout(), "{}", render(&answer))?),
     };
     match client.diversions(&query, true).await {
-        Ok(mut answer) => {
-            if let Some(id) = args.attack.as_ref().filter(|_| !args.json) {
-                let attack: Attack = client.fetch(&format!("/v1/attacks/{id}")).await?;
-                attack.customer.iter().for_each(|own| name_shared_routes(&mut answer, own));
-            }
-            print(answer)
-        }
+        Ok(answer) => print(answer),
         Err(error) if error.is_transient() && args.attack.is_none() => {
             let Ok(routes) = client.diversions(&query, false).await else {
                 return Err(error.into());
@@ -66,14 +59,6 @@ pub async fn run(args: Args) -> Result<()> {
             Err(error).context("the routes are listed, but which orders stand is not known")
         }
         Err(error) => Err(error.into()),
-    }
-}
-
-fn name_shared_routes(page: &mut DiversionPage, customer: &str) {
-    for row in page.diversions.iter_mut().chain(&mut page.waiting).chain(&mut page.past) {
-        if let Some(other) = row.customer.clone().filter(|other| other != customer) {
-            Arc::make_mut(row).customer = Some(format!("{customer}, shared with {other}").into());
-        }
     }
 }
 
@@ -131,7 +116,9 @@ fn row(done: &Diversion) -> [String; 9] {
         done.action.to_string(),
         overruled.map_or(word(&done.state), String::from),
         time(done.since_ms),
-        done.customer.as_deref().unwrap_or("-").into(),
+        done.other_customers
+            .iter()
+            .fold(done.customer.as_deref().unwrap_or("-").into(), |all: String, name| all + "," + name),
         if done.attacks.is_empty() { "-".into() } else { attacks },
         done.by.as_deref().unwrap_or("policy").into(),
         done.output

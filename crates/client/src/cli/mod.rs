@@ -9,6 +9,7 @@ mod configuration;
 mod csv;
 mod diversions;
 mod history;
+mod losses;
 mod maintenance;
 mod orders;
 mod provision;

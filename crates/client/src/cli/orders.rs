@@ -1,22 +1,21 @@
 //! The commands that give an order to the controllers.
 
 use std::io::{self, IsTerminal, Write};
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_model::attack::AttackId;
+use floodwatch_model::groups::prefix_or_address;
 use floodwatch_model::mitigation::{
-    Action, Diversion, DiversionPage, DiversionState, NewOrder, Order, OrderKind, ReleasePreview, Unprotected,
+    Action, Diversion, DiversionPage, DiversionState, NewOrder, Order, OrderKind,
 };
 use ipnet::IpNet;
 use tokio::time::sleep;
 
 use super::admin::in_turn;
-use super::{ClusterArgs, diversions, write_json_line};
+use super::{ClusterArgs, diversions, losses, write_json_line};
 use crate::Client;
-use crate::table::columns;
 
 /// Controllers obey at once, but may report only once a second.
 const OBEYED_WITHIN: Duration = Duration::from_millis(1_200);
@@ -129,7 +128,7 @@ pub async fn run(command: Command) -> Result<()> {
             if let Some(prefix) = prefix {
                 // A script is never asked: it gives no terminal, or takes what is printed.
                 let asks = !yes && !giver.json && io::stdin().is_terminal() && io::stderr().is_terminal();
-                warn_of_release(&giver.cluster.client()?, prefix, asks).await?;
+                losses::warn(&giver.cluster.client()?, prefix, asks).await?;
             }
             (if all { OrderKind::Pause } else { OrderKind::Release }, prefix, None, for_s, giver)
         }
@@ -158,34 +157,6 @@ pub async fn run(command: Command) -> Result<()> {
         !is_refused(&order, &page),
         "every controller's rules refuse the order, which stands until it is released"
     );
-    Ok(())
-}
-
-/// Fails if it `asks`, and the person says no.
-async fn warn_of_release(client: &Client, prefix: IpNet, asks: bool) -> Result<()> {
-    let warning = match client.fetch::<ReleasePreview>(&format!("/v1/release-preview?prefix={prefix}")).await
-    {
-        Ok(ReleasePreview { mut unprotected, .. }) => {
-            unprotected.retain(|attack| attack.victim != prefix);
-            if unprotected.is_empty() {
-                return Ok(());
-            }
-            let row = |Unprotected { id, victim, customer }| {
-                [id.to_string(), victim.to_string(), customer.as_deref().unwrap_or("-").into()]
-            };
-            let table = columns(["ATTACK", "VICTIM", "CUSTOMER"], unprotected.into_iter().map(row));
-            format!("These open attacks lose their protection if {prefix} is released:\n{table}")
-        }
-        Err(_) if !asks => return Ok(()),
-        Err(error) => format!("No server says which attacks would lose their protection: {error}\n"),
-    };
-    write!(io::stderr(), "{warning}")?;
-    if asks {
-        write!(io::stderr(), "Release it? [y/N] ")?;
-        let mut answer = String::new();
-        io::stdin().read_line(&mut answer)?;
-        ensure!(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()), "nothing was released");
-    }
     Ok(())
 }
 
@@ -222,8 +193,7 @@ async fn outcome(client: &Client, order: &Order) -> Result<DiversionPage> {
 }
 
 fn prefix(text: &str) -> Result<IpNet> {
-    let prefix = text.parse().ok().or_else(|| text.parse::<IpAddr>().ok().map(IpNet::from));
-    prefix.context("write a prefix like 203.0.113.0/24, or an address")
+    prefix_or_address(text).context("write a prefix like 203.0.113.0/24, or an address")
 }
 
 pub(super) fn seconds(text: &str) -> Result<u32> {

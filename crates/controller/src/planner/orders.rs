@@ -12,7 +12,7 @@ use smol_str::SmolStr;
 use super::earned::Note;
 use super::request::{Class, Rank, Request, Standing};
 use crate::event::{Cause, Measure, Route, Target};
-use crate::rules::{Lengths, PrefixMap, Rules};
+use crate::rules::{Lengths, PrefixMap, Rules, halves};
 use crate::state::{AttackState, Victim};
 
 #[derive(Debug, Default)]
@@ -27,7 +27,7 @@ pub struct Orders {
 #[derive(Debug, Default)]
 pub struct OrderDecision {
     pub requests: Vec<Request>,
-    /// Why the rules refuse a newer order, and who gave that.
+    /// Why the rules refuse a newer order, or a part of this one, and who gave that.
     pub refusal: Option<(Note, SmolStr)>,
 }
 
@@ -77,8 +77,10 @@ impl Orders {
                 continue;
             }
             let mut routes = routes_of(order, action, rules);
+            if let Some(part) = first_left_out(prefix, &routes) {
+                decision.refusal.get_or_insert_with(|| (refusal(part, action, rules), order.by.clone()));
+            }
             if routes.is_empty() {
-                decision.refusal.get_or_insert_with(|| (refusal(prefix, action, rules), order.by.clone()));
                 continue;
             }
             let is_later_release = |other: &&Order| other.kind == OrderKind::Release && other.id > order.id;
@@ -181,6 +183,14 @@ pub fn routes_of(order: &Order, action: Action, rules: &Rules) -> Vec<(SmolStr, 
     };
     let outputs = rules.profiles.iter().filter(|(_, profile)| profile.actions.contains_key(&action));
     outputs.flat_map(|(name, _)| pieces.iter().flatten().map(|piece| (name.clone(), route(piece)))).collect()
+}
+
+fn first_left_out(net: IpNet, routes: &[(SmolStr, Route)]) -> Option<IpNet> {
+    match routes.iter().map(|(_, route)| route.target.prefix).find(|piece| net.contains(piece)) {
+        None => Some(net),
+        Some(piece) if piece == net => None,
+        Some(_) => halves(net).find_map(|half| first_left_out(half, routes)),
+    }
 }
 
 fn can_divert(order: &Order, rules: &Rules) -> bool {

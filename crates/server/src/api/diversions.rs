@@ -9,6 +9,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::response::{IntoResponse, Response};
 use floodwatch_model::attack::{Attack, AttackId};
+use floodwatch_model::groups::PrefixList;
 use floodwatch_model::mitigation::{Action, Diversion, DiversionPage, DiversionState, Order, OrderKind};
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
@@ -18,6 +19,9 @@ use utoipa::IntoParams;
 use super::Api;
 use super::controllers::Heard;
 use super::error::{Answer, Refusal};
+
+/// Of the listed prefixes inside one route, so many are named: all that a /24 can hold.
+const MOST_TOUCHED: usize = 512;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -59,7 +63,26 @@ pub async fn list(
         page.orders = orders.await?;
     }
     let heard = api.controllers.heard.lock().clone();
-    api.compute(move || Json(filled(page, heard, attack, past)).into_response()).await
+    let config = api.revisions.config();
+    api.compute(move || {
+        let mut page = filled(page, heard, attack, past);
+        let rows = page.diversions.iter_mut().chain(&mut page.waiting).chain(&mut page.past);
+        rows.for_each(|row| name_customers(row, config.topology.prefixes()));
+        Json(page).into_response()
+    })
+    .await
+}
+
+/// A controller names only the customer of one attack, and none for a person's order.
+fn name_customers(row: &mut Arc<Diversion>, list: &PrefixList) {
+    let touched = list.longest(row.prefix).into_iter().chain(list.within(row.prefix).take(MOST_TOUCHED));
+    let mut names = row.customer.iter().chain(touched.filter_map(|listed| listed.customer.as_ref()));
+    let Some(first) = names.next().cloned() else { return };
+    let others = BTreeSet::from_iter(names.filter(|name| **name != first).cloned());
+    if row.customer.is_none() || !others.is_empty() {
+        let row = Arc::make_mut(row);
+        (row.customer, row.other_customers) = (Some(first), others.into_iter().collect());
+    }
 }
 
 /// `page` has the orders.

@@ -1,15 +1,13 @@
 //! The query parameters that several searches take.
 
-use std::net::IpAddr;
-
+use floodwatch_model::groups::prefix_or_address;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 
 use super::error::{Answer, Refusal};
 
 pub fn prefix(text: &str) -> Answer<IpNet> {
-    let prefix = text.parse().or_else(|_| text.parse::<IpAddr>().map(IpNet::from));
-    prefix.map_err(|_| refusal(text, "a prefix or an address, such as 203.0.113.0/24"))
+    prefix_or_address(text).ok_or_else(|| refusal(text, "a prefix or an address, such as 203.0.113.0/24"))
 }
 
 pub fn period(since: Option<&str>, until: Option<&str>) -> Answer<(Option<UnixMs>, Option<UnixMs>)> {
