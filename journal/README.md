@@ -30,6 +30,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [the-drills-milliseconds](the-drills-milliseconds.md) | Keeping the log free for alarms, and what a large split cell costs |
 | [zones-and-hubs](zones-and-hubs.md) | Zones and hubs |
 | [moving-a-region](moving-a-region.md) | Moving a region between zones, which is not released |
+| [features-left-out-of-0.7](features-left-out-of-0.7.md) | Six features that did not ship with runs, and how to bring them back |
 | [telemetry](telemetry.md) | Profiles, traffic graphs and outbound floods, beside the ledger |
 | [customer-portal](customer-portal.md) | Showing a customer only its own attacks |
 | [forwarding](forwarding.md) | Victims behind lone vantages and split cells |
