@@ -115,6 +115,16 @@ fn bad_requests_get_a_reason() {
 }
 
 #[test]
+fn a_search_takes_a_region_in_either_case() {
+    let cluster = Cluster::write("http");
+    cluster.preload(2);
+    let cluster = cluster.started();
+    let get = |path| cluster.get(0, path).send().unwrap().json::<Value>().unwrap();
+    wait_for("the attack", || get("/v1/attacks?region=R0")["attacks"][0]["id"] == "r0-1-1");
+    assert!(get("/v1/unconfirmed?region=R0")["unconfirmed"].is_array());
+}
+
+#[test]
 fn oversized_and_unfinished_requests_are_cut_off() {
     let cluster = Cluster::running();
     let padded = |bytes| format!("GET /healthz HTTP/1.0\r\nx: {}\r\n\r\n", "x".repeat(bytes));

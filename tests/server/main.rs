@@ -2,6 +2,7 @@
 
 mod attacks;
 mod cluster;
+mod crowds;
 mod fleet;
 mod http;
 mod loss;

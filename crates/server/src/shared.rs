@@ -4,6 +4,7 @@ pub use crate::api::access::{Admission, NOT_AFTER, Permit, cors_for, guard, larg
 pub use crate::api::apply::MAX_SUBMISSION_BYTES;
 pub use crate::api::attacks::{DatedAttack, Selection as AttackSelection, as_of, newest_gaps, search_open};
 pub use crate::api::callers::Callers;
+pub use crate::api::computing::Computing;
 pub use crate::api::connection::Connection;
 pub use crate::api::error::{Answer, Refusal};
 pub use crate::api::events::EventWriter;
@@ -20,7 +21,7 @@ pub use crate::api::serve::listen;
 pub use crate::api::stream::{Asked, REPLAY_BYTES, Selection as StreamSelection, event_stream, lost_cursor};
 pub use crate::api::unconfirmed::{page_len as unconfirmed_page_len, rank_text};
 pub use crate::api::vantages::count_coverage;
-pub use crate::api::{no_parameters, with_common_routes};
+pub use crate::api::{no_parameters, region_among, with_common_routes};
 pub use crate::disk::{Archive, Disk, DiskEvent};
 pub use crate::gate::GateMetrics;
 pub use crate::lists::Lists;

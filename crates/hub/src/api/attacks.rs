@@ -23,7 +23,8 @@ pub async fn list(
     State(hub): State<Arc<Hub>>,
     query: Result<Query<AttackSelection>, QueryRejection>,
 ) -> Answer<Response> {
-    let Query(selection) = query?;
+    let Query(mut selection) = query?;
+    selection.region = hub.searched_region(selection.region);
     let (search, limit) = (selection.search()?, selection.page_len());
     let zones = hub.zones_of(search.region.as_ref())?;
     let (reading, sizes) = hub.read_with_sizes(&zones).await;

@@ -129,6 +129,7 @@ pub async fn unconfirmed(
     parts: Parts,
 ) -> Answer<Result<Response, Response>> {
     let Query(Selection { region, limit, .. }) = query?;
+    let region = hub.searched_region(region);
     let gathered =
         hub.gather(hub.zones_of(region.as_ref())?, &Request::of_caller(&parts, Bytes::new())).await;
     Ok(gathered.map(|Gathered { answers, missed }| {

@@ -18,7 +18,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use axum::http::HeaderValue;
 use axum::middleware::{from_fn_with_state, map_request};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
@@ -27,12 +26,12 @@ use floodwatch_client::clock;
 use floodwatch_config::{HubFile, MISSED_HEADER, OWED_TOKENS_PATH, Role};
 use floodwatch_model::names::{RegionName, ZoneName, list};
 use floodwatch_server::shared::{
-    Admission, Answer, Callers, Refusal, cors_for, guard, no_parameters, with_common_routes,
+    Admission, Answer, Callers, Computing, Refusal, cors_for, guard, no_parameters, region_among,
+    with_common_routes,
 };
 use futures_util::future::join_all;
 use serde::Serialize;
-use tokio::sync::{Semaphore, watch};
-use tokio::task::spawn_blocking;
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::merge::{Reading, View};
@@ -55,7 +54,7 @@ pub struct Hub {
     prefixes: Arc<prefixes::Joined>,
     last_diversions: diversions::LastLists,
     growth: controllers::Growth,
-    computing: Arc<Semaphore>,
+    computing: Computing,
 }
 
 impl Hub {
@@ -73,7 +72,7 @@ impl Hub {
             prefixes: Arc::default(),
             last_diversions: diversions::LastLists::saved(&zones),
             growth: Default::default(),
-            computing: Semaphore::new(crate::WORKERS).into(),
+            computing: Computing::new(crate::WORKERS),
             file,
             metrics,
             zones,
@@ -164,6 +163,10 @@ impl Hub {
         self.view().zone_of(region).ok_or_else(|| Refusal::no_region(region))
     }
 
+    fn searched_region(&self, asked: Option<RegionName>) -> Option<RegionName> {
+        Some(region_among(self.view().zones.iter().map(|zone| &*zone.feed), asked?))
+    }
+
     /// The zone of that region, or all.
     fn zones_of(&self, region: Option<&RegionName>) -> Answer<Vec<usize>> {
         region.map_or(Ok(self.all_zones()), |region| Ok(vec![self.zone_of(region)?]))
@@ -198,10 +201,8 @@ impl Hub {
         Refusal::unavailable(zone.trouble.clone().unwrap_or_else(late))
     }
 
-    /// Sorts or encodes a long list. That takes two cores at most, and never a thread that carries the streams.
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Answer<T> {
-        let turn = self.computing.clone().acquire_owned().await.map_err(Refusal::unavailable)?;
-        spawn_blocking(move || (work(), turn).0).await.map_err(Refusal::unavailable)
+        self.computing.run(work).await
     }
 }
 
@@ -212,6 +213,9 @@ fn listed(page: impl Serialize, missed: &[ZoneName]) -> Response {
     }
     let mut page = serde_json::to_value(page).expect("the model's types are plain data");
     (page["incomplete"], page["missed"]) = (true.into(), serde_json::json!(missed));
-    ([(MISSED_HEADER, HeaderValue::try_from(list(missed)).expect("names are plain"))], Json(page))
-        .into_response()
+    (missed_header(missed), Json(page)).into_response()
+}
+
+fn missed_header(missed: &[ZoneName]) -> Option<[(&'static str, String); 1]> {
+    (!missed.is_empty()).then(|| [(MISSED_HEADER, list(missed))])
 }

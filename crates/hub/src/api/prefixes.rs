@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use floodwatch_model::groups::{PrefixList, Terms};
 use floodwatch_node::REVISION_GRACE;
 use floodwatch_server::shared::{Answer, Lists, PrefixSelection, Refusal};
@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::{Hub, listed};
+use super::{Hub, missed_header};
 
 pub struct Joined {
     /// The digests of the zones' lists, and what those add up to.
@@ -47,6 +47,7 @@ pub async fn list(
         return Err(Refusal::unavailable("this hub has yet to fetch a configuration: ask another"));
     }
     let (joined, missed) = (hub.prefixes.clone(), reading.missed(hub.all_zones()));
+    let computing = hub.computing.clone();
     hub.compute(move || {
         let version = known.iter().map(|known| known.configuration.version()).sum();
         let lists: Vec<_> = known.iter().map(|known| &**known.topology.prefixes()).collect();
@@ -55,7 +56,8 @@ pub async fn list(
         if last.0 != digests {
             *last = (digests, lists[1..].iter().copied().fold(lists[0].clone(), union));
         }
-        listed(selection.page(version, &last.1, &joined.lists), &missed)
+        (missed_header(&missed), selection.answer(version, &last.1, &joined.lists, missed, &computing))
+            .into_response()
     })
     .await
 }

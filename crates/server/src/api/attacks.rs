@@ -38,7 +38,7 @@ pub struct Selection {
     pub sort: Sort,
     /// Only those of this region.
     #[param(value_type = Option<String>)]
-    region: Option<RegionName>,
+    pub region: Option<RegionName>,
     /// Only those whose victim lies inside this prefix or address, or around it.
     prefix: Option<String>,
     /// Only this customer's: the whole name, in either case.
@@ -103,7 +103,8 @@ pub async fn list(
     State(api): State<Arc<Api>>,
     query: Result<Query<Selection>, QueryRejection>,
 ) -> Answer<Response> {
-    let Query(selection) = query?;
+    let Query(mut selection) = query?;
+    selection.region = api.searched_region(selection.region);
     let search = selection.search()?;
     let open = api.open_attacks(search.region.clone()).await?;
     let before = match &selection.before {
@@ -114,34 +115,28 @@ pub async fn list(
     let unwatched =
         if selection.open || before.is_some() { Vec::new() } else { api.unwatched(&search).await? };
     let limit = selection.page_len();
-    let Found { attacks, next, is_incomplete } = match selection.open {
-        true => {
-            let open = open.clone();
-            api.compute(move || search_open([&*open], (selection.sort, before.as_ref()), &search, limit))
-                .await?
-        }
-        false => {
-            api.stored_up_to(open.last_slot()).await?;
-            let before = before.map(|attack| attack.id);
-            let (found, has_lost) = api
-                .stored(move |store| {
-                    Ok((store.search(&search, before.as_ref(), limit)?, !store.lost().is_empty()))
-                })
-                .await?;
-            let known = found.attacks.into_iter().filter(|stored| open.knows(&stored.id));
-            // No server knows how an attack ended, if it did so in a slot that is lost.
-            let (told, untold): (Vec<_>, Vec<_>) =
-                known.map(|stored| as_of(&open, stored)).partition(|attack| attack.is_ok() || !has_lost);
-            let is_incomplete = found.is_incomplete || !untold.is_empty();
-            Found { attacks: told.into_iter().collect::<Answer<_>>()?, next: found.next, is_incomplete }
-        }
-    };
     let (cursor, shared) = (open.cursor().to_string(), api.clone());
-    api.compute(move || {
+    let write = move |Found { attacks, next, is_incomplete }| {
         let attacks = attacks.into_iter().map(|attack| shared.shown(attack)).collect();
         Json(AttackPage { attacks, cursor, next, incomplete: is_incomplete, unwatched }).into_response()
-    })
-    .await
+    };
+    if selection.open {
+        // In one turn, so that no request holds a long list while it waits for another.
+        let list = move || write(search_open([&*open], (selection.sort, before.as_ref()), &search, limit));
+        return api.compute(list).await;
+    }
+    api.stored_up_to(open.last_slot()).await?;
+    let before = before.map(|attack| attack.id);
+    let (found, has_lost) = api
+        .stored(move |store| Ok((store.search(&search, before.as_ref(), limit)?, !store.lost().is_empty())))
+        .await?;
+    let known = found.attacks.into_iter().filter(|stored| open.knows(&stored.id));
+    // No server knows how an attack ended, if it did so in a slot that is lost.
+    let (told, untold): (Vec<_>, Vec<_>) =
+        known.map(|stored| as_of(&open, stored)).partition(|attack| attack.is_ok() || !has_lost);
+    let is_incomplete = found.is_incomplete || !untold.is_empty();
+    let found = Found { attacks: told.into_iter().collect::<Answer<_>>()?, next: found.next, is_incomplete };
+    api.compute(move || write(found)).await
 }
 
 pub fn search_open<'a>(

@@ -16,7 +16,6 @@ use floodwatch_model::mitigation::{ControllerStatus, DOWN_AFTER};
 use floodwatch_model::time::UnixMs;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::warn;
@@ -31,7 +30,6 @@ const FILE: &str = "controllers.json";
 const VERSION: u32 = 1;
 const MAX_CONTROLLERS: usize = 16;
 const MAX_FORGOTTEN: usize = 256;
-const REPORTS_AT_ONCE: usize = 3;
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 /// Long lists are saved less often, since the ledger shares the disk.
 const PAUSE_FOR_A_BYTE: Duration = Duration::from_micros(1);
@@ -44,8 +42,6 @@ pub struct Controllers {
     pub heard: Mutex<BTreeMap<String, Heard>>,
     /// When an operator retired each, so that no copy brings it back.
     forgotten: Mutex<ReportDates>,
-    /// Bounds the memory that bodies take.
-    pub turns: Semaphore,
     /// Locked while it is written.
     file: Mutex<PathBuf>,
 }
@@ -133,12 +129,7 @@ impl Controllers {
             warn!("controllers that are down are not listed, since {} is unreadable: {why}", file.display());
             Saved::default()
         });
-        Self {
-            heard: Mutex::new(heard),
-            forgotten: Mutex::new(forgotten),
-            turns: Semaphore::new(REPORTS_AT_ONCE),
-            file: Mutex::new(file),
-        }
+        Self { heard: Mutex::new(heard), forgotten: Mutex::new(forgotten), file: Mutex::new(file) }
     }
 
     /// `doubtful` is as in [`Heard`]. The error says why the report does not fit.

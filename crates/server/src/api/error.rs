@@ -46,6 +46,10 @@ impl Refusal {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, error)
     }
 
+    pub fn busy() -> Self {
+        Self::unavailable("this server is sending all that it can hold: ask another, or again in a second")
+    }
+
     pub fn no_region(region: &RegionName) -> Self {
         Self::new(StatusCode::NOT_FOUND, format!("there is no region named {region}")).with_code("no-region")
     }
@@ -70,6 +74,9 @@ impl IntoResponse for Refusal {
         let mut response = (self.status, Json(&self)).into_response();
         if self.status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        if self.status == StatusCode::SERVICE_UNAVAILABLE {
+            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
         }
         response
     }

@@ -31,10 +31,14 @@ impl Metered {
         Self { tcp, received: 0, buffer: place.charge(0), place }
     }
 
-    fn on_written(&mut self, written: io::Result<usize>) -> Poll<io::Result<usize>> {
-        self.received = 0;
-        self.place.on_progress();
-        Poll::Ready(written)
+    fn on_written(&mut self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        if written.is_ready() {
+            self.received = 0;
+            self.place.on_progress();
+        } else {
+            self.place.on_blocked();
+        }
+        written
     }
 }
 
@@ -69,7 +73,7 @@ impl AsyncRead for Metered {
 
 impl AsyncWrite for Metered {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let written = ready!(Pin::new(&mut *self.tcp.lock()).poll_write(cx, bytes));
+        let written = Pin::new(&mut *self.tcp.lock()).poll_write(cx, bytes);
         self.on_written(written)
     }
 
@@ -78,7 +82,7 @@ impl AsyncWrite for Metered {
         cx: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let written = ready!(Pin::new(&mut *self.tcp.lock()).poll_write_vectored(cx, parts));
+        let written = Pin::new(&mut *self.tcp.lock()).poll_write_vectored(cx, parts);
         self.on_written(written)
     }
 

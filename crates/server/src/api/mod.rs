@@ -6,6 +6,7 @@ pub mod apply;
 pub mod attacks;
 pub mod callers;
 mod changes;
+pub mod computing;
 mod configure;
 pub mod connection;
 mod controllers;
@@ -53,13 +54,12 @@ use floodwatch_node::{Feed, Node};
 use floodwatch_store::{Store, StoreError};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tower_http::timeout::RequestBodyTimeoutLayer;
 
 use self::access::Admission;
 use self::callers::Callers;
+use self::computing::Computing;
 pub use self::controllers::Controllers;
 use self::error::{Answer, Refusal};
 use self::sizes::Charts;
@@ -93,7 +93,7 @@ pub(crate) struct Api {
     charts: Mutex<Charts>,
     growth: tokio::sync::Mutex<growth::GrowthLog>,
     unconfirmed: SharedHistory,
-    computing: Arc<Semaphore>,
+    computing: Computing,
 }
 
 /// Serves for as long as the runtime that it returns lives.
@@ -126,7 +126,7 @@ pub fn start(
         charts: Mutex::new(Charts::restored(chart_file.read())),
         growth: growth::GrowthLog::new(None).into(),
         unconfirmed: unconfirmed.history.clone(),
-        computing: Semaphore::new(WORKERS).into(),
+        computing: Computing::new(WORKERS),
     };
     unconfirmed.start(api.node.clone(), api.peers.clone());
     let api = Arc::new(api);
@@ -239,6 +239,15 @@ fn check_region(feed: &Feed, region: &RegionName) -> Answer<()> {
     is_known.then_some(()).ok_or_else(|| Refusal::no_region(region))
 }
 
+/// A search takes a region's name in either case. The exact name comes first, since two may differ only in that.
+pub fn region_among<'a>(feeds: impl IntoIterator<Item = &'a Feed>, asked: RegionName) -> RegionName {
+    let known = feeds.into_iter().flat_map(|feed| {
+        feed.statuses().regions.iter().map(|own| own.region.clone()).chain(feed.heads().regions.into_keys())
+    });
+    let alike = known.filter(|own| own.as_str().eq_ignore_ascii_case(asked.as_str()));
+    alike.min_by_key(|own| *own != asked).unwrap_or(asked)
+}
+
 /// A cached status would be a step back.
 async fn never_cached(mut response: Response) -> Response {
     response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
@@ -256,6 +265,10 @@ impl Api {
         feed.ok_or_else(|| Refusal::unavailable("this server has no quorum, or is catching up: ask another"))
     }
 
+    fn searched_region(&self, asked: Option<RegionName>) -> Option<RegionName> {
+        Some(region_among(self.node.feeds.borrow().as_deref(), asked?))
+    }
+
     async fn stored<T: Send + 'static>(
         &self,
         query: impl FnOnce(&Store) -> Result<T, StoreError> + Send + 'static,
@@ -263,10 +276,8 @@ impl Api {
         self.archive.read(query).await.map_err(Refusal::unavailable)
     }
 
-    /// Sorts or encodes a long list. That takes two cores at most, and never a thread that carries the streams.
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Answer<T> {
-        let turn = self.computing.clone().acquire_owned().await.map_err(Refusal::unavailable)?;
-        spawn_blocking(move || (work(), turn).0).await.map_err(Refusal::unavailable)
+        self.computing.run(work).await
     }
 
     async fn stored_up_to(&self, slot: u64) -> Answer<()> {

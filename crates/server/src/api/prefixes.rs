@@ -6,21 +6,24 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
+use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use floodwatch_model::groups::{Limits, Prefix, PrefixList};
 use floodwatch_model::listed::{ListDigest, Listed};
-use floodwatch_model::names::VantageId;
+use floodwatch_model::names::{VantageId, ZoneName};
 use ipnet::IpNet;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::task::spawn_blocking;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
+use super::computing::Computing;
 use super::error::{Answer, Refusal};
 use crate::lists::Lists;
 
 pub const PATH: &str = "/v1/prefixes";
+/// A list can have 100 MB, so it is written in pieces of so many rows, and never held whole for a reader.
+const PIECE_ROWS: usize = 1000;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -59,6 +62,11 @@ pub struct Page {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     next: Option<IpNet>,
+    /// At a hub, present and true if the list may lack the changes of the `missed` zones.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    incomplete: bool,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    missed: Vec<ZoneName>,
 }
 
 /// What has its default is left out.
@@ -95,12 +103,12 @@ pub async fn list(
     let Query(selection) = query?;
     selection.check()?;
     let config = api.config_from(api.read().await?.config_version().max(1)).await?;
-    // A million rows take too long for the threads that serve the streams.
-    let write = move || {
-        Json(selection.page(config.topology.version(), config.topology.prefixes(), api.ingest.lists()))
-            .into_response()
-    };
-    Ok(spawn_blocking(write).await.expect("a panic aborts"))
+    let shared = api.clone();
+    api.compute(move || {
+        let (version, list) = (config.topology.version(), config.topology.prefixes());
+        selection.answer(version, list, shared.ingest.lists(), Vec::new(), &shared.computing)
+    })
+    .await
 }
 
 impl Selection {
@@ -114,33 +122,90 @@ impl Selection {
         Ok(())
     }
 
-    pub fn page(&self, version: u64, list: &PrefixList, lists: &Mutex<Lists>) -> Page {
+    pub fn answer(
+        self,
+        version: u64,
+        list: &PrefixList,
+        lists: &Mutex<Lists>,
+        missed: Vec<ZoneName>,
+        computing: &Computing,
+    ) -> Response {
         let digest = ListDigest(list.digest());
-        let blank = Page { revision: version, digest, prefixes: None, removed: None, next: None };
+        let blank = Page {
+            revision: version,
+            digest,
+            prefixes: None,
+            removed: None,
+            next: None,
+            incomplete: !missed.is_empty(),
+            missed,
+        };
         let patch = {
             let mut lists = lists.lock();
             lists.go_on_to(list);
             self.since.and_then(|held| lists.patch_from(held.0))
         };
         if self.after >= Some(version) {
-            return blank;
+            return Json(blank).into_response();
         }
         if let Some(patch) = patch {
             let nets = patch.edits().iter().map(|&(net, _)| net);
             let rows = nets.clone().filter_map(|net| list.get(net)).map(Row::from).collect();
             let removed = nets.filter(|&net| list.get(net).is_none()).collect();
-            return Page { prefixes: Some(rows), removed: Some(removed), ..blank };
+            return Json(Page { prefixes: Some(rows), removed: Some(removed), ..blank }).into_response();
         }
-        let from = self.from.unwrap_or_default();
+        let writer = Writer {
+            list: list.clone(),
+            customer: self.customer,
+            rows_left: self.limit.map_or(usize::MAX, NonZeroUsize::get),
+            rest: Some(Page { next: Some(self.from.unwrap_or_default()), ..blank }),
+            opening: r#"{"prefixes":["#,
+        };
+        ([(header::CONTENT_TYPE, "application/json")], computing.body_of(writer)).into_response()
+    }
+}
+
+/// Writes a [`Page`], piece by piece.
+struct Writer {
+    list: PrefixList,
+    customer: Option<String>,
+    rows_left: usize,
+    /// What follows the rows, until that is written. Its `next` is where the next piece begins.
+    rest: Option<Page>,
+    /// Of the next piece.
+    opening: &'static str,
+}
+
+impl Iterator for Writer {
+    type Item = Vec<u8>;
+
+    fn next(&mut self) -> Option<Vec<u8>> {
+        let mut rest = self.rest.take()?;
         let is_wanted = |row: &&Prefix| {
             let is_named = |name| row.customer.as_deref().is_some_and(|own| own.eq_ignore_ascii_case(name));
             self.customer.as_deref().is_none_or(is_named)
         };
-        let mut rows = list.get(from).into_iter().chain(list.after(from)).filter(is_wanted);
-        let page =
-            rows.by_ref().take(self.limit.map_or(usize::MAX, NonZeroUsize::get)).map(Row::from).collect();
-        Page { prefixes: Some(page), next: rows.next().map(|row| row.net), ..blank }
+        let from = rest.next?;
+        let mut wanted = self.list.get(from).into_iter().chain(self.list.after(from)).filter(is_wanted);
+        let rows = Vec::from_iter(wanted.by_ref().take(self.rows_left.min(PIECE_ROWS)).map(Row::from));
+        self.rows_left -= rows.len();
+        rest.next = wanted.next().map(|row| row.net);
+        let mut piece = std::mem::replace(&mut self.opening, ",").to_owned() + &without_brackets(&rows);
+        if self.rows_left > 0 && rest.next.is_some() {
+            self.rest = Some(rest);
+        } else {
+            let mut fields = serde_json::json!(rest);
+            fields.as_object_mut()?.remove("prefixes");
+            piece += &format!("],{}}}", without_brackets(&fields));
+        }
+        Some(piece.into())
     }
+}
+
+/// The JSON inside an array or an object.
+fn without_brackets(value: &impl Serialize) -> String {
+    let json = serde_json::to_string(value).expect("it is plain data");
+    json[1..json.len() - 1].into()
 }
 
 impl From<&Prefix> for Row {
@@ -157,5 +222,36 @@ impl From<&Prefix> for Row {
             ceiling_bps,
             exempt: is_exempt.then_some(true),
         }
+    }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_long_list_comes_in_short_pieces_that_make_up_one_page() {
+    use futures_util::TryStreamExt;
+    use serde_json::{Value, json};
+
+    let net = |k: usize| IpNet::new([10, (k >> 8) as u8, k as u8, 0].into(), 24).unwrap();
+    let listing = |k| floodwatch_model::groups::Listing {
+        net: net(k),
+        customer: Some(["even", "odd"][k % 2].into()),
+        guards: Vec::new(),
+        limits: Limits::default(),
+    };
+    let list = PrefixList::new((0..5000).map(listing).collect()).unwrap();
+    for (query, rows, next) in [
+        (json!({}), (0..5000).step_by(1), None),
+        (json!({"limit": 2000, "from": net(7)}), (7..2007).step_by(1), Some(2007)),
+        (json!({"limit": 1001, "customer": "ODD"}), (1..2003).step_by(2), Some(2003)),
+        (json!({"customer": "nobody"}), (0..0).step_by(1), None),
+    ] {
+        let (selection, lists) = (Selection::deserialize(query).unwrap(), Lists::new(list.clone()).into());
+        let body = selection.answer(3, &list, &lists, Vec::new(), &Computing::new(1)).into_body();
+        let pieces: Vec<_> = body.into_data_stream().try_collect().await.unwrap();
+        assert!(pieces.iter().all(|piece| piece.len() < 64 << 10));
+        let page: Value = serde_json::from_slice(&pieces.concat()).unwrap();
+        let listed = page["prefixes"].as_array().unwrap().iter().map(|row| row["prefix"].clone());
+        assert!(listed.eq(rows.map(|k| json!(net(k)))));
+        assert_eq!([&page["revision"], &page["next"]], [&json!(3), &json!(next.map(net))]);
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use super::Api;
 use super::access::{Permit, large_body};
 use super::error::{Answer, Refusal};
+use super::room::Place;
 
 pub const REPORTS: &str = "/v1/controllers/";
 const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
@@ -65,6 +66,7 @@ pub async fn report(
     State(api): State<Arc<Api>>,
     name: Result<Path<String>, PathRejection>,
     Extension(permit): Extension<Permit>,
+    Extension(place): Extension<Arc<Place>>,
     body: Body,
 ) -> Answer<StatusCode> {
     let Path(name) = name?;
@@ -73,8 +75,11 @@ pub async fn report(
             "a controller's name is 1 to 64 ASCII letters, digits, '.', '-' or '_'",
         ));
     }
+    let bytes =
+        body.size_hint().upper().map_or(MAX_REPORT_BYTES, |stated| MAX_REPORT_BYTES.min(stated as usize));
+    place.begin_transfer(bytes, true)?;
+    let _held = place.charge(bytes);
     let read = timeout(REPORT_TIMEOUT, async {
-        let _turn = api.controllers.turns.acquire().await.expect("it is never closed");
         let report = serde_json::from_slice::<ControllerReport>(&large_body(body, MAX_REPORT_BYTES).await?);
         report.map_err(|error| Refusal::new(StatusCode::BAD_REQUEST, error))
     });

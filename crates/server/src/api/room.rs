@@ -3,24 +3,35 @@
 //! Only an event stream holds its place, and streams cannot take every place. Any other connection may be
 //! closed to make room, the one that has stood still longest first. So a newcomer always gets in.
 //! Strangers, who have shown no token, have memory apart, and make room among themselves.
+//!
+//! Memory is the other way round for those who have shown a token. Closing a transfer wastes it, and its reader asks
+//! again, so in a crowd none would finish. Only a stalled one is closed, and otherwise the newcomer is told to wait.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use tracing::warn;
 
-/// For requests as they arrive, and for answers that clients have yet to take. Strangers have as much again.
-const MAX_BYTES: usize = 24 << 20;
-/// A connection counts for no more, so that an answer of any size reaches several readers at once.
-const MAX_COUNTED_BYTES: usize = MAX_BYTES / 8;
-/// A connection that holds no more is never closed for memory. All such together stay under `MAX_BYTES`.
+use super::error::{Answer, Refusal};
+
+/// For strangers' requests as they arrive, and for answers that they have yet to take.
+const STRANGERS_BYTES: usize = 24 << 20;
+/// A stranger who holds no more is never closed for memory. All such together stay under `STRANGERS_BYTES`.
 const SMALL_BYTES: usize = 4 << 10;
+/// No long transfer begins while the others hold this much, which is 10,000 open attacks for each of forty operators.
+const ADMITTED_BYTES: usize = 256 << 20;
+/// A transfer of no more always begins, since it takes less than a request's head may.
+const SHORT_BYTES: usize = 128 << 10;
+/// A client that has taken none of its answer for this long has stalled.
+const STALLED_AFTER: Duration = Duration::from_secs(3);
 
 pub struct Room {
     most: usize,
@@ -38,6 +49,8 @@ pub struct Place {
     source: IpAddr,
     moved_at: AtomicU64,
     held: Mutex<Held>,
+    /// Since when its socket has had no room.
+    blocked_since: Mutex<Option<Instant>>,
     is_stream: AtomicBool,
     closed: Notify,
 }
@@ -46,12 +59,6 @@ pub struct Place {
 struct Held {
     bytes: usize,
     is_admitted: bool,
-}
-
-impl Held {
-    fn counted(self) -> usize {
-        self.bytes.min(MAX_COUNTED_BYTES)
-    }
 }
 
 /// Memory that a connection holds, until this is dropped.
@@ -72,9 +79,18 @@ impl Room {
         } else if places.len() >= self.most {
             self.free_place(&mut places, "connections", |_| true);
         }
-        let (id, (held, is_stream, closed)) = (self.ticks.fetch_add(1, Relaxed), Default::default());
-        let place =
-            Arc::new(Place { room: self.clone(), id, source, moved_at: id.into(), held, is_stream, closed });
+        let (id, (held, blocked_since, is_stream, closed)) =
+            (self.ticks.fetch_add(1, Relaxed), Default::default());
+        let place = Arc::new(Place {
+            room: self.clone(),
+            id,
+            source,
+            moved_at: id.into(),
+            held,
+            blocked_since,
+            is_stream,
+            closed,
+        });
         places.insert(id, place.clone());
         place
     }
@@ -105,7 +121,7 @@ impl Room {
         warn!("the API is at its limit of {limit}, so it closes the one most idle, from {}", place.source);
         self.turned_away.inc();
         place.closed.notify_one();
-        Some(place.held().counted())
+        Some(place.held().bytes)
     }
 }
 
@@ -124,7 +140,12 @@ impl Place {
         self.room.places.lock().remove(&self.id);
     }
 
+    pub fn on_blocked(&self) {
+        self.blocked_since.lock().get_or_insert_with(Instant::now);
+    }
+
     pub fn on_progress(&self) {
+        *self.blocked_since.lock() = None;
         self.moved_at.store(self.room.ticks.fetch_add(1, Relaxed), Relaxed);
     }
 
@@ -153,39 +174,56 @@ impl Place {
     /// A request of its has shown a token that counts.
     pub fn on_admitted(&self) {
         self.change(|held| held.is_admitted = true);
-        self.make_room();
     }
 
     pub fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
         self.change(|held| held.bytes += bytes);
-        self.make_room();
+        if !self.held().is_admitted {
+            self.make_room(STRANGERS_BYTES, |other| other.held().bytes > SMALL_BYTES);
+        }
         Charge(self.clone(), bytes)
+    }
+
+    /// Whether a body of that length may begin to come or go. A crowd of readers leaves as much again for controllers.
+    pub fn begin_transfer(&self, bytes: usize, is_controller: bool) -> Answer<()> {
+        let is_stalled = |other: &Place| {
+            let blocked_for = other.blocked_since.lock().map(|since| since.elapsed());
+            blocked_for >= Some(STALLED_AFTER) && !other.is_stream()
+        };
+        let most = ADMITTED_BYTES * if is_controller { 2 } else { 1 };
+        if bytes <= SHORT_BYTES || self.make_room(ADMITTED_BYTES, is_stalled) <= most {
+            return Ok(());
+        }
+        warn!("the API is at its limit of memory for connections, so it tells {} to wait", self.source);
+        self.room.turned_away.inc();
+        Err(Refusal::busy())
     }
 
     fn change(&self, change: impl FnOnce(&mut Held)) {
         let mut held = self.held.lock();
-        self.room.bytes_beside(*held).fetch_sub(held.counted(), Relaxed);
+        self.room.bytes_beside(*held).fetch_sub(held.bytes, Relaxed);
         change(&mut held);
-        self.room.bytes_beside(*held).fetch_add(held.counted(), Relaxed);
+        self.room.bytes_beside(*held).fetch_add(held.bytes, Relaxed);
     }
 
-    fn make_room(&self) {
+    /// Closes others that share its memory until they hold `most` at most, if it can. Returns what they hold then.
+    fn make_room(&self, most: usize, may_close: impl Fn(&Place) -> bool) -> usize {
         let (room, own) = (&self.room, self.held());
-        if room.bytes_beside(own).load(Relaxed) <= MAX_BYTES {
-            return;
+        let total = room.bytes_beside(own).load(Relaxed);
+        if total <= most {
+            return total;
         }
         let mut places = room.places.lock();
-        let counted = |place: &Place| {
-            Some(place.held()).filter(|it| it.is_admitted == own.is_admitted).map_or(0, Held::counted)
-        };
+        let shares = |place: &Place| place.held().is_admitted == own.is_admitted;
         // Those that are closing still count in the room's total.
-        let mut held: usize = places.values().map(|place| counted(place)).sum();
-        let is_large = |place: &Place| place.id != self.id && counted(place) > SMALL_BYTES;
-        while held > MAX_BYTES
-            && let Some(freed) = room.close_one(&mut places, "memory for connections", is_large)
+        let mut held: usize = places.values().filter(|it| shares(it)).map(|it| it.held().bytes).sum();
+        let may_close = |place: &Place| place.id != self.id && shares(place) && may_close(place);
+        while held > most
+            && let Some(freed) = room.close_one(&mut places, "memory for connections", may_close)
         {
             held = held.saturating_sub(freed);
         }
+        held
     }
 
     fn held(&self) -> Held {
@@ -236,14 +274,17 @@ mod tests {
     }
 
     #[test]
-    fn memory_is_taken_from_whoever_has_stood_still_longest() {
+    fn strangers_memory_is_taken_from_whoever_has_stood_still_longest() {
         let room = Room::new(72, Counter::default());
         let [small, busy, stalled] = [(); 3].map(|()| room.enter([192, 0, 2, 1].into()));
         let others = [(); 6].map(|()| room.enter([192, 0, 2, 1].into()));
-        let mut held =
-            vec![small.charge(SMALL_BYTES), busy.charge(MAX_BYTES / 8), stalled.charge(MAX_BYTES / 8)];
+        let mut held = vec![
+            small.charge(SMALL_BYTES),
+            busy.charge(STRANGERS_BYTES / 8),
+            stalled.charge(STRANGERS_BYTES / 8),
+        ];
         busy.on_progress();
-        held.extend(others.iter().map(|place| place.charge(MAX_BYTES / 8)));
+        held.extend(others.iter().map(|place| place.charge(STRANGERS_BYTES / 8)));
         drop(held);
         assert_eq!([small, busy, stalled].map(|place| is_closed(&place)), [false, false, true]);
         assert!(!others.iter().any(|place| is_closed(place)));
@@ -265,12 +306,42 @@ mod tests {
         assert_eq!(room.places.lock().len(), 720);
     }
 
+    fn reader(room: &Arc<Room>) -> Arc<Place> {
+        let place = room.enter([127, 0, 0, 1].into());
+        place.on_admitted();
+        place
+    }
+
+    fn transfer(room: &Arc<Room>, bytes: usize, is_controller: bool) -> Option<Charge> {
+        let place = reader(room);
+        place.begin_transfer(bytes, is_controller).ok().map(|()| place.charge(bytes))
+    }
+
     #[test]
-    fn answers_larger_than_the_room_reach_their_readers() {
+    fn an_answer_larger_than_the_room_reaches_its_reader() {
         let room = Room::new(72, Counter::default());
-        let readers = [(); 4].map(|()| room.enter([192, 0, 2, 1].into()));
-        readers.iter().for_each(|place| place.on_admitted());
-        let _held = readers.each_ref().map(|place| place.charge(2 * MAX_BYTES));
-        assert!(!readers.iter().any(|place| is_closed(place)));
+        let held =
+            [48 << 20, 48 << 20, 48 << 20, 2 * ADMITTED_BYTES].map(|bytes| transfer(&room, bytes, false));
+        assert!(held.iter().all(|own| own.as_ref().is_some_and(|own| !is_closed(&own.0))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_newcomer_waits_for_transfers_that_move_and_takes_the_place_of_one_that_has_stalled() {
+        let room = Room::new(720, Counter::default());
+        let stream = reader(&room).charge(SHORT_BYTES);
+        assert!(stream.0.begin_stream(false));
+        let long = |is_controller| transfer(&room, 3 << 20, is_controller);
+        let held = Vec::from_iter((0..200).filter_map(|_| long(false)));
+        assert_eq!(held.len(), ADMITTED_BYTES.div_ceil(3 << 20));
+        held.iter().chain([&stream]).for_each(|own| own.0.on_blocked());
+        assert!(
+            long(false).is_none() && long(true).is_some() && transfer(&room, SHORT_BYTES, false).is_some()
+        );
+
+        tokio::time::advance(STALLED_AFTER).await;
+        held[..held.len() - 1].iter().for_each(|own| own.0.on_progress());
+        assert!(matches!([long(false), long(false)], [Some(_), None]));
+        let closed = held.iter().chain([&stream]).enumerate().filter(|(_, own)| is_closed(&own.0));
+        assert_eq!(Vec::from_iter(closed.map(|(place, _)| place)), [held.len() - 1]);
     }
 }

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use axum::Router;
-use axum::http::{HeaderValue, Request, header};
+use axum::body::HttpBody;
+use axum::http::{HeaderValue, Method, Request, header};
 use axum::response::{IntoResponse, Response};
 use floodwatch_copies::Port;
 use hyper::body::Incoming;
@@ -31,6 +32,7 @@ use super::connection::Connection;
 use super::distant::{Path, port_for_copies};
 use super::error::Refusal;
 use super::metered::{Metered, charged};
+use super::replica;
 use super::room::{Place, Room};
 use crate::gate::{Gate, GateMetrics};
 use crate::tls::Stream;
@@ -111,6 +113,8 @@ async fn answer(
     request.extensions_mut().insert(from);
     request.extensions_mut().insert(place.clone());
     let is_controller = request.headers().get(ROLE).is_some_and(|role| role == "controller");
+    // The answer to a change must not be lost, and all of a hub's readers depend on its copy.
+    let may_wait = request.method() == Method::GET && !request.uri().path().starts_with(replica::PREFIX);
     let wants_copies = request.headers().contains_key(floodwatch_copies::HEADER);
     let mut response = TowerToHyperService::new(router).call(request).await?;
     let is_stream =
@@ -121,6 +125,10 @@ async fn answer(
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     } else if is_stream {
         response = path.carry(response, from.0, wants_copies);
+    } else if may_wait
+        && let Err(busy) = place.begin_transfer(response.size_hint().lower() as usize, is_controller)
+    {
+        response = busy.into_response();
     }
     Ok(response.map(|body| charged(body, place)))
 }

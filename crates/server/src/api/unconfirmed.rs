@@ -64,7 +64,7 @@ pub async fn list(
     let (since, until) = parameters::period(since.as_deref(), until.as_deref())?;
     let prefix = prefix.as_deref().map(parameters::prefix).transpose()?;
     let before = before.as_deref().map(parse_rank).transpose()?;
-    let limit = page_len(limit);
+    let (region, limit) = (api.searched_region(region), page_len(limit));
     let now = api.call(|node, now| node.time(now).best).await?;
     if let Some((region, feed)) = region.as_ref().zip(api.node.feeds.borrow().as_ref()) {
         super::check_region(feed, region)?;
