@@ -113,7 +113,7 @@ test("a flood is acknowledged, confirmed, released and looked up afterwards", { 
 
   await phone.getByRole("link", { name: "Search" }).click();
   await phone.getByLabel("Prefix or address").fill("10.0.0.0/8");
-  await phone.getByLabel("Customer", { exact: true }).fill(CUSTOMER);
+  await phone.getByLabel("Customer").fill(CUSTOMER);
   await phone.getByLabel("From").fill("2020-01-01T00:00");
   await phone.getByRole("button", { name: "Search" }).click();
   await shows(phone, "#view tr", "10.0.0.77");
@@ -135,17 +135,9 @@ test("a flood is acknowledged, confirmed, released and looked up afterwards", { 
   await shows(phone, "#view tr", /ams-1.*down for/);
   await assertFitsAPhone(phone);
 
-  // The server that both pages came from loses its recent charts, and answers from the attack's file.
+  // The server that both pages came from loses the chart, and the others do not.
   await site.restartServer(0, "charts.jsonl");
   for (const page of [desk, phone]) await page.evaluate((link) => (location.hash = link), link);
-  for (const page of [desk, phone]) await page.getByRole("img", { name: /Bits a second/ }).waitFor();
-
-  // It would soon copy a lost file from its peers, so it is only made to answer as if it had none. The proxy leads to no other.
-  const chartless = { from_ms: 0, step_ms: 1000, pps: [], bps: [], reported_pps: [], reported_bps: [], entrances: [] };
-  for (const [page, server] of [[desk, site.direct], [phone, site.proxied]]) {
-    await page.route(`${server}v1/attacks/*/sizes`, (route) => route.fulfill({ json: chartless }));
-    await page.reload();
-  }
   await desk.getByRole("img", { name: /Bits a second/ }).waitFor();
   await shows(phone, "#view", /Peak.*No server in reach holds this attack's chart/);
   assert.deepEqual([errors, await phone.locator("main img, main b b").count()], [[], 0]);
