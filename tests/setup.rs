@@ -82,7 +82,7 @@ fn check_names_the_key_and_the_fix() {
         ("cluster.toml", "tolerated_liars", "tolerated_lies", "line 4"),
         ("cluster.toml", "= 0.25", "= 0.5", "tolerated_liars is 0.5: set it between"),
         ("cluster.toml", "= 0.25", "= nan", "tolerated_liars is NaN"),
-        ("cluster.toml", "version = 1", "version = 4", "upgrade Floodwatch"),
+        ("cluster.toml", "version = 1", "version = 5", "upgrade Floodwatch"),
         ("cluster.toml", "[[cell]]", &more_members, "6 servers have member = true"),
         ("cluster.toml", "1-6", "1-7", "vantage 7 is listed twice"),
         ("cluster.toml", "1-6", "1,000", "\"000\" is not a vantage's number"),

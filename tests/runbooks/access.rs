@@ -175,15 +175,38 @@ fn a_request_that_began_before_its_token_was_revoked_takes_no_effect() {
 
 #[test]
 fn a_token_that_init_wrote_has_the_role_of_its_table() {
-    let site = start();
-    site.run("token add . bob --role admin", 0);
-    site.apply(0);
-    site.revise(|cluster| {
+    let mut site = Site::write("https");
+    site.edit(|cluster| {
         cluster.tokens = cluster.all_tokens();
         cluster.tokens.iter_mut().find(|entry| entry.name.as_str() == "admin").unwrap().role = Role::Read;
     });
-    site.run("apply . --config tokens/bob.toml", 0);
-    wait_for("the new role", || rights(&site, &token(&site, "admin.toml")) == [true, false, false, false]);
+    site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+    assert_eq!(rights(&site, &token(&site, "admin.toml")), [true, false, false, false]);
+}
+
+#[test]
+fn a_token_keeps_its_role_and_no_older_copy_of_the_folder_brings_it_back() {
+    let site = start();
+    site.run("token add . eve --role operator", 0);
+    site.apply(0);
+    let eve = token(&site, "tokens/eve.toml");
+    assert!(site.run("token add . eve --role admin", 2).contains("role never changes"));
+    site.copy_folder("copy");
+    site.run("token revoke . eve", 0);
+    site.run("token add . eve --role admin", 0);
+    site.apply(0);
+
+    (0..3).for_each(|n| _ = site.run(&format!("token add copy user{n} --role read"), 0));
+    assert!(site.run("apply copy --config admin.toml", 2).contains("this folder never had it"));
+    assert!(site.run("apply copy --replace --config admin.toml", 2).contains("a token of eve was revoked"));
+    let file = std::fs::read_to_string(site.path("copy/cluster.toml")).unwrap();
+    assert_eq!(status(request(&site, &site.token, Method::PUT, "v1/admin/cluster").body(file)), 409);
+
+    site.run("export copy --force --config admin.toml", 0);
+    site.run("token add copy frank --role read", 0);
+    site.run("apply copy --config admin.toml", 0);
+    assert_eq!(rights(&site, &eve), [false; 4]);
 }
 
 #[test]

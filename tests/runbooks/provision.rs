@@ -184,7 +184,7 @@ fn a_provisioner_may_change_rows_and_nothing_else_and_is_named() {
 }
 
 #[test]
-fn apply_keeps_the_rows_of_the_api_unless_it_is_given_a_whole_list() {
+fn apply_keeps_the_rows_of_the_api_unless_it_is_told_to_replace_them() {
     let site = with_a_prefix();
     add(&site, 0, "10.1.0.0/24", "acme");
     admin(&site, "routers remove 20", 0);
@@ -198,13 +198,66 @@ fn apply_keeps_the_rows_of_the_api_unless_it_is_given_a_whole_list() {
     assert!(site.apply(2).contains("They are the prefixes 10.2.0.0/24"));
 
     site.run("init . --update --prefixes prefixes.csv", 0);
+    assert!(site.apply(2).contains("They are the prefixes 10.2.0.0/24"));
+    let said = admin(&site, "apply . --replace", 0);
     assert!(
-        site.apply(0).contains("undoes what the API has set for the prefixes 10.1.0.0/24, 10.2.0.0/24\n")
+        said.contains("has set for the prefixes 10.1.0.0/24, 10.2.0.0/24, and the vantages 20\n"),
+        "{said}"
     );
     add(&site, 0, "10.3.0.0/24", "acme");
+    site.run("init . --update --prefixes prefixes.csv", 0);
     site.apply(0);
     assert_eq!(listed(&site, 1), ["10.0.0.0/24", "10.3.0.0/24"]);
-    assert!(admin(&site, "apply . --replace", 0).contains("the prefixes 10.3.0.0/24, and the vantages 20"));
+}
+
+#[test]
+fn a_list_that_lacks_exported_rows_removes_them_only_with_replace() {
+    let site = with_a_prefix();
+    add(&site, 0, "10.1.0.0/24", "acme");
+    admin(&site, "routers add 21 region=r0 cell=c0", 0);
+    admin(&site, "export .", 0);
+    site.run("token add . alice --role read", 0);
+    site.apply(0);
+    let import_roster = |last| {
+        let rows = String::from_iter((1..=last).map(|vantage| format!("{vantage},r0,c0\n")));
+        fs::write(site.path("roster.csv"), format!("vantage,region,cell\n{rows}")).unwrap();
+        site.run("init . --update --roster roster.csv", 0);
+    };
+    import_roster(20);
+    assert!(site.apply(2).contains("the vantages 21"));
+    // A roster that once had the router knows what it removes.
+    for last in [21, 20] {
+        import_roster(last);
+        site.apply(0);
+    }
+    site.run("init . --update --prefixes prefixes.csv", 0);
+    assert!(site.apply(2).contains("the prefixes 10.1.0.0/24"));
+    admin(&site, "apply . --replace", 0);
+    site.apply(0);
+    assert_eq!(listed(&site, 1), ["10.0.0.0/24"]);
+}
+
+#[test]
+fn a_recovery_lets_no_old_export_undo_what_the_api_has_taken_back() {
+    for is_revised_first in [false, true] {
+        let mut site = with_a_prefix();
+        add(&site, 0, "10.1.0.0/24", "acme");
+        admin(&site, "prefixes remove 10.0.0.0/24", 0);
+        admin(&site, "export .", 0);
+        add(&site, 0, "10.0.0.0/24", "first");
+        admin(&site, "prefixes remove 10.1.0.0/24", 0);
+        admin(&site, "backup whole.backup", 0);
+        site.wipe(&TRIO);
+        if is_revised_first {
+            site.run("token add . bob --role read", 0);
+        }
+        site.ledger(0, "restore whole.backup", 0);
+        site.start(&TRIO);
+        site.wait_until_reading(Status::Clear);
+        site.run("token add . alice --role read", 0);
+        site.apply(0);
+        assert_eq!(listed(&site, 1), ["10.0.0.0/24"]);
+    }
 }
 
 #[test]

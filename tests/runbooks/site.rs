@@ -220,6 +220,15 @@ impl Site {
         histories.remove(0)
     }
 
+    /// Copies the deployment's own files into a folder of that name, as an administrator's backup would.
+    pub fn copy_folder(&self, name: &str) {
+        _ = fs::remove_dir_all(self.path(name));
+        fs::create_dir(self.path(name)).unwrap();
+        let files = fs::read_dir(&self.dir).unwrap().flatten().filter(|it| it.path().is_file());
+        // A server's draft of a note may be gone by now.
+        files.for_each(|file| _ = fs::copy(file.path(), self.path(name).join(file.file_name())));
+    }
+
     /// Replaces a folder with a copy of another.
     pub fn copy(from: PathBuf, to: PathBuf) {
         _ = fs::remove_dir_all(&to);

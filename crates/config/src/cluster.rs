@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use url::Url;
 
-use crate::{Address, ClusterVersion, Dscp, SecretMark, TokenEntry, VantageIds, prefixes, tokens};
+use crate::{Address, ClusterVersion, Dscp, Revoked, SecretMark, TokenEntry, VantageIds, prefixes, tokens};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -48,6 +48,8 @@ pub struct ClusterFile {
     /// Only `seeds.toml` has them, in place of cells. A server reads unknown for these until it has a configuration.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub regions: Vec<RegionName>,
+    #[serde(default, skip_serializing_if = "Revoked::is_empty")]
+    pub revoked: Revoked,
     #[serde(rename = "server")]
     pub servers: Vec<ServerEntry>,
     #[serde(rename = "token", default, skip_serializing_if = "Vec::is_empty")]
@@ -260,6 +262,7 @@ impl ClusterFile {
             secret_mark: None,
             ca: None,
             regions: Vec::new(),
+            revoked: Revoked::default(),
             servers,
             tokens: Vec::new(),
             cells,
@@ -291,7 +294,7 @@ impl ClusterFile {
 
     /// What the API cannot change: all but the prefix list and the roster. The result is no valid cluster.
     pub fn without_rows(&self) -> Self {
-        let mut file = Self { version: ClusterVersion::First, ..self.clone() };
+        let mut file = Self { version: ClusterVersion::First, revoked: Revoked::default(), ..self.clone() };
         (file.cells, file.routers, file.prefixes) = (Vec::new(), Vec::new(), Arc::default());
         (file.kept_judges, file.cell_ids) = (BTreeMap::new(), BTreeMap::new());
         for key in &mut file.keys {

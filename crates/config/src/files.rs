@@ -37,13 +37,14 @@ pub enum ClusterVersion {
     WithSecretMark = 2,
     /// With the ids of renamed cells, or the settings of routers' exports.
     WithCellIds = 3,
+    WithRevoked = 4,
 }
 
 impl TryFrom<u32> for ClusterVersion {
     type Error = String;
 
     fn try_from(version: u32) -> Result<Self, String> {
-        [Self::First, Self::WithSecretMark, Self::WithCellIds]
+        [Self::First, Self::WithSecretMark, Self::WithCellIds, Self::WithRevoked]
             .into_iter()
             .find(|&own| own as u32 == version)
             .ok_or_else(|| too_new(version))

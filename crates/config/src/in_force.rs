@@ -1,21 +1,19 @@
 //! What a deployment's folder knows of the revision in force. Those that were made since may still be corrected, and
 //! `apply` sends what differs from it.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use floodwatch_tables::Blob;
+use floodwatch_tables::{Blob, Digest};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterFile, Outline, TableDigests, read_text, read_toml, replace_durably};
+use crate::{ClusterFile, Outline, TableDigests, Tables, read_text, replace_durably};
 
 /// Names the ledger from which an export comes.
 pub const LEDGER_HEADER: &str = "floodwatch-ledger";
 
 const IN_FORCE: &str = ".in-force";
-/// It exists from `init --update --prefixes` until the next `apply` or `export`.
-const WHOLE_LIST: &str = ".whole-prefix-list";
+const LINEAGE: &str = ".lineage";
 const EXPORTED: &str = "# Exported from ledger ";
 
 /// The `cluster.toml` that was last applied from a folder, or exported to it.
@@ -32,19 +30,25 @@ pub struct Submission {
     pub file: TableDigests,
     /// The folder's base, and its ledger, if that is an export. The servers know every other base themselves.
     pub export: Option<(String, TableDigests)>,
-    pub whole_list: Option<WholeList>,
-    /// The file undoes every change that the API has made.
-    pub replaces_all: bool,
+    pub lineage: Lineage,
+    pub undoes: Undoes,
     /// Those of the blobs that the servers are thought to lack.
     pub blobs: Vec<Blob>,
 }
 
-/// The folder was given a whole prefix list, which replaces the API's rows too.
+/// Which of the changes that it did not know of a file may undo.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WholeList {
-    /// The folder's revision before that. If a later one is in force, the list has been replaced already.
-    pub after_revision: u64,
+pub enum Undoes {
+    Nothing,
+    /// Those of the rows that it changes itself.
+    Conflicts,
+    Everything,
 }
+
+/// The revisions that a folder's `cluster.toml` descends from, by their fingerprints. Numbers would not do, since every
+/// copy of a folder counts by itself. It is empty if the folder has only ever been a place for that file.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Lineage(Vec<String>);
 
 impl Base {
     pub fn read(deployment: &Path) -> Result<Option<Self>> {
@@ -70,21 +74,40 @@ impl Base {
     }
 }
 
-impl WholeList {
-    pub fn read(deployment: &Path) -> Result<Option<Self>> {
-        let path = deployment.join(WHOLE_LIST);
-        path.exists().then(|| read_toml(&path)).transpose()
+impl Lineage {
+    pub fn read(deployment: &Path) -> Result<Self> {
+        let path = deployment.join(LINEAGE);
+        let text = if path.exists() { read_text(&path)? } else { String::new() };
+        Ok(Self(text.lines().map(String::from).collect()))
     }
 
-    pub fn note(self, deployment: &Path) -> Result<()> {
-        replace_durably(&deployment.join(WHOLE_LIST), toml::to_string(&self)?.as_bytes())
-    }
-
-    pub fn forget(deployment: &Path) -> Result<()> {
-        let path = deployment.join(WHOLE_LIST);
-        if path.exists() {
-            fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+    /// `list` is the digest of the files' prefix list, if they have only its [`Outline`].
+    pub fn with<'a>(
+        mut self,
+        files: impl IntoIterator<Item = &'a ClusterFile>,
+        list: Option<Digest>,
+    ) -> Result<Self> {
+        for file in files {
+            let own = fingerprint(file, list)?;
+            self.0.extend((!self.0.contains(&own)).then_some(own));
         }
-        Ok(())
+        Ok(self)
     }
+
+    pub fn note(&self, deployment: &Path) -> Result<()> {
+        replace_durably(&deployment.join(LINEAGE), self.0.join("\n").as_bytes())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn has(&self, file: &ClusterFile) -> bool {
+        fingerprint(file, None).is_ok_and(|own| self.0.contains(&own))
+    }
+}
+
+fn fingerprint(file: &ClusterFile, list: Option<Digest>) -> Result<String> {
+    let digests = Tables::new(file.clone())?.digests();
+    Ok(hex::encode(&Blob::encode(&list.map_or(digests, |list| digests.with_prefixes(list))).digest()[..16]))
 }

@@ -16,8 +16,8 @@ pub struct RevisionFile {
 }
 
 impl RevisionFile {
-    /// A manifest begins with a zero byte, and this with the length of its text.
+    /// A manifest begins with the byte 0 or 1, and this with the length of its text.
     pub fn is_one(bytes: &[u8]) -> bool {
-        bytes.first() != Some(&0)
+        !matches!(bytes.first(), Some(0 | 1))
     }
 }

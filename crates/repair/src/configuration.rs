@@ -1,8 +1,8 @@
 //! Chooses the configuration with which a recovered ledger begins.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use floodwatch_config::{ClusterFile, Configuration, ServerConfig, Tables};
-use floodwatch_setup::{Replaces, Sides};
+use floodwatch_setup::{Sides, differing_among, name_all};
 use floodwatch_store::{Founding, SavedVersions, Store};
 
 /// The versions that a disk or a backup has.
@@ -58,18 +58,31 @@ impl Known {
         }
         if let Some(last) = last.clone().filter(|last| last.revision() >= newest_revision) {
             let (in_force, applied) = (last.in_force().clone(), last.applied().clone());
-            let renumbered = Configuration::new(next, in_force, applied, last.leaving().clone());
+            let renumbered = Configuration::new(
+                next,
+                in_force,
+                applied,
+                last.taken_back().clone(),
+                last.leaving().clone(),
+            );
             return Ok(if last.version() < logged_version { renumbered } else { last });
         }
         check_file(config, history)?;
         let Some(last) = last else { return Configuration::of_file(next.max(file.revision), file.clone()) };
-        let merged = Sides { base: last.applied(), in_force: last.in_force(), folder: file }
-            .merge(Replaces::Nothing)?;
-        if let Some(rows) = merged.conflicts.in_full() {
-            println!("cluster.toml overrides what the API had set for {rows}.");
+        let sides = Sides { base: last.applied(), in_force: last.in_force(), folder: file };
+        // The file may have these rows from an export, and the API may have changed them since.
+        let mut kept = differing_among(&last.taken_back().rows(), last.in_force(), file);
+        kept.extend(sides.conflicts());
+        if let Some(rows) = name_all(&kept) {
+            println!("What the API had set stays, though cluster.toml differs, for {rows}.");
         }
-        let (in_force, applied) = (Tables::new(merged.file)?, Tables::new(file.clone())?);
-        Ok(Configuration::new(next, in_force, applied, Default::default()))
+        kept.extend(sides.only_in_force());
+        let mut merged = sides.keeping(&kept)?;
+        merged
+            .inherit_revocations(last.in_force())
+            .with_context(|| format!("in {}", config.file.cluster.display()))?;
+        let (in_force, applied) = (Tables::new(merged)?, Tables::new(file.clone())?);
+        Ok(Configuration::new(next, in_force, applied, Default::default(), Default::default()))
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{
-    Base, CertificateFiles, ClientFile, ClusterFile, FoundingToken, NextSecrets, Outline, Secret,
+    Base, CertificateFiles, ClientFile, ClusterFile, FoundingToken, Lineage, NextSecrets, Outline, Secret,
     ServerEntry, ServerFile, Version, Voucher, make_private_folder, read_text, read_toml, replace,
     replace_durably, write_toml,
 };
@@ -153,6 +153,9 @@ impl Deployment {
         judges::keep(cells, &mut cluster, rebalances).with_context(in_file)?;
         cluster.topology().with_context(in_file)?;
         cell_ids::keep(&Vec::from_iter(earlier.iter().chain([&before])), &mut cluster);
+        // What was revoked since the revision in force may still be corrected.
+        cluster.revoked = Default::default();
+        cluster.inherit_revocations(in_force).with_context(in_file)?;
         if cluster != *last {
             // The number in the file may have been applied through the API, which leaves no note here.
             cluster.revision = (edited.revision + u64::from(cluster != edited)).max(last.revision + 1);
@@ -171,6 +174,7 @@ impl Deployment {
         }
         let (cluster, head) = (&deployment.cluster, outline.head_of(&deployment.cluster)?);
         let text = checked_for_size(outline.with_list(head.clone()))?;
+        Lineage::read(dir)?.with([in_force, &issued, &edited, cluster], outline.list_digest())?.note(dir)?;
         if noted.is_none() {
             Base::note(dir, &outline.with_list(outline.head_of(in_force)?), None)?;
         }

@@ -4,14 +4,14 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use floodwatch_config::{
-    Base, ClusterFile, Outline, WholeList, make_private_folder, parse_toml, read_text, read_toml,
-    replace_durably,
+    Base, ClusterFile, Outline, make_private_folder, parse_toml, read_text, read_toml, replace_durably,
 };
 
 use crate::comments::with_comments_of;
 use crate::deployment::{CLUSTER, ISSUED, SECRETS};
+use crate::merge::differing;
 use crate::turn::take_turn;
-use crate::{Deployment, ZonedFolder};
+use crate::{Deployment, Provisioned, ZonedFolder};
 
 /// What was written.
 pub enum Exported {
@@ -27,9 +27,14 @@ pub fn export(dir: &Path, text: &str, ledger: &str, force: bool) -> Result<Expor
     make_private_folder(dir)?;
     let (_turn, path) = (take_turn(dir)?, dir.join(CLUSTER));
     let in_force: ClusterFile = parse_toml(text)?;
+    let base = match Base::read(dir)? {
+        Some(base) => base.file(&Outline::default()).ok(),
+        None => read_toml(&dir.join(ISSUED)).ok(),
+    };
     if path.exists() && !force {
-        check_nothing_is_lost(dir, &read_toml(&path)?, &in_force)?;
+        check_nothing_is_lost(&read_toml(&path)?, base.as_ref(), &in_force)?;
     }
+    let from_api = differing(&base.unwrap_or_else(|| in_force.without_rows()), &in_force);
     Outline::note(dir, text, &in_force.prefixes)?;
     let secrets = dir.join(SECRETS).exists().then(|| read_toml(&dir.join(SECRETS))).transpose()?;
     let deployment = secrets.map(|secrets| Deployment::new(dir, in_force, secrets)).transpose()?;
@@ -37,7 +42,7 @@ pub fn export(dir: &Path, text: &str, ledger: &str, force: bool) -> Result<Expor
     // The base comes last. Without it the folder seems to have made the API's changes itself, which does no harm.
     replace_durably(&path, commented.as_deref().unwrap_or(text).as_bytes())?;
     replace_durably(&dir.join(ISSUED), text.as_bytes())?;
-    WholeList::forget(dir)?;
+    Provisioned::on_export(dir, from_api)?;
     Base::note(dir, text, Some(ledger))?;
     match deployment {
         Some(deployment) => deployment.write_all().map(|()| Exported::AllFiles),
@@ -45,7 +50,11 @@ pub fn export(dir: &Path, text: &str, ledger: &str, force: bool) -> Result<Expor
     }
 }
 
-fn check_nothing_is_lost(dir: &Path, own: &ClusterFile, in_force: &ClusterFile) -> Result<()> {
+fn check_nothing_is_lost(
+    own: &ClusterFile,
+    base: Option<&ClusterFile>,
+    in_force: &ClusterFile,
+) -> Result<()> {
     const CHOICE: &str = "apply it first, or add --force to drop them";
     ensure!(
         own.name == in_force.name,
@@ -59,13 +68,6 @@ fn check_nothing_is_lost(dir: &Path, own: &ClusterFile, in_force: &ClusterFile) 
         own.revision,
         in_force.revision
     );
-    let base = match Base::read(dir)? {
-        Some(base) => Some(base.file(&Outline::default())?),
-        None => read_toml(&dir.join(ISSUED)).ok(),
-    };
-    ensure!(
-        own == in_force || base.as_ref() == Some(own),
-        "{CLUSTER} has changes that are not in force: {CHOICE}"
-    );
+    ensure!(own == in_force || base == Some(own), "{CLUSTER} has changes that are not in force: {CHOICE}");
     Ok(())
 }

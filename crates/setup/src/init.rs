@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{CellEntry, ClusterFile, WholeList, read_text};
+use floodwatch_config::{CellEntry, ClusterFile, read_text};
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::names::{ClusterName, VantageId, list};
 use floodwatch_model::topology::{MAX_REGIONS, MAX_SERVERS, MAX_VANTAGES};
@@ -15,7 +15,7 @@ use crate::changes::{changes, ranges, some_of};
 use crate::layout::{self, Host, parse_host};
 use crate::turn::take_turn;
 use crate::zones::{self, ZoneArgs, ZonedFolder};
-use crate::{Deployment, Revised, Router, Scope, prefixes, roster};
+use crate::{Deployment, Provisioned, Revised, Router, Scope, prefixes, roster};
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -205,12 +205,13 @@ impl Args {
 
     pub(crate) fn revise(&self, dir: &Path, inputs: Inputs, said: &mut impl Write) -> Result<Deployment> {
         let changes_prefixes = self.prefixes.is_some() || inputs.prefixes.is_some();
-        let change = |cluster: &mut _, in_force: &_| self.change(inputs, cluster, in_force);
+        let has_routers = inputs.routers.is_some();
+        let change = |cluster: &mut _, in_force: &_| {
+            self.change(inputs, cluster, in_force)?;
+            Provisioned::on_import(dir, [cluster, in_force], changes_prefixes, has_routers)
+        };
         let scope = Scope { rebalances: self.rebalance, changes_prefixes };
         let Revised { deployment, before, has_all_prefixes } = Deployment::revise(dir, scope, change)?;
-        if self.prefixes.is_some() {
-            WholeList { after_revision: before.revision() }.note(dir)?;
-        }
         for line in changes(&before, deployment.topology()) {
             writeln!(said, "This update {line}")?;
         }

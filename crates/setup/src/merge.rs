@@ -4,13 +4,12 @@
 //! the folder's file, with each row that only the API has changed put in. This is the three-way merge of a version
 //! control system, with rows for lines.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::Result;
-use floodwatch_config::ClusterFile;
+use floodwatch_config::{ClusterFile, Rows, Undoes};
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::names::{VantageId, list};
-use ipnet::IpNet;
 
 use crate::changes::{ranges, some_of};
 use crate::roster::{self, Router};
@@ -23,90 +22,81 @@ pub struct Sides<'a> {
     pub folder: &'a ClusterFile,
 }
 
-/// The tables in which the folder's file undoes the API's changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Replaces {
-    Nothing,
-    Prefixes,
-    Everything,
-}
-
-pub struct Merged {
-    pub file: ClusterFile,
-    /// The rows that both have changed, in different ways. The file has the folder's.
-    pub conflicts: Rows,
-    /// The rows in which a table that was replaced whole has undone a change by the API.
-    pub undone: Rows,
-}
-
-#[derive(Debug, Default, PartialEq)]
-pub struct Rows {
-    pub prefixes: Vec<IpNet>,
-    pub routers: Vec<VantageId>,
-}
-
 impl Sides<'_> {
-    pub fn merge(self, replaces: Replaces) -> Result<Merged> {
-        let mut merged =
-            Merged { file: self.folder.clone(), conflicts: Rows::default(), undone: Rows::default() };
-        self.merge_prefixes(replaces != Replaces::Nothing, &mut merged);
-        self.merge_routers(replaces == Replaces::Everything, &mut merged)?;
-        if merged.file != *self.folder {
-            roster::settle(&[&self.in_force.topology()?, &self.folder.topology()?], &mut merged.file)?;
-        }
-        Ok(merged)
+    /// The rows that the API has changed, and that the folder has otherwise.
+    pub fn only_in_force(self) -> Rows {
+        differing_among(&differing(self.base, self.in_force), self.in_force, self.folder)
     }
 
-    fn merge_prefixes(self, is_replaced: bool, merged: &mut Merged) {
-        let mut kept = Vec::new();
-        for by_api in self.base.prefixes.diff(&self.in_force.prefixes) {
-            match self.folder.prefixes.get(by_api.net).map(|row| &row.value) {
-                own if own == by_api.new => {}
-                _ if is_replaced => merged.undone.prefixes.push(by_api.net),
-                own if own == by_api.old => kept.push(by_api),
-                _ => merged.conflicts.prefixes.push(by_api.net),
-            }
-        }
-        merged.file.prefixes = PrefixList(self.folder.prefixes.patched(&kept.into_iter().collect())).into();
+    /// The rows that both have changed, in different ways.
+    pub fn conflicts(self) -> Rows {
+        differing_among(&self.only_in_force(), self.base, self.folder)
     }
 
-    fn merge_routers(self, is_replaced: bool, merged: &mut Merged) -> Result<()> {
-        let [base, in_force, folder] = [self.base, self.in_force, self.folder].map(by_vantage);
-        let vantages: BTreeSet<_> = base.keys().chain(in_force.keys()).collect();
-        let mut kept = BTreeMap::new();
-        for &vantage in vantages {
-            let [old, new, own] = [&base, &in_force, &folder].map(|side| side.get(&vantage));
-            match own {
-                _ if new == old || new == own => {}
-                _ if is_replaced => merged.undone.routers.push(vantage),
-                own if own == old => _ = kept.insert(vantage, new.cloned()),
-                _ => merged.conflicts.routers.push(vantage),
-            }
+    /// The rows in which the folder's file may undo a change by the API.
+    pub fn undone(self, undoes: Undoes) -> Rows {
+        match undoes {
+            Undoes::Nothing => Rows::default(),
+            Undoes::Conflicts => self.conflicts(),
+            Undoes::Everything => self.only_in_force(),
         }
-        roster::edit(&mut merged.file, kept)
+    }
+
+    /// The folder's file, with these rows as they are in force.
+    pub fn keeping(self, kept: &Rows) -> Result<ClusterFile> {
+        let (mut file, mut routers) = (self.folder.clone(), by_vantage(self.in_force));
+        let row = |&net| (net, self.in_force.prefixes.get(net).map(|row| row.value.clone()));
+        file.prefixes = PrefixList(file.prefixes.patched(&kept.prefixes.iter().map(row).collect())).into();
+        roster::edit(&mut file, kept.routers.iter().map(|it| (*it, routers.remove(it))).collect())?;
+        if file != *self.folder {
+            roster::settle(&[&self.in_force.topology()?, &self.folder.topology()?], &mut file)?;
+        }
+        Ok(file)
     }
 }
 
-fn by_vantage(file: &ClusterFile) -> BTreeMap<VantageId, Router> {
+/// The rows that only one of the files has, or that they have in different ways.
+pub fn differing(one: &ClusterFile, other: &ClusterFile) -> Rows {
+    let prefixes = one.prefixes.diff(&other.prefixes).iter().map(|it| it.net).collect();
+    if (&one.cells, &one.routers, &one.collectors) == (&other.cells, &other.routers, &other.collectors) {
+        return Rows { prefixes, ..Rows::default() };
+    }
+    let [one, other] = [one, other].map(by_vantage);
+    let routers = one.keys().chain(other.keys()).filter(|it| one.get(it) != other.get(it));
+    Rows { prefixes, routers: routers.copied().collect() }
+}
+
+/// The same, at a cost that does not grow with the differences between the lists.
+pub fn differing_among(rows: &Rows, one: &ClusterFile, other: &ClusterFile) -> Rows {
+    let mut rows = rows.clone();
+    rows.prefixes.retain(|&net| {
+        one.prefixes.get(net).map(|it| &it.value) != other.prefixes.get(net).map(|it| &it.value)
+    });
+    if !rows.routers.is_empty() {
+        let [one, other] = [one, other].map(by_vantage);
+        rows.routers.retain(|it| one.get(it) != other.get(it));
+    }
+    rows
+}
+
+pub(crate) fn by_vantage(file: &ClusterFile) -> BTreeMap<VantageId, Router> {
     roster::routers_of(file).into_iter().map(|router| (router.entry.vantage, router)).collect()
 }
 
-impl Rows {
-    /// Names the first few. None if there are none.
-    pub fn briefly(&self) -> Option<String> {
-        self.named(some_of(&self.prefixes), some_of(&ranges(self.routers.iter().copied())))
-    }
+/// Names the first few. None if there are none.
+pub fn name_some(rows: &Rows) -> Option<String> {
+    named(rows, some_of(&Vec::from_iter(&rows.prefixes)), some_of(&ranges(rows.routers.iter().copied())))
+}
 
-    pub fn in_full(&self) -> Option<String> {
-        self.named(list(&self.prefixes), list(ranges(self.routers.iter().copied())))
-    }
+pub fn name_all(rows: &Rows) -> Option<String> {
+    named(rows, list(&rows.prefixes), list(ranges(rows.routers.iter().copied())))
+}
 
-    fn named(&self, prefixes: String, routers: String) -> Option<String> {
-        match (self.prefixes.is_empty(), self.routers.is_empty()) {
-            (true, true) => None,
-            (false, true) => Some(format!("the prefixes {prefixes}")),
-            (true, false) => Some(format!("the vantages {routers}")),
-            (false, false) => Some(format!("the prefixes {prefixes}, and the vantages {routers}")),
-        }
+fn named(rows: &Rows, prefixes: String, routers: String) -> Option<String> {
+    match (rows.prefixes.is_empty(), rows.routers.is_empty()) {
+        (true, true) => None,
+        (false, true) => Some(format!("the prefixes {prefixes}")),
+        (true, false) => Some(format!("the vantages {routers}")),
+        (false, false) => Some(format!("the prefixes {prefixes}, and the vantages {routers}")),
     }
 }

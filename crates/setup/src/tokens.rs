@@ -81,6 +81,12 @@ fn run_in(dir: &Path, command: &Command, token: &Secret) -> Result<Deployment> {
         Command::List { .. } => return Deployment::open(dir),
         Command::Add { name, role, identity_header, .. } => {
             let deployment = change(dir, name, *role, |entry| {
+                ensure!(
+                    role.is_none_or(|role| role == entry.role) || entry.digests.is_empty() && !entry.initial,
+                    "{name} has a token with the role {}, and a token's role never changes: revoke it first, or \
+                     choose another name",
+                    entry.role
+                );
                 entry.role = role.unwrap_or(entry.role);
                 entry.identity_header = identity_header.clone().or(entry.identity_header.take());
                 entry.digests.push(TokenDigest::of(token.expose()));

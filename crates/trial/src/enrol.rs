@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use floodwatch_client::{Client, Error};
 use floodwatch_collector::now;
+use floodwatch_config::Undoes;
 use floodwatch_config::replace;
 use floodwatch_model::names::VantageId;
 use futures_util::future::join_all;
@@ -39,7 +40,7 @@ pub fn run(
             sleep(ROUND).await;
         }
         if folder.needs_apply()? {
-            floodwatch_client::cli::apply(deployment.dir(), client.clone(), false, false).await?;
+            floodwatch_client::cli::apply(deployment.dir(), client.clone(), false, Undoes::Conflicts).await?;
         }
         on_ready()?;
         tokio::select! {

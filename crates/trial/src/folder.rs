@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{
-    Base, ClusterFile, Outline, RouterEntry, WholeList, make_private_folder, read_text, replace_durably,
+    Base, ClusterFile, Outline, RouterEntry, make_private_folder, read_text, replace_durably,
 };
 use floodwatch_model::names::VantageId;
 use floodwatch_setup::layout::{self, Addresses};
@@ -38,11 +38,7 @@ impl Folder {
         };
         let deployment = if dir.join("cluster.toml").exists() {
             let scope = Scope { changes_prefixes: true, ..Scope::default() };
-            let revised = Deployment::revise(dir, scope, |cluster, _| change(cluster))?;
-            if revised.before.prefixes() != revised.deployment.topology().prefixes() {
-                WholeList { after_revision: revised.before.revision() }.note(dir)?;
-            }
-            revised.deployment
+            Deployment::revise(dir, scope, |cluster, _| change(cluster))?.deployment
         } else {
             let mut cluster = first_cluster()?;
             change(&mut cluster)?;

@@ -4,10 +4,12 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use floodwatch_config::{Base, Inventory, Outline, ServerFile, Submission, Tables, WholeList, read_text};
+use anyhow::{Context, Result, bail};
+use floodwatch_config::{
+    Base, Inventory, Lineage, Outline, Rows, ServerFile, Submission, Tables, Undoes, read_text,
+};
 use floodwatch_model::names::{ServerName, list};
-use floodwatch_setup::take_turn;
+use floodwatch_setup::{Provisioned, differing_among, name_some, take_turn};
 use floodwatch_tables::{Blob, Digest};
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Deserialize;
@@ -30,7 +32,7 @@ pub struct Args {
     /// Say what would change, and change nothing
     #[arg(long)]
     dry_run: bool,
-    /// Also undo every change that the API has made to prefixes and routers
+    /// Also undo the changes that the folder lacks, by the API or from other folders. No revocation is undone
     #[arg(long)]
     replace: bool,
     #[command(flatten)]
@@ -49,8 +51,9 @@ struct Folder {
     path: PathBuf,
     text: String,
     base: Option<Base>,
-    whole_list: Option<WholeList>,
-    replaces_all: bool,
+    lineage: Lineage,
+    overwritten: Rows,
+    undoes: Undoes,
 }
 
 /// The tables of a folder's `cluster.toml`, and of its base.
@@ -62,16 +65,21 @@ struct Contents {
 }
 
 pub async fn run(Args { dir, dry_run, replace, cluster }: Args) -> Result<()> {
-    let to_one = async |dir: &Path, client| apply(dir, client, dry_run, replace).await;
+    let undoes = if replace { Undoes::Everything } else { Undoes::Nothing };
+    let to_one = async |dir: &Path, client| apply(dir, client, dry_run, undoes).await;
     match cluster.whole_folder(&dir)?.filter(|_| !dry_run) {
         Some((folder, hubs)) => super::apply_zones::run(&folder, &hubs, to_one).await,
         None => cluster.in_folders(&dir, to_one).await,
     }
 }
 
-pub async fn apply(dir: &Path, client: Client, dry_run: bool, replace: bool) -> Result<()> {
-    let (folder, mut out) = (Folder::read(dir, replace)?, io::stdout());
+pub async fn apply(dir: &Path, client: Client, dry_run: bool, undoes: Undoes) -> Result<()> {
+    let (mut folder, mut out) = (Folder::read(dir, undoes)?, io::stdout());
     let contents = folder.contents(&folder.outline(dir))?;
+    folder.check_overwritten(&contents)?;
+    if let Some(base) = &contents.base {
+        folder.lineage = folder.lineage.with([&**base, &*contents.file], contents.list_digest)?;
+    }
     let (checker, plan) =
         in_turn(&client, async |server| folder.send(&contents, &client, server, true).await).await?;
     for change in &plan.changes {
@@ -80,6 +88,8 @@ pub async fn apply(dir: &Path, client: Client, dry_run: bool, replace: bool) -> 
     if dry_run {
         return Ok(writeln!(out, "revision {} can be applied; nothing was changed", plan.revision)?);
     }
+    // First, since the revision may come into force though this command is cut off.
+    let descends = contents.note_lineage(dir);
     // Those before it have just failed, perhaps slowly.
     let mut order: Vec<_> = (0..client.servers().len()).collect();
     order.rotate_left(client.servers().iter().position(|url| url == checker).unwrap_or(0));
@@ -93,17 +103,37 @@ pub async fn apply(dir: &Path, client: Client, dry_run: bool, replace: bool) -> 
         list(&done.members)
     )?;
     let spent = contents.file.servers.iter().try_for_each(|server| spend_token(dir, &server.name));
-    for error in [spent, folder.note_applied(dir, &contents)].into_iter().filter_map(Result::err) {
+    for error in [descends, spent, folder.note_applied(dir, &contents)].into_iter().filter_map(Result::err) {
         writeln!(io::stderr(), "warning: {error:#}")?;
     }
     Ok(())
 }
 
+impl Contents {
+    fn note_lineage(&self, dir: &Path) -> Result<()> {
+        let _turn = take_turn(dir)?;
+        let files = self.base.iter().chain([&self.file]).map(|tables| &**tables);
+        Lineage::read(dir)?.with(files, self.list_digest)?.note(dir)
+    }
+}
+
 impl Folder {
-    fn read(dir: &Path, replaces_all: bool) -> Result<Self> {
+    fn read(dir: &Path, undoes: Undoes) -> Result<Self> {
         let (path, _turn) = (dir.join("cluster.toml"), take_turn(dir)?);
         let (text, base) = (read_text(&path)?, Base::read(dir)?);
-        Ok(Self { path, text, base, whole_list: WholeList::read(dir)?, replaces_all })
+        let (lineage, overwritten) = (Lineage::read(dir)?, Provisioned::Overwritten.read(dir)?);
+        Ok(Self { path, text, base, lineage, overwritten, undoes })
+    }
+
+    fn check_overwritten(&self, Contents { file, base, .. }: &Contents) -> Result<()> {
+        let base = base.as_ref().filter(|_| self.undoes == Undoes::Nothing);
+        match base.and_then(|base| name_some(&differing_among(&self.overwritten, base, file))) {
+            Some(rows) => bail!(
+                "a list that was given to `init --update` undoes what the API has set for {rows}: put those changes \
+                 into the list and give it again, or undo them with `apply --replace`"
+            ),
+            None => Ok(()),
+        }
     }
 
     /// The servers have the list of the base, so one that has not changed since need not be read.
@@ -150,16 +180,16 @@ impl Folder {
             file: digests(file),
             blobs: file.blobs().chain(of_export).filter(|blob| !known.has(blob)).cloned().collect(),
             export: export.map(|(ledger, base)| (ledger, digests(base))),
-            whole_list: self.whole_list,
-            replaces_all: self.replaces_all,
+            lineage: self.lineage.clone(),
+            undoes: self.undoes,
         })
     }
 
     /// An export that was applied unchanged stays the base, since the servers do not take it for theirs.
     fn note_applied(&self, dir: &Path, Contents { file, base, .. }: &Contents) -> Result<()> {
         let _turn = take_turn(dir)?;
-        if WholeList::read(dir)? == self.whole_list {
-            WholeList::forget(dir)?;
+        if self.undoes != Undoes::Nothing {
+            Provisioned::on_replaced(dir, &self.overwritten)?;
         }
         if base.as_ref() == Some(file) { Ok(()) } else { Base::note(dir, &self.text, None) }
     }

@@ -4,17 +4,19 @@
 //! version shares with the one before it all that has not changed, on disk and on the way between servers.
 
 mod tables;
+mod taken_back;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::{Error, Result, ensure};
 use floodwatch_migrate::revision::RevisionFile;
-use floodwatch_model::names::ServerName;
+use floodwatch_model::names::{ServerName, VantageId};
 use floodwatch_model::topology::Topology;
 use floodwatch_tables::{Blob, Blobs, Digest, LoadError};
 use serde::{Deserialize, Serialize};
 
 pub use self::tables::{TableDigests, Tables};
+pub use self::taken_back::TakenBack;
 use crate::{Address, ClusterFile, parse_toml};
 
 /// One version. A clone shares the tables.
@@ -23,19 +25,24 @@ pub struct Configuration {
     version: u64,
     in_force: Tables,
     applied: Tables,
+    taken_back: TakenBack,
     leaving: BTreeMap<ServerName, Address>,
     manifest: Blob,
 }
 
-/// The tag of its first variant is a zero byte, with which no revision of an earlier release begins.
+/// Its tag is 0 or 1. A revision of an earlier release begins with the length of its text, which is never so short.
 #[derive(Serialize, Deserialize)]
 enum Manifest {
-    Chunked {
-        version: u64,
-        in_force: TableDigests,
-        applied: TableDigests,
-        leaving: BTreeMap<ServerName, Address>,
-    },
+    Chunked(Contents),
+    WithTakenBack { contents: Contents, prefixes: Digest, routers: BTreeSet<VantageId> },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    version: u64,
+    in_force: TableDigests,
+    applied: TableDigests,
+    leaving: BTreeMap<ServerName, Address>,
 }
 
 /// A version on its way to a peer or a backup, with the blobs that the receiver is thought to lack.
@@ -55,21 +62,27 @@ impl Configuration {
         version: u64,
         in_force: Tables,
         applied: Tables,
+        taken_back: TakenBack,
         leaving: BTreeMap<ServerName, Address>,
     ) -> Self {
-        let manifest = Blob::encode(&Manifest::Chunked {
+        let contents = Contents {
             version,
             in_force: in_force.digests(),
             applied: applied.digests(),
             leaving: leaving.clone(),
+        };
+        let (prefixes, routers) = (taken_back.prefixes.digest(), taken_back.routers.clone());
+        let manifest = Blob::encode(&match taken_back.is_empty() {
+            true => Manifest::Chunked(contents),
+            false => Manifest::WithTakenBack { contents, prefixes, routers },
         });
-        Self { version, in_force, applied, leaving, manifest }
+        Self { version, in_force, applied, taken_back, leaving, manifest }
     }
 
     /// A version that is exactly this file.
     pub fn of_file(version: u64, file: ClusterFile) -> Result<Self> {
         let tables = Tables::new(file)?;
-        Ok(Self::new(version, tables.clone(), tables, BTreeMap::new()))
+        Ok(Self::new(version, tables.clone(), tables, TakenBack::default(), BTreeMap::new()))
     }
 
     /// The version that an earlier release would have recorded for this file, if it dropped no member.
@@ -87,14 +100,27 @@ impl Configuration {
                 .map(|(name, at)| Ok((name, at.parse().map_err(Error::msg)?)))
                 .collect::<Result<_>>()?;
             let tables = Tables::new(parse_toml(&cluster)?)?;
-            return Ok(Self { version, in_force: tables.clone(), applied: tables, leaving, manifest });
+            return Ok(Self {
+                version,
+                in_force: tables.clone(),
+                applied: tables,
+                taken_back: TakenBack::default(),
+                leaving,
+                manifest,
+            });
         }
-        let Manifest::Chunked { version: named, in_force, applied, leaving } = manifest.decode()?;
+        let (Contents { version: named, in_force, applied, leaving }, taken_back) = match manifest.decode()? {
+            Manifest::Chunked(contents) => (contents, TakenBack::default()),
+            Manifest::WithTakenBack { contents, prefixes, routers } => {
+                let known = like.map(|like| like.taken_back.prefixes.clone()).unwrap_or_default();
+                (contents, TakenBack { prefixes: known.load(&prefixes, blobs)?, routers })
+            }
+        };
         ensure!(named == version, LoadError::Malformed);
         let in_force = Tables::load(in_force, blobs, like.map(Self::in_force))?;
         let like = like.map(Self::applied).filter(|like| like.digests() == applied).unwrap_or(&in_force);
         let applied = Tables::load(applied, blobs, Some(like))?;
-        Ok(Self { version, in_force, applied, leaving, manifest })
+        Ok(Self { version, in_force, applied, taken_back, leaving, manifest })
     }
 
     pub fn version(&self) -> u64 {
@@ -116,9 +142,13 @@ impl Configuration {
         &self.in_force
     }
 
-    /// The `cluster.toml` that was applied last. The API has made every difference between it and what is in force.
+    /// The `cluster.toml` that was applied last. The API has made every difference between its rows and those in force.
     pub fn applied(&self) -> &Tables {
         &self.applied
+    }
+
+    pub fn taken_back(&self) -> &TakenBack {
+        &self.taken_back
     }
 
     /// The peer address of each member that is no longer listed. Such members vote until the log has removed them, so
@@ -138,7 +168,12 @@ impl Configuration {
     /// All but the manifest, each once.
     pub fn blobs(&self) -> impl Iterator<Item = &Blob> {
         let mut seen = HashSet::new();
-        self.in_force.blobs().chain(self.applied.blobs()).filter(move |blob| seen.insert(blob.digest()))
+        let taken_back = self.taken_back.prefixes.blobs().filter(|_| !self.taken_back.is_empty());
+        self.in_force
+            .blobs()
+            .chain(self.applied.blobs())
+            .chain(taken_back)
+            .filter(move |blob| seen.insert(blob.digest()))
     }
 
     /// The whole version.

@@ -8,7 +8,7 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
-use floodwatch_config::{ClusterFile, InitialTokens, OwedTokens, TokenEntry};
+use floodwatch_config::{ClusterFile, InitialTokens, OwedTokens, Revoked, TokenEntry};
 use floodwatch_server::shared::{Answer, Callers, MAX_EDIT_BYTES, Permit, Refusal, large_body};
 use futures_util::future::select_all;
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,8 @@ pub struct StandIn {
     /// The zone's revision whose tokens these replace.
     replaces: u64,
     tokens: Vec<TokenEntry>,
+    #[serde(default)]
+    revoked: Revoked,
 }
 
 pub fn follow(initial: InitialTokens, zones: &[Arc<Zone>]) -> (watch::Receiver<Callers>, Owed) {
@@ -78,9 +80,17 @@ pub async fn owe(
     let OwedTokens { revision, tokens } = serde_json::from_slice(&large_body(body, MAX_EDIT_BYTES).await?)
         .map_err(|why| Refusal::new(StatusCode::BAD_REQUEST, why))?;
     permit.caller()?;
-    let in_force = hub.known(zone).map(|known| known.configuration.revision());
-    let Some(replaces) = in_force.filter(|&in_force| in_force < revision) else { return Ok(()) };
-    let stand_in = StandIn { replaces, tokens };
+    let Some(known) = hub.known(zone).filter(|known| known.configuration.revision() < revision) else {
+        return Ok(());
+    };
+    // Neither what the zone has revoked may return, nor what an earlier stand-in has.
+    let (mut last, replaces) = (known.configuration.in_force().to_file(), known.configuration.revision());
+    if let Some(earlier) = hub.owed_tokens.borrow()[zone].as_ref().filter(|it| it.replaces == replaces) {
+        (last.tokens, last.revoked) = (earlier.tokens.clone(), earlier.revoked.clone());
+    }
+    let mut next = ClusterFile { tokens, ..last.clone() };
+    next.inherit_revocations(&last).map_err(|why| Refusal::new(StatusCode::CONFLICT, why))?;
+    let stand_in = StandIn { replaces, tokens: next.tokens, revoked: next.revoked };
     hub.zones[zone].write_note(FILE, &stand_in).await.map_err(Refusal::unavailable)?;
     hub.owed_tokens.send_modify(|owed| owed[zone] = Some(stand_in));
     Ok(())

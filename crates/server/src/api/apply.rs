@@ -10,7 +10,9 @@ use axum::extract::{Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
-use floodwatch_config::{ClusterFile, Configuration, LEDGER_HEADER, Submission, Tables, parse_toml};
+use floodwatch_config::{
+    ClusterFile, Configuration, LEDGER_HEADER, Lineage, Submission, Tables, Undoes, parse_toml,
+};
 use floodwatch_model::names::{ServerName, list};
 use floodwatch_tables::{Blob, Blobs, LoadError};
 use futures_util::future::join_all;
@@ -21,7 +23,7 @@ use utoipa::ToSchema;
 
 use super::Api;
 use super::access::{Permit, large_body};
-use super::configure::{Done, Options, PATIENCE, Request, WholeFile, Wish, submit};
+use super::configure::{Done, Export, Options, PATIENCE, Request, WholeFile, Wish, submit};
 use super::error::{Answer, Refusal};
 use crate::peers::{Errand, Outcome};
 
@@ -64,7 +66,7 @@ pub async fn apply(
         cluster.topology().and_then(|_| Tables::new(cluster))
     };
     let file = spawn_blocking(read).await.expect("a panic aborts").map_err(invalid)?;
-    let file = WholeFile { file, base: None, is_export: false, whole_list: None, replaces_all: true };
+    let file = WholeFile { file, export: None, lineage: Lineage::default(), undoes: Undoes::Everything };
     put_in_force(&api, permit, file, options).await
 }
 
@@ -89,17 +91,17 @@ pub async fn apply_folder(
 }
 
 fn unpack(submission: Submission, running: Option<&Configuration>, ledger: &str) -> Result<WholeFile> {
-    let Submission { file: digests, export, whole_list, replaces_all, blobs } = submission;
+    let Submission { file: digests, export, lineage, undoes, blobs } = submission;
     let blobs: Blobs = running.into_iter().flat_map(Configuration::blobs).cloned().chain(blobs).collect();
     let load = |digests| {
         let tables = Tables::load(digests, &blobs, running.map(Configuration::applied))?;
         ensure!(tables.prefixes.is_valid(), LoadError::Malformed);
         tables.topology().map(|_| tables)
     };
-    let is_export = export.as_ref().is_some_and(|&(_, base)| base == digests);
-    let base = export.filter(|(from, _)| from == ledger).map(|(_, base)| load(base)).transpose();
-    let base = base.context("in the folder's last export")?;
-    Ok(WholeFile { file: load(digests)?, base, is_export, whole_list, replaces_all })
+    let export =
+        export.map(|(from, base)| load(base).map(|file| Export { file, is_of_this_ledger: from == ledger }));
+    let export = export.transpose().context("in the folder's last export")?;
+    Ok(WholeFile { file: load(digests)?, export, lineage, undoes })
 }
 
 async fn put_in_force(

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use axum::http::StatusCode;
-use floodwatch_config::{Configuration, ServerConfig, Tables};
+use floodwatch_config::{Configuration, ServerConfig, Tables, TakenBack};
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::topology::Topology;
 use floodwatch_record::{ConfigChange, ConfigVersion, Revision};
-use floodwatch_setup::Edit;
+use floodwatch_setup::{Edit, differing, differing_among};
 
 use super::hand_out::Handout;
 use super::succession::{WholeFile, conflict, describe};
@@ -77,6 +77,7 @@ pub struct Proposal {
 pub struct State {
     pub in_force: Tables,
     pub applied: Tables,
+    pub taken_back: TakenBack,
     pub topology: Topology,
 }
 
@@ -92,7 +93,12 @@ impl Draft {
         let of_own_file = || Configuration::of_file(0, own.cluster.clone()).map_err(conflict);
         let last = own.configuration.clone().map_or_else(of_own_file, Ok)?;
         let (in_force, applied) = (last.in_force().clone(), last.applied().clone());
-        let mut state = State { in_force, applied, topology: own.topology.clone() };
+        let mut state = State {
+            in_force,
+            applied,
+            taken_back: last.taken_back().clone(),
+            topology: own.topology.clone(),
+        };
         let take = |request: &Request| {
             request.ensure_wanted(last.version())?;
             state.take(own, request)
@@ -153,7 +159,15 @@ impl State {
                 "the list would have {count} prefixes: the limit is {MOST_PREFIXES}"
             )));
         }
-        Ok(Self { in_force, applied: self.applied.clone(), topology })
+        Ok(self.with_rows(in_force, topology))
+    }
+
+    /// The next state within the same revision.
+    pub(super) fn with_rows(&self, in_force: Tables, topology: Topology) -> Self {
+        let changed = differing(&self.in_force, &in_force);
+        let taken_back =
+            self.taken_back.with(&changed.without(&differing_among(&changed, &self.applied, &in_force)));
+        Self { in_force, applied: self.applied.clone(), taken_back, topology }
     }
 
     fn into_version(
@@ -165,7 +179,7 @@ impl State {
         let address = |name| own.cluster.server(name).map(|server| &server.peer).ok().or(own.peers.get(name));
         let leaving = members.iter().filter(|member| self.in_force.server(member).is_err());
         let leaving = leaving.filter_map(|name| Some((name.clone(), address(name)?.clone()))).collect();
-        let next = Configuration::new(version, self.in_force, self.applied, leaving);
+        let next = Configuration::new(version, self.in_force, self.applied, self.taken_back, leaving);
         if next.blobs().map(|blob| blob.bytes().len()).sum::<usize>() > MOST_BYTES {
             let why = format!(
                 "the configuration would take over {} MiB: shorten the customers' names",

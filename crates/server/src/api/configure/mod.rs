@@ -25,7 +25,7 @@ use utoipa::IntoParams;
 
 pub use self::draft::{Done, Request, Wish};
 use self::draft::{Draft, Proposal};
-pub use self::succession::WholeFile;
+pub use self::succession::{Export, WholeFile};
 use super::Api;
 use super::error::{Answer, Refusal};
 use crate::peers::Errand;

@@ -2,8 +2,8 @@
 
 use anyhow::{Result, ensure};
 use axum::http::StatusCode;
-use floodwatch_config::{ClusterFile, ServerEntry, Tables, WholeList};
-use floodwatch_setup::{Merged, Replaces, Sides};
+use floodwatch_config::{ClusterFile, Lineage, ServerEntry, Tables, TakenBack, Undoes};
+use floodwatch_setup::{Sides, differing_among, name_all, name_some};
 
 use super::draft::State;
 use crate::api::error::{Answer, Refusal};
@@ -11,13 +11,16 @@ use crate::api::error::{Answer, Refusal};
 pub struct WholeFile {
     /// It is valid by itself.
     pub file: Tables,
-    /// The export that the folder began from, if that is in this ledger's history. Without one, its base is the file
-    /// that was applied last.
-    pub base: Option<Tables>,
-    /// The file is an export, perhaps of a ledger that has been lost, and has not been edited.
-    pub is_export: bool,
-    pub whole_list: Option<WholeList>,
-    pub replaces_all: bool,
+    /// The folder's base, if that is an export.
+    pub export: Option<Export>,
+    pub lineage: Lineage,
+    pub undoes: Undoes,
+}
+
+pub struct Export {
+    pub file: Tables,
+    /// If not, it is from before a recovery, and may hold changes that were lost there.
+    pub is_of_this_ledger: bool,
 }
 
 impl WholeFile {
@@ -34,37 +37,65 @@ impl WholeFile {
                  date with `floodwatch export --force`, and make your change again"
             )));
         }
-        let replaces = match self.whole_list {
-            _ if self.replaces_all => Replaces::Everything,
-            Some(list) if number <= list.after_revision => Replaces::Prefixes,
-            _ => Replaces::Nothing,
-        };
-        let base = self.base.as_ref().filter(|base| base.revision == number).unwrap_or(&last.applied);
-        let with_api =
-            |why| conflict(format!("with the API's changes, {why:#}. `floodwatch export` fetches them"));
-        let Merged { file, conflicts, undone } =
-            Sides { base, in_force: &last.in_force, folder: &self.file }.merge(replaces).map_err(with_api)?;
-        if let Some(rows) = conflicts.briefly() {
+        if is_new_revision && !is_first && self.undoes != Undoes::Everything && !self.descends_from(last) {
+            return Err(conflict(format!(
+                "revision {number} is in force, and this folder never had it, so it would undo changes that it does \
+                 not know of: bring it up to date with `floodwatch export --force`, and make your change again"
+            )));
+        }
+        let export = self.export.as_ref().filter(|export| export.file.revision == number);
+        let base =
+            export.filter(|export| export.is_of_this_ledger).map_or(&last.applied, |export| &export.file);
+        let sides = Sides { base, in_force: &last.in_force, folder: &self.file };
+        let undone = sides.undone(self.undoes);
+        if let Some(rows) = name_some(&sides.conflicts().without(&undone)) {
             return Err(conflict(format!(
                 "the folder and the API have changed the same rows: make them agree, or undo the API's changes with \
                  `apply --replace`. They are {rows}"
             )));
         }
+        let mut kept = sides.only_in_force().without(&undone);
+        if let Some(export) = export.filter(|_| self.undoes != Undoes::Everything) {
+            let taken_back = last.taken_back.rows();
+            kept.extend(taken_back.without(&differing_among(&taken_back, &export.file, &self.file)));
+        }
+        let with_api =
+            |why| conflict(format!("with the API's changes, {why:#}. `floodwatch export` fetches them"));
+        let mut file = sides.keeping(&kept).map_err(with_api)?;
+        file.inherit_revocations(&last.in_force).map_err(conflict)?;
         let topology = file.topology().map_err(with_api)?;
-        // An export has the API's rows. If it became the base, the next file of any other folder would remove them.
-        let applied = if is_new_revision { &self.file } else { &last.applied }.clone();
-        let next = State { in_force: Tables::new(file).map_err(with_api)?, applied, topology };
+        let in_force = Tables::new(file).map_err(with_api)?;
+        let next = match is_new_revision {
+            true => {
+                State { in_force, applied: self.file.clone(), taken_back: TakenBack::default(), topology }
+            }
+            // An export has the API's rows. If it became the base, the next file of any other folder would remove them.
+            false => last.with_rows(in_force, topology),
+        };
         Ok((
             next,
-            Vec::from_iter(undone.in_full().map(|rows| format!("undoes what the API has set for {rows}"))),
+            Vec::from_iter(name_all(&undone).map(|rows| format!("undoes what the API has set for {rows}"))),
         ))
+    }
+
+    /// A bare file tells nothing of its past, and is taken at its word.
+    fn descends_from(&self, State { applied, .. }: &State) -> bool {
+        let knew_it = |Export { file, is_of_this_ledger }: &Export| {
+            file.without_rows() == applied.without_rows()
+                || !is_of_this_ledger && file.revision > applied.revision
+        };
+        self.lineage.is_empty()
+            || applied.is_seeds()
+            || self.lineage.has(applied)
+            || self.export.iter().any(knew_it)
     }
 
     /// Within one revision, only what the API changes may differ.
     fn is_a_copy_of(&self, last: &State) -> bool {
         self.file == last.applied
             || self.file == last.in_force
-            || self.is_export && self.file.without_rows() == last.applied.without_rows()
+            || self.export.iter().any(|export| export.file == self.file)
+                && self.file.without_rows() == last.applied.without_rows()
     }
 }
 
@@ -81,14 +112,6 @@ fn check_succession(old: &ClusterFile, cluster: &ClusterFile) -> Result<()> {
          in the folder from which {number} was applied. Renumbering this file would undo all changes since",
         cluster.revision
     );
-    for retired in old.collectors.iter().filter(|collector| collector.is_retired()) {
-        ensure!(
-            cluster.collectors.iter().all(|it| it.id != retired.id || it.is_retired()),
-            "collector {0} is retired, and its key would count again: in cluster.toml give the new one an id that \
-             was never used, keep a table for {0} with no vantages, and run `floodwatch init --update`",
-            retired.id.0
-        );
-    }
     let generation = old.newest_generation();
     ensure!(
         cluster.secret_generations.contains(&generation),

@@ -1,0 +1,194 @@
+//! Revocation is final, and a token keeps the role that it was issued with.
+//!
+//! Each revision carries the list of all that earlier ones have revoked. The servers add to it themselves, so it does
+//! not matter whether the file that is applied has it. A folder keeps it too, so it outlasts a restore of an old backup.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail, ensure};
+use floodwatch_model::keys::CollectorId;
+use floodwatch_model::names::VantageId;
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterFile, ClusterVersion, TokenDigest};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Revoked {
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    tokens: BTreeSet<TokenDigest>,
+    /// Each with a generation of its key.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    collectors: BTreeSet<(CollectorId, u16)>,
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    vantages: BTreeSet<(VantageId, u16)>,
+}
+
+impl Revoked {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl ClusterFile {
+    /// Takes over what `last` lists as revoked, and adds what this file revokes. It fails if any of that would count.
+    pub fn inherit_revocations(&mut self, last: &Self) -> Result<()> {
+        ensure!(
+            self.secret_generations.first() >= last.secret_generations.first(),
+            "secret_generations names a fleet secret that was retired: write {:?}",
+            last.secret_generations
+        );
+        self.revoked = Revoked {
+            tokens: self.revoked_tokens(last)?,
+            collectors: self.revoked_collector_keys(last)?,
+            vantages: self.revoked_vantage_keys(last)?,
+        };
+        if !self.revoked.is_empty() {
+            self.version = self.version.max(ClusterVersion::WithRevoked);
+        }
+        Ok(())
+    }
+
+    fn revoked_tokens(&self, last: &Self) -> Result<BTreeSet<TokenDigest>> {
+        let (before, mut revoked) = (last.all_tokens(), &self.revoked.tokens | &last.revoked.tokens);
+        let mut roles: BTreeMap<_, _> = before
+            .iter()
+            .flat_map(|entry| entry.digests.iter().map(|&digest| (digest, entry.role)))
+            .collect();
+        for entry in self.all_tokens() {
+            let name = &entry.name;
+            let initial = before.iter().find(|old| old.name == *name && old.initial && entry.initial);
+            ensure!(
+                entry.initial == initial.is_some() && !entry.digests.iter().any(|it| revoked.contains(it)),
+                "a token of {name} was revoked, and would count again: run `floodwatch token revoke` for {name} in \
+                 this folder, or bring it up to date with `floodwatch export --force`"
+            );
+            let had = entry.digests.iter().filter_map(|digest| roles.remove(digest));
+            if let Some(role) = had.chain(initial.map(|old| old.role)).find(|&role| role != entry.role) {
+                bail!(
+                    "a token of {name} has the role {role}, and a token's role never changes: put that back, revoke \
+                     the token, and add a new one"
+                );
+            }
+        }
+        revoked.extend(roles.into_keys());
+        Ok(revoked)
+    }
+
+    fn revoked_collector_keys(&self, last: &Self) -> Result<BTreeSet<(CollectorId, u16)>> {
+        let keys = |file: &Self, is_retired: bool| -> BTreeSet<_> {
+            let entries = file.collectors.iter().filter(|it| it.is_retired() == is_retired);
+            entries
+                .flat_map(|it| it.generations.as_deref().unwrap_or(&[0]).iter().map(|&key| (it.id, key)))
+                .collect()
+        };
+        let (before, now) = (keys(last, false), keys(self, false));
+        let is_retired = |id| last.collectors.iter().any(|it| it.id == id && it.is_retired());
+        if let Some(entry) = self.collectors.iter().find(|it| !it.is_retired() && is_retired(it.id)) {
+            bail!(
+                "collector {0} is retired, and its key would count again: in cluster.toml give the new one an id that \
+                 was never used, keep a table for {0} with no vantages, and run `floodwatch init --update`",
+                entry.id.0
+            );
+        }
+        // Every key began with generation 0, also in a file from before there was a list.
+        let issued = last.collectors.iter().map(|it| (it.id, 0)).chain(keys(last, true));
+        let listed = &self.revoked.collectors | &last.revoked.collectors;
+        let mut revoked = revoked_keys(listed, issued, &before, &now, |id| format!("collector {}", id.0))?;
+        // Its table says so.
+        revoked.retain(|(id, _)| !self.collectors.iter().any(|it| it.id == *id && it.is_retired()));
+        Ok(revoked)
+    }
+
+    /// A vantage that never had a `[[key]]` table may leave the roster and return.
+    fn revoked_vantage_keys(&self, last: &Self) -> Result<BTreeSet<(VantageId, u16)>> {
+        let keys = |file: &Self| -> BTreeSet<_> {
+            let first = self.keys.iter().chain(&last.keys).map(|it| (it.vantage, &[0][..]));
+            let all: BTreeMap<_, _> =
+                first.chain(file.keys.iter().map(|it| (it.vantage, &*it.generations))).collect();
+            let seated: BTreeSet<_> = file
+                .cells
+                .iter()
+                .flat_map(|it| it.vantages.iter())
+                .filter(|it| all.contains_key(it))
+                .collect();
+            seated
+                .into_iter()
+                .flat_map(|vantage| all[&vantage].iter().map(move |&key| (vantage, key)))
+                .collect()
+        };
+        let issued =
+            last.keys.iter().flat_map(|it| it.generations.iter().chain(&[0]).map(|&key| (it.vantage, key)));
+        let listed = &self.revoked.vantages | &last.revoked.vantages;
+        revoked_keys(listed, issued, &keys(last), &keys(self), |vantage| format!("vantage {vantage}"))
+    }
+}
+
+/// Adds to `revoked` the keys that were `issued` but did not count `before`, and those that count no longer.
+fn revoked_keys<S: Ord + Copy>(
+    mut revoked: BTreeSet<(S, u16)>,
+    issued: impl Iterator<Item = (S, u16)>,
+    before: &BTreeSet<(S, u16)>,
+    now: &BTreeSet<(S, u16)>,
+    name: impl Fn(S) -> String,
+) -> Result<BTreeSet<(S, u16)>> {
+    revoked.extend(issued.filter(|key| !before.contains(key)).chain(before - now));
+    match revoked.intersection(now).next() {
+        Some(&(sender, generation)) => bail!(
+            "generation {generation} of the key of {} was revoked, and would count again: set its `generations` to \
+             a number that it never had",
+            name(sender)
+        ),
+        None => Ok(revoked),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each step is the end of a file that knows nothing of those before it. Returns the first that is refused.
+    fn refused(steps: &[String]) -> Option<usize> {
+        let file = |tail: &String| -> ClusterFile {
+            let cell = "cell = [{name = 'c', region = 'r', vantages = '1-4'}]";
+            crate::parse_toml(&format!("name = 'x'\nrevision = 1\nserver = []\n{cell}\n{tail}")).unwrap()
+        };
+        let mut last = file(&steps[0]);
+        steps.iter().map(file).position(|mut next| {
+            let outcome = next.inherit_revocations(&last);
+            last = crate::parse_toml(&next.to_toml().unwrap()).unwrap();
+            outcome.is_err()
+        })
+    }
+
+    #[test]
+    fn a_token_never_returns_and_never_changes_its_role_under_any_name() {
+        let token =
+            |name, role| format!("token = [{{name = '{name}', role = '{role}', digests = ['{:064}']}}]", 7);
+        let eve = token("eve", "read");
+        assert_eq!(
+            refused(&[eve.clone(), token("eva", "read"), "".into(), "".into(), token("bob", "read")]),
+            Some(4)
+        );
+        assert_eq!(refused(&[eve, token("bob", "admin")]), Some(1));
+        let reader = |rest| format!("token = [{{name = 'reader', digests = [], {rest}}}]");
+        assert_eq!(refused(&["".into(), reader("role = 'read'"), "".into()]), Some(2));
+        assert_eq!(refused(&["".into(), reader("role = 'admin', initial = true")]), Some(1));
+    }
+
+    #[test]
+    fn a_key_or_a_fleet_secret_never_returns() {
+        let vantage = |keys: &str| format!("key = [{{vantage = 1, generations = {keys}}}]");
+        let collector = |keys: &str| {
+            format!("collector = [{{id = 1, address = '[::1]:1', vantages = '1', generations = {keys}}}]")
+        };
+        for table in [vantage, collector] {
+            assert_eq!(refused(&["[0]", "[0, 1]", "[1]", "[]", "[2]", "[1, 2]"].map(table)), Some(5));
+            assert_eq!(refused(&["[1]", "[0]"].map(table)), Some(1));
+        }
+        assert_eq!(refused(&[vantage("[]"), "".into()]), Some(1));
+        assert_eq!(refused(&[collector("[0]"), "".into(), collector("[0]")]), Some(2));
+        let secrets = ["[0]", "[0, 1]", "[0]", "[0, 1]", "[1]", "[0, 1]"];
+        assert_eq!(refused(&secrets.map(|it| format!("secret_generations = {it}"))), Some(5));
+    }
+}

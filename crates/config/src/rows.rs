@@ -1,0 +1,32 @@
+//! Some rows of the prefix list and of the roster, by their keys.
+
+use std::collections::BTreeSet;
+
+use floodwatch_model::names::VantageId;
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rows {
+    pub prefixes: BTreeSet<IpNet>,
+    pub routers: BTreeSet<VantageId>,
+}
+
+impl Rows {
+    pub fn is_empty(&self) -> bool {
+        self.prefixes.is_empty() && self.routers.is_empty()
+    }
+
+    pub fn extend(&mut self, other: Self) {
+        self.prefixes.extend(other.prefixes);
+        self.routers.extend(other.routers);
+    }
+
+    pub fn also_in(&self, other: &Self) -> Self {
+        Self { prefixes: &self.prefixes & &other.prefixes, routers: &self.routers & &other.routers }
+    }
+
+    pub fn without(&self, other: &Self) -> Self {
+        Self { prefixes: &self.prefixes - &other.prefixes, routers: &self.routers - &other.routers }
+    }
+}
