@@ -124,6 +124,65 @@ fn a_try_that_was_given_up_at_a_paused_server_undoes_no_later_change() {
     assert_eq!(listed(&site, 1), ["10.0.0.0/24", "10.1.0.0/24"]);
 }
 
+/// As behind a proxy, the connections stay open.
+#[test]
+fn no_request_that_has_waited_at_a_stalled_server_undoes_what_was_done_meanwhile() {
+    let site = with_a_prefix();
+    site.apply(0);
+    let (removal, start) = (json!({"remove": ["10.0.0.0/24"]}), json!({"vantages": "1", "for_s": 9000}));
+    let address = site.api(0).split('/').nth(2).unwrap();
+    site.signal(&[0], Signal::SIGSTOP);
+    let first_tries = [
+        ("POST /v1/admin/prefixes", removal.to_string()),
+        ("POST /v1/admin/maintenance", start.to_string()),
+        ("PUT /v1/admin/cluster", fs::read_to_string(site.path("cluster.toml")).unwrap()),
+    ]
+    .map(|(line, body)| {
+        let (mut stream, token, length) = (TcpStream::connect(address).unwrap(), &site.token, body.len());
+        let head = format!("Host: {address}\r\nAuthorization: Bearer {token}\r\nContent-Length: {length}");
+        write!(stream, "{line} HTTP/1.1\r\n{head}\r\nConnection: close\r\n\r\n{body}").unwrap();
+        stream
+    });
+    sleep(Duration::from_millis(1_200));
+    for (path, body) in
+        [("prefixes", removal), ("maintenance", start), ("maintenance", json!({"vantages": "1", "for_s": 0}))]
+    {
+        wait_for(path, || post(&site, 1, path, body.clone()).0 == 200);
+    }
+    add(&site, 1, "10.0.0.0/24", "first");
+    add(&site, 1, "10.1.0.0/24", "acme");
+    site.signal(&[0], Signal::SIGCONT);
+    for stream in first_tries {
+        let answer = std::io::read_to_string(stream).unwrap();
+        assert!(answer.starts_with("HTTP/1.1 503"), "{answer}");
+    }
+    assert_eq!(listed(&site, 1), ["10.0.0.0/24", "10.1.0.0/24"]);
+    assert!(admin(&site, "maintenance list", 0).contains("no vantage"));
+}
+
+#[test]
+fn a_change_that_would_do_less_or_more_than_it_seems_to_says_so() {
+    let site = with_a_prefix();
+    assert!(admin(&site, "prefixes remove 10.0.0.0/25", 2).contains("stays part of 10.0.0.0/24"));
+    assert!(admin(&site, "prefixes remove 10.0.0.0/24 --dry-run", 0).contains("every address is protected"));
+    assert!(admin(&site, "prefixes add 10.0.0.0/24 vantages=2", 2).contains("would lose its customer"));
+    admin(&site, "prefixes add 10.0.0.0/24 vantages=2 --replace", 0);
+    assert!(admin(&site, "routers remove 2", 2).contains("guards 10.0.0.0/24"));
+    assert!(admin(&site, "routers add 3 region=r0 name=edge", 2).contains("would lose its cell"));
+
+    let csv = |body: &'static str| {
+        let request = site.http().post(format!("{}v1/admin/prefixes", site.api(0))).bearer_auth(&site.token);
+        request.header("content-type", "text/csv").body(body).send().unwrap().json::<Value>().unwrap()
+    };
+    assert_eq!(csv("Prefix,Mask\n10.1.0.0,24\n")["code"], "bad-row");
+    assert_eq!(csv("Prefix,Owner\n10.1.0.0/24,acme\n")["unread_columns"], json!(["Owner"]));
+
+    let most = String::from_iter((4..=20).map(|vantage| format!(" {vantage}")));
+    assert!(admin(&site, &format!("routers remove{most} --dry-run"), 0).contains("lets any one router"));
+    admin(&site, "maintenance start 1-3", 0);
+    assert!(admin(&site, &format!("routers remove{most}"), 2).contains("0 routers of cell c0 in service"));
+}
+
 #[test]
 fn a_bad_row_or_a_dry_run_changes_nothing() {
     let site = with_a_prefix();
@@ -213,6 +272,7 @@ fn apply_keeps_the_rows_of_the_api_unless_it_is_told_to_replace_them() {
 #[test]
 fn a_list_that_lacks_exported_rows_removes_them_only_with_replace() {
     let site = with_a_prefix();
+    site.apply(0);
     add(&site, 0, "10.1.0.0/24", "acme");
     admin(&site, "routers add 21 region=r0 cell=c0", 0);
     admin(&site, "export .", 0);
@@ -241,6 +301,7 @@ fn a_list_that_lacks_exported_rows_removes_them_only_with_replace() {
 fn a_recovery_lets_no_old_export_undo_what_the_api_has_taken_back() {
     for is_revised_first in [false, true] {
         let mut site = with_a_prefix();
+        site.apply(0);
         add(&site, 0, "10.1.0.0/24", "acme");
         admin(&site, "prefixes remove 10.0.0.0/24", 0);
         admin(&site, "export .", 0);

@@ -126,7 +126,8 @@ fn a_copy_of_the_folder_that_drew_other_secrets_applies_nothing() {
     assert!(site.run("apply copy --config admin.toml", 2).contains("from another rotation"));
     site.apply(0);
     site.run("rotate finish copy", 0);
-    assert!(site.run("apply copy --config admin.toml", 2).contains("from another rotation"));
+    site.run("apply copy --config admin.toml", 2);
+    assert!(site.run("apply copy --replace --config admin.toml", 2).contains("from another rotation"));
     fs::copy(site.path("cluster.toml"), site.path("copy/cluster.toml")).unwrap();
     assert!(site.run("init copy --update", 2).contains("from another rotation"));
 }

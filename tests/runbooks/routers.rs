@@ -198,16 +198,12 @@ fn a_collector_that_starts_on_a_file_that_was_never_applied_goes_back() {
 #[test]
 fn a_retired_collectors_id_is_not_given_out_again() {
     let (site, _) = Site::with_history();
-    let revise = |vantages: &str| {
-        let (id, address) = (CollectorId(1), "127.0.0.1:6343".parse().unwrap());
-        site.revise(|file| {
-            file.collectors = vec![CollectorEntry::new(id, address, vantages.parse().unwrap())]
-        });
-    };
+    let (id, address) = (CollectorId(1), "127.0.0.1:6343".parse().unwrap());
     let exporter = "127.0.0.9".parse().ok();
     site.edit(|file| file.routers = vec![RouterEntry { exporter, ..RouterEntry::new(VantageId(1)) }]);
-    revise("");
+    site.revise(|file| file.collectors = vec![CollectorEntry::new(id, address, Default::default())]);
     site.apply(0);
-    revise("1");
+    site.edit(|file| (file.revision, file.collectors[0].vantages) = (9, "1".parse().unwrap()));
+    assert!(site.run("init . --update", 2).contains("collector 1 is retired"));
     assert!(site.apply(2).contains("collector 1 is retired"));
 }

@@ -4,10 +4,11 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use floodwatch_config::ClientFile;
+use nix::sched::{CloneFlags, unshare};
 use serde_json::{Value, json};
 
 use crate::fleet::{Fleet, HUBS, US, column};
-use crate::support::wait_for;
+use crate::support::{run, wait_for};
 
 fn routes(fleet: &Fleet) -> String {
     column(&fleet.get(HUBS[1], "/v1/diversions").1["diversions"], "prefix")
@@ -161,4 +162,61 @@ fn while_a_zone_is_cut_off_a_new_token_works_and_its_routes_stay_listed_also_aft
         assert_eq!(routes(&fleet), "203.0.113.0/24");
         fleet.start_hub(1);
     }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_hub_with_a_full_disk_learns_of_a_revocation() {
+    unshare(CloneFlags::CLONE_NEWNS).unwrap();
+    run("mount", "--make-rprivate /");
+    let mut fleet = Fleet::start();
+    fleet.kill("h1");
+    run("mount", &format!("-t tmpfs -o size=32m,mode=700 small {}", fleet.path("data/h1").display()));
+    fleet.start_hub(1);
+    fleet.run("token add . alice --role admin", 0);
+    fleet.insist("apply . --config admin.toml");
+    let alice = ClientFile::load(&fleet.path("tokens/alice.toml")).unwrap().token.unwrap();
+    let backup = || {
+        let request = fleet.http.post(format!("{}/zones/eu/v1/admin/backup", HUBS[1]));
+        request.bearer_auth(alice.expose()).send().unwrap().status()
+    };
+    wait_for("her token", || backup() == 200);
+    wait_for("the copies to fall behind", || {
+        _ = fs::File::options()
+            .append(true)
+            .create(true)
+            .open(fleet.path("data/h1/filler"))
+            .and_then(|mut file| std::io::copy(&mut std::io::repeat(0), &mut file));
+        for _ in 0..20 {
+            let order = json!({"kind": "release", "prefix": "203.0.113.0/24", "note": "x".repeat(150)});
+            _ = fleet
+                .http
+                .post(format!("{}/v1/admin/orders", HUBS[0]))
+                .bearer_auth(&fleet.token)
+                .json(&order)
+                .send();
+        }
+        let zones = &fleet.get(HUBS[1], "/v1/cluster").1["zones"];
+        zones[0]["trouble"].is_string() && zones[1]["trouble"].is_string()
+    });
+    fleet.run("token revoke . alice", 0);
+    fleet.insist("apply . --config admin.toml");
+    wait_for("the revocation", || backup() == 401);
+}
+
+#[test]
+fn a_zone_that_is_added_later_gets_the_prefixes_of_the_api() {
+    let mut fleet = Fleet::start();
+    fleet.insist("prefixes add 10.9.0.0/16 customer=late vantages=1-2 ceiling_bps=2G --config admin.toml");
+    fleet.insist("prefixes remove 203.0.113.0/24 --config admin.toml");
+    let roster = fs::read_to_string(fleet.path("roster.csv")).unwrap();
+    fleet.write("roster.csv", &format!("{roster}13,jnb,za,127.0.0.1,10.0.0.13,127.0.0.1:6345\n"));
+    fleet.run("init . --update --roster roster.csv", 0);
+    fleet.start_servers("za");
+    (0..2).for_each(|hub| fleet.start_hub(hub));
+    fleet.insist("apply . --config admin.toml");
+    assert_eq!(
+        fleet.insist("prefixes list --config za/admin.toml"),
+        "10.9.0.0/16 ceiling_bps=2000000000 customer=\"late\"\n198.51.100.0/24 customer=\"shop\"\n"
+    );
 }

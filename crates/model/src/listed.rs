@@ -46,6 +46,12 @@ pub struct Edited {
     pub version: u64,
     /// What the request has changed, for people. It is empty if all was so already.
     pub changes: Vec<String>,
+    /// The columns of a CSV body that mean nothing here.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unread_columns: Vec<String>,
+    /// For people: the prefixes to remove that have no row of their own, and stay part of a wider one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub not_removed: Vec<String>,
 }
 
 /// The answer to `GET /v1/admin/changes`.

@@ -80,6 +80,10 @@ impl Absences {
         Some(self.0.get(&vantage)?.iter().find(|it| it.from <= from && to < it.until)?.number)
     }
 
+    pub fn only(&self, vantages: &BTreeSet<VantageId>) -> Self {
+        Self(vantages.iter().filter_map(|it| Some((*it, self.0.get(it)?.clone()))).collect())
+    }
+
     pub fn has(&self, vantage: VantageId) -> bool {
         self.0.contains_key(&vantage)
     }

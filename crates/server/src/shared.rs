@@ -13,7 +13,7 @@ pub use crate::api::maintenance::{MaintenanceChange, MaintenancePage, page as ma
 pub use crate::api::orders::read_order;
 pub use crate::api::prefixes::Selection as PrefixSelection;
 pub use crate::api::provision::{
-    MAX_BODY_BYTES as MAX_EDIT_BYTES, read_body as read_edit, request as edit_request,
+    EditOptions, MAX_BODY_BYTES as MAX_EDIT_BYTES, read_body as read_edit, request as edit_request,
 };
 pub use crate::api::regions::{Range, page_of_verdicts};
 pub use crate::api::replica::{self, Head, Skip};

@@ -91,6 +91,16 @@ pub fn changes(old: &Topology, new: &Topology) -> Vec<String> {
     if old.prefixes().is_empty() && !new.prefixes().is_empty() {
         lines.push("removes the protection of every address outside the new prefix list".into());
     }
+    if new.prefixes().is_empty() && !old.prefixes().is_empty() {
+        lines.push("leaves no prefix list, so every address is protected, and none has a customer".into());
+    }
+    if !is_same_roster || old.tolerance() != new.tolerance() {
+        let trusts = |topology: &Topology, cell: &Cell| topology.tolerance().liars(cell.roster.len()) == 0;
+        let trusting = cells.iter().filter(|(_, was, is)| trusts(new, is) && !trusts(old, was));
+        let trusting: Vec<_> = trusting.map(|(name, ..)| name).collect();
+        let line = || format!("lets any one router get something diverted, in cells: {}", some_of(&trusting));
+        lines.extend((!trusting.is_empty()).then(line));
+    }
     if old.tolerance() != new.tolerance() {
         lines.push("changes how many liars are tolerated".into());
     }

@@ -1,6 +1,6 @@
 //! Rows that the API adds and removes. They are read by the same rules as the rows of a CSV file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,6 +13,8 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use crate::changes::some_of;
+use crate::merge::by_vantage;
 use crate::roster::{self, Router};
 use crate::table::Column;
 use crate::{prefixes, table};
@@ -50,6 +52,39 @@ impl Edit {
         Ok(Self::Routers(edits))
     }
 
+    pub fn removed_prefixes(&self) -> BTreeSet<IpNet> {
+        let Self::Prefixes(patch) = self else { return BTreeSet::new() };
+        patch.edits().iter().filter(|(_, row)| row.is_none()).map(|(net, _)| *net).collect()
+    }
+
+    /// A line for each of these that is only a part of a row that stays.
+    pub fn parts_of_rows(removed: &BTreeSet<IpNet>, list: &PrefixList) -> Vec<String> {
+        let line = |&net| {
+            let wider = list.around(net).find(|row| !removed.contains(&row.net))?.net;
+            Some(format!("{net} has no row of its own, and stays part of {wider}"))
+        };
+        removed.iter().filter(|&&net| list.get(net).is_none()).filter_map(line).collect()
+    }
+
+    /// Fails if an added row leaves out a column that has a value in `tables`.
+    pub fn check_blanks_nothing(&self, tables: &Tables) -> Result<()> {
+        match self {
+            Self::Prefixes(patch) => patch.edits().iter().try_for_each(|(net, new)| {
+                let rows = [tables.prefixes.get(*net).map(|old| &*old.value), new.as_deref()];
+                check_filled(net, rows.map(|row| row.map(filled_of_prefix)))
+            }),
+            Self::Routers(edits) => {
+                let old = by_vantage(tables);
+                edits.iter().try_for_each(|(vantage, new)| {
+                    check_filled(
+                        vantage,
+                        [old.get(vantage), new.as_ref()].map(|row| row.map(filled_of_router)),
+                    )
+                })
+            }
+        }
+    }
+
     /// `topology` is that of `tables`. It fails unless the result is a valid cluster.
     pub fn apply(&self, tables: &Tables, topology: &Topology) -> Result<(Tables, Topology)> {
         let patched = match self {
@@ -63,11 +98,60 @@ impl Edit {
         }
         let mut file = patched.to_file();
         if let Self::Routers(edits) = self {
+            let is_removed = |vantage: &&VantageId| edits.get(vantage).is_some_and(Option::is_none);
+            if let Some(&vantage) = file.prefixes.guards().iter().flat_map(|it| &it.vantages).find(is_removed)
+            {
+                let guarded = file.prefixes.iter().filter(|row| row.is_guard(vantage)).map(|row| row.net);
+                bail!(
+                    "vantage {vantage} guards {}: change those guards first",
+                    some_of(&Vec::from_iter(guarded))
+                );
+            }
             roster::edit(&mut file, edits.clone())?;
         }
         let topology = roster::settle(&[topology], &mut file)?;
         Ok((Tables::new(file)?, topology))
     }
+}
+
+/// Whether each optional column has a value.
+type Filled<const N: usize> = [(&'static str, bool); N];
+
+fn filled_of_prefix(Terms { customer, guards, limits }: &Terms) -> Filled<7> {
+    [
+        ("customer", customer.is_some()),
+        ("vantages", !guards.is_empty()),
+        ("floor_pps", limits.floor_pps.is_some()),
+        ("floor_bps", limits.floor_bps.is_some()),
+        ("ceiling_pps", limits.ceiling_pps.is_some()),
+        ("ceiling_bps", limits.ceiling_bps.is_some()),
+        ("exempt", limits.is_exempt),
+    ]
+}
+
+fn filled_of_router(Router { region, cell, entry, collectors }: &Router) -> Filled<9> {
+    [
+        ("cell", cell.as_str() != region.as_str()),
+        ("name", entry.name.is_some()),
+        ("exporter", entry.exporter.is_some()),
+        ("agent", entry.agent.is_some()),
+        ("collectors", !collectors.is_empty()),
+        ("sampling_rate", entry.sampling_rate.is_some()),
+        ("active_timeout_s", entry.active_timeout_s.is_some()),
+        ("direction", entry.direction.is_some()),
+        ("lone_vantage_at", entry.lone_vantage_at.is_some()),
+    ]
+}
+
+fn check_filled<const N: usize>(key: impl Display, [old, new]: [Option<Filled<N>>; 2]) -> Result<()> {
+    let columns = old.into_iter().flatten().zip(new.into_iter().flatten());
+    let lost: Vec<_> = columns.filter(|(old, new)| old.1 && !new.1).map(|((name, _), _)| name).collect();
+    ensure!(
+        lost.is_empty(),
+        "the row of {key} would lose its {}: give those too, or add --replace",
+        list(&lost)
+    );
+    Ok(())
 }
 
 impl EditRequest {

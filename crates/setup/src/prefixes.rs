@@ -37,6 +37,9 @@ pub(crate) const COLUMNS: [Column; 8] = [
     },
 ];
 
+/// Address managers export a prefix's length in a column of its own, with one of these in its name.
+const LENGTH_WORDS: [&str; 6] = ["mask", "len", "cidr", "bits", "subnet", "size"];
+
 /// The list, and the columns that were not read. What one row of a prefix leaves empty, another may give.
 pub(crate) fn import(text: &str, is_router: impl Fn(VantageId) -> bool) -> Result<(PrefixList, Vec<String>)> {
     let table = read_table(text, is_router)?;
@@ -45,7 +48,16 @@ pub(crate) fn import(text: &str, is_router: impl Fn(VantageId) -> bool) -> Resul
 
 pub(crate) fn read_table(text: &str, is_router: impl Fn(VantageId) -> bool) -> Result<table::Table<8>> {
     let is_router = |field: &str| field.parse().is_ok_and(|number| is_router(VantageId(number)));
-    table::read(text, &COLUMNS, |field| net(field.trim()).is_ok(), &is_router)
+    let table = table::read(text, &COLUMNS, |field| net(field.trim()).is_ok(), &is_router)?;
+    let is_of_lengths = |name: &&String| LENGTH_WORDS.iter().any(|word| name.to_lowercase().contains(word));
+    let bare = table.rows.iter().find(|row| !row.fields[0].contains('/'));
+    if let Some((Row { line, .. }, name)) = bare.zip(table.ignored.iter().find(is_of_lengths)) {
+        bail!(
+            "line {line}: this would be one address, since the column {name:?} is not read: write each length into \
+             its prefix, such as 192.0.2.0/24"
+        );
+    }
+    Ok(table)
 }
 
 /// `noun` is what an error calls a row.

@@ -34,6 +34,9 @@ pub struct Exporters(pub Mutex<Table>);
 #[derive(Default)]
 pub struct Table {
     pub by_source: BTreeMap<Source, Exporter>,
+    /// When each stranger that has lost its place last exported, so that one which does so seldom is still heard twice.
+    /// Each second adds no more than there are places.
+    displaced: BTreeMap<Source, Mono>,
     /// None until the collector has one.
     roster_len: Option<usize>,
     /// Datagrams from strangers for which there was no place.
@@ -63,6 +66,7 @@ impl Table {
             return;
         }
         let exporter = self.by_source.entry(source).or_insert_with(|| Exporter::new(now.mono));
+        exporter.exports += u64::from(self.displaced.remove(&source).is_some());
         exporter.on_datagram(now, datagram, &mut self.scratch);
     }
 
@@ -95,10 +99,13 @@ impl Table {
         let lasts =
             if self.strangers() > MOST_STRANGERS / 2 { CROWDED_STRANGERS_LAST } else { STRANGERS_LAST };
         let is_router = |it: &Exporter| matches!(it.standing, Standing::Added | Standing::Enrolled(_));
-        self.by_source.retain(|_, it| {
-            it.entry().is_some()
-                || now.since(it.last_heard_at) < if is_router(it) { STRANGERS_LAST } else { lasts }
-        });
+        let has_left = |_: &Source, it: &mut Exporter| {
+            it.entry().is_none()
+                && now.since(it.last_heard_at) >= if is_router(it) { STRANGERS_LAST } else { lasts }
+        };
+        let left = self.by_source.extract_if(.., has_left).filter(|(_, it)| it.exports > 0);
+        self.displaced.extend(left.map(|(source, it)| (source, it.last_heard_at)));
+        self.displaced.retain(|_, heard_at| now.since(*heard_at) < STRANGERS_LAST);
         let mut total = Carried::default();
         for exporter in self.by_source.values_mut() {
             exporter.on_second(now);
@@ -195,6 +202,17 @@ mod tests {
         table.on_second(at(3).mono);
         (1..=2).for_each(|number| send(&mut table, at(3), 7, number));
         assert_eq!(table.newcomers(16), [((Ipv4Addr::from(7).into(), Some(Ipv4Addr::from(7).into())), None)]);
+    }
+
+    #[test]
+    fn a_crowd_of_routers_that_export_seldom_is_taken() {
+        let mut table = Table::default();
+        table.on_roster(at(0).mono, &[], &[]);
+        for number in 1..=2 {
+            table.on_second(at(10 * u64::from(number)).mono);
+            (1..=200).for_each(|router| send(&mut table, at(10 * u64::from(number)), router, number));
+        }
+        assert_eq!(table.newcomers(MOST_ROUTERS).len(), 200);
     }
 
     #[test]

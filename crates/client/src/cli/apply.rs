@@ -9,7 +9,7 @@ use floodwatch_config::{
     Base, Inventory, Lineage, Outline, Rows, ServerFile, Submission, Tables, Undoes, read_text,
 };
 use floodwatch_model::names::{ServerName, list};
-use floodwatch_setup::{Provisioned, differing_among, name_some, take_turn};
+use floodwatch_setup::{Provisioned, ZonedFolder, differing_among, name_some, take_turn};
 use floodwatch_tables::{Blob, Digest};
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Deserialize;
@@ -70,6 +70,12 @@ pub async fn run(Args { dir, dry_run, replace, cluster }: Args) -> Result<()> {
     match cluster.whole_folder(&dir)?.filter(|_| !dry_run) {
         Some((folder, hubs)) => super::apply_zones::run(&folder, &hubs, to_one).await,
         None => cluster.in_folders(&dir, to_one).await,
+    }?;
+    match ZonedFolder::open(&dir)?
+        .filter(|folder| !dry_run && cluster.zone.iter().all(|it| folder.is_joining(it)))
+    {
+        Some(folder) => super::apply_zones::fill_new_zones(&folder, &cluster.cluster.client()?).await,
+        None => Ok(()),
     }
 }
 

@@ -5,16 +5,23 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Result;
-use floodwatch_config::{Base, ClusterFile, OWED_TOKENS_PATH, Outline, OwedTokens, read_text};
+use anyhow::{Context, Result, bail};
+use floodwatch_config::{Base, ClusterFile, OWED_TOKENS_PATH, Outline, OwedTokens, parse_toml, read_text};
+use floodwatch_model::listed::Edited;
 use floodwatch_model::names::ZoneName;
-use floodwatch_setup::ZonedFolder;
+use floodwatch_setup::{EditRequest, ZonedFolder};
+use reqwest::Method;
 use tokio::time::timeout;
 
+use super::admin::in_turn;
+use super::apply::patiently;
+use super::configuration::in_force;
 use super::zones::each;
 use crate::Client;
+use crate::words::printable;
 
 const HUB_PATIENCE: Duration = Duration::from_secs(30);
+const MOST_ROUNDS: usize = 5;
 
 pub async fn run(
     folder: &ZonedFolder,
@@ -33,6 +40,39 @@ pub async fn run(
         outcome
     })
     .await
+}
+
+/// Gives each new zone the prefixes that are in force in the others.
+pub async fn fill_new_zones(folder: &ZonedFolder, hubs: &Client) -> Result<()> {
+    let (new, old): (Vec<_>, Vec<_>) =
+        folder.zones().map(|(zone, _)| zone).partition(|it| folder.is_joining(it));
+    for (zone, like) in new.into_iter().filter_map(|zone| Some((zone, *old.first()?))) {
+        let lacks = || format!("zone {zone} may lack prefixes that the API has added: run this again");
+        fill(zone, like, hubs).await.with_context(lacks)?;
+        folder.note_joined(zone)?;
+    }
+    Ok(())
+}
+
+/// The API may change a row in both zones while it is being copied, so each round checks the rows of the one before.
+async fn fill(zone: &ZoneName, like: &ZoneName, hubs: &Client) -> Result<()> {
+    let [own, other] = [zone, like].map(|zone| hubs.clone().for_zone(zone));
+    let list = async |client| anyhow::Ok(parse_toml::<ClusterFile>(&in_force(client).await?.1.1)?.prefixes);
+    let mut unsettled = None;
+    for _ in 0..MOST_ROUNDS {
+        let (nets, requests) = EditRequest::towards(&*list(&own).await?, &*list(&other).await?, unsettled);
+        if requests.is_empty() {
+            return Ok(());
+        }
+        for request in requests {
+            let post = |hub| own.request(hub, Method::POST, "/v1/admin/prefixes").json(&request);
+            let (_, Edited { changes, .. }) =
+                in_turn(&own, async |hub| Ok(patiently(&own, hub, post(hub)).await?)).await?;
+            changes.iter().try_for_each(|line| writeln!(io::stdout(), "zone {zone} {}", printable(line)))?;
+        }
+        unsettled = Some(nets);
+    }
+    bail!("the same rows keep changing")
 }
 
 /// None if the zone's folder has the tokens that were last in force.

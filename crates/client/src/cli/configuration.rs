@@ -46,13 +46,7 @@ pub async fn export(ExportArgs { dir, force, cluster }: ExportArgs) -> Result<()
 }
 
 async fn export_one(dir: &Path, client: Client, force: bool) -> Result<()> {
-    let (server, (ledger, text)) = in_turn(&client, async |server| {
-        tokio::select! {
-            fetched = fetch(&client, server) => fetched,
-            error = until_dead(&client, server) => Err(error.into()),
-        }
-    })
-    .await?;
+    let (server, (ledger, text)) = in_force(&client).await?;
     let written = match floodwatch_setup::export(dir, &text, &ledger, force)? {
         Exported::AllFiles => "cluster.toml and the hosts' files",
         Exported::OnlyClusterFile => "cluster.toml",
@@ -60,7 +54,17 @@ async fn export_one(dir: &Path, client: Client, force: bool) -> Result<()> {
     Ok(writeln!(io::stdout(), "wrote {written} in {}, as {server} has it in force", dir.display())?)
 }
 
-/// The ledger's identity, and the `cluster.toml` in force there.
+/// The server that has answered, with its ledger's identity and the `cluster.toml` in force there.
+pub(super) async fn in_force(client: &Client) -> Result<(&str, (String, String))> {
+    in_turn(client, async |server| {
+        tokio::select! {
+            fetched = fetch(client, server) => fetched,
+            error = until_dead(client, server) => Err(error.into()),
+        }
+    })
+    .await
+}
+
 async fn fetch(client: &Client, server: usize) -> Result<(String, String)> {
     let response = client.send(server, client.request(server, Method::GET, "/v1/admin/cluster")).await?;
     let ledger = response.headers().get(LEDGER_HEADER).and_then(|value| value.to_str().ok());

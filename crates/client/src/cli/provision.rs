@@ -48,6 +48,9 @@ pub enum EditCommand {
         /// Take the rows from a CSV file, such as `init` reads
         #[arg(long, value_name = "FILE", conflicts_with = "key")]
         file: Option<PathBuf>,
+        /// Even if a row that is listed already loses the columns that are left out
+        #[arg(long)]
+        replace: bool,
         #[command(flatten)]
         options: Options,
     },
@@ -102,6 +105,7 @@ pub async fn prefixes(command: PrefixCommand) -> Result<()> {
 }
 
 pub async fn edit(table: &Table, command: EditCommand) -> Result<()> {
+    let replace = matches!(command, EditCommand::Add { replace: true, .. });
     let json = |request: EditRequest| serde_json::to_string(&request).map(|json| ("application/json", json));
     let ((kind, body), Options { dry_run, cluster }) = match command {
         EditCommand::Add { file: Some(file), options, .. } => {
@@ -122,14 +126,19 @@ pub async fn edit(table: &Table, command: EditCommand) -> Result<()> {
         ),
     };
     let (client, path, mut out) =
-        (cluster.client()?, format!("{}?dry_run={dry_run}", table.path), io::stdout());
+        (cluster.client()?, format!("{}?dry_run={dry_run}&replace={replace}", table.path), io::stdout());
     let post =
         |server| client.request(server, Method::POST, &path).header(CONTENT_TYPE, kind).body(body.clone());
-    let (_, Edited { version, changes }) =
+    let (_, Edited { version, changes, not_removed, .. }) =
         in_turn(&client, async |server| Ok(patiently(&client, server, post(server)).await?)).await?;
     for change in &changes {
         writeln!(out, "version {version} {}", printable(change))?;
     }
+    ensure!(
+        not_removed.is_empty(),
+        "{}: add the parts that should stay, and remove the wider row",
+        printable(&not_removed.join("; "))
+    );
     Ok(match (changes.is_empty(), dry_run) {
         (true, _) => writeln!(out, "version {version} says so already; nothing was changed"),
         (false, true) => writeln!(out, "that can be done; nothing was changed"),

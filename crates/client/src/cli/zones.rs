@@ -16,9 +16,9 @@ use crate::Client;
 pub struct ZoneArgs {
     /// Through a hub: only this zone [default: every zone]
     #[arg(long, value_name = "NAME")]
-    zone: Option<ZoneName>,
+    pub zone: Option<ZoneName>,
     #[command(flatten)]
-    cluster: ClusterArgs,
+    pub cluster: ClusterArgs,
 }
 
 impl ZoneArgs {

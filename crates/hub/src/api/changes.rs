@@ -15,12 +15,12 @@ use floodwatch_client::clock;
 use floodwatch_config::VantageIds;
 use floodwatch_model::listed::Edited;
 use floodwatch_model::names::{CellName, VantageId, ZoneName, list};
+use floodwatch_model::time::LEASE;
 use floodwatch_server::shared::{
-    Answer, Connection, MaintenanceChange, NOT_AFTER, Permit, Refusal, edit_request, read_edit,
+    Answer, Connection, EditOptions, MaintenanceChange, NOT_AFTER, Permit, Refusal, edit_request, read_edit,
 };
 use floodwatch_setup::{EditRequest, Home, Homes};
 use futures_util::future::join_all;
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -90,6 +90,10 @@ impl Hub {
             }
         };
         permit.caller()?;
+        // A zone would take it for new.
+        if connection.unread_for > LEASE {
+            return Err(Refusal::unavailable("this hub has stalled, so the request may be out of date"));
+        }
         let send = async |(zone, request): (usize, Request)| {
             (zone, self.zones[zone].name.clone(), self.send(zone, request).await)
         };
@@ -190,42 +194,42 @@ pub async fn maintenance(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes)
     })
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Options {
-    #[serde(default)]
-    dry_run: bool,
-    if_version: Option<u64>,
-}
-
 pub async fn prefixes(
     State(hub): State<Arc<Hub>>,
-    options: Result<Query<Options>, QueryRejection>,
+    options: Result<Query<EditOptions>, QueryRejection>,
     parts: Parts,
     body: Body,
 ) -> Answer<Response> {
     let (homes, headers) = (hub.homes()?, parts.headers.clone());
     let split = move |text: &str| {
         let of_csv = |text: &str| EditRequest::of_prefix_file(text, |it| homes.of_vantage(it).is_some());
-        homes.split_prefixes(&edit_request(&headers, text, of_csv)?)
+        let (request, unread) = edit_request(&headers, text, of_csv)?;
+        Ok((homes.split_prefixes(&request)?, unread))
     };
     edit(&hub, options?.0, &parts, read_edit(body, split).await?).await
 }
 
 pub async fn routers(
     State(hub): State<Arc<Hub>>,
-    options: Result<Query<Options>, QueryRejection>,
+    options: Result<Query<EditOptions>, QueryRejection>,
     parts: Parts,
     body: Body,
 ) -> Answer<Response> {
     let (homes, headers) = (hub.homes()?, parts.headers.clone());
-    let split =
-        move |text: &str| homes.split_routers(&edit_request(&headers, text, EditRequest::of_roster_file)?);
+    let split = move |text: &str| {
+        let (request, unread) = edit_request(&headers, text, EditRequest::of_roster_file)?;
+        Ok((homes.split_routers(&request)?, unread))
+    };
     edit(&hub, options?.0, &parts, read_edit(body, split).await?).await
 }
 
 /// `shares` has each zone's part. The answer's `version` is the sum of the zones' versions, as in the prefix list.
-async fn edit(hub: &Hub, options: Options, parts: &Parts, shares: Vec<EditRequest>) -> Answer<Response> {
+async fn edit(
+    hub: &Hub,
+    options: EditOptions,
+    parts: &Parts,
+    (shares, unread_columns): (Vec<EditRequest>, Vec<String>),
+) -> Answer<Response> {
     if options.if_version.is_some() {
         return Err(Refusal::bad_parameter(
             "each zone numbers its own versions: send if_version to /zones/NAME/v1/admin/",
@@ -234,7 +238,8 @@ async fn edit(hub: &Hub, options: Options, parts: &Parts, shares: Vec<EditReques
     let request = |share: &EditRequest, is_dry_run| {
         let mut request =
             Request::of_caller(parts, serde_json::to_vec(share).expect("it came as JSON").into());
-        request.path = format!("{}?dry_run={is_dry_run}", parts.uri.path());
+        let replace = options.replace.unwrap_or(true);
+        request.path = format!("{}?dry_run={is_dry_run}&replace={replace}", parts.uri.path());
         request.headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
         request
     };
@@ -258,11 +263,13 @@ async fn edit(hub: &Hub, options: Options, parts: &Parts, shares: Vec<EditReques
     {
         return Err(hub.out_of_reach(zone));
     }
-    Ok(outcomes.all_done(None).map_or_else(|refusal| refusal, |done| Json(hub.joined(done)).into_response()))
+    Ok(outcomes
+        .all_done(None)
+        .map_or_else(|refusal| refusal, |done| Json(hub.joined(done, unread_columns)).into_response()))
 }
 
 impl Hub {
-    fn joined(&self, done: Vec<(usize, Edited)>) -> Edited {
+    fn joined(&self, done: Vec<(usize, Edited)>, unread_columns: Vec<String>) -> Edited {
         let held = |zone| self.known(zone).map_or(0, |known| known.configuration.version());
         let version =
             |zone| done.iter().find(|(own, _)| *own == zone).map_or(held(zone), |(_, it)| it.version);
@@ -270,6 +277,14 @@ impl Hub {
         for line in done.iter().flat_map(|(_, edited)| &edited.changes) {
             changes.extend((!changes.contains(line)).then(|| line.clone()));
         }
-        Edited { version: self.all_zones().into_iter().map(version).sum(), changes }
+        // A zone may have removed it at an earlier try.
+        let mut not_removed = done.first().map(|(_, it)| it.not_removed.clone()).unwrap_or_default();
+        not_removed.retain(|line| done.iter().all(|(_, it)| it.not_removed.contains(line)));
+        Edited {
+            version: self.all_zones().into_iter().map(version).sum(),
+            changes,
+            unread_columns,
+            not_removed,
+        }
     }
 }

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
@@ -10,7 +11,9 @@ use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use floodwatch_model::names::{ZoneName, list};
-use floodwatch_server::shared::{Answer, MAX_EDIT_BYTES, MAX_SUBMISSION_BYTES, Refusal, large_body};
+use floodwatch_node::REVISION_GRACE;
+use floodwatch_server::shared::{Answer, MAX_EDIT_BYTES, MAX_SUBMISSION_BYTES, Permit, Refusal, large_body};
+use tokio::time::timeout;
 
 use super::Hub;
 use crate::zone::{Reply, Request};
@@ -47,13 +50,24 @@ pub async fn pass_on(State(hub): State<Arc<Hub>>, name: Named, parts: Parts, bod
 }
 
 /// It is made from the copy, so that it can rebuild a zone that is gone. It has every verdict that this hub has shown.
-pub async fn backup(State(hub): State<Arc<Hub>>, name: Named) -> Answer<impl IntoResponse> {
-    let zone = hub.zone_named(&name?.0)?;
-    let reading = hub.read(&[zone]).await;
-    let known = hub.known(zone).filter(|_| reading.view.zones[zone].feed.ledger().is_some());
+pub async fn backup(
+    State(hub): State<Arc<Hub>>,
+    name: Named,
+    Extension(permit): Extension<Permit>,
+) -> Answer<impl IntoResponse> {
+    let index = hub.zone_named(&name?.0)?;
+    let reading = hub.read(&[index]).await;
+    let (zone, view) = (&hub.zones[index], &reading.view.zones[index]);
+    let known = timeout(REVISION_GRACE, zone.known_by_now(view)).await.ok();
+    // A zone that is gone may have taken its last version with it. What is left must still be had.
+    let is_gone = !zone.is_answering() || view.trouble.is_some();
     let known =
-        known.ok_or_else(|| Refusal::unavailable("this hub has no copy of that zone: ask another"))?;
+        known.or_else(|| hub.known(index).filter(|_| is_gone)).filter(|_| view.feed.ledger().is_some());
+    let known =
+        known.ok_or_else(|| Refusal::unavailable("this hub has no whole copy of that zone: ask another"))?;
+    permit.caller()?;
+    let last_slot = if is_gone { u64::MAX } else { view.feed.last_slot() };
     let chunks =
-        hub.zones[zone].archive.backup(vec![known.configuration.clone()]).map_err(Refusal::unavailable)?;
+        zone.archive.backup(vec![known.configuration.clone()], last_slot).map_err(Refusal::unavailable)?;
     Ok(([(header::CONTENT_TYPE, "application/jsonl")], Body::from_stream(chunks)))
 }

@@ -36,9 +36,7 @@ pub async fn list(
     selection.check()?;
     let mut reading = hub.read(&hub.all_zones()).await;
     let fetched = async |zone: usize| {
-        let (version, mut known) =
-            (reading.view.zones[zone].feed.config_version(), hub.zones[zone].known.subscribe());
-        let has_it = known.wait_for(|it| it.as_ref().is_some_and(|it| it.configuration.version() >= version));
+        let has_it = hub.zones[zone].known_by_now(&reading.view.zones[zone]);
         reading.is_fresh[zone] && timeout(REVISION_GRACE, has_it).await.is_ok()
     };
     reading.is_fresh = join_all(hub.all_zones().into_iter().map(fetched)).await;

@@ -176,7 +176,7 @@ impl Replica {
     }
 
     /// A server with a quorum has answered a read.
-    pub fn on_read(&mut self, arrived: Now, ticket: Ticket, Head { ledger, link, now_ms }: Head) {
+    pub fn on_read(&mut self, arrived: Now, ticket: Ticket, Head { ledger, link, now_ms, .. }: Head) {
         let latest = now_ms + arrived.mono.since(ticket.began);
         self.clock = Some(Now { wall: self.in_zone(arrived).wall.clamp(now_ms, latest), ..arrived });
         if Some(ledger) != self.copy.mirror.ledger {

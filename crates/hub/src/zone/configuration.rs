@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{Configuration, Inventory, Parcel};
+use floodwatch_ledger::LedgerId;
 use floodwatch_model::topology::Topology;
 use floodwatch_server::shared::replica;
 use floodwatch_tables::Blob;
@@ -41,19 +42,40 @@ impl Known {
 }
 
 impl Zone {
+    pub(super) fn on_version(&self, ledger: LedgerId, version: u64) {
+        self.heard_version.send_if_modified(|heard| {
+            let is_news = heard.is_none_or(|last| last.0 != ledger || last.1 < version);
+            *heard = is_news.then_some((ledger, version)).or(*heard);
+            is_news
+        });
+    }
+
+    /// The configuration, once it has every change that the hub had heard of at the call. That may be never.
+    pub async fn known_by_now(&self, view: &ZoneView) -> Arc<Known> {
+        let (version, mut known) = (self.newest_version(view), self.known.subscribe());
+        let has_it = known.wait_for(|it| it.as_ref().is_some_and(|it| it.configuration.version() >= version));
+        has_it.await.ok().and_then(|known| known.clone()).expect("the zone holds the sender")
+    }
+
+    fn newest_version(&self, view: &ZoneView) -> u64 {
+        let heard =
+            self.heard_version.borrow().filter(|heard| view.feed.ledger().is_none_or(|own| own == heard.0));
+        view.feed.config_version().max(heard.map_or(0, |(_, version)| version))
+    }
+
     pub(super) async fn keep_configuration(self: Arc<Self>, mut views: watch::Receiver<Arc<View>>) {
         // The ledger whose log has named the version that the hub has. A rebuilt zone may have gone back to an earlier one.
         let (mut named_by, mut last_complaint) = (None, String::new());
+        let mut heard = self.heard_version.subscribe();
         loop {
             let view = views.borrow_and_update().zones[self.index].clone();
             let held = self.known.borrow().clone();
             let own = held.as_ref().map(|held| &held.configuration);
             if own.map(Configuration::digest) == view.configuration_digest {
                 named_by = view.feed.ledger();
-            } else if own.is_none_or(|own| own.version() < view.feed.config_version())
-                || (view.feed.is_confirmed() && named_by != view.feed.ledger())
-            {
-                let may_go_back = view.feed.is_confirmed() && named_by != view.feed.ledger();
+            }
+            let may_go_back = view.feed.is_confirmed() && named_by != view.feed.ledger();
+            if may_go_back || own.map_or(0, Configuration::version) < self.newest_version(&view) {
                 match self.fetch(held, &view, may_go_back).await.map_err(|why| format!("{why:#}")) {
                     Ok(()) => continue,
                     Err(why) if why == last_complaint || !view.feed.is_confirmed() => {}
@@ -63,9 +85,11 @@ impl Zone {
                     }
                 }
                 sleep(PAUSE_AFTER_FAILURE).await;
+                continue;
             }
-            if views.changed().await.is_err() {
-                return;
+            tokio::select! {
+                changed = views.changed() => if changed.is_err() { return },
+                _ = heard.changed() => {}
             }
         }
     }

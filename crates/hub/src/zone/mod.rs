@@ -15,6 +15,7 @@ use anyhow::Result;
 use floodwatch_client::{Client, Contents, Follower};
 use floodwatch_config::{HubFile, ZoneEntry, replace_durably};
 use floodwatch_daemon::systemd::bad_configuration;
+use floodwatch_ledger::LedgerId;
 use floodwatch_model::names::{ClusterName, ZoneName};
 use floodwatch_model::time::Mono;
 use floodwatch_server::SystemHost;
@@ -43,6 +44,8 @@ pub struct Zone {
     pub archive: Archive,
     /// None until the hub has fetched a version.
     pub known: watch::Sender<Option<Arc<Known>>>,
+    /// The newest version that a read has told of, and in which ledger.
+    heard_version: watch::Sender<Option<(LedgerId, u64)>>,
     entry: Mutex<ZoneEntry>,
     route: watch::Sender<Arc<Route>>,
     inputs: mpsc::Sender<Input>,
@@ -74,6 +77,7 @@ impl Zone {
             index,
             archive: disk.archive(),
             known: watch::Sender::new(known.map(Arc::new)),
+            heard_version: watch::Sender::new(None),
             route: watch::Sender::new(route.into()),
             inputs,
             saved: saved.into(),

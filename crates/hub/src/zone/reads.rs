@@ -97,6 +97,7 @@ impl Zone {
             contact.round_trips[server] = now.since(ticket.began);
         }
         if let Ok(head) = answer {
+            self.on_version(head.ledger, head.version);
             _ = self.inputs.send(Input::Read(clock::now(), ticket, head)).await;
         }
     }

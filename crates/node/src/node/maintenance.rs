@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use floodwatch_model::time::{Mono, Now};
-use floodwatch_record::Schedule;
+use floodwatch_record::{Absences, Schedule};
 
 use super::Node;
 
@@ -14,6 +14,15 @@ impl Node {
     /// The one in force.
     pub fn maintenance(&self) -> &Schedule {
         self.state.maintenance()
+    }
+
+    pub fn absences(&self) -> &Absences {
+        self.state.absences()
+    }
+
+    /// How long ago this server took the schedule in force.
+    pub fn rescheduled_ago(&self, now: Mono) -> Duration {
+        now.since(self.last_schedule.1)
     }
 
     /// Has the members propose it, until the log holds one with its number.

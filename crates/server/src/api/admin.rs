@@ -80,6 +80,9 @@ pub async fn backup(
     permit.caller_in(&feed).await?;
     api.stored_up_to(feed.last_slot()).await?;
     api.config_from(feed.config_version().max(1)).await?;
-    let chunks = api.archive.backup(api.revisions.present_versions()).map_err(Refusal::unavailable)?;
+    let chunks = api
+        .archive
+        .backup(api.revisions.present_versions(), feed.last_slot())
+        .map_err(Refusal::unavailable)?;
     Ok(([(header::CONTENT_TYPE, "application/jsonl")], Body::from_stream(chunks)))
 }

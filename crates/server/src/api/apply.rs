@@ -23,7 +23,8 @@ use utoipa::ToSchema;
 
 use super::Api;
 use super::access::{Permit, large_body};
-use super::configure::{Done, Export, Options, PATIENCE, Request, WholeFile, Wish, submit};
+use super::configure::{Done, Export, Options, Origin, PATIENCE, Request, WholeFile, Wish, submit};
+use super::connection::Connection;
 use super::error::{Answer, Refusal};
 use crate::peers::{Errand, Outcome};
 
@@ -56,9 +57,10 @@ pub async fn apply(
     State(api): State<Arc<Api>>,
     options: Result<Query<Options>, QueryRejection>,
     Extension(permit): Extension<Permit>,
+    Extension(connection): Extension<Connection>,
     body: Body,
 ) -> Answer<Json<Applied>> {
-    let Query(options) = options?;
+    let (Query(options), origin) = (options?, Origin::of(&api, permit.clone(), connection).await);
     let text = large_body(body, ClusterFile::MAX_BYTES).await?;
     permit.caller()?;
     let read = move || {
@@ -67,7 +69,7 @@ pub async fn apply(
     };
     let file = spawn_blocking(read).await.expect("a panic aborts").map_err(invalid)?;
     let file = WholeFile { file, export: None, lineage: Lineage::default(), undoes: Undoes::Everything };
-    put_in_force(&api, permit, file, options).await
+    put_in_force(&api, origin?, file, options).await
 }
 
 /// What `floodwatch apply` calls. Its body is a [`Submission`], which may change with any release.
@@ -75,9 +77,10 @@ pub async fn apply_folder(
     State(api): State<Arc<Api>>,
     options: Result<Query<Options>, QueryRejection>,
     Extension(permit): Extension<Permit>,
+    Extension(connection): Extension<Connection>,
     body: Body,
 ) -> Answer<Json<Applied>> {
-    let Query(options) = options?;
+    let (Query(options), origin) = (options?, Origin::of(&api, permit.clone(), connection).await);
     let bytes = large_body(body, MAX_SUBMISSION_BYTES).await?;
     permit.caller()?;
     let (ledger, own) = (ledger_of(&api).await?, api.config_in_force().await?);
@@ -87,7 +90,7 @@ pub async fn apply_folder(
             Some(LoadError::Missing) => Refusal::new(StatusCode::PRECONDITION_FAILED, why),
             _ => invalid(why),
         })?;
-    put_in_force(&api, permit, file, options).await
+    put_in_force(&api, origin?, file, options).await
 }
 
 fn unpack(submission: Submission, running: Option<&Configuration>, ledger: &str) -> Result<WholeFile> {
@@ -106,7 +109,7 @@ fn unpack(submission: Submission, running: Option<&Configuration>, ledger: &str)
 
 async fn put_in_force(
     api: &Arc<Api>,
-    permit: Permit,
+    origin: Origin,
     file: WholeFile,
     options: Options,
 ) -> Answer<Json<Applied>> {
@@ -115,8 +118,8 @@ async fn put_in_force(
         return Err(Refusal::unavailable("this server is not a ledger member: ask another"));
     }
     let is_dry_run = options.dry_run;
-    let request = Request { permit, wish: Wish::File(file), if_version: options.if_version };
-    let Done { revision, version, members, changes } = submit(api, request, options).await?;
+    let request = Request { origin, wish: Wish::File(file), if_version: options.if_version };
+    let Done { revision, version, members, changes } = submit(api, request, is_dry_run).await?;
     if is_dry_run {
         return Ok(Json(Applied { revision, version, members, changes }));
     }

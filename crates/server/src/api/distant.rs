@@ -15,12 +15,12 @@ use floodwatch_daemon::bind;
 use futures_util::{StreamExt, stream};
 use http_body_util::BodyExt;
 use nix::sys::socket::getsockopt;
-use nix::{getsockopt_impl, libc, sockopt_impl};
 use socket2::SockRef;
 use tokio::net::{TcpStream, UdpSocket};
 use tokio::time::timeout;
 use tracing::warn;
 
+use super::connection::TcpInfo;
 use super::events::starts_with_a_verdict;
 
 /// A nearer reader is at the server's own site. TCP repairs a loss there in 50 ms, and copies would more than double
@@ -31,9 +31,6 @@ const COMMENTS: u32 = 10;
 const COMMENT_EVERY: Duration = Duration::from_millis(15);
 /// With no blank line, so that not even a simple parser takes it for an event.
 const COMMENT: Bytes = Bytes::from_static(b":\n");
-
-// The start of `struct tcp_info`, which every kernel fills. Its last field here is `tcpi_rtt`.
-sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u32; 18]);
 
 /// The UDP port has the API's number. A configuration may give that to reports, and the server must still start.
 pub fn port_for_copies(api: SocketAddr) -> Option<Arc<Port>> {

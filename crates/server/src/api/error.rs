@@ -50,6 +50,13 @@ impl Refusal {
         Self::unavailable("this server is sending all that it can hold: ask another, or again in a second")
     }
 
+    /// A client that still wants its change sends it again, and one that has given up never learns of this.
+    pub fn overtaken(what: &str) -> Self {
+        Self::unavailable(format!(
+            "{what} may have changed since this request came, so it was not carried out"
+        ))
+    }
+
     pub fn no_region(region: &RegionName) -> Self {
         Self::new(StatusCode::NOT_FOUND, format!("there is no region named {region}")).with_code("no-region")
     }

@@ -9,16 +9,17 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use floodwatch_config::VantageIds;
-use floodwatch_model::names::{VantageId, check_label};
+use floodwatch_model::names::{CellName, VantageId, check_label};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Topology;
-use floodwatch_record::{Schedule, Window};
+use floodwatch_record::{Absences, Schedule, Window};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use utoipa::ToSchema;
 
 use super::Api;
 use super::access::Permit;
+use super::connection::Connection;
 use super::error::{Answer, Refusal};
 
 /// So that a forgotten window leaves no router unwatched for good.
@@ -90,14 +91,23 @@ pub async fn list(State(api): State<Arc<Api>>) -> Answer<Json<MaintenancePage>> 
 pub async fn change(
     State(api): State<Arc<Api>>,
     Extension(permit): Extension<Permit>,
+    Extension(connection): Extension<Connection>,
     body: Bytes,
 ) -> Answer<Json<MaintenancePage>> {
     let MaintenanceChange { vantages, for_s, note } = MaintenanceChange::read(&body)?;
     let caller = permit.caller_in(&*api.confirmed_read().await?).await?;
     let (config, named): (_, BTreeSet<_>) = (api.revisions.config(), vantages.iter().collect());
     let committed = async {
+        let mut basis = None;
         loop {
-            let (now, before) = current(&api).await?;
+            let Standing { now, schedule: before, absences, changed_ago } = standing(&api, &named).await?;
+            connection.ensure_open()?;
+            // As with the configuration, it undoes nothing that was done since it came.
+            let is_known = || connection.has_just_arrived() || changed_ago > connection.arrived_at.elapsed();
+            if !basis.as_ref().map_or_else(is_known, |basis| *basis == absences) {
+                return Err(Refusal::overtaken("the maintenance of these vantages"));
+            }
+            basis = Some(absences);
             let is_known = |it: &&VantageId| {
                 config.topology.seat(**it).is_some() || before.out(now).any(|out| out == **it)
             };
@@ -109,12 +119,15 @@ pub async fn change(
             if for_s > 0 {
                 let (until, by) = (now + Duration::from_secs(for_s.into()), caller.name.as_str().into());
                 next.windows.push(Window { vantages: named.clone(), until, by, note: note.clone() });
-                check(&config.topology, now, &next, &named)
-                    .map_err(|why| Refusal::new(StatusCode::CONFLICT, why))?;
+                check_size(now, &next)?;
+                let [was_out, out] = [&before, &next].map(|it| it.out(now).collect());
+                let advice = "take out fewer, or take the whole cell off the roster";
+                check_service((&config.topology, &was_out), (&config.topology, &out), advice)?;
             }
-            // Another operator's may take its number.
-            if commit(&api, next.clone()).await? == next {
-                return Ok(page(now, &next));
+            // Another operator's may take its number, or follow it at once.
+            let after = commit(&api, next.clone()).await?;
+            if named.iter().all(|&it| end_of(&after, it) == end_of(&next, it)) {
+                return Ok(page(now, &after));
             }
         }
     };
@@ -122,6 +135,29 @@ pub async fn change(
     let answer = timeout(COMMIT_WAIT, committed).await.map_err(late)??;
     tracing::info!("{} has set the maintenance of vantages {vantages} to {for_s} s", caller.name);
     Ok(answer)
+}
+
+/// The schedule in force, and the past of some vantages.
+struct Standing {
+    now: UnixMs,
+    schedule: Schedule,
+    absences: Absences,
+    changed_ago: Duration,
+}
+
+async fn standing(api: &Api, vantages: &BTreeSet<VantageId>) -> Answer<Standing> {
+    let vantages = vantages.clone();
+    api.call(move |node, now| Standing {
+        now: node.time(now).best,
+        schedule: node.maintenance().clone(),
+        absences: node.absences().only(&vantages),
+        changed_ago: node.rescheduled_ago(now.mono),
+    })
+    .await
+}
+
+fn end_of(schedule: &Schedule, vantage: VantageId) -> Option<UnixMs> {
+    schedule.windows.iter().find(|it| it.vantages.contains(&vantage)).map(|it| it.until)
 }
 
 async fn current(api: &Api) -> Answer<(UnixMs, Schedule)> {
@@ -138,30 +174,40 @@ async fn commit(api: &Api, schedule: Schedule) -> Answer<Schedule> {
     Ok(current(api).await?.1)
 }
 
-fn check(
-    topology: &Topology,
-    now: UnixMs,
-    next: &Schedule,
-    named: &BTreeSet<VantageId>,
-) -> anyhow::Result<()> {
-    anyhow::ensure!(
-        next.windows.len() <= MOST_WINDOWS && next.out(now).count() <= MOST_OUT,
-        "the limit is {MOST_OUT} vantages in {MOST_WINDOWS} windows: end some first"
-    );
-    let (cell_of, mut out) = (|vantage| Some(topology.place_of(vantage)?.0), BTreeMap::<_, usize>::new());
-    next.out(now).filter_map(cell_of).for_each(|cell| *out.entry(cell).or_default() += 1);
-    for place in named.iter().copied().filter_map(cell_of) {
-        let cell = &topology.cells()[place];
-        let (left, liars) = (cell.roster.len() - out[&place], topology.tolerance().liars(cell.roster.len()));
-        anyhow::ensure!(
-            left > liars,
-            "that would leave {left} routers of cell {} in service, and it needs {} to read clear: take out \
-             fewer, or take the whole cell off the roster",
-            cell.name,
-            liars + 1
-        );
+fn check_size(now: UnixMs, next: &Schedule) -> Answer<()> {
+    if next.windows.len() > MOST_WINDOWS || next.out(now).count() > MOST_OUT {
+        let why = format!("the limit is {MOST_OUT} vantages in {MOST_WINDOWS} windows: end some first");
+        return Err(Refusal::new(StatusCode::CONFLICT, why));
     }
     Ok(())
+}
+
+/// A roster, and the vantages that are in maintenance.
+type Service<'a> = (&'a Topology, &'a BTreeSet<VantageId>);
+
+/// No change of either may leave a cell shorter of routers in service than it was.
+pub(super) fn check_service(before: Service, after: Service, advice: &str) -> Answer<()> {
+    let (before, after) = (short_cells(before), short_cells(after));
+    let lack = |&(left, needed): &(usize, usize)| needed - left;
+    match after.iter().find(|(cell, counts)| Some(lack(counts)) > before.get(*cell).map(lack)) {
+        Some((cell, (left, needed))) => Err(Refusal::new(
+            StatusCode::CONFLICT,
+            format!(
+                "that would leave {left} routers of cell {cell} in service, and it needs {needed} to read clear: {advice}"
+            ),
+        )),
+        None => Ok(()),
+    }
+}
+
+/// For each cell with too few routers in service: how many it has, and how many it needs.
+fn short_cells<'a>((topology, out): Service<'a>) -> BTreeMap<&'a CellName, (usize, usize)> {
+    let places: BTreeSet<_> = out.iter().filter_map(|&it| Some(topology.place_of(it)?.0)).collect();
+    let counts = places.into_iter().map(|place| &topology.cells()[place]).map(|cell| {
+        let left = cell.roster.iter().filter(|seat| !out.contains(&seat.vantage)).count();
+        (&cell.name, (left, topology.tolerance().liars(cell.roster.len()) + 1))
+    });
+    counts.filter(|(_, (left, needed))| left < needed).collect()
 }
 
 pub fn page(now: UnixMs, schedule: &Schedule) -> Json<MaintenancePage> {

@@ -10,11 +10,13 @@ use axum::http::{HeaderMap, header};
 use axum::{Extension, Json};
 use floodwatch_model::listed::Edited;
 use floodwatch_setup::{Edit, EditRequest};
+use serde::Deserialize;
 use tokio::task::spawn_blocking;
+use utoipa::IntoParams;
 
 use super::Api;
 use super::access::{Permit, large_body};
-use super::configure::{Done, Options, Request, Wish, submit};
+use super::configure::{Done, Origin, Request, Wish, submit};
 use super::connection::Connection;
 use super::error::{Answer, Refusal};
 
@@ -23,10 +25,23 @@ pub const ROUTERS: &str = "/v1/admin/routers";
 /// Some 100,000 rows.
 pub const MAX_BODY_BYTES: usize = 8 << 20;
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct EditOptions {
+    /// Only check the request, and say what would change.
+    #[serde(default)]
+    pub dry_run: bool,
+    /// Make the change only if this version of the configuration is in force.
+    pub if_version: Option<u64>,
+    /// If false, an added row is refused if it leaves out a column that has a value in force.
+    pub replace: Option<bool>,
+}
+
 /// Add, replace and remove prefixes
 ///
 /// It answers once the change is durable. One bad row refuses the whole request. It is safe to repeat.
-#[utoipa::path(post, path = "/v1/admin/prefixes", operation_id = "edit_prefixes", params(Options),
+#[utoipa::path(post, path = "/v1/admin/prefixes", operation_id = "edit_prefixes", params(EditOptions),
     security(("provisioner" = [])), request_body = EditRequest, responses(
         (status = 200, description = "The ledger holds it", body = Edited),
         (status = 400, description = "A row is not valid", body = Refusal),
@@ -35,7 +50,7 @@ pub const MAX_BODY_BYTES: usize = 8 << 20;
     ))]
 pub async fn prefixes(
     State(api): State<Arc<Api>>,
-    options: Result<Query<Options>, QueryRejection>,
+    options: Result<Query<EditOptions>, QueryRejection>,
     Extension(permit): Extension<Permit>,
     Extension(connection): Extension<Connection>,
     headers: HeaderMap,
@@ -44,7 +59,8 @@ pub async fn prefixes(
     let config = api.revisions.config();
     let read = move |text: &str| {
         let of_csv = |text: &str| EditRequest::of_prefix_file(text, |it| config.topology.seat(it).is_some());
-        Edit::of_prefixes(&request(&headers, text, of_csv)?)
+        let (request, unread) = request(&headers, text, of_csv)?;
+        Ok((Edit::of_prefixes(&request)?, unread))
     };
     edit(&api, options?.0, permit, connection, body, read).await
 }
@@ -52,7 +68,7 @@ pub async fn prefixes(
 /// Add, replace and remove routers
 ///
 /// It answers once the change is durable. One bad row refuses the whole request. It is safe to repeat.
-#[utoipa::path(post, path = "/v1/admin/routers", operation_id = "edit_routers", params(Options),
+#[utoipa::path(post, path = "/v1/admin/routers", operation_id = "edit_routers", params(EditOptions),
     security(("provisioner" = [])), request_body = EditRequest, responses(
         (status = 200, description = "The ledger holds it", body = Edited),
         (status = 400, description = "A row is not valid", body = Refusal),
@@ -61,25 +77,30 @@ pub async fn prefixes(
     ))]
 pub async fn routers(
     State(api): State<Arc<Api>>,
-    options: Result<Query<Options>, QueryRejection>,
+    options: Result<Query<EditOptions>, QueryRejection>,
     Extension(permit): Extension<Permit>,
     Extension(connection): Extension<Connection>,
     headers: HeaderMap,
     body: Body,
 ) -> Answer<Json<Edited>> {
-    let read = move |text: &str| Edit::of_routers(&request(&headers, text, EditRequest::of_roster_file)?);
+    let read = move |text: &str| {
+        let (request, unread) = request(&headers, text, EditRequest::of_roster_file)?;
+        Ok((Edit::of_routers(&request)?, unread))
+    };
     edit(&api, options?.0, permit, connection, body, read).await
 }
 
-/// The body is JSON, unless its type says that it is a CSV file of rows to add.
+/// The body is JSON, unless its type says that it is a CSV file of rows to add. It also gives the unread columns.
 pub fn request(
     headers: &HeaderMap,
     text: &str,
     of_csv: impl Fn(&str) -> Result<(EditRequest, Vec<String>)>,
-) -> Result<EditRequest> {
+) -> Result<(EditRequest, Vec<String>)> {
     match headers.get(header::CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"text/csv")) {
-        true => Ok(of_csv(text)?.0),
-        false => serde_json::from_str(text).context("send a JSON object with the lists `add` and `remove`"),
+        true => of_csv(text),
+        false => serde_json::from_str(text)
+            .map(|request| (request, Vec::new()))
+            .context("send a JSON object with the lists `add` and `remove`"),
     }
 }
 
@@ -95,16 +116,20 @@ pub async fn read_body<T: Send + 'static>(
 
 async fn edit(
     api: &Arc<Api>,
-    options: Options,
+    options: EditOptions,
     permit: Permit,
     connection: Connection,
     body: Body,
-    read: impl FnOnce(&str) -> Result<Edit> + Send + 'static,
+    read: impl FnOnce(&str) -> Result<(Edit, Vec<String>)> + Send + 'static,
 ) -> Answer<Json<Edited>> {
-    api.node.feeds.borrow().iter().try_for_each(|feed| permit.check_is_awaited(feed))?;
-    let edit = read_body(body, read).await?;
+    let origin = Origin::of(api, permit.clone(), connection).await;
+    let (edit, unread_columns) = read_body(body, read).await?;
     permit.caller()?;
-    let request = Request { permit, wish: Wish::Edit(edit, connection), if_version: options.if_version };
-    let Done { version, changes, .. } = submit(api, request, options).await?;
-    Ok(Json(Edited { version, changes }))
+    let (removed, may_blank) = (edit.removed_prefixes(), options.replace.unwrap_or(true));
+    let request =
+        Request { origin: origin?, wish: Wish::Edit { edit, may_blank }, if_version: options.if_version };
+    let before = api.revisions.config();
+    let Done { version, changes, .. } = submit(api, request, options.dry_run).await?;
+    let not_removed = Edit::parts_of_rows(&removed, &before.cluster.prefixes);
+    Ok(Json(Edited { version, changes, unread_columns, not_removed }))
 }

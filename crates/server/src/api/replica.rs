@@ -39,6 +39,8 @@ pub struct Head {
     pub link: Link,
     /// The zone's time at that moment.
     pub now_ms: UnixMs,
+    /// That of the configuration. A hub must follow it even while it can store no slot.
+    pub version: u64,
 }
 
 /// What takes a hub past the slots that every server has lost. Only a checkpoint knows what those held.
@@ -62,7 +64,12 @@ pub(super) async fn skip(State(api): State<Arc<Api>>) -> Answer<Bytes> {
 pub(super) async fn head(State(api): State<Arc<Api>>) -> Answer<Json<Head>> {
     let feed = api.confirmed_read().await?;
     let ledger = feed.ledger().ok_or_else(|| Refusal::unavailable("this server holds no ledger yet"))?;
-    Ok(Json(Head { ledger, link: feed.link(), now_ms: feed.statuses().now_ms }))
+    Ok(Json(Head {
+        ledger,
+        link: feed.link(),
+        now_ms: feed.statuses().now_ms,
+        version: feed.config_version(),
+    }))
 }
 
 /// Each `update` event is a [`Shipment`]. `Last-Event-ID` is `CLUSTER~SLOT`: the stream goes on after that slot.

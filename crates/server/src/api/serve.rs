@@ -148,7 +148,7 @@ async fn converse(
     // Kernels before 6.15 refuse this, and keep their 200 ms.
     _ = setsockopt(&tcp, LeastTimeoutUs, &LEAST_TIMEOUT_US);
     let tcp = Arc::new(Mutex::new(tcp));
-    let (connection, tcp) = (Connection::of(&tcp), Metered::new(tcp, place.clone()));
+    let (socket, tcp) = (Arc::downgrade(&tcp), Metered::new(tcp, place.clone()));
     let stream: Stream = match tls {
         Some(tls) => {
             let accept = tls.accept_with(tcp, |session| session.set_buffer_limit(Some(MAX_ENCRYPTED_BYTES)));
@@ -165,7 +165,7 @@ async fn converse(
         .serve_connection(
             TokioIo::new(stream),
             service_fn(|mut request: Request<Incoming>| {
-                request.extensions_mut().insert(connection.clone());
+                request.extensions_mut().insert(Connection::of(&socket));
                 answer(router.clone(), place.clone(), from, path.clone(), request)
             }),
         )

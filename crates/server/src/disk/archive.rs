@@ -58,14 +58,17 @@ impl Archive {
     pub fn backup(
         &self,
         versions: Vec<Configuration>,
+        last_slot: u64,
     ) -> Result<impl Stream<Item = io::Result<Bytes>> + use<>> {
         ensure!(self.store.has_all_that_is_left(), "{}: ask another", StoreError::Incomplete);
         let turn = self.backups.clone().try_acquire_owned().ok().context("another backup is running")?;
         let ((sender, mut chunks), store) = (mpsc::channel(2), self.store.clone());
         spawn_blocking(move || {
             let mut out = BufWriter::with_capacity(CHUNK_BYTES, Chunks(&sender));
-            if let Err(error) =
-                store.backup(&versions, &mut out).map_err(io::Error::other).and_then(|_| out.flush())
+            if let Err(error) = store
+                .backup(&versions, last_slot, &mut out)
+                .map_err(io::Error::other)
+                .and_then(|_| out.flush())
             {
                 _ = sender.blocking_send(Err(error));
             }

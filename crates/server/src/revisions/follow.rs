@@ -1,14 +1,15 @@
 //! Keeps a server on the version of the configuration that the log names.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use floodwatch_config::{Configuration, ServerConfig};
 use floodwatch_model::names::{ServerName, list};
 use floodwatch_node::Node;
 use floodwatch_record::Revision;
+use floodwatch_setup::differing;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::{error, info, warn};
@@ -146,6 +147,9 @@ impl Follower {
         if last.map(Configuration::digest) != Some(configuration.digest()) {
             self.hand_over(&old, config).await;
         }
+        // That frees the tables of the version before.
+        let changed = self.revisions.trail.lock().newest();
+        spawn_blocking(move || changed.inspect(|rows| _ = LazyLock::force(rows)));
         if last.map(Configuration::revision) != Some(number) {
             info!("revision {number} is in force");
         }
@@ -212,6 +216,11 @@ impl Revisions {
             self.links.send_replace(config.clone());
         }
         self.keep_at_hand(next);
+        let changed = self.config().configuration.as_ref().map(|last| {
+            let (last, next) = (last.in_force().clone(), next.in_force().clone());
+            Arc::new(LazyLock::new(Box::new(move || differing(&last, &next)) as _))
+        });
+        self.trail.lock().push(Instant::now(), next.version(), changed);
         self.config.send_replace(config.clone());
         Ok((config, place))
     }

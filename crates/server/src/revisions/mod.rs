@@ -8,6 +8,7 @@ mod fetch;
 mod first;
 mod follow;
 mod named;
+mod trail;
 
 use std::collections::BTreeSet;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -29,6 +30,7 @@ use tracing::{info, warn};
 pub use self::first::{PATIENCE, may_propose};
 pub use self::follow::{Follower, RETRY};
 pub use self::named::{Fate, Named};
+pub use self::trail::{Basis, Trail};
 use crate::peers::{Applied, Logged};
 use crate::tls;
 
@@ -81,6 +83,7 @@ pub struct Revisions {
     logged: watch::Sender<Logged>,
     /// `logged` shows only the newest version, and may skip some.
     pub named: Mutex<Named>,
+    pub trail: Mutex<Trail>,
     applied: Arc<Applied>,
 }
 
@@ -121,6 +124,7 @@ impl Revisions {
             yields_until: watch::Sender::new(Instant::now()),
             logged: Default::default(),
             named: Mutex::default(),
+            trail: Mutex::default(),
             applied: note,
         })
     }

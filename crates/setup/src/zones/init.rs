@@ -90,7 +90,7 @@ pub fn run(args: &Args, roster: Option<Roster>) -> Result<()> {
     }
     for (zone, cluster) in added {
         writeln!(said, "Zone {zone}:")?;
-        folder.add_zone(zone, cluster)?.report(true, &mut said)?;
+        folder.add_zone(zone, cluster, args.update)?.report(true, &mut said)?;
         writeln!(said)?;
     }
     folder.issue()?;
@@ -296,10 +296,10 @@ fn follow_settings(like: &ClusterFile, bare: &mut ClusterFile, inputs: &mut Inpu
 
 impl ZonedFolder {
     /// The zone shares every token but the hubs' with the first zone.
-    fn add_zone(&mut self, zone: ZoneName, mut cluster: ClusterFile) -> Result<Deployment> {
+    fn add_zone(&mut self, zone: ZoneName, mut cluster: ClusterFile, is_later: bool) -> Result<Deployment> {
         let (first, mut secrets) = (self.zones().next().map(|(_, dir)| dir), Secrets::new(&cluster)?);
         let mut tokens = Vec::new();
-        if let Some(first) = first {
+        if let Some(first) = &first {
             let shared: Secrets = read_toml(&first.join(SECRETS))?;
             (secrets.read_token, secrets.admin_token) = (shared.read_token, shared.admin_token);
             for name in cluster.tokens.iter().map(|entry| entry.name.clone()) {
@@ -313,6 +313,7 @@ impl ZonedFolder {
         for (name, token) in tokens {
             deployment.write_token(&name, token)?;
         }
+        first.filter(|_| is_later).map_or(Ok(()), |first| Self::note_joining(deployment.dir(), &first))?;
         self.file.zones.push(zone);
         self.file.zones.sort();
         replace_durably(&self.dir.join(ZONES), toml::to_string(&self.file)?.as_bytes())?;

@@ -4,6 +4,7 @@
 mod homes;
 mod hubs;
 pub(crate) mod init;
+mod joining;
 
 use std::path::{Path, PathBuf};
 

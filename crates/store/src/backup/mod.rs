@@ -108,15 +108,12 @@ impl<W: Write> Writer<W> {
 }
 
 impl Store {
-    /// Writes every slot that is stored when it begins, and returns how many verdicts they hold. The server
-    /// may be running. It fails if a slot is missing or damaged, unless that is [lost](Self::lost).
-    pub fn backup(&self, versions: &[Configuration], out: impl Write) -> Result<u64> {
-        self.write_backup(
-            out,
-            versions,
-            Restored { holes: self.lost(), checkpoint: None },
-            std::iter::empty(),
-        )
+    /// Writes the stored slots up to `last_slot`, and returns how many verdicts they hold. The server may be running, and
+    /// a later slot may name a version that `versions` lacks. It fails if a slot is missing or damaged, unless that is
+    /// [lost](Self::lost).
+    pub fn backup(&self, versions: &[Configuration], last_slot: u64, out: impl Write) -> Result<u64> {
+        let restored = Restored { holes: self.lost(), checkpoint: None };
+        self.write_backup(out, versions, last_slot, restored, std::iter::empty())
     }
 
     /// The same for a stopped server, with all that a recovery on this disk would keep: the slots that were restored
@@ -135,7 +132,7 @@ impl Store {
         let checkpoint =
             Restored::load(self).checkpoint.filter(|(link, _)| link.number <= left.base().number);
         let versions: Vec<_> = SavedVersions::open(self).all().cloned().collect();
-        self.write_backup(out, &versions, Restored { holes, checkpoint }, unconfirmed)
+        self.write_backup(out, &versions, head, Restored { holes, checkpoint }, unconfirmed)
     }
 
     /// Whatever the archive has under this number, though the log may not vouch for it.
@@ -147,6 +144,7 @@ impl Store {
         &self,
         out: impl Write,
         versions: &[Configuration],
+        last_slot: u64,
         Restored { holes, checkpoint }: Restored,
         mut unconfirmed: impl Iterator<Item = Result<Slot>>,
     ) -> Result<u64> {
@@ -171,14 +169,17 @@ impl Store {
         {
             writer.put(&ConfigurationLine { configuration: BASE64_STANDARD.encode(part) })?;
         }
-        let (head, mut written, mut verdicts) = (self.head().number, 0, 0);
+        let head = last_slot.max(header.checkpoint.map_or(0, |link| link.number)).min(self.head().number);
+        let (mut written, mut verdicts) = (0, 0);
         while written < head {
             let next_hole = header.holes.iter().find(|hole| hole.first > written);
             if let Some(hole) = next_hole.filter(|hole| hole.first == written + 1) {
                 written = hole.last.number;
                 continue;
             }
-            let is_before_it = |slot: &Slot| next_hole.is_none_or(|hole| slot.number() < hole.first);
+            let is_before_it = |slot: &Slot| {
+                slot.number() <= head && next_hole.is_none_or(|hole| slot.number() < hole.first)
+            };
             for slot in self.slots(written)?.into_iter().take_while(is_before_it) {
                 written = slot.number();
                 writer.put(&SlotLine::new(&slot, false))?;

@@ -11,7 +11,7 @@ use crate::server::{REGIONS, Server, cluster, copy_of, expected, files, history,
 
 pub fn backup_of(store: &Store) -> Backup {
     let file = NamedTempFile::new().unwrap();
-    store.backup(&[], file.as_file()).unwrap();
+    store.backup(&[], u64::MAX, file.as_file()).unwrap();
     Backup::open(file.path()).unwrap()
 }
 
@@ -184,4 +184,11 @@ fn a_running_servers_folder_stays_locked_when_its_lock_file_is_removed() {
     fs::remove_file(dir.path().join("ledger.lock")).unwrap();
     assert!(matches!(Folder::read_only(dir.path()), Err(StoreError::InUse(_))));
     assert!(matches!(Folder::writable(dir.path()), Err(StoreError::InUse(_))));
+}
+
+#[test]
+fn a_backup_ends_at_the_slot_whose_configuration_it_was_given() {
+    let dir = tempfile::tempdir().unwrap();
+    // Slot n + 1 has verdict n of two regions.
+    assert_eq!(Server::with(dir.path(), 9).store.backup(&[], 5, Vec::new()).unwrap(), 8);
 }

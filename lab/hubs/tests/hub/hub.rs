@@ -158,7 +158,7 @@ impl Copy {
                     self.reads.push((
                         now.mono + link.delay,
                         ticket,
-                        Some(Head { ledger: zone.ledger, link: zone.head(), now_ms }),
+                        Some(Head { ledger: zone.ledger, link: zone.head(), now_ms, version: 0 }),
                     ));
                 }
                 None => {}

@@ -4,17 +4,19 @@ use std::collections::BTreeSet;
 
 use axum::http::StatusCode;
 use floodwatch_config::{Configuration, ServerConfig, Tables, TakenBack};
-use floodwatch_model::names::{RegionName, ServerName};
+use floodwatch_model::names::{RegionName, ServerName, VantageId};
 use floodwatch_model::topology::Topology;
 use floodwatch_record::{ConfigChange, ConfigVersion, Revision};
 use floodwatch_setup::{Edit, differing, differing_among};
+use parking_lot::Mutex;
 
 use super::hand_out::Handout;
-use super::succession::{WholeFile, conflict, describe};
-use crate::api::access::Permit;
+use super::request::{Request, Wish};
+use super::succession::{conflict, describe};
 use crate::api::callers::Callers;
-use crate::api::connection::Connection;
 use crate::api::error::{Answer, Refusal};
+use crate::api::maintenance::check_service;
+use crate::revisions::Trail;
 
 /// The API adds none beyond this, so that an export is still a file that `apply` takes.
 const MOST_PREFIXES: usize = 2_000_000;
@@ -23,32 +25,13 @@ const MOST_BYTES: usize = 120 << 20;
 /// What the log keeps of each request's summary.
 const SUMMARY_CHARS: usize = 2000;
 
-pub struct Request {
-    pub permit: Permit,
-    pub wish: Wish,
-    pub if_version: Option<u64>,
-}
-
-impl Request {
-    /// A client that has given up may have sent this edit to another server, and then a later one, which this try would
-    /// undo. Call it after `in_force` was read: a draft can follow no other version, so a try that passes here can
-    /// follow nothing that its client does after hanging up.
-    fn ensure_wanted(&self, in_force: u64) -> Answer<()> {
-        match (&self.wish, self.if_version) {
-            (_, Some(wanted)) if wanted != in_force => {
-                Err(conflict(format!("version {in_force} is in force, and not version {wanted}")))
-            }
-            (Wish::Edit(_, connection), _) if connection.is_closed() => {
-                Err(Refusal::unavailable("keep the connection open until the answer comes"))
-            }
-            _ => Ok(()),
-        }
-    }
-}
-
-pub enum Wish {
-    File(WholeFile),
-    Edit(Edit, Connection),
+/// What a draft must fit, besides the version in force.
+pub struct Surroundings<'a> {
+    pub members: &'a BTreeSet<ServerName>,
+    /// The revision by which this server meets its peers.
+    pub linked_by: u64,
+    pub trail: &'a Mutex<Trail>,
+    pub in_maintenance: BTreeSet<VantageId>,
 }
 
 /// What a request has done, or would do.
@@ -82,14 +65,9 @@ pub struct State {
 }
 
 impl Draft {
-    /// `own` is of the version in force, and `linked_by` the revision by which this server meets its peers. A request
-    /// that is refused holds up none of the others.
-    pub fn new(
-        own: &ServerConfig,
-        members: &BTreeSet<ServerName>,
-        linked_by: u64,
-        requests: &[Request],
-    ) -> Answer<Self> {
+    /// `own` is of the version in force. A request that is refused holds up none of the others.
+    pub fn new(own: &ServerConfig, around: &Surroundings, requests: &[Request]) -> Answer<Self> {
+        let &Surroundings { members, linked_by, .. } = around;
         let of_own_file = || Configuration::of_file(0, own.cluster.clone()).map_err(conflict);
         let last = own.configuration.clone().map_or_else(of_own_file, Ok)?;
         let (in_force, applied) = (last.in_force().clone(), last.applied().clone());
@@ -101,7 +79,7 @@ impl Draft {
         };
         let take = |request: &Request| {
             request.ensure_wanted(last.version())?;
-            state.take(own, request)
+            state.take(own, around, request)
         };
         let changes: Vec<_> = requests.iter().map(take).collect();
 
@@ -135,12 +113,20 @@ impl Draft {
 
 impl State {
     /// The token is checked against the very version that the change follows, so none outlives its revocation.
-    fn take(&mut self, own: &ServerConfig, Request { permit, wish, .. }: &Request) -> Answer<ConfigChange> {
+    fn take(&mut self, own: &ServerConfig, around: &Surroundings, request: &Request) -> Answer<ConfigChange> {
+        let permit = &request.origin.permit;
         let caller = permit.caller_among(&Callers::new(&own.file, &self.in_force))?;
-        let (next, mut summary) = match wish {
+        let (next, mut summary) = match &request.wish {
             Wish::File(file) => file.follow(self)?,
-            Wish::Edit(edit, _) => (self.edited(edit)?, Vec::new()),
+            Wish::Edit { edit, may_blank } => (self.edited(edit, *may_blank)?, Vec::new()),
         };
+        request.ensure_unmoved(around.trail, || differing(&self.in_force, &next.in_force))?;
+        let out = &around.in_maintenance;
+        check_service(
+            (&self.topology, out),
+            (&next.topology, out),
+            "end the maintenance of its other routers first",
+        )?;
         if permit.caller_among(&Callers::new(&own.file, &next.in_force)).is_err() {
             return Err(conflict(
                 "this revision revokes the token that applies it: use one that stays, so that you are not locked out",
@@ -151,7 +137,10 @@ impl State {
         Ok(ConfigChange { by: caller.name, summary })
     }
 
-    fn edited(&self, edit: &Edit) -> Answer<Self> {
+    fn edited(&self, edit: &Edit, may_blank: bool) -> Answer<Self> {
+        if !may_blank {
+            edit.check_blanks_nothing(&self.in_force).map_err(conflict)?;
+        }
         let (in_force, topology) = edit.apply(&self.in_force, &self.topology).map_err(Refusal::bad_row)?;
         let count = in_force.prefixes.len();
         if count > MOST_PREFIXES.max(self.in_force.prefixes.len()) {

@@ -7,6 +7,7 @@
 
 mod draft;
 mod hand_out;
+mod request;
 mod succession;
 
 use std::collections::VecDeque;
@@ -23,8 +24,9 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 use utoipa::IntoParams;
 
-pub use self::draft::{Done, Request, Wish};
-use self::draft::{Draft, Proposal};
+pub use self::draft::Done;
+use self::draft::{Draft, Proposal, Surroundings};
+pub use self::request::{Origin, Request, Wish};
 pub use self::succession::{Export, WholeFile};
 use super::Api;
 use super::error::{Answer, Refusal};
@@ -68,7 +70,7 @@ impl Queue {
     fn next_batch(&self) -> Vec<Waiting> {
         let mut waiting = self.waiting.lock();
         waiting.retain(|it| !it.reply.is_closed());
-        let may_share = |it: &Request| matches!(it.wish, Wish::Edit(..)) && it.if_version.is_none();
+        let may_share = |it: &Request| matches!(it.wish, Wish::Edit { .. }) && it.if_version.is_none();
         let edits = waiting.iter().take_while(|it| may_share(&it.request)).count();
         let count = edits.clamp(1, MOST_IN_A_VERSION).min(waiting.len());
         waiting.drain(..count).collect()
@@ -76,7 +78,7 @@ impl Queue {
 }
 
 /// Unless it is a dry run, it succeeds once the change is durable.
-pub async fn submit(api: &Arc<Api>, request: Request, Options { dry_run, .. }: Options) -> Answer<Done> {
+pub async fn submit(api: &Arc<Api>, request: Request, dry_run: bool) -> Answer<Done> {
     if dry_run {
         return draft(api, [request].into()).await?.outcomes.remove(0);
     }
@@ -149,7 +151,7 @@ async fn attempt(api: &Api, requests: Arc<[Request]>) -> Answer<Option<Vec<Answe
 }
 
 async fn draft(api: &Api, requests: Arc<[Request]>) -> Answer<Draft> {
-    let has_edits = requests.iter().any(|request| matches!(request.wish, Wish::Edit(..)));
+    let has_edits = requests.iter().any(|request| matches!(request.wish, Wish::Edit { .. }));
     if has_edits {
         api.config_from(1).await?;
     }
@@ -159,7 +161,18 @@ async fn draft(api: &Api, requests: Arc<[Request]>) -> Answer<Draft> {
     if has_edits && api.call(|node, _| node.undated_revision().is_some()).await? {
         return Err(Refusal::unavailable("the members have yet to agree on their first cluster.toml"));
     }
-    let draft = move || Draft::new(&own, &logged.members, linked_by, &requests);
+    let in_maintenance = api
+        .call(|node, now| {
+            let now = node.time(now).best;
+            node.maintenance().out(now).collect()
+        })
+        .await?;
+    let revisions = api.revisions.clone();
+    let draft = move || {
+        let around =
+            Surroundings { members: &logged.members, linked_by, trail: &revisions.trail, in_maintenance };
+        Draft::new(&own, &around, &requests)
+    };
     spawn_blocking(draft).await.expect("a panic aborts")
 }
 
