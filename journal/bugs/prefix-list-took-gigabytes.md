@@ -4,7 +4,7 @@
 
 **Cause.** Each request built its whole answer on a thread of its own, before anything counted it.
 
-**Fix.** The list is immutable and shared, so servers and hubs write it 1,000 rows at a time, as the reader takes them. The list of open attacks had a smaller case of this: it held its rows while it waited for a second turn to encode them. A server now does both in one turn.
+**Fix.** The list is immutable and shared, so servers and hubs write it 1,000 rows at a time, as the reader takes them. The list of open attacks had a smaller case of this: it held its rows while it waited for a second turn to encode them. Servers and hubs now do both in one turn.
 
 **Test.** `a_long_list_comes_in_short_pieces_that_make_up_one_page`.
 

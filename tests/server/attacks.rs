@@ -7,7 +7,7 @@ use floodwatch_model::view::VantageState;
 use crate::cluster::{Cluster, SERVERS};
 use crate::fleet::{Fleet, VICTIM};
 use crate::stream::Subscriber;
-use crate::support::wait_for;
+use crate::support::{floodwatch, wait_for};
 
 fn page(cluster: &Cluster, server: usize, query: &str) -> Option<AttackPage> {
     cluster.get(server, &format!("/v1/attacks{query}")).send().unwrap().json().ok()
@@ -144,4 +144,13 @@ fn an_ended_attacks_chart_outlasts_a_restart_of_every_server() {
         wait_for("its answer", || cluster.get(server, &path).send().is_ok());
     }
     assert!((0..3).any(|server| has_chart(&cluster, server)), "the chart is lost");
+}
+
+#[test]
+fn a_search_for_a_misspelt_customer_says_so() {
+    let cluster = Cluster::running();
+    wait_for("the warning", || {
+        let asked = floodwatch(cluster.path(""), "attacks --config reader.toml --customer acne").output();
+        String::from_utf8_lossy(&asked.unwrap().stderr).contains("no customer \"acne\"")
+    });
 }

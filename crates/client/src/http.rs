@@ -200,6 +200,16 @@ impl Client {
         Ok((attacks, cursor))
     }
 
+    /// Whether the prefix list has a customer of that name.
+    pub async fn lists_customer(&self, name: &str) -> Result<bool, Error> {
+        let url =
+            floodwatch_config::Url::parse_with_params("path:/v1/prefixes?limit=1", [("customer", name)])
+                .expect("it is a URL");
+        let page: serde_json::Value =
+            self.fetch(&format!("{}?{}", url.path(), url.query().unwrap_or_default())).await?;
+        Ok(!page["prefixes"][0].is_null())
+    }
+
     /// `GET path`, from any server.
     pub async fn fetch<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
         self.fetch_checked(path, |_| Ok(())).await

@@ -44,6 +44,9 @@ export const attackLink = (attack) => el("a", { class: "victim", href: `#/attack
 /** @param {Attack[]} parts each is linked under its region's name */
 export const regionLinks = (parts) => el("span", {}, ...parts.flatMap(({ id, region }) => [el("a", { href: `#/attack/${id}` }, region), " "]));
 
+/** @param {Row} parts whose peaks are added up, though they may have come at different times */
+export const upTo = (parts) => (parts.length > 1 ? "up to " : "");
+
 /** @param {Row} parts */
 export const regions = (parts) => (parts.length > 1 ? regionLinks(parts) : parts[0].region);
 
@@ -72,7 +75,7 @@ function row(floor, parts) {
     largest.customer,
     words.vectors(vectorsOf(parts)),
     attacks.isFresh ? sizeNow(floor, parts) : "?",
-    largest.victim && words.rate(peak.bps, "bit/s") + words.sure(peak),
+    largest.victim && upTo(parts) + words.rate(peak.bps, "bit/s") + words.sure(peak),
     words.age(floor.time() - beganOf(parts)),
     el("span", { class: "chips" }, ...done.values(), proposing && orderButton("confirm", proposing)),
     acknowledged ? el("span", { title: acknowledged.note ?? "" }, `✓ ${acknowledged.by}`) : orderButton("acknowledge", largest),

@@ -1,6 +1,6 @@
 // Searches the attacks, open and past. The search is in the address, so it can be linked.
 
-import { attackLink, entrances, regions } from "./attack-list.js";
+import { attackLink, entrances, regions, upTo } from "./attack-list.js";
 import { now, sleep } from "./clock.js";
 import { Refusal } from "./cluster.js";
 import { byId, el, table } from "./dom.js";
@@ -190,7 +190,7 @@ export class SearchView {
       attackLink(parts[0]),
       parts[0].customer,
       words.vectors(vectorsOf(parts)),
-      parts[0].victim && words.bothSizes(totalPeak(parts)),
+      parts[0].victim && upTo(parts) + words.bothSizes(totalPeak(parts)),
       el("time", {}, words.date(began)),
       ended < Infinity && el("time", {}, words.date(ended)),
       isOpen ? el("span", { class: "badge attack" }, "▲ open") : ended === Infinity ? "?" : words.age(ended - began, true),

@@ -274,14 +274,14 @@ test("a search lists unconfirmed floods too, and the routers that show them are 
 test("a victim in two regions is one row with the reported total, and the sure size beside it", limit, async (t) => {
   const uneven = { ...ATTACK, id: "us-4-1", region: "us", vectors: ["ntp"], reported_bps: 5e9, peak_reported_bps: 5e9 };
   const { page, shows, go } = await start(t, { attacks: [ATTACK, uneven] });
-  await shows("#attacks-table", /NTP \+ SYN6 Gbit\/s \(2 Gbit\/s sure\), 2 Mpps.*us eu/);
+  await shows("#attacks-table", /NTP \+ SYN6 Gbit\/s \(2 Gbit\/s sure\), 2 Mppsup to 6 Gbit.*us eu/);
   assert.equal(await page.locator("#attacks-table .victim").count(), 1);
   await page.setViewportSize({ width: 360, height: 700 });
   await assertFitsAPhone(page);
   await go("#eu");
   await shows("#attacks-table", /SYN1 Gbit\/s, 1 Mpps/);
   await go("#/search");
-  await shows("#view", /6 Gbit\/s \(2 Gbit\/s sure\).*eu us/);
+  await shows("#view", /up to 6 Gbit\/s \(2 Gbit\/s sure\).*eu us/);
 });
 
 test("a search names the times in which nobody was watching", limit, async (t) => {

@@ -88,6 +88,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if page.incomplete && !client.has_missed_a_zone() {
         eprintln!("warning: every server has lost a part of the history, so this list may lack attacks");
     }
+    if let Some(name) = args.search.customer.as_ref().filter(|_| page.attacks.is_empty())
+        && let Ok(false) = client.lists_customer(name).await
+    {
+        eprintln!("warning: the prefix list has no customer {name:?}");
+    }
     for gap in &page.unwatched {
         eprintln!("warning: {}, so a flood there would be missing", words::unwatched(gap));
     }

@@ -35,26 +35,28 @@ pub async fn list(
     let gaps = zones.iter().flat_map(|&zone| reading.view.zones[zone].unwatched.iter().cloned());
     let unwatched =
         if selection.open || before.is_some() { Vec::new() } else { newest_gaps(gaps.collect(), &search) };
-    let Found { attacks, next, is_incomplete } = match selection.open {
-        true => {
-            let open: Vec<_> =
-                zones.iter().filter_map(|&zone| reading.view.zones[zone].open.clone()).collect();
-            let sort = selection.sort;
-            let page =
-                move || search_open(open.iter().map(|own| &**own), (sort, before.as_ref()), &search, limit);
-            hub.compute(page).await?
-        }
-        false => search::recorded(&hub, &reading.view, &zones, search, before.map(|it| it.id), limit).await?,
-    };
-    let (cursor, missed) = (reading.view.cursors().to_string(), reading.missed(zones));
-    hub.compute(move || {
-        let attacks = attacks
-            .into_iter()
-            .map(|attack| DatedAttack::from(sized(attack, &reading.view, &sizes)))
-            .collect();
+    let (view, missed) = (reading.view.clone(), reading.missed(zones.clone()));
+    let write = move |Found { attacks, next, is_incomplete }| {
+        let attacks =
+            attacks.into_iter().map(|attack| DatedAttack::from(sized(attack, &view, &sizes))).collect();
+        let cursor = view.cursors().to_string();
         listed(AttackPage { attacks, cursor, next, incomplete: is_incomplete, unwatched }, &missed)
-    })
-    .await
+    };
+    if selection.open {
+        let open = Vec::from_iter(zones.iter().filter_map(|&zone| reading.view.zones[zone].open.clone()));
+        // In one turn, so that no request holds a long list while it waits for another.
+        let list = move || {
+            write(search_open(
+                open.iter().map(|own| &**own),
+                (selection.sort, before.as_ref()),
+                &search,
+                limit,
+            ))
+        };
+        return hub.compute(list).await;
+    }
+    let found = search::recorded(&hub, &reading.view, &zones, search, before.map(|it| it.id), limit).await?;
+    hub.compute(move || write(found)).await
 }
 
 pub async fn one(State(hub): State<Arc<Hub>>, id: Result<Path<AttackId>, PathRejection>) -> Answer<Response> {

@@ -93,6 +93,10 @@ impl History {
         let recent = open.iter().take_while(|attack| attack.began_ms + TRIAL >= earliest);
         let victims: BTreeSet<_> =
             recent.filter_map(|attack| Some((&attack.region, attack.victim?))).collect();
+        // An older attack stands only for its own victim, since a flood inside or around that may be a new one.
+        for (region, victim) in open.iter().filter_map(|attack| Some((&attack.region, attack.victim?))) {
+            self.on_trial.remove(&(region.clone(), victim));
+        }
         self.on_trial.retain(|(region, victim), _| {
             let mut around = std::iter::successors(Some(*victim), IpNet::supernet);
             // A prefix comes just before what it contains.

@@ -79,6 +79,26 @@ fn the_first_moments_of_an_attack_are_not_kept() {
 }
 
 #[test]
+fn a_long_attack_stands_for_a_sighting_of_its_own_victim_alone() {
+    for (victim, is_kept) in [("10.0.0.1/32", false), ("10.0.0.0/24", true)] {
+        let mut history = History::new(1);
+        sight(&mut history, row(1, &[3], 60, 61));
+        history.on_attacks(&[attack(victim, "r0", 0)]);
+        assert_eq!(listed(&history).len(), usize::from(is_kept), "{victim}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is listed as unconfirmed")]
+fn known_bug_the_first_moments_of_an_attack_that_is_recorded_late_are_kept() {
+    let mut history = History::new(1);
+    sight(&mut history, row(1, &[3], 0, 1));
+    history.end_trials(at(20));
+    history.on_attacks(&[attack("10.0.0.1/32", "r0", 0)]);
+    assert!(listed(&history).is_empty(), "it is listed as unconfirmed");
+}
+
+#[test]
 fn a_liar_pushes_out_only_its_own_floods_and_not_one_that_it_has_joined() {
     let (mut rows, honest) = (Rows::with_room(100), [row(1, &[1], 0, 1), row(2, &[1, 9], 0, 1)]);
     honest.iter().for_each(|row| rows.add(row));
