@@ -61,6 +61,12 @@ impl Sample {
         }
     }
 
+    /// An IPv6 destination. No router delivers a packet for `::ffff:a.b.c.d` to that IPv4 host, so it has none.
+    #[inline(always)]
+    pub fn ipv6_destination(address: u128) -> u128 {
+        if address >> 32 == 0xffff { 0 } else { address }
+    }
+
     /// An IPv4 address as `destination` and `source` hold it.
     #[inline(always)]
     pub const fn ipv4(address: u32) -> u128 {

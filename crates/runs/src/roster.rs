@@ -177,10 +177,13 @@ impl Roster {
         }
     }
 
-    /// For each witness that has left the run's cell for another, the place of that one.
+    /// For each witness that has left the run's group, the place of its cell.
     fn moved_witnesses(&self, run: &Run) -> impl Iterator<Item = usize> + Clone {
-        let is_other =
-            |place: &usize| matches!(run.group, GroupId::Cell(own) if self.cells.get(&own) != Some(place));
+        let has_lost_its_guard = self.has_lost_its_guard(run);
+        let is_other = move |place: &usize| {
+            has_lost_its_guard
+                || matches!(run.group, GroupId::Cell(own) if self.cells.get(&own) != Some(place))
+        };
         run.witnesses
             .iter()
             .filter_map(|witness| Some(self.topology.place_of(witness.vantage)?.0))
@@ -198,6 +201,15 @@ impl Roster {
         (cell.region == *region && 2 * elsewhere.count() > run.witnesses.len())
             .then(|| GroupId::Cell(self.topology.cell_id(&cell.name)))
             .map(|group| Run { group, state: RunState::Unheard, ..run.clone() })
+    }
+
+    /// Whether the run is unfinished, and its victim is protected by other guards than its own, or by none.
+    pub(crate) fn has_lost_its_guard(&self, run: &Run) -> bool {
+        let GroupId::Guard(id) = run.group else { return false };
+        run.calm().is_none()
+            && run.judged_under.config <= self.version
+            && self.protects(run.victim)
+            && self.guards(run.victim).all(|guard| guard.id() != id)
     }
 
     /// The routers of the run's group, sorted.

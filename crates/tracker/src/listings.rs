@@ -121,8 +121,30 @@ impl Listings {
 
     /// None if all addresses of `block` have the same longest prefix.
     pub fn first_within(&self, block: Prefix) -> Option<Prefix> {
-        let net = IpNet::from(block);
-        self.list.within(net).find(|row| row.net != net).map(|row| row.net.into())
+        self.rows_within(block).next()
+    }
+
+    /// The rows that are narrower than the block, and lie in it.
+    pub fn rows_within(&self, block: Prefix) -> impl Iterator<Item = Prefix> {
+        self.list.within(block.into()).map(|row| row.net.into()).filter(move |&row| row != block)
+    }
+
+    /// The addresses of an unprotected prefix that no protected row in it has.
+    pub fn unlisted_parts(&self, prefix: Prefix) -> Vec<Prefix> {
+        let all_of_v4 = Prefix::from(IpNet::default());
+        let (mut parts, mut pending) = (Vec::new(), vec![prefix]);
+        while let Some(part) = pending.pop() {
+            if self.listed(part).is_some() {
+                continue;
+            }
+            match self.first_within(part).is_some() || part != all_of_v4 && part.contains(all_of_v4) {
+                true => {
+                    pending.extend([part.last(), part.first()].map(|it| Prefix::new(it, part.length() + 1)))
+                }
+                false => parts.push(part),
+            }
+        }
+        parts
     }
 
     /// The prefixes whose rows differ in `next`.

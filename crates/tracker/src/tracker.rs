@@ -180,12 +180,8 @@ impl Tracker {
         changes.iter().for_each(|&prefix| self.list_digest.update(prefix, [&former_list, &prefixes]));
         // An empty list protects everything.
         changes.extend((former_list.is_empty() != prefixes.is_empty()).then(Prefix::default));
-        for prefix in changes {
-            self.intake.forget(prefix);
-            for shard in self.shards.across(prefix) {
-                shard.relist(self.cell.context(), prefix, &former);
-            }
-        }
+        changes.iter().for_each(|&prefix| self.intake.forget(prefix));
+        self.shards.relist(self.cell.context(), changes, &former);
     }
 
     /// These routers count for nothing, learn nothing and hold nothing open.

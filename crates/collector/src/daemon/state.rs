@@ -145,15 +145,17 @@ mod tests {
     }
 
     #[test]
-    fn a_deposit_of_format_1_opens_whole() {
+    fn a_state_of_format_4_and_a_deposit_of_format_1_open_whole() {
+        let (_, State(saved)) = State::decode(include_bytes!("../../tests/fixtures/v4.state")).unwrap();
         let deposit = Blob::from(include_bytes!("../../tests/fixtures/v1.deposit").to_vec());
         let (heading, deposited) = deposit.decode::<(Heading, Baselines)>().unwrap();
-        assert_eq!(Heading::of(&deposit), Some(heading));
-        let Baselines { routers, normals, .. } = deposited;
-        let snapshot =
-            floodwatch_tracker::Snapshot::from_bytes(normals.destinations.as_ref().unwrap()).unwrap();
-        assert!(snapshot.routers().eq(routers.iter().map(|(vantage, _)| *vantage)));
-        assert_eq!([routers.len(), normals.links.len()], [5; 2]);
+        assert_eq!((Heading::of(&deposit), saved.baselines.len()), (Some(heading), 1));
+        for Baselines { routers, normals, .. } in saved.baselines.iter().chain([&deposited]) {
+            let snapshot =
+                floodwatch_tracker::Snapshot::from_bytes(normals.destinations.as_ref().unwrap()).unwrap();
+            assert!(snapshot.routers().eq(routers.iter().map(|(vantage, _)| *vantage)));
+            assert_eq!([routers.len(), normals.links.len()], [5; 2]);
+        }
     }
 
     #[test]

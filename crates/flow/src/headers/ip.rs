@@ -75,7 +75,7 @@ impl<'a> Packet<'a> {
         Some(Self {
             bytes,
             source: u128::from_be_bytes(*header[8..].first_chunk()?),
-            destination: u128::from_be_bytes(*header[24..].first_chunk()?),
+            destination: Sample::ipv6_destination(u128::from_be_bytes(*header[24..].first_chunk()?)),
             length: 40 + u32::from(u16_at(header, 4)?),
             protocol,
             is_fragment,
@@ -128,4 +128,11 @@ pub fn u16_at(bytes: &[u8], offset: usize) -> Option<u16> {
 #[inline(always)]
 pub fn has_ports(protocol: u8) -> bool {
     (protocol == Sample::TCP) | (protocol == Sample::UDP) | (protocol == SCTP)
+}
+
+#[test]
+fn an_ipv6_packet_to_a_mapped_address_is_for_no_ipv4_host() {
+    let host = Sample::ipv4(0x0a07_0109);
+    let packet = [&[0x60, 0, 0, 0, 0, 0, Sample::GRE, 64][..], &[1; 16], &host.to_be_bytes()].concat();
+    assert_eq!(Packet::v6(&packet).unwrap().sample().0.destination, 0);
 }

@@ -221,6 +221,8 @@ fn decoded_packet(format: u32, mut record: Xdr, tunnels: &TunnelEnds) -> Option<
         _ => record.array().map(u128::from_be_bytes),
     };
     let (source, destination) = (address()?, address()?);
+    let destination =
+        if format == DECODED_IPV4 { destination } else { Sample::ipv6_destination(destination) };
     let [source_port, destination_port, flags] = record.words()?.map(|word| word as u16);
     let flags = if protocol == Sample::TCP { flags as u8 & TCP_FLAGS } else { 0 };
     let destination =

@@ -188,7 +188,8 @@ impl<'a> Review<'a> {
         let ended_before = |calm: Period| {
             context.roster_at(run, calm.until + DATING_ERROR).after_move(context.region, run).is_none()
         };
-        let is_left = !self.senders.follows(held) && !run.calm().is_some_and(ended_before);
+        let is_left = !self.senders.follows(held) && !run.calm().is_some_and(ended_before)
+            || context.roster.has_lost_its_guard(run);
         match is_left.then(|| context.roster.after_move(context.region, run)).flatten() {
             Some(mut run) => {
                 run.last_seen_at = sure_last_sight(held, self.senders);

@@ -8,6 +8,7 @@ use floodwatch_rule::trim::{honest_most, trimmed};
 use super::selector::{Mark, Selector};
 use crate::group::Group;
 use crate::key::Key;
+use crate::key::baselines::Row;
 use crate::routers::{RouterIndex, Routers};
 use crate::time::{LONG_AGO, Ms};
 
@@ -58,8 +59,16 @@ impl Baseline {
         let most_pps = selector.classes.iter().map(|class| key.most_pps_in(selector.victim, class, routers));
         let share =
             if selector.victim == key.prefix { 1.0 } else { (most_pps.sum::<f32>() / usual_pps).min(1.0) };
+        let surplus_pps = |router| key.surplus_pps_in(selector.victim, selector.classes.iter(), router);
         Self {
-            rows: recent.rows.iter().map(|row| RouterBaseline { pps: share * row.pps, ..*row }).collect(),
+            rows: recent
+                .rows
+                .iter()
+                .map(|row| RouterBaseline {
+                    pps: row.pps.min(share * row.pps + surplus_pps(row.router)),
+                    ..*row
+                })
+                .collect(),
             prior_pps: share * recent.prior_pps,
             pool_pps: share * recent.pool_pps,
             paused_pps: share * (usual_pps - recent_pps),
@@ -81,11 +90,17 @@ impl Baseline {
             Mark::Length(length) => key.share_of_length(class, length, 0.0, routers),
             _ => 1.0,
         };
+        let share_of_row = |row: &Row| match selector.mark {
+            Mark::Length(length) if selector.classes.has(row.class) => {
+                key.share_of_length_in(row, length, share(row.class), routers)
+            }
+            _ => share(row.class),
+        };
         let mut baseline = Self::none(weight);
         for own in key.baselines.rows.chunk_by(|one, next| one.router == next.router) {
             let pps: f32 = own
                 .iter()
-                .map(|row| share(row.class) * pick(row.level.recent, row.baseline_pps_for(shape)))
+                .map(|row| share_of_row(row) * pick(row.level.recent, row.baseline_pps_for(shape)))
                 .sum();
             baseline.rows.extend((pps > 0.0).then_some(RouterBaseline { router: own[0].router, pps }));
         }

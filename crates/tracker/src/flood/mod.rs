@@ -224,7 +224,8 @@ impl Flood {
             holds_from: now,
             ..Baseline::of(key, &kind.selector, *shape, routers, baseline.shared_weight)
         };
-        self.is_key_cold = !key.is_warm(routers);
+        let cold_classes = key.baselines.cold_classes(routers).map(|it| it.classes).unwrap_or_default();
+        self.is_key_cold = !key.is_warm(routers) || !(cold_classes & kind.selector.classes).is_empty();
         let rate_of = |pps: f32| Rate { pps: pps as u64, bps: (pps * *packet_bits) as u64 };
         if !self.is_key_cold {
             let widest = Selector::of_vectors(kind.selector.victim, kind.vectors, &kind.source_ports);
@@ -254,6 +255,12 @@ impl Flood {
     /// Whether it may have kept a service from ever being learned.
     pub fn hid_usual_traffic(&self) -> bool {
         self.is_key_cold
+    }
+
+    /// Another key gets its samples from now on.
+    pub fn move_to(&mut self, key: &Key, routers: &Routers) {
+        (self.key, self.explained_before_pps) =
+            (key.prefix, key.usually_explained_pps(self.facts.shape, routers));
     }
 
     pub fn victim(&self) -> Prefix {

@@ -11,6 +11,7 @@ use crate::chance::Dice;
 use crate::classes::ClassSet;
 use crate::key::baselines::has_lengths;
 use crate::key::level::Level;
+use crate::key::surplus::Slot;
 use crate::key::{Key, ramps};
 use crate::prefix::Prefix;
 use crate::routers::{Router, RouterIndex, Routers};
@@ -216,11 +217,14 @@ pub fn baseline_of(
         .filter(|&class| is_warm && has_lengths(class))
         .map(|class| baselines.shared[class as usize].prior);
     let prior = priors.fold(0.0, f32::max);
+    // What is shared is divided among the routers, and a surplus is this one's alone.
+    let surplus = |slot| baselines.surpluses.of(router, slot) * sharing as f32;
     let of_length = |per_s: f32| Rough::of(pps_of(Class::Udp, per_s + prior));
     let levels = (0..).zip(baselines.lengths.iter().flat_map(|levels| levels.iter()));
+    let levels = levels.map(|(place, level)| (place, level.usual() + surplus(Slot::Length(place))));
     let mut lengths: Vec<_> = levels
-        .filter(|(_, level)| level.usual() > 0.0)
-        .map(|(place, level)| LengthLevel { place, usual: of_length(level.usual()) })
+        .filter(|&(_, per_s)| per_s > 0.0)
+        .map(|(place, per_s)| LengthLevel { place, usual: of_length(per_s) })
         .collect();
     lengths.sort_by_key(|level| std::cmp::Reverse(level.usual));
     let other_lengths = lengths.get(LISTED_LENGTHS).map_or(of_length(0.0), |level| level.usual);
@@ -228,14 +232,11 @@ pub fn baseline_of(
 
     let uneven = risen.iter().find(|&class| baselines.areas.quiet(class).is_some());
     let areas = uneven.and_then(|class| {
-        Some((
-            class,
-            baselines.areas.of(class)?.map(|level| {
-                Rough::of(
-                    level.usual() / sharing as f32 + pps_of(class, baselines.shared[class as usize].prior),
-                )
-            }),
-        ))
+        let (levels, prior_pps) =
+            (baselines.areas.of(class)?, pps_of(class, baselines.shared[class as usize].prior));
+        let pps =
+            |area: usize| (levels[area].usual() + surplus(Slot::Area(class, area as u8))) / sharing as f32;
+        Some((class, std::array::from_fn(|area| Rough::of(pps(area) + prior_pps))))
     });
     let exposure_s = (baselines.exposure_ms / 1000).clamp(1, u8::MAX.into()) as u8;
     KeyBaseline {

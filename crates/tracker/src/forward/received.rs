@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 
 use floodwatch_model::keys::Sender;
-use floodwatch_model::shape::{CLASSES, Class};
+use floodwatch_model::shape::Class;
 
 use super::holdings::TWINS_DIFFER_MS;
 use super::page::{Compact, Excerpt, KeyBaseline};
 use crate::flood::selector::Selector;
 use crate::intake::Entry;
 use crate::key::baselines::{Baselines, Row};
+use crate::key::learning::SELDOM_PER_S;
 use crate::key::level::Level;
+use crate::key::surplus::Slot;
 use crate::prefix::Prefix;
 use crate::routers::{RouterIndex, Routers};
 use crate::sampling::{Breadth, SamplingPolicy};
@@ -113,38 +115,29 @@ pub fn add_up(
     policy: SamplingPolicy,
 ) -> Baselines {
     let mut sum = Baselines::default();
-    // What may lie in any area of a class, and be of any length.
-    let (mut anywhere, mut of_any_length) = ([0.0; CLASSES], 0.0);
+    let mut shared = Vec::new();
     for (&router, Received { baseline, .. }) in received {
+        let mut add = |slot, figure: f32| shared.extend((figure > 0.0).then_some(((slot, router), figure)));
         sum.exposure_ms = sum.exposure_ms.max(1000 * Ms::from(baseline.exposure_s));
         sum.cold_routers.extend((baseline.exposure_s == 0).then_some(router));
         for own in &baseline.classes {
             if policy.breadth == Breadth::Block && policy.can_flood(own.class) {
                 match baseline.areas.filter(|&(class, _)| class == own.class) {
-                    Some((class, each)) => sum
-                        .areas
-                        .of_mut(class)
-                        .iter_mut()
-                        .zip(each)
-                        .for_each(|(it, pps)| it.recent += pps.value()),
-                    None => anywhere[own.class as usize] += own.usual.value(),
+                    Some((class, each)) => {
+                        (0..).zip(each).for_each(|(area, pps)| add(Slot::Area(class, area), pps.value()))
+                    }
+                    None => add(Slot::AnyArea(own.class), own.usual.value()),
                 }
             }
             let level = Level::with(own.recent.value(), own.usual.value(), own.settled.value());
             sum.rows.push(Row::new(router, own.class, level));
         }
         let weight = policy.thinned(Class::Udp, routers[router].weight);
-        of_any_length += baseline.other_lengths.value() / weight;
+        add(Slot::AnyLength, baseline.other_lengths.value() / weight);
         for listed in &baseline.lengths {
-            sum.lengths.get_or_insert_default()[usize::from(listed.place)].recent +=
-                (listed.usual.value() - baseline.other_lengths.value()).max(0.0) / weight;
+            add(Slot::Length(listed.place), (listed.usual.value() - baseline.other_lengths.value()) / weight);
         }
     }
-    for (class, pps) in Class::ALL.into_iter().zip(anywhere).filter(|&(_, pps)| pps > 0.0) {
-        sum.areas.of_mut(class).iter_mut().for_each(|level| level.recent += pps);
-    }
-    if of_any_length > 0.0 {
-        sum.lengths.get_or_insert_default().iter_mut().for_each(|level| level.recent += of_any_length);
-    }
+    sum.share(shared, routers.liars(), |slot| SELDOM_PER_S * slot.sample(policy, routers));
     sum
 }

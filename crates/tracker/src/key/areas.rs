@@ -1,7 +1,6 @@
 //! Where in a block its usual traffic goes. Without this, a carpet would have to outgrow its busiest neighbour.
 //!
-//! All routers share these levels, and they only ever lower a baseline. Liars can only add to them, and at worst the
-//! block's whole baseline counts for each part of it.
+//! All routers share these levels, and they only ever lower a baseline. What a liar adds is [its own](super::surplus).
 
 use floodwatch_model::shape::Class;
 use serde::{Deserialize, Serialize};

@@ -8,7 +8,10 @@ use floodwatch_rule::tiers::is_service;
 
 use super::areas::Areas;
 use super::level::Level;
-use crate::routers::{RouterIndex, Routers};
+use super::surplus::Surpluses;
+use crate::classes::ClassSet;
+use crate::prefix::Prefix;
+use crate::routers::{PICKING_MS, RouterIndex, Routers};
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
 /// A flood begins at this many times its baseline.
@@ -68,10 +71,12 @@ pub struct Baselines {
     pub rows: Vec<Row>,
     pub shared: [Shared; CLASSES],
     /// How many samples a second can be of one length. Without this, a flood of one size would have to outgrow all
-    /// sizes of its class. Collisions and liars can only add, and at worst the whole baseline counts.
+    /// sizes of its class. Collisions can only add, and at worst the whole baseline counts.
     pub lengths: Option<Box<[Level; LENGTH_LEVELS]>>,
     /// A host has none.
     pub areas: Areas,
+    pub surpluses: Surpluses,
+    pub relearning: Option<Relearning>,
     /// How much time they cover. While that is none, the key is cold: it may always have been busy.
     pub exposure_ms: Ms,
     /// Samples that passed before this were not counted for the key. None if they always were.
@@ -84,7 +89,41 @@ pub struct Baselines {
     pub day: u32,
 }
 
+/// A flood that began on a cold key has kept its classes from ever being learned. They are cold from its end on, and
+/// the other classes stay as warm as they have become.
+#[derive(Clone, Copy)]
+pub struct Relearning {
+    pub victim: Prefix,
+    pub classes: ClassSet,
+    pub from: Ms,
+    /// By [`Routers::learned_ms`], every busy key in the victim has been picked and has learned something by then.
+    until_learned_ms: Ms,
+}
+
+impl Relearning {
+    pub fn new(now: Ms, victim: Prefix, classes: ClassSet, routers: &Routers) -> Self {
+        Self {
+            victim,
+            classes,
+            from: now,
+            until_learned_ms: routers.learned_ms() + LONGEST_WINDOW_MS + PICKING_MS,
+        }
+    }
+}
+
 impl Baselines {
+    /// None unless some classes are still cold.
+    pub fn cold_classes(&self, routers: &Routers) -> Option<Relearning> {
+        self.relearning.filter(|it| routers.learned_ms() < it.until_learned_ms)
+    }
+
+    /// Whether the class is still cold at one router.
+    pub fn is_relearning(&self, class: Class, router: RouterIndex, routers: &Routers) -> bool {
+        self.relearning.is_some_and(|it| {
+            it.classes.has(class) && self.learned_since(Some(it.from), router, routers) < LEAST_LEARNED_MS
+        })
+    }
+
     pub fn is_warm(&self) -> bool {
         self.exposure_ms > 0
     }
@@ -100,8 +139,13 @@ impl Baselines {
     /// How much of one router's time they cover.
     #[inline]
     pub fn learned_ms(&self, router: RouterIndex, routers: &Routers) -> Ms {
+        self.learned_since(self.watched_from, router, routers)
+    }
+
+    #[inline]
+    fn learned_since(&self, from: Option<Ms>, router: RouterIndex, routers: &Routers) -> Ms {
         let unlearned_ms = routers.learnable_since(self.learned_second, Some(router));
-        routers[router].exposure_since(self.watched_from) - unlearned_ms
+        routers[router].exposure_since(from) - unlearned_ms
     }
 
     /// The log has nothing from before now, and that time must not be learned as a lull.
@@ -120,6 +164,7 @@ impl Baselines {
         rows.chain(self.shared.iter_mut().map(|shared| &mut shared.pool))
             .chain(lengths)
             .chain(self.areas.levels_mut().map(|(_, level)| level))
+            .chain(self.surpluses.0.values_mut())
     }
 
     /// Moves the peaks on to `day`. A clock that has gone back moves nothing.

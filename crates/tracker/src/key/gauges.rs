@@ -10,6 +10,7 @@ use super::areas::AreaSet;
 use super::baselines::Baselines;
 use super::learning::SELDOM_PER_S;
 use super::router_table::RouterTable;
+use super::surplus::Surpluses;
 use crate::intake::Entry;
 use crate::prefix::Prefix;
 use crate::routers::{RouterIndex, Routers};
@@ -165,8 +166,10 @@ impl Gauges {
         &mut self,
         Arrival { now, entry, is_late, doubt_per_s }: Arrival,
         block: Prefix,
+        surpluses: &Surpluses,
     ) -> bool {
-        let is_inside = self.classes[entry.class as usize].quiet_areas.has(block, entry.destination);
+        let is_inside = self.classes[entry.class as usize].quiet_areas.has(block, entry.destination)
+            && !surpluses.has_area_of(block, entry);
         let own = is_inside.then(|| self.quiet.iter_mut().find(|quiet| quiet.class == entry.class));
         let Some(quiet) = own.flatten() else { return false };
         let per_s = DRAIN_BASELINES * (quiet.baseline_pps / entry.weight + doubt_per_s) + BUSY_MARK / 32.0;

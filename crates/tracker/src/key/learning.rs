@@ -5,11 +5,12 @@
 //! traffic of its classes too, so those stand still meanwhile. In the blocks around its victim they fade a little.
 
 use floodwatch_model::shape::{CLASSES, Class, Shape};
+use rustc_hash::FxHashMap;
 
 use super::Key;
-use super::areas::area_of;
-use super::baselines::{RISE, Row, has_lengths, length_place};
+use super::baselines::{RISE, Row, has_lengths};
 use super::level::Level;
+use super::surplus::Slot;
 use crate::classes::ClassSet;
 use crate::group::Group;
 use crate::listings::Terms;
@@ -27,6 +28,12 @@ const MOST_POOLED_PER_S: f32 = 3.0 * SELDOM_PER_S;
 const ALWAYS_OWN: usize = 4;
 /// A quarter of a sample in a baseline's whole memory.
 const NEGLIGIBLE_PER_S: f32 = 250.0 / MEMORY_MS as f32;
+
+/// Four samples in that time.
+const NEGLIGIBLE_SURPLUS_PER_S: f32 = 16.0 * NEGLIGIBLE_PER_S;
+
+/// What each router adds to the levels that all share.
+type SharedAdditions = FxHashMap<(Slot, RouterIndex), f32>;
 
 /// How one round of learning changes the means of one router, or the shared ones.
 #[derive(Clone, Copy)]
@@ -63,7 +70,8 @@ impl Key {
         self.baselines.exposure_ms += heard_ms;
         let exposure_ms = self.baselines.exposure_ms;
         self.baselines.watched_from.take_if(|_| exposure_ms > 2 * MEMORY_MS);
-        let (watched_from, distrusted) = (self.baselines.watched_from, self.distrusted.clone());
+        self.baselines.relearning.take_if(|it| now > it.from + 2 * MEMORY_MS);
+        let (watched_from, distrusted) = (self.watched_from(), self.distrusted.clone());
         // A flood that too few routers have shown waits for the slowest cache, which may confirm it.
         let learnable_until = |router: RouterIndex| match distrusted.iter().any(|it| it.router == router) {
             true => routers[router].learnable_until.min(routers.all_complete_until),
@@ -74,7 +82,7 @@ impl Key {
             let is_trusted =
                 !claimed.has(class) && distrusted.iter().all(|distrust| distrust.router != router);
             let heard_ms = if is_trusted { routers.learnable_since(since, Some(router)) } else { 0 };
-            let watched_ms = routers[router].exposure_since(watched_from);
+            let watched_ms = routers[router].exposure_since(watched_from(class));
             Gain::new(heard_ms.min(watched_ms), watched_ms.min(exposure_ms))
         };
 
@@ -88,7 +96,8 @@ impl Key {
         let heard =
             (routers.mean_learnable_since(since) as f32 / shared_ms.clamp(1, MEMORY_MS) as f32).min(1.0);
         self.fade_shared(shared_gain.replaced * trusted, heard * trusted, claimed);
-        let learned = self.learn_rows(now, routers, room, claimed, learnable_until, gain_of);
+        let (learned, shared) = self.learn_rows(now, routers, room, claimed, learnable_until, gain_of);
+        self.learn_shared(shared, routers, shared_gain);
         self.pool_seldom_rows(learned, routers, &terms.groups, shared_gain);
         let lengths = self.baselines.lengths.iter_mut().flat_map(|lengths| lengths.iter_mut());
         let shared =
@@ -99,6 +108,29 @@ impl Key {
         }
         self.grow_with_other_traffic(growing, explained_pps, routers);
         self.settle(routers, terms);
+    }
+
+    /// For each class, the time before which its samples were not counted.
+    fn watched_from(&self) -> impl Fn(Class) -> Option<Ms> + use<> {
+        let (of_all, relearning) = (self.baselines.watched_from, self.baselines.relearning);
+        move |class| of_all.max(relearning.filter(|it| it.classes.has(class)).map(|it| it.from))
+    }
+
+    fn learn_shared(&mut self, additions: SharedAdditions, routers: &Routers, gain: Gain) {
+        let (policy, baselines) = (self.policy(), &mut self.baselines);
+        let sample = |slot: Slot| slot.sample(policy, routers);
+        baselines.surpluses.0.retain(|&(router, slot), level| {
+            level.usual() >= NEGLIGIBLE_SURPLUS_PER_S * sample(slot)
+                && routers[router].standing != Standing::Departed
+        });
+        // A sender may hear no more routers than may lie. Its judge trims what it is told.
+        let liars = routers.liars().min(routers.len() / 2);
+        baselines.share(additions.into_iter().collect(), liars, |slot| gain.per_unit * sample(slot));
+        for (&(_, slot), level) in &mut baselines.surpluses.0 {
+            if level.usual() >= SELDOM_PER_S * sample(slot) {
+                level.note_peak(gain.is_young);
+            }
+        }
     }
 
     fn explained_pps_of(&self, classes: ClassSet, routers: &Routers) -> Vec<f32> {
@@ -127,6 +159,11 @@ impl Key {
         for (_, level) in self.baselines.areas.levels_mut().filter(|&(class, _)| !claimed.has(class)) {
             level.recent *= 1.0 - share;
         }
+        for (&(_, slot), level) in &mut self.baselines.surpluses.0 {
+            if !slot.class().map_or_else(|| claimed.iter().any(has_lengths), |class| claimed.has(class)) {
+                level.recent *= 1.0 - share;
+            }
+        }
         // The classes share the levels of lengths, so those stand still with any of them.
         let lengths = self.baselines.lengths.iter_mut().filter(|_| !claimed.iter().any(has_lengths));
         for level in lengths.flat_map(|lengths| lengths.iter_mut()) {
@@ -143,28 +180,29 @@ impl Key {
         claimed: ClassSet,
         learnable_until: impl Fn(RouterIndex) -> Ms,
         gain_of: impl Fn(RouterIndex, Class) -> Gain,
-    ) -> Vec<Learned> {
+    ) -> (Vec<Learned>, SharedAdditions) {
         let unweighed_from = self.moments_from(routers).unwrap_or(Ms::MAX);
-        let (policy, lengths) = (self.policy(), &mut self.baselines.lengths);
+        let (policy, watched_from, mut shared) =
+            (self.policy(), self.watched_from(), SharedAdditions::default());
         let learns_lengths = !claimed.iter().any(has_lengths);
         // As numbers, they sort by router and class several times faster than entries do.
         let mut additions: Vec<u64> = Vec::with_capacity(self.log.len() / 2);
         // Samples that are yet to be weighed need their windows, so those are learned in the next round.
         let learnable_until = |router| learnable_until(router).min(unweighed_from - LONGEST_WINDOW_MS - 1);
         self.log.take_learnable(now, learnable_until, room, |entry| {
-            if Some(entry.at) <= self.baselines.watched_from
+            if Some(entry.at) <= watched_from(entry.class)
                 || !routers[entry.router].coverage.was_heard_at(entry.at)
             {
                 return;
             }
             let pps = entry.weight * gain_of(entry.router, entry.class).per_unit;
+            let mut add = |slot, figure| *shared.entry((slot, entry.router)).or_default() += figure;
             if !self.prefix.is_host() && policy.can_flood(entry.class) {
-                self.baselines.areas.of_mut(entry.class)[area_of(self.prefix, entry.destination)].recent +=
-                    pps;
+                add(Slot::of_area(entry.class, self.prefix, entry.destination), pps);
             }
             if learns_lengths && has_lengths(entry.class) {
-                let level = &mut lengths.get_or_insert_default()[length_place(entry.class, entry.length)];
-                level.recent += pps / policy.thinned(entry.class, routers[entry.router].weight);
+                let per_s = pps / policy.thinned(entry.class, routers[entry.router].weight);
+                add(Slot::of_length(entry.class, entry.length), per_s);
             }
             additions
                 .push(u64::from(entry.router) << 40 | (entry.class as u64) << 32 | u64::from(pps.to_bits()));
@@ -193,7 +231,7 @@ impl Key {
         learned.extend(
             std::iter::from_fn(next).filter(|it| routers[it.row.router].standing != Standing::Departed),
         );
-        learned
+        (learned, shared)
     }
 
     /// Keeps the rows that matter, and moves the others into the pool.

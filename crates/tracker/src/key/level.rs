@@ -57,6 +57,21 @@ impl Level {
         self.peaks[..days].fill(0);
     }
 
+    pub fn times(self, factor: f32) -> Self {
+        self.blend(factor, Self::default(), 0.0)
+    }
+
+    /// Takes in other traffic, of whose mean it has lacked this `share`. Their peaks may have been counted here before.
+    pub fn absorb(&mut self, other: Self, share: f32) {
+        self.recent += share * other.recent;
+        self.peaks = std::array::from_fn(|day| self.peaks[day].max(other.peaks[day]));
+    }
+
+    /// What it has now is no ramp.
+    pub fn settle(&mut self) {
+        self.peaks[BEFORE_YESTERDAY] = self.peaks[BEFORE_YESTERDAY].max(shorten(self.recent));
+    }
+
     /// `own` times this level, and `others` times the other.
     pub fn blend(self, own: f32, other: Self, others: f32) -> Self {
         let peak =

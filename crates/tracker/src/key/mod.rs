@@ -1,5 +1,6 @@
 //! A key: a host or a block that is busy enough to be followed.
 
+pub mod annexes;
 pub mod areas;
 pub mod baselines;
 pub mod gauges;
@@ -10,6 +11,7 @@ pub mod ramps;
 mod ring;
 pub mod rise;
 mod router_table;
+pub mod surplus;
 
 use std::ops::Range;
 
@@ -17,11 +19,13 @@ use branches::prefetch_read_data;
 use floodwatch_model::shape::Class;
 use floodwatch_rule::sieve;
 
-use self::baselines::Baselines;
+use self::annexes::Annex;
+use self::baselines::{Baselines, Row};
 use self::gauges::Gauges;
 use self::level::Level;
 use self::log::Log;
 use self::rise::Rise;
+use self::surplus::Slot;
 use crate::classes::ClassSet;
 use crate::flood::FloodId;
 use crate::flood::selector::Selector;
@@ -105,6 +109,10 @@ pub struct Key {
     pub rise: Rise,
     pub baselines: Baselines,
     pub distrusted: Vec<Distrust>,
+    /// Sorted.
+    pub annexes: Vec<Annex>,
+    /// When a new row took its addresses out of the blocks around it.
+    pub parted_at: Ms,
     /// When a block has logged its samples as finely as a host does.
     pub fine: Range<Ms>,
 }
@@ -123,6 +131,8 @@ impl Key {
             rise: Rise::default(),
             baselines,
             distrusted: Vec::new(),
+            annexes: Vec::new(),
+            parted_at: LONG_AGO,
             fine: LONG_AGO..LONG_AGO,
         }
     }
@@ -222,6 +232,23 @@ impl Key {
             .min(1.0)
     }
 
+    /// The same for one row, if that is the `shared` figure.
+    pub fn share_of_length_in(&self, row: &Row, length: u16, shared: f32, routers: &Routers) -> f32 {
+        let per_s = self.baselines.surpluses.of(row.router, Slot::of_length(row.class, length));
+        let pps = per_s * self.policy().thinned(row.class, routers[row.router].learned_weight());
+        (shared + pps / row.level.usual().max(1.0)).min(1.0)
+    }
+
+    /// What one router has of some classes in a part of a block, beyond [`Self::most_pps_in`].
+    pub fn surplus_pps_in(
+        &self,
+        part: Prefix,
+        classes: impl Iterator<Item = Class>,
+        router: RouterIndex,
+    ) -> f32 {
+        classes.map(|class| self.baselines.surpluses.pps_in(router, class, self.prefix, part)).sum()
+    }
+
     /// The most packets a second of a class that a part of a block usually has.
     pub fn most_pps_in(&self, part: Prefix, class: Class, routers: &Routers) -> f32 {
         let prior = self.baselines.shared[class as usize].prior
@@ -231,17 +258,23 @@ impl Key {
 
     /// The baselines for a part of a block that becomes a key of its own. They are upper bounds.
     pub fn baselines_in(&self, part: Prefix, routers: &Routers) -> Baselines {
-        let Baselines { rows, mut shared, lengths, exposure_ms, day, .. } = self.baselines.clone();
-        let mut baselines = Baselines { rows, lengths, exposure_ms, day, ..Baselines::default() };
+        let Baselines { rows, mut shared, lengths, mut surpluses, exposure_ms, day, .. } =
+            self.baselines.clone();
+        surpluses.0.retain(|(_, slot), _| slot.class().is_none());
+        let mut baselines = Baselines { rows, lengths, surpluses, exposure_ms, day, ..Baselines::default() };
         for class in Class::ALL {
             let most_pps = self.most_pps_in(part, class, routers);
             let sure_pps =
                 self.gauges.baseline_per_s(class) * self.policy().thinned(class, routers.typical_weight);
             let share = if most_pps > 0.0 { (most_pps / sure_pps).min(1.0) } else { 0.0 };
-            let rows = baselines.rows.iter_mut().filter(|row| row.class == class).map(|row| &mut row.level);
-            for level in rows.chain([&mut shared[class as usize].pool]) {
-                *level = level.blend(share, Level::default(), 0.0);
+            for Row { router, level, .. } in baselines.rows.iter_mut().filter(|row| row.class == class) {
+                let surplus_pps = self.baselines.surpluses.pps_in(*router, class, self.prefix, part);
+                *level = level.times((share + surplus_pps / level.usual().max(1.0)).min(1.0));
+                if surplus_pps > 0.0 {
+                    *baselines.surpluses.level(*router, Slot::AnyArea(class)) = Level::standing(surplus_pps);
+                }
             }
+            shared[class as usize].pool = shared[class as usize].pool.times(share);
             if most_pps > 0.0 {
                 baselines.areas.of_mut(class).fill(Level::standing(most_pps));
             }

@@ -1,7 +1,7 @@
 //! Each router's figures for one shape in one window: its samples, and how many of them are usual or explained.
 
 use floodwatch_model::shape::{Class, Shape, Size};
-use floodwatch_rule::poisson::{Count, rise_nats};
+use floodwatch_rule::poisson::{Count, by_chance, rise_nats};
 use floodwatch_rule::sieve::{self, Sieve, Sorted};
 use floodwatch_rule::tiers::{self, Demand, FLOOR};
 use floodwatch_rule::trim::{excess, trimmed};
@@ -99,6 +99,7 @@ impl<'a> Evidence<'a> {
         evidence.routers = window.routers.iter().map(|&own| evidence.of_router(own, share)).collect();
         if sieve.shape() != Shape::Volume {
             evidence.add_shared(share);
+            evidence.shared_expected += evidence.lost_by_other_guards(share);
         }
         evidence
     }
@@ -107,14 +108,19 @@ impl<'a> Evidence<'a> {
     pub fn localized(mut self) -> Self {
         let Window { of: weighing, liars, .. } = *self.window;
         let (key, doubt) = (weighing.key, self.doubt_per_s() * self.window.seconds());
-        let drawn_on = Class::ALL.into_iter().filter(|&class| self.sieve.draws_on(class));
-        let most_pps: f32 = drawn_on.map(|class| key.most_pps_in(self.victim, class, weighing.routers)).sum();
+        let drawn_on = sieve::classes(self.shape()).iter().copied();
+        let most_pps: f32 =
+            drawn_on.clone().map(|class| key.most_pps_in(self.victim, class, weighing.routers)).sum();
         let usual_packets = self.sum(liars, |router| router.expected * router.weight)
             + (self.shared_expected - doubt)
                 * self.window.weight_of(self.class(), weighing.routers.typical_weight);
         let share = (most_pps * self.window.seconds() / usual_packets.max(0.0)).min(1.0);
         self.shared_expected = doubt + share * (self.shared_expected - doubt);
-        self.routers.iter_mut().for_each(|router| router.expected *= share);
+        for router in &mut self.routers {
+            let surplus =
+                key.surplus_pps_in(self.victim, drawn_on.clone(), router.own.index) * self.window.seconds();
+            router.expected = router.expected.min(share * router.expected + surplus / router.weight);
+        }
         self
     }
 
@@ -193,7 +199,13 @@ impl<'a> Evidence<'a> {
         let are_padded = self.shape() == Shape::Only(Class::Syn) && bits / FLOOR.bps > packets / FLOOR.pps;
         let [mut baseline_pps, mut usually_explained_pps] = [0.0; 2];
         for row in own.rows.iter().filter(|_| own.is_warm) {
-            let share = if self.sieve.draws_on(row.class) { share } else { 0.0 };
+            let share = match self.shape() {
+                _ if !self.sieve.draws_on(row.class) => 0.0,
+                Shape::OneSize(_, length) | Shape::Spray(length) => {
+                    self.window.of.key.share_of_length_in(row, length, share, self.window.of.routers)
+                }
+                _ => share,
+            };
             let most_pps = if are_padded { row.level.settled() } else { f32::INFINITY };
             baseline_pps += row.baseline_pps_for(self.shape()).min(most_pps) * share;
             // A cold key's rows are only bounds, which must not take away what explains its shape.
@@ -221,6 +233,19 @@ impl<'a> Evidence<'a> {
             explained: explained_packets / weight,
             credit: usually_explained_pps * self.window.seconds() / weight,
         }
+    }
+
+    /// What the victim's other guards have lost of the shape may have failed over to this one.
+    fn lost_by_other_guards(&self, share: f32) -> f32 {
+        let lost = |other: &Window<'a>| {
+            let each = other.routers.iter().map(|&own| self.of_router(own, share));
+            let sure_loss =
+                |it: RouterEvidence| (it.expected - by_chance(it.samples).max(it.samples)) * it.weight;
+            trimmed(each.map(sure_loss), other.liars).max(0.0)
+        };
+        let packets: f32 = self.window.other_guards.iter().map(lost).sum();
+        let sum = |figure: fn(&RouterEvidence) -> f32| self.sum(self.window.liars, figure);
+        if packets > 0.0 { packets * sum(|it| it.samples) / sum(|it| it.packets).max(1.0) } else { 0.0 }
     }
 
     fn rare_share(&self) -> f32 {
@@ -274,7 +299,10 @@ impl<'a> Evidence<'a> {
     }
 
     fn is_cold(&self, router: &RouterEvidence) -> bool {
-        !self.window.of.is_warm() || !router.own.is_warm
+        let of = self.window.of;
+        !of.is_warm()
+            || !router.own.is_warm
+            || of.key.baselines.is_relearning(self.class(), router.own.index, of.routers)
     }
 
     /// The same evidence with a presumed baseline for the routers that have none, or None if all have one.

@@ -42,6 +42,8 @@ pub struct Window<'a> {
     pub length_ms: Ms,
     pub strides: Strides,
     pub routers: Vec<RouterSamples<'a>>,
+    /// For a guard, the same window of the victim's other guards.
+    pub other_guards: Vec<Window<'a>>,
 }
 
 impl Window<'_> {
@@ -153,6 +155,13 @@ impl<'a> Weighing<'a> {
 
     /// `gathered` must reach back at least `length_ms`.
     pub fn window(&'a self, group: &'a Group, gathered: &'a [Entry], length_ms: Ms) -> Window<'a> {
+        let others =
+            self.terms.groups.iter().filter(|&other| group.is_guard() && other.is_guard() && other != group);
+        let other_guards = others.map(|other| self.own_window(other, gathered, length_ms)).collect();
+        Window { other_guards, ..self.own_window(group, gathered, length_ms) }
+    }
+
+    fn own_window(&'a self, group: &'a Group, gathered: &'a [Entry], length_ms: Ms) -> Window<'a> {
         let mut entries = gathered.chunk_by(|one, next| one.router == next.router).peekable();
         let mut rows = self.key.baselines.rows.chunk_by(|one, next| one.router == next.router).peekable();
         let next = || {
@@ -184,6 +193,7 @@ impl<'a> Weighing<'a> {
             ends_at: self.now,
             length_ms,
             strides: [1; _],
+            other_guards: Vec::new(),
             routers,
         }
     }

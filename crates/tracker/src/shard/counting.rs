@@ -13,7 +13,7 @@ use crate::chance::Digest;
 use crate::flood::FloodId;
 use crate::intake::{Entry, Observation};
 use crate::key::Key;
-use crate::key::baselines::Baselines;
+use crate::key::baselines::{Baselines, Relearning};
 use crate::key::gauges::Arrival;
 use crate::key::learning::YOUNG_MS;
 use crate::listings::Listed;
@@ -131,7 +131,7 @@ impl Shard {
         let entry = &observation.entry;
         let is_late = observation.is_slow || entry.at < context.now - PROMPT_MS;
         if observation.listed.forwarded_share.is_some() {
-            self.tap(observation, path, is_late);
+            self.tap(context, observation, path, is_late);
         }
         let mut claims = path.iter().filter_map(|step| step.key).flat_map(|id| &self.keys[id].claims);
         if let Some(&claim) = claims.find(|claim| claim.takes(entry))
@@ -145,6 +145,14 @@ impl Shard {
             path = if claim.is_exclusive() { &[] } else { &path[..=own_key().unwrap_or(0)] };
         }
         for step in path {
+            if context.now < self.annexes_until
+                && let Some(id) = step.key.filter(|&id| self.keys[id].is_of_an_annex(entry, context.routers))
+            {
+                step.entry(observation)
+                    .iter()
+                    .for_each(|entry| self.keys[id].measure_annex(entry, context.routers));
+                continue;
+            }
             if context.now < self.fine_until
                 && let Some(id) = step.key.filter(|&id| context.now < self.keys[id].fine.end)
             {
@@ -158,13 +166,14 @@ impl Shard {
         }
     }
 
-    fn tap(&mut self, observation: &Observation, path: &[Step], is_late: bool) {
+    fn tap(&mut self, context: Context, observation: &Observation, path: &[Step], is_late: bool) {
         let mut narrower_flood = None;
         for (step, key) in path.iter().filter_map(|step| Some((step, &self.keys[step.key?]))) {
             let claim = key.claims.iter().position(|claim| claim.selector.selects(&observation.entry));
             let flood = narrower_flood.or(claim.map(|place| (place + 1) as u8));
             let tapped = |entry| Tapped::Sample { key: step.digest, entry, is_late, flood };
-            self.tapped.extend(step.entry(observation).filter(|_| key.is_forwarded).map(tapped));
+            let is_sent = |entry: &Entry| key.is_forwarded && !key.is_of_an_annex(entry, context.routers);
+            self.tapped.extend(step.entry(observation).filter(is_sent).map(tapped));
             narrower_flood = flood.and(Some(0));
         }
     }
@@ -188,8 +197,8 @@ impl Shard {
     ) {
         let key = &mut self.keys[id];
         let arrival = Arrival { now, entry: &entry, is_late, doubt_per_s: routers.doubt_per_s() };
-        let mut has_risen =
-            key.gauges.add(arrival, key.policy()) | key.gauges.add_to_areas(arrival, key.prefix);
+        let mut has_risen = key.gauges.add(arrival, key.policy())
+            | key.gauges.add_to_areas(arrival, key.prefix, &key.baselines.surpluses);
         if key.listed.has_ceiling() && key.prefix.is_host() {
             has_risen |= key.gauges.add_volume(now, &entry, key.listed.volume_ceiling);
         }
@@ -218,7 +227,8 @@ impl Shard {
         let (Context { now, routers, .. }, key) = (context, &mut self.keys[id]);
         let fills_gauge = step.entry(observation).is_some_and(|entry| {
             let arrival = Arrival { now, entry: &entry, is_late, doubt_per_s: routers.doubt_per_s() };
-            key.gauges.add(arrival, key.policy()) | key.gauges.add_to_areas(arrival, key.prefix)
+            key.gauges.add(arrival, key.policy())
+                | key.gauges.add_to_areas(arrival, key.prefix, &key.baselines.surpluses)
         });
         let Some(weight) = self.room.admit(now, step.digest, &observation.entry, key.log.len()) else {
             return;
@@ -333,7 +343,16 @@ impl Shard {
             && self.room.may_have_refused(context.now, prefix, context.routers.liars());
         let exposure_ms = if is_unknown { 0 } else { exposure_ms };
         let watched_from = self.unwatched.watched_from(prefix, context.routers);
-        let mut baselines = Baselines { exposure_ms, watched_from, day: context.day, ..Baselines::default() };
+        let mut around = self
+            .keys
+            .around(prefix, listed.length)
+            .filter_map(|id| self.keys[id].baselines.cold_classes(context.routers));
+        let relearning = around
+            .find(|it| it.victim.contains(prefix))
+            .map(|it| Relearning::new(context.now, prefix, it.classes, context.routers));
+        drop(around);
+        let mut baselines =
+            Baselines { exposure_ms, watched_from, relearning, day: context.day, ..Baselines::default() };
         baselines.learn_only_the_future(context.routers);
         let id = self.keys.insert(Key::new(prefix, listed, baselines));
         for class in Class::ALL {

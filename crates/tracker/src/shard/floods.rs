@@ -6,7 +6,6 @@ use floodwatch_model::run::Handover;
 
 use super::reviews::{is_released, open_carpet};
 use super::table::KeyId;
-use super::unwatched::Extent;
 use super::{Context, Shard};
 use crate::carpets::open::OpenCarpet;
 use crate::classes::ClassSet;
@@ -161,8 +160,12 @@ impl Shard {
             self.carpets.insert(flood, carpet);
         }
         self.to_advance.add(due, flood);
+        self.add_claim(context, id, Claim { selector, role, holder: Holder::Flood(flood) });
+    }
+
+    pub(super) fn add_claim(&mut self, context: Context, id: KeyId, claim @ Claim { selector, .. }: Claim) {
         let key = &mut self.keys[id];
-        key.add_claim(Claim { selector, role, holder: Holder::Flood(flood) });
+        key.add_claim(claim);
         self.room.release_key(key.charged_to.take());
         for block in key.prefix.blocks(key.listed.length) {
             if let Some(block) = self.keys.find(block) {
@@ -302,9 +305,8 @@ impl Shard {
                 self.floods[part].close_with(context.now, &flood, context.routers, reporter);
             }
         }
-        // It has kept the usual traffic of its kind from being learned, and there is no baseline from before it.
         if flood.hid_usual_traffic() {
-            self.make_cold(context, flood.victim(), Extent::AllWithin);
+            self.relearn(context, &flood);
         }
     }
 

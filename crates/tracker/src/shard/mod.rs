@@ -10,6 +10,7 @@ mod fed;
 mod floods;
 pub mod haste;
 mod picker;
+mod relisting;
 mod reviews;
 pub mod table;
 pub mod tap;
@@ -77,6 +78,8 @@ pub struct Shard {
     carpets: Carpets,
     /// Until then some block logs the samples that blocks are usually spared.
     fine_until: Ms,
+    /// Until then some block has an annex.
+    annexes_until: Ms,
     /// The carpets that are due for an early review.
     surging: Vec<FloodId>,
     /// The floods whose prefixes have changed since they were last advanced.
@@ -115,6 +118,7 @@ impl Shard {
             trail: Trail::new(memory_bytes / 32 / shards),
             carpets: Carpets::default(),
             fine_until: LONG_AGO,
+            annexes_until: LONG_AGO,
             surging: Vec::new(),
             relisted: FxHashSet::default(),
             to_learn: Schedule::default(),

@@ -82,6 +82,11 @@ impl KeyTable {
         self.keys.iter().map(|(_, key)| &**key)
     }
 
+    pub fn pair_mut(&mut self, one: KeyId, other: KeyId) -> (&mut Key, &mut Key) {
+        let (one, other) = self.keys.get2_mut(one as usize, other as usize).expect("both are followed");
+        (one, other)
+    }
+
     /// The prefix must not be followed yet.
     pub fn insert(&mut self, key: Key) -> KeyId {
         let prefix = key.prefix;

@@ -287,6 +287,7 @@ fn has_risen_in_quiet_areas(window: &Window, class: Class) -> bool {
     let Weighing { key, now, routers, .. } = *window.of;
     let Some(areas) = key.gauges.risen_areas(now, class) else { return false };
     let entries = window.routers.iter().flat_map(|own| own.entries);
+    let entries = entries.filter(|it| !key.baselines.surpluses.has_area_of(key.prefix, it));
     let samples =
         entries.filter(|it| it.class == class && areas.has(key.prefix, it.destination)).count() as f32;
     let pps = key.baselines.areas.quiet(class).map_or(0.0, |(_, pps)| pps);

@@ -1,4 +1,4 @@
-//! When each key learns, when it is given up, and what a change of the prefix list does to it.
+//! When each key learns, when it learns anew, and when it is given up.
 
 use floodwatch_model::shape::{CLASSES, Class};
 
@@ -6,9 +6,11 @@ use super::picker::RECENT_S;
 use super::table::KeyId;
 use super::unwatched::Extent;
 use super::{Context, Shard};
+use crate::flood::Flood;
+use crate::flood::selector::Selector;
 use crate::key::Key;
+use crate::key::baselines::Relearning;
 use crate::key::learning::YOUNG_MS;
-use crate::listings::Listings;
 use crate::prefix::Prefix;
 use crate::report::Reporter;
 use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, PROMPT_MS};
@@ -25,7 +27,10 @@ impl Shard {
     pub(super) fn schedule_learning(&mut self, Context { now, routers, .. }: Context, id: KeyId) {
         let key = &self.keys[id];
         let wait_ms = 1000 * Ms::from(key.baselines.learned_second.saturating_sub(routers.second));
-        let every_ms = match wait_ms > 0 || key.baselines.exposure_ms < YOUNG_MS {
+        let every_ms = match wait_ms > 0
+            || key.baselines.exposure_ms < YOUNG_MS
+            || key.baselines.relearning.is_some()
+        {
             true => LEARN_EVERY_MS,
             // The busiest keys are all picked at the start, and must not stay in step.
             false => LEARN_EVERY_MS + (self.keys.digester.of(key.prefix) % (2 * LEARN_EVERY_MS) as u64) as Ms,
@@ -48,13 +53,19 @@ impl Shard {
         // An ended flood has taken samples from time that is still to be learned, unless the key has started afresh.
         let unlearned_from =
             if self.keys[id].baselines.is_warm() { now - LONGEST_WINDOW_MS - LEARN_EVERY_MS } else { now };
-        let claimed = self.claimed_classes(id, unlearned_from);
+        let mut claimed = self.claimed_classes(id, unlearned_from);
+        if let Some(relearning) = self.keys[id].baselines.relearning.filter(|it| it.from >= unlearned_from) {
+            claimed = (claimed - relearning.classes) | self.claimed_classes(id, now);
+        }
         let key = &mut self.keys[id];
         // By then every log has been cleared of an ended flood's samples, and no more can come.
         let forgotten = routers.all_complete_until.max(now - LATEST_MS) - 2 * LONGEST_WINDOW_MS;
         key.claims.retain(|claim| claim.reaches(forgotten));
 
-        let terms = listings.terms(key.prefix);
+        key.forget_old_annexes(now);
+        let terms = listings
+            .terms(key.prefix)
+            .filter(|it| key.prefix.narrowest_key(it.listed.length) == Some(key.prefix));
         if listings.duty.senders().is_some() {
             self.forget_old_samples(context, id);
         } else if let Some(terms) = &terms {
@@ -64,7 +75,11 @@ impl Shard {
             work += held - key.log.len() + key.baselines.rows.len();
         }
         let key = &mut self.keys[id];
-        let is_in_use = !key.claims.is_empty() || key.is_forwarded || !key.rise.is_over(now);
+        let is_in_use = !key.claims.is_empty()
+            || key.is_forwarded
+            || !key.rise.is_over(now)
+            || !key.annexes.is_empty()
+            || key.baselines.cold_classes(routers).is_some();
         let stays = is_in_use
             || !is_idle(key, context) && self.room.recall_loan(now, key.prefix, &mut key.charged_to);
         match key.claims.is_empty() && (terms.is_none() || !stays) {
@@ -102,52 +117,14 @@ impl Shard {
         }
     }
 
-    fn inherit(&mut self, context: Context, block: Prefix, wider: KeyId) {
-        let Some(terms) = context.listings.terms(block) else { return };
-        let id = self.keys.find(block).unwrap_or_else(|| self.follow(context, block, terms.listed));
-        self.keys[id].baselines = self.keys[wider].baselines_in(block, context.routers);
-        self.keys[id].settle(context.routers, &terms);
-    }
-
-    /// The row of `prefix` has changed since the `former` list. Only the keys in and around it are touched.
-    pub fn relist(&mut self, context: Context, prefix: Prefix, former: &Listings) {
-        for id in Vec::from_iter(self.keys.within(prefix)) {
-            let key = &mut self.keys[id];
-            context
-                .listings
-                .terms(key.prefix)
-                .into_iter()
-                .for_each(|terms| key.settle(context.routers, &terms));
-            self.relisted.extend(key.floods());
-        }
-        // A judge's keys are as cold as their senders say.
-        let learns = context.listings.duty.senders().is_none();
-        let Some(listed) = context.listings.listed(prefix).filter(|_| learns) else { return };
-        let before = former.listed(prefix);
-        match before {
-            None => self.make_cold(context, prefix, Extent::AllWithin),
-            // Keys that were too small to follow may be above the new floor.
-            Some(before) if listed.fineness < before.fineness => {
-                self.refined.add(prefix, Extent::AllWithin, context)
-            }
-            Some(_) => {}
-        }
-        let host = Prefix::host(prefix.first());
-        let had_them =
-            |block: &Prefix| before.is_some_and(|before| host.blocks(before.length).any(|it| it == *block));
-        for block in host.blocks(listed.length).filter(|block| block.contains(prefix) && !had_them(block)) {
-            // A cold key might miss a flood that is going on, or take a service for one.
-            let around = before
-                .filter(|it| it.length < block.length())
-                .map(|it| self.keys.around(block, it.length).next());
-            match around {
-                Some(Some(wider)) if self.keys[wider].is_warm(context.routers) => {
-                    self.inherit(context, block, wider)
-                }
-                // No block around it is busy enough to be followed.
-                Some(None) => {}
-                _ => self.make_cold(context, block, Extent::OwnKey),
-            }
+    /// The flood has kept the usual traffic of its classes from being learned, and there is no baseline from before it.
+    pub(super) fn relearn(&mut self, Context { now, routers, .. }: Context, flood: &Flood) {
+        let Selector { victim, classes, .. } = flood.facts.kind.selector;
+        for id in Vec::from_iter(self.keys.within(victim).chain(self.keys.find(flood.key))) {
+            let baselines = &mut self.keys[id].baselines;
+            let classes =
+                baselines.cold_classes(routers).map_or(classes, |earlier| classes | earlier.classes);
+            baselines.relearning = Some(Relearning::new(now, victim, classes, routers));
         }
     }
 }

@@ -53,6 +53,7 @@ fn key(peaks: KeyPeaks, KeyMeans { net, exposure_ms, shared, rows }: KeyMeans) -
         // The peaks of a younger key count the time before it as idle.
         lengths: lengths(&peaks).filter(|_| exposure_ms >= MEMORY_MS.cast_unsigned()),
         areas: None,
+        surpluses: Vec::new(),
     }
 }
 

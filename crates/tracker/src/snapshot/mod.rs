@@ -20,6 +20,7 @@ use crate::key::Key;
 use crate::key::areas::Areas;
 use crate::key::baselines::LENGTH_LEVELS;
 use crate::key::level::Level;
+use crate::key::surplus::Slot;
 use crate::list_digest::ListDigest;
 use crate::prefix::Prefix;
 use crate::routers::Routers;
@@ -28,7 +29,7 @@ use crate::shard::unwatched::Extent;
 use crate::shards::Shards;
 
 /// The first byte. The lower numbers are those of earlier releases.
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 /// So many rows are copied in about a quarter of a millisecond. The rest of a key costs as much as a hundred.
 const SLICE_ROWS: usize = 8192;
 const ROWS_PER_KEY: usize = 100;
@@ -75,6 +76,7 @@ struct SavedKey {
     lengths: Option<Box<[Level; LENGTH_LEVELS]>>,
     /// None if it is not known where in a block they lie.
     areas: Option<Areas>,
+    surpluses: Vec<(VantageId, Slot, Level)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -138,6 +140,9 @@ impl Snapshot {
                 return Some(Cursor { shard, first: key.prefix });
             }
             work += ROWS_PER_KEY + key.baselines.rows.len();
+            self.unwatched.extend(key.lacks_annexes(routers).then(|| (key.prefix.into(), Extent::OwnKey)));
+            self.unwatched
+                .extend(key.baselines.cold_classes(routers).map(|it| (it.victim.into(), Extent::AllWithin)));
             self.keys.extend(Some(SavedKey::of(key, routers)).filter(SavedKey::says_anything));
         }
         Some(Cursor { shard: shard + 1, first: Prefix::default() })
@@ -157,6 +162,7 @@ impl Snapshot {
         self.routers.retain(|router| is_wanted(router.vantage));
         let narrowed = self.keys.iter().map(|mut key| {
             key.rows.retain(|row| is_wanted(row.vantage));
+            key.surpluses.retain(|&(vantage, ..)| is_wanted(vantage));
             key
         });
         self.keys = narrowed.filter(SavedKey::says_anything).collect();
@@ -185,6 +191,7 @@ impl Snapshot {
                 .map(|row| row.level)
                 .chain(shared)
                 .chain(lengths)
+                .chain(key.surpluses.iter().map(|&(.., level)| level))
                 .chain(key.areas.iter().flat_map(Areas::levels))
                 .all(Level::is_sane)
         };
@@ -198,11 +205,13 @@ impl SavedKey {
         let baselines = &key.baselines;
         let shared =
             Class::ALL.into_iter().zip(&baselines.shared).filter(|(_, it)| it.prior + it.pool.usual() > 0.0);
-        let rows = baselines.rows.iter();
+        let (rows, surpluses) = (baselines.rows.iter(), baselines.surpluses.0.iter());
+        // What is known only in part is learned anew.
+        let is_whole = !key.lacks_annexes(routers) && baselines.cold_classes(routers).is_none();
         Self {
             net: key.prefix.into(),
-            exposure_ms: baselines.exposure_ms.cast_unsigned(),
-            is_newly_watched: baselines.watched_from.is_some(),
+            exposure_ms: if is_whole { baselines.exposure_ms.cast_unsigned() } else { 0 },
+            is_newly_watched: baselines.watched_from.is_some() || !is_whole,
             day: Some(baselines.day),
             shared: shared.map(|(class, it)| SavedShared { class, prior: it.prior, pool: it.pool }).collect(),
             rows: rows
@@ -214,6 +223,9 @@ impl SavedKey {
                 .collect(),
             lengths: baselines.lengths.clone(),
             areas: Some(baselines.areas.clone()),
+            surpluses: surpluses
+                .map(|(&(router, slot), &level)| (routers[router].vantage, slot, level))
+                .collect(),
         }
     }
 

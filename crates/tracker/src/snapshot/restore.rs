@@ -115,9 +115,10 @@ impl Replaced {
     fn forget(&self, key: &mut Key, quiet_ms: Ms) {
         let baselines = &mut key.baselines;
         baselines.rows.retain(|row| !self.routers.contains(&row.router));
+        baselines.surpluses.0.retain(|(router, _), _| !self.routers.contains(router));
         for shared in &mut baselines.shared {
             shared.prior *= self.kept;
-            shared.pool = shared.pool.blend(self.kept, Level::default(), 0.0);
+            shared.pool = shared.pool.times(self.kept);
         }
         if self.kept == 0.0 {
             (baselines.lengths, baselines.areas) = Default::default();
@@ -150,6 +151,10 @@ impl Replaced {
             baselines.rows.push(Row::new(router, row.class, aged(row.level)));
             let per_s = row.level.usual() / policy.thinned(row.class, routers[router].weight);
             of_any_length += f32::from(has_lengths(row.class)) * per_s;
+        }
+        for &(vantage, slot, level) in &saved.surpluses {
+            let router = routers.index_of(vantage).filter(|it| self.routers.contains(it));
+            baselines.surpluses.0.extend(router.map(|router| ((router, slot), aged(level))));
         }
         baselines.rows.sort_by_key(Row::order);
         baselines.rows.dedup_by_key(|row| row.order());

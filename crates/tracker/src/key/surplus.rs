@@ -1,0 +1,116 @@
+//! Keeps liars out of the levels that all routers share: those of a key's lengths, and of a block's areas.
+//!
+//! A router adds no more to a shared level than twice what an honest one does, and one sample. The rest is its
+//! *surplus*, which is expected of that router alone. So a liar poisons only its own evidence, and a service through
+//! one router is still no rise there. At most f routers gain a surplus in a slot at once.
+
+use std::collections::BTreeMap;
+
+use floodwatch_model::shape::Class;
+use floodwatch_rule::trim::honest_most;
+use serde::{Deserialize, Serialize};
+
+use super::areas::area_of;
+use super::baselines::{Baselines, length_place};
+use super::learning::SELDOM_PER_S;
+use super::level::Level;
+use crate::intake::Entry;
+use crate::prefix::Prefix;
+use crate::routers::{RouterIndex, Routers};
+use crate::sampling::SamplingPolicy;
+
+/// A shared level. Lengths are in samples a second, and areas in packets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Slot {
+    Length(u8),
+    AnyLength,
+    Area(Class, u8),
+    AnyArea(Class),
+}
+
+impl Slot {
+    pub fn of_length(class: Class, length: u16) -> Self {
+        Self::Length(length_place(class, length) as u8)
+    }
+
+    pub fn of_area(class: Class, block: Prefix, address: u128) -> Self {
+        Self::Area(class, area_of(block, address) as u8)
+    }
+
+    /// None for lengths, whose levels the classes share.
+    pub fn class(self) -> Option<Class> {
+        match self {
+            Self::Length(_) | Self::AnyLength => None,
+            Self::Area(class, _) | Self::AnyArea(class) => Some(class),
+        }
+    }
+
+    /// A typical sample a second, in its unit.
+    pub fn sample(self, policy: SamplingPolicy, routers: &Routers) -> f32 {
+        self.class().map_or(1.0, |class| policy.thinned(class, routers.typical_weight))
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Surpluses(pub BTreeMap<(RouterIndex, Slot), Level>);
+
+impl Surpluses {
+    /// The most that the router usually has in the slot.
+    pub fn of(&self, router: RouterIndex, slot: Slot) -> f32 {
+        self.sum(router, slot, slot)
+    }
+
+    /// The same in a part of a block.
+    pub fn pps_in(&self, router: RouterIndex, class: Class, block: Prefix, part: Prefix) -> f32 {
+        self.sum(router, Slot::of_area(class, block, part.first()), Slot::of_area(class, block, part.last()))
+    }
+
+    /// Whether the sample's area is busy at its own router.
+    pub fn has_area_of(&self, block: Prefix, entry: &Entry) -> bool {
+        self.of(entry.router, Slot::of_area(entry.class, block, entry.destination))
+            >= SELDOM_PER_S * entry.weight
+    }
+
+    fn sum(&self, router: RouterIndex, first: Slot, last: Slot) -> f32 {
+        let of_any = self.0.get(&(router, first.class().map_or(Slot::AnyLength, Slot::AnyArea)));
+        let levels = self.0.range((router, first)..=(router, last)).map(|(_, level)| level);
+        levels.chain(of_any).fold(0.0, |sum, level| sum + level.usual())
+    }
+
+    pub fn level(&mut self, router: RouterIndex, slot: Slot) -> &mut Level {
+        self.0.entry((router, slot)).or_default()
+    }
+}
+
+impl Baselines {
+    /// Adds each router's figure to a slot's recent mean. No pair comes twice. `by_chance` is one sample's figure.
+    pub fn share(
+        &mut self,
+        mut additions: Vec<((Slot, RouterIndex), f32)>,
+        liars: usize,
+        by_chance: impl Fn(Slot) -> f32,
+    ) {
+        additions.sort_unstable_by_key(|&((slot, _), _)| slot);
+        for same in additions.chunk_by(|one, next| one.0.0 == next.0.0) {
+            let honest = honest_most(same.iter().map(|(_, figure)| figure.to_bits()), liars);
+            let slot = same[0].0.0;
+            let most = 2.0 * honest.map_or(0.0, f32::from_bits) + by_chance(slot);
+            let shared: f32 = same.iter().map(|(_, figure)| figure.min(most)).sum();
+            self.shared_levels(slot).iter_mut().for_each(|level| level.recent += shared);
+            for &((_, router), figure) in same.iter().filter(|&&(_, figure)| figure > most) {
+                self.surpluses.level(router, slot).recent += figure - most;
+            }
+        }
+    }
+
+    pub fn shared_levels(&mut self, slot: Slot) -> &mut [Level] {
+        let all: &mut [Level] = match slot.class() {
+            Some(class) => self.areas.of_mut(class),
+            None => &mut **self.lengths.get_or_insert_default(),
+        };
+        match slot {
+            Slot::Length(place) | Slot::Area(_, place) => &mut all[place.into()..=place.into()],
+            Slot::AnyLength | Slot::AnyArea(_) => all,
+        }
+    }
+}

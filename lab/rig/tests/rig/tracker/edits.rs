@@ -1,0 +1,82 @@
+//! An edit of the prefix list forgets nothing of the addresses that were watched.
+
+use super::*;
+
+fn edited(scene: Scene, before: &[&str], after: &[&str]) -> Scene {
+    let row = |text: &&str| match text.strip_prefix("exempt ") {
+        Some(prefix) => limited(prefix, Limits { is_exempt: true, ..Limits::default() }),
+        None => listing(text),
+    };
+    scene.listing(before.iter().map(row)).change(40.0, Change::Relist(after.iter().map(row).collect()))
+}
+
+/// Each has a victim that is watched all the time, and the rows before and after.
+const EDITS: [(&str, &[&str], &[&str]); 5] = [
+    ("10.1.0.0/23", &["10.1.0.0/23"], &["10.1.0.0/22"]),
+    ("10.1.4.0/22", &["10.1.0.0/16", "10.1.4.0/22"], &["10.1.0.0/16"]),
+    ("10.1.2.0/25", &["10.1.2.0/25", "10.1.2.128/25"], &["10.1.2.0/24"]),
+    ("10.1.2.0/24", &["10.1.2.0/24", "exempt 10.1.2.53/32"], &["10.1.2.0/24"]),
+    (HOST, &["10.1.2.0/24"], &["10.1.0.0/16", "10.1.2.0/24"]),
+];
+
+#[test]
+fn an_open_flood_stays_one_attack() {
+    for scene in layouts(80.0) {
+        for (victim, before, after) in EDITS {
+            let scene = edited(scene.clone(), before, after).with(spray(victim, 2.4e5, WARM..70.0));
+            run(scene).assert_one(victim, WARM..35.0, 70.0..75.0);
+        }
+    }
+}
+
+#[test]
+fn a_flood_just_afterwards_is_named() {
+    for scene in layouts(70.0) {
+        for (victim, before, after) in EDITS {
+            let scene = edited(scene.clone(), before, after).with(spray(victim, 2.4e5, 42.0..60.0));
+            run(scene).assert_one(victim, 42.0..47.0, 60.0..65.0);
+        }
+    }
+}
+
+#[test]
+fn no_standing_service_is_named() {
+    for scene in layouts(80.0) {
+        for (served, before, after) in EDITS {
+            let services = [served, "10.1.2.128/25", "10.1.2.53"].map(|to| spray(to, 1e5, 0.0..80.0));
+            run(edited(scene.clone(), before, after).with_all(services)).assert_victims([]);
+        }
+    }
+}
+
+#[test]
+fn a_changed_guard_ends_no_attack() {
+    let guarded = |routers| Listing { guards: vec![guard(routers)], ..listing("10.1.2.0/24") };
+    for scene in layouts(70.0) {
+        for after in [guarded(0..3), listing("10.1.2.0/24")] {
+            let scene = scene.clone().listing([guarded(0..2)]).change(40.0, Change::Relist(vec![after]));
+            run(scene.with(scatter(HOST, 6e4, WARM..60.0).through(0..2))).assert_one(
+                HOST,
+                WARM..37.0,
+                60.0..64.0,
+            );
+        }
+    }
+}
+
+#[test]
+fn a_host_that_was_listed_in_a_flood_is_not_blind_to_the_next() {
+    for scene in layouts(110.0) {
+        let floods = [syn(8e4, 38.0..80.0), spray(HOST, 1.2e5, 84.0..100.0)];
+        run(edited(scene, &["10.2.0.0/16"], &["10.1.0.0/16"]).with_all(floods)).assert_victims([HOST; 2]);
+    }
+}
+
+#[test]
+fn a_service_that_fails_over_to_its_other_guard_is_no_attack() {
+    let guards = [Listing { guards: vec![guard(0..2), guard(4..6)], ..listing("10.1.2.0/24") }];
+    let hub = |routers, seconds| gre_hub(HOST, 4e4).through(routers).during(seconds);
+    let scene = scene(80.0).listing(guards).with(hub(4..6, 45.0..80.0));
+    run(scene.clone().with(hub(0..2, 0.0..45.0))).assert_victims([]);
+    run(scene.with(hub(0..2, 0.0..80.0))).assert_victims([HOST]);
+}
