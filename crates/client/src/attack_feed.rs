@@ -92,10 +92,15 @@ impl AttackFeed {
 
     /// For a reader that saw these verdicts before a restart, and must be told if the ledger has lost one.
     pub fn knowing(client: &Client, seen: impl IntoIterator<Item = Seen>) -> Self {
+        Self::knowing_orders(client, seen, &[])
+    }
+
+    /// These orders stood before the restart. A hub that has never heard of one does not end it.
+    pub fn knowing_orders(client: &Client, seen: impl IntoIterator<Item = Seen>, orders: &[Order]) -> Self {
         let mut board = Board::strict();
         seen.into_iter().for_each(|seen| board.on_seen(seen));
         let (open, ages, applied, streams, behind_since, patience, snapshot, told) = Default::default();
-        let (subscription, client) = (Subscription::knowing(client, board), client.clone());
+        let (subscription, client) = (Subscription::knowing(client, board, orders), client.clone());
         let mut feed = Self {
             client,
             subscription,

@@ -37,4 +37,5 @@ pub use http::Client;
 pub use orders::take_newer;
 pub use prefix_copy::PrefixCopy;
 pub use seen::Seen;
+pub use standing_orders::StandingOrders;
 pub use subscription::Subscription;

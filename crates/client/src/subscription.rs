@@ -31,7 +31,8 @@ pub struct Subscription {
     /// The parts of the last update that have not been handed out.
     ready: VecDeque<Arrival>,
     /// The newest that either stream has told of, and when one last vouched for them.
-    orders: Option<(StandingOrders, Mono)>,
+    orders: StandingOrders,
+    orders_vouched_at: Option<Mono>,
     /// The cluster's time in the last statuses that came with orders, and when those arrived.
     orders_stamp: (UnixMs, Mono),
     /// The server that has been of no use, and since when.
@@ -60,11 +61,11 @@ impl Lanes {
 impl Subscription {
     /// Starts on the client's first two servers. Needs a Tokio runtime.
     pub fn new(client: &Client) -> Self {
-        Self::knowing(client, Board::default())
+        Self::knowing(client, Board::default(), &[])
     }
 
     /// What the board has seen is checked against the ledger at once.
-    pub(crate) fn knowing(client: &Client, board: Board) -> Self {
+    pub(crate) fn knowing(client: &Client, board: Board, orders: &[Order]) -> Self {
         let contents = if client.follows_orders() { Contents::UpdatesWithOrders } else { Contents::Updates };
         let mut this = Self {
             client: client.clone(),
@@ -72,7 +73,8 @@ impl Subscription {
             contents,
             lanes: Lanes::start(client, contents, [0, 1], None),
             ready: VecDeque::new(),
-            orders: None,
+            orders: StandingOrders::remembered(orders),
+            orders_vouched_at: None,
             orders_stamp: Default::default(),
             idle: None,
             ledger_check: JoinSet::new(),
@@ -99,8 +101,7 @@ impl Subscription {
     /// The orders that stand, oldest first, with those that later ones have replaced. None unless the client
     /// [follows orders](Client::following_orders), and a server with a quorum has vouched for them within a lease.
     pub fn orders(&self, now: Now) -> Option<&Arc<[Order]>> {
-        let (standing, vouched_at) = self.orders.as_ref()?;
-        (now.mono.since(*vouched_at) < LEASE).then_some(&standing.orders)
+        (now.mono.since(self.orders_vouched_at?) < LEASE).then_some(&self.orders.orders)
     }
 
     /// The cluster's time, by which orders expire. None unless `orders` are known.
@@ -127,12 +128,18 @@ impl Subscription {
     pub(crate) fn resume(&mut self, cursor: Option<&str>) {
         self.lanes = Lanes::start(&self.client, self.contents, self.lanes.seats.taken(), cursor);
         self.ready.clear();
-        self.orders = None;
+        self.doubt_orders();
+    }
+
+    /// The ledger may be another by now, or an older one, so how far its orders had come no longer counts.
+    fn doubt_orders(&mut self) {
+        self.orders.doubt();
+        self.orders_vouched_at = None;
     }
 
     /// Goes on with other servers or credentials. The new streams start at the present.
     pub(crate) fn change_client(&mut self, client: &Client) {
-        *self = Self::knowing(client, std::mem::take(&mut self.board));
+        *self = Self::knowing(client, std::mem::take(&mut self.board), &self.orders.orders);
     }
 
     fn on_delivery(&mut self, Delivery { server, lane, at, event }: Delivery) {
@@ -151,15 +158,21 @@ impl Subscription {
             if let Some(gone) = self.board.on_statuses(at, server, statuses) {
                 return self.start_over(gone);
             }
-            self.orders.take_if(|_| followed.as_ref() != self.board.ledger());
+            if followed.as_ref() != self.board.ledger() {
+                self.doubt_orders();
+            }
             self.trade_an_idle_server(at);
         }
         if !self.board.follows(server) {
             return;
         }
-        // Hubs and a zone's servers number their orders differently.
-        let orders =
-            orders.filter(|_| statuses.as_ref().is_some_and(|it| it.ledger.as_ref() == self.board.ledger()));
+        // Hubs and a zone's servers number their orders differently. A hub that lacks a zone's copy names no ledger.
+        let orders = orders.filter(|told| {
+            statuses.as_ref().is_some_and(|it| {
+                it.ledger.as_ref() == self.board.ledger()
+                    || it.ledger.is_none() && told.is_of_zones() && self.orders.is_of_zones()
+            })
+        });
         if let (Some(statuses), Some(_)) = (&statuses, &orders) {
             self.orders_stamp = (statuses.now_ms, at.mono);
         }
@@ -175,14 +188,13 @@ impl Subscription {
 
     /// Returns them if they are news. A server that is behind the other one vouches for nothing.
     fn take_orders(&mut self, told: StandingOrders, now: Mono) -> Option<Arc<[Order]>> {
-        match &mut self.orders {
-            Some((held, vouched_at)) if held.slot == told.slot || held.orders == told.orders => {
-                (held.slot, *vouched_at) = (held.slot.max(told.slot), now.max(*vouched_at));
-                None
-            }
-            Some((held, _)) if held.slot > told.slot => None,
-            _ => Some(self.orders.insert((told, now)).0.orders.clone()),
+        let before = self.orders_vouched_at.map(|_| self.orders.orders.clone());
+        if !self.orders.join(&told) {
+            return None;
         }
+        self.orders_vouched_at = self.orders_vouched_at.max(Some(now));
+        let after = &self.orders.orders;
+        before.is_none_or(|before| !Arc::ptr_eq(&before, after) && before != *after).then(|| after.clone())
     }
 
     fn trade_an_idle_server(&mut self, now: Now) {

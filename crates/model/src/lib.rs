@@ -13,6 +13,7 @@ pub mod link;
 pub mod listed;
 pub mod mitigation;
 pub mod names;
+pub mod order_rule;
 pub mod run;
 pub mod sample;
 pub mod shape;

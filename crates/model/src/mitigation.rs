@@ -113,6 +113,13 @@ pub struct Order {
     /// A release is about the open attacks that began up to these verdicts.
     #[schema(value_type = BTreeMap<String, u64>)]
     pub up_to: BTreeMap<RegionName, u64>,
+    /// In a zone: the orders with lower ids that were given after it, and arrived first. Absent if there is none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub arrived_after: Vec<u64>,
+    /// At a hub: its id in each zone in which it stands.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub zones: BTreeMap<ZoneName, u64>,
     /// At a hub: the zones in which it does not stand, though it does in others. Absent if there is none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub missed: Vec<ZoneName>,
@@ -141,7 +148,18 @@ impl OrderPage {
     pub fn of_standing(standing: Vec<Order>, now: UnixMs) -> Self {
         let is_route = |order: &Order| matches!(order.kind, OrderKind::Divert | OrderKind::Blackhole);
         let routes = standing.iter().filter(|order| is_route(order) && order.replaced_by.is_none());
-        let newest: BTreeMap<_, _> = routes.map(|order| (order.prefix, order.id)).collect();
+        let mut newest = BTreeMap::<_, &Order>::new();
+        for order in routes {
+            newest
+                .entry(order.prefix)
+                .and_modify(|top| {
+                    if order.follows(top) {
+                        *top = order
+                    }
+                })
+                .or_insert(order);
+        }
+        let newest: BTreeMap<_, _> = newest.into_iter().map(|(prefix, order)| (prefix, order.id)).collect();
         let is_on_top = |order: &Order| !is_route(order) || newest.get(&order.prefix) == Some(&order.id);
         let (orders, replaced) = standing.into_iter().partition(is_on_top);
         Self { orders, replaced, now_ms: Some(now) }

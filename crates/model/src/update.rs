@@ -1,9 +1,12 @@
 //! The stream's `update` event, for readers that ask for it.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::mitigation::Order;
+use crate::names::ZoneName;
 use crate::status::Statuses;
 use crate::verdict::Verdict;
 
@@ -26,10 +29,25 @@ pub struct StreamUpdate {
 pub struct OrderChanges {
     /// The orders stood so after this slot of the ledger. Of two servers' lists, that with the higher slot counts.
     pub slot: u64,
+    /// At a hub, `slot` is only a sum, and either hub may be ahead for some zone. This says how far each zone is known.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, ZoneProgress>)]
+    pub zones: BTreeMap<ZoneName, ZoneProgress>,
     /// Whether `standing` has all that stand, as it does the first time.
     pub whole: bool,
     /// The orders that are new or have changed, oldest first, with those that a later order has replaced.
     pub standing: Vec<Order>,
     /// The ids of the orders that no longer stand.
     pub ended: Vec<u64>,
+}
+
+/// How much a hub knows of one zone's orders.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ZoneProgress {
+    /// The zone's own id of its last order.
+    pub given: u64,
+    /// How many of its orders no longer stand.
+    pub ended: u64,
+    /// Whether the hub is in touch with the zone.
+    pub heard: bool,
 }

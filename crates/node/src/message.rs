@@ -80,7 +80,7 @@ pub(crate) enum Item {
     /// An operator's order, for the members to propose.
     Revision(ConfigVersion),
     /// An operator's order to the controllers, for the members to propose.
-    Given(Given),
+    Given(Given, Option<u64>),
     /// Likewise, a new schedule.
     Maintenance(floodwatch_record::Schedule),
     /// An owner's page with its stamp, for the servers that may not hear that owner.

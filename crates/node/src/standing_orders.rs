@@ -1,24 +1,28 @@
 //! The orders that stand at one place in the log, for the streams that carry them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodwatch_model::mitigation::{Order, OrderPage};
+use floodwatch_model::names::ZoneName;
 use floodwatch_model::time::UnixMs;
-use floodwatch_model::update::OrderChanges;
+use floodwatch_model::update::{OrderChanges, ZoneProgress};
 use floodwatch_record::State;
 
 /// It follows from the log alone, so it is the same on every server: an order stands until its expiry is logged.
 #[derive(Debug, Default)]
 pub struct StandingOrders {
     slot: u64,
+    /// Empty but at a hub.
+    zones: BTreeMap<ZoneName, ZoneProgress>,
     /// Sorted by id.
     orders: Vec<Order>,
 }
 
 impl StandingOrders {
-    /// `orders` must be sorted by id.
-    pub fn new(slot: u64, orders: Vec<Order>) -> Self {
-        Self { slot, orders }
+    /// A hub's list. `orders` must be sorted by id.
+    pub fn of_zones(zones: BTreeMap<ZoneName, ZoneProgress>, orders: Vec<Order>) -> Self {
+        Self { slot: zones.values().map(|zone| zone.given + zone.ended).sum(), zones, orders }
     }
 
     /// What a reader that was last `told` of those must be told now.
@@ -37,7 +41,7 @@ impl StandingOrders {
             state.orders().standing(UnixMs(0), |id| state.is_open(id));
         orders.extend(replaced);
         orders.sort_by_key(|order| order.id);
-        Self { slot, orders }
+        Self { slot, zones: BTreeMap::new(), orders }
     }
 
     /// Whether one of them is about an attack that has ended since.
@@ -46,7 +50,13 @@ impl StandingOrders {
     }
 
     fn whole(&self) -> OrderChanges {
-        OrderChanges { slot: self.slot, whole: true, standing: self.orders.clone(), ended: Vec::new() }
+        OrderChanges {
+            slot: self.slot,
+            zones: self.zones.clone(),
+            whole: true,
+            standing: self.orders.clone(),
+            ended: Vec::new(),
+        }
     }
 
     fn changes_since(&self, earlier: &Self) -> OrderChanges {
@@ -54,6 +64,7 @@ impl StandingOrders {
         let ended = earlier.orders.iter().map(|order| order.id).filter(|&id| self.get(id).is_none());
         OrderChanges {
             slot: self.slot,
+            zones: self.zones.clone(),
             whole: false,
             standing: standing.cloned().collect(),
             ended: ended.collect(),

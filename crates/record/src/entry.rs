@@ -45,6 +45,8 @@ pub enum Entry {
     Folded(Box<Fold>),
     /// A version of the configuration, and when it came into force.
     Configured(ConfigVersion, UnixMs),
+    /// An order that came through a hub, with its stamp.
+    StampedOrder(Given, u64),
 }
 
 /// Holds the place of a tag that only 0.6.0's trial of runs has written, so that such data is refused and never misread.
@@ -66,6 +68,13 @@ pub struct Revision {
 pub struct BadBytes;
 
 impl Entry {
+    pub fn order(given: Given, stamp: Option<u64>) -> Self {
+        match stamp {
+            Some(stamp) => Self::StampedOrder(given, stamp),
+            None => Self::Order(given),
+        }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         encode(self)
     }

@@ -1,11 +1,15 @@
 //! Operators' orders, and which of them still stand.
+//!
+//! They count in the order of the log, but for those that come through a hub. The hub gives each a *stamp*, which is the
+//! same in every zone and at every try. Such an order counts as given at its stamp, however late it arrives.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodwatch_model::attack::AttackId;
-use floodwatch_model::mitigation::OrderKind::{Blackhole, Confirm, Divert, Pause, Release, Resume};
+use floodwatch_model::mitigation::OrderKind::{Blackhole, Confirm, Divert, Pause, Resume};
 use floodwatch_model::mitigation::{Order, OrderKind, OrderPage};
 use floodwatch_model::names::RegionName;
+use floodwatch_model::order_rule::{Effect, OrderTerms, add_released};
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -17,7 +21,6 @@ const MOST_KEPT: usize = 4_000;
 pub const MOST_ROUTES: usize = 1_000;
 /// How many prefixes may be released, and how many open attacks confirmed, or acknowledged.
 pub const MOST_STANDING: usize = 4_000;
-const MOST_RELEASED_PIECES: usize = 256;
 /// Far more than the members propose at one time.
 const MOST_REFUSED: usize = 1_024;
 
@@ -52,6 +55,24 @@ struct Kept {
     ended_by: Option<u64>,
     #[serde(skip)]
     marks: Marks,
+    #[serde(skip)]
+    stamped: Option<Stamped>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamped {
+    stamp: u64,
+    arrived_after: Vec<u64>,
+}
+
+/// Of two orders, that with the higher rank counts as the later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct OrderRank {
+    /// A hub's stamp. Without one it is the order's date in milliseconds, or just above all that the log had before.
+    pub stamp: u64,
+    pub is_from_hub: bool,
+    /// An order that was given to several ledgers under one key has one nonce in all.
+    pub nonce: [u8; 16],
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,7 +90,7 @@ pub(crate) struct Notes {
 }
 
 impl Orders {
-    pub(crate) fn apply(&mut self, given: &Given, is_open: impl Fn(&AttackId) -> bool) {
+    pub(crate) fn apply(&mut self, given: &Given, stamp: Option<u64>, is_open: impl Fn(&AttackId) -> bool) {
         if self.is_settled(given) {
             return;
         }
@@ -79,21 +100,41 @@ impl Orders {
             return;
         }
         self.count += 1;
-        // Any controller may refuse the new order, and it may expire first. So the longest diversion stays beneath it.
-        let beneath =
-            self.kept.iter().filter(|kept| kept.stands(given.at) && given.may_fall_back_on(&kept.given));
-        let beneath = beneath.max_by_key(|kept| kept.given.until()).map(|kept| kept.id);
-        for kept in self.kept.iter_mut().filter(|kept| kept.stands(given.at) && Some(kept.id) != beneath) {
-            match (given.kind, kept.given.kind) {
-                (Divert, Blackhole) if given.prefix == kept.given.prefix => {
-                    kept.marks.replaced_by = Some(self.count);
-                }
-                _ if given.ends(&kept.given) => kept.ended_by = Some(self.count),
-                _ => given.piece_of(&kept.given).into_iter().for_each(|piece| kept.marks.release(piece)),
+        let rank = stamp.map(|stamp| OrderRank { stamp, is_from_hub: true, nonce: given.nonce });
+        let (mut new, mut arrived_after) = (Kept::new(self.count, given), Vec::new());
+        let needless = if stamp.is_none() { self.needless_beneath(given) } else { Vec::new() };
+        let ranks = Vec::from_iter(self.ranks());
+        for (kept, theirs) in self.kept.iter_mut().zip(ranks) {
+            if rank.is_some_and(|own| own < theirs) {
+                new.undergo(kept);
+                arrived_after.extend((kept.is_unended() && given.overlaps(&kept.given)).then_some(kept.id));
+            } else if needless.contains(&kept.id) {
+                kept.ended_by = Some(new.id);
+            } else if kept.stands(given.at) {
+                kept.undergo(&new);
             }
         }
-        self.push(given);
+        self.kept.push_back(Kept { stamped: stamp.map(|stamp| Stamped { stamp, arrived_after }), ..new });
         self.make_room(is_open);
+    }
+
+    /// Only the longest diversion need stay beneath a new order, unless a late release may yet end that one alone.
+    fn needless_beneath(&self, given: &Given) -> Vec<u64> {
+        if self.kept.iter().any(|kept| kept.stamped.is_some()) {
+            return Vec::new();
+        }
+        let is_covered = |kept: &&Kept| given.effect_on(&kept.given) == Some(Effect::Covers);
+        let covered = self.kept.iter().filter(|kept| kept.stands(given.at)).filter(is_covered);
+        let longest = covered.clone().max_by_key(|kept| kept.given.until()).map(|kept| kept.id);
+        covered.map(|kept| kept.id).filter(|&id| Some(id) != longest).collect()
+    }
+
+    fn ranks(&self) -> impl Iterator<Item = OrderRank> {
+        self.kept.iter().scan(0, |highest, Kept { given, stamped, .. }| {
+            let stamp = stamped.as_ref().map_or(given.at.0.max(*highest + 1), |it| it.stamp);
+            *highest = stamp.max(*highest);
+            Some(OrderRank { stamp, is_from_hub: stamped.is_some(), nonce: given.nonce })
+        })
     }
 
     /// An order's own date may be wrong, so only the log says what has expired. Of the orders about one attack,
@@ -116,24 +157,16 @@ impl Orders {
             return;
         }
         self.count += 1;
-        for kept in self.kept.iter_mut().filter(|kept| kept.stands(given.at) && given.ends(&kept.given)) {
+        for kept in self.kept.iter_mut().filter(|kept| kept.stands(given.at) && given.overrides(&kept.given))
+        {
             kept.ended_by = Some(self.count);
         }
-        self.push(given);
+        self.kept.push_back(Kept::new(self.count, given));
         if self.kept.len() > MOST_KEPT {
             let lasts = |kept: &Kept| kept.given.is_route() || kept.given.kind == Pause;
             let oldest = self.kept.iter().position(|kept| !(kept.stands(given.at) && lasts(kept)));
             self.kept.remove(oldest.unwrap_or(0));
         }
-    }
-
-    fn push(&mut self, given: &Given) {
-        self.kept.push_back(Kept {
-            id: self.count,
-            given: given.clone(),
-            ended_by: None,
-            marks: Marks::default(),
-        });
     }
 
     /// There always is room for an order that ends, replaces or repeats another.
@@ -143,7 +176,7 @@ impl Orders {
         let subjects: BTreeSet<_> = alike.map(|it| (it.prefix, &it.attack)).collect();
         subjects.len() < if given.is_route() { MOST_ROUTES } else { MOST_STANDING }
             || subjects.contains(&(given.prefix, &given.attack))
-            || standing.into_iter().any(|it| given.ends(it) || given.piece_of(it).is_some())
+            || standing.into_iter().any(|it| given.effect_on(it).is_some())
     }
 
     pub(crate) fn expire(&mut self, at: UnixMs) {
@@ -173,6 +206,16 @@ impl Orders {
         self.refused = refused;
     }
 
+    /// Of each order that is kept. None if no hub has given any.
+    pub(crate) fn to_stamps(&self) -> Option<Vec<Option<Stamped>>> {
+        let stamps = Vec::from_iter(self.kept.iter().map(|kept| kept.stamped.clone()));
+        stamps.iter().any(Option::is_some).then_some(stamps)
+    }
+
+    pub(crate) fn take_stamps(&mut self, stamps: Vec<Option<Stamped>>) {
+        self.kept.iter_mut().zip(stamps).for_each(|(kept, stamped)| kept.stamped = stamped);
+    }
+
     pub fn with_nonce(&self, nonce: [u8; 16]) -> Option<Order> {
         self.kept.iter().rfind(|kept| kept.given.nonce == nonce).map(Kept::to_order)
     }
@@ -187,13 +230,14 @@ impl Orders {
         self.kept.iter().map(Kept::to_order)
     }
 
-    /// Oldest first, each with its nonce and whether it stands by the log alone. An order that was given to several
-    /// ledgers under one key has one nonce in all.
-    pub fn with_nonces(
+    /// In the order of the log, each with whether it stands by the log alone.
+    pub fn ranked(
         &self,
         is_open: impl Fn(&AttackId) -> bool,
-    ) -> impl Iterator<Item = ([u8; 16], Order, bool)> {
-        self.kept.iter().map(move |kept| (kept.given.nonce, kept.to_order(), kept.binds(UnixMs(0), &is_open)))
+    ) -> impl Iterator<Item = (OrderRank, Order, bool)> {
+        self.ranks()
+            .zip(&self.kept)
+            .map(move |(rank, kept)| (rank, kept.to_order(), kept.binds(UnixMs(0), &is_open)))
     }
 
     /// Those that have neither expired nor been ended.
@@ -212,43 +256,36 @@ impl Given {
         self.expires.unwrap_or(UnixMs(u64::MAX))
     }
 
-    fn ends(&self, earlier: &Self) -> bool {
-        match (self.kind, earlier.kind) {
-            (Divert | Blackhole, Divert | Blackhole) => self.prefix == earlier.prefix,
-            (Release, Divert | Blackhole | Release) => {
-                self.prefix.zip(earlier.prefix).is_some_and(|(own, theirs)| own.contains(&theirs))
-            }
-            (Pause, Divert | Blackhole | Pause) | (Resume, Pause) => true,
-            _ => false,
-        }
+    fn effect_on(&self, earlier: &Self) -> Option<Effect> {
+        let terms = |it: &Self| OrderTerms::new(it.kind, it.prefix, it.expires);
+        terms(self).effect_on(terms(earlier))
     }
 
-    fn may_fall_back_on(&self, earlier: &Self) -> bool {
-        let is_outlasted = self.kind == Divert && self.until() < earlier.until();
-        earlier.kind == Divert && self.prefix == earlier.prefix && (self.kind == Blackhole || is_outlasted)
+    fn overrides(&self, earlier: &Self) -> bool {
+        matches!(self.effect_on(earlier), Some(Effect::Ends | Effect::Covers | Effect::Replaces))
     }
 
-    /// The part of a wider diversion or blackhole that it releases.
-    fn piece_of(&self, earlier: &Self) -> Option<IpNet> {
-        let (own, theirs) = self.prefix.zip(earlier.prefix)?;
-        (self.kind == Release && earlier.is_route() && theirs.contains(&own)).then_some(own)
-    }
-}
-
-impl Marks {
-    /// The widest are kept, and of those the newest.
-    fn release(&mut self, piece: IpNet) {
-        if self.released.iter().any(|own| own.contains(&piece)) {
-            return;
-        }
-        self.released.retain(|own| !piece.contains(own));
-        let place = self.released.partition_point(|own| own.prefix_len() < piece.prefix_len());
-        self.released.insert(place, piece);
-        self.released.truncate(MOST_RELEASED_PIECES);
+    fn overlaps(&self, other: &Self) -> bool {
+        self.prefix
+            .zip(other.prefix)
+            .is_some_and(|(own, theirs)| own.contains(&theirs) || theirs.contains(&own))
     }
 }
 
 impl Kept {
+    fn new(id: u64, given: &Given) -> Self {
+        Self { id, given: given.clone(), ended_by: None, marks: Marks::default(), stamped: None }
+    }
+
+    fn undergo(&mut self, later: &Self) {
+        match later.given.effect_on(&self.given) {
+            Some(Effect::Ends) => _ = self.ended_by.get_or_insert(later.id),
+            Some(Effect::Replaces) => self.marks.replaced_by = Some(later.id),
+            Some(Effect::Releases(piece)) => add_released(&mut self.marks.released, piece),
+            Some(Effect::Covers) | None => {}
+        }
+    }
+
     fn is_unended(&self) -> bool {
         self.ended_by.is_none() && !self.marks.has_expired && self.given.kind != Resume
     }
@@ -287,6 +324,8 @@ impl Kept {
             replaced_by,
             released,
             up_to,
+            arrived_after: self.stamped.iter().flat_map(|it| it.arrived_after.clone()).collect(),
+            zones: BTreeMap::new(),
             missed: Vec::new(),
         }
     }

@@ -12,7 +12,7 @@ use crate::entry::{self, BadBytes, Entry, Retired, Revision};
 use crate::folded::FoldState;
 use crate::folded::verdict::BeginExtras;
 use crate::maintenance::{Absences, Schedule};
-use crate::orders::{Notes, Orders};
+use crate::orders::{Notes, Orders, Stamped};
 use crate::record::Key;
 use crate::region::{Core, Ends, RegionState};
 use crate::version::{ConfigVersion, Touched};
@@ -61,6 +61,7 @@ enum Part<C, F> {
     /// What a region's folds add up to, and the new fields of each of its open attacks.
     Folds(RegionName, F, Vec<BeginExtras>),
     Touched(Touched),
+    Stamps(Vec<Option<Stamped>>),
 }
 
 impl State {
@@ -71,7 +72,10 @@ impl State {
             }
             Entry::Folded(fold) => self.regions.entry(fold.region.clone()).or_default().apply_fold(fold),
             Entry::Order(given) if self.is_format_3 => {
-                self.orders.apply(given, |id| is_open(&self.regions, id))
+                self.orders.apply(given, None, |id| is_open(&self.regions, id))
+            }
+            Entry::StampedOrder(given, stamp) => {
+                self.orders.apply(given, Some(*stamp), |id| is_open(&self.regions, id))
             }
             Entry::Order(given) => self.orders.apply_format_2(given),
             Entry::Maintenance(schedule) | Entry::Rescheduled(schedule, _)
@@ -195,6 +199,7 @@ impl State {
                 .chain(version)
                 .chain(folds)
                 .chain(self.touched.clone().map(Part::Touched))
+                .chain(self.orders.to_stamps().map(Part::Stamps))
                 .collect::<Vec<_>>(),
         )
     }
@@ -211,6 +216,7 @@ impl State {
                     state.regions.get_mut(&name).ok_or(BadBytes)?.restore_folds(folds, extras)
                 }
                 Part::Touched(touched) => state.touched = Some(touched),
+                Part::Stamps(stamps) => state.orders.take_stamps(stamps),
                 Part::Orders(orders) => state.orders = orders,
                 Part::Maintenance(schedule) => state.maintenance = schedule,
                 Part::Revision(revision) => {

@@ -76,7 +76,7 @@ impl Traces {
         if let Some(record) = entry.verdict_mut() {
             record.ended.extend(lost_ends(state.region(&record.region), record));
             note(&record.region, record.seq, record.epoch);
-        } else if let Entry::Order(given) = entry {
+        } else if let Entry::Order(given) | Entry::StampedOrder(given, _) = entry {
             let named = given.attack.iter().map(|id| (&id.region, &id.seq)).chain(&given.up_to);
             named.for_each(|(region, seq)| note(region, *seq, given.at.epoch()));
         }

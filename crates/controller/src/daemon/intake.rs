@@ -101,7 +101,7 @@ pub struct Intake {
 impl Intake {
     pub fn new(args: Arc<ClusterArgs>, me: Identity, client: Client, plan: &Plan) -> Self {
         let client = client.as_controller().following_orders();
-        let feed = AttackFeed::knowing(&client, plan.seen());
+        let feed = AttackFeed::knowing_orders(&client, plan.seen(), plan.orders());
         let (is_behind, orders_given, tasks, reading, sizes, is_refused) = Default::default();
         let in_touch = Instant::now();
         Self {

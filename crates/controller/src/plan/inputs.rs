@@ -154,6 +154,10 @@ impl Plan {
         self.history.pass(&verdict, &mut self.effects);
     }
 
+    pub fn orders(&self) -> &[Order] {
+        self.planner.orders().all()
+    }
+
     /// The orders that the ledger lists as standing, the oldest first, and the cluster's time.
     pub fn on_orders(&mut self, orders: &[Order], time: UnixMs) {
         self.set_cluster_time(time);

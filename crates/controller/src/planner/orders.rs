@@ -34,9 +34,17 @@ pub struct OrderDecision {
 impl Orders {
     pub fn new(all: Vec<Order>) -> Self {
         let mut orders = Self::default();
+        let mut oldest_first = Vec::<&Order>::new();
         for order in &all {
+            let is_later = |other: &&Order| other.prefix == order.prefix && other.follows(order);
+            let place = order.arrived_after.first().and_then(|_| oldest_first.iter().position(is_later));
+            oldest_first.insert(place.unwrap_or(oldest_first.len()), order);
+        }
+        for order in oldest_first {
             match order.prefix {
-                _ if order.kind == OrderKind::Pause => orders.pauses.push(order.clone()),
+                _ if order.kind == OrderKind::Pause => {
+                    orders.pauses.extend(order.ended_by.is_none().then(|| order.clone()))
+                }
                 Some(prefix) => orders.by_prefix.push(prefix.trunc(), order.clone()),
                 None => {}
             }
@@ -83,7 +91,7 @@ impl Orders {
             if routes.is_empty() {
                 continue;
             }
-            let is_later_release = |other: &&Order| other.kind == OrderKind::Release && other.id > order.id;
+            let is_later_release = |other: &&Order| other.kind == OrderKind::Release && other.follows(order);
             let released = self.overlapping(prefix).filter(is_later_release).filter_map(|later| later.prefix);
             let released = Vec::from_iter(released.chain(order.released.iter().copied()));
             routes.retain(|(_, route)| !released.iter().any(|net| net.contains(&route.target.prefix)));
@@ -116,7 +124,7 @@ impl Orders {
             None => attack.began_ms <= order.given_ms,
         };
         let applies = |order: &&Order| {
-            let is_taken_back = attack.confirmation.as_ref().is_some_and(|given| given.order > order.id);
+            let is_taken_back = attack.confirmation.as_ref().is_some_and(|given| order.precedes(given.order));
             order.kind == OrderKind::Release && was_in_view(order) && !is_taken_back
         };
         let mut releases = Vec::from_iter(self.overlapping(victim.net).filter(applies).chain(&self.pauses));
@@ -154,7 +162,7 @@ impl Orders {
 
     /// Whether it is a blackhole, and a diversion that the rules accept stands in its place.
     fn gives_way(&self, order: &Order, rules: &Rules) -> bool {
-        let replaces = |other: &Order| other.kind == OrderKind::Divert && other.id > order.id;
+        let replaces = |other: &Order| other.kind == OrderKind::Divert && other.follows(order);
         order.replaced_by.is_some()
             && order.prefix.is_some_and(|prefix| self.of(prefix).any(replaces))
             && can_divert(order, rules)

@@ -178,9 +178,13 @@ impl Hub {
 
     /// Asks these zones afresh. It does not wait for one that is out of reach.
     async fn read(&self, zones: &[usize]) -> Reading {
+        self.read_within(zones, READ_WITHIN).await
+    }
+
+    async fn read_within(&self, zones: &[usize], within: Duration) -> Reading {
         let (began, view) = (clock::now().mono, self.view());
         let heard = zones.iter().filter(|&&zone| view.zones[zone].trouble.is_none());
-        _ = timeout(READ_WITHIN, join_all(heard.map(|&zone| self.zones[zone].until_fresh(began)))).await;
+        _ = timeout(within, join_all(heard.map(|&zone| self.zones[zone].until_fresh(began)))).await;
         // A zone's view is published before it is called fresh, so the view is taken last.
         let is_fresh: Vec<_> = self.zones.iter().map(|zone| zone.is_fresh(began)).collect();
         let view = self.view();

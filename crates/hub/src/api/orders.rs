@@ -1,6 +1,7 @@
 //! Operators' orders. A hub stores none: a blackhole that waited for a zone could arrive after its release.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::body::Bytes;
@@ -10,12 +11,16 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::clock;
 use floodwatch_model::mitigation::{NewOrder, Order, OrderPage};
-use floodwatch_server::shared::{Answer, read_order};
+use floodwatch_server::shared::{Answer, ORDER_EXPIRES, ORDER_STAMP, order_nonce, read_order};
 use serde::Deserialize;
 
 use super::changes::Outcomes;
 use super::{Hub, listed};
+use crate::merge::Reading;
 use crate::zone::Request;
+
+/// An order waits longer for a slow zone than a list does.
+const FRESH_WITHIN: Duration = Duration::from_millis(1500);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -47,7 +52,10 @@ pub async fn give(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes) -> Ans
     let mut fields = serde_json::json!(order);
     fields.as_object_mut().into_iter().for_each(|fields| fields.retain(|_, value| !value.is_null()));
     let request = Request::of_caller(&parts, fields.to_string().into());
-    let outcomes = hub.change(&parts, zones.iter().map(|&zone| (zone, request.clone())).collect()).await?;
+    let outcomes = match order.attack {
+        Some(_) => hub.change(&parts, zones.iter().map(|&zone| (zone, request.clone())).collect()).await?,
+        None => hub.give_stamped(&parts, &order, &request).await?,
+    };
     let given = match Outcomes::all_done::<Order>(outcomes, Some(&key)) {
         Ok(given) => given,
         Err(refusal) => return Ok(refusal),
@@ -56,4 +64,24 @@ pub async fn give(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes) -> Ans
     // A hub that is still copying a long history can only give a zone's own id.
     let order = given.iter().find_map(|(zone, own)| view.orders.find(*zone, own.id)).unwrap_or(&given[0].1);
     Ok(Json(Order { missed: Vec::new(), ..order.clone() }).into_response())
+}
+
+impl Hub {
+    /// It goes only to the zones whose copies are fresh, or it might rank below an order that it is meant to end.
+    async fn give_stamped(&self, parts: &Parts, order: &NewOrder, request: &Request) -> Answer<Outcomes> {
+        let Reading { view, is_fresh, .. } = self.read_within(&self.all_zones(), FRESH_WITHIN).await;
+        let (fresh, stale): (Vec<_>, Vec<_>) = self.all_zones().into_iter().partition(|&zone| is_fresh[zone]);
+        let now = clock::now();
+        let (stamp, expires) = view.stamp_order(order_nonce(order), view.time(now));
+        let stamped = |zone: usize| {
+            let in_zone =
+                expires.map(|end| (end.0 + view.zones[zone].time(now).0).saturating_sub(view.time(now).0));
+            let mut request = request.clone();
+            request.headers.insert(ORDER_STAMP, stamp.into());
+            in_zone.into_iter().for_each(|end| _ = request.headers.insert(ORDER_EXPIRES, end.into()));
+            (zone, request)
+        };
+        let outcomes = self.change(parts, fresh.into_iter().map(stamped).collect()).await?;
+        Ok(self.also_missing(outcomes, stale))
+    }
 }

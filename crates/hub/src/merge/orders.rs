@@ -5,18 +5,21 @@
 //! never takes up a blackhole again because some zone has missed the release.
 //!
 //! Controllers tell which of two orders came later by their ids, and each zone counts for itself. So the id at a hub is
-//! made of the order's date in the first zone that has it. Hubs with equal copies give equal ids.
+//! made of the order's rank, by which the zones go too. Hubs with equal copies give equal ids.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use floodwatch_config::MAX_ZONES;
-use floodwatch_model::mitigation::{Order, OrderKind};
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::mitigation::OrderKind::{Blackhole, Divert, Pause};
+use floodwatch_model::mitigation::Order;
+use floodwatch_model::order_rule::add_released;
+use floodwatch_model::time::{LEASE, UnixMs};
+use floodwatch_model::update::ZoneProgress;
 use floodwatch_node::StandingOrders;
-use floodwatch_record::{Orders, State};
+use floodwatch_record::{OrderRank, Orders, State};
 
-use super::view::ZoneView;
+use super::view::{View, ZoneView};
 
 type Nonce = [u8; 16];
 
@@ -27,15 +30,15 @@ pub struct ZoneOrders {
 }
 
 struct Kept {
-    nonce: Nonce,
+    rank: OrderRank,
     order: Order,
     stands: bool,
 }
 
 impl ZoneOrders {
     pub fn of(state: &State) -> Self {
-        let kept = state.orders().with_nonces(|id| state.is_open(id));
-        let kept = kept.map(|(nonce, order, stands)| Kept { nonce, order, stands }).collect();
+        let kept = state.orders().ranked(|id| state.is_open(id));
+        let kept = kept.map(|(rank, order, stands)| Kept { rank, order, stands }).collect();
         Self { source: state.orders().clone(), kept }
     }
 
@@ -45,94 +48,145 @@ impl ZoneOrders {
         self.source == *state.orders() && attacks.all(|id| state.is_open(id))
     }
 
-    /// It rises with each order that is given and each that ends, and follows from the log alone.
-    fn changes(&self) -> u64 {
+    fn progress(&self, heard: bool) -> ZoneProgress {
         let given = self.kept.last().map_or(0, |kept| kept.order.id);
-        2 * given - self.kept.iter().filter(|kept| kept.stands).count() as u64
+        ZoneProgress {
+            given,
+            ended: given - self.kept.iter().filter(|kept| kept.stands).count() as u64,
+            heard,
+        }
     }
 }
 
 pub struct OrderBook {
-    /// By id, each with whether it stands.
-    all: BTreeMap<u64, (Order, bool)>,
+    /// By id. An order stands here if it does in any zone.
+    all: BTreeMap<u64, Kept>,
     /// The id here of each zone's own id.
     ids: HashMap<(usize, u64), u64>,
     /// For the streams.
     pub standing: Arc<StandingOrders>,
 }
 
+/// One order, as each zone that has it keeps it.
+struct Copies<'a>(Vec<(usize, &'a Kept)>);
+
 impl OrderBook {
     pub(super) fn of(zones: &[Arc<ZoneView>]) -> Self {
-        let (mut copies, mut ids) = (HashMap::<Nonce, (u64, Vec<(usize, &Kept)>)>::new(), HashMap::new());
+        let mut by_nonce = HashMap::<Nonce, Vec<_>>::new();
         for (index, zone) in zones.iter().enumerate() {
-            let mut date_ms = 0;
-            for kept in &zone.orders.kept {
-                date_ms = kept.order.given_ms.0.max(date_ms + 1);
-                let first_id = date_ms * MAX_ZONES as u64 + index as u64;
-                let (id, copies) = copies.entry(kept.nonce).or_insert((first_id, Vec::new()));
-                copies.push((index, kept));
-                ids.insert((index, kept.order.id), *id);
-            }
+            zone.orders
+                .kept
+                .iter()
+                .for_each(|it| by_nonce.entry(it.rank.nonce).or_default().push((index, it)));
         }
-        let joined = copies.into_values().map(|(id, copies)| (id, join(id, &copies, zones, &ids)));
-        let all: BTreeMap<_, _> = joined.collect();
-        let standing = all.values().filter(|(_, stands)| *stands).map(|(order, _)| order.clone()).collect();
-        let changes = zones.iter().map(|zone| zone.orders.changes()).sum();
-        Self { all, ids, standing: StandingOrders::new(changes, standing).into() }
+        let mut orders = Vec::from_iter(by_nonce.into_values().map(Copies));
+        orders.sort_by_cached_key(|it| (it.rank().stamp, it.rank().is_from_hub, it.least_id(), it.rank()));
+        let (mut ids, mut id) = (HashMap::new(), 0);
+        for copies in &orders {
+            id = copies.least_id().max(id + 1);
+            ids.extend(copies.0.iter().map(|(zone, kept)| ((*zone, kept.order.id), id)));
+        }
+        let mut joined = Vec::from_iter(orders.iter().map(|copies| copies.join(zones, &ids)));
+        apply_across_zones(&mut joined);
+        let standing = joined.iter().filter(|kept| kept.stands).map(|kept| kept.order.clone()).collect();
+        let progress =
+            zones.iter().map(|zone| (zone.name.clone(), zone.orders.progress(zone.trouble.is_none())));
+        let all = joined.into_iter().map(|kept| (kept.order.id, kept)).collect();
+        Self { all, ids, standing: StandingOrders::of_zones(progress.collect(), standing).into() }
     }
 
     /// Oldest first.
     pub fn all(&self) -> Vec<Order> {
-        self.all.values().map(|(order, _)| order.clone()).collect()
+        self.all.values().map(|kept| kept.order.clone()).collect()
     }
 
     /// Oldest first.
     pub fn standing_at(&self, now: UnixMs) -> Vec<Order> {
-        let stands =
-            |(order, stands): &&(Order, bool)| *stands && order.expires_ms.is_none_or(|end| now < end);
-        self.all.values().filter(stands).map(|(order, _)| order.clone()).collect()
+        let stands = |kept: &&Kept| kept.stands && kept.order.expires_ms.is_none_or(|end| now < end);
+        self.all.values().filter(stands).map(|kept| kept.order.clone()).collect()
     }
 
     /// The order that has this id in that zone.
     pub fn find(&self, zone: usize, id: u64) -> Option<&Order> {
-        self.ids.get(&(zone, id)).map(|id| &self.all[id].0)
+        self.ids.get(&(zone, id)).map(|id| &self.all[id].order)
     }
 }
 
-/// With whether it stands anywhere.
-fn join(
-    id: u64,
-    copies: &[(usize, &Kept)],
-    zones: &[Arc<ZoneView>],
-    ids: &HashMap<(usize, u64), u64>,
-) -> (Order, bool) {
-    let later = |field: fn(&Order) -> Option<u64>| {
-        let here = |&(zone, kept): &(usize, &Kept)| {
-            Some(ids.get(&(zone, field(&kept.order)?)).copied().unwrap_or(id))
+impl View {
+    /// The stamp for an order. One that is sent again keeps that of its first try, and comes with its end: an order
+    /// that is over in one zone must not begin in another.
+    pub fn stamp_order(&self, nonce: Nonce, now: UnixMs) -> (u64, Option<UnixMs>) {
+        let Some(Kept { rank, order, .. }) = self.orders.all.values().find(|it| it.rank.nonce == nonce)
+        else {
+            let earlier = self.zones.iter().flat_map(|zone| &zone.orders.kept);
+            return (earlier.map(|kept| kept.rank.stamp + 1).fold(now.0, u64::max), None);
         };
-        copies.iter().find_map(here)
-    };
-    let mut order = Order {
-        id,
-        ended_by: later(|it| it.ended_by),
-        replaced_by: later(|it| it.replaced_by),
-        ..copies[0].1.order.clone()
-    };
-    for (_, Kept { order: other, .. }) in &copies[1..] {
-        order.expires_ms = order.expires_ms.zip(other.expires_ms).map(|(own, other)| own.max(other));
-        order.up_to.extend(other.up_to.clone());
-        let pieces: Vec<_> = other.released.iter().filter(|piece| !order.released.contains(piece)).collect();
-        order.released.extend(pieces);
+        let ended = order.ended_by.or(order.replaced_by).map(|_| order.given_ms.min(now - LEASE));
+        (rank.stamp, ended.or(order.expires_ms))
     }
-    let stands = copies.iter().any(|(_, kept)| kept.stands);
-    // An order about an attack belongs to that attack's zone alone.
-    if stands && !matches!(order.kind, OrderKind::Confirm | OrderKind::Acknowledge) {
-        // The zones log an expiry at slightly different times, which is no fault.
-        let has = |index| {
-            copies.iter().any(|(zone, it)| *zone == index && (it.stands || it.order.ended_by.is_none()))
+}
+
+/// An order from a hub was meant for every zone, so it also acts on those that stand only where it has not arrived.
+fn apply_across_zones(mut orders: &mut [Kept]) {
+    while let Some((earlier, rest)) = orders.split_first_mut() {
+        if earlier.stands && matches!(earlier.order.kind, Divert | Blackhole | Pause) {
+            rest.iter()
+                .filter(|it| it.rank.is_from_hub)
+                .for_each(|later| earlier.order.undergo(&later.order));
+        }
+        orders = rest;
+    }
+}
+
+impl Copies<'_> {
+    /// That of its first try. Without a stamp, it is that of the first zone that has it.
+    fn rank(&self) -> OrderRank {
+        let stamped = self.0.iter().map(|(_, kept)| kept.rank).filter(|rank| rank.is_from_hub);
+        stamped.min().unwrap_or(self.0[0].1.rank)
+    }
+
+    /// Orders with one stamp seldom share it, so an order's id seldom depends on which others a hub knows.
+    fn least_id(&self) -> u64 {
+        let OrderRank { stamp, is_from_hub, nonce } = self.rank();
+        let low = if is_from_hub { usize::from(nonce[0]) * MAX_ZONES / 256 } else { self.0[0].0 };
+        stamp * MAX_ZONES as u64 + low as u64
+    }
+
+    fn join(&self, zones: &[Arc<ZoneView>], ids: &HashMap<(usize, u64), u64>) -> Kept {
+        let Self(copies) = self;
+        let id = ids[&(copies[0].0, copies[0].1.order.id)];
+        // Orders with no stamp may have ended each other, in different zones. The later one counts.
+        let later = |field: fn(&Order) -> Option<u64>| {
+            let here = |&(zone, kept): &(usize, &Kept)| {
+                Some(ids.get(&(zone, field(&kept.order)?)).copied().unwrap_or(id))
+            };
+            let is_agreed = copies.iter().all(|copy| here(copy).is_some());
+            copies.iter().filter_map(here).find(|&other| other >= id || is_agreed)
         };
-        let lacking = zones.iter().enumerate().filter(|(index, _)| !has(*index));
-        order.missed = lacking.map(|(_, zone)| zone.name.clone()).collect();
+        let standing = copies.iter().filter(|(_, kept)| kept.stands);
+        let mut order = Order {
+            id,
+            ended_by: later(|it| it.ended_by),
+            replaced_by: later(|it| it.replaced_by),
+            arrived_after: Vec::new(),
+            zones: standing.map(|(zone, kept)| (zones[*zone].name.clone(), kept.order.id)).collect(),
+            ..copies[0].1.order.clone()
+        };
+        for (_, Kept { order: other, .. }) in &copies[1..] {
+            order.expires_ms = order.expires_ms.zip(other.expires_ms).map(|(own, other)| own.max(other));
+            order.up_to.extend(other.up_to.clone());
+            other.released.iter().for_each(|&piece| add_released(&mut order.released, piece));
+        }
+        let stands = !order.zones.is_empty();
+        // An order about an attack belongs to that attack's zone alone.
+        if stands && order.attack.is_none() {
+            // The zones log an expiry at slightly different times, which is no fault.
+            let has = |index| {
+                copies.iter().any(|(zone, it)| *zone == index && (it.stands || it.order.ended_by.is_none()))
+            };
+            let lacking = zones.iter().enumerate().filter(|(index, _)| !has(*index));
+            order.missed = lacking.map(|(_, zone)| zone.name.clone()).collect();
+        }
+        Kept { rank: self.rank(), order, stands }
     }
-    (order, stands)
 }

@@ -80,7 +80,8 @@ impl View {
     /// The same, with a newer view of one zone.
     pub fn with(&self, now: Now, index: usize, zone: ZoneView) -> Self {
         let mut zones = self.zones.clone();
-        let has_same_orders = Arc::ptr_eq(&zones[index].orders, &zone.orders);
+        let has_same_orders = Arc::ptr_eq(&zones[index].orders, &zone.orders)
+            && zones[index].trouble.is_none() == zone.trouble.is_none();
         zones[index] = zone.into();
         let orders = if has_same_orders { self.orders.clone() } else { OrderBook::of(&zones).into() };
         Self { zones, orders, made: now, statuses: OnceLock::new() }

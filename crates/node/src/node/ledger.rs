@@ -79,7 +79,7 @@ impl Node {
                 self.doubt(now.mono, &verdict.region);
             }
             match entry {
-                Entry::Order(_) | Entry::Expired(_) => has_orders = true,
+                Entry::Order(_) | Entry::StampedOrder(..) | Entry::Expired(_) => has_orders = true,
                 _ => self.recording.offers_need_slot = slot.number(),
             }
             shown
@@ -132,7 +132,7 @@ impl Node {
     /// Proposes what operators have asked for, and the recorder's offer.
     pub(super) fn propose(&mut self, now: Now) {
         let time = self.time(now);
-        let orders = self.owed_orders(time.best).into_iter().map(Entry::Order);
+        let orders = self.owed_orders(time.best).into_iter().map(|(given, stamp)| Entry::order(given, stamp));
         let orders = orders.chain(self.owed_maintenance().map(|it| Entry::Rescheduled(it, time.best)));
         let expired = Some(time.earliest).filter(|&at| time.is_known() && self.state.has_expired(at));
         if !self.can_propose(time) {

@@ -78,7 +78,8 @@ pub struct Node {
     wanted_version: Option<ConfigVersion>,
     /// The revisions that were replaced lately, and until when each may still be run.
     grace: Vec<(Option<u64>, Mono)>,
-    wanted_orders: Vec<Given>,
+    /// Each with its hub's stamp.
+    wanted_orders: Vec<(Given, Option<u64>)>,
     wanted_maintenance: floodwatch_record::Schedule,
     /// The number of the schedule before the one in force, and when that changed here.
     last_schedule: (u64, Mono),

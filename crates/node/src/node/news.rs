@@ -141,7 +141,7 @@ impl Node {
             Item::Relearn(cell, force) => {
                 self.actions.push_back(Action::Relearn(cell.clone(), Relearn { at: said, is_forced: *force }))
             }
-            Item::Given(given) => self.want_order(given.clone()),
+            Item::Given(given, stamp) => self.want_order((given.clone(), *stamp)),
             Item::Maintenance(schedule) => self.want_maintenance(schedule.clone()),
             Item::Revision(revision) => {
                 if self.wanted_version.as_ref().is_none_or(|wanted| wanted.number < revision.number) {
@@ -195,7 +195,8 @@ impl Node {
         news.extend(for_all);
         self.wanted_version = self.wanted_version.take().filter(|wanted| self.is_owed(wanted));
         let mut repeats = Vec::from_iter(self.wanted_version.clone().map(Item::Revision));
-        repeats.extend(self.owed_orders(time.best).into_iter().map(Item::Given));
+        repeats
+            .extend(self.owed_orders(time.best).into_iter().map(|(given, stamp)| Item::Given(given, stamp)));
         repeats.extend(self.owed_maintenance().map(Item::Maintenance));
         // Even with no items it carries the clocks.
         let (members, learners) = self.members_and_learners();

@@ -30,15 +30,22 @@ impl OrderError {
 }
 
 impl Node {
-    /// Dates the order, and has the members propose it. Ask `outcome` about what this returns.
-    pub fn give(&mut self, now: Now, mut given: Given, lasts: Option<Duration>) -> Result<Given, OrderError> {
+    /// Dates the order, and has the members propose it. Ask `outcome` about what this returns. `lasts` counts unless
+    /// the order has its end already.
+    pub fn give(
+        &mut self,
+        now: Now,
+        mut given: Given,
+        lasts: Option<Duration>,
+        stamp: Option<u64>,
+    ) -> Result<Given, OrderError> {
         if self.orders().with_nonce(given.nonce).is_some() {
             return Ok(given);
         }
         let time = self.time(now);
         given.at = time.best;
         // It must not run out early, whichever of the clocks turns out to be right.
-        given.expires = lasts.map(|lasts| time.at_most() + lasts);
+        given.expires = given.expires.or(lasts.map(|lasts| time.at_most() + lasts));
         if let Some(id) = &given.attack {
             let begin = self.state.region(&id.region).open().get(&Key::of(id));
             given.prefix = begin.ok_or_else(|| OrderError::NotOpen(id.clone()))?.victim;
@@ -52,7 +59,7 @@ impl Node {
             given.up_to =
                 attacked.filter_map(|(name, region)| Some((name.clone(), region.head()?.seq))).collect();
         }
-        self.want_order(given.clone());
+        self.want_order((given.clone(), stamp));
         self.proposal_due = Some(now.mono);
         Ok(given)
     }
@@ -80,17 +87,17 @@ impl Node {
         orders
     }
 
-    pub(super) fn want_order(&mut self, given: Given) {
+    pub(super) fn want_order(&mut self, given: (Given, Option<u64>)) {
         if !self.wanted_orders.contains(&given) && self.wanted_orders.len() < MOST_PROPOSED {
             self.wanted_orders.push(given);
         }
     }
 
     /// Those that the log does not hold yet.
-    pub(super) fn owed_orders(&mut self, now: UnixMs) -> Vec<Given> {
+    pub(super) fn owed_orders(&mut self, now: UnixMs) -> Vec<(Given, Option<u64>)> {
         let orders = self.state.orders();
         let is_recent = |given: &Given| now.since(given.at).max(given.at.since(now)) < PROPOSED_FOR;
-        self.wanted_orders.retain(|given| is_recent(given) && !orders.is_settled(given));
+        self.wanted_orders.retain(|(given, _)| is_recent(given) && !orders.is_settled(given));
         self.wanted_orders.clone()
     }
 }

@@ -14,7 +14,7 @@ fn give(cluster: &mut Cluster, host: usize, kind: OrderKind, k: usize, lasts_ms:
         ((k as u128).to_be_bytes(), format!("10.0.{}.{}/32", k / 256, k % 256).parse().ok());
     let given = Given { nonce, kind, prefix, attack, by: "noc".into(), note, at, expires, up_to };
     let now = cluster.now(host);
-    cluster.hosts[host].node.give(now, given, lasts_ms.map(ms)).unwrap()
+    cluster.hosts[host].node.give(now, given, lasts_ms.map(ms), None).unwrap()
 }
 
 pub fn take_out(cluster: &mut Cluster, vantages: &[u32], lasts_ms: u64) {
@@ -115,7 +115,10 @@ fn a_stream_tells_how_the_standing_orders_change_and_nothing_without_a_quorum() 
 
     give(&mut cluster, 0, Divert, 2, Some(1000));
     let (attack, now) = (Some(cluster.history()[0].began[0].id.clone()), cluster.now(0));
-    cluster.hosts[0].node.give(now, Given { nonce: [9; 16], kind: Confirm, attack, ..first }, None).unwrap();
+    cluster.hosts[0]
+        .node
+        .give(now, Given { nonce: [9; 16], kind: Confirm, attack, ..first }, None, None)
+        .unwrap();
     assert_eq!(told_after(&mut cluster, 20), Some((false, vec![2, 3], vec![])));
     assert_eq!(told_after(&mut cluster, 1200), Some((false, vec![], vec![2])), "it has expired");
     cluster.stop(0, A);

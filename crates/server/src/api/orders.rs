@@ -6,9 +6,10 @@ use std::time::Duration;
 use axum::body::Bytes;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::{Extension, Json};
 use floodwatch_model::mitigation::{NewOrder, Order, OrderKind, OrderPage};
+use floodwatch_model::time::UnixMs;
 use floodwatch_node::OrderError;
 use floodwatch_record::Given;
 use serde::Deserialize;
@@ -20,6 +21,12 @@ use super::access::Permit;
 use super::callers::Caller;
 use super::error::{Answer, Refusal};
 
+/// A hub's stamp on an order, by which every zone ranks it alike.
+pub const ORDER_STAMP: HeaderName = HeaderName::from_static("floodwatch-order-stamp");
+/// When an order that is sent again ends, by this zone's time. It takes the place of `for_s`.
+pub const ORDER_EXPIRES: HeaderName = HeaderName::from_static("floodwatch-order-expires");
+/// Both are milliseconds. A hub's id of an order is 64 times its stamp, and must be exact as a JSON number.
+const LATEST_MS: u64 = 1 << 46;
 /// How long a release or a pause stands by default, so that a forgotten one leaves nobody unprotected.
 const RESPITE_S: u32 = 3_600;
 const COMMIT_WAIT: Duration = Duration::from_secs(3);
@@ -71,16 +78,19 @@ pub async fn list(
 pub async fn give(
     State(api): State<Arc<Api>>,
     Extension(permit): Extension<Permit>,
+    headers: HeaderMap,
     body: Bytes,
 ) -> Answer<Json<Order>> {
     let order = read_order(&body)?;
-    let (given, lasts) = checked(giver(&permit.caller()?, &order), order).map_err(invalid)?;
+    let (mut given, lasts) = checked(giver(&permit.caller()?, &order), order).map_err(invalid)?;
+    let stamp = time_in(&headers, &ORDER_STAMP)?;
+    given.expires = time_in(&headers, &ORDER_EXPIRES)?.map(UnixMs);
     let caller = permit.caller_in(&*api.confirmed_read().await?).await?;
     let refusal = |error| match error {
         OrderError::NotOpen(_) => Refusal::new(StatusCode::NOT_FOUND, error).with_code("no-attack"),
         OrderError::TooManyRoutes | OrderError::TooMany => Refusal::new(StatusCode::CONFLICT, error),
     };
-    let given = api.call(move |node, now| node.give(now, given, lasts)).await?.map_err(refusal)?;
+    let given = api.call(move |node, now| node.give(now, given, lasts, stamp)).await?.map_err(refusal)?;
     let committed = timeout(COMMIT_WAIT, async {
         loop {
             let given = given.clone();
@@ -106,6 +116,18 @@ pub fn read_order(body: &[u8]) -> Answer<NewOrder> {
     serde_json::from_slice(body).map_err(unreadable)
 }
 
+/// It is the same for each try of an order that has a key.
+pub fn order_nonce(NewOrder { kind, prefix, attack, key, .. }: &NewOrder) -> [u8; 16] {
+    let digest =
+        key.as_ref().map(|key| blake3::hash(format!("{kind:?} {prefix:?} {attack:?} {key}").as_bytes()));
+    digest.and_then(|digest| digest.as_bytes().first_chunk().copied()).unwrap_or_else(rand::random)
+}
+
+fn time_in(headers: &HeaderMap, name: &HeaderName) -> Answer<Option<u64>> {
+    let time = headers.get(name).map(|it| it.to_str().ok()?.parse().ok().filter(|&ms| ms < LATEST_MS));
+    time.map(|time| time.ok_or_else(|| invalid(format!("the header {name} holds no time")))).transpose()
+}
+
 /// Only the holder of a shared token is taken at their word.
 fn giver(caller: &Caller, order: &NewOrder) -> String {
     let claimed = order.by.clone().filter(|_| caller.is_shared);
@@ -127,8 +149,7 @@ fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duratio
     use OrderKind::{Acknowledge, Blackhole, Confirm, Divert, Pause, Release};
     use anyhow::ensure;
 
-    let key =
-        order.key.as_ref().map(|key| format!("{:?} {:?} {:?} {key}", order.kind, order.prefix, order.attack));
+    let nonce = order_nonce(&order);
     let NewOrder { kind, prefix, attack, for_s, note, .. } = order;
     let needs = |needed| if needed { "needs" } else { "takes no" };
     let (needs_prefix, needs_attack) =
@@ -148,8 +169,6 @@ fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duratio
     let is_brief = note.as_ref().is_none_or(|note| fits(note, MAX_NOTE_CHARS));
     ensure!(is_brief, "note must be one line of at most {MAX_NOTE_CHARS} characters");
 
-    let digest = key.map(|key| *blake3::hash(key.as_bytes()).as_bytes());
-    let nonce = digest.and_then(|digest| digest.first_chunk().copied()).unwrap_or_else(rand::random);
     let lasts = for_s.or(matches!(kind, Release | Pause).then_some(RESPITE_S));
     let (at, expires, up_to) = Default::default();
     let given = Given { nonce, kind, prefix, attack, by: by.into(), note, at, expires, up_to };

@@ -1,6 +1,7 @@
 //! The hub's pure core in virtual time: zones of three servers, two hubs with their disks, and readers who check every event.
 
 mod hub;
+mod order_model;
 mod orders;
 mod reader;
 mod simulated;

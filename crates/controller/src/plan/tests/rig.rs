@@ -311,6 +311,8 @@ impl Rig {
             replaced_by,
             released,
             up_to,
+            arrived_after: Vec::new(),
+            zones: Default::default(),
             missed: Vec::new(),
         });
         self.past_orders.extend(self.orders.last().cloned());

@@ -737,3 +737,27 @@ fn losing_both_the_state_and_the_rules_strands_nothing_at_a_command() {
     rig.restart_with("allow = ['10.1.0.0/16']");
     rig.has(&[]);
 }
+
+#[test]
+fn an_order_that_reaches_its_zone_late_undoes_no_later_one() {
+    for late in [Release, Divert] {
+        let mut rig = Rig::new("");
+        rig.order(Blackhole, A);
+        rig.give(late, A, None);
+        rig.orders = rig.past_orders.clone();
+        rig.orders[1].arrived_after = vec![1];
+        rig.wait(1);
+        assert_eq!(["blackhole", "unblackhole", "divert"].map(|event| rig.count(event)), [1, 0, 0]);
+    }
+}
+
+#[test]
+fn a_pause_that_any_zone_has_ended_holds_nothing_back() {
+    let mut rig = Rig::new("");
+    rig.order(Pause, "");
+    rig.orders[0].ended_by = Some(2);
+    rig.wait(1);
+    rig.begin("10.0.1.7");
+    rig.wait(1);
+    rig.has(&[A]);
+}

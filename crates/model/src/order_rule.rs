@@ -1,0 +1,85 @@
+//! What a later order does to an earlier one.
+//!
+//! That depends on those two alone, and not on whether the later one still stands. So a set of orders with one ranking
+//! has one result, in whatever order a zone, a hub or a reader learns of them.
+
+use ipnet::IpNet;
+
+use crate::mitigation::OrderKind::{Blackhole, Divert, Pause, Release, Resume};
+use crate::mitigation::{Order, OrderKind};
+use crate::time::UnixMs;
+
+const MOST_RELEASED_PIECES: usize = 256;
+
+/// The parts of an order that the rule looks at.
+#[derive(Clone, Copy)]
+pub struct OrderTerms {
+    kind: OrderKind,
+    prefix: Option<IpNet>,
+    until: UnixMs,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Effect {
+    Ends,
+    /// The earlier diversion stays beneath it, since any controller may refuse the later order, or it expires first.
+    Covers,
+    /// The earlier blackhole stays only for a controller that refuses the diversion.
+    Replaces,
+    /// It releases this part of a wider route.
+    Releases(IpNet),
+}
+
+impl OrderTerms {
+    pub fn new(kind: OrderKind, prefix: Option<IpNet>, expires: Option<UnixMs>) -> Self {
+        Self { kind, prefix, until: expires.unwrap_or(UnixMs(u64::MAX)) }
+    }
+
+    pub fn effect_on(self, earlier: Self) -> Option<Effect> {
+        let (is_same, both) = (self.prefix == earlier.prefix, self.prefix.zip(earlier.prefix));
+        match (self.kind, earlier.kind) {
+            (Divert, Blackhole) if is_same => Some(Effect::Replaces),
+            (Divert, Divert) if is_same && self.until < earlier.until => Some(Effect::Covers),
+            (Blackhole, Divert) if is_same => Some(Effect::Covers),
+            (Divert, Divert) | (Blackhole, Blackhole) if is_same => Some(Effect::Ends),
+            (Release, Divert | Blackhole | Release) if both?.0.contains(&both?.1) => Some(Effect::Ends),
+            (Release, Divert | Blackhole) if both?.1.contains(&both?.0) => self.prefix.map(Effect::Releases),
+            (Pause, Divert | Blackhole | Pause) | (Resume, Pause) => Some(Effect::Ends),
+            _ => None,
+        }
+    }
+}
+
+/// The widest pieces are kept, and of those the newest.
+pub fn add_released(released: &mut Vec<IpNet>, piece: IpNet) {
+    if released.iter().any(|own| own.contains(&piece)) {
+        return;
+    }
+    released.retain(|own| !piece.contains(own));
+    let place = released.partition_point(|own| own.prefix_len() < piece.prefix_len());
+    released.insert(place, piece);
+    released.truncate(MOST_RELEASED_PIECES);
+}
+
+impl Order {
+    /// Whether it counts as given after `other`.
+    pub fn follows(&self, other: &Self) -> bool {
+        other.precedes(self.id) && !self.arrived_after.contains(&other.id)
+    }
+
+    /// Whether it counts as given before the order with that id, unless that one arrived late itself.
+    pub fn precedes(&self, id: u64) -> bool {
+        self.id < id || self.arrived_after.contains(&id)
+    }
+
+    /// Notes what `later` does to it.
+    pub fn undergo(&mut self, later: &Self) {
+        let terms = |order: &Self| OrderTerms::new(order.kind, order.prefix, order.expires_ms);
+        match terms(later).effect_on(terms(self)) {
+            Some(Effect::Ends) => _ = self.ended_by.get_or_insert(later.id),
+            Some(Effect::Replaces) => self.replaced_by = self.replaced_by.max(Some(later.id)),
+            Some(Effect::Releases(piece)) => add_released(&mut self.released, piece),
+            Some(Effect::Covers) | None => {}
+        }
+    }
+}

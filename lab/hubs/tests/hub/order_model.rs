@@ -1,0 +1,186 @@
+//! Random orders through both hubs, which cross, miss zones and are sent again, while links are cut.
+//!
+//! The model is one ledger that takes each order once, in the order of the stamps.
+
+use std::collections::BTreeSet;
+
+use floodwatch_client::StandingOrders;
+use floodwatch_model::mitigation::OrderKind::{Blackhole, Divert, Pause, Release, Resume};
+use floodwatch_model::mitigation::{Order, OrderKind, OrderPage};
+use floodwatch_model::time::UnixMs;
+use floodwatch_record::{Entry, Given, State};
+use rand::prelude::*;
+
+use crate::world::World;
+
+const PREFIXES: [&str; 3] = ["10.0.0.0/23", "10.0.0.0/24", "10.0.1.0/24"];
+
+/// Its giver's name tells it from the others.
+fn order(key: u8, kind: OrderKind, prefix: &str) -> Given {
+    let prefix = prefix.parse().ok().filter(|_| ![Pause, Resume].contains(&kind));
+    let (attack, note, at, expires, up_to) = Default::default();
+    Given { nonce: [key * 4; 16], kind, prefix, attack, by: key.to_string().into(), note, at, expires, up_to }
+}
+
+/// The routes on top with their released pieces, and the pause.
+fn in_force(orders: &[Order], now: UnixMs) -> BTreeSet<(String, BTreeSet<String>)> {
+    let acts = |it: &&Order| {
+        it.ended_by.is_none() && it.expires_ms.is_none_or(|end| now < end) && it.kind != Release
+    };
+    let on_top = OrderPage::of_standing(orders.iter().filter(acts).cloned().collect(), now).orders;
+    on_top
+        .iter()
+        .map(|it| (it.by.to_string(), it.released.iter().map(ToString::to_string).collect()))
+        .collect()
+}
+
+fn standing_after(entries: &[Entry]) -> Vec<Order> {
+    let mut state = State::default();
+    for entry in [Entry::Format3].iter().chain(entries) {
+        state.apply(entry);
+        state = State::restore(&state.checkpoint()).unwrap();
+    }
+    state.orders().ranked(|_| true).filter_map(|(_, order, stands)| stands.then_some(order)).collect()
+}
+
+struct Scene {
+    world: World,
+    logs: [Vec<Entry>; 3],
+    reader: StandingOrders,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let mut world = World::new(0, 0);
+        world.zones.iter_mut().for_each(|zone| zone.record(&[Entry::Format3]));
+        Self { world, logs: Default::default(), reader: StandingOrders::default() }
+    }
+
+    fn stamp(&self, hub: usize, given: &Given) -> (u64, Entry) {
+        let (view, at) = (&self.world.hubs[hub].process.as_ref().unwrap().view, self.world.now.wall);
+        let (stamp, end) = view.stamp_order(given.nonce, at);
+        (stamp, Entry::StampedOrder(Given { at, expires: end.or(given.expires), ..given.clone() }, stamp))
+    }
+
+    fn deliver(&mut self, zone: usize, entry: Entry) {
+        self.world.zones[zone].record(std::slice::from_ref(&entry));
+        self.logs[zone].push(entry);
+    }
+
+    fn give(&mut self, hub: usize, given: &Given, zones: &[usize]) {
+        let (_, entry) = self.stamp(hub, given);
+        zones.iter().for_each(|&zone| self.deliver(zone, entry.clone()));
+        self.world.run_for(300);
+    }
+
+    fn list(&self, hub: usize) -> StandingOrders {
+        let mut told = StandingOrders::default();
+        told.apply(
+            self.world.hubs[hub].process.as_ref().unwrap().view.orders.standing.tell(&mut None).unwrap(),
+        );
+        told
+    }
+
+    /// The keys of what is in force for the reader, once it has heard that hub.
+    fn hear(&mut self, hub: usize) -> Vec<String> {
+        assert!(self.reader.join(&self.list(hub)));
+        in_force(&self.reader.orders, self.world.now.wall).into_iter().map(|(key, _)| key).collect()
+    }
+}
+
+#[test]
+fn every_three_orders_have_one_result_in_every_order_of_arrival() {
+    let mut choices = vec![(Pause, "", None), (Resume, "", None)];
+    for prefix in &PREFIXES[..2] {
+        choices.extend([Divert, Blackhole, Release].map(|kind| (kind, *prefix, None)));
+        choices.extend(
+            [(Divert, 10), (Divert, 20), (Blackhole, 10)].map(|(kind, end)| (kind, *prefix, Some(end))),
+        );
+    }
+    for number in 0..choices.len().pow(3) {
+        let orders = [0, 1, 2].map(|key: u8| {
+            let (kind, prefix, end) = choices[number / choices.len().pow(key.into()) % choices.len()];
+            Given { expires: end.map(UnixMs), ..order(key, kind, prefix) }
+        });
+        let model = standing_after(&orders.clone().map(Entry::Order));
+        for arrival in [[0, 1, 2, 0], [0, 2, 1, 0], [1, 0, 2, 1], [1, 2, 0, 1], [2, 0, 1, 2], [2, 1, 0, 2]] {
+            let zone = standing_after(&arrival.map(|k| Entry::StampedOrder(orders[k].clone(), k as u64)));
+            for now in [5, 15, 25].map(UnixMs) {
+                assert_eq!(in_force(&zone, now), in_force(&model, now), "{orders:?} as {arrival:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn zones_hubs_and_a_reader_agree_with_the_model_once_every_order_has_arrived() {
+    for seed in 0..200 {
+        let (mut scene, mut random) = (Scene::new(), SmallRng::seed_from_u64(seed));
+        let (mut given, mut under_way) = (Vec::new(), Vec::new());
+        let (mut before, mut gone) = (Vec::new(), BTreeSet::new());
+        for key in 0..12 {
+            let kind = *[Divert, Divert, Blackhole, Blackhole, Release, Release, Pause, Resume]
+                .choose(&mut random)
+                .unwrap();
+            let order = order(key, kind, PREFIXES.choose(&mut random).unwrap());
+            let (stamp, entry) = scene.stamp(random.random_range(0..2), &order);
+            given.push((stamp, order));
+            under_way.extend((0..3).filter(|_| random.random_bool(0.6)).map(|zone| (zone, entry.clone())));
+            scene.deliver(random.random_range(0..3), entry);
+            under_way.shuffle(&mut random);
+            let arriving = under_way.split_off(random.random_range(0..=under_way.len()));
+            arriving.into_iter().for_each(|(zone, entry)| scene.deliver(zone, entry));
+            let link = &mut scene.world.hubs[random.random_range(0..2)].links[random.random_range(0..3)];
+            link.is_cut = random.random_bool(0.4);
+            scene.world.run_for(*[0, 50, 1_500].choose(&mut random).unwrap());
+
+            let now = scene.hear(random.random_range(0..2));
+            assert!(now.iter().all(|key| !gone.contains(key)), "seed {seed}: an order came back");
+            // A diversion may only have been covered.
+            let is_over =
+                |key: &String| !now.contains(key) && given[key.parse::<usize>().unwrap()].1.kind != Divert;
+            gone.extend(before.into_iter().filter(is_over));
+            before = now;
+        }
+        scene.world.hubs.iter_mut().flat_map(|hub| &mut hub.links).for_each(|link| link.is_cut = false);
+        scene.world.run_for(3_000);
+        given.shuffle(&mut random);
+        given.iter().for_each(|(_, order)| scene.give(random.random_range(0..2), order, &[0, 1, 2]));
+        scene.hear(0);
+
+        given.sort_by_key(|(stamp, order)| (*stamp, order.nonce));
+        let model = standing_after(&Vec::from_iter(given.into_iter().map(|(_, order)| Entry::Order(order))));
+        let lists = [scene.list(0), scene.list(1), scene.reader].map(|list| list.orders.to_vec());
+        for list in lists.into_iter().chain(scene.logs.iter().map(|log| standing_after(log))) {
+            let now = scene.world.now.wall;
+            assert_eq!(in_force(&list, now), in_force(&model, now), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_released_blackhole_that_is_sent_again_begins_in_no_zone() {
+    let (mut scene, blackhole) = (Scene::new(), order(1, Blackhole, PREFIXES[0]));
+    scene.give(0, &blackhole, &[0]);
+    scene.give(0, &order(2, Release, PREFIXES[0]), &[0, 1]);
+    scene.give(1, &blackhole, &[0, 1, 2]);
+    assert!(scene.logs.iter().all(|log| in_force(&standing_after(log), scene.world.now.wall).is_empty()));
+}
+
+#[test]
+fn a_hub_that_lacks_a_zones_orders_ends_none_of_them_and_is_obeyed_for_the_other_zones() {
+    for restarts in [false, true] {
+        let mut scene = Scene::new();
+        scene.world.hubs[0].links[2].is_cut = true;
+        scene.world.run_for(2_000);
+        (1..5).for_each(|key| scene.give(1, &order(key, Divert, PREFIXES[1]), &[2]));
+        scene.give(1, &order(5, Blackhole, PREFIXES[2]), &[0, 1, 2]);
+        assert_eq!(scene.hear(1), ["4", "5"]);
+        if restarts {
+            scene.reader = StandingOrders::remembered(&scene.reader.orders);
+        }
+        assert_eq!(scene.hear(0), ["4", "5"]);
+        scene.give(0, &order(6, Release, PREFIXES[2]), &[0, 1]);
+        assert_eq!(scene.hear(0), ["4"]);
+    }
+}
