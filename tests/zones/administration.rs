@@ -145,7 +145,11 @@ fn while_a_zone_is_cut_off_a_new_token_works_and_its_routes_stay_listed_also_aft
     start_controller_of(&mut fleet, "us");
     fleet.flood("nyc", "203.0.113.1");
     let saved = || fs::read_to_string(fleet.path("data/h1/us/diversions.json")).unwrap_or_default();
-    wait_for("the hub to save the route", || saved().contains("203.0.113.0/24"));
+    wait_for("the hub to save the route", || {
+        saved()
+            .parse::<serde_json::Value>()
+            .is_ok_and(|page| column(&page["diversions"], "prefix") == "203.0.113.0/24")
+    });
     fleet.cut_us(true);
     let status = |fleet: &Fleet, file: &str| {
         let token = ClientFile::load(&fleet.path(file)).unwrap().token.unwrap();

@@ -196,3 +196,16 @@ fn a_destroyed_zone_is_rebuilt_from_the_longer_copy() {
     assert_eq!(ledger(HUBS[0]), ledger(HUBS[1]));
     assert_eq!(column(&fleet.list(HUBS[0], "/v1/attacks")["attacks"], "victim"), "192.0.2.7/32");
 }
+
+#[test]
+fn a_command_goes_to_the_hub_that_reaches_every_zone() {
+    let mut fleet = Fleet::start();
+    fleet.kill("h1");
+    fleet.spawn("h1", "hub --config hub-h1.toml");
+    fleet.cut_us(true);
+    fleet.until_reading(HUBS[0], "clear clear unknown");
+    fleet.flood("nyc", "203.0.113.1");
+    for command in ["attacks", "history"] {
+        wait_for(command, || fleet.attempt(command).1.contains("203.0.113.1"));
+    }
+}

@@ -34,6 +34,8 @@ pub struct Board {
 
 #[derive(Clone, Debug, Default)]
 struct Region {
+    /// The ledger of its own zone, once a server has named it.
+    ledger: Option<String>,
     head: Option<Head>,
     verdict: Option<Verdict>,
     /// Each server's latest word.
@@ -78,7 +80,7 @@ impl Board {
     }
 
     /// A `status` event, or an answer to `GET /v1/regions`, that arrived at `now`. If another ledger has
-    /// replaced the board's, every region starts over, and it returns what had been seen.
+    /// replaced the board's, the regions of that ledger start over, and it returns what had been seen of them.
     pub fn on_statuses(&mut self, now: Now, server: usize, statuses: &Statuses) -> Option<Vec<Seen>> {
         let stream = self.streams.entry(server).or_default();
         if let Some(clock) = stream.next_clock.take() {
@@ -91,7 +93,7 @@ impl Board {
         let scope = if is_hub { &statuses.zone_ledgers[..] } else { statuses.ledger.as_slice() };
         stream.scope = scope.iter().cloned().collect();
         (stream.heard, stream.has_quorum) = (now.mono, statuses.regions.iter().any(is_confirmed));
-        let gone = self.settle_ledger(now, server);
+        let gone = self.settle_ledger(now, server, statuses);
         // What a server said long ago would keep a region listed after the cluster has dropped it. But one zone
         // cannot speak for the others, whose regions read unknown while no hub is heard.
         let counts =
@@ -102,6 +104,11 @@ impl Board {
         let is_followed = self.follows(server);
         for status in statuses.regions.iter().filter(|_| is_followed) {
             let region = self.regions.entry(status.region.clone()).or_default();
+            if region.ledger.is_none() && status.seq.is_some() {
+                let mut zones = statuses.zone_regions.iter().zip(&statuses.zone_ledgers);
+                let of_zone = zones.find(|(regions, _)| regions.contains(&status.region));
+                region.ledger = of_zone.map(|(_, ledger)| ledger).or(statuses.ledger.as_ref()).cloned();
+            }
             if let Some(seq) = status.seq {
                 region.advance(Head { seq, epoch: status.epoch, alarm_open: status.alarm_open });
             }
@@ -114,7 +121,7 @@ impl Board {
     }
 
     /// A ledger with a quorum takes the place of one without. Two with a quorum must not take turns.
-    fn settle_ledger(&mut self, now: Now, server: usize) -> Option<Vec<Seen>> {
+    fn settle_ledger(&mut self, now: Now, server: usize, statuses: &Statuses) -> Option<Vec<Seen>> {
         let stream = &self.streams[&server];
         if stream.ledger.is_none() || !stream.has_quorum {
             return None;
@@ -133,8 +140,10 @@ impl Board {
         }
         self.ledger.clone_from(&stream.ledger);
         let before = std::mem::replace(&mut self.scope, stream.scope.clone());
-        let gone = (!before.is_subset(&self.scope)).then(|| self.seen())?;
-        self.regions.clear();
+        let mut gone = (!before.is_subset(&self.scope)).then(|| self.seen())?;
+        self.regions
+            .retain(|_, region| region.ledger.as_ref().is_some_and(|it| statuses.zone_ledgers.contains(it)));
+        gone.retain(|seen| !self.regions.contains_key(&seen.region));
         Some(gone)
     }
 

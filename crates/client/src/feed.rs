@@ -146,10 +146,14 @@ impl Feed {
                     self.older = Some((older.cloned().collect(), statuses.now_ms.epoch()));
                 }
                 for status in &statuses.regions {
-                    if self.older.as_ref().is_some_and(|(older, since)| {
-                        !older.contains(&status.region) && status.epoch.is_none_or(|last| last >= *since)
-                    }) {
-                        self.progress(&status.region, 0);
+                    if let Some((older, since)) =
+                        self.older.as_mut().filter(|it| !it.0.contains(&status.region))
+                    {
+                        // A hub lists regions that the zone which was heard first did not.
+                        let latest = status.seq.filter(|_| status.epoch < Some(*since));
+                        older.extend(latest.map(|_| status.region.clone()));
+                        let progress = self.progress(&status.region, 0);
+                        progress.queued = progress.queued.max(latest.unwrap_or(0).saturating_sub(1));
                     }
                     if let Some(seq) = status.seq {
                         self.progress(&status.region, seq);

@@ -32,6 +32,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_STALL: Duration = Duration::from_secs(2);
 /// How long one server has to itself before the next is asked as well.
 const HEAD_START: Duration = Duration::from_millis(200);
+/// How long an incomplete answer waits for a better one to begin.
+const OTHER_HUB_WITHIN: Duration = Duration::from_millis(1500);
 const PAGE_LEN: usize = 1_000;
 
 /// The way to a cluster. Clones share their connections.
@@ -217,9 +219,14 @@ impl Client {
 
     /// `GET path` from every server. Gives the answers that are whole in time.
     pub(crate) async fn fetch_each<T: DeserializeOwned>(&self, path: &str, within: Duration) -> Vec<T> {
-        let fetch = async |server| parsed(self.ask(server, path).await.ok()?).await.ok();
+        let fetch = async |server| {
+            let response = self.ask(server, path).await.ok()?;
+            Some((response.headers().get(MISSED_HEADER).cloned(), parsed::<T>(response).await.ok()?))
+        };
         let answers = join_all((0..self.servers.len()).map(|server| timeout(within, fetch(server)))).await;
-        answers.into_iter().flatten().flatten().collect()
+        let (missed, answers): (Vec<_>, Vec<T>) = answers.into_iter().flatten().flatten().unzip();
+        missed.iter().min().into_iter().flatten().for_each(|zones| self.on_missed(zones));
+        answers
     }
 
     /// Servers race only until one begins to answer, so that a slow link carries the answer once.
@@ -239,6 +246,7 @@ impl Client {
                 }
                 Err(error) => return Err(error),
             };
+            let (server, response) = self.most_complete(server, response, path, &broken).await;
             match parsed(response).await.and_then(|answer| check(&answer).map(|()| answer)) {
                 Ok(answer) => return Ok(answer),
                 Err(why) => errors.push(Error::unavailable(&self.servers[server], why)),
@@ -246,6 +254,34 @@ impl Client {
             broken.push(server);
         }
         Err(Error::AllFailed(errors))
+    }
+
+    /// A hub that lacks a zone's news gives way to one that lacks fewer.
+    async fn most_complete(
+        &self,
+        first: usize,
+        response: Response,
+        path: &str,
+        skipped: &[usize],
+    ) -> (usize, Response) {
+        let missed = |response: &Response| {
+            response
+                .headers()
+                .get(MISSED_HEADER)
+                .map_or(0, |zones| zones.as_bytes().split(|&it| it == b',').count())
+        };
+        let mut best = (first, response);
+        for other in self.in_turn().filter(|other| *other != first && !skipped.contains(other)) {
+            if missed(&best.1) > 0
+                && let Ok(Ok(response)) = timeout(OTHER_HUB_WITHIN, self.ask(other, path)).await
+                && missed(&response) < missed(&best.1)
+            {
+                self.prefer(other);
+                best = (other, response);
+            }
+        }
+        best.1.headers().get(MISSED_HEADER).into_iter().for_each(|zones| self.on_missed(zones));
+        best
     }
 
     /// Fails if the cluster turns this client away. A cluster that is merely down may come back.
@@ -358,7 +394,6 @@ impl Client {
         let response = request.send().await.map_err(|error| Error::unavailable(server, error))?;
         let status = response.status();
         if status.is_success() {
-            response.headers().get(MISSED_HEADER).into_iter().for_each(|zones| self.on_missed(zones));
             return Ok(response);
         }
         let message = quoted(&bounded_body(response).await.unwrap_or_default());

@@ -170,3 +170,18 @@ fn a_verdict_that_comes_without_its_status_leaves_its_region_unknown() {
     board.on_verdict(&attack(4));
     assert_eq!(read(&board, at(10, 0)).reason.unwrap(), "waiting for the latest verdict's status");
 }
+
+#[test]
+fn only_the_regions_of_a_rebuilt_zone_start_over() {
+    let at_hub = |ms, second: &str| {
+        let mut statuses = statuses(ms, 3, 0);
+        statuses.regions.push(RegionStatus { region: "r1".parse().unwrap(), ..statuses.regions[0].clone() });
+        let zone_regions = statuses.regions.iter().map(|it| vec![it.region.clone()]).collect();
+        let (ledger, zone_ledgers) = (Some(format!("a{second}")), vec!["a".into(), second.into()]);
+        Statuses { ledger, zone_ledgers, zone_regions, ..statuses }
+    };
+    let mut board = Board::default();
+    assert!(board.on_statuses(at(0, 0), 0, &at_hub(0, "b")).is_none());
+    let gone = board.on_statuses(at(10, 0), 0, &at_hub(10, "c")).unwrap();
+    assert_eq!(Vec::from_iter(gone.iter().map(|seen| seen.region.as_str())), ["r1"]);
+}

@@ -53,11 +53,20 @@ pub struct Statuses {
     /// At a hub, the `ledger` of each zone. A reader that goes between the hub and one of those forgets nothing.
     #[serde(default)]
     pub zone_ledgers: Vec<String>,
+    /// At a hub, the regions of each of those. When one zone is rebuilt, only its regions start over.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub zone_regions: Vec<Vec<RegionName>>,
 }
 
 impl Statuses {
     pub fn with_regions(&self, regions: Vec<RegionStatus>) -> Self {
-        Self { regions, ledger: self.ledger.clone(), zone_ledgers: self.zone_ledgers.clone(), ..*self }
+        Self {
+            regions,
+            ledger: self.ledger.clone(),
+            zone_ledgers: self.zone_ledgers.clone(),
+            zone_regions: self.zone_regions.clone(),
+            ..*self
+        }
     }
 }
 

@@ -170,6 +170,7 @@ impl Run {
         let mut record = Record::default();
         let body = |status: &RegionStatus| Statuses {
             zone_ledgers: Vec::new(),
+            zone_regions: Vec::new(),
             regions: vec![status.clone()],
             now_ms: UnixMs(0),
             ledger: None,

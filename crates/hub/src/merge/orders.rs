@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use floodwatch_config::MAX_ZONES;
-use floodwatch_model::mitigation::OrderKind::{Blackhole, Divert, Pause};
 use floodwatch_model::mitigation::Order;
+use floodwatch_model::mitigation::OrderKind::{Blackhole, Divert, Pause};
 use floodwatch_model::order_rule::add_released;
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::update::ZoneProgress;

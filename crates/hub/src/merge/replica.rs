@@ -291,7 +291,7 @@ impl Replica {
             topology.map(|topology| self.copy.mirror.unwatched(topology, feed.statuses().now_ms).into());
         ZoneView {
             name: self.zone.clone(),
-            was_in_touch: trouble.is_none() || last.is_some_and(|last| last.was_in_touch),
+            last_epoch: state.regions().filter_map(|(_, region)| Some(region.head()?.epoch)).max(),
             trouble,
             fresh_as_of: self.fresh_as_of,
             open,

@@ -62,6 +62,8 @@ struct Lane {
     is_fresh: bool,
     /// The stream began while the zone was out of reach, and goes on from the copy. What the zone decided before this is no news.
     not_before: Option<Epoch>,
+    /// If the hub had no copy then: the last place that the copy has reached with no news in it.
+    before_news: Option<Cursor>,
 }
 
 impl Subscriber {
@@ -89,11 +91,11 @@ impl Subscriber {
                 .ledger()
                 .filter(|_| is_decided && unplaced.reads_others_whole)
                 .map(Cursor::at_start);
-            let from_copy = zone.feed.cursor().filter(|_| is_decided && !is_fresh && zone.was_in_touch);
-            let not_before =
-                from_copy.filter(|_| part.or(whole).is_none()).map(|_| view.time(view.made).epoch());
+            let begins_in_a_cut = is_decided && !is_fresh && part.is_none() && !unplaced.reads_others_whole;
+            let from_copy = zone.feed.cursor().filter(|_| begins_in_a_cut);
+            let not_before = begins_in_a_cut.then(|| view.time(view.made).epoch());
             let subscriber = subscribe(part.or(whole).or(from_copy), reading.feed(index), &only)?;
-            Ok(Lane { subscriber, is_fresh, not_before })
+            Ok(Lane { subscriber, is_fresh, not_before, before_news: None })
         };
         let lanes = parts.into_iter().enumerate().map(lane).collect::<Result<_, CursorError>>()?;
         Ok(Self {
@@ -157,6 +159,9 @@ impl Subscriber {
 
     /// It only notes that statuses are due, and goes on to the lane's next step.
     fn step_lane(&mut self, index: usize, zone: &ZoneView) -> node::Step {
+        if zone.last_epoch < self.lanes[index].not_before {
+            self.lanes[index].before_news = zone.feed.cursor();
+        }
         let is_fresh = zone.feed.is_confirmed() && zone.fresh_as_of >= Some(self.began);
         if is_fresh && !self.lanes[index].is_fresh && self.refresh(index, zone).is_err() {
             return node::Step::Close;
@@ -185,7 +190,8 @@ impl Subscriber {
                 return Err(CursorError::OtherLedger);
             }
             let whole = self.unplaced.reads_others_whole.then(|| Cursor::at_start(ledger));
-            lane.subscriber = subscribe(part.or(whole), zone.feed.clone(), &self.only)?;
+            let from_copy = lane.not_before.map(|_| lane.before_news.unwrap_or(Cursor::at_start(ledger)));
+            lane.subscriber = subscribe(part.or(whole).or(from_copy), zone.feed.clone(), &self.only)?;
         }
         lane.is_fresh = true;
         Ok(())

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use floodwatch_model::attack::Unwatched;
 use floodwatch_model::names::{RegionName, ZoneName};
 use floodwatch_model::status::{RegionStatus, Status, Statuses};
-use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::time::{Epoch, Mono, Now, UnixMs};
 use floodwatch_node::{Cursors, Feed, OpenAttacks, Shared};
 use floodwatch_record::Schedule;
 
@@ -21,8 +21,8 @@ pub struct ZoneView {
     pub trouble: Option<String>,
     /// The feed has every slot that the zone had at this time.
     pub fresh_as_of: Option<Mono>,
-    /// Whether a feed has been confirmed since the hub's start. Until then the copy may be of any age.
-    pub was_in_touch: bool,
+    /// Of the copy's newest verdict.
+    pub(super) last_epoch: Option<Epoch>,
     /// None until the hub has copied a slot.
     pub open: Option<Arc<OpenAttacks>>,
     pub(super) orders: Arc<ZoneOrders>,
@@ -142,8 +142,11 @@ impl View {
             }
             is_twin
         });
-        let zone_ledgers = self.zones.iter().filter_map(|zone| zone.feed.statuses().ledger.clone()).collect();
-        Statuses { regions, now_ms, ledger: self.ledger(), zone_ledgers }
+        let copied = || self.zones.iter().map(|zone| zone.feed.statuses()).filter(|own| own.ledger.is_some());
+        let zone_ledgers = copied().filter_map(|own| own.ledger.clone()).collect();
+        let zone_regions =
+            copied().map(|own| own.regions.iter().map(|it| it.region.clone()).collect()).collect();
+        Statuses { regions, now_ms, ledger: self.ledger(), zone_ledgers, zone_regions }
     }
 }
 

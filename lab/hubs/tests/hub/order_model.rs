@@ -102,7 +102,9 @@ fn every_three_orders_have_one_result_in_every_order_of_arrival() {
             let (kind, prefix, end) = choices[number / choices.len().pow(key.into()) % choices.len()];
             Given { expires: end.map(UnixMs), ..order(key, kind, prefix) }
         });
-        let model = standing_after(&orders.clone().map(Entry::Order));
+        // After any order from a hub, a ledger keeps every covered diversion, and not only the longest.
+        let first = Entry::StampedOrder(order(9, Resume, ""), 0);
+        let model = standing_after(&[&[first][..], &orders.clone().map(Entry::Order)].concat());
         for arrival in [[0, 1, 2, 0], [0, 2, 1, 0], [1, 0, 2, 1], [1, 2, 0, 1], [2, 0, 1, 2], [2, 1, 0, 2]] {
             let zone = standing_after(&arrival.map(|k| Entry::StampedOrder(orders[k].clone(), k as u64)));
             for now in [5, 15, 25].map(UnixMs) {

@@ -80,6 +80,29 @@ fn a_stream_that_begins_in_a_cut_gets_what_is_decided_from_then_on() {
 }
 
 #[test]
+fn so_it_does_at_a_hub_that_has_started_in_the_cut_even_with_an_empty_disk() {
+    for is_empty in [false, true] {
+        let mut world = with_a_reader();
+        world.hubs[0].links[FAR].is_cut = true;
+        world.zones[FAR].decide(world.now, &[0]);
+        world.run_for(1_000);
+        if is_empty {
+            world.hubs[0].disks[FAR] = Default::default();
+        }
+        world.hubs[0].start(world.now, &world.zones);
+        world.run_for(2_000);
+        world.connect(1, 0);
+        for _ in 0..2 {
+            world.run_for(1_000);
+            world.zones[FAR].decide(world.now, &[0]);
+        }
+        world.hubs[0].links[FAR].is_cut = false;
+        world.run_for(3_000);
+        assert_eq!((seqs(&world, 1, "a2"), reason(&world, 1, "a2")), (vec![3, 4], None));
+    }
+}
+
+#[test]
 fn a_zone_that_is_rebuilt_from_the_shorter_copy_costs_the_longer_one_nothing() {
     let mut world = with_a_reader();
     let shorter = world.zones[FAR].head().number;
