@@ -141,6 +141,19 @@ fn each_service_is_told_of_a_campaign_and_of_an_attack_that_ends_across_a_crash(
     assert_eq!([(); 2].map(|()| json_from(&syslog)["count"].clone()), [1, 200]);
 }
 
+#[test]
+fn a_flood_that_passes_while_the_controller_is_away_is_told() {
+    let (bench, inbox) = (Bench::new(), Inbox::default());
+    bench.write("rules.toml", &format!("[notify.a]\nkind = 'webhook'\nurl = '{}/a'", inbox.serve(&bench)));
+    let controller = bench.controller("state");
+    bench.until("it has saved its place", || bench.read("state/notifications").contains("r0"));
+    drop(controller);
+    bench.cluster.attack("r0", &[A]);
+    bench.cluster.clear("r0");
+    let _controller = bench.controller("state");
+    bench.until("both are told", || inbox.json("/a").iter().map(|own| &own["event"]).eq(["began", "ended"]));
+}
+
 fn json_from(syslog: &UdpSocket) -> Value {
     let mut line = [0; 4_096];
     syslog.set_read_timeout(Some(PATIENCE)).unwrap();
@@ -234,7 +247,7 @@ fn mail_and_its_password_go_only_over_tls_to_a_server_that_is_trusted() {
         .with_single_cert(vec![own.cert.der().clone()], key);
     let tls = Arc::new(tls.unwrap());
     let server = std::thread::spawn(move || {
-        [(); 3].map(|()| {
+        [(); 6].map(|()| {
             let (mut tcp, mut heard) = (listener.accept().unwrap().0, [String::new(), String::new()]);
             tcp.write_all(b"220 mock\r\n").unwrap();
             converse(&tcp, &mut heard[0]);
@@ -248,13 +261,14 @@ fn mail_and_its_password_go_only_over_tls_to_a_server_that_is_trusted() {
     let outcome = bench.run("notify-test --rules rules.toml");
     assert!(
         outcome.code == 1
-            && outcome.out.contains("stranger: FAILED")
-            && outcome.out.contains("trusted: sent"),
+            && outcome.out.contains("stranger to a@example.net: FAILED")
+            && outcome.out.contains("trusted to b@example.net: sent"),
         "{}",
         outcome.out
     );
-    let [stranger, began, ended] = server.join().unwrap();
+    let [stranger, _, other, _, began, ended] = server.join().unwrap();
     assert!(stranger[1].is_empty() && began[0].lines().count() == 2 && ended[1].contains("has ended"));
+    assert!(other[1].contains("RCPT TO:<a@example.net>"));
     for expected in [
         "AUTH PLAIN AGZ3AHMzY3JldA==",
         "RCPT TO:<b@example.net>",

@@ -191,11 +191,27 @@ impl Client {
 
     /// Every open attack, newest first, and the cursor from which a stream goes on from them.
     pub async fn open_attacks(&self) -> Result<(Vec<Attack>, String), Error> {
-        const PATH: &str = "/v1/attacks?open=true";
-        let AttackPage { mut attacks, cursor, mut next, .. } = self.fetch(PATH).await?;
+        self.all_attacks("/v1/attacks?open=true", |_| Ok(())).await
+    }
+
+    /// One region's open attacks, never from a hub that is out of touch with its zone.
+    pub async fn open_attacks_in(&self, region: &RegionName) -> Result<Vec<Attack>, Error> {
+        let check = |page: &AttackPage| match page.incomplete {
+            true => Err(anyhow!("it is out of touch with {region}")),
+            false => Ok(()),
+        };
+        Ok(self.all_attacks(&format!("/v1/attacks?open=true&region={region}"), check).await?.0)
+    }
+
+    async fn all_attacks(
+        &self,
+        path: &str,
+        check: impl Fn(&AttackPage) -> anyhow::Result<()>,
+    ) -> Result<(Vec<Attack>, String), Error> {
+        let AttackPage { mut attacks, cursor, mut next, .. } = self.fetch_checked(path, &check).await?;
         // Later pages are read later, which is harmless: the stream repeats what has happened since the first.
         while let Some(before) = next {
-            let page: AttackPage = self.fetch(&format!("{PATH}&before={before}")).await?;
+            let page: AttackPage = self.fetch_checked(&format!("{path}&before={before}"), &check).await?;
             next = page.next.filter(|next| *next != before);
             attacks.extend(page.attacks);
         }

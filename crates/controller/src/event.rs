@@ -162,11 +162,13 @@ pub struct Event {
     /// For an output that tells how things stand: the first victims of the region's open attacks, and how many there are.
     pub victims: Vec<IpNet>,
     pub victim_count: usize,
+    /// When it was sent.
+    pub cluster_time: Option<UnixMs>,
 }
 
 impl Event {
     pub fn new(news: News) -> Self {
-        Self { news, repeat: false, victims: Vec::new(), victim_count: 0 }
+        Self { news, repeat: false, victims: Vec::new(), victim_count: 0, cluster_time: None }
     }
 }
 

@@ -1,9 +1,9 @@
 //! The rows that `floodwatch diversions` shows for this controller, and which of them have changed.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use floodwatch_model::controller_report::ListRow;
+use floodwatch_model::controller_report::{ListRow, Notifying};
 use floodwatch_model::mitigation::{Action, Diversion, DiversionState};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
@@ -65,8 +65,8 @@ pub type Seniors = BTreeMap<SmolStr, Senior>;
 pub struct Senior {
     /// Whether it has no trouble, and its output to that receiver is not failing.
     pub is_working: bool,
-    /// How many routes or messages wait at that output.
-    pub queued: usize,
+    /// Its notifier to that receiver, and the regions that this hears of.
+    pub notifying: Option<(Notifying, BTreeSet<RegionName>)>,
     pub heard_ms: UnixMs,
     /// What it has there. They are read only while a budget is full.
     pub routes: Option<Vec<ReportedRoute>>,

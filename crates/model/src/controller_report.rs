@@ -1,6 +1,6 @@
 //! What a controller tells each server, and what it can read back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -8,6 +8,7 @@ use smol_str::SmolStr;
 use utoipa::ToSchema;
 
 use crate::mitigation::{Diversion, OutputStatus};
+use crate::names::RegionName;
 use crate::time::UnixMs;
 
 pub const MAX_REPORT_BYTES: usize = 8 << 20;
@@ -25,6 +26,13 @@ pub struct ControllerReport {
     /// By its own clock.
     #[serde(default)]
     pub started_ms: UnixMs,
+    /// Its notifiers that work, by a digest of where each leads.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, Notifying>)]
+    pub notifying: BTreeMap<SmolStr, Notifying>,
+    /// The regions that those hear of now.
+    #[serde(default)]
+    pub notified_regions: BTreeSet<RegionName>,
     /// Names the list as it is after this report.
     pub revision: u64,
     /// The whole list.
@@ -32,6 +40,14 @@ pub struct ControllerReport {
     pub diversions: Option<Vec<Arc<Diversion>>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub changes: Option<ListChanges>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Notifying {
+    /// By the cluster's clock. It tells of no flood that had ended by then.
+    pub since_ms: UnixMs,
+    /// How many of its messages wait.
+    pub queued: usize,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

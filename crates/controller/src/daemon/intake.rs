@@ -166,9 +166,7 @@ impl Intake {
             }
             Input::Feed(AttackUpdate::Restored(gone)) => {
                 for seen in gone {
-                    tracing::error!(
-                        "the ledger was restored or replaced, and {seen} is gone; going on from the latest"
-                    );
+                    tracing::error!("the ledger was restored or replaced, and {seen} is gone");
                     plan.on_rewound(&seen.region);
                 }
                 // What is under way may be of the old ledger.

@@ -340,8 +340,7 @@ impl Controller {
             report.trouble =
                 self.intake.trouble().or(unsaved).or_else(misconfigured).or_else(|| self.plan.trouble());
             (report.outputs, report.receivers) = (self.plan.outputs(), self.plan.receivers());
-            report.outputs.extend(self.notifications.iter().flat_map(Notifications::statuses));
-            report.receivers.extend(self.notifications.iter().flat_map(Notifications::receivers));
+            self.notifications.iter().for_each(|own| own.add_to(report));
             (*at, *published) = (Some(Instant::now()), counts);
             deliveries.clone_from(&self.outputs.counts);
         });

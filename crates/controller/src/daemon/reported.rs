@@ -42,7 +42,7 @@ pub async fn read_seniors(
             let output = report.outputs.iter().find(|own| report.receivers.get(&own.name) == Some(&receiver));
             let senior = Senior {
                 is_working: report.trouble.is_none() && output.is_some_and(|own| own.error.is_none()),
-                queued: output.map_or(0, |own| own.queued),
+                notifying: report.notifying.get(&receiver).map(|own| (*own, report.notified_regions.clone())),
                 heard_ms: *heard_ms,
                 routes: list
                     .as_ref()
@@ -65,10 +65,8 @@ fn seniors(page: ControllerPage, me: &Identity) -> BTreeMap<String, BTreeSet<Smo
     others.sort_by_key(|(_, last)| last.report.started_ms);
     let mut taken = BTreeSet::new();
     let leads = |(name, last): (_, LastReport)| {
-        (
-            name,
-            last.report.receivers.into_values().filter(|receiver| taken.insert(receiver.clone())).collect(),
-        )
+        let receivers = last.report.receivers.into_values().chain(last.report.notifying.into_keys());
+        (name, receivers.filter(|receiver| taken.insert(receiver.clone())).collect())
     };
     others.into_iter().map(leads).filter(|(_, receivers): &(_, BTreeSet<_>)| !receivers.is_empty()).collect()
 }

@@ -6,16 +6,20 @@ use std::time::Duration;
 
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::RegionStatus;
-use floodwatch_model::time::Mono;
+use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_model::verdict::{Ruling, Verdict};
 use smol_str::SmolStr;
 
 use super::timers::{Retry, Told};
 use super::trail::{Start, Trail};
 use crate::effects::Effects;
-use crate::event::{Event, News};
+use crate::event::{ALERT_LIFETIME, Event, News};
 use crate::planner::is_watched;
 use crate::rules::Verdicts;
+
+/// For an Alertmanager whose clock is behind, or a slower controller's alarm. Any longer would keep the alert's group
+/// alive, and only a new group pages at once.
+const CLEAR_IS_REPEATED_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub struct Reports {
@@ -31,6 +35,8 @@ struct Region {
     /// The last that was acknowledged, for an output that must be reminded.
     told: Option<(Arc<Verdict>, Told)>,
     still_holds: bool,
+    /// Whether it has been sent an alarm since it last acknowledged a clear.
+    has_fired: bool,
 }
 
 impl Reports {
@@ -46,17 +52,33 @@ impl Reports {
 
     /// An alarm is repeated until it is known to be over. A clear needs proof, since repeating an old one
     /// would end an alert that a better informed controller has raised.
-    pub fn review(&mut self, statuses: &[RegionStatus], is_dropped: impl Fn(&RegionName) -> bool) {
+    pub fn review(&mut self, statuses: &[RegionStatus], is_dropped: impl Fn(&RegionName) -> bool, now: Mono) {
         for (name, region) in &mut self.regions {
-            let Some((verdict, _)) = &region.told else { continue };
+            let Some((verdict, told)) = &region.told else { continue };
             let status = statuses.iter().find(|status| status.region == *name);
             region.still_holds = match verdict.status {
                 Ruling::Attack => !is_dropped(name) && status.is_none_or(|own| own.seq <= Some(verdict.seq)),
+                Ruling::Clear if now.since(told.first) >= CLEAR_IS_REPEATED_FOR => false,
                 Ruling::Clear if verdict.seq == 0 => {
                     status.is_some_and(|own| own.seq.is_none() && own.alarm_open == Some(false))
                 }
                 Ruling::Clear => status.is_some_and(|own| is_watched(own) && own.seq == Some(verdict.seq)),
             };
+        }
+    }
+
+    /// Passes over each clear for which no alert can be firing. It too would make a group in Alertmanager.
+    pub fn skip_idle_clears(&mut self, cluster_time: Option<UnixMs>, effects: &mut Effects) {
+        let is_idle = |verdict: &&Arc<Verdict>| {
+            let is_recent =
+                cluster_time.is_none_or(|time| time.since(verdict.epoch.start()) < ALERT_LIFETIME);
+            let has_fired = self.regions.get(&verdict.region).is_some_and(|own| own.has_fired);
+            // An earlier run may have raised the alert.
+            let may_fire = has_fired || is_recent && verdict.ended.iter().any(|own| own.id.seq < verdict.seq);
+            self.which == Verdicts::Latest && verdict.status == Ruling::Clear && !may_fire
+        };
+        for verdict in Vec::from_iter(self.trail.next().filter(is_idle).cloned()) {
+            self.trail.pass(&verdict, effects);
         }
     }
 
@@ -83,7 +105,9 @@ impl Reports {
     pub fn start(&mut self, repeat: Duration) -> Option<Event> {
         let (_, verdict, _, repeat) = self.first(repeat)?;
         let verdict = verdict.clone();
-        self.regions.entry(verdict.region.clone()).or_default().is_in_flight = true;
+        let region = self.regions.entry(verdict.region.clone()).or_default();
+        region.is_in_flight = true;
+        region.has_fired |= verdict.status == Ruling::Attack;
         Some(Event { repeat, ..Event::new(News::Verdict(verdict)) })
     }
 
@@ -92,6 +116,7 @@ impl Reports {
         (region.is_in_flight, region.retry) = (false, (!is_done).then(|| Retry::again(region.retry, now)));
         if is_done {
             self.trail.pass(verdict, effects);
+            region.has_fired = verdict.status == Ruling::Attack;
         }
         if is_done && self.which == Verdicts::Latest {
             let before = region.told.take().filter(|(last, _)| Arc::ptr_eq(last, verdict));

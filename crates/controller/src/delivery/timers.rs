@@ -13,7 +13,7 @@ pub const BURST: Duration = Duration::from_secs(1);
 /// When an output first and last acknowledged something.
 #[derive(Clone, Copy, Debug)]
 pub struct Told {
-    first: Mono,
+    pub first: Mono,
     last: Mono,
 }
 

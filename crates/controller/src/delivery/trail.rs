@@ -44,6 +44,9 @@ struct Lane {
     mark: Mark,
     /// Starts right after the mark.
     kept: VecDeque<Arc<Verdict>>,
+    /// After a restore, until it has found where the ledgers part: how far it had come in the old one, and that one's
+    /// last epoch. A verdict within both is one that it has had.
+    had: Option<(u64, Epoch)>,
 }
 
 impl Trail {
@@ -53,7 +56,7 @@ impl Trail {
 
     pub fn restore(&mut self, region: RegionName, mark: Mark) {
         if self.start != Start::AlwaysLatest {
-            self.regions.insert(region, Lane { mark, kept: VecDeque::new() });
+            self.regions.insert(region, Lane { mark, ..Lane::default() });
             self.has_started = true;
         }
     }
@@ -78,14 +81,17 @@ impl Trail {
         let is_added = known.is_none() && self.has_started && self.start != Start::AlwaysLatest;
         let Some(lane) = known.filter(|lane| !lane.mark.waits) else {
             let owed_after = self.regions.get(region).map_or(u64::MAX, |lane| lane.mark.done);
+            let had = self.regions.get(region).and_then(|lane| lane.had);
             let done = match self.start {
                 _ if is_added => 0,
+                _ if had.is_some() => seq.min(owed_after).saturating_sub(RECENT_VERDICTS),
                 Start::Recent => seq.saturating_sub(RECENT_VERDICTS),
                 Start::Next => seq,
                 Start::Latest | Start::AlwaysLatest => seq.saturating_sub(1),
             };
             let mark = Mark { done: done.min(owed_after), head, waits: false };
-            self.regions.insert(region.clone(), Lane { mark, kept: VecDeque::new() });
+            let had = had.filter(|_| mark.done < seq);
+            self.regions.insert(region.clone(), Lane { mark, kept: VecDeque::new(), had });
             return self.save(region, effects);
         };
         lane.mark.head = lane.mark.head.max(head);
@@ -109,7 +115,16 @@ impl Trail {
         if lane.kept.len() < MOST_KEPT
             && verdict.seq.checked_sub(lane.mark.done) == Some(lane.kept.len() as u64 + 1)
         {
-            lane.kept.push_back(verdict.clone());
+            if lane.had.is_some_and(|(done, epoch)| verdict.seq <= done && verdict.epoch <= epoch) {
+                lane.mark.done = verdict.seq;
+            } else {
+                lane.kept.push_back(verdict.clone());
+            }
+            let is_placed =
+                !lane.kept.is_empty() || lane.mark.head.is_some_and(|(seq, _)| seq == verdict.seq);
+            if lane.had.take_if(|_| is_placed).is_some() {
+                self.save(&verdict.region, effects);
+            }
         }
     }
 
@@ -153,12 +168,15 @@ impl Trail {
         }
     }
 
-    /// Has it start afresh, or from the first verdict that it was still owed if that is earlier.
+    /// Has it start afresh, or from the first verdict that it was still owed if that is earlier. An output that
+    /// gets every verdict is also owed all that the old ledger lacked.
     pub fn rewind(&mut self, region: &RegionName, effects: &mut Effects) {
         let done =
             self.regions.get(region).filter(|_| self.start != Start::AlwaysLatest).map(|lane| lane.mark.done);
         let mark = Mark { done: done.unwrap_or(u64::MAX), head: None, waits: true };
-        self.regions.insert(region.clone(), Lane { mark, kept: VecDeque::new() });
+        let old = self.regions.get(region).filter(|_| self.start == Start::Latest);
+        let had = old.and_then(|lane| lane.had.or(lane.mark.head.map(|(_, epoch)| (lane.mark.done, epoch))));
+        self.regions.insert(region.clone(), Lane { mark, kept: VecDeque::new(), had });
         self.save(region, effects);
     }
 
@@ -180,7 +198,8 @@ impl Trail {
     }
 
     fn save(&self, region: &RegionName, effects: &mut Effects) {
-        if self.start != Start::AlwaysLatest {
+        let is_seeking = self.regions.get(region).is_some_and(|lane| lane.had.is_some());
+        if self.start != Start::AlwaysLatest && !is_seeking {
             let mark = self.regions.get(region).map(|lane| lane.mark);
             effects.facts.push(Fact::Mark(self.reader.clone(), region.clone(), mark));
         }

@@ -4,7 +4,7 @@
 //! one that is twice as large as any before it is told of at once, and the other newcomers every ten minutes.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
@@ -29,7 +29,7 @@ pub struct Digest {
     /// By the flood's key.
     singles: BTreeMap<SmolStr, Single>,
     campaigns: Vec<Campaign>,
-    #[serde(skip)]
+    #[serde(default)]
     gathered: BTreeMap<SmolStr, Flood>,
     #[serde(skip)]
     gathers_until: Option<Mono>,
@@ -42,6 +42,8 @@ pub struct Digest {
 #[derive(Debug, Serialize, Deserialize)]
 struct Single {
     flood: Flood,
+    /// Set once a restored ledger has given the flood another id.
+    incident: Option<SmolStr>,
     told_bps: u64,
     severity: Severity,
 }
@@ -53,7 +55,7 @@ struct Campaign {
     count: usize,
     customers: BTreeSet<SmolStr>,
     largest: Vec<Flood>,
-    /// The largest of those that have joined since the last notice.
+    /// The largest of those that have joined or grown since the last notice.
     untold: Vec<Flood>,
     /// A flood of over twice this stands out.
     told_bps: u64,
@@ -62,8 +64,9 @@ struct Campaign {
     has_told_links: bool,
     /// Its members are not saved. After a restart, they are the other open floods that had begun by then.
     last_began_ms: UnixMs,
+    /// With the size in bits a second at which each was last news.
     #[serde(skip)]
-    members: HashSet<SmolStr>,
+    members: HashMap<SmolStr, u64>,
     /// Both are None after a restart.
     #[serde(skip)]
     joined_at: Option<Mono>,
@@ -83,22 +86,23 @@ impl Scale {
         let is_large = flood.victim.is_none() || flood.peak_bps >= self.critical_bps;
         if is_large && flood.id.is_some() { Severity::Critical } else { Severity::Warning }
     }
+
+    fn has_grown(self, flood: &Flood, known_bps: u64) -> bool {
+        let turns_critical =
+            flood.id.is_some() && known_bps < self.critical_bps && self.critical_bps <= flood.peak_bps;
+        turns_critical || flood.peak_bps / GROWTH_WORTH_TELLING > known_bps
+    }
 }
 
 impl Digest {
     pub fn knows(&self, key: &str) -> bool {
         self.singles.contains_key(key)
             || self.gathered.contains_key(key)
-            || self.campaigns.iter().any(|campaign| campaign.members.contains(key))
+            || self.campaigns.iter().any(|campaign| campaign.members.contains_key(key))
     }
 
     /// Takes a flood that is new, has grown or has ended.
     pub fn set(&mut self, key: &SmolStr, flood: &Flood, scale: Scale, now: Mono) {
-        // A restored ledger may use an id again.
-        if self.singles.get(key).is_some_and(|own| flood.id.is_some() && own.flood.began_ms != flood.began_ms)
-        {
-            self.end_single(key);
-        }
         if let Some(single) = self.singles.get_mut(key) {
             single.flood = flood.clone();
             if flood.ended_ms.is_some() {
@@ -109,11 +113,15 @@ impl Digest {
                 (single.told_bps, single.severity) = (flood.peak_bps, scale.severity(flood));
                 self.notices.push(single.notice(Step::Grew));
             }
-        } else if let Some(campaign) = self.campaigns.iter_mut().find(|own| own.members.contains(key)) {
+        } else if let Some(campaign) = self.campaigns.iter_mut().find(|own| own.members.contains_key(key)) {
+            let known_bps = campaign.members[key];
             campaign.update(key, flood);
             if campaign.stands_out(flood, scale) {
                 campaign.members.remove(key);
                 self.begin_single(key.clone(), flood.clone(), scale);
+            } else if scale.has_grown(flood, known_bps) {
+                campaign.members.entry(key.clone()).and_modify(|bps| *bps = flood.peak_bps);
+                rank(&mut campaign.untold, flood);
             }
         } else {
             self.gathered.insert(key.clone(), flood.clone());
@@ -121,31 +129,59 @@ impl Digest {
         }
     }
 
-    /// These are all the open floods. Call it before `set` is given any of them.
-    pub fn keep_only(&mut self, open: &HashMap<SmolStr, Flood>, is_wanted: impl Fn(&Flood) -> bool) {
-        for key in Vec::from_iter(self.singles.keys().filter(|key| !open.contains_key(*key)).cloned()) {
-            self.end_single(&key);
+    /// These are all the `open` floods, and some that have `ended`. Call it before `set` is given any of them. A restored
+    /// ledger may have given a flood another id, and its id to another flood. So an incident goes with its victim.
+    pub fn keep_only(
+        &mut self,
+        open: &HashMap<SmolStr, Flood>,
+        ended: &[(SmolStr, Flood)],
+        is_wanted: impl Fn(&Flood) -> bool,
+    ) {
+        let all = || ended.iter().map(|(key, flood)| (key, flood)).chain(open);
+        for mut single in mem::take(&mut self.singles).into_values() {
+            let old = &single.flood;
+            let heirs = all().filter(|(key, new)| {
+                (&new.region, new.victim) == (&old.region, old.victim)
+                    && new.ended_ms.is_none_or(|ended| ended >= old.began_ms)
+                    && !self.singles.contains_key(*key)
+            });
+            match heirs.min_by_key(|(_, new)| (new.began_ms.0.abs_diff(old.began_ms.0), new.id != old.id)) {
+                Some((key, new)) => {
+                    if (&new.id, new.began_ms) != (&old.id, old.began_ms) {
+                        single.incident = Some(single.incident());
+                    }
+                    self.singles.insert(key.clone(), single);
+                }
+                None => self.notices.push(single.notice(Step::Ended)),
+            }
         }
         self.gathered.retain(|key, flood| flood.ended_ms.is_some() || open.contains_key(key));
-        for campaign in &mut self.campaigns {
-            campaign.members.retain(|key| open.contains_key(key));
-        }
-        for (key, flood) in open.iter().filter(|(_, flood)| is_wanted(flood)) {
-            let had_it = |own: &Campaign| own.told_at.is_none() && flood.began_ms <= own.last_began_ms;
-            if let Some(place) = self.campaigns.iter().position(had_it).filter(|_| !self.knows(key)) {
-                self.campaigns[place].members.insert(key.clone());
+        let ended = BTreeSet::from_iter(ended.iter().map(|(key, _)| key));
+        for place in 0..self.campaigns.len() {
+            let Campaign { members, told_at, last_began_ms, .. } = &mut self.campaigns[place];
+            let gone = members.extract_if(|key, _| !open.contains_key(key) && !ended.contains(key)).count();
+            let (is_restarted, last_began_ms) = (told_at.is_none(), *last_began_ms);
+            for (key, flood) in
+                open.iter().filter(|(_, flood)| is_restarted || gone > 0 && flood.id.is_some())
+            {
+                if flood.began_ms <= last_began_ms && is_wanted(flood) && !self.knows(key) {
+                    self.campaigns[place].members.insert(key.clone(), flood.peak_bps);
+                }
             }
         }
     }
 
     /// Call it several times a second, and not before `keep_only`.
     pub fn poll(&mut self, scale: Scale, now: Mono) -> Vec<Notice> {
-        if self.gathers_until.take_if(|until| now >= *until).is_some() {
+        self.gathers_until.take_if(|until| now >= *until);
+        if self.gathers_until.is_none() {
             self.take_gathered(scale, now);
         }
         self.campaigns.retain_mut(|campaign| {
             let is_over = campaign.members.is_empty() && !campaign.is_open(now);
-            let is_due = now.since(*campaign.told_at.get_or_insert(now)) >= RECENT || !campaign.is_open(now);
+            let quiet = now.since(*campaign.told_at.get_or_insert(now));
+            let is_due = quiet >= if campaign.is_open(now) { RECENT } else { CLOSES_AFTER }
+                || campaign.untold.iter().any(|flood| scale.severity(flood) > campaign.severity);
             if is_over {
                 self.notices.push(campaign.notice(Step::Ended, campaign.largest.clone()));
             } else if is_due && !campaign.untold.is_empty() {
@@ -184,11 +220,13 @@ impl Digest {
     }
 
     fn begin_single(&mut self, key: SmolStr, flood: Flood, scale: Scale) {
-        let single = Single { told_bps: flood.peak_bps, severity: scale.severity(&flood), flood };
+        let single =
+            Single { told_bps: flood.peak_bps, severity: scale.severity(&flood), flood, incident: None };
+        // Also for one that is over, since PagerDuty drops an end that had no beginning.
+        self.notices.push(single.notice(Step::Began));
         if single.flood.ended_ms.is_some() {
             self.notices.push(single.notice(Step::Ended));
         } else {
-            self.notices.push(single.notice(Step::Began));
             self.singles.insert(key, single);
         }
     }
@@ -199,13 +237,20 @@ impl Digest {
 }
 
 impl Single {
+    fn incident(&self) -> SmolStr {
+        match (&self.incident, &self.flood.id) {
+            (Some(incident), _) => incident.clone(),
+            (None, Some(id)) => format_smolstr!("{id}-{}", self.flood.began_ms.0),
+            // Servers date an unconfirmed flood differently.
+            (None, None) => self.flood.key(),
+        }
+    }
+
     fn notice(&self, event: Step) -> Notice {
-        let Flood { id, customer, began_ms, .. } = &self.flood;
-        let key = self.flood.key();
+        let Flood { id, customer, .. } = &self.flood;
         Notice {
             event,
-            // Servers date an unconfirmed flood differently.
-            incident: if id.is_some() { format_smolstr!("{key}-{}", began_ms.0) } else { key },
+            incident: self.incident(),
             severity: self.severity,
             campaign: false,
             confirmed: id.is_some(),
@@ -245,7 +290,7 @@ impl Campaign {
         self.last_began_ms = self.last_began_ms.max(flood.began_ms);
         self.customers.extend(flood.customer.clone());
         rank(&mut self.untold, flood);
-        self.members.insert(key.clone());
+        self.members.insert(key.clone(), flood.peak_bps);
         self.update(&key, flood);
     }
 

@@ -1,21 +1,24 @@
 //! Follows the open attacks and the unconfirmed floods, on streams that no route depends on.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
-use floodwatch_client::{AttackFeed, AttackUpdate, Client, begun, clock};
-use floodwatch_model::attack::{Attack, AttackId, Rate};
+use floodwatch_client::{Client, Error, Event, Subscription, clock, is_confirmed};
 use floodwatch_model::growth::GrowthPage;
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::names::RegionName;
+use floodwatch_model::status::{RegionStatus, VerdictPage};
+use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_model::unconfirmed::{UnconfirmedFlood, UnconfirmedPage};
-use floodwatch_model::verdict::Verdict;
-use smol_str::{SmolStr, format_smolstr};
+use smol_str::SmolStr;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::notice::Flood;
+use super::record::{Changed, Place, Record, Survey, survey};
+use crate::planner::is_watched;
 use crate::sizes::Sizes;
 
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
 const UNCONFIRMED_EVERY: Duration = Duration::from_secs(2);
 /// A flood is listed as ended 10 s after it was last seen.
 const UNCONFIRMED_SINCE: Duration = Duration::from_secs(30);
@@ -32,7 +35,7 @@ pub enum Lane {
 pub struct Change {
     pub lane: Lane,
     /// Those that are new, have grown or have ended.
-    pub floods: Vec<(SmolStr, Flood)>,
+    pub floods: Changed,
     /// Whether anything in the lane's open floods may have changed besides.
     pub is_replaced: bool,
 }
@@ -42,20 +45,61 @@ enum Read {
     Unconfirmed(Option<UnconfirmedPage>),
 }
 
+enum History {
+    Page(VerdictPage),
+    Survey(Survey),
+}
+
+/// Whether the ledger has the verdict at the record's place in a region.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Footing {
+    #[default]
+    Unchecked,
+    Firm,
+    Lost,
+}
+
+#[derive(Default)]
+struct Region {
+    footing: Footing,
+    is_reading: bool,
+    /// Set once a read has brought nothing.
+    next_read_at: Option<Mono>,
+}
+
 pub struct Floods {
     client: Client,
-    feed: AttackFeed,
+    subscription: Subscription,
     sizes: Sizes,
     with_unconfirmed: bool,
     reads: JoinSet<Read>,
-    /// By lane. None until it has been read.
-    open: [Option<Open>; 2],
+    histories: JoinSet<(RegionName, Result<History, Error>)>,
+    regions: BTreeMap<RegionName, Region>,
+    pub record: Record,
+    unconfirmed: Open,
+    /// By lane: whether its open floods have been handed out.
+    is_read: [bool; 2],
+    /// In the last statuses.
+    pub cluster_time: Option<UnixMs>,
 }
 
 impl Floods {
-    pub fn new(client: Client, with_unconfirmed: bool) -> Self {
-        let (feed, (sizes, reads, open)) = (AttackFeed::new(&client), Default::default());
-        let mut floods = Self { client, feed, sizes, with_unconfirmed, reads, open };
+    pub fn new(client: Client, with_unconfirmed: bool, record: Record) -> Self {
+        let (sizes, reads, histories, regions, unconfirmed, is_read, cluster_time) = Default::default();
+        let subscription = Subscription::new(&client);
+        let mut floods = Self {
+            client,
+            subscription,
+            sizes,
+            with_unconfirmed,
+            reads,
+            histories,
+            regions,
+            record,
+            unconfirmed,
+            is_read,
+            cluster_time,
+        };
         floods.read_sizes();
         floods.read_unconfirmed();
         if !with_unconfirmed {
@@ -66,15 +110,45 @@ impl Floods {
         floods
     }
 
-    pub fn open(&self, lane: Lane) -> Option<&Open> {
-        self.open[lane as usize].as_ref()
+    pub fn open(&self, lane: Lane) -> &Open {
+        match lane {
+            Lane::Attacks => &self.record.open,
+            Lane::Unconfirmed => &self.unconfirmed,
+        }
+    }
+
+    pub fn is_read(&self, lane: Lane) -> bool {
+        self.is_read[lane as usize]
+    }
+
+    /// Those whose verdicts reach it now.
+    pub fn heard_regions(&self) -> BTreeSet<RegionName> {
+        let statuses = self.subscription.board().statuses(clock::now());
+        statuses.into_iter().filter(is_heard).map(|status| status.region).collect()
     }
 
     /// Safe to cancel.
     pub async fn next(&mut self) -> Change {
         loop {
+            // At a first start, each region gets one try.
+            let is_surveying = |(name, own): (_, &Region)| {
+                own.is_reading && own.next_read_at.is_none() && !self.record.places.contains_key(name)
+            };
+            if !self.is_read(Lane::Attacks)
+                && !self.record.places.is_empty()
+                && !self.regions.iter().any(is_surveying)
+            {
+                self.is_read[Lane::Attacks as usize] = true;
+                return Change { lane: Lane::Attacks, floods: Vec::new(), is_replaced: true };
+            }
             let change = tokio::select! {
-                update = self.feed.next() => self.on_update(update),
+                arrival = self.subscription.next() => self.on_event(arrival.event),
+                Some(read) = self.histories.join_next() => {
+                    let (region, history) = read.expect("a read does not panic");
+                    let change = self.on_history(region, history);
+                    self.read_histories();
+                    change
+                }
                 Some(read) = self.reads.join_next() => match read.expect("a read does not panic") {
                     Read::Sizes(page) => Some(self.on_sizes(page)),
                     Read::Unconfirmed(page) => {
@@ -84,7 +158,7 @@ impl Floods {
                 },
             };
             if let Some(change) = change {
-                return change;
+                return Change { is_replaced: change.is_replaced && self.is_read(change.lane), ..change };
             }
         }
     }
@@ -99,7 +173,7 @@ impl Floods {
         if !self.with_unconfirmed {
             return;
         }
-        let (client, time) = (self.client.clone(), self.feed.cluster_time(clock::now()));
+        let (client, time) = (self.client.clone(), self.cluster_time);
         self.reads.spawn(async move {
             sleep(UNCONFIRMED_EVERY).await;
             let Some(UnixMs(since)) = time.map(|time| time - UNCONFIRMED_SINCE) else {
@@ -109,89 +183,129 @@ impl Floods {
         });
     }
 
-    fn on_update(&mut self, update: AttackUpdate) -> Option<Change> {
-        match update {
-            AttackUpdate::Replaced => {
-                let open = self.feed.open()?.values().map(flood_of).map(|flood| (flood.key(), flood));
-                self.open[Lane::Attacks as usize] = Some(open.collect());
-                Some(Change { lane: Lane::Attacks, floods: Vec::new(), is_replaced: true })
+    fn on_event(&mut self, event: Event) -> Option<Change> {
+        match event {
+            Event::Verdict(verdict) if self.footing(&verdict.region) == Footing::Firm => {
+                return Some(Change {
+                    lane: Lane::Attacks,
+                    floods: self.record.on_verdict(verdict),
+                    is_replaced: false,
+                });
             }
-            AttackUpdate::Verdict { verdict, .. } => self.on_verdict(verdict),
-            _ => None,
+            Event::Statuses(statuses) => {
+                self.cluster_time = Some(statuses.now_ms);
+                self.read_histories();
+            }
+            Event::Restored(_) => (self.histories, self.regions) = Default::default(),
+            _ => {}
+        }
+        None
+    }
+
+    fn footing(&self, region: &RegionName) -> Footing {
+        self.regions.get(region).map(|own| own.footing).unwrap_or_default()
+    }
+
+    /// Reads what the streams have not brought. A region that is no longer listed may have had a last verdict.
+    fn read_histories(&mut self) {
+        let (now, board) = (clock::now(), self.subscription.board());
+        let Some(time) = self.cluster_time.filter(|_| board.is_in_touch(now)) else { return };
+        let first_start = self.record.since_ms.get_or_insert(time).epoch();
+        let mut all = BTreeMap::from_iter(self.record.places.keys().map(|name| (name.clone(), None)));
+        all.extend(board.statuses(now).into_iter().map(|status| (status.region.clone(), Some(status))));
+        for (name, status) in all {
+            let (region, place) =
+                (self.regions.entry(name.clone()).or_default(), self.record.places.get(&name));
+            if region.is_reading || region.next_read_at > Some(now.mono) {
+                continue;
+            }
+            if let Some(&Place { seq, .. }) = place.filter(|_| region.footing != Footing::Lost) {
+                let is_unchecked = region.footing == Footing::Unchecked;
+                if is_unchecked || status.is_none_or(|own| own.seq > Some(seq)) {
+                    let (client, after) = (self.client.clone(), seq.saturating_sub(is_unchecked.into()));
+                    region.is_reading = true;
+                    self.histories.spawn(async move {
+                        (name.clone(), client.verdicts(&name, after).await.map(History::Page))
+                    });
+                }
+            // A restored ledger lacks the floods that run until their collectors are heard.
+            } else if let Some(status) =
+                status.filter(if place.is_some() { is_watched } else { is_confirmed })
+            {
+                let (client, since) = (self.client.clone(), place.map_or(first_start, |own| own.epoch));
+                region.is_reading = true;
+                self.histories
+                    .spawn(async move { (name, survey(&client, status, since).await.map(History::Survey)) });
+            }
         }
     }
 
-    fn on_verdict(&mut self, Verdict { began, changed, ended, .. }: Verdict) -> Option<Change> {
-        let open = self.open[Lane::Attacks as usize].as_mut()?;
-        let mut floods = Vec::from_iter(
-            began.into_iter().map(|began| flood_of(&begun(began))).map(|own| (own.key(), own)),
-        );
-        open.extend(floods.clone());
-        for changed in changed {
-            floods.extend(edit(open, &changed.id, changed.peak().reported, |own| {
-                own.vectors.clone_from(&changed.vectors)
-            }));
+    fn on_history(&mut self, name: RegionName, history: Result<History, Error>) -> Option<Change> {
+        let (now, board, region) = (clock::now(), self.subscription.board(), self.regions.get_mut(&name)?);
+        let is_removed = board.is_in_touch(now) && board.statuses(now).iter().all(|own| own.region != name);
+        let is_at_end = match &history {
+            Ok(history) => matches!(history, History::Page(page) if page.verdicts.is_empty()),
+            Err(error) => error.is_refused_with(&[404]),
+        };
+        region.is_reading = false;
+        if is_at_end || history.is_err() {
+            region.next_read_at = Some(now.mono + PAUSE_AFTER_FAILURE);
         }
-        for ended in ended {
-            floods.extend(edit(open, &ended.id, ended.peak().reported, |own| {
-                own.ended_ms = Some(ended.ended_ms)
-            }));
+        let mut change = Change { lane: Lane::Attacks, floods: Vec::new(), is_replaced: false };
+        match history {
+            Ok(History::Page(VerdictPage { verdicts, lost })) => {
+                let place = *self.record.places.get(&name)?;
+                let first = verdicts.first().map(|first| Place { seq: first.seq, epoch: first.epoch });
+                if lost.is_none()
+                    && (region.footing == Footing::Firm || place.seq == 0 || first == Some(place))
+                {
+                    region.footing = Footing::Firm;
+                    change
+                        .floods
+                        .extend(verdicts.into_iter().flat_map(|verdict| self.record.on_verdict(verdict)));
+                } else {
+                    region.footing = Footing::Lost;
+                }
+            }
+            Ok(History::Survey(survey)) => {
+                region.footing = Footing::Firm;
+                (change.floods, change.is_replaced) = (self.record.on_survey(name.clone(), survey), true);
+            }
+            Err(_) => {}
         }
-        Some(Change { lane: Lane::Attacks, floods, is_replaced: false })
+        if is_removed && (is_at_end || region.footing == Footing::Lost) {
+            self.record.forget(&name);
+            change.is_replaced = true;
+        }
+        Some(change)
     }
 
     fn on_sizes(&mut self, page: Option<GrowthPage>) -> Change {
         self.sizes.on_page(page);
         self.read_sizes();
-        let mut floods = Vec::new();
-        if let Some(open) = self.open[Lane::Attacks as usize].as_mut().filter(|_| self.feed.is_current()) {
-            let grown = self.sizes.take_known(&self.feed.board().statuses(clock::now()));
-            floods.extend(
-                grown.iter().filter_map(|growth| edit(open, &growth.id, growth.reported_peak, |_| {})),
-            );
+        let mut statuses = self.subscription.board().statuses(clock::now());
+        for status in &mut statuses {
+            let place = self.record.places.get(&status.region);
+            status.seq = place.filter(|_| self.footing(&status.region) == Footing::Firm).map(|own| own.seq);
         }
-        Change { lane: Lane::Attacks, floods, is_replaced: false }
+        let grown = self.sizes.take_known(&statuses);
+        let floods =
+            grown.iter().filter_map(|growth| self.record.edit(&growth.id, growth.reported_peak, |_| {}));
+        Change { lane: Lane::Attacks, floods: floods.collect(), is_replaced: false }
     }
 
     fn on_unconfirmed(&mut self, page: UnconfirmedPage) -> Change {
         let all = page.unconfirmed.into_iter().map(unconfirmed_flood).map(|flood| (flood.key(), flood));
         let (open, mut ended): (Open, Open) = all.rev().partition(|(_, flood)| flood.ended_ms.is_none());
-        let was_open = self.open[Lane::Unconfirmed as usize].take().unwrap_or_default();
-        ended.retain(|key, _| was_open.contains_key(key) && !open.contains_key(key));
-        self.open[Lane::Unconfirmed as usize] = Some(open);
+        ended.retain(|key, _| self.unconfirmed.contains_key(key) && !open.contains_key(key));
+        (self.unconfirmed, self.is_read[Lane::Unconfirmed as usize]) = (open, true);
         Change { lane: Lane::Unconfirmed, floods: ended.into_iter().collect(), is_replaced: true }
     }
 }
 
-/// Returns the flood as it is afterwards, if it was open.
-fn edit(
-    open: &mut Open,
-    id: &AttackId,
-    peak: Rate,
-    change: impl FnOnce(&mut Flood),
-) -> Option<(SmolStr, Flood)> {
-    let (key, mut flood) = open.remove_entry(&format_smolstr!("{id}"))?;
-    (flood.peak_pps, flood.peak_bps) = (flood.peak_pps.max(peak.pps), flood.peak_bps.max(peak.bps));
-    change(&mut flood);
-    if flood.ended_ms.is_none() {
-        open.insert(key.clone(), flood.clone());
-    }
-    Some((key, flood))
-}
-
-fn flood_of(attack: &Attack) -> Flood {
-    let Rate { pps, bps } = attack.peak().reported.at_least(attack.size().reported);
-    Flood {
-        id: Some(attack.id.clone()),
-        region: attack.region.clone(),
-        victim: attack.victim,
-        customer: attack.customer.clone(),
-        vectors: attack.vectors.clone(),
-        began_ms: attack.began_ms,
-        ended_ms: None,
-        peak_pps: pps,
-        peak_bps: bps,
-    }
+/// A board keeps a region's last `seq` through an outage, so that shows nothing.
+fn is_heard(status: &RegionStatus) -> bool {
+    is_watched(status) || status.alarm_open == Some(false)
 }
 
 fn unconfirmed_flood(flood: UnconfirmedFlood) -> Flood {

@@ -8,6 +8,7 @@ mod digest;
 mod floods;
 mod notice;
 mod notifier;
+mod record;
 mod services;
 mod task;
 #[cfg(test)]
@@ -20,24 +21,33 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_client::clock;
-use smol_str::SmolStr;
+use smol_str::{SmolStr, format_smolstr};
 
 use self::notice::{Message, Step};
 pub use self::services::Channel;
 pub use self::task::Notifications;
 use crate::rules::Rules;
-use crate::rules::notify::NotifySettings;
 
+/// One for each recipient. Its name is its table's, and for mail goes on with " to ADDRESS".
 pub type Channels = BTreeMap<SmolStr, Arc<Channel>>;
 
 /// Checks and reads the files that the rules name, relative to `folder`. It contacts no one. Messages link to `server`
 /// unless their settings name another page.
 pub fn channels(rules: &Rules, folder: &Path, server: &str) -> Result<Channels> {
-    let build = |(name, settings): (&SmolStr, &NotifySettings)| {
-        let channel = Channel::new(settings, folder, server, rules.timeout);
-        Ok((name.clone(), Arc::new(channel.with_context(|| format!("in notify.{name}"))?)))
-    };
-    rules.notify.iter().map(build).collect()
+    let mut channels = Channels::new();
+    for (table, settings) in &rules.notify {
+        let all = Channel::all(settings, folder, server, rules.timeout);
+        for channel in all.with_context(|| format!("in notify.{table}"))? {
+            let name =
+                channel.address().map_or(table.clone(), |address| format_smolstr!("{table} to {address}"));
+            channels.insert(name, Arc::new(channel));
+        }
+    }
+    Ok(channels)
+}
+
+fn table_of(channel: &str) -> &str {
+    channel.split_once(' ').map_or(channel, |(table, _)| table)
 }
 
 /// Sends the beginning and the end of a made-up attack to each of `names`, or to all.
@@ -46,11 +56,15 @@ pub async fn send_test(rules: &Path, names: &[String]) -> Result<ExitCode> {
         channels(&Rules::load(rules)?, floodwatch_config::folder_of(rules), "https://floodwatch.invalid")?;
     ensure!(!channels.is_empty(), "{} has no [notify.NAME] table", rules.display());
     for name in names {
-        ensure!(channels.contains_key(name.as_str()), "{} has no [notify.{name}]", rules.display());
+        ensure!(
+            channels.keys().any(|own| table_of(own) == name),
+            "{} has no [notify.{name}]",
+            rules.display()
+        );
     }
     let (now, mut code) = (clock::now().wall, ExitCode::SUCCESS);
     for (name, channel) in
-        channels.iter().filter(|(name, _)| names.is_empty() || names.contains(&name.to_string()))
+        channels.iter().filter(|(name, _)| names.is_empty() || names.iter().any(|own| own == table_of(name)))
     {
         let both = async {
             channel.send(&Message::sample(Step::Began, now, &channel.page_url)).await?;

@@ -1,8 +1,10 @@
-//! One `[notify.NAME]`: what it has told, and what it still has to. It is handed the time, and does no I/O.
+//! One recipient: what it has been told, and what it is still owed. It is handed the time, and does no I/O.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use floodwatch_model::controller_report::Notifying;
+use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, UnixMs};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -27,22 +29,40 @@ pub struct Notifier {
     /// By lane.
     digests: [Digest; 2],
     /// They go in order, so that no end passes its beginning.
-    unsent: VecDeque<Notice>,
+    unsent: VecDeque<Waiting>,
+    /// Those that the service has rejected. They hold up no other, and get one more try with the next settings.
+    #[serde(default)]
+    refused: VecDeque<Waiting>,
+    /// The cluster's time when it first followed the floods.
+    since_ms: Option<UnixMs>,
+    #[serde(skip)]
+    has_retried_refused: bool,
     #[serde(skip)]
     is_sending: bool,
     #[serde(skip)]
     next_at: Mono,
     #[serde(skip)]
     pause: Duration,
-    /// When a senior controller that sends the same messages was last heard. Meanwhile this one sends none.
+    /// When a senior controller that tells the same people was last heard.
     #[serde(skip)]
-    senior_heard_ms: Option<UnixMs>,
-    /// How many notices were unsent at each of its last reports, the oldest first.
+    senior_heard_ms: UnixMs,
+    /// Why the message that is next has failed.
     #[serde(skip)]
-    unsent_at_reports: VecDeque<usize>,
-    /// Why the last try failed.
+    failure: Option<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Waiting {
+    #[serde(flatten)]
+    notice: Notice,
+    /// A notifier that began after this, by the cluster's clock, may never have had it.
+    #[serde(default)]
+    as_of_ms: UnixMs,
+    /// Why the service has rejected it.
+    refusal: Option<String>,
+    /// None unless it is left to a senior controller. Otherwise, how many of that one's reports have come since.
     #[serde(skip)]
-    pub error: Option<String>,
+    senior_reports: Option<usize>,
 }
 
 impl Notifier {
@@ -54,73 +74,129 @@ impl Notifier {
                 digest.set(key, flood, Scale { critical_bps: keys.critical_bps() }, now);
             }
         };
+        if change.is_replaced {
+            digest.keep_only(open, &change.floods, |flood| wants(keys, flood));
+        }
         change.floods.iter().for_each(|(key, flood)| set(digest, key, flood));
         if change.is_replaced {
-            digest.keep_only(open, |flood| wants(keys, flood));
             open.iter().for_each(|(key, flood)| set(digest, key, flood));
         }
     }
 
     /// Call it for each lane that has been read. Returns whether there is anything new to save.
-    pub fn poll(&mut self, lane: Lane, keys: &Common, now: Mono) -> bool {
+    pub fn poll(&mut self, lane: Lane, keys: &Common, now: Mono, cluster_time: UnixMs) -> bool {
         let notices = self.digests[lane as usize].poll(Scale { critical_bps: keys.critical_bps() }, now);
-        let has_news = !notices.is_empty();
-        self.unsent.extend(notices);
+        let has_news = !notices.is_empty() || self.since_ms.is_none();
+        self.since_ms.get_or_insert(cluster_time);
+        self.unsent.extend(notices.into_iter().map(|notice| {
+            let ends = notice.floods.iter().filter_map(|flood| flood.ended_ms);
+            Waiting {
+                as_of_ms: ends.fold(cluster_time, UnixMs::min),
+                notice,
+                refusal: None,
+                senior_reports: None,
+            }
+        }));
         while self.unsent.len() > MAX_UNSENT {
             // The first may be under way, and an end that is lost leaves an incident open.
             let place =
-                self.unsent.iter().skip(1).position(|notice| notice.event != Step::Ended).unwrap_or(0);
+                self.unsent.iter().skip(1).position(|own| own.notice.event != Step::Ended).unwrap_or(0);
             self.unsent.remove(1 + place);
         }
         has_news
     }
 
-    /// A notice is dropped once the senior has outlived it, and no longer has it waiting. So none is lost if that dies.
-    /// Returns whether there is anything new to save.
-    pub fn on_senior(&mut self, senior: Option<&Senior>) -> bool {
-        let Some(senior) = senior.filter(|own| own.is_working && !self.is_sending) else {
-            (self.senior_heard_ms, self.unsent_at_reports) = Default::default();
+    /// A notice is left to the senior only if that must have made it too. It is dropped once the senior has outlived it,
+    /// and no longer has it waiting. So none is lost if that dies. Call it before each `start`, with the `regions` that
+    /// this controller follows. Returns whether there is anything new to save.
+    pub fn on_senior(&mut self, senior: Option<&Senior>, regions: &BTreeSet<RegionName>) -> bool {
+        let Some(Senior { notifying: Some((notifying, its_regions)), heard_ms, .. }) = senior else {
+            self.unsent.iter_mut().for_each(|own| own.senior_reports = None);
             return false;
         };
-        if self.senior_heard_ms < Some(senior.heard_ms) {
-            (self.senior_heard_ms, self.error) = (Some(senior.heard_ms), None);
-            self.unsent_at_reports.push_back(self.unsent.len());
+        let is_new_report = self.senior_heard_ms < *heard_ms;
+        self.senior_heard_ms = self.senior_heard_ms.max(*heard_ms);
+        for own in self.unsent.iter_mut().skip(self.is_sending.into()) {
+            let hears_of_it = match own.notice.campaign {
+                true => regions.is_subset(its_regions),
+                false => its_regions.contains(&own.notice.floods[0].region),
+            };
+            own.senior_reports = (hears_of_it && notifying.since_ms <= own.as_of_ms)
+                .then(|| own.senior_reports.unwrap_or(0) + usize::from(is_new_report));
         }
-        let is_due = self.unsent_at_reports.len() > SENIOR_LAG_REPORTS;
-        let outlived = self.unsent_at_reports.pop_front_if(|_| is_due).unwrap_or(0);
-        let sent = outlived.min(self.unsent.len().saturating_sub(senior.queued));
-        self.unsent.drain(..sent);
-        self.unsent_at_reports.iter_mut().for_each(|count| *count = count.saturating_sub(sent));
-        sent > 0
+        self.failure.take_if(|_| self.unsent.iter().all(|own| own.senior_reports.is_some()));
+        let shared = self.unsent.iter().filter(|own| own.senior_reports.is_some()).count();
+        let (mut sent, before) = (notifying.queued..shared, self.unsent.len());
+        self.unsent.retain(|own| own.senior_reports <= Some(SENIOR_LAG_REPORTS) || sent.next().is_none());
+        self.unsent.len() < before
     }
 
     pub fn queued(&self) -> usize {
         self.unsent.len()
     }
 
+    /// None while no other controller should rely on it.
+    pub fn notifying(&self) -> Option<Notifying> {
+        let since_ms = self.since_ms.filter(|_| self.error().is_none())?;
+        Some(Notifying { since_ms, queued: self.queued() })
+    }
+
+    pub fn error(&self) -> Option<String> {
+        let refusal = || Some(format!("a message was refused: {}", self.refused.back()?.refusal.as_ref()?));
+        self.failure.clone().or_else(refusal)
+    }
+
     /// Its outcome must be given to `on_outcome`.
     pub fn start(&mut self, now: Mono) -> Option<Notice> {
-        let is_free = !self.is_sending && now >= self.next_at && self.senior_heard_ms.is_none();
-        let notice = self.unsent.front().filter(|_| is_free)?.clone();
+        if self.is_sending || now < self.next_at {
+            return None;
+        }
+        if !std::mem::replace(&mut self.has_retried_refused, true) {
+            self.refused.drain(..).rev().for_each(|own| self.unsent.push_front(own));
+        }
+        let next = self.unsent.remove(self.unsent.iter().position(|own| own.senior_reports.is_none())?)?;
+        let notice = next.notice.clone();
+        self.unsent.push_front(next);
         self.is_sending = true;
         Some(notice)
     }
 
     pub fn on_outcome(&mut self, outcome: Result<(), Failure>, now: Mono) {
-        let failure = outcome.err();
-        if failure.as_ref().is_none_or(|failure| failure.is_final) {
-            self.unsent.pop_front();
+        if !std::mem::take(&mut self.is_sending) {
+            return;
+        }
+        let mut failure = outcome.err();
+        let asked = failure.as_ref().and_then(|failure| failure.retry_after).unwrap_or_default();
+        let refusal = failure.take_if(|failure| failure.is_final).map(|failure| failure.why);
+        if let Some(own) = self.unsent.pop_front_if(|_| failure.is_none()) {
             self.pause = Duration::ZERO;
+            self.settle(own, refusal);
         }
         self.pause = (2 * self.pause).clamp(PAUSE, LONGEST_PAUSE);
-        let asked = failure.as_ref().and_then(|failure| failure.retry_after).unwrap_or_default();
-        (self.is_sending, self.next_at) = (false, now + self.pause.max(asked));
-        self.error = failure.map(|failure| failure.why);
+        (self.next_at, self.failure) = (now + self.pause.max(asked), failure.map(|failure| failure.why));
+    }
+
+    fn settle(&mut self, own: Waiting, refusal: Option<String>) {
+        if refusal.is_some() && own.refusal.is_none() {
+            self.refused.push_back(Waiting { refusal, ..own });
+            self.refused.drain(..self.refused.len().saturating_sub(MAX_UNSENT));
+        } else if own.notice.event == Step::Ended
+            && let Some(earlier) =
+                self.refused.iter().find(|other| other.notice.incident == own.notice.incident)
+        {
+            // The next try of its beginning would otherwise leave the incident open.
+            self.refused.push_back(Waiting { refusal: earlier.refusal.clone(), ..own });
+        }
     }
 
     /// The settings may have been mended.
     pub fn retry_now(&mut self) {
-        (self.next_at, self.pause, self.error) = Default::default();
+        (self.next_at, self.pause, self.failure, self.has_retried_refused) = Default::default();
+    }
+
+    /// As after a restart.
+    pub fn saved_copy(&self) -> Self {
+        serde_json::to_value(self).and_then(serde_json::from_value).expect("it is plain data")
     }
 }
 

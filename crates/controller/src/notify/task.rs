@@ -1,34 +1,39 @@
 //! The loop around the notifiers, on a thread of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use floodwatch_client::{Client, clock};
+use floodwatch_model::controller_report::ControllerReport;
 use floodwatch_model::mitigation::OutputStatus;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use super::floods::{Change, Floods, Lane};
 use super::notice::Message;
 use super::notifier::Notifier;
+use super::record::Record;
 use super::services::Failure;
-use super::{Channels, customers};
+use super::{Channels, customers, table_of};
 use crate::listing::Seniors;
 
 const FILE: &str = "notifications";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const TICK: Duration = Duration::from_millis(100);
+/// After a save, the next waits this many times as long as it took to encode, so that a campaign costs little.
+const REST: u32 = 10;
 
 /// The controller's end.
 pub struct Notifications {
     settings: watch::Sender<(Client, Channels)>,
-    statuses: watch::Receiver<Vec<OutputStatus>>,
+    /// The notifiers' part of it.
+    statuses: watch::Receiver<ControllerReport>,
     /// None until the first read, for which messages wait.
     seniors: watch::Sender<Option<Seniors>>,
 }
@@ -47,33 +52,32 @@ impl Notifications {
         self.settings.send_modify(|own| *own = (client, channels.unwrap_or_else(|| own.1.clone())));
     }
 
-    pub fn receivers(&self) -> BTreeMap<SmolStr, SmolStr> {
-        let channels = &self.settings.borrow().1;
-        channels
-            .iter()
-            .filter_map(|(name, channel)| Some((name.clone(), channel.receiver.clone()?)))
-            .collect()
-    }
-
     pub fn on_seniors(&self, seniors: &Seniors) {
-        let own =
-            self.receivers().into_values().filter_map(|own| Some((own.clone(), seniors.get(&own)?.clone())));
-        self.seniors.send_replace(Some(own.collect()));
+        let own = seniors.iter().filter(|(_, senior)| senior.notifying.is_some());
+        self.seniors.send_replace(Some(own.map(|(receiver, own)| (receiver.clone(), own.clone())).collect()));
     }
 
-    pub fn statuses(&self) -> Vec<OutputStatus> {
-        self.statuses.borrow().clone()
+    pub fn add_to(&self, report: &mut ControllerReport) {
+        let ControllerReport { outputs, notifying, notified_regions, .. } = self.statuses.borrow().clone();
+        report.outputs.extend(outputs);
+        (report.notifying, report.notified_regions) = (notifying, notified_regions);
     }
 }
 
-#[derive(Serialize, Deserialize)]
-struct Saved {
+/// By the name of their channel.
+type Notifiers = BTreeMap<SmolStr, Notifier>;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Saved<N = Notifiers, R = Record> {
     version: u32,
-    notifiers: BTreeMap<SmolStr, Notifier>,
+    notifiers: N,
+    /// Version 1 has none.
+    record: Option<R>,
 }
 
+#[derive(Default)]
 struct Task {
-    saved: Saved,
+    notifiers: Notifiers,
     channels: Channels,
     /// None while there is nobody to tell.
     floods: Option<Floods>,
@@ -82,95 +86,115 @@ struct Task {
     misnamed: BTreeMap<SmolStr, watch::Receiver<Option<String>>>,
     lookups: JoinSet<()>,
     is_unsaved: bool,
+    /// Why the last save failed.
+    save_error: Option<String>,
 }
 
 async fn run(
     file: PathBuf,
     mut settings: watch::Receiver<(Client, Channels)>,
-    statuses: watch::Sender<Vec<OutputStatus>>,
+    statuses: watch::Sender<ControllerReport>,
     seniors: watch::Receiver<Option<Seniors>>,
 ) {
-    let notifiers = load(&file).unwrap_or_else(|error| {
+    let Saved { notifiers, mut record, .. } = load(&file).unwrap_or_else(|error| {
         tracing::error!("open attacks are told of again, since {} is unreadable: {error:#}", file.display());
-        BTreeMap::new()
+        Saved::default()
     });
-    let saved = Saved { version: VERSION, notifiers };
-    let mut task = Task {
-        saved,
-        channels: Channels::new(),
-        floods: None,
-        sending: JoinSet::new(),
-        misnamed: BTreeMap::new(),
-        lookups: JoinSet::new(),
-        is_unsaved: false,
-    };
-    let (mut ticks, mut saving) = (interval(TICK), JoinSet::new());
+    let mut task = Task { notifiers, ..Task::default() };
+    let (mut ticks, mut saving, mut next_save_at) = (interval(TICK), JoinSet::new(), Instant::now());
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     settings.mark_changed();
     loop {
         tokio::select! {
             changed = settings.changed() => match changed {
-                Ok(()) => task.configure(settings.borrow_and_update().clone()),
+                Ok(()) => task.configure(settings.borrow_and_update().clone(), record.take()),
                 Err(_) => return,
             },
             Some(change) = async { Some(task.floods.as_mut()?.next().await) } => task.on_change(&change),
             Some(sent) = task.sending.join_next() => task.on_sent(sent.expect("a delivery does not panic")),
-            Some(Ok(Err(error))) = saving.join_next() => tracing::warn!("after a restart, messages may be repeated: {error:#}"),
-            _ = ticks.tick(), if task.floods.is_some() => task.on_tick(seniors.borrow().as_ref()),
-        }
-        statuses.send_replace(task.statuses());
-        // No message waits for the disk.
-        if saving.is_empty() && std::mem::take(&mut task.is_unsaved) {
-            let (file, json) = (file.clone(), serde_json::to_vec(&task.saved).expect("it is plain data"));
-            saving.spawn_blocking(move || floodwatch_config::replace_durably(&file, &json));
+            Some(Ok(saved)) = saving.join_next() => task.on_saved(saved),
+            _ = ticks.tick() => {
+                task.on_tick(seniors.borrow().as_ref());
+                statuses.send_replace(task.report());
+                // No message waits for the disk.
+                let began = Instant::now();
+                if saving.is_empty() && began >= next_save_at && std::mem::take(&mut task.is_unsaved) {
+                    let (file, json) = (file.clone(), task.encode());
+                    next_save_at = began + REST * began.elapsed();
+                    saving.spawn_blocking(move || floodwatch_config::replace_durably(&file, &json));
+                }
+            }
         }
     }
 }
 
-fn load(file: &Path) -> Result<BTreeMap<SmolStr, Notifier>> {
+fn load(file: &Path) -> Result<Saved> {
     let saved: Saved = match std::fs::read(file) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(BTreeMap::new()),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Saved::default()),
         json => serde_json::from_slice(&json?)?,
     };
-    ensure!(saved.version == VERSION, "it has version {}", saved.version);
-    Ok(saved.notifiers)
+    ensure!((1..=VERSION).contains(&saved.version), "it has version {}", saved.version);
+    Ok(saved)
 }
 
 impl Task {
-    fn configure(&mut self, (client, channels): (Client, Channels)) {
-        let notifiers = &mut self.saved.notifiers;
-        self.is_unsaved |= notifiers.extract_if(.., |name, _| !channels.contains_key(name)).count() > 0;
+    fn encode(&self) -> Vec<u8> {
+        let record = self.floods.as_ref().map(|floods| &floods.record);
+        serde_json::to_vec(&Saved { version: VERSION, notifiers: &self.notifiers, record })
+            .expect("it is plain data")
+    }
+
+    fn on_saved(&mut self, outcome: Result<()>) {
+        let error =
+            outcome.err().map(|error| format!("after a restart, messages may be repeated: {error:#}"));
+        if let (Some(error), None) = (&error, &self.save_error) {
+            tracing::warn!("{error}");
+        }
+        self.is_unsaved |= error.is_some();
+        self.save_error = error;
+    }
+
+    fn configure(&mut self, (client, channels): (Client, Channels), saved: Option<Record>) {
+        let notifiers = &mut self.notifiers;
+        let removed = Notifiers::from_iter(notifiers.extract_if(.., |name, _| !channels.contains_key(name)));
+        self.is_unsaved |= !removed.is_empty();
         (self.misnamed, self.lookups) = Default::default();
         for (name, channel) in &channels {
             let (trouble, customers) =
                 (watch::Sender::new(None), channel.keys.customers.clone().unwrap_or_default());
             self.misnamed.insert(name.clone(), trouble.subscribe());
             self.lookups.spawn(customers::look_for(client.clone(), customers, trouble));
-            notifiers.entry(name.clone()).or_default().retry_now();
+            // A mended address is owed what the wrong one was. Version 1 has one notifier for a whole table.
+            let former = removed.iter().find(|(former, _)| table_of(former) == table_of(name));
+            let inherit = || former.map(|(_, own)| own.saved_copy()).unwrap_or_default();
+            notifiers.entry(name.clone()).or_insert_with(inherit).retry_now();
         }
         let with_unconfirmed = channels.values().any(|channel| channel.keys.unconfirmed);
-        self.floods = (!channels.is_empty()).then(|| Floods::new(client, with_unconfirmed));
+        let record = self.floods.take().map(|floods| floods.record).or(saved).unwrap_or_default();
+        self.floods = (!channels.is_empty()).then(|| Floods::new(client, with_unconfirmed, record));
         self.channels = channels;
     }
 
     fn on_change(&mut self, change: &Change) {
-        let Some(open) = self.floods.as_ref().and_then(|floods| floods.open(change.lane)) else { return };
-        for (name, notifier) in &mut self.saved.notifiers {
+        let Some(open) = self.floods.as_ref().map(|floods| floods.open(change.lane)) else { return };
+        self.is_unsaved |= !change.floods.is_empty() || change.is_replaced && change.lane == Lane::Attacks;
+        for (name, notifier) in &mut self.notifiers {
             notifier.on_change(change, open, &self.channels[name].keys, clock::now().mono);
         }
     }
 
     fn on_tick(&mut self, seniors: Option<&Seniors>) {
-        let Some(seniors) = seniors else { return };
-        let (now, floods) = (clock::now().mono, self.floods.as_ref());
-        for (name, notifier) in &mut self.saved.notifiers {
+        let (Some(seniors), Some(floods)) = (seniors, &self.floods) else { return };
+        let (now, regions) = (clock::now().mono, BTreeSet::from_iter(floods.record.places.keys().cloned()));
+        for (name, notifier) in &mut self.notifiers {
             let channel = self.channels[name].clone();
             for lane in [Lane::Attacks, Lane::Unconfirmed] {
-                if floods.is_some_and(|floods| floods.open(lane).is_some()) {
-                    self.is_unsaved |= notifier.poll(lane, &channel.keys, now);
+                if let Some(time) = floods.cluster_time.filter(|_| floods.is_read(lane)) {
+                    self.is_unsaved |= notifier.poll(lane, &channel.keys, now, time);
                 }
             }
-            self.is_unsaved |= notifier.on_senior(channel.receiver.as_ref().and_then(|own| seniors.get(own)));
+            self.is_unsaved |=
+                notifier.on_senior(channel.receiver.as_ref().and_then(|own| seniors.get(own)), &regions);
             if let Some(notice) = notifier.start(now) {
                 let (name, message) = (name.clone(), Message::new(notice, &channel.page_url));
                 self.sending.spawn(async move { (name, channel.send(&message).await) });
@@ -182,32 +206,55 @@ impl Task {
         match &outcome {
             Ok(()) => {}
             Err(Failure { why, is_final: true, .. }) => {
-                tracing::error!("{name} has refused a message for good: {why}")
+                tracing::error!("{name} has refused a message: {why}")
             }
             Err(Failure { why, .. }) => {
                 tracing::warn!("{name} could not take a message, which will be sent again: {why}")
             }
         }
-        if let Some(notifier) = self.saved.notifiers.get_mut(&name) {
+        if let Some(notifier) = self.notifiers.get_mut(&name) {
             notifier.on_outcome(outcome, clock::now().mono);
             self.is_unsaved = true;
         }
     }
 
-    fn statuses(&self) -> Vec<OutputStatus> {
-        let status = |(name, notifier): (&SmolStr, &Notifier)| OutputStatus {
-            name: name.clone(),
-            kind: self.channels[name].kind.into(),
-            routes: 0,
-            max_routes: 0,
-            rules: 0,
-            max_rules: 0,
-            queued: notifier.queued(),
-            error: notifier.error.clone().or_else(|| self.misnamed[name].borrow().clone()),
-            session: None,
-        };
-        self.saved.notifiers.iter().map(status).collect()
+    fn report(&self) -> ControllerReport {
+        let notified_regions = self.floods.as_ref().map(Floods::heard_regions).unwrap_or_default();
+        let mut report = ControllerReport { notified_regions, ..ControllerReport::default() };
+        for (name, notifier) in &self.notifiers {
+            let (channel, queued) = (&self.channels[name], notifier.queued());
+            report.notifying.extend(channel.receiver.clone().zip(notifier.notifying()));
+            let error = notifier
+                .error()
+                .or_else(|| self.misnamed[name].borrow().clone())
+                .or_else(|| self.save_error.clone());
+            match report.outputs.iter_mut().find(|own| own.name == table_of(name)) {
+                Some(table) => {
+                    (table.queued, table.error) = (table.queued + queued, table.error.take().or(error))
+                }
+                None => report.outputs.push(OutputStatus {
+                    name: table_of(name).into(),
+                    kind: channel.kind.into(),
+                    routes: 0,
+                    max_routes: 0,
+                    rules: 0,
+                    max_rules: 0,
+                    queued,
+                    error,
+                    session: None,
+                }),
+            }
+        }
+        report
     }
+}
+
+#[cfg(test)]
+#[test]
+fn a_save_that_fails_is_tried_again() {
+    let mut task = Task::default();
+    task.on_saved(Err(anyhow::anyhow!("the disk is full")));
+    assert!(task.is_unsaved && task.save_error.is_some());
 }
 
 #[cfg(test)]
@@ -215,11 +262,12 @@ impl Task {
 fn a_state_of_format_1_keeps_its_open_incident_and_its_unsent_message() {
     use super::notice::Step;
 
-    let mut notifier = load("tests/fixtures/notifications-v1.json".as_ref()).unwrap().remove("noc").unwrap();
+    let mut notifier =
+        load("tests/fixtures/notifications-v1.json".as_ref()).unwrap().notifiers.remove("noc").unwrap();
     let (keys, mut now) = Default::default();
     let all_over = Change { lane: Lane::Attacks, floods: Vec::new(), is_replaced: true };
     notifier.on_change(&all_over, &Default::default(), &keys, now);
-    notifier.poll(Lane::Attacks, &keys, now);
+    notifier.poll(Lane::Attacks, &keys, now, Default::default());
     for step in [Step::Began, Step::Ended] {
         let notice = notifier.start(now).unwrap();
         assert_eq!((notice.event, notice.floods[0].victim), (step, "10.1.0.7/32".parse().ok()));

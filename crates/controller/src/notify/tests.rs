@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use floodwatch_model::controller_report::Notifying;
 use floodwatch_model::time::{Mono, UnixMs};
 
 use super::floods::{Change, Lane, Open};
@@ -20,6 +21,8 @@ struct Rig {
     open: [Open; 2],
     now: Mono,
     failure: Option<Failure>,
+    /// With the one region that it hears of.
+    senior: Option<(Notifying, &'static str)>,
     tries: usize,
     told: Vec<Notice>,
 }
@@ -72,8 +75,15 @@ impl Rig {
         for _ in 0..2 * seconds {
             self.now = self.now + Duration::from_millis(500);
             for lane in [Lane::Attacks, Lane::Unconfirmed] {
-                self.notifier.poll(lane, &self.keys, self.now);
+                self.notifier.poll(lane, &self.keys, self.now, UnixMs(self.now.0.as_millis() as u64));
             }
+            let senior = self.senior.map(|(notifying, region)| Senior {
+                is_working: false,
+                notifying: Some((notifying, [region.parse().unwrap()].into())),
+                heard_ms: UnixMs(self.now.0.as_secs()),
+                routes: None,
+            });
+            self.notifier.on_senior(senior.as_ref(), &["test".parse().unwrap()].into());
             if let Some(notice) = self.notifier.start(self.now) {
                 self.tries += 1;
                 self.told.extend(self.failure.is_none().then_some(notice));
@@ -207,17 +217,17 @@ fn a_restart_repeats_nothing_and_ends_what_ended_meanwhile() {
 }
 
 #[test]
-fn messages_wait_in_order_for_a_service_that_is_down_unless_it_rejects_them() {
+fn messages_wait_in_order_for_a_service_that_is_down_and_for_new_settings_if_it_rejects_them() {
     let retry_after = Some(Duration::from_secs(200));
     for (failure, tries, expected) in [
         (Failure::default(), 10, &["Attack", "Attack has ended"][..]),
         (Failure { retry_after, ..Failure::default() }, 2, &["Attack", "Attack has ended"]),
-        (Failure { is_final: true, ..Failure::default() }, 1, &["Attack has ended"]),
+        (Failure { is_final: true, ..Failure::default() }, 1, &["Attack", "Attack has ended"]),
     ] {
         let mut rig = Rig { failure: Some(failure), ..Rig::default() };
         let flood = rig.begin(1, GIGA);
         rig.wait(300);
-        assert_eq!((rig.tries, rig.notifier.error.is_some()), (tries, true));
+        assert_eq!((rig.tries, rig.notifier.error().is_some()), (tries, true));
         rig.failure = None;
         rig.end(&flood);
         rig.restart();
@@ -229,15 +239,82 @@ fn messages_wait_in_order_for_a_service_that_is_down_unless_it_rejects_them() {
 fn a_junior_controller_sends_only_what_its_senior_may_not_have() {
     for (queued, lives_s, expected) in [(0, 10, 0), (0, 2, 1), (1, 10, 1)] {
         let mut rig = Rig::new("");
-        for second in 0..=lives_s {
-            let senior = Senior { is_working: true, queued, heard_ms: UnixMs(second), routes: None };
-            rig.notifier.on_senior(Some(&senior));
-            (second == 0).then(|| rig.set(&rig.flood(1, GIGA)));
-            rig.wait(1);
-        }
+        rig.senior = Some((Notifying { since_ms: UnixMs(0), queued }, "test"));
+        rig.begin(1, GIGA);
+        rig.wait(lives_s + 1);
         assert_eq!(rig.tries, 0);
-        rig.notifier.on_senior(None);
+        rig.senior = None;
         rig.wait(1);
         assert_eq!(rig.tries, expected);
     }
+}
+
+#[test]
+fn a_flood_that_is_over_before_its_first_message_still_has_a_beginning() {
+    let mut rig = Rig::new("");
+    let flood = rig.begin(1, GIGA);
+    rig.end(&flood);
+    rig.restart();
+    assert_eq!(rig.wait(5), ["Attack", "Attack has ended"]);
+}
+
+#[test]
+fn a_campaigns_member_that_turns_critical_is_news_though_a_larger_attack_has_passed() {
+    let mut rig = Rig::new("");
+    let members = Vec::from_iter((0..10).map(|host| rig.begin(host, GIGA / 5)));
+    rig.wait(3);
+    let large = rig.begin(11, 3 * GIGA);
+    rig.wait(3);
+    rig.end(&large);
+    rig.wait(3);
+    for (member, within_s) in [(1, 1), (2, 61)] {
+        let grown = Flood { peak_bps: 4 * GIGA, ..members[member].clone() };
+        rig.set(&grown);
+        assert_eq!(rig.wait(within_s), ["Campaign has grown"]);
+        let last = rig.told.last().unwrap();
+        assert_eq!((last.severity, &last.floods[..]), (Severity::Critical, &[grown][..]));
+    }
+}
+
+#[test]
+fn a_flood_that_a_restored_ledger_gives_another_id_stays_one_incident() {
+    let mut rig = Rig::new("");
+    let [first, second] = [1, 2].map(|host| rig.begin(host, GIGA));
+    rig.wait(5);
+    let swapped =
+        [Flood { id: second.id.clone(), ..first.clone() }, Flood { id: rig.flood(3, 0).id, ..second }];
+    rig.open[0] = swapped.iter().map(|flood| (flood.key(), flood.clone())).collect();
+    rig.restart();
+    assert!(rig.wait(10).is_empty());
+    rig.end(&swapped[0]);
+    assert_eq!(rig.wait(5), ["Attack has ended"]);
+    assert_eq!((&rig.told[2].incident, rig.told[2].floods[0].victim), (&rig.told[0].incident, first.victim));
+}
+
+#[test]
+fn nothing_is_left_to_a_senior_that_began_too_late_or_follows_other_regions() {
+    for (since_ms, region, floods) in [(20_000, "test", 1), (0, "other", 1), (0, "other", 20)] {
+        let mut rig = Rig { failure: Some(Failure::default()), ..Rig::default() };
+        let floods = Vec::from_iter((0..floods).map(|host| rig.begin(host, GIGA)));
+        rig.wait(10);
+        floods.iter().for_each(|flood| rig.end(flood));
+        rig.wait(20);
+        (rig.failure, rig.senior) =
+            (None, Some((Notifying { since_ms: UnixMs(since_ms), queued: 0 }, region)));
+        rig.restart();
+        assert_eq!(rig.wait(10).len(), 2);
+    }
+}
+
+#[test]
+fn a_refused_message_holds_up_no_other_stays_in_sight_and_leaves_no_incident_open() {
+    let mut rig = Rig { failure: Some(Failure { is_final: true, ..Failure::default() }), ..Rig::default() };
+    let flood = rig.begin(1, GIGA);
+    rig.wait(5);
+    rig.failure = None;
+    rig.end(&flood);
+    assert_eq!((rig.wait(5), rig.notifier.error().is_some()), (vec!["Attack has ended".into()], true));
+    rig.notifier.retry_now();
+    assert_eq!(rig.wait(5), ["Attack", "Attack has ended"]);
+    assert_eq!(rig.notifier.error(), None);
 }

@@ -293,7 +293,7 @@ impl Plan {
             }
         });
         for reports in self.outlets.values_mut().filter_map(|outlet| outlet.reports.as_mut()) {
-            reports.review(statuses, |region| self.planner.holds.is_dropped(region));
+            reports.review(statuses, |region| self.planner.holds.is_dropped(region), now);
         }
         if is_in_touch {
             self.note_removed(statuses);

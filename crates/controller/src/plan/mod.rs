@@ -151,8 +151,11 @@ impl Plan {
     pub fn poll(&mut self) -> Outgoing {
         self.settle();
         self.stage = self.stage.max(self.recovery.stage_without_cluster(self.effects.now.mono, self.rules()));
-        let mut outgoing = Outgoing::default();
+        let (mut outgoing, cluster_time) = (Outgoing::default(), self.cluster_now());
         for outlet in self.outlets.values_mut() {
+            if let Some(reports) = &mut outlet.reports {
+                reports.skip_idle_clears(cluster_time, &mut self.effects);
+            }
             outlet.register.set_stage(self.stage, &mut self.effects);
             outlet.register.fill_places(&mut self.effects);
             while outlet.profile.peering.is_none()
@@ -165,6 +168,7 @@ impl Plan {
                     delivery.event.victim_count = attacked.len();
                     delivery.event.victims = attacked.take(MAX_VICTIMS_NAMED).collect();
                 }
+                delivery.event.cluster_time = cluster_time;
                 self.tickets += 1;
                 outgoing.deliveries.push(delivery);
             }

@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 
+use super::Rejected;
 use crate::notify::notice::{Message, Severity, Step};
 
 const MAX_SLACK_CHARS: usize = 3_000;
@@ -43,8 +44,11 @@ pub fn teams(Message { notice, title, lines, link }: &Message) -> Value {
     json!({"type": "message", "attachments": [attachment]})
 }
 
-/// The older connectors answer 200 when they throttle, and say so only in the body.
+/// The older connectors answer 200 when they fail, and say so only in the body.
 pub fn check_teams_answer(body: &str) -> Result<()> {
     ensure!(!body.contains("returned HTTP error 429"), "Teams is throttling this channel");
+    let has_failed = body.contains("returned HTTP error") || body.contains("delivery failed");
+    ensure!(!body.contains("returned HTTP error 413"), Rejected("it is too large for Teams".into()));
+    ensure!(!has_failed, "Teams could not deliver it");
     Ok(())
 }

@@ -11,7 +11,7 @@ mod web;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use floodwatch_client::words::printable;
 use floodwatch_config::read_text;
 use smol_str::SmolStr;
@@ -29,7 +29,7 @@ use crate::rules::{SyslogTarget, digest};
 pub struct Failure {
     pub why: String,
     pub retry_after: Option<Duration>,
-    /// Whether the service will never take this message.
+    /// Whether the service has rejected this message, so that to send it again would only hold up the next.
     pub is_final: bool,
 }
 
@@ -60,15 +60,28 @@ enum Service {
 }
 
 impl Channel {
-    pub fn new(
+    /// One for each recipient, so that none loses, repeats or holds up another's messages.
+    pub fn all(
+        settings: &NotifySettings,
+        folder: &Path,
+        server: &str,
+        timeout: Duration,
+    ) -> Result<Vec<Self>> {
+        let count = if let ServiceKeys::Email(keys) = &settings.service { keys.to.len() } else { 1 };
+        ensure!(count > 0, "to needs an address");
+        (0..count).map(|recipient| Self::new(settings, recipient, folder, server, timeout)).collect()
+    }
+
+    fn new(
         settings @ NotifySettings { common, service }: &NotifySettings,
+        recipient: usize,
         folder: &Path,
         server: &str,
         timeout: Duration,
     ) -> Result<Self> {
         let is_shared =
             !matches!(service, ServiceKeys::PagerDuty { .. } | ServiceKeys::Syslog { address: None, .. });
-        let receiver = is_shared.then(|| digest(&format!("{settings:?}")));
+        let receiver = is_shared.then(|| digest(&format!("{settings:?} {recipient}")));
         let (kind, service) = match service.clone() {
             ServiceKeys::Slack(keys) => {
                 ("slack", Service::Slack(Web::new(keys.url, None, keys.ca_file, folder)?))
@@ -80,7 +93,9 @@ impl Channel {
                 ("pagerduty", Service::PagerDuty(PagerDuty::new(&key_file, url, ca_file, folder)?))
             }
             ServiceKeys::Webhook(keys) => ("webhook", Service::Webhook(Template::new(keys, folder)?.into())),
-            ServiceKeys::Email(keys) => ("email", Service::Email(Email::new(keys, folder)?.into())),
+            ServiceKeys::Email(keys) => {
+                ("email", Service::Email(Email::new(keys, recipient, folder)?.into()))
+            }
             ServiceKeys::Syslog { address, socket } => {
                 ("syslog", Service::Syslog(Syslog::new(&SyslogTarget::new(address, socket)?, true, folder)))
             }
@@ -90,6 +105,11 @@ impl Channel {
         Ok(Self { kind, keys: common.clone(), page_url, receiver, service, timeout })
     }
 
+    /// None unless it sends mail.
+    pub fn address(&self) -> Option<&str> {
+        if let Service::Email(email) = &self.service { Some(email.recipient()) } else { None }
+    }
+
     pub async fn send(&self, message: &Message) -> Result<(), Failure> {
         let sending = async {
             match &self.service {
@@ -97,21 +117,29 @@ impl Channel {
                 Service::Teams(web) => chat::check_teams_answer(&web.post_json(&chat::teams(message)).await?),
                 Service::PagerDuty(pagerduty) => pagerduty.send(message).await,
                 Service::Webhook(template) => template.send(message).await,
-                Service::Email(email) => email.send(message).await,
+                Service::Email(email) => email
+                    .send(message, self.timeout)
+                    .await
+                    .with_context(|| format!("to {}", email.recipient())),
                 Service::Syslog(syslog) => {
                     syslog.send(message.notice.event != Step::Ended, "notice", &for_syslog(message)).await
                 }
             }
         };
-        let outcome = tokio::time::timeout(self.timeout, sending).await;
+        // Mail times its own steps.
         let outcome =
-            outcome.unwrap_or_else(|_| Err(anyhow!("no answer in {} s", self.timeout.as_secs_f64())));
+            if self.address().is_some() { sending.await } else { within(self.timeout, sending).await };
         outcome.map_err(|error| Failure {
             why: printable(&format!("{error:#}")),
             retry_after: error.downcast_ref::<Busy>().map(|busy| busy.retry_after),
             is_final: error.is::<Rejected>(),
         })
     }
+}
+
+async fn within<T>(limit: Duration, step: impl Future<Output = Result<T>>) -> Result<T> {
+    let outcome = tokio::time::timeout(limit, step).await;
+    outcome.unwrap_or_else(|_| Err(anyhow!("no answer in {} s", limit.as_secs_f64())))
 }
 
 /// A line that syslog cut would be no JSON, so it lists only as many floods as fit.

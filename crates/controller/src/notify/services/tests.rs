@@ -11,10 +11,14 @@ use super::*;
 use crate::output::Webhook;
 use crate::rules::Hook;
 
-async fn send(keys: &str, folder: &Path, title: &str) -> Result<(), Failure> {
+fn channels(keys: &str, folder: &Path) -> Vec<Channel> {
     let settings = NotifySettings::parse(toml::from_str(keys).unwrap()).unwrap();
-    let channel = Channel::new(&settings, folder, "", Duration::from_secs(60)).unwrap();
-    channel.send(&Message { title: title.into(), ..Message::sample(Step::Began, UnixMs(0), "") }).await
+    Channel::all(&settings, folder, "", Duration::from_secs(60)).unwrap()
+}
+
+async fn send(keys: &str, folder: &Path, title: &str) -> Result<(), Failure> {
+    let message = Message { title: title.into(), ..Message::sample(Step::Began, UnixMs(0), "") };
+    channels(keys, folder)[0].send(&message).await
 }
 
 async fn serve(router: Router) -> String {
@@ -77,20 +81,34 @@ async fn an_answer_that_echoes_the_url_is_not_quoted() {
 
 #[tokio::test]
 async fn a_refused_recipient_is_reported_and_costs_the_others_nothing() {
-    for (codes, expected, is_final) in [
-        (["250", "251"], Some("250 251"), None),
-        (["550", "250"], Some("250"), Some(true)),
-        (["250", "450"], Some("250"), Some(true)),
-        (["550", "551"], None, Some(true)),
-        (["450", "550"], None, Some(false)),
-    ] {
-        let ((port, mut mails), to) = (serve_mail().await, codes.map(|code| format!("{code}@example.net")));
-        let keys = format!(
-            "kind = 'email'\ntls = 'none'\naddress = '127.0.0.1:{port}'\nfrom = 'a@example.net'\nto = {to:?}"
+    let cases = [
+        ("550", Some(true)),
+        ("250", None),
+        ("450", Some(false)),
+        ("504", Some(true)),
+        ("530", Some(false)),
+        ("251", None),
+    ];
+    let ((port, mut mails), to) = (serve_mail().await, cases.map(|(code, _)| format!("{code}@example.net")));
+    let keys = format!(
+        "kind = 'email'\ntls = 'none'\naddress = '127.0.0.1:{port}'\nfrom = 'a@example.net'\nto = {to:?}"
+    );
+    let (channels, message) = (channels(&keys, Path::new("")), Message::sample(Step::Began, UnixMs(0), ""));
+    for (place, (code, is_final)) in cases.into_iter().enumerate() {
+        assert_eq!(channels[place].send(&message).await.err().map(|own| own.is_final), is_final, "{code}");
+        assert_eq!((mails.try_recv().ok(), mails.len()), (is_final.is_none().then(|| vec![code.into()]), 0));
+    }
+}
+
+#[tokio::test]
+async fn a_wrong_key_and_a_failure_inside_a_200_are_tried_again() {
+    let wrapped =
+        "Webhook message delivery failed with error: Microsoft Teams endpoint returned HTTP error 503";
+    for answer in [(StatusCode::BAD_REQUEST, "Invalid routing key"), (StatusCode::OK, wrapped)] {
+        let url = serve(Router::new().fallback(move || async move { answer })).await;
+        assert!(
+            !send(&format!("kind = 'teams'\nurl = '{url}'"), Path::new(""), "").await.unwrap_err().is_final
         );
-        let failure = send(&keys, Path::new(""), "Attack").await.err();
-        assert_eq!(mails.try_recv().ok().map(|mail| mail.join(" ")).as_deref(), expected, "{codes:?}");
-        assert_eq!((failure.map(|failure| failure.is_final), mails.len()), (is_final, 0), "{codes:?}");
     }
 }
 

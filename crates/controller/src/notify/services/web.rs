@@ -62,11 +62,16 @@ async fn read(mut response: Response<Incoming>) -> Result<String> {
     let text = String::from_utf8_lossy(&start).trim().to_owned();
     let reason = if KNOWN_REASONS.contains(&text.as_str()) { format!(": {text}") } else { String::new() };
     let why = |status| format!("the answer was {status}{reason}");
+    // The others are about the key or the channel, so every message would meet them until those are mended.
+    let may_be_the_message =
+        reason.is_empty() || ["invalid_blocks", "invalid_payload"].contains(&text.as_str());
     match response.status() {
         status if status.is_success() => Ok(text),
         status @ (StatusCode::BAD_REQUEST
         | StatusCode::PAYLOAD_TOO_LARGE
-        | StatusCode::UNPROCESSABLE_ENTITY) => {
+        | StatusCode::UNPROCESSABLE_ENTITY)
+            if may_be_the_message =>
+        {
             bail!(Rejected(why(status)))
         }
         status => bail!(why(status)),

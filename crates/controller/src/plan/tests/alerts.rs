@@ -111,3 +111,19 @@ fn a_far_larger_flood_pages_though_its_group_is_critical_already() {
     }
     assert!(firing(&rig).contains(&(of("10.0.1.7"), true)));
 }
+
+#[test]
+fn a_calm_region_keeps_no_group_alive_in_alertmanager() {
+    let mut rig = Rig::new(PAGER);
+    rig.record("r0".parse().unwrap(), |_| {});
+    rig.wait(100);
+    assert_eq!(rig.tries, 0);
+    let attack = rig.begin("10.0.1.7");
+    rig.end(&attack);
+    rig.wait(20);
+    let tries = rig.tries;
+    rig.wait(200);
+    rig.restart();
+    rig.wait(100);
+    assert_eq!((rig.tries, rig.count("verdict")), (tries, 2));
+}

@@ -193,6 +193,22 @@ fn verdicts_that_were_owed_before_a_recovery_are_still_delivered() {
 }
 
 #[test]
+fn a_restored_ledgers_verdicts_from_before_the_controller_met_it_are_delivered() {
+    let mut rig = Rig::new("");
+    (1..=3).for_each(|k| _ = rig.begin(&format!("10.0.{k}.7")));
+    rig.wait(1);
+    rig.is_up = false;
+    rig.ledger.truncate(1);
+    (4..=7).for_each(|k| _ = rig.begin(&format!("10.0.{k}.7")));
+    rig.is_up = true;
+    rig.told.clear();
+    rig.restore(5);
+    rig.wait(5);
+    rig.told.retain(|line| line.starts_with("verdict"));
+    assert_eq!(rig.told, [2, 3, 4, 5].map(|seq| format!("verdict r0 {seq}")));
+}
+
+#[test]
 fn an_alert_ends_though_the_restored_ledger_has_no_verdict_of_its_region() {
     let mut rig = Rig::new("[output.out]\nkind = 'alertmanager'\nurl = 'http://localhost'");
     rig.begin("10.0.1.7");

@@ -401,7 +401,7 @@ impl Rig {
 
     pub fn as_senior(&self) -> Seniors {
         let routes = Some(self.reported_routes());
-        let senior = Senior { is_working: true, queued: 0, heard_ms: self.now.wall, routes };
+        let senior = Senior { is_working: true, notifying: None, heard_ms: self.now.wall, routes };
         [(self.report.1["out"].clone(), senior)].into()
     }
 

@@ -1,0 +1,144 @@
+//! The open attacks as of a place in each region's history. Both are saved, so that no verdict is missed or taken twice.
+//!
+//! Only a verdict ends an attack. A list of open attacks counts only where there is no place to go on from.
+
+use std::collections::BTreeMap;
+
+use floodwatch_client::{Client, Error, begun};
+use floodwatch_model::attack::{Attack, AttackId, Rate};
+use floodwatch_model::names::RegionName;
+use floodwatch_model::status::RegionStatus;
+use floodwatch_model::time::{Epoch, UnixMs};
+use floodwatch_model::verdict::Verdict;
+use serde::{Deserialize, Serialize};
+use smol_str::{SmolStr, format_smolstr};
+
+use super::floods::Open;
+use super::notice::Flood;
+
+/// By their keys.
+pub type Changed = Vec<(SmolStr, Flood)>;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Record {
+    /// The cluster's time at the first start.
+    pub since_ms: Option<UnixMs>,
+    pub places: BTreeMap<RegionName, Place>,
+    pub open: Open,
+}
+
+/// The last verdict that was taken. Its epoch tells it from a restored ledger's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub seq: u64,
+    pub epoch: Epoch,
+}
+
+/// A region as of one of its statuses.
+pub struct Survey {
+    place: Place,
+    open: Open,
+    passed: Changed,
+}
+
+impl Record {
+    /// Ignores any but its region's next.
+    pub fn on_verdict(
+        &mut self,
+        Verdict { region, seq, epoch, began, changed, ended, .. }: Verdict,
+    ) -> Changed {
+        let Some(place) = self.places.get_mut(&region).filter(|own| seq.checked_sub(1) == Some(own.seq))
+        else {
+            return Vec::new();
+        };
+        *place = Place { seq, epoch };
+        let began = began.into_iter().map(|began| flood_of(&begun(began)));
+        let mut floods = Vec::from_iter(began.filter(|(key, _)| !self.open.contains_key(key)));
+        self.open.extend(floods.clone());
+        for changed in changed {
+            floods.extend(
+                self.edit(&changed.id, changed.peak().reported, |own| {
+                    own.vectors.clone_from(&changed.vectors)
+                }),
+            );
+        }
+        for ended in ended {
+            floods.extend(
+                self.edit(&ended.id, ended.peak().reported, |own| own.ended_ms = Some(ended.ended_ms)),
+            );
+        }
+        floods
+    }
+
+    /// Returns the flood as it is afterwards, if it was open.
+    pub fn edit(
+        &mut self,
+        id: &AttackId,
+        peak: Rate,
+        change: impl FnOnce(&mut Flood),
+    ) -> Option<(SmolStr, Flood)> {
+        let (key, mut flood) = self.open.remove_entry(&format_smolstr!("{id}"))?;
+        (flood.peak_pps, flood.peak_bps) = (flood.peak_pps.max(peak.pps), flood.peak_bps.max(peak.bps));
+        change(&mut flood);
+        if flood.ended_ms.is_none() {
+            self.open.insert(key.clone(), flood.clone());
+        }
+        Some((key, flood))
+    }
+
+    /// Returns the floods that have passed unseen.
+    pub fn on_survey(&mut self, region: RegionName, Survey { place, open, passed }: Survey) -> Changed {
+        self.forget(&region);
+        self.open.extend(open.into_iter().filter(|(_, flood)| flood.region == region));
+        self.places.insert(region, place);
+        passed
+    }
+
+    pub fn forget(&mut self, region: &RegionName) {
+        self.places.remove(region);
+        self.open.retain(|_, flood| flood.region != *region);
+    }
+}
+
+/// Reads the region's open attacks, and those that have ended `since`.
+pub async fn survey(client: &Client, status: RegionStatus, since: Epoch) -> Result<Survey, Error> {
+    let RegionStatus { region, seq, epoch, alarm_open, .. } = status;
+    let head = Place { seq: seq.unwrap_or(0), epoch: epoch.unwrap_or(since) };
+    let (mut after, mut is_early_enough) = (head.seq, head.epoch <= since);
+    while after > 0 && !is_early_enough {
+        after = after.saturating_sub(1 + head.seq - after);
+        let page = client.verdicts(&region, after).await?;
+        is_early_enough = page.verdicts.first().is_some_and(|first| first.epoch <= since);
+    }
+    let (mut replay, mut passed) = (Record::default(), Vec::new());
+    while after < head.seq {
+        let mut verdicts = client.verdicts(&region, after).await?.verdicts;
+        verdicts.retain(|verdict| verdict.seq <= head.seq);
+        after = verdicts.last().map_or(head.seq, |last| last.seq);
+        for verdict in verdicts {
+            // It goes on past those that every server has lost.
+            replay.places.insert(region.clone(), Place { seq: verdict.seq.saturating_sub(1), ..head });
+            passed.extend(
+                replay.on_verdict(verdict).into_iter().filter(|(_, own)| own.ended_ms > Some(since.start())),
+            );
+        }
+    }
+    let open = if alarm_open == Some(false) { Vec::new() } else { client.open_attacks_in(&region).await? };
+    Ok(Survey { place: head, open: open.iter().map(flood_of).collect(), passed })
+}
+
+fn flood_of(attack: &Attack) -> (SmolStr, Flood) {
+    let Rate { pps, bps } = attack.peak().reported.at_least(attack.size().reported);
+    let flood = Flood {
+        id: Some(attack.id.clone()),
+        region: attack.region.clone(),
+        victim: attack.victim,
+        customer: attack.customer.clone(),
+        vectors: attack.vectors.clone(),
+        began_ms: attack.began_ms,
+        ended_ms: None,
+        peak_pps: pps,
+        peak_bps: bps,
+    };
+    (flood.key(), flood)
+}
