@@ -186,3 +186,14 @@ fn a_hub_that_lacks_a_zones_orders_ends_none_of_them_and_is_obeyed_for_the_other
         assert_eq!(scene.hear(0), ["4"]);
     }
 }
+
+#[test]
+#[should_panic(expected = "it stays released")]
+fn known_bug_a_hub_that_never_copied_an_orders_first_try_takes_the_second_for_new() {
+    let (mut scene, blackhole) = (Scene::new(), order(1, Blackhole, PREFIXES[0]));
+    scene.world.hubs[1].links[0].is_cut = true;
+    scene.give(0, &blackhole, &[0]);
+    scene.give(1, &order(2, Release, PREFIXES[0]), &[1]);
+    scene.give(1, &blackhole, &[1]);
+    assert!(in_force(&standing_after(&scene.logs[1]), scene.world.now.wall).is_empty(), "it stays released");
+}
