@@ -11,7 +11,7 @@ use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{
-    Boot, Handover, Incarnation, JudgeId, Owner, RunIds, SizeNow, TrackerNews, Versions,
+    Boot, Handover, Incarnation, JudgeId, Owner, Receipt, RunIds, SizeNow, TrackerNews, Versions,
 };
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_tracker::{Assembler, Duty, Report, Roster, SamplesPage, Settings, Tracker, WeighedPage};
@@ -25,6 +25,8 @@ const MEMORY_BYTES: usize = Tracker::DEFAULT_MEMORY_BYTES / 2;
 
 /// Each size renews the lease of the region's alarm, and a tracker gives only one in a lease.
 const SIZE_EVERY: Duration = Duration::from_millis(200);
+/// How often it asks whether the ledger has the runs of its tapes.
+const ASK_EVERY: Duration = Duration::from_millis(200);
 
 pub(crate) struct Trackers {
     /// None stands for the guards that span cells.
@@ -36,6 +38,7 @@ pub(crate) struct Trackers {
     reports: Vec<Report>,
     /// The last size of a run that is still active, and when it was last given out.
     last_size: Option<(SizeNow, Mono)>,
+    receipt_due: Mono,
 }
 
 impl Trackers {
@@ -50,6 +53,7 @@ impl Trackers {
             ids,
             reports: Vec::new(),
             last_size: None,
+            receipt_due: now.mono,
         };
         trackers.revise(now.mono, assignment);
         trackers
@@ -133,8 +137,12 @@ impl Trackers {
         }
     }
 
-    pub fn on_cut_off(&mut self, now: Mono) {
-        self.all.values_mut().for_each(|assembler| assembler.on_cut_off(now));
+    /// See [`TrackerNews::played_at_ms`].
+    pub fn on_receipt(&mut self, receipt: Receipt) {
+        if receipt.to.boot == self.boot {
+            let played_at = Mono(Duration::from_millis(receipt.marks.new));
+            self.all.values_mut().for_each(|assembler| assembler.on_recorded(played_at));
+        }
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -150,6 +158,9 @@ impl Trackers {
         for assembler in self.all.values_mut() {
             assembler.poll(now, &mut self.ids, |report| self.reports.push(report));
         }
+        let played_at = self.all.values().filter_map(Assembler::unrecorded_at).max();
+        let played_at =
+            played_at.filter(|_| now >= self.receipt_due).inspect(|_| self.receipt_due = now + ASK_EVERY);
         let (mut news, mut unconfirmed) = (
             TrackerNews {
                 region: region.clone(),
@@ -157,6 +168,7 @@ impl Trackers {
                 stamp: Default::default(),
                 runs: Vec::new(),
                 sizes: Vec::new(),
+                played_at_ms: played_at.map(|at| at.0.as_millis() as u64),
             },
             Vec::new(),
         );

@@ -40,6 +40,7 @@ pub struct Samples {
     pub(crate) routers: Arc<Vec<VantageId>>,
     pub(crate) body: Box<[u8]>,
     pub(crate) asks: bool,
+    pub(crate) is_cut_off: bool,
     pub(crate) reply: Reply,
 }
 
@@ -49,7 +50,8 @@ impl Samples {
         let page = SamplesPage::read(&self.body, &self.routers)?;
         let mut trackers = self.trackers.lock();
         trackers.on_page(now, self.cell, self.sender, self.written, &page);
-        if let Some(weighed) = trackers.answer(now, self.cell, self.sender, &page, self.asks) {
+        if let Some(mut weighed) = trackers.answer(now, self.cell, self.sender, &page, self.asks) {
+            weighed.is_cut_off = self.is_cut_off;
             answer(self.reply.seal(Kind::Weighed, &mut [0; wire::MAX_LEN], |body| weighed.write(body)));
         }
         Ok(())
@@ -60,16 +62,12 @@ impl Samples {
 pub struct Turn {
     pub(crate) trackers: SharedTrackers,
     pub(crate) region: RegionName,
-    pub(crate) is_cut_off: bool,
 }
 
 impl Turn {
     /// Give the outcome to [`crate::RegionJudge::on_weighed`] before the next turn.
     pub fn weigh(self, now: Mono) -> Weighed {
         let mut trackers = self.trackers.lock();
-        if self.is_cut_off {
-            trackers.on_cut_off(now);
-        }
         let (news, unconfirmed) = trackers.poll(now, &self.region);
         let (advances, has_backlog) = (trackers.take_advances(), trackers.has_backlog());
         drop(trackers);

@@ -196,6 +196,7 @@ impl Cluster {
             return;
         }
         self.network.faults = in_force.cloned().collect();
+        self.config.are_disks_stuck = self.network.faults.contains(&Fault::StuckDisks);
         self.config.maintenance.clear();
         for fault in &self.network.faults {
             if let Fault::Maintenance(routers) = fault {
@@ -289,6 +290,7 @@ fn config(deployment: &Deployment, revision: u64) -> Config {
         topology: Arc::new(deployment.topology(revision).expect("a valid deployment")),
         tunnel_ends: Arc::new(TunnelEnds::new(deployment.tunnel_ends.iter().copied())),
         maintenance: Default::default(),
+        are_disks_stuck: false,
     }
 }
 

@@ -26,6 +26,8 @@ pub enum Fault {
     Wipe(Machines),
     /// They stand still, while their clocks run on and their sockets fill.
     Pause(Machines),
+    /// No server's disk finishes a write.
+    StuckDisks,
     /// They reach no other server or collector. A collector still hears its routers.
     Isolate(Machines),
     /// Nothing passes between the two sets of machines.

@@ -56,6 +56,7 @@ pub(crate) struct Config {
     pub tunnel_ends: Arc<TunnelEnds>,
     /// The vantages that an operator wants out of service.
     pub maintenance: BTreeSet<VantageId>,
+    pub are_disks_stuck: bool,
 }
 
 /// One sender's part of one cell.

@@ -128,7 +128,7 @@ impl Process {
         } else if let (Detection::Real(judges), Owner::Judge(_)) =
             (&mut self.detection, page.receipt.to.owner)
         {
-            judges.region(&page.region).into_iter().for_each(|judge| judge.adopt(now, &page.handovers));
+            judges.region(&page.region).into_iter().for_each(|judge| judge.on_receipt(now, page));
         }
     }
 

@@ -3,10 +3,11 @@
 use std::sync::MutexGuard;
 
 use floodwatch_model::keys::Sender;
-use floodwatch_model::run::{Handover, TrackerNews};
+use floodwatch_model::run::TrackerNews;
 use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
 use floodwatch_model::wire::DropReason;
+use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_rule::trim::honest_most;
 use rustc_hash::FxHashMap;
 
@@ -80,6 +81,7 @@ impl RegionJudge {
             written,
             routers: source.vantages.clone(),
             body: page.body.into(),
+            is_cut_off: self.is_cut_off,
             asks: page.header.asks_for_note,
             reply: page.reply(),
         }))
@@ -141,7 +143,7 @@ impl RegionJudge {
     /// Take one after urgent samples, and at least every 10 ms.
     pub fn turn(&self) -> Option<Turn> {
         let (trackers, region) = (self.tracking.trackers()?.clone(), self.assignment.region.clone());
-        Some(Turn { trackers, region, is_cut_off: self.is_cut_off })
+        Some(Turn { trackers, region })
     }
 
     /// A revision may have given the trackers to another judge during their turn.
@@ -157,7 +159,7 @@ impl RegionJudge {
             TrackerNews::clock().date(now.mono),
             unconfirmed.into_iter().map(Into::into).collect(),
         );
-        let has_news = !(news.runs.is_empty() && news.sizes.is_empty());
+        let has_news = !(news.runs.is_empty() && news.sizes.is_empty() && news.played_at_ms.is_none());
         has_news.then(|| TrackerNews { stamp: self.heard_until(), ..news })
     }
 
@@ -176,13 +178,11 @@ impl RegionJudge {
 
     /// Takes up the floods that have no live owner, as far as their groups are decided here. Handovers are repeated, so
     /// a new judge first waits for its senders' excerpts: those name a flood at once, and an adopted one takes a second.
-    pub fn adopt(&mut self, now: Mono, handovers: &[Handover]) {
-        let is_acquainted = self.acquainted.is_some_and(|at| at <= now);
-        if is_acquainted
-            && !handovers.is_empty()
-            && let Some(mut trackers) = self.tracking.lock()
-        {
-            handovers.iter().for_each(|handover| trackers.adopt(now, handover));
+    pub fn on_receipt(&mut self, now: Mono, page: &ReceiptPage) {
+        let Some(mut trackers) = self.tracking.lock() else { return };
+        trackers.on_receipt(page.receipt);
+        if self.acquainted.is_some_and(|at| at <= now) {
+            page.handovers.iter().for_each(|handover| trackers.adopt(now, handover));
         }
     }
 

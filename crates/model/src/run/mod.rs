@@ -146,6 +146,9 @@ pub struct TrackerNews {
     pub stamp: UnixMs,
     pub runs: Vec<Run>,
     pub sizes: Vec<SizeNow>,
+    /// When they last played tapes, by the monotonic clock, until they know that the ledger has those runs. A receipt
+    /// to their `boot` says so, with this as its mark of new runs.
+    pub played_at_ms: Option<u64>,
 }
 
 impl TrackerNews {

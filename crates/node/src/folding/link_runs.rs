@@ -118,6 +118,11 @@ impl LinkRuns {
         self.outbox.calm_needs().is_none()
     }
 
+    /// Whether the ledger lacks a run from the senders' tapes. Each playback of those has a series of its own.
+    pub(super) fn has_played_run(&self) -> bool {
+        self.outbox.runs().any(|run| run.id.series().1 > 0)
+    }
+
     pub(super) fn put_all(&mut self, now: Mono, runs: Vec<Run>) {
         for run in runs {
             self.outbox.put(now, run);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwatch_model::names::RegionName;
-use floodwatch_model::run::{Batch, Handover, Incarnation, Receipt, TrackerNews};
+use floodwatch_model::run::{Batch, Boot, Handover, Incarnation, Marks, Receipt, TrackerNews};
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_model::wire::runs::{News, ReceiptPage, RunsPage, page_of};
 use floodwatch_record::folded::{Fold, FoldState};
@@ -41,6 +41,8 @@ pub(crate) struct FoldedRegion {
     unanswered: BTreeMap<Incarnation, Vec<Handover>>,
     /// Those that have sent this server a batch which the ledger does not hold yet.
     awaiting: BTreeSet<Incarnation>,
+    /// The receipt that this server's own trackers ask for: see [`TrackerNews::played_at_ms`].
+    asked: Option<(Boot, u64)>,
     /// Since when a flood has been known here that no verdict has.
     pub owed_since: Option<Mono>,
 }
@@ -60,6 +62,7 @@ impl FoldedRegion {
             handovers: Handovers::default(),
             unanswered: BTreeMap::new(),
             awaiting: BTreeSet::new(),
+            asked: None,
             owed_since: None,
         }
     }
@@ -107,6 +110,7 @@ impl FoldedRegion {
         if !news.sizes.is_empty() {
             self.sized_at = news.stamp;
         }
+        self.asked = news.played_at_ms.map(|at_ms| (news.boot, at_ms)).or(self.asked);
         self.own.on_tracked(time.mono, news);
     }
 
@@ -182,6 +186,12 @@ impl FoldedRegion {
 
     pub(crate) fn take_receipts(&mut self, state: &FoldState, ledger: u64, time: Time) -> Vec<ReceiptPage> {
         let mut pages = Vec::new();
+        if let Some((boot, new)) = self.asked.take().filter(|_| !self.own.has_played_run()) {
+            let to = Incarnation { boot, ..self.own.me };
+            let receipt =
+                Receipt { marks: Marks { new, ..Marks::default() }, ..receipt(state, ledger, time, to) };
+            pages.push(ReceiptPage { region: self.name.clone(), receipt, handovers: Vec::new() });
+        }
         for (sender, mut handovers) in std::mem::take(&mut self.unanswered) {
             loop {
                 let handovers_here = handovers.drain(..page_of(&handovers).len()).collect();

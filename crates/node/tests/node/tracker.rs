@@ -30,8 +30,14 @@ impl Tracker {
 
     /// `stamp` is the time by the clock that dates the judge's floods.
     pub fn poll(&mut self, now: Mono, stamp: UnixMs, judge: &Judge, node: &Node) -> TrackerNews {
-        let mut news =
-            TrackerNews { region: east(), boot: Boot(0), stamp, runs: Vec::new(), sizes: Vec::new() };
+        let mut news = TrackerNews {
+            region: east(),
+            boot: Boot(0),
+            stamp,
+            runs: Vec::new(),
+            sizes: Vec::new(),
+            played_at_ms: None,
+        };
         let (now, topology) = (reading(now), node.topology());
         self.hears_since =
             (!judge.is_deaf && judge.held_by.is_none() && (!judge.links.is_empty() || self.last_number > 0))

@@ -9,10 +9,10 @@ use floodwatch_config::ServerConfig;
 use floodwatch_judge::{Assignment, Authenticator, Entrances, RegionJudge, Verified};
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
-use floodwatch_model::run::Handover;
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::wire::DropReason;
 use floodwatch_model::wire::note::Relearn;
+use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_node::REVISION_GRACE;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -22,7 +22,7 @@ pub enum Order {
     Alarm(RegionName, Alarm),
     /// A region that is left out has none.
     Entrances(HashMap<RegionName, Entrances>),
-    Adopt(RegionName, Vec<Handover>),
+    Receipt(ReceiptPage),
     /// Whether the server has no quorum.
     CutOff(bool),
     /// The vantages that are out of service from now on.
@@ -103,8 +103,8 @@ impl Judges {
             Order::Relearn(cell, order) => {
                 self.all().for_each(|judge| judge.lock().relearn(now.mono, &cell, order))
             }
-            Order::Adopt(region, handovers) => {
-                self.judges_of(&region).for_each(|mut judge| judge.adopt(now.mono, &handovers))
+            Order::Receipt(page) => {
+                self.judges_of(&page.region).for_each(|mut judge| judge.on_receipt(now.mono, &page))
             }
             Order::Maintenance(out) => {
                 self.all().for_each(|judge| judge.lock().set_maintenance(&out));

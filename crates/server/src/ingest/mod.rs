@@ -108,7 +108,7 @@ impl Ingest {
     pub fn send_receipts(&self, pages: &[ReceiptPage]) {
         let Shared { owners, port, metrics, .. } = &*self.0;
         for page in pages.iter().filter(|page| matches!(page.receipt.to.owner, Owner::Judge(_))) {
-            self.0.orders.lock().push(Order::Adopt(page.region.clone(), page.handovers.clone()));
+            self.0.orders.lock().push(Order::Receipt(page.clone()));
         }
         metrics.notes.inc_by(pages.iter().filter(|page| owners.send(port, page)).count() as u64);
     }

@@ -127,6 +127,7 @@ impl Assembler {
                     &page.routers,
                     self.tracker.routers().roster,
                 ),
+                &Item::Stock(stock) => self.deck.on_stock(origin, stock, &page.routers),
                 &Item::Reply { question, carries } => {
                     let (context, shard) = self.tracker.parts();
                     self.questions.on_reply(context, shard, question, carries);
@@ -252,7 +253,7 @@ impl Assembler {
         answer.written_at = page.written_at;
         for item in &page.items {
             if let Item::Tape(piece) = item {
-                let stage = (piece.tape, self.deck.stage(millis(now), sender, piece));
+                let stage = (piece.tape, self.deck.stage(sender, piece));
                 answer.tape = Some(answer.tape.map_or(stage, |other| other.min(stage)));
             } else if let Item::Progress(progress) = item {
                 answer.questions.extend(self.questions.for_router(progress.vantage));
@@ -310,9 +311,14 @@ impl Assembler {
         }
     }
 
-    /// Call it with each poll while the server has no quorum.
-    pub fn on_cut_off(&mut self, now: Mono) {
-        self.deck.on_cut_off(millis(now));
+    /// When it last played tapes, if the ledger may lack their runs.
+    pub fn unrecorded_at(&self) -> Option<Mono> {
+        self.deck.unrecorded_at().map(mono)
+    }
+
+    /// The ledger has the runs of the tapes that had been played by then.
+    pub fn on_recorded(&mut self, played_at: Mono) {
+        self.deck.on_recorded(millis(played_at));
     }
 
     /// In place of [`Tracker::poll`].

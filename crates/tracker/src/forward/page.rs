@@ -9,7 +9,7 @@ use floodwatch_model::wire::{DropReason, MAX_BODY};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use super::tape::{Piece, Stage};
+use super::tape::{Piece, Stage, Stock};
 use crate::classes::ClassSet;
 use crate::flood::selector::Mark;
 use crate::key::areas::AREAS;
@@ -34,7 +34,7 @@ pub struct SamplesPage {
     /// It counts the sender's pages of samples, and wraps.
     pub(super) number: u32,
     pub(super) items: Vec<Item>,
-    /// Those that its sender speaks for, if it has a piece of a tape.
+    /// Those that its sender speaks for, if it tells of tapes.
     pub(super) routers: Vec<VantageId>,
 }
 
@@ -52,6 +52,7 @@ pub enum Item {
         lasts_ms: u16,
     },
     Tape(Piece),
+    Stock(Stock),
 }
 
 /// Whether a guard's router carries a victim's usual traffic.
@@ -212,7 +213,7 @@ impl Item {
             Self::Progress(progress) => Some(progress.vantage),
             Self::Excerpt(excerpt) => Some(excerpt.vantage),
             Self::Reply { question, .. } => Some(question.vantage),
-            Self::Extension { .. } | Self::Tape(_) => None,
+            Self::Extension { .. } | Self::Tape(_) | Self::Stock(_) => None,
         }
     }
 }
@@ -232,8 +233,11 @@ impl SamplesPage {
             }
             items.extend(item.vantage().is_none_or(|it| routers.binary_search(&it).is_ok()).then_some(item));
         }
-        let routers =
-            if items.iter().any(|it| matches!(it, Item::Tape(_))) { routers.to_vec() } else { Vec::new() };
+        let routers = if items.iter().any(|it| matches!(it, Item::Tape(_) | Item::Stock(_))) {
+            routers.to_vec()
+        } else {
+            Vec::new()
+        };
         Ok(Self {
             written_at: u32::from_le_bytes(written_at),
             number: u32::from_le_bytes(number),
@@ -264,6 +268,8 @@ pub struct WeighedPage {
     /// The routers whose excerpts must all be repeated, since the judge has lost some.
     pub(super) lacking: Vec<VantageId>,
     pub(super) tape: Option<(u32, Stage)>,
+    /// The judge's server has no quorum, so what it has heard may never be recorded.
+    pub is_cut_off: bool,
     /// As in the page that it answers.
     pub(super) written_at: u32,
 }

@@ -258,14 +258,15 @@ fn whatever_liars_put_on_tapes_is_played_to_its_end_and_gives_no_run() {
                 }));
                 last_pages.extend(pages.into_iter().skip(1).next_back());
             }
-            for _ in 0..200 {
+            for _ in 0..270 {
                 now += 50;
                 assembler.poll(mono(now), &mut ids, |report| panic!("seed {seed}: {report:?}"));
             }
+            assembler.on_recorded(mono(now));
             for (liar, page) in last_pages {
                 let mut answer = WeighedPage::default();
                 assembler.ask(mono(now), Sender::Vantage(liar), &page, &mut answer);
-                assert_eq!(answer.tape, Some((tape, Stage::Weighed)), "seed {seed}");
+                assert_eq!(answer.tape, Some((tape, Stage::Recorded)), "seed {seed}");
             }
         }
     }

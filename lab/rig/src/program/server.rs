@@ -33,6 +33,8 @@ pub(crate) struct Server {
     shown: BTreeMap<RegionName, u64>,
     /// The way back to each owner of runs.
     replies: BTreeMap<(RegionName, Owner), (Machine, Reply)>,
+    /// What waits for a disk that is stuck.
+    unwritten: Vec<Action>,
 }
 
 #[derive(Default)]
@@ -60,6 +62,7 @@ impl Server {
             maintenance: Arc::default(),
             shown: BTreeMap::new(),
             replies: BTreeMap::new(),
+            unwritten: Vec::new(),
         }
     }
 
@@ -103,6 +106,7 @@ impl Server {
         let Files { store, kept, .. } = shell.disk.files();
         match action {
             Action::Send { to, message } => shell.tell(Machine::Server(shell.config.server(&to)), message),
+            Action::Write(_) | Action::Keep(_) if shell.config.are_disks_stuck => self.unwritten.push(action),
             Action::Write(write) => {
                 store.write(&write);
                 shell.work.has_logged = true;
@@ -155,6 +159,7 @@ impl Program for Server {
             self.poll_judges(shell.now);
             self.follow_maintenance(shell);
         }
+        std::mem::take(&mut self.unwritten).into_iter().for_each(|action| self.act(shell, action));
         while let Some(action) = self.node.poll(shell.now) {
             self.act(shell, action);
         }

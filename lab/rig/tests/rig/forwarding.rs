@@ -149,7 +149,8 @@ fn cached_flows_give_one_attack_of_the_right_size() {
 fn judges_that_restart_end_an_attack_whose_flood_is_over() {
     let scene = Scene::new(65.0).with(narrow_flood()).fault(38.0..52.0, Fault::Kill(Servers(0..3)));
     for outcome in outcomes(scene) {
-        outcome.assert_one(HOST, WARM..30.5, 54.0..63.0);
+        let attack = outcome.assert_one(HOST, WARM..30.5, 52.0..56.0);
+        assert!((attack.dated.end - 40.0).abs() < 0.5, "{outcome}");
     }
 }
 

@@ -136,3 +136,51 @@ fn a_paused_judge_does_not_take_its_pause_for_calm() {
         assert_eq!(outcome.attacks().len(), 1, "{outcome}");
     }
 }
+
+/// Neither of the flood's two routers confirms it alone.
+fn with_a_sender_away_until(back_s: f64) -> Scene {
+    let scene = Scene::new(back_s + 8.0).servers(1).layout(Layout::Lone);
+    let scene = scene.with(narrow_flood().during(WARM..35.0)).fault(28.0..46.0, Fault::Kill(Servers(0..1)));
+    scene.fault(28.0..back_s, Fault::Isolate(Collectors(0..1)))
+}
+
+#[test]
+fn tapes_meet_however_far_apart_their_senders_return() {
+    for back_s in [49.0, 70.0] {
+        assert_dates(&with_a_sender_away_until(back_s).run(), HOST, &[[WARM, 35.0]]);
+    }
+}
+
+#[test]
+fn tapes_meet_though_their_judge_restarts_between_them() {
+    let scene = with_a_sender_away_until(75.0).fault(68.0..70.0, Fault::Kill(Servers(0..1)));
+    assert_dates(&scene.run(), HOST, &[[WARM, 35.0]]);
+}
+
+#[test]
+fn a_sender_that_never_returns_holds_up_no_later_tape() {
+    let pulses = [WARM..32.0, 62.0..64.0].map(|span| narrow_flood().during(span));
+    let scene = Scene::new(92.0).servers(1).layout(Layout::Lone).with_all(pulses);
+    let scene = scene.fault(28.0..92.0, Fault::Kill(Collectors(7..8)));
+    let kill = |scene: Scene, span| scene.fault(span, Fault::Kill(Servers(0..1)));
+    let outcome = [28.0..44.0, 60.0..76.0].into_iter().fold(scene, kill).run();
+    assert_dates(&outcome, HOST, &[[WARM, 32.0], [62.0, 64.0]]);
+    assert_eq!(outcome.attacks().len(), 2, "{outcome}");
+}
+
+#[test]
+fn senders_keep_their_tapes_while_no_server_can_write() {
+    let scene = Scene::new(75.0).with(narrow_flood().during(WARM..32.0)).layout(Layout::Split);
+    let kill = |scene: Scene, span| scene.fault(span, Fault::Kill(Servers(0..3)));
+    let scene =
+        scene.fault(28.0..46.0, Fault::Isolate(Collectors(0..8))).fault(45.0..66.0, Fault::StuckDisks);
+    assert_dates(&kill(scene, 65.0..67.0).run(), HOST, &[[WARM, 32.0]]);
+}
+
+#[test]
+fn a_flood_that_only_a_server_with_no_quorum_has_heard_outlasts_that_server() {
+    let scene = Scene::new(58.0).with(narrow_flood().during(WARM..33.0));
+    let scene =
+        scene.fault(28.0..50.0, Fault::Isolate(Servers(1..3))).fault(48.0..58.0, Fault::Kill(Servers(0..1)));
+    outcomes(scene).for_each(|outcome| assert_dates(&outcome, HOST, &[[WARM, 33.0]]));
+}

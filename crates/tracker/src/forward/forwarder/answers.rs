@@ -17,8 +17,10 @@ impl Forwarder {
         let (context, shards) = tracker.shards();
         let now = context.now;
         self.loss.on_answered();
-        self.asked_at = None;
-        self.recorder.on_answer(now, self.page_number, answer.tape);
+        if !answer.is_cut_off {
+            self.asked_at = None;
+            self.recorder.on_answer(now, self.page_number, answer.tape, context.routers);
+        }
         self.questions.extend(&answer.questions);
         let written_at = now - Ms::from((now as u32).wrapping_sub(answer.written_at));
         for router in answer.lacking.iter().filter_map(|&vantage| context.routers.index_of(vantage)) {

@@ -9,6 +9,7 @@ use crate::forward::rise::{
     ASK_MS, REPEAT_MS, UNANSWERED_REPEAT_MS, WHOLE_AFTER_MS, affordable, next_blind_repeat_at, next_multiple,
 };
 use crate::forward::round::Round;
+use crate::forward::tape::Stock;
 use crate::routers::RouterIndex;
 use crate::shard::Context;
 use crate::shards::Shards;
@@ -138,12 +139,17 @@ impl Forwarder {
             true => REPEAT_MS,
             false => QUIET_REPEAT_MS,
         };
-        let is_needed = !listings.duty.names_floods() || is_recent || now < self.is_needed_until;
+        let stock = if self.backlog.is_some() { Stock::Unsent } else { self.recorder.stock() };
+        let is_needed = !listings.duty.names_floods()
+            || self.recorder.stock() != Stock::Empty
+            || is_recent
+            || now < self.is_needed_until;
         let rides_along = routers.len() <= FEW_ROUTERS && pager.has_begun_a_page();
         if !is_needed || !rides_along && now < next_multiple(self.progress_at, repeat_ms) {
             return;
         }
         self.progress_at = now;
+        pager.push(&Item::Stock(stock), false, self.recorder.has_unsent());
         // A thin flood takes up to a window to rise again after a restart. Until then its lack here must end nothing.
         let may_lack_floods = self.first_polled_at.is_some_and(|at| now < at + LONGEST_WINDOW_MS);
         for (index, router) in routers.iter() {
@@ -156,7 +162,7 @@ impl Forwarder {
                 unread_age_ms: may_lack_floods.then_some(0).or(progress.unread_age_ms),
                 ..progress
             };
-            pager.push(&Item::Progress(progress), false, self.recorder.has_unsent());
+            pager.push(&Item::Progress(progress), false, false);
         }
     }
 }

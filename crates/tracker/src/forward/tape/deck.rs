@@ -1,4 +1,8 @@
-//! The tapes that a judge gathers, and when it plays them.
+//! The tapes that a judge gathers, when it plays them, and when their senders may drop them.
+//!
+//! Why nothing is lost: one tape may confirm nothing without the others, so all that are held are played again whenever
+//! another has come. A sender drops its own only once the ledger has the runs of the last playback, and every router's
+//! sender has said that it has no more to send. Timers decide only when a playback begins.
 
 use std::collections::BTreeMap;
 
@@ -6,9 +10,10 @@ use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::RunIds;
 use floodwatch_model::wire::MAX_BODY;
+use rustc_hash::FxHashMap;
 
 use super::playback::{Playback, Reel};
-use super::{Piece, Stage, most_bytes};
+use super::{Piece, Stage, Stock, most_bytes};
 use crate::forward::received::Origin;
 use crate::report::Report;
 use crate::time::Ms;
@@ -19,27 +24,39 @@ use crate::tracker::Tracker;
 const QUIET_MS: Ms = 1500;
 /// Liars can keep sending. The longest tape takes this long on the least budget.
 const LONGEST_GATHERING_MS: Ms = 600_000;
-/// A server with a quorum has its runs in the ledger and on its disk within a quarter of a second, unless disks are slow.
-const DURABLE_AFTER_MS: Ms = 5000;
-
-/// Liars must not hold an attack open with tapes for longer than this.
+/// Liars must not hold a verdict up with tapes, or by their absence, for longer than this.
 const LONGEST_AWAITED_MS: Ms = 10_000;
 
 /// It holds one tape of each sender.
 #[derive(Default)]
 pub struct Deck {
-    tapes: BTreeMap<Sender, (u32, Tape)>,
+    tapes: BTreeMap<Sender, Tape>,
+    /// The last tape that each sender may drop.
+    released: BTreeMap<Sender, u32>,
+    /// Nothing on the tapes is later than this.
+    taped_until: Ms,
+    /// When a sender of each router last had nothing that the deck lacks.
+    emptied_at: FxHashMap<VantageId, Ms>,
     /// When the first and the last piece came that has not been played.
     gathering: Option<(Ms, Ms)>,
     playback: Option<Box<Playback>>,
+    /// When the last playback ended, and the last whose runs the ledger has.
+    played_at: Ms,
+    recorded_at: Ms,
     /// Since when handovers have waited for the tapes in hand.
     awaited_since: Option<Ms>,
-    /// When the server last had no quorum.
-    cut_off_at: Ms,
 }
 
-enum Tape {
-    Arriving { reel: Reel, received: u32, is_whole: bool },
+struct Tape {
+    id: u32,
+    reel: Reel,
+    state: State,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum State {
+    Arriving { received: u32 },
+    Whole,
     Playing,
     Played { at: Ms },
 }
@@ -47,64 +64,101 @@ enum Tape {
 impl Deck {
     /// `routers` are those that its sender speaks for, of the cell's `roster`.
     pub fn on_piece(&mut self, now: Ms, origin: Origin, piece: &Piece, routers: &[VantageId], roster: usize) {
-        if self.tapes.get(&origin.sender).is_none_or(|&(id, _)| id != piece.tape) {
-            let tape = Tape::Arriving { reel: Reel::new(origin, routers), received: 0, is_whole: false };
-            self.tapes.insert(origin.sender, (piece.tape, tape));
+        if self.released.get(&origin.sender) == Some(&piece.tape) {
+            return;
         }
-        if let Some((_, Tape::Arriving { reel, received, is_whole })) = self.tapes.get_mut(&origin.sender)
-            && piece.offset == *received
+        if self.tapes.get(&origin.sender).is_none_or(|tape| tape.id != piece.tape) {
+            let (reel, state) = (Reel::new(origin, routers), State::Arriving { received: 0 });
+            self.tapes.insert(origin.sender, Tape { id: piece.tape, reel, state });
+            self.taped_until = self.taped_until.max(origin.at);
+        }
+        if let Some(Tape { reel, state, .. }) = self.tapes.get_mut(&origin.sender)
+            && *state == (State::Arriving { received: piece.offset })
             && !piece.bytes.is_empty()
         {
-            *received = received.saturating_add(piece.bytes.len() as u32);
-            *is_whole = *received >= piece.tape_bytes;
-            if reel.bytes.len() < most_bytes(routers.len(), roster) + MAX_BODY {
-                reel.bytes.extend(&piece.bytes);
-            }
+            let received = piece.offset.saturating_add(piece.bytes.len() as u32);
+            *state = if received < piece.tape_bytes { State::Arriving { received } } else { State::Whole };
+            reel.extend(&piece.bytes, most_bytes(routers.len(), roster) + MAX_BODY);
             self.gathering = Some((self.gathering.map_or(now, |(first, _)| first), now));
         }
     }
 
-    pub fn stage(&self, now: Ms, sender: Sender, piece: &Piece) -> Stage {
-        match self.tapes.get(&sender).filter(|&&(id, _)| id == piece.tape) {
-            Some(&(_, Tape::Played { at })) if now >= at.max(self.cut_off_at) + DURABLE_AFTER_MS => {
-                Stage::Weighed
-            }
-            Some(&(_, Tape::Arriving { received, .. })) if received < piece.offset => {
-                Stage::LacksFrom(received)
-            }
+    pub fn on_stock(&mut self, origin: Origin, stock: Stock, routers: &[VantageId]) {
+        let whole = self.tapes.get(&origin.sender).filter(|it| it.state >= State::Whole).map(|it| it.id);
+        match stock {
+            // Another judge has released what was still on its way here.
+            Stock::Empty if whole.is_none() => _ = self.tapes.remove(&origin.sender),
+            Stock::Empty => {}
+            Stock::Only(id) if [whole, self.released.get(&origin.sender).copied()].contains(&Some(id)) => {}
+            Stock::Only(_) | Stock::Unsent => return,
+        }
+        if !self.tapes.is_empty() {
+            self.emptied_at.extend(routers.iter().map(|&router| (router, origin.at)));
+        }
+    }
+
+    pub fn stage(&self, sender: Sender, piece: &Piece) -> Stage {
+        match self.tapes.get(&sender).filter(|tape| tape.id == piece.tape).map(|tape| tape.state) {
+            Some(State::Played { at }) if at <= self.recorded_at => Stage::Recorded,
+            Some(State::Arriving { received }) if received < piece.offset => Stage::LacksFrom(received),
             Some(_) => Stage::InHand,
+            None if self.released.get(&sender) == Some(&piece.tape) => Stage::Released,
             None => Stage::LacksFrom(0),
         }
     }
 
-    /// The runs of the played tapes may be only on this server, so their senders must keep those.
-    pub fn on_cut_off(&mut self, now: Ms) {
-        self.cut_off_at = now;
+    /// When the last playback ended, if the ledger may lack its runs.
+    pub fn unrecorded_at(&self) -> Option<Ms> {
+        (self.recorded_at < self.played_at).then_some(self.played_at)
+    }
+
+    /// The ledger has the runs of all playbacks that had ended by then.
+    pub fn on_recorded(&mut self, played_at: Ms) {
+        self.recorded_at = self.recorded_at.max(played_at.min(self.played_at));
     }
 
     /// Whether the tapes may yet tell when a flood ended that has lost its owners.
     pub fn is_worth_awaiting(&mut self, now: Ms) -> bool {
-        let is_busy = self.gathering.is_some() || self.playback.is_some();
-        is_busy && now < *self.awaited_since.get_or_insert(now) + LONGEST_AWAITED_MS
+        self.is_busy() && now < *self.awaited_since.get_or_insert(now) + LONGEST_AWAITED_MS
+    }
+
+    fn is_busy(&self) -> bool {
+        self.gathering.is_some() || self.playback.is_some()
+    }
+
+    fn lacks_no_tape(&self, live: &Tracker) -> bool {
+        let mut routers = live.routers().iter().filter(|(_, router)| router.is_in_service());
+        routers.all(|(_, router)| self.emptied_at.get(&router.vantage) >= Some(&self.taped_until))
     }
 
     /// It does a bounded amount of work. The tapes are weighed as the `live` tracker would weigh them now.
     pub fn poll(&mut self, now: Ms, live: &Tracker, ids: &mut RunIds, emit: &mut dyn FnMut(Report)) {
-        let is_over =
-            |&mut (first, last): &mut (Ms, Ms)| now >= (last + QUIET_MS).min(first + LONGEST_GATHERING_MS);
-        if self.playback.is_none() && self.gathering.take_if(is_over).is_some() {
-            let whole =
-                self.tapes.values_mut().filter(|(_, it)| matches!(it, Tape::Arriving { is_whole: true, .. }));
-            let reels = whole.filter_map(|(_, tape)| match std::mem::replace(tape, Tape::Playing) {
-                Tape::Arriving { reel, .. } => Some(reel),
-                _ => None,
-            });
+        // A verdict cannot be taken back, and a late tape would have added to its size.
+        let patience_ms = if self.awaited_since.is_some() { QUIET_MS } else { LONGEST_AWAITED_MS };
+        if let Some((first, last)) = self.gathering.filter(|_| self.playback.is_none())
+            && (now >= (last + patience_ms).min(first + LONGEST_GATHERING_MS) || self.lacks_no_tape(live))
+        {
+            self.gathering = None;
+            self.move_on(State::Whole, State::Playing);
+            let reels = self.tapes.values().filter(|it| it.state >= State::Whole).map(|it| it.reel.clone());
             self.playback = Some(Playback::new(now, live, ids.another_series(), reels.collect()).into());
         }
         if self.playback.take_if(|playback| playback.play_some(live, emit).is_break()).is_some() {
-            let played = self.tapes.values_mut().filter(|(_, tape)| matches!(tape, Tape::Playing));
-            played.for_each(|(_, tape)| *tape = Tape::Played { at: now });
+            self.played_at = now.max(self.played_at + 1);
+            self.move_on(State::Playing, State::Played { at: self.played_at });
             self.awaited_since.take_if(|_| self.gathering.is_none());
         }
+        if !self.tapes.is_empty()
+            && !self.is_busy()
+            && self.unrecorded_at().is_none()
+            && self.lacks_no_tape(live)
+        {
+            self.released.extend(std::mem::take(&mut self.tapes).into_iter().map(|(by, tape)| (by, tape.id)));
+            self.emptied_at.clear();
+        }
+    }
+
+    fn move_on(&mut self, from: State, to: State) {
+        self.tapes.values_mut().filter(|tape| tape.state == from).for_each(|tape| tape.state = to);
     }
 }

@@ -1,7 +1,7 @@
 //! Keeps what no judge has heard, so that a flood is recorded even if it ends while all of its judges are down.
 //!
-//! A sender that may lie sends no run. So while nobody answers, it writes its pages onto a *tape* as well. Once a judge
-//! is back it sends that, and keeps it on its disk until one has weighed it. A judge gathers its senders' tapes, and plays them in the
+//! A sender that may lie sends no run. So while no judge with a quorum answers, it writes its pages onto a *tape* as well. Once a judge
+//! is back it sends that, and keeps it on its disk until one releases it. A judge gathers its senders' tapes, and plays them in the
 //! order of time to a tracker of their own. That gives the runs that its live tracker would have given.
 
 mod deck;
@@ -31,8 +31,18 @@ pub struct Piece {
 pub enum Stage {
     LacksFrom(u32),
     InHand,
-    /// Its runs have had the time to reach both the ledger and the server's disk.
-    Weighed,
+    /// The ledger has its runs. It may show more beside a tape that has yet to come.
+    Recorded,
+    Released,
+}
+
+/// The tapes that a sender has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stock {
+    Empty,
+    /// The one that it sends.
+    Only(u32),
+    Unsent,
 }
 
 /// The most that a sender of so many routers keeps. A router's part holds a quarter of an hour of one flood, unless the whole

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Run, RunIds};
@@ -21,18 +22,25 @@ const STEP_MS: Ms = 240;
 const AT_ONCE: usize = 32;
 
 /// One sender's tape.
+#[derive(Clone)]
 pub struct Reel {
     /// A page that brought some of it, and so ties the sender's clock to the judge's.
     anchor: Origin,
     routers: Vec<VantageId>,
-    pub bytes: Vec<u8>,
+    bytes: Arc<Vec<u8>>,
     played_bytes: usize,
     next: Option<SamplesPage>,
 }
 
 impl Reel {
     pub fn new(anchor: Origin, routers: &[VantageId]) -> Self {
-        Self { anchor, routers: routers.to_vec(), bytes: Vec::new(), played_bytes: 0, next: None }
+        Self { anchor, routers: routers.to_vec(), bytes: Arc::default(), played_bytes: 0, next: None }
+    }
+
+    pub fn extend(&mut self, bytes: &[u8], most_bytes: usize) {
+        if self.bytes.len() < most_bytes {
+            Arc::make_mut(&mut self.bytes).extend(bytes);
+        }
     }
 
     /// Reads the next page, and gives its time by the judge's clock. A page that cannot be read ends the tape.
@@ -41,7 +49,7 @@ impl Reel {
         let body = take_page(&mut rest)?;
         self.played_bytes = self.bytes.len() - rest.len();
         let page = self.next.insert(SamplesPage::read(body, &self.routers).ok()?);
-        page.items.retain(|item| !matches!(item, Item::Tape(_)));
+        page.items.retain(|item| !matches!(item, Item::Tape(_) | Item::Stock(_)));
         Some(self.anchor.at - Ms::from(self.anchor.written_at.wrapping_sub(page.written_at)))
     }
 }

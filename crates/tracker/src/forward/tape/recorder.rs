@@ -2,7 +2,7 @@
 
 use floodwatch_model::wire::MAX_BODY;
 
-use super::{Piece, Stage, most_bytes, take_page};
+use super::{LONGEST_MS, Piece, Stage, Stock, most_bytes, take_page};
 use crate::forward::page::Item;
 use crate::forward::pager::{Outgoing, Pager};
 use crate::forward::rise::REPEAT_MS;
@@ -34,6 +34,8 @@ struct Sending {
     id: u32,
     bytes: Vec<u8>,
     offset: usize,
+    since: Ms,
+    is_recorded: bool,
     ask_at: Ms,
 }
 
@@ -81,22 +83,56 @@ impl Recorder {
     }
 
     /// `id` must differ from those of the sender's earlier tapes, also before a restart.
-    pub fn on_answer(&mut self, now: Ms, id: u32, stage: Option<(u32, Stage)>) {
+    pub fn on_answer(&mut self, now: Ms, id: u32, stage: Option<(u32, Stage)>, routers: &Routers) {
+        self.written.truncate(self.kept_bytes);
         match (&mut self.sending, stage) {
             (Some(sending), Some((id, Stage::LacksFrom(offset)))) if sending.id == id => {
                 sending.offset = sending.offset.min(offset as usize)
             }
-            (Some(sending), Some((id, Stage::Weighed))) if sending.id == id => {
+            (Some(sending), Some((id, Stage::Released))) if sending.id == id => {
                 (self.sending, self.saved_bytes, self.has_changed) = (None, None, true)
             }
+            (Some(sending), Some((id, Stage::Recorded))) if sending.id == id => sending.is_recorded = true,
             _ => {}
         }
-        self.written.truncate(self.kept_bytes);
+        let gives_way =
+            |it: &mut Sending| it.is_recorded && (self.kept_bytes > 0 || now > it.since + LONGEST_MS);
+        if let Some(recorded) = self.sending.take_if(gives_way) {
+            self.splice(now, &recorded.bytes, most_bytes(routers.iter().count(), routers.roster));
+        }
         if self.has_unsent() && self.sending.is_none() {
-            let sending =
-                Some(Sending { id, bytes: std::mem::take(&mut self.written), offset: 0, ask_at: now });
+            let sending = Some(Sending {
+                id,
+                bytes: std::mem::take(&mut self.written),
+                offset: 0,
+                since: now,
+                is_recorded: false,
+                ask_at: now,
+            });
             let saved_bytes = (self.saved_bytes == Some(self.kept_bytes)).then_some(0);
             *self = Self { sending, saved_bytes, has_changed: self.has_changed, ..Self::default() };
+        }
+    }
+
+    /// Puts the tape that has been recorded before the next, without the pages that are too old or too many.
+    fn splice(&mut self, now: Ms, mut rest: &[u8], most_bytes: usize) {
+        let is_recent = |mut tape: &[u8]| {
+            let written_at = take_page(&mut tape).and_then(<[u8]>::first_chunk);
+            written_at
+                .is_some_and(|&at| Ms::from((now as u32).wrapping_sub(u32::from_le_bytes(at))) < LONGEST_MS)
+        };
+        while (rest.len() + self.written.len() > most_bytes || !is_recent(rest))
+            && take_page(&mut rest).is_some()
+        {}
+        self.written = [rest, &self.written].concat();
+        (self.kept_bytes, self.saved_bytes, self.has_changed) = (self.written.len(), None, true);
+    }
+
+    pub fn stock(&self) -> Stock {
+        match &self.sending {
+            _ if self.has_unsent() => Stock::Unsent,
+            Some(sending) => Stock::Only(sending.id),
+            None => Stock::Empty,
         }
     }
 

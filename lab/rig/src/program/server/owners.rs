@@ -39,7 +39,7 @@ impl Server {
     /// It goes back the way that the owner's last page came.
     pub(super) fn send_receipt(&mut self, shell: &mut Shell, page: &ReceiptPage) {
         if let Owner::Judge(_) = page.receipt.to.owner {
-            self.tell_judge(&page.region, |judge| judge.adopt(shell.now.mono, &page.handovers));
+            self.tell_judge(&page.region, |judge| judge.on_receipt(shell.now.mono, page));
         }
         if let Some((to, reply)) = self.replies.get(&(page.region.clone(), page.receipt.to.owner)) {
             shell.answer(*to, reply.seal(Kind::Receipt, &mut [0; wire::MAX_LEN], |body| page.write(body)));
