@@ -321,3 +321,24 @@ fn ordered_routes_name_their_customers_and_a_part_that_is_left_out_says_why() {
     let refused = Vec::from_iter(page.waiting.iter().map(|it| json!([it.prefix, it.reason])));
     assert_eq!(refused, [json!(["192.0.2.128/25", "it is on the never list"])]);
 }
+
+#[test]
+fn a_release_is_not_about_an_attack_that_was_recorded_after_its_preview() {
+    let cluster = Cluster::running();
+    let fleet = Fleet::start(&cluster);
+    cluster.wait_until_reading(Status::Clear);
+    let up_to = |request: reqwest::blocking::RequestBuilder| {
+        request.send().ok()?.json::<Value>().ok()?.get("up_to").cloned()
+    };
+    let preview = || up_to(cluster.get(0, &format!("/v1/release-preview?prefix={VICTIM}")));
+    let before = eventually("a preview", preview);
+    fleet.flood(true);
+    let after = eventually("the attack", || preview().filter(|shown| *shown != before));
+    for (key, shown, seq) in [("before", &before, &json!(0)), ("after", &after, &after["r0"])] {
+        let order = json!({"kind": "release", "prefix": VICTIM.to_string(), "key": key, "up_to": shown});
+        assert_eq!(
+            eventually("the order", || up_to(cluster.admin(0, "/v1/admin/orders").json(&order)))["r0"],
+            *seq
+        );
+    }
+}

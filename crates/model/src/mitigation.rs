@@ -77,6 +77,9 @@ pub struct NewOrder {
     pub note: Option<String>,
     /// Any text that is new for each order. A request that is sent again with the same key gives no second order.
     pub key: Option<String>,
+    /// For a release: the `up_to` of its preview. An attack that has been recorded since then is not released.
+    #[schema(value_type = Option<BTreeMap<String, u64>>)]
+    pub up_to: Option<BTreeMap<RegionName, u64>>,
 }
 
 fn typed_prefix<'de, D: Deserializer<'de>>(from: D) -> Result<Option<IpNet>, D::Error> {
@@ -285,6 +288,9 @@ pub struct ReleasePreview {
     pub withdrawn: Vec<Arc<Diversion>>,
     /// The open attacks that those routes and rules protect, the newest first.
     pub unprotected: Vec<Unprotected>,
+    /// In each region, the verdict that began the newest open attack on the prefix. Null if a hub has missed a zone.
+    #[schema(value_type = Option<BTreeMap<String, u64>>)]
+    pub up_to: Option<BTreeMap<RegionName, u64>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -188,6 +188,7 @@ interface Listed {
 
 interface ReleasePreview extends Listed {
   withdrawn: Diversion[];
+  up_to: Record<string, number> | null;
   unprotected: { id: string; victim: string; customer: string | null }[];
 }
 

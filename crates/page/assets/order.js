@@ -124,20 +124,22 @@ export function takeOrders(cluster, { mitigation }) {
     const given = (name) => (!field(name).disabled && field(name).value.trim()) || undefined;
     const { kind, attack, from, meant, warned, key, closed, doubts, spans } = draft;
     const prefix = given("prefix");
+    let up_to;
     if (kind === "release" && prefix) {
       field("give").ariaDisabled = "true";
-      const lines = await losses(cluster, prefix, from);
+      const lost = await losses(cluster, prefix, from);
       if (closed.signal.aborted) return;
       field("give").ariaDisabled = null;
-      if (lines instanceof Refusal) return show(byId("order-error"), lines.message);
-      const unseen = lines.filter((line) => !warned.has(line));
+      if (lost instanceof Refusal) return show(byId("order-error"), lost.message);
+      up_to = lost.up_to;
+      const unseen = lost.lines.filter((line) => !warned.has(line));
       if (unseen.length) {
         unseen.forEach((line) => warned.add(line));
         show(byId("order-error"));
-        return showLosses([...new Set([...unseen, ...lines])], meant === prefix ? "" : meant);
+        return showLosses([...new Set([...unseen, ...lost.lines])], meant === prefix ? "" : meant);
       }
     }
-    const order = { kind, attack, key, prefix, for_s: Number(given("for")) || undefined, by: given("by"), note: given("note") };
+    const order = { kind, attack, key, prefix, up_to, for_s: Number(given("for")) || undefined, by: given("by"), note: given("note") };
     const what = [KINDS[kind].verb, attack ?? prefix].filter(Boolean).join(" ");
     // The tab keeps the token that it reads with, so anybody who sits down at it could order with that.
     const post = { token: given("token") ?? "", body: JSON.stringify(order), cancelled: closed.signal };

@@ -23,7 +23,7 @@ async function startAtRoutes(t, more) {
 }
 
 test("an attack that begins while a release's warning is open is asked about too", limit, async (t) => {
-  const { world, shows, until, sent, give, insist } = await startAtRoutes(t, { unprotected: [2, 3].map(neighbour) });
+  const { page, world, shows, sent, give, insist } = await startAtRoutes(t, { unprotected: [2, 3].map(neighbour), up_to: { eu: 4 } });
   await give("release", ROUTE.prefix);
   await shows("#order-losses", "eu-3-1");
   world.unprotected.push(neighbour(4));
@@ -31,8 +31,8 @@ test("an attack that begins while a release's warning is open is asked about too
   await shows("#order-losses li:first-child", "eu-4-1");
   assert.equal(sent.length, 0);
   world.unprotected.shift();
-  await insist();
-  await until(() => sent.length);
+  const [order] = await Promise.all([page.waitForRequest("**/v1/admin/orders"), insist()]);
+  assert.deepEqual(order.postDataJSON().up_to, { eu: 4 });
 });
 
 test("the release of a prefix that is flooded in two regions names both attacks", limit, async (t) => {

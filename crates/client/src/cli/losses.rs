@@ -1,11 +1,11 @@
 //! What a release would take away, beyond what the person who gives it has named.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 
 use anyhow::{Result, ensure};
 use floodwatch_model::mitigation::{Diversion, ReleasePreview, Unprotected};
-use floodwatch_model::names::ZoneName;
+use floodwatch_model::names::{RegionName, ZoneName};
 use ipnet::IpNet;
 use serde::Deserialize;
 
@@ -21,13 +21,19 @@ struct Preview {
     missed: Vec<ZoneName>,
 }
 
-/// Fails if it `asks`, and the person says no.
-pub(super) async fn warn(client: &Client, prefix: IpNet, asks: bool) -> Result<()> {
-    let read = async || match client.fetch(&format!("/v1/release-preview?prefix={prefix}")).await {
-        Ok(preview) => losses(&preview, prefix),
-        Err(_) => {
-            Vec::from_iter(asks.then(|| "whatever is in force inside it: no server says what that is".into()))
-        }
+/// Returns the `up_to` of the last preview. Fails if it `asks`, and the person says no.
+pub(super) async fn warn(
+    client: &Client,
+    prefix: IpNet,
+    asks: bool,
+) -> Result<Option<BTreeMap<RegionName, u64>>> {
+    let mut up_to = None;
+    let read = async || {
+        let preview: Option<Preview> =
+            client.fetch(&format!("/v1/release-preview?prefix={prefix}")).await.ok();
+        up_to = preview.as_ref().and_then(|preview| preview.of.up_to.clone());
+        let unknown = asks.then(|| "whatever is in force inside it: no server says what that is".into());
+        preview.map_or(Vec::from_iter(unknown), |preview| losses(&preview, prefix))
     };
     let show = |lines: &[String]| {
         writeln!(io::stderr(), "The release of {prefix} also takes away:\n  {}", lines.join("\n  "))?;
@@ -39,7 +45,8 @@ pub(super) async fn warn(client: &Client, prefix: IpNet, asks: bool) -> Result<(
         }
         Ok(asks)
     };
-    until_all_are_shown(read, show).await
+    until_all_are_shown(read, show).await?;
+    Ok(up_to)
 }
 
 /// A person can take minutes to answer, so the losses are read again whenever `show` says that it has waited for one.

@@ -115,6 +115,7 @@ pub struct Giver {
 }
 
 pub async fn run(command: Command) -> Result<()> {
+    let mut up_to = None;
     let (kind, prefix, attack, for_s, giver) = match command {
         Command::Diversions(args) => return diversions::run(args).await,
         Command::Divert { prefix, blackhole, for_s, giver } => (
@@ -128,7 +129,7 @@ pub async fn run(command: Command) -> Result<()> {
             if let Some(prefix) = prefix {
                 // A script is never asked: it gives no terminal, or takes what is printed.
                 let asks = !yes && !giver.json && io::stdin().is_terminal() && io::stderr().is_terminal();
-                losses::warn(&giver.cluster.client()?, prefix, asks).await?;
+                up_to = losses::warn(&giver.cluster.client()?, prefix, asks).await?;
             }
             (if all { OrderKind::Pause } else { OrderKind::Release }, prefix, None, for_s, giver)
         }
@@ -139,7 +140,7 @@ pub async fn run(command: Command) -> Result<()> {
     let (client, by) = (giver.cluster.client()?, giver.by.filter(|by| !by.is_empty()));
     let now_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
     let key = giver.key.or(Some(format!("{now_ns:x}-{}", std::process::id())));
-    let order = NewOrder { kind, prefix, attack, for_s, by, note: giver.note, key };
+    let order = NewOrder { kind, prefix, attack, for_s, by, note: giver.note, key, up_to };
     let (_, order) = in_turn(&client, async |server| Ok(client.give(server, &order).await?)).await?;
     if giver.json {
         return Ok(write_json_line(&mut io::stdout(), &order)?);

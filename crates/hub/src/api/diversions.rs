@@ -127,12 +127,21 @@ pub async fn release_preview(State(hub): State<Arc<Hub>>, parts: Parts) -> Resul
     let Gathered { answers, missed } =
         hub.gather(hub.all_zones(), &Request::of_caller(&parts, Bytes::new())).await?;
     let (mut withdrawn, mut unprotected, mut seen) = (Vec::new(), BTreeMap::new(), HashSet::new());
+    let mut up_to = BTreeMap::new();
     for preview in answers.into_iter().filter_map(|(_, preview): (_, Option<ReleasePreview>)| preview) {
         let key = |it: &Arc<Diversion>| {
             (it.controller.clone(), it.output.clone(), it.prefix, it.action, it.rule.clone())
         };
         withdrawn.extend(preview.withdrawn.into_iter().filter(|route| seen.insert(key(route))));
+        up_to.extend(preview.up_to.into_iter().flatten());
         unprotected.extend(preview.unprotected.into_iter().map(|attack| (attack.id.clone(), attack)));
     }
-    Ok(listed(ReleasePreview { withdrawn, unprotected: unprotected.into_values().rev().collect() }, &missed))
+    Ok(listed(
+        ReleasePreview {
+            withdrawn,
+            unprotected: unprotected.into_values().rev().collect(),
+            up_to: missed.is_empty().then_some(up_to),
+        },
+        &missed,
+    ))
 }

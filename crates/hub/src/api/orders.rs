@@ -48,10 +48,7 @@ pub async fn give(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes) -> Ans
     let mut order: NewOrder = read_order(&body)?;
     let key = order.key.get_or_insert_with(|| hex::encode(rand::random::<[u8; 8]>())).clone();
     let zones = hub.zones_of(order.attack.as_ref().map(|attack| &attack.region))?;
-    // Nulls are left out, since a server takes a body of 1 KiB at most.
-    let mut fields = serde_json::json!(order);
-    fields.as_object_mut().into_iter().for_each(|fields| fields.retain(|_, value| !value.is_null()));
-    let request = Request::of_caller(&parts, fields.to_string().into());
+    let request = Request::of_caller(&parts, serde_json::json!(order).to_string().into());
     let outcomes = match order.attack {
         Some(_) => hub.change(&parts, zones.iter().map(|&zone| (zone, request.clone())).collect()).await?,
         None => hub.give_stamped(&parts, &order, &request).await?,

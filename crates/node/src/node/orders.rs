@@ -31,7 +31,7 @@ impl OrderError {
 
 impl Node {
     /// Dates the order, and has the members propose it. Ask `outcome` about what this returns. `lasts` counts unless
-    /// the order has its end already.
+    /// the order has its end already. A release is about no later verdict than its `up_to` has for a region.
     pub fn give(
         &mut self,
         now: Now,
@@ -56,8 +56,10 @@ impl Node {
         if let (OrderKind::Release, Some(prefix)) = (given.kind, given.prefix) {
             let attacked = (self.state.regions())
                 .filter(|(_, region)| region.covering(prefix).chain(region.inside(prefix)).next().is_some());
-            given.up_to =
-                attacked.filter_map(|(name, region)| Some((name.clone(), region.head()?.seq))).collect();
+            let most = |name| given.up_to.get(name).copied().unwrap_or(u64::MAX);
+            given.up_to = attacked
+                .filter_map(|(name, region)| Some((name.clone(), region.head()?.seq.min(most(name)))))
+                .collect();
         }
         self.want_order((given.clone(), stamp));
         self.proposal_due = Some(now.mono);

@@ -28,8 +28,9 @@ pub const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 /// Unix milliseconds after which a hub no longer waits for a change. TCP may deliver the request when a cut has healed,
 /// and a blackhole must not arrive after its release.
 pub const NOT_AFTER: HeaderName = HeaderName::from_static("floodwatch-not-after");
-/// Room for an order.
 const MAX_BODY_BYTES: u64 = 1024;
+/// A release may name every region.
+const MAX_ORDER_BYTES: u64 = 64 << 10;
 
 /// Who may ask now, and how many have been refused.
 #[derive(Clone)]
@@ -171,6 +172,7 @@ pub async fn small_bodies(request: Request) -> Answer<Request> {
     let path = request.uri().path();
     match request.body().size_hint().upper() {
         Some(..=MAX_BODY_BYTES) => Ok(request),
+        Some(..=MAX_ORDER_BYTES) if path == "/v1/admin/orders" => Ok(request),
         // Its handler reads the body, within a limit of its own, only after the token is checked.
         _ if [apply::PATH, provision::PREFIXES, provision::ROUTERS].iter().any(|own| path.ends_with(own)) => {
             Ok(request)
@@ -179,7 +181,7 @@ pub async fn small_bodies(request: Request) -> Answer<Request> {
         _ if request.uri().path().starts_with(super::reports::REPORTS) => Ok(request),
         _ => Err(Refusal::new(
             StatusCode::PAYLOAD_TOO_LARGE,
-            "this request takes a body of at most 1 KiB, of a stated length",
+            "this request takes a body of at most 1 KiB, or 64 KiB for an order, of a stated length",
         )),
     }
 }

@@ -82,6 +82,7 @@ pub async fn give(
     body: Bytes,
 ) -> Answer<Json<Order>> {
     let order = read_order(&body)?;
+    let shown = order.up_to.clone();
     let (mut given, lasts) = checked(giver(&permit.caller()?, &order), order).map_err(invalid)?;
     let stamp = time_in(&headers, &ORDER_STAMP)?;
     given.expires = time_in(&headers, &ORDER_EXPIRES)?.map(UnixMs);
@@ -90,7 +91,15 @@ pub async fn give(
         OrderError::NotOpen(_) => Refusal::new(StatusCode::NOT_FOUND, error).with_code("no-attack"),
         OrderError::TooManyRoutes | OrderError::TooMany => Refusal::new(StatusCode::CONFLICT, error),
     };
-    let given = api.call(move |node, now| node.give(now, given, lasts, stamp)).await?.map_err(refusal)?;
+    let given = api.call(move |node, now| {
+        if let Some(shown) = shown {
+            given
+                .up_to
+                .extend(node.topology().regions().iter().map(|region| (region.clone(), 0)).chain(shown));
+        }
+        node.give(now, given, lasts, stamp)
+    });
+    let given = given.await?.map_err(refusal)?;
     let committed = timeout(COMMIT_WAIT, async {
         loop {
             let given = given.clone();
@@ -150,7 +159,7 @@ fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duratio
     use anyhow::ensure;
 
     let nonce = order_nonce(&order);
-    let NewOrder { kind, prefix, attack, for_s, note, .. } = order;
+    let NewOrder { kind, prefix, attack, for_s, note, up_to, .. } = order;
     let needs = |needed| if needed { "needs" } else { "takes no" };
     let (needs_prefix, needs_attack) =
         (matches!(kind, Divert | Blackhole | Release), matches!(kind, Confirm | Acknowledge));
@@ -161,6 +170,7 @@ fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duratio
         ensure!(prefix.prefix_len() > 0 || kind == Release, "a default route cannot be ordered");
     }
     ensure!(for_s.is_none() || needs_prefix || kind == Pause, "this kind of order takes no for_s");
+    ensure!(up_to.is_none() || kind == Release, "this kind of order takes no up_to");
     ensure!(for_s != Some(0), "for_s must be at least 1");
     let fits =
         |text: &str, most| (1..=most).contains(&text.chars().count()) && !text.contains(char::is_control);

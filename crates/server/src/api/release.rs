@@ -86,7 +86,11 @@ fn preview_of(
         let victim = attack.victim.filter(|&victim| loses(victim))?;
         Some(Unprotected { id: attack.id.clone(), victim, customer: attack.customer.clone() })
     });
-    ReleasePreview { unprotected: unprotected.collect(), withdrawn: routes }
+    let touched =
+        victims.iter().filter(|(_, victim)| released.contains(*victim) || victim.contains(&released));
+    // Ids rise within a region, so its last one stays.
+    let up_to = touched.map(|(id, _)| (id.region.clone(), id.seq)).collect();
+    ReleasePreview { unprotected: unprotected.collect(), withdrawn: routes, up_to: Some(up_to) }
 }
 
 #[cfg(test)]
