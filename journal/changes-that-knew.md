@@ -24,4 +24,4 @@ A request of 0.6.0's API names no base, and must keep working. So its base is th
 | Store each row's last version | A new format, and either unbounded or with false refusals. |
 | Each server remembers the rows that each of its steps changed | **Chosen.** A step that skips versions after a stall counts as changing all. |
 
-The refusal is 503, so a client that still waits retries, and thereby knows. A request that is held up before it reaches the server looks new. Only `if_version` can date that.
+The refusal is 503, so a client that still waits retries, and thereby knows. A request that is held up before it reaches the server looks new, so the commands date theirs with a stamp of that server's own clock. A base version would not do at a hub, where each zone has its own.

@@ -6,7 +6,7 @@
 
 **Cause** `init` made the zone from the folder alone.
 
-**Fix** `init` marks the zone as joining, and `apply` then copies the list in force from another zone, or fails.
+**Fix** `init` marks the zone as joining, and `apply` then copies the list in force from another zone, or fails. A hub's list names a zone that lacks a row as `missed`.
 
 **What did not work** Demanding an `export` first would still miss what is added before the hubs know the zone. That was only argued.
 

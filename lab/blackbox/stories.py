@@ -136,7 +136,7 @@ def ghosts(shift: Shift) -> None:
     with ThreadPoolExecutor() as pool:
         said = list(pool.map(lambda folder: shift.admin("apply", folder, exits=(0, 2)), (site.dir, rival)))
     shift.expect(sum("is in force" in text for text in said) == 1, "one of two rival revisions wins", said)
-    edit_cluster(shift, "revision = 2", "revision = 3")
+    shift.admin("export", site.dir, "--force")  # the rival may have won
     for old, new in ((0, 3), (1, 4)):
         shift.stop(f"s{old}")
         edit_cluster(shift, site.server_table(old), site.server_table(new))

@@ -2,6 +2,7 @@
 
 mod access;
 mod alerts;
+mod changes;
 mod damage;
 mod example;
 mod loss;

@@ -161,6 +161,20 @@ fn no_request_that_has_waited_at_a_stalled_server_undoes_what_was_done_meanwhile
 }
 
 #[test]
+fn a_stamped_request_that_was_held_up_on_its_way_changes_only_rows_that_have_not_changed_since() {
+    let site = with_a_prefix();
+    assert_eq!(listed(&site, 0).len(), 1);
+    let stamp = site.get(0, "/healthz").unwrap().headers()["floodwatch-stamp"].clone();
+    add(&site, 0, "10.1.0.0/24", "acme");
+    sleep(Duration::from_secs(1));
+    for (prefix, status) in [("10.1.0.0/24", 503), ("10.0.0.0/24", 200)] {
+        let request = site.http().post(format!("{}v1/admin/prefixes", site.api(0))).bearer_auth(&site.token);
+        let request = request.header("floodwatch-stamp", &stamp).json(&json!({"remove": [prefix]}));
+        assert_eq!(request.send().unwrap().status(), status);
+    }
+}
+
+#[test]
 fn a_change_that_would_do_less_or_more_than_it_seems_to_says_so() {
     let site = with_a_prefix();
     assert!(admin(&site, "prefixes remove 10.0.0.0/25", 2).contains("stays part of 10.0.0.0/24"));

@@ -212,12 +212,15 @@ fn a_hub_with_a_full_disk_learns_of_a_revocation() {
 fn a_zone_that_is_added_later_gets_the_prefixes_of_the_api() {
     let mut fleet = Fleet::start();
     fleet.insist("prefixes add 10.9.0.0/16 customer=late vantages=1-2 ceiling_bps=2G --config admin.toml");
-    fleet.insist("prefixes remove 203.0.113.0/24 --config admin.toml");
     let roster = fs::read_to_string(fleet.path("roster.csv")).unwrap();
     fleet.write("roster.csv", &format!("{roster}13,jnb,za,127.0.0.1,10.0.0.13,127.0.0.1:6345\n"));
     fleet.run("init . --update --roster roster.csv", 0);
     fleet.start_servers("za");
     (0..2).for_each(|hub| fleet.start_hub(hub));
+    wait_for("the new zone", || fleet.get(HUBS[0], "/v1/cluster").1["zones"][2]["slots"].as_u64() > Some(1));
+    fleet.list(HUBS[0], "/v1/maintenance");
+    wait_for("word of its lack", || fleet.get(HUBS[0], "/v1/prefixes").1["missed"] == json!(["za"]));
+    fleet.insist("prefixes remove 203.0.113.0/24 --config eu/admin.toml");
     fleet.insist("apply . --config admin.toml");
     assert_eq!(
         fleet.insist("prefixes list --config za/admin.toml"),

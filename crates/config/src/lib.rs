@@ -29,7 +29,7 @@ mod voucher;
 
 pub use address::Address;
 pub use certificates::{CertificateFiles, Identity, NextSecrets, PeerTls, peer_tls_name};
-pub use client::ClientFile;
+pub use client::{ClientFile, STAMP_HEADER};
 pub use cluster::{CellEntry, CellIdEntry, ClusterFile, CollectorEntry, KeyEntry, RouterEntry, ServerEntry};
 pub use collector::{CollectorCell, CollectorFile};
 pub use configuration::{Configuration, Inventory, Parcel, TableDigests, Tables, TakenBack};

@@ -32,8 +32,8 @@ pub fn desk(
                 let held = revisions.held(&digest).context("it does not hold that version")?;
                 Outcome::Version(held.parcel().without(&known))
             }
-            Errand::Yield(time) => {
-                revisions.yield_for(time);
+            Errand::Yield(to, time) => {
+                revisions.yields.grant(to, time);
                 Outcome::Ready
             }
             Errand::CheckReady => {

@@ -110,7 +110,7 @@ impl Founding {
         if follows {
             for mut entry in contents::entries(slot)? {
                 if !self.skipped.is_empty() {
-                    self.traces.follow(&self.state, &mut entry);
+                    self.traces.follow(&self.state, slot.number(), &mut entry);
                 }
                 self.state.apply(&entry);
             }
@@ -238,6 +238,9 @@ impl Founding {
         ledger: LedgerId,
         voters: impl IntoIterator<Item = ServerName>,
     ) -> Result<Stored> {
+        if !self.skipped.is_empty() {
+            self.traces.allow_for(&self.skipped, &self.store.0.index.mark.lock(), &self.state);
+        }
         for record in mem::take(&mut self.traces).into_verdicts(&self.state) {
             self.add(&Entry::Verdict(record))?;
         }

@@ -71,7 +71,8 @@ impl Store {
     /// How many of the verdicts right after `after` no server has. `head` was the region's newest as of slot `slot`.
     pub fn lost_verdicts(&self, region: &RegionName, after: u64, (head, slot): (u64, u64)) -> Result<u64> {
         let lost = self.lost();
-        if lost.is_empty() || !self.is_indexed() {
+        // Even if no slot is lost any more, a recovery may have passed over numbers that were never used.
+        if !self.is_indexed() {
             return Ok(0);
         }
         let mark = self.0.index.mark.lock();

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Store;
 use crate::error::Result;
+use crate::index::Mark;
 
 const RESTORED: &str = "restored";
 
@@ -64,11 +65,13 @@ impl Restored {
 pub(crate) struct Traces {
     /// The latest verdict of each region that they hold or name, and when.
     latest: BTreeMap<RegionName, (u64, Epoch)>,
+    /// The slot of the last verdict that they hold.
+    last_slots: BTreeMap<RegionName, u64>,
 }
 
 impl Traces {
     /// Call it before the entry is applied.
-    pub fn follow(&mut self, state: &State, entry: &mut Entry) {
+    pub fn follow(&mut self, state: &State, slot: u64, entry: &mut Entry) {
         let mut note = |region: &RegionName, seq, epoch| {
             let latest = self.latest.entry(region.clone()).or_insert((seq, epoch));
             *latest = (seq, epoch).max(*latest);
@@ -76,14 +79,31 @@ impl Traces {
         if let Some(record) = entry.verdict_mut() {
             record.ended.extend(lost_ends(state.region(&record.region), record));
             note(&record.region, record.seq, record.epoch);
+            self.last_slots.insert(record.region.clone(), slot);
         } else if let Entry::Order(given) | Entry::StampedOrder(given, _) = entry {
             let named = given.attack.iter().map(|id| (&id.region, &id.seq)).chain(&given.up_to);
             named.for_each(|(region, seq)| note(region, *seq, given.at.epoch()));
         }
     }
 
-    /// The verdicts without which the state would mislead. One goes past each number that an order names, or the order
-    /// would pass to the next attack. One closes each alarm whose attacks all began in a hole, which would else be
+    /// The holes after a region's last verdict may have held more, which were shown. The index knows their numbers as
+    /// far as it had come. Beyond that, the log puts at most one of each region in a slot.
+    pub fn allow_for(&mut self, holes: &[Gap], index: &Mark, state: &State) {
+        let indexed_to = index.holes.first().map_or(index.link.number, |hole| hole.first - 1);
+        let epoch = state.regions().filter_map(|(_, it)| Some(it.head()?.epoch)).max().unwrap_or(Epoch(0));
+        let names: BTreeSet<_> = state.regions().map(|(name, _)| name).chain(index.seqs.keys()).collect();
+        for name in names {
+            let known_to = indexed_to.max(self.last_slots.get(name).copied().unwrap_or(0));
+            let unknown: u64 =
+                holes.iter().map(|it| it.last.number.saturating_sub(known_to.max(it.first - 1))).sum();
+            let known = state.region(name).head().map(|head| head.seq).max(index.seqs.get(name).copied());
+            let latest = self.latest.entry(name.clone()).or_insert((0, epoch));
+            latest.0 = latest.0.max(known.unwrap_or(0) + unknown);
+        }
+    }
+
+    /// The verdicts without which the state would mislead. One goes past each number that may have been used, so that
+    /// none gets a second meaning. One closes each alarm whose attacks all began in a hole, which would else be
     /// taken for an alarm of format 1. The judges begin again whatever still goes on.
     pub fn into_verdicts(self, state: &State) -> Vec<Record> {
         let verdict = |(name, (seq, epoch)): (RegionName, (u64, Epoch))| {

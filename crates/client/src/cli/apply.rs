@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use floodwatch_config::{
-    Base, Inventory, Lineage, Outline, Rows, ServerFile, Submission, Tables, Undoes, read_text,
+    Base, Inventory, Lineage, Outline, Rows, STAMP_HEADER, ServerFile, Submission, Tables, Undoes, read_text,
 };
 use floodwatch_model::names::{ServerName, list};
 use floodwatch_setup::{Provisioned, ZonedFolder, differing_among, name_some, take_turn};
@@ -167,7 +167,7 @@ impl Folder {
         let send = async |contents: &Contents, known: Inventory| {
             let request =
                 client.request(server, Method::POST, &format!("/v1/admin/cluster?dry_run={dry_run}"));
-            patiently(client, server, request.body(self.submission(contents, &known).bytes().clone())).await
+            change(client, server, request.body(self.submission(contents, &known).bytes().clone())).await
         };
         match send(contents, Inventory::of(contents.base.iter().flat_map(Tables::blobs))).await {
             Err(Error::Refused { status: StatusCode::PRECONDITION_FAILED, .. }) => {
@@ -199,6 +199,21 @@ impl Folder {
         }
         if base.as_ref() == Some(file) { Ok(()) } else { Base::note(dir, &self.text, None) }
     }
+}
+
+/// Sends a change with the server's stamp, so that it undoes nothing later, wherever it is held up.
+pub(super) async fn change<T: DeserializeOwned>(
+    client: &Client,
+    server: usize,
+    request: RequestBuilder,
+) -> Result<T, Error> {
+    let probe = client.request(server, Method::GET, "/healthz").timeout(PATIENCE).send().await;
+    let probe = probe.map_err(|error| Error::unavailable(&client.servers()[server], error))?;
+    let stamp = probe.headers().get(STAMP_HEADER).cloned();
+    // That frees its connection for the request.
+    _ = probe.bytes().await;
+    patiently(client, server, stamp.into_iter().fold(request, |request, it| request.header(STAMP_HEADER, it)))
+        .await
 }
 
 /// Waits for the answer for as long as the server shows signs of life.

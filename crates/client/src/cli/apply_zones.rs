@@ -14,7 +14,7 @@ use reqwest::Method;
 use tokio::time::timeout;
 
 use super::admin::in_turn;
-use super::apply::patiently;
+use super::apply::change;
 use super::configuration::in_force;
 use super::zones::each;
 use crate::Client;
@@ -67,7 +67,7 @@ async fn fill(zone: &ZoneName, like: &ZoneName, hubs: &Client) -> Result<()> {
         for request in requests {
             let post = |hub| own.request(hub, Method::POST, "/v1/admin/prefixes").json(&request);
             let (_, Edited { changes, .. }) =
-                in_turn(&own, async |hub| Ok(patiently(&own, hub, post(hub)).await?)).await?;
+                in_turn(&own, async |hub| Ok(change(&own, hub, post(hub)).await?)).await?;
             changes.iter().try_for_each(|line| writeln!(io::stdout(), "zone {zone} {}", printable(line)))?;
         }
         unsettled = Some(nets);

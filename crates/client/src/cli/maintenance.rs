@@ -12,8 +12,8 @@ use serde_json::{Value, json};
 
 use super::admin::in_turn;
 use super::orders::seconds;
-use super::{ClusterArgs, write_json_line};
-use crate::{Error, table, words};
+use super::{ClusterArgs, apply, write_json_line};
+use crate::{table, words};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -77,8 +77,7 @@ pub async fn run(command: Command) -> Result<()> {
     let send = async |server| {
         let request =
             client.request(server, Method::POST, "/v1/admin/maintenance").json(&change).timeout(PATIENCE);
-        let answer = client.send(server, request).await?.json().await;
-        Ok(answer.map_err(|error| Error::unavailable(&client.servers()[server], error))?)
+        Ok(apply::change(&client, server, request).await?)
     };
     let answer: Value = match change {
         Some(_) => in_turn(&client, send).await?.1,

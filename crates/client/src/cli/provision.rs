@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value};
 
 use super::admin::in_turn;
-use super::apply::patiently;
+use super::apply::{change, patiently};
 use super::{ClusterArgs, write_json_line};
 use crate::words::printable;
 
@@ -130,7 +130,7 @@ pub async fn edit(table: &Table, command: EditCommand) -> Result<()> {
     let post =
         |server| client.request(server, Method::POST, &path).header(CONTENT_TYPE, kind).body(body.clone());
     let (_, Edited { version, changes, not_removed, .. }) =
-        in_turn(&client, async |server| Ok(patiently(&client, server, post(server)).await?)).await?;
+        in_turn(&client, async |server| Ok(change(&client, server, post(server)).await?)).await?;
     for change in &changes {
         writeln!(out, "version {version} {}", printable(change))?;
     }

@@ -15,7 +15,6 @@ use floodwatch_client::clock;
 use floodwatch_config::VantageIds;
 use floodwatch_model::listed::Edited;
 use floodwatch_model::names::{CellName, VantageId, ZoneName, list};
-use floodwatch_model::time::LEASE;
 use floodwatch_server::shared::{
     Answer, Connection, EditOptions, MaintenanceChange, NOT_AFTER, Permit, Refusal, edit_request, read_edit,
 };
@@ -91,8 +90,8 @@ impl Hub {
         };
         permit.caller()?;
         // A zone would take it for new.
-        if connection.unread_for > LEASE {
-            return Err(Refusal::unavailable("this hub has stalled, so the request may be out of date"));
+        if connection.is_stale {
+            return Err(Refusal::unavailable("the request was held up, so it may be out of date"));
         }
         let send = async |(zone, request): (usize, Request)| {
             (zone, self.zones[zone].name.clone(), self.send(zone, request).await)

@@ -40,11 +40,12 @@ pub async fn list(
         reading.is_fresh[zone] && timeout(REVISION_GRACE, has_it).await.is_ok()
     };
     reading.is_fresh = join_all(hub.all_zones().into_iter().map(fetched)).await;
-    let known: Vec<_> = hub.all_zones().into_iter().filter_map(|zone| hub.known(zone)).collect();
+    let (names, known): (Vec<_>, Vec<_>) =
+        hub.zones.iter().filter_map(|zone| Some((zone.name.clone(), hub.known(zone.index)?))).unzip();
     if known.is_empty() {
         return Err(Refusal::unavailable("this hub has yet to fetch a configuration: ask another"));
     }
-    let (joined, missed) = (hub.prefixes.clone(), reading.missed(hub.all_zones()));
+    let (joined, mut missed) = (hub.prefixes.clone(), reading.missed(hub.all_zones()));
     let computing = hub.computing.clone();
     hub.compute(move || {
         let version = known.iter().map(|known| known.configuration.version()).sum();
@@ -54,6 +55,11 @@ pub async fn list(
         if last.0 != digests {
             *last = (digests, lists[1..].iter().copied().fold(lists[0].clone(), union));
         }
+        // A zone that lacks a row does not protect it.
+        let lacking = names.into_iter().zip(lists).filter(|(_, list)| list.len() < last.1.len());
+        missed.extend(lacking.map(|(name, _)| name));
+        missed.sort();
+        missed.dedup();
         (missed_header(&missed), selection.answer(version, &last.1, &joined.lists, missed, &computing))
             .into_response()
     })

@@ -1,9 +1,12 @@
 //! Lets a handler ask when its request came, and whether the client still waits for the answer.
 
 use std::os::fd::AsFd;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, LazyLock, Weak};
 use std::time::{Duration, Instant};
 
+use axum::http::{HeaderMap, HeaderValue};
+use floodwatch_config::STAMP_HEADER;
+use floodwatch_model::time::LEASE;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::getsockopt;
 use nix::{getsockopt_impl, libc, sockopt_impl};
@@ -21,27 +24,46 @@ const PROMPT: Duration = Duration::from_millis(500);
 sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u32; 18]);
 const TCPI_LAST_DATA_RECV: usize = 13;
 
+/// Half of the time for which the commands wait for a sign of life.
+const LONGEST_WAY: Duration = Duration::from_secs(5);
+
+/// A stamp names this process, and counts milliseconds from here. So it needs no clock to be right.
+static STAMPS: LazyLock<(String, Instant)> =
+    LazyLock::new(|| (format!("{:x}-", rand::random::<u64>()), Instant::now()));
+
+/// A client may send it back with its next request, to date that by when it was sent.
+pub fn stamp() -> HeaderValue {
+    HeaderValue::try_from(format!("{}{}", STAMPS.0, STAMPS.1.elapsed().as_millis()))
+        .expect("it is plain text")
+}
+
+fn stamped_at(headers: &HeaderMap) -> Option<Instant> {
+    let ms = headers.get(STAMP_HEADER)?.to_str().ok()?.strip_prefix(&STAMPS.0)?.parse().ok()?;
+    STAMPS.1.checked_add(Duration::from_millis(ms))
+}
+
 /// The connection that a request came by. It does not keep that open.
 #[derive(Clone)]
 pub struct Connection {
     socket: Weak<Mutex<TcpStream>>,
-    /// When the kernel got the request. A server that has stalled reads it much later.
-    pub arrived_at: Instant,
-    /// How long it lay there.
-    pub unread_for: Duration,
+    /// The time of the request's stamp, or else when the kernel got it. A stalled server reads it much later.
+    pub sent_at: Instant,
+    /// Its client may have given up, and done other things, before it was read.
+    pub is_stale: bool,
 }
 
 impl Connection {
     /// Call it as a request's head has been read.
-    pub fn of(socket: &Weak<Mutex<TcpStream>>) -> Self {
+    pub fn of(socket: &Weak<Mutex<TcpStream>>, headers: &HeaderMap) -> Self {
         let now = Instant::now();
         let info = socket.upgrade().and_then(|socket| getsockopt(&*socket.lock(), TcpInfo).ok());
         let unread_for = Duration::from_millis(info.map_or(0, |info| info[TCPI_LAST_DATA_RECV].into()));
-        Self { socket: socket.clone(), arrived_at: now - unread_for, unread_for }
+        let sent_at = stamped_at(headers).unwrap_or(now).min(now - unread_for);
+        Self { socket: socket.clone(), sent_at, is_stale: unread_for > LEASE || now - sent_at > LONGEST_WAY }
     }
 
-    pub fn has_just_arrived(&self) -> bool {
-        self.arrived_at.elapsed() < PROMPT
+    pub fn was_just_sent(&self) -> bool {
+        self.sent_at.elapsed() < PROMPT
     }
 
     pub fn ensure_open(&self) -> Answer<()> {

@@ -103,7 +103,7 @@ pub async fn change(
             let Standing { now, schedule: before, absences, changed_ago } = standing(&api, &named).await?;
             connection.ensure_open()?;
             // As with the configuration, it undoes nothing that was done since it came.
-            let is_known = || connection.has_just_arrived() || changed_ago > connection.arrived_at.elapsed();
+            let is_known = || connection.was_just_sent() || changed_ago > connection.sent_at.elapsed();
             if !basis.as_ref().map_or_else(is_known, |basis| *basis == absences) {
                 return Err(Refusal::overtaken("the maintenance of these vantages"));
             }

@@ -11,6 +11,7 @@ use axum::Router;
 use axum::body::HttpBody;
 use axum::http::{HeaderValue, Method, Request, header};
 use axum::response::{IntoResponse, Response};
+use floodwatch_config::STAMP_HEADER;
 use floodwatch_copies::Port;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -28,7 +29,7 @@ use tokio_rustls::TlsAcceptor;
 use tracing::warn;
 
 use super::access::Source;
-use super::connection::Connection;
+use super::connection::{Connection, stamp};
 use super::distant::{Path, port_for_copies};
 use super::error::Refusal;
 use super::metered::{Metered, charged};
@@ -116,7 +117,9 @@ async fn answer(
     // The answer to a change must not be lost, and all of a hub's readers depend on its copy.
     let may_wait = request.method() == Method::GET && !request.uri().path().starts_with(replica::PREFIX);
     let wants_copies = request.headers().contains_key(floodwatch_copies::HEADER);
+    let stamp = request.uri().path().ends_with("/healthz").then(stamp);
     let mut response = TowerToHyperService::new(router).call(request).await?;
+    stamp.map(|stamp| response.headers_mut().insert(STAMP_HEADER, stamp));
     let is_stream =
         response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream");
     if is_stream && !place.begin_stream(is_controller) {
@@ -165,7 +168,8 @@ async fn converse(
         .serve_connection(
             TokioIo::new(stream),
             service_fn(|mut request: Request<Incoming>| {
-                request.extensions_mut().insert(Connection::of(&socket));
+                let connection = Connection::of(&socket, request.headers());
+                request.extensions_mut().insert(connection);
                 answer(router.clone(), place.clone(), from, path.clone(), request)
             }),
         )

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use floodwatch_config::{Inventory, Parcel};
 use floodwatch_migrate::ledger::upgrade;
+use floodwatch_model::names::ServerName;
 use floodwatch_model::time::UnixMs;
 use floodwatch_tables::Digest;
 use serde::{Deserialize, Serialize};
@@ -28,7 +29,7 @@ pub enum Errand {
     /// A page of the unconfirmed floods that have changed since this mark.
     FetchUnconfirmed(unconfirmed::Mark),
     /// Start no change of the configuration for this long, so that mine can be logged.
-    Yield(Duration),
+    Yield(ServerName, Duration),
     /// The last report of a controller that is down, if you have a later one than these dates say.
     FetchLastReport(BTreeMap<String, UnixMs>),
     /// Say whether a large part of the ledger or the configuration is on its way to you.

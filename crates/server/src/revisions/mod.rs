@@ -9,11 +9,11 @@ mod first;
 mod follow;
 mod named;
 mod trail;
+mod yields;
 
 use std::collections::BTreeSet;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{Address, ClusterFile, Configuration, Inventory, Parcel, ServerConfig, ServerEntry};
@@ -24,13 +24,13 @@ use floodwatch_store::{SavedVersions, Store};
 use floodwatch_tables::Digest;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout_at};
 use tracing::{info, warn};
 
 pub use self::first::{PATIENCE, may_propose};
 pub use self::follow::{Follower, RETRY};
 pub use self::named::{Fate, Named};
 pub use self::trail::{Basis, Trail};
+use self::yields::Yields;
 use crate::peers::{Applied, Logged};
 use crate::tls;
 
@@ -78,8 +78,7 @@ pub struct Revisions {
     saved: Mutex<SavedVersions>,
     /// The versions that it has run lately, and the later ones that it holds. Reading these never waits for the disk.
     at_hand: Mutex<Vec<Configuration>>,
-    /// Until when it starts no change of its own, because another server's change keeps losing to them.
-    yields_until: watch::Sender<Instant>,
+    pub yields: Yields,
     logged: watch::Sender<Logged>,
     /// `logged` shows only the newest version, and may skip some.
     pub named: Mutex<Named>,
@@ -121,7 +120,7 @@ impl Revisions {
             changing: Mutex::default(),
             at_hand: Mutex::new(saved.all().cloned().collect()),
             saved: saved.into(),
-            yields_until: watch::Sender::new(Instant::now()),
+            yields: Yields::default(),
             logged: Default::default(),
             named: Mutex::default(),
             trail: Mutex::default(),
@@ -283,20 +282,6 @@ impl Revisions {
     /// For a whole version with a million prefixes, this takes a second.
     pub fn open_parcel(&self, parcel: Parcel) -> Result<Configuration> {
         parcel.open(&self.present_versions())
-    }
-
-    pub fn yield_for(&self, time: Duration) {
-        self.yields_until.send_replace(Instant::now() + time);
-    }
-
-    pub async fn until_own_turn(&self) {
-        let mut ends = self.yields_until.subscribe();
-        loop {
-            let end = *ends.borrow_and_update();
-            if end <= Instant::now() || timeout_at(end, ends.changed()).await.is_err() {
-                return;
-            }
-        }
     }
 }
 

@@ -16,7 +16,7 @@ pub type ChangedRows = Arc<LazyLock<Rows, Box<dyn FnOnce() -> Rows + Send>>>;
 /// What a request's client may have known.
 #[derive(Clone, Copy)]
 pub struct Basis {
-    pub arrived_at: Instant,
+    pub sent_at: Instant,
     /// The version in force then. None if the server could not find out in time.
     pub version: Option<u64>,
 }
@@ -50,10 +50,10 @@ impl Trail {
     /// have missed a client's whole retry, and a later change that put the row back.
     pub fn changed_since(&self, basis: Basis) -> Option<Vec<ChangedRows>> {
         let is_later =
-            |step: &Step| basis.version.map_or(step.at > basis.arrived_at, |known| step.version > known);
+            |step: &Step| basis.version.map_or(step.at > basis.sent_at, |known| step.version > known);
         let rows = |(place, step): (usize, &Step)| {
             let (rows, before) = (step.rows.clone()?, &self.0[place - 1]);
-            let was_away = step.at.saturating_duration_since(before.at.max(basis.arrived_at)) > LEASE;
+            let was_away = step.at.saturating_duration_since(before.at.max(basis.sent_at)) > LEASE;
             (step.version <= before.version + 1 || !was_away).then_some(rows)
         };
         self.0.iter().enumerate().rev().take_while(|(_, step)| is_later(step)).map(rows).collect()
@@ -66,7 +66,7 @@ fn it_gives_the_steps_after_a_basis_unless_some_are_forgotten_or_were_missed_in_
     let at = |ms| start + Duration::from_millis(ms);
     let rows = || Some(Arc::new(LazyLock::new(Box::new(Rows::default) as _)));
     let count =
-        |trail: &Trail, ms, version| Some(trail.changed_since(Basis { arrived_at: at(ms), version })?.len());
+        |trail: &Trail, ms, version| Some(trail.changed_since(Basis { sent_at: at(ms), version })?.len());
     [(0, 1), (5_000, 2), (9_000, 4)]
         .into_iter()
         .for_each(|(ms, version)| trail.push(at(ms), version, rows()));

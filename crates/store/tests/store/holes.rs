@@ -176,18 +176,22 @@ fn a_vote_fills_the_hole_of_a_backup_only_if_it_won() {
 
 #[test]
 fn a_lost_slot_that_turns_up_is_taken_unless_its_numbers_were_given_up() {
-    let dir = tempdir().unwrap();
+    let (dir, empty) = (tempdir().unwrap(), tempdir().unwrap());
     let mut server = Server::with(dir.path(), 4);
+    // No log puts two in a slot. Without an index, one of these numbers is used again, as by a recovery of 0.6.0.
+    server.commit_these([record("r1", 5), record("r1", 6)]);
     server.commit_these([record("r0", 5)]);
     server.commit_these([record("r0", 6)]);
     let mut backup = backup_of(&server.store);
     stop(server);
-    // The second has the last verdict of r1.
-    let [_, last_of_r1] = [3, 5].map(|number| lose(dir.path(), number));
-    let mut server = recover(dir.path());
+    let [_, last_of_r1] = [3, 6].map(|number| lose(dir.path(), number));
+    backup_for_recovery(dir.path()).found(&open(empty.path()).0).unwrap().finish([me()]).unwrap();
+    assert_eq!(backup.mend(&recover(dir.path()).store).unwrap().0, 2);
+
+    let mut server = Server::with(empty.path(), 0);
     assert_eq!(backup.mend(&server.store).unwrap().0, 1);
     assert_eq!(backup.given_up, [last_of_r1]);
-    server.commit_these([Record { status: Ruling::Attack, ended: Vec::new(), ..record("r1", 4) }]);
+    server.commit_these([record("r1", 7)]);
     backup.mend(&server.store).unwrap();
     assert_eq!(backup.given_up, [last_of_r1]);
 }
@@ -229,10 +233,14 @@ fn limit_a_lost_slot_that_no_checkpoint_covers_stops_a_start_until_a_recovery() 
 }
 
 #[test]
-#[should_panic(expected = "its number is not free")]
-fn known_bug_a_recovery_frees_the_number_of_a_regions_last_verdict_if_that_is_lost() {
-    let dir = tempdir().unwrap();
+fn a_recovery_never_frees_the_number_of_a_regions_last_verdict_with_or_without_an_index() {
+    let (dir, empty) = (tempdir().unwrap(), tempdir().unwrap());
     stop(Server::with(dir.path(), 4));
     lose(dir.path(), 5);
-    assert_eq!(recover(dir.path()).seq(), 4, "its number is not free");
+    backup_for_recovery(dir.path()).found(&open(empty.path()).0).unwrap().finish([me()]).unwrap();
+    for server in [recover(dir.path()), Server::with(empty.path(), 0)] {
+        keep_up(&server.store).unwrap();
+        assert_eq!(server.seq(), 5);
+        assert!(server.store.verdicts(&region("r0"), 3, 1).is_err());
+    }
 }

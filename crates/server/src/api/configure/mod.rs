@@ -87,7 +87,7 @@ pub async fn submit(api: &Arc<Api>, request: Request, dry_run: bool) -> Answer<D
     // In a task of its own, so that a client which hangs up cuts off nobody else's request.
     tokio::spawn(async move {
         let _turn = own.changes.turn.lock().await;
-        own.revisions.until_own_turn().await;
+        own.revisions.yields.until_own_turn().await;
         let batch = own.changes.next_batch().into_iter();
         let (requests, replies): (Vec<_>, Vec<_>) = batch.map(|it| (it.request, it.reply)).unzip();
         if !requests.is_empty() {
@@ -122,7 +122,7 @@ async fn commit(api: &Api, requests: Arc<[Request]>) -> Answer<Vec<Answer<Done>>
 }
 
 async fn ask_to_yield(api: &Api, time: Duration) {
-    let (peers, errand) = (api.peers.addresses(), Errand::Yield(time));
+    let (peers, errand) = (api.peers.addresses(), Errand::Yield(api.revisions.config().name.clone(), time));
     let asked = peers.iter().map(|(peer, address)| api.peers.ask(peer, address, &errand));
     _ = timeout(YIELD_WAIT, join_all(asked)).await;
 }

@@ -39,12 +39,12 @@ pub struct Origin {
 impl Origin {
     /// Call it before the body is read, which can take any time.
     pub async fn of(api: &Api, permit: Permit, connection: Connection) -> Answer<Self> {
-        let mut basis = Basis { arrived_at: connection.arrived_at, version: None };
+        let mut basis = Basis { sent_at: connection.sent_at, version: None };
         let feed = api.confirmed_read().await?;
         permit.check_is_awaited(&feed)?;
-        if connection.has_just_arrived() {
+        if connection.was_just_sent() {
             let running = api.config_from(feed.config_version()).await?.topology.version();
-            basis.version = Some(if connection.has_just_arrived() { running } else { feed.config_version() });
+            basis.version = Some(if connection.was_just_sent() { running } else { feed.config_version() });
         }
         Ok(Self { permit, connection, basis })
     }
