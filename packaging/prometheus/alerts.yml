@@ -229,12 +229,20 @@ groups:
           action: "Read its log, which names the exporters. Add them to the roster, or mend their export"
           runbook_url: file:///usr/share/doc/floodwatch/docs/collector.md#is-it-working
       - alert: FloodwatchControllerNotReady
-        expr: up{job="floodwatch-controller"} == 0 or floodwatch_controller_ready == 0
+        expr: up{job="floodwatch-controller"} == 0 or floodwatch_controller_impaired == 1
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Controller {{ $labels.instance }} may not be mitigating"
           action: "Start it, or mend what its /readyz or `floodwatch diversions` names"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/controller.md#health-and-metrics
+      - alert: FloodwatchNotificationsFailing
+        expr: floodwatch_controller_output_failing == 1 and floodwatch_controller_max_routes + floodwatch_controller_max_rules == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Controller {{ $labels.instance }} cannot deliver to {{ $labels.output }}"
+          action: "Mend what `floodwatch diversions` names"
           runbook_url: file:///usr/share/doc/floodwatch/docs/controller.md#health-and-metrics
       - alert: FloodwatchControllerBudgetFull
         expr: floodwatch_controller_diversions{state="queued"} > 0

@@ -136,6 +136,7 @@ fn every_alert_fires_for_its_failure() {
     network.restart_collectors();
     let rules =
         "allow = ['192.0.2.0/24']\nmax_routes = 1\n[output.o]\nkind = 'command'\nprogram = '/bin/true'";
+    let rules = format!("{rules}\n[notify.n]\nkind = 'slack'\nurl = 'http://{}/'", private_address());
     fs::write(network.site.path("rules.toml"), rules).unwrap();
     let metrics = private_address();
     let args =
@@ -147,6 +148,8 @@ fn every_alert_fires_for_its_failure() {
     prometheus.expect("ControllerBudgetFull", || {
         [1, 2].map(|host| network.site.run(&format!("divert 192.0.2.{host} --config admin.toml"), 0))
     });
+    prometheus.expect("NotificationsFailing", || network.flood("203.0.113.200", 101..=106));
+    network.calm();
     prometheus.expect("ControllerNotReady", || drop(controller));
     floods(&network, &mut prometheus);
     load(&network.site, &mut prometheus);

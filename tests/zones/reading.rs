@@ -209,3 +209,22 @@ fn a_command_goes_to_the_hub_that_reaches_every_zone() {
         wait_for(command, || fleet.attempt(command).1.contains("203.0.113.1"));
     }
 }
+
+#[test]
+fn history_is_oldest_first_across_regions_and_names_the_customer_of_an_end() {
+    let fleet = Fleet::start();
+    for (region, reading) in [("nyc", "clear clear attack"), ("ams", "attack clear clear")] {
+        fleet.flood(region, "203.0.113.1");
+        fleet.until_reading(HUBS[0], reading);
+        fleet.calm();
+        fleet.until_reading(HUBS[0], "clear clear clear");
+    }
+    let history = fleet.insist("history --csv --after 2 --config reader.toml");
+    let rows: Vec<Vec<_>> = history.lines().skip(1).map(|row| row.split(',').collect()).collect();
+    let ends: Vec<_> = rows
+        .iter()
+        .filter(|row| row[4] == "ended" && !row[6].is_empty())
+        .map(|row| [row[1], row[7]])
+        .collect();
+    assert_eq!(ends, [["nyc", "acme"], ["ams", "acme"]], "{history}");
+}

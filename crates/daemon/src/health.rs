@@ -40,7 +40,7 @@ pub fn start<T: Health>(address: SocketAddr, statuses: watch::Receiver<T>) -> Re
     Ok(())
 }
 
-fn stuck(status: &impl Health) -> Option<String> {
+pub fn stuck(status: &impl Health) -> Option<String> {
     status.updated_at().is_some_and(|at| at.elapsed() >= STUCK_AFTER).then(|| "its main loop is stuck".into())
 }
 

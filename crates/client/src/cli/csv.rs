@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use floodwatch_model::attack::{Attack, Rate};
+use floodwatch_model::attack::{Attack, AttackId, Rate};
 use floodwatch_model::run::Size;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::verdict::Verdict;
@@ -38,7 +38,11 @@ pub fn attack(out: &mut impl Write, attack: &Attack, names: &Names) -> io::Resul
 }
 
 /// A row for each attack that it begins, changes or ends, or else one for the verdict itself.
-pub fn verdict(out: &mut impl Write, verdict: &Verdict) -> io::Result<()> {
+pub fn verdict(
+    out: &mut impl Write,
+    verdict: &Verdict,
+    customer_of: impl Fn(&AttackId) -> String,
+) -> io::Result<()> {
     let Verdict { region, seq, epoch, status, evidence, .. } = verdict;
     let began = verdict.began.iter().map(|a| {
         (
@@ -47,12 +51,20 @@ pub fn verdict(out: &mut impl Write, verdict: &Verdict) -> io::Result<()> {
         )
     });
     let changed = verdict.changed.iter().map(|a| {
-        (["changed".into(), a.id.to_string(), joined(a.victim), "".into(), words::mix(&a.vectors)], a.peak())
+        (
+            [
+                "changed".into(),
+                a.id.to_string(),
+                joined(a.victim),
+                customer_of(&a.id),
+                words::mix(&a.vectors),
+            ],
+            a.peak(),
+        )
     });
-    let ended = verdict
-        .ended
-        .iter()
-        .map(|a| (["ended".into(), a.id.to_string(), joined(a.victim), "".into(), "".into()], a.peak()));
+    let ended = verdict.ended.iter().map(|a| {
+        (["ended".into(), a.id.to_string(), joined(a.victim), customer_of(&a.id), "".into()], a.peak())
+    });
     let mut events: Vec<_> = began.chain(changed).chain(ended).collect();
     if events.is_empty() {
         let (targets, kind) = (joined(&evidence.targets), joined(evidence.kind.as_ref().map(word)));

@@ -138,7 +138,11 @@ fn output_row(controller: &ControllerStatus, output: &OutputStatus) -> [String; 
         share(output.routes, output.max_routes),
         share(output.rules, output.max_rules),
         output.queued.to_string(),
-        output.session.map_or("-", |session| if session.established { "up" } else { "down" }).into(),
+        output
+            .session
+            .filter(|_| controller.up)
+            .map_or("-", |session| if session.established { "up" } else { "down" })
+            .into(),
         troubles.join("; "),
     ]
 }

@@ -1,11 +1,14 @@
 //! `floodwatch history`.
 
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io::{self, BufWriter, Write};
 
 use anyhow::ensure;
+use floodwatch_model::attack::AttackId;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::Heads;
 use floodwatch_model::time::UnixMs;
+use floodwatch_model::verdict::Verdict;
 
 use super::status::chosen;
 use super::times::{self, Dated};
@@ -52,30 +55,85 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if args.csv {
         writeln!(out, "{}", csv::VERDICT_HEADING)?;
     }
-    let mut lost = Vec::new();
+    let (mut lost, mut customers, mut unread) = (Vec::new(), Customers::default(), Vec::new());
     for (region, head) in heads {
-        let mut after = args.start(&client, &region, head).await?;
-        while after < head {
-            let page = client.verdicts(&region, after).await?;
-            ensure!(page.end(after) > after, "the history of {region} has become shorter");
-            lost.extend(Error::lost(&region, after, &page).map(|error| error.to_string()));
-            after = page.end(after);
-            for verdict in page.verdicts.iter().take_while(|verdict| verdict.seq <= head) {
-                match args.json {
-                    true => write_json_line(&mut out, &Dated::from(verdict))?,
-                    false if args.csv => csv::verdict(&mut out, verdict)?,
-                    false => writeln!(out, "{}", table::verdict_lines(verdict).join("\n"))?,
-                }
+        let after = args.start(&client, &region, head).await?;
+        unread.push(RegionHistory { region, after, head, page: VecDeque::new() });
+    }
+    // Each region's next verdict, oldest first.
+    let mut next = BTreeMap::new();
+    loop {
+        for mut history in unread.drain(..) {
+            if let Some(verdict) = history.next(&client, &mut lost).await? {
+                next.insert((verdict.epoch, verdict.region.clone()), (verdict, history));
+            // A hub gives the empty page at the end only of a zone that it reaches.
+            } else if incomplete && let Err(error) = client.page(&history.region, u64::MAX, 1).await {
+                lost.push(format!("the history of {} may go on: {error}", history.region));
             }
         }
-        // A hub gives the empty page at the end only of a zone that it reaches.
-        if incomplete && let Err(error) = client.page(&region, u64::MAX, 1).await {
-            lost.push(format!("the history of {region} may go on: {error}"));
+        let Some((_, (verdict, history))) = next.pop_first() else { break };
+        match args.json {
+            true => write_json_line(&mut out, &Dated::from(&verdict))?,
+            false if args.csv => customers.write(&mut out, &client, &verdict).await?,
+            false => writeln!(out, "{}", table::verdict_lines(&verdict).join("\n"))?,
         }
+        unread.push(history);
     }
     out.flush()?;
     ensure!(lost.is_empty(), lost.join("\n"));
     Ok(())
+}
+
+/// One region's verdicts up to `head`, a page at a time.
+struct RegionHistory {
+    region: RegionName,
+    after: u64,
+    head: u64,
+    page: VecDeque<Verdict>,
+}
+
+impl RegionHistory {
+    async fn next(&mut self, client: &Client, lost: &mut Vec<String>) -> anyhow::Result<Option<Verdict>> {
+        let Self { region, after, head, .. } = self;
+        while self.page.is_empty() && after < head {
+            let page = client.verdicts(region, *after).await?;
+            ensure!(page.end(*after) > *after, "the history of {region} has become shorter");
+            lost.extend(Error::lost(region, *after, &page).map(|error| error.to_string()));
+            *after = page.end(*after);
+            self.page.extend(page.verdicts.into_iter().take_while(|verdict| verdict.seq <= *head));
+        }
+        Ok(self.page.pop_front())
+    }
+}
+
+/// Those of the open attacks. Only the verdict that begins an attack names its customer.
+#[derive(Default)]
+struct Customers(HashMap<AttackId, String>);
+
+impl Customers {
+    async fn write(
+        &mut self,
+        out: &mut impl Write,
+        client: &Client,
+        verdict: &Verdict,
+    ) -> anyhow::Result<()> {
+        self.note(verdict);
+        for id in verdict.changed.iter().map(|it| &it.id).chain(verdict.ended.iter().map(|it| &it.id)) {
+            if !self.0.contains_key(id) {
+                let page = client.page(&id.region, id.seq.saturating_sub(1), 1).await?;
+                page.verdicts.iter().for_each(|first| self.note(first));
+            }
+        }
+        csv::verdict(out, verdict, |id| self.0.get(id).cloned().unwrap_or_default())?;
+        verdict.ended.iter().for_each(|end| _ = self.0.remove(&end.id));
+        Ok(())
+    }
+
+    fn note(&mut self, verdict: &Verdict) {
+        self.0.extend(
+            verdict.began.iter().map(|it| (it.id.clone(), it.customer.as_deref().unwrap_or("").into())),
+        );
+    }
 }
 
 impl Args {

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Instant;
 
 use floodwatch_client::words::word;
-use floodwatch_daemon::health::Health;
+use floodwatch_daemon::health::{Health, stuck};
 use floodwatch_model::mitigation::{DiversionState, OutputStatus};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
@@ -32,6 +32,14 @@ impl Health for Status {
     }
 }
 
+impl Status {
+    /// Whether routes may be missing. A standby, or a channel of notifications that fails, is only not ready.
+    fn is_impaired(&self) -> bool {
+        let fails = |it: &OutputStatus| it.error.is_some() && it.max_routes.max(it.max_rules) > 0;
+        stuck(self).is_some() || self.report.trouble.is_some() || self.report.outputs.iter().any(fails)
+    }
+}
+
 impl Collector for Status {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         use DiversionState::{Announced, Held, Proposed, Queued, Refused, Sending, Withdrawing};
@@ -50,6 +58,13 @@ impl Collector for Status {
         by_output("max_rules", "The budget of Flowspec rules", |output| output.max_rules)?;
         by_output("output_failing", "1 while a delivery fails", |output| output.error.is_some().into())?;
 
+        let metric = encoder.encode_descriptor(
+            "impaired",
+            "1 while it may not be mitigating",
+            None,
+            MetricType::Gauge,
+        );
+        metric?.encode_gauge(&i64::from(self.is_impaired()))?;
         let mut metric =
             encoder.encode_descriptor("diversions", "Routes and rules", None, MetricType::Gauge)?;
         for state in [Announced, Held, Withdrawing, Sending, Queued, Proposed, Refused] {
@@ -67,4 +82,16 @@ impl Collector for Status {
         }
         Ok(())
     }
+}
+
+#[test]
+fn neither_a_standby_nor_a_failing_notification_impairs_mitigation() {
+    let failing = |max_routes| {
+        let output = serde_json::json!({"name": "a", "kind": "b", "routes": 0, "max_routes": max_routes, "rules": 0,
+            "max_rules": 0, "queued": 0, "error": "500"});
+        let mut status = Status::default();
+        status.report.outputs.push(serde_json::from_value(output).unwrap());
+        status
+    };
+    assert_eq!([Status::default(), failing(0), failing(9)].map(|it| it.is_impaired()), [false, false, true]);
 }
