@@ -6,8 +6,10 @@
 
 **Cause.** Any age was believed, and what is older than the collector is left out.
 
-**Fix.** If even the newest flow of the last 30 to 60 s ended longer ago than the longest supported timeout, that lag is taken off every age.
+**Fix.** If every flow of a session has ended over two minutes before its export, the least recent lag is taken off every age.
 
-**Cost.** If an exporter's clocks part while it runs, up to a minute of flows is still misdated.
+**What failed.** The first fix took any lag over a minute for a second clock. An independent test of it, run by a model, had an exporter fall 65 s behind, which then read clear. `an_exporter_that_falls_behind_does_not_pass_for_one_with_two_clocks` shows that.
+
+**Cost.** A lag of one to two minutes, or one that begins while a session runs, is still taken for a queue. A queue of over two minutes that is there at a collector's start is taken for a second clock.
 
 **Test.** `crates/flow/tests/all/long_flows.rs`: `flows_whose_clock_is_far_behind_their_headers_count_as_recent`.

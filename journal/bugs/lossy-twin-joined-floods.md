@@ -10,6 +10,8 @@
 
 **What failed.** Asking for half of the time to be lost was not enough: lost samples are made up for by weight, so 65 to 80% of the time counted as heard.
 
+**Still open.** Seed 14 of the same scene joins two pulses, and seeds 1 to 13 do not. It is not traced.
+
 **Cost.** The end can still be shown some 3 s late, since that twin's watermarks lag. Its date is right.
 
 **Test.** `lab/rig/tests/rig/hearing.rs`: `nor_does_a_twin_that_loses_most_datagrams`.

@@ -177,27 +177,32 @@ impl Roster {
         }
     }
 
-    /// For each witness that has left the run's group, the place of its cell.
-    fn moved_witnesses(&self, run: &Run) -> impl Iterator<Item = usize> + Clone {
-        let has_lost_its_guard = self.has_lost_its_guard(run);
-        let is_other = move |place: &usize| {
-            has_lost_its_guard
-                || matches!(run.group, GroupId::Cell(own) if self.cells.get(&own) != Some(place))
-        };
-        run.witnesses
-            .iter()
-            .filter_map(|witness| Some(self.topology.place_of(witness.vantage)?.0))
-            .filter(is_other)
+    /// Each witness that has left the run's cell for another, with that one.
+    fn moved_witnesses(&self, run: &Run) -> impl Iterator<Item = (VantageId, &Cell)> + Clone {
+        run.witnesses.iter().filter_map(|witness| {
+            let (GroupId::Cell(own), (place, _)) = (run.group, self.topology.place_of(witness.vantage)?)
+            else {
+                return None;
+            };
+            (self.cells.get(&own) != Some(&place)).then(|| (witness.vantage, &self.topology.cells()[place]))
+        })
     }
 
-    pub(crate) fn spans_cells(&self, run: &Run) -> bool {
-        self.moved_witnesses(run).next().is_some()
+    /// Whether one of the run's witnesses has moved to a cell whose runs, among `others`, may count it too.
+    pub(crate) fn spans_cells<'a>(&self, run: &Run, others: impl Iterator<Item = &'a Run> + Clone) -> bool {
+        self.moved_witnesses(run).any(|(vantage, cell)| {
+            let group = GroupId::Cell(self.topology.cell_id(&cell.name));
+            others.clone().filter(|other| other.group == group).any(|other| {
+                other.routers as usize > other.witnesses.len()
+                    || other.witnesses.iter().any(|it| it.vantage == vantage)
+            })
+        })
     }
 
     /// If most of the run's witnesses have left for another cell of the region, the same flood as an unheard run of that.
     pub fn after_move(&self, region: &RegionName, run: &Run) -> Option<Run> {
         let elsewhere = self.moved_witnesses(run);
-        let cell = &self.topology.cells()[elsewhere.clone().next()?];
+        let (_, cell) = elsewhere.clone().next()?;
         (cell.region == *region && 2 * elsewhere.count() > run.witnesses.len())
             .then(|| GroupId::Cell(self.topology.cell_id(&cell.name)))
             .map(|group| Run { group, state: RunState::Unheard, ..run.clone() })

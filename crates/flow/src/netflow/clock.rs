@@ -1,7 +1,7 @@
 //! Turns the times in an exporter's records into ages, so that its clock need not be right.
 
 use super::fields::{Field, Fields, TimeUnit, Values};
-use super::long_flows::{LEAST_TIMEOUT_MS, MAX_TIMEOUT_MS};
+use super::long_flows::LEAST_TIMEOUT_MS;
 use super::message::Message;
 use crate::timing::{MILLISECOND, Micros, SECOND};
 
@@ -23,6 +23,8 @@ pub struct Clock {
     swaps_times: bool,
     /// By how much the newest end of any recent flow lay after its export, so usually less than zero.
     newest_end: Offset,
+    /// Whether any flow has been exported within a cache's longest wait.
+    has_been_prompt: bool,
     /// Whether any record has had a start before its end. Some exporters write one time in both fields.
     pub has_shown_duration: bool,
 }
@@ -108,14 +110,14 @@ impl Clock {
         Times { start_ms, end_ms, written_start: start_ms.map(|_| start.unwrap_or(newest)) }
     }
 
-    /// No cache holds all of its flows for longer than any timeout. If it seems to, they are by another clock than its
+    /// No cache holds all of its flows for longer than any timeout. If it always seems to, they are by another clock than its
     /// headers, and the newest end stands in for the time of the export.
     #[inline(always)]
     pub fn without_lag(&mut self, now: Micros, times: Times) -> Times {
-        let Some(end_ms) = times.end_ms else { return times };
+        self.has_been_prompt |= times.end_ms.is_some_and(|end_ms| end_ms <= OLDEST_END_MS);
+        let Some(end_ms) = times.end_ms.filter(|_| !self.has_been_prompt) else { return times };
         let now_ms = (now / MILLISECOND) as i64;
         let lag_ms = now_ms - self.newest_end.read(now, now_ms - end_ms.clamp(0, ANY_AGE_MS), ANY_AGE_MS);
-        let lag_ms = if lag_ms > i64::from(MAX_TIMEOUT_MS) + EXPORT_DOUBT_MS { lag_ms } else { 0 };
         let [start_ms, end_ms] = [times.start_ms, times.end_ms].map(|age| Some(age?.saturating_sub(lag_ms)));
         Times { start_ms, end_ms, ..times }
     }

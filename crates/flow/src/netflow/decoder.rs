@@ -172,13 +172,12 @@ impl Decoder {
             flow.ages_ms = times.ages_ms(is_single);
             if !is_single || matches!(flow.counting, Counting::Update | Counting::Teardown) {
                 let written_ages_ms = flow.ages_ms.filter(|_| times.has_both());
-                // A start that has never differed from its end says nothing, but is all there is until a timeout is known.
-                let is_dubious =
-                    times.has_both() && !session.clock.has_shown_duration && flow.counting == Counting::Delta;
-                let (start, timeout_ms) = match is_dubious {
-                    true => (None, timeout_ms.or(session.long_flows.interval_ms()).or(Some(0))),
-                    false => (times.written_start, timeout_ms),
-                };
+                // A start that has never differed from its end says nothing, if the exporter is known to have a cache.
+                let is_dubious = times.has_both()
+                    && !session.clock.has_shown_duration
+                    && flow.counting == Counting::Delta
+                    && timeout_ms.is_some();
+                let start = times.written_start.filter(|_| !is_dubious);
                 let is_guessed = start.is_none() && timeout_ms.or(session.long_flows.interval_ms()).is_none();
                 session.long_flows.since_record_before(now, &mut flow, &values, start, timeout_ms);
                 flow.lacks_usual_start = fields.has(Field::Start) && is_guessed;

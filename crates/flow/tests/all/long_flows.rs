@@ -249,7 +249,7 @@ fn flows_that_differ_in_any_likely_key_are_told_apart_however_they_come() {
 
 #[test]
 fn flows_whose_clock_is_far_behind_their_headers_count_as_recent() {
-    for behind_ms in [90_000, 3_600_000, 864_000_000] {
+    for behind_ms in [150_000, 3_600_000, 864_000_000] {
         let skewed = |element, ms| number(element, 8, UNIX_MS + ms - behind_ms);
         let record = |ms| vec![number(2, 8, 80_000), skewed(152, ms - TIMEOUT_MS), skewed(153, ms)];
         let pps = play(records(90_000, record)).pps(20_000..85_000);
@@ -259,8 +259,22 @@ fn flows_whose_clock_is_far_behind_their_headers_count_as_recent() {
 
 #[test]
 fn a_cache_that_writes_each_end_as_the_start_too_makes_no_spikes() {
-    let trace = play(records(90_000, |ms| vec![number(2, 8, 80_000), time(152, ms), time(153, ms)]));
-    trace.assert_steady(25_000..85_000, 16_000.0);
+    let mut arrivals = records(90_000, |ms| vec![number(2, 8, 80_000), time(152, ms), time(153, ms)]);
+    // With no stated timeout it may have no cache, and each record may be a burst.
+    assert!(play(arrivals.clone()).given.iter().all(|it| it.span_ms.is_empty()));
+    let mut exporter = Exporter { sequence: u32::MAX - 1, ..Exporter::new(Ipfix) };
+    let timeout = exporter.options(400, &[vec![number(1, 4, 77), number(36, 2, TIMEOUT_MS / 1000)]]);
+    arrivals.push((BEGAN_MS * 1000, exporter.message(BEGAN_MS, 1, &[&timeout])));
+    play(arrivals).assert_steady(25_000..85_000, 16_000.0);
+}
+
+#[test]
+fn an_exporter_that_falls_behind_does_not_pass_for_one_with_two_clocks() {
+    let end = |ms: u64| UNIX_MS + ms - if ms < 30_000 { 0 } else { 125_000 };
+    let record =
+        |ms| vec![number(2, 8, 80_000), number(152, 8, end(ms) - TIMEOUT_MS), number(153, 8, end(ms))];
+    let trace = play(records(300_000, record));
+    assert!(trace.given.iter().all(|it| it.span_ms.end < 180_000.0));
 }
 
 #[test]

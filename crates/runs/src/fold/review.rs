@@ -16,7 +16,7 @@ use serde::Serialize;
 
 use super::leg::{Extent, LONGEST_CALM, Standing, is_found_after, needs_handover, sure_last_sight};
 use super::nesting::Recorded;
-use super::profile::Parts;
+use super::profile::{Parts, former_release};
 use super::senders::Senders;
 use super::timeline::{Cover, FOR_EVER, Stretch, Timeline};
 use crate::outbox::REPEAT_AFTER;
@@ -91,8 +91,18 @@ impl<'a> Review<'a> {
         before: &Progress,
     ) -> Outcome {
         let waiting_since = before.waiting_since.unwrap_or(now.uptime);
-        // The two disagree only after a slot was lost.
         let open = recorded.context.state.key_of(victim).map(|key| recorded.draft.attack(key).began);
+        // The fold did not begin this attack, or a slot was lost. The servers then send runs that say how long it has lasted.
+        if open.is_some()
+            && before.attack.is_none()
+            && runs.iter().all(|held| held.run.id.by.owner != former_release())
+        {
+            return Outcome {
+                events: Vec::new(),
+                keeps: vec![true; runs.len()],
+                progress: Progress::default(),
+            };
+        }
         let attack = open.map(|began| before.attack.unwrap_or(Period { from: began, until: began }));
         let keeps = runs.iter().map(|held| senders.follows(held)).collect();
         let mut review = Self {
@@ -179,7 +189,10 @@ impl<'a> Review<'a> {
         let (context, placed) = (self.recorded.context, self.in_present_cell(held));
         let extent =
             Extent::of(&placed, self.runs, self.senders, self.now.at, context.may_be_listed(&placed.run));
-        Extent { spans_cells: context.roster.spans_cells(&held.run), ..extent }
+        Extent {
+            spans_cells: context.roster.spans_cells(&held.run, self.runs.iter().map(|other| &other.run)),
+            ..extent
+        }
     }
 
     /// If a run's witnesses have left its cell, no calm there speaks of its flood. It is then an unheard run of their new cell.

@@ -5,10 +5,12 @@ use floodwatch_model::groups::{Listing, PrefixList};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Batch, Incarnation, Lane, OwnerClock, Period, Run, RunIds, RunState, Size};
 use floodwatch_model::time::{Now, UnixMs};
-use floodwatch_runs::{Outbox, former_release};
+use floodwatch_record::Entry;
+use floodwatch_record::folded::Fold;
+use floodwatch_runs::{Outbox, fold, former_release};
 
 use crate::bench::{Bench, JUDGE, Sender};
-use crate::parts::{collector, date, list, mono, topology};
+use crate::parts::{REGION, collector, date, list, mono, topology};
 
 const HOST: &str = "10.0.0.7/32";
 
@@ -328,4 +330,37 @@ fn a_fast_clocks_batch_that_waited_at_a_paused_server_keeps_its_true_dates() {
     bench.inbox.add(mono(20_000), bench.ledger.folds(), batch);
     bench.until(30_000);
     assert!(matches!(bench.dates(HOST)[..], [(5000..=5500, _)]), "{:?}", bench.dates(HOST));
+}
+
+#[test]
+fn a_router_that_moves_after_a_kept_flood_takes_nothing_from_its_size() {
+    let mut bench = Bench::new();
+    bench.cut_all(true);
+    let runs = [0, 1].map(|cell| bench.begin(cell, cell, HOST, 1000));
+    bench.until(6000);
+    runs.iter().for_each(|run| bench.close(run));
+    bench.until(9000);
+    let moved = topology(|parts| {
+        let seat = parts.cells[0].roster.remove(runs[0].witnesses[0].vantage.0 as usize);
+        parts.cells[1].roster.insert(0, seat);
+    });
+    bench.roster = bench.roster.followed_by(mono(9000), moved, 2);
+    bench.cut_all(false);
+    bench.until(15_000);
+    assert_eq!(bench.ledger.attacks[0].peak_pps, 2000);
+}
+
+#[test]
+fn an_attack_that_a_former_release_left_open_is_not_split_by_a_run_that_comes_before_its_takeover() {
+    let (mut former, mut bench) = (Bench::new(), Bench::new());
+    former.begin(0, 0, HOST, 1000);
+    former.tick();
+    let empty = Fold::empty(REGION.clone(), former.ledger.folds().position());
+    bench.ledger.apply(&Entry::Folded(Fold { verdict: former.verdicts.pop(), ..empty }.into()));
+    bench.now_ms = 20_000;
+    bench.begin(0, 0, HOST, 1000);
+    let batch = newest_batch(&mut bench);
+    bench.inbox.add(mono(20_000), bench.ledger.folds(), batch);
+    let folded = fold(&bench.ledger.context(&bench.roster, bench.time()), &bench.inbox).unwrap();
+    assert_eq!((folded.victims.len(), folded.verdict), (1, None));
 }
