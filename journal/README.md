@@ -13,7 +13,8 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [baselines-that-remember](baselines-that-remember.md) | Baselines that remember |
 | [an-idle-tick](an-idle-tick.md) | A budget for sizes, a timing that misled, and clocks that are wrong together |
 | [the-fold-under-test](the-fold-under-test.md) | What older tests, an upgrade and paused daemons found in the fold |
-| [the-switch](the-switch.md) | The switch from claims to runs, and why it was taken back |
+| [the-switch](the-switch.md) | The switch from claims to runs: its cost, and the three tries that were taken back |
+| [vanished-tests](vanished-tests.md) | The tests that went with the claims, and their ports |
 | [bgp-speaker](bgp-speaker.md) | A BGP speaker of our own |
 | [collector-threads](collector-threads.md) | A collector's threads, and a tracker that keeps up |
 | [ending-a-flood](ending-a-flood.md) | A flood ends by a test of its own |

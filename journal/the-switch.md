@@ -1,10 +1,44 @@
-# The switch from claims to runs, and why it was taken back
+# The switch from claims to runs
 
-**fdd9c4fb put runs back on main,** because claims lose floods. The features built on runs have yet to be removed, and 0.6.0's data has no migration. The rest of this entry is older.
+Claims lose floods, so 0.7.0 detects and records by runs. Runs had three times been made the only pipeline, and each time failed [the gate](one-rig.md) and were taken back.
+The gate was then withdrawn: the bugs that runs cure are worse than those known in them. [The features that were built on them](features-left-out-of-0.7.md) stay out.
 
-Runs have three times been made the only pipeline, and each time failed [the gate](one-rig.md). Each time one commit put the claims back. The third is the merge "Keep claims, since runs fail the largest drill".
-**Its first parent holds the switch and all that is built on it,** which is also the branch `next`: profiles, mined rules, traffic, customers, moving a region, and a cell on many cores. `git revert -m 1` of that merge brings all of it back.
-Where claims are the default, `FLOODWATCH_PIPELINE=runs` selects the runs of the first try. The two trees store runs differently under the same unreleased format numbers, so if one is released, the other needs new numbers and a migration.
+## What the switch cost
+
+An outside load generator played 0.6.0 and runs in turn, on 32 idle cores, with the same fresh seeds. It checks every answer. Runs were those of "End no attack because its routers moved or its senders restarted".
+
+| workload | 0.6.0 | runs |
+|---|---|---|
+| 10,000 hosts at once, three runs: never recorded | 865, 573, 3,108 | 0, and no other wrong answer |
+| The last is named | never | 1.64, 1.62, 1.66 s |
+| The region reads unknown | 23, 17, 28 s | 0 |
+| **From verdict to webhook, p99** | 8 and 9 ms in two runs | **220, 431, 365 ms,** where the workload allows 100 |
+| 9,500 floods through two outages, one run: the slowest fresh flood afterwards | 3.6 s | 0.39 s. Neither had a wrong answer |
+| 16,000 hosts in eight regions, one run: the last is named; unknown; wrong | 18 s; 7.7 s; one innocent /24 | 3.0 s; 0; none |
+| 26 floods, one run: the median; a server's cores | 133 ms; 0.05 | 115 ms; 0.06 |
+
+Routes wait longer after their verdict because one verdict now begins thousands of attacks. Counted from the flood, they come much sooner.
+The other costs were measured at the tries below, and not again: large split cells take the servers 15 cores where claims took 6.3, and a calm carrier takes 6.9 cores and 3.4 GB, against 4.2 and 1.6.
+Every format changed, so all processes upgrade together. `growth.toml` fails on both.
+
+## What it cured
+
+[The tests that went with the claims](vanished-tests.md) pairs each `known_bug` test of 0.6.0 with the test that plays its scene now. These bugs had no such test:
+
+| bug of 0.6.0 | test |
+|---|---|
+| A flood is lost while every server is down | `a_flood_that_no_server_heard_outlasts_a_restart_of_its_collectors`, `floods_that_end_while_no_judge_hears_are_recorded_afterwards` |
+| Thousands of victims are never recorded | `a_storm_on_10_000_hosts` |
+| A host's flood in or after a carpet is lost | `a_host_in_a_carpet_is_an_attack_of_its_own_and_adds_nothing_to_the_carpet`, `a_host_that_outlasts_its_carpet_is_under_a_name_throughout` |
+| First samples that arrive together inflate the sure peak | `a_flood_whose_first_samples_arrive_together_has_its_true_peak` |
+| A short flood reads half its size | `a_flood_of_one_second_has_its_size`, `a_carpet_of_one_second_has_its_size` |
+| A returning collector names a service that grew meanwhile | `a_twin_that_returns_names_no_service_that_grew_meanwhile` |
+| With most exports lost, a carpet reads clear | `no_carpet_reads_clear_while_nearly_all_exports_are_lost` |
+| A search names no unwatched time | `a_time_in_which_neither_twin_watched_is_named_and_so_is_a_long_silence` |
+
+One outside check, of a peak that falls when servers restart, can no longer set its scene: it needs a peak that is shown but not recorded, and runs record each rise of 5%. A copy that asks only for the peak to be shown passed.
+
+**The wrong guess** this time was that ported tests would show what claims had got right. Independent tests, run by models, found over twenty regressions, nearly all in scenes that neither tree had played.
 
 ## The third try
 

@@ -1,9 +1,13 @@
 //! Each packet of a long flow counts once, over the time that it took.
 
+use std::num::NonZero;
+
 use floodwatch_flow::Format::Ipfix;
+use floodwatch_model::export::ExportSettings;
 
 use crate::exporter::*;
-use crate::trace::{Arrival, at, play};
+use crate::roster::listed;
+use crate::trace::{Arrival, at, play, play_on};
 
 /// A flow begins at this time, and its records come each `TIMEOUT_MS`.
 const BEGAN_MS: u64 = 10_000;
@@ -259,13 +263,11 @@ fn flows_whose_clock_is_far_behind_their_headers_count_as_recent() {
 
 #[test]
 fn a_cache_that_writes_each_end_as_the_start_too_makes_no_spikes() {
-    let mut arrivals = records(90_000, |ms| vec![number(2, 8, 80_000), time(152, ms), time(153, ms)]);
+    let arrivals = records(90_000, |ms| vec![number(2, 8, 80_000), time(152, ms), time(153, ms)]);
     // With no stated timeout it may have no cache, and each record may be a burst.
     assert!(play(arrivals.clone()).given.iter().all(|it| it.span_ms.is_empty()));
-    let mut exporter = Exporter { sequence: u32::MAX - 1, ..Exporter::new(Ipfix) };
-    let timeout = exporter.options(400, &[vec![number(1, 4, 77), number(36, 2, TIMEOUT_MS / 1000)]]);
-    arrivals.push((BEGAN_MS * 1000, exporter.message(BEGAN_MS, 1, &[&timeout])));
-    play(arrivals).assert_steady(25_000..85_000, 16_000.0);
+    let settings = ExportSettings { active_timeout_s: NonZero::new(5), ..ExportSettings::default() };
+    play_on(listed(settings), arrivals).assert_steady(25_000..85_000, 16_000.0);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::exporter::*;
 use crate::missing::each_10_ms;
 use crate::trace::{at, play_on};
 
-fn listed(settings: ExportSettings) -> Router {
+pub fn listed(settings: ExportSettings) -> Router {
     let mut router = Router::new(Arc::default());
     router.set_export(settings);
     router
