@@ -54,7 +54,7 @@ pub struct Statuses {
     #[serde(default)]
     pub zone_ledgers: Vec<String>,
     /// At a hub, the regions of each of those. When one zone is rebuilt, only its regions start over.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(default)]
     pub zone_regions: Vec<Vec<RegionName>>,
 }
 

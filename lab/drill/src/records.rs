@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use floodwatch_audit::{Record, UnixUs};
 use serde::{Deserialize, Serialize};
 
-const MAGIC: &[u8] = b"floodwatch drill record 3\n";
+const MAGIC: &[u8] = b"floodwatch drill record 4\n";
 const EXTENSION: &str = "record";
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
