@@ -11,6 +11,8 @@ use crate::tiers::{BEYOND_AN_UPLOAD, Demand};
 
 /// A scan of a prefix can come from up to this many more sources than a test of a host.
 const MORE_FOR_PREFIXES: f32 = 8.0;
+/// More clients than a test of bandwidth has at once. A real flood of one size came from ten.
+const TESTERS: f32 = 8.0;
 /// More far ends than one site's tunnels have, spares included.
 const TUNNEL_ENDS: f32 = 6.0;
 /// More connections than a few servers' transfers open.
@@ -47,6 +49,11 @@ impl Traffic {
         let fewer = (many / self.ceilings.max(1.0).powi(2)).floor();
         match senders(self.shape) {
             _ if demand.is_certain && self.is_to_host && self.ceilings >= 1.0 => 0.0,
+            // Nobody scans or tests a host with SYN-ACKs, and one reflector can send all of a flood.
+            _ if self.shape == Shape::Only(SynAck) && self.is_to_host => 0.0,
+            Senders::Probe if self.is_to_host && matches!(self.shape, Shape::OneSize(Udp, _)) => {
+                fewer.min(TESTERS)
+            }
             Senders::Probe => fewer,
             Senders::Tunnel => fewer.max(TUNNEL_ENDS),
             Senders::Upload if !self.may_be_a_transfer() => fewer,

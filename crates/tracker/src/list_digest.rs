@@ -72,15 +72,17 @@ impl ListDigest {
         self.0.get(block).copied().unwrap_or_default()
     }
 
-    /// Prefixes that contain every row that has come, gone, or changed how closely it is watched.
-    pub fn changes_since(&self, former: &Self) -> Vec<Prefix> {
+    /// Prefixes that contain every row that has come, gone, or changed how closely it is watched. Each says whether it
+    /// is just that row, so that no other has changed with it.
+    pub fn changes_since(&self, former: &Self) -> Vec<(Prefix, bool)> {
         if self.0.is_empty() && !former.0.is_empty() {
-            return vec![Prefix::default()];
+            return vec![(Prefix::default(), false)];
         }
         let blocks = self.0.keys().chain(former.0.keys().filter(|block| !self.0.contains_key(block)));
         let change = |block: &IpNet| {
             let difference = self.sum(block).xor(former.sum(block));
-            (difference != RowSum::default()).then(|| difference.single_row().unwrap_or((*block).into()))
+            (difference != RowSum::default())
+                .then(|| difference.single_row().map_or(((*block).into(), false), |row| (row, true)))
         };
         blocks.filter_map(change).collect()
     }
@@ -96,5 +98,5 @@ fn one_changed_row_of_a_block_is_told_exactly_and_more_as_the_block() {
     let before = digest(&["10.0.0.0/8", "10.1.1.0/24", "10.2.1.0/24", "10.4.0.0/24"]);
     let after = digest(&["10.0.0.0/8", "10.1.1.0/24", "10.1.2.0/24", "10.2.2.0/24", "2001:db8::/29"]);
     let changes = ["10.1.2.0/24", "10.2.0.0/16", "2001:db8::/29", "10.4.0.0/24"];
-    assert_eq!(after.changes_since(&before), changes.map(net).map(Prefix::from));
+    assert_eq!(after.changes_since(&before), changes.map(|it| (net(it).into(), it != "10.2.0.0/16")));
 }

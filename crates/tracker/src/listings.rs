@@ -129,12 +129,12 @@ impl Listings {
         self.list.within(block.into()).map(|row| row.net.into()).filter(move |&row| row != block)
     }
 
-    /// The addresses of an unprotected prefix that no protected row in it has.
-    pub fn unlisted_parts(&self, prefix: Prefix) -> Vec<Prefix> {
+    /// The addresses of a prefix that no narrower protected row has.
+    pub fn parts_outside_rows(&self, prefix: Prefix) -> Vec<Prefix> {
         let all_of_v4 = Prefix::from(IpNet::default());
         let (mut parts, mut pending) = (Vec::new(), vec![prefix]);
         while let Some(part) = pending.pop() {
-            if self.listed(part).is_some() {
+            if self.listed(part).is_some_and(|it| it.length > prefix.length()) {
                 continue;
             }
             match self.first_within(part).is_some() || part != all_of_v4 && part.contains(all_of_v4) {

@@ -73,7 +73,10 @@ fn part_of<'a>(whole: &Evidence<'a>, part: Prefix) -> Evidence<'a> {
 /// crowd in one place excuses no such flood in another.
 fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
     let is_local = demand.is_certain
-        || matches!(whole.shape(), Shape::Only(Class::Icmp) | Shape::Fragments | Shape::Spray(_));
+        || matches!(
+            whole.shape(),
+            Shape::Only(Class::Icmp | Class::Gre) | Shape::Fragments | Shape::Spray(_)
+        );
     // With no baseline, the handshakes of every busy block would have to be divided.
     let unexcused = (is_local && whole.window.of.is_warm()).then(|| whole.clone().unexcused());
     let block = unexcused.as_ref().unwrap_or(whole);

@@ -35,7 +35,7 @@ impl Shards {
     /// Only the addresses that were not watched are cold, and the blocks that have no others.
     fn watch(&mut self, context: Context, prefix: Prefix, former: &Listings) {
         let mut blocks = BTreeMap::<Prefix, Vec<Prefix>>::new();
-        for part in former.unlisted_parts(prefix) {
+        for part in former.parts_outside_rows(prefix) {
             let Some(listed) = context.listings.listed(part) else { continue };
             self.across(part).iter_mut().for_each(|shard| shard.make_cold(context, part, Extent::AllWithin));
             part.blocks(listed.length).for_each(|block| blocks.entry(block).or_default().push(part));

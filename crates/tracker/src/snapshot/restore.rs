@@ -54,7 +54,11 @@ impl Snapshot {
         if replaced.routers.is_empty() {
             return;
         }
-        let relisted = self.list.as_ref().map(|former| list.changes_since(former)).unwrap_or_default();
+        let changes = self.list.iter().flat_map(|former| list.changes_since(former));
+        let parts = |(prefix, is_one_row)| {
+            if is_one_row { context.listings.parts_outside_rows(prefix) } else { vec![prefix] }
+        };
+        let relisted = Vec::from_iter(changes.flat_map(parts));
         for shard in &mut shards.all {
             relisted.iter().for_each(|&prefix| shard.unwatched.add(prefix, Extent::AllWithin, context));
             self.unwatched.iter().for_each(|&(net, extent)| shard.unwatched.add(net.into(), extent, context));

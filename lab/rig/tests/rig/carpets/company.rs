@@ -203,8 +203,7 @@ fn the_parts_that_a_cell_sees_of_a_guards_carpet_are_no_attacks_of_their_own() {
 }
 
 #[test]
-#[should_panic = "the victims are not"]
-fn known_bug_a_crowd_elsewhere_in_its_block_hides_a_carpet_of_gre() {
+fn a_crowd_elsewhere_in_its_block_hides_no_carpet_of_gre() {
     let crowd = service(Role::Game, "10.1.2.0/26", 6e5).during(WARM..40.0);
     let carpet = flood(Vector::Gre, "10.1.2.192/26", 6e4).during(32.0..40.0);
     run(&scene(40.0), [crowd, carpet]).assert_victims(["10.1.2.192/26"]);

@@ -80,3 +80,19 @@ fn a_service_that_fails_over_to_its_other_guard_is_no_attack() {
     run(scene.clone().with(hub(0..2, 0.0..45.0))).assert_victims([]);
     run(scene.with(hub(0..2, 0.0..80.0))).assert_victims([HOST]);
 }
+
+fn edited_while_down((victim, before, after): (&str, &[&str], &[&str])) {
+    let scene = edited(scene(70.0), before, after).fault(39.0..41.0, Fault::Kill(ALL_SENDERS));
+    run(scene.with(spray(victim, 2.4e5, 43.0..60.0))).assert_victims([victim]);
+}
+
+#[test]
+fn a_wider_row_that_is_added_while_the_collector_is_down_blinds_no_other() {
+    edited_while_down(EDITS[4]);
+}
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_a_row_that_is_widened_while_the_collector_is_down_is_cold() {
+    edited_while_down(EDITS[0]);
+}

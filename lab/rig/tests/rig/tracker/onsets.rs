@@ -150,3 +150,16 @@ fn usual_traffic_of_one_size_or_port_through_many_routers_hides_no_flood_through
         run(scene).assert_one(HOST, 45.0..46.0, 51.0..54.0);
     }
 }
+
+#[test]
+fn syn_acks_from_two_reflectors_are_named() {
+    let answers = only(tcp(packet::SYN | packet::ACK, Port::Is(21), Port::Is(21), [44; 2]));
+    let flood = flood(Vector::SynAck, HOST, 6e4).packets(answers).sources(2).during(WARM..40.0);
+    run(scene(45.0).with(flood)).assert_one(HOST, WARM..32.0, 41.0..44.0);
+}
+
+#[test]
+fn udp_of_one_size_from_ten_bots_is_named() {
+    let flood = spray(HOST, 1e5, WARM..50.0).port(20_480).sources(10);
+    run(scene(55.0).with(flood)).assert_one(HOST, WARM..35.0, 51.0..54.0);
+}
