@@ -5,6 +5,7 @@ mod exports;
 mod faults;
 mod forwarding;
 mod hearing;
+mod known_bugs;
 mod scenarios;
 mod scorer;
 mod shapes;
