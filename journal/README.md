@@ -127,6 +127,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | readers and the controller | decision | replaced in 0.4 by |
 |---|---|---|
 | [desired-tables](desired-tables.md) | Each output's table as a pure function | |
+| [what-a-confirmation-approves](what-a-confirmation-approves.md) | Why a confirmation covers only what was proposed | 0.7 |
 | [mitigating-attacks](mitigating-attacks.md) | Planning routes and rules on attacks | its plan, in 0.6: desired-tables |
 | [operators-orders](operators-orders.md) | Orders in the ledger | |
 | [one-cursor](one-cursor.md) | One cursor, and what a stream costs | |

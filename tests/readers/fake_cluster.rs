@@ -208,6 +208,7 @@ impl World {
             alarm_open: confirmed.then_some(head.status == Ruling::Attack),
             valid_until_ms: known.then_some(now_ms + LEASE),
             cached_only: confirmed && self.cached_only,
+            partly_watched: false,
             unconfirmed: self.unconfirmed.clone(),
         });
         let regions = regions.filter(|status| !self.lacks_r0[server] || status.region.as_str() != "r0");

@@ -320,3 +320,17 @@ fn a_log_that_nobody_reads_stops_neither_the_controller_nor_a_talkative_command(
     bench.cluster.attack("r0", &[A]);
     bench.until("A is diverted", || routes(&bench) == [A]);
 }
+
+#[test]
+fn rules_whose_password_file_is_missing_are_refused() {
+    let bench = with_rules(
+        "[output.edge]\nkind = 'bgp'\nneighbor = '127.0.0.20'\nlocal_as = 1\npeer_as = 1\nrouter_id = '192.0.2.21'
+        md5_password_file = 'mistyped'",
+    );
+    bench.run("controller --rules rules.toml --dry-run --for-s 1").assert_refused("mistyped");
+}
+
+#[test]
+fn a_script_blackholes_a_wide_prefix_only_with_yes() {
+    with_rules("").run("divert 100.64.0.0/16 --blackhole").assert_refused("--yes");
+}

@@ -13,4 +13,4 @@ mod speaker;
 mod tests;
 mod wire;
 
-pub use self::daemon::{Settings, run, run_until};
+pub use self::daemon::{Settings, check_passwords, run, run_until};

@@ -263,6 +263,7 @@ impl Board {
                 epoch: region.head.and_then(|head| head.epoch),
                 alarm_open: self.alarm_open(now, region),
                 valid_until_ms: None,
+                partly_watched: false,
                 cached_only: self
                     .current(now, region)
                     .any(|said| said.cached_only && said.seq == region.seq()),

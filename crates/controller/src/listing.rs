@@ -28,9 +28,12 @@ pub struct Memo {
     /// The hold of that cause does not end before this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub held_until: Option<UnixMs>,
-    /// Whether its receiver is a BGP peer, which drops it with the session.
+    /// Whether the controller's own speaker has it, which is found again without the rules.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_at_peer: bool,
+    /// Whether a policy has proposed it, and a person has confirmed it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_confirmed: bool,
 }
 
 impl Memo {
@@ -41,6 +44,7 @@ impl Memo {
             cause: cause.clone(),
             held_until: None,
             is_at_peer: false,
+            is_confirmed: false,
         }
     }
 }
@@ -55,7 +59,8 @@ pub struct ReportedRoute {
     pub state: DiversionState,
     pub since_ms: UnixMs,
     pub held_until: Option<UnixMs>,
-    pub takes_events: bool,
+    pub needs_address: bool,
+    pub is_confirmed: bool,
 }
 
 /// By receiver, the oldest controller that is up, unless that is this one.
@@ -75,7 +80,7 @@ pub struct Senior {
 impl ReportedRoute {
     /// `receivers` are that report's.
     pub fn of(row: &ListRow, receivers: &BTreeMap<SmolStr, SmolStr>) -> Option<Self> {
-        let Memo { filter, rate_bps, cause, held_until, is_at_peer } =
+        let Memo { filter, rate_bps, cause, held_until, is_at_peer, is_confirmed } =
             serde_json::from_str(row.memo.as_ref()?).ok()?;
         let Diversion { prefix, action, state, output, attacks, customer, by, since_ms, .. } =
             Diversion::clone(&row.diversion);
@@ -84,7 +89,8 @@ impl ReportedRoute {
         Some(Self {
             receiver: receivers.get(output.as_ref()?)?.clone(),
             output: output?,
-            takes_events: !is_at_peer,
+            needs_address: !is_at_peer,
+            is_confirmed,
             route,
             state,
             since_ms: since_ms?,
@@ -253,5 +259,19 @@ impl Listing {
             withdrawn_ms: None,
             other_customers: Vec::new(),
         }
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn a_report_that_0_6_0_left_on_the_servers_gives_each_rule_back() {
+    let saved = include_str!("../../server/tests/fixtures/controllers-0.6.0.json");
+    let heard = &serde_json::from_str::<serde_json::Value>(saved).unwrap()["controllers"]["a"];
+    let receivers = BTreeMap::deserialize(&heard["report"]["receivers"]).unwrap();
+    let rows = Vec::<ListRow>::deserialize(&heard["list"]).unwrap();
+    assert_eq!(rows.iter().filter(|row| row.diversion.rule.is_some()).count(), 8);
+    for row in rows {
+        let Route { target, measure, .. } = ReportedRoute::of(&row, &receivers).unwrap().route;
+        assert_eq!(rule(target, measure), row.diversion.rule);
     }
 }

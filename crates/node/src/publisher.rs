@@ -124,6 +124,7 @@ mod tests {
                 alarm_open: Some(region < alarms_at(ms)),
                 valid_until_ms: Some(UnixMs(ms + 1000)),
                 cached_only: false,
+                partly_watched: false,
                 unconfirmed: Vec::new(),
             };
             let statuses = Statuses {

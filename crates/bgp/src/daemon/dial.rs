@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use floodwatch_routes::PeerSettings;
 use nix::sys::socket::setsockopt;
 use nix::{setsockopt_impl, sockopt_impl};
-use socket2::{SockAddr, SockAddrStorage, SockRef};
+use socket2::{SockAddr, SockAddrStorage, SockRef, TcpKeepalive};
 use tokio::net::{TcpSocket, TcpStream};
 
 const TIMEOUT: Duration = Duration::from_secs(4);
@@ -46,6 +46,11 @@ fn socket_for(settings: &PeerSettings) -> Result<TcpSocket> {
     let min_ttl =
         settings.ttl_security_hops.map_or(0, |hops| libc::c_int::from(MAX_TTL) + 1 - libc::c_int::from(hops));
     let options = SockRef::from(&socket);
+    // With a hold time of 0 no KEEPALIVE shows that the peer has rebooted, and the kernel's buffer hides one that has
+    // stopped reading (RFC 9687). TCP notices both.
+    let hold_time = Duration::from_secs(settings.hold_time_s.into());
+    options.set_tcp_keepalive(&TcpKeepalive::new().with_time(hold_time / 3).with_interval(hold_time / 3))?;
+    options.set_tcp_user_timeout(Some(hold_time))?;
     if is_ipv4 {
         options.set_tos_v4(NETWORK_CONTROL)?;
         options.set_ttl_v4(MAX_TTL.into())?;
@@ -101,4 +106,14 @@ mod tests {
             assert_eq!(read(contents), None);
         }
     }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn tcp_gives_up_within_the_hold_time_on_a_peer_that_is_gone_or_does_not_read() {
+    let socket = socket_for(&PeerSettings { hold_time_s: 9, ..crate::tests::settings() }).unwrap();
+    let options = SockRef::from(&socket);
+    assert!(options.keepalive().unwrap());
+    assert_eq!(options.tcp_keepalive_time().unwrap(), Duration::from_secs(3));
+    assert_eq!(options.tcp_user_timeout().unwrap(), Some(Duration::from_secs(9)));
 }

@@ -86,6 +86,15 @@ pub async fn run_until(settings: Settings, stop: impl Future<Output = ()>) -> Re
     Ok(())
 }
 
+pub fn check_passwords(peers: &[PeerSettings]) -> Result<()> {
+    for peer in peers {
+        if let Some(file) = &peer.md5_password_file {
+            dial::read_key(file, peer.address)?;
+        }
+    }
+    Ok(())
+}
+
 async fn any_ready(links: &mut BTreeMap<Neighbors, Link>) -> Option<()> {
     links.values_mut().map(Link::ready).collect::<FuturesUnordered<_>>().next().await
 }
@@ -99,11 +108,7 @@ struct Daemon {
 
 impl Daemon {
     fn new(settings: &Settings) -> Result<Self> {
-        for peer in &settings.peers {
-            if let Some(file) = &peer.md5_password_file {
-                dial::read_key(file, peer.address)?;
-            }
-        }
+        check_passwords(&settings.peers)?;
         floodwatch_config::make_private_folder(&settings.state_dir)?;
         let saver = Saver::new(&settings.state_dir);
         let saved = saver.load().inspect_err(|error| warn!("{error:#}; waiting for the controller's tables"));

@@ -37,12 +37,7 @@ pub(super) async fn warn(
     };
     let show = |lines: &[String]| {
         writeln!(io::stderr(), "The release of {prefix} also takes away:\n  {}", lines.join("\n  "))?;
-        if asks {
-            write!(io::stderr(), "Release it? [y/N] ")?;
-            let mut answer = String::new();
-            io::stdin().read_line(&mut answer)?;
-            ensure!(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()), "nothing was released");
-        }
+        ensure!(!asks || super::orders::agrees("Release it?")?, "nothing was released");
         Ok(asks)
     };
     until_all_are_shown(read, show).await?;

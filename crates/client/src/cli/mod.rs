@@ -158,7 +158,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::Unconfirmed(args) => unconfirmed::run(args).await?,
             Command::Vantages(args) => vantages::run(args).await?,
             Command::Maintenance(command) => maintenance::run(command).await?,
-            Command::Orders(command) => orders::run(command).await?,
+            Command::Orders(command) => return orders::run(command).await,
             Command::Relearn { cell, force, cluster } => {
                 admin::relearn(&cluster.client()?, &cell, force).await?
             }

@@ -1,14 +1,15 @@
 //! The commands that give an order to the controllers.
 
 use std::io::{self, IsTerminal, Write};
+use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::groups::prefix_or_address;
 use floodwatch_model::mitigation::{
-    Action, Diversion, DiversionPage, DiversionState, NewOrder, Order, OrderKind,
+    Action, DOWN_AFTER, Diversion, DiversionPage, DiversionState, NewOrder, Order, OrderKind,
 };
 use ipnet::IpNet;
 use tokio::time::sleep;
@@ -19,12 +20,15 @@ use crate::Client;
 
 /// Controllers obey at once, but may report only once a second.
 const OBEYED_WITHIN: Duration = Duration::from_millis(1_200);
+/// The exit code of an order that stands, but that nothing can carry out at present.
+const NOT_CARRIED_OUT: u8 = 3;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Order every controller to divert a prefix (needs an operator's token)
     #[command(after_help = "\
-It shows what the controllers have done, and exits 0 if the order is durable and they do not all refuse it.
+It shows what the controllers have done. It exits 2 if they all refuse the order, and 3 if the order stands but every
+controller is down or cannot reach its outputs.
 
 Examples:
   floodwatch divert --config admin.toml 203.0.113.0/24 --for 2h --note 'ticket 4711'
@@ -36,6 +40,9 @@ Examples:
         /// Discard its traffic instead
         #[arg(long)]
         blackhole: bool,
+        /// Do not ask before a blackhole that is wider than a /24 or /48
+        #[arg(long, requires = "blackhole")]
+        yes: bool,
         /// Such as 90s, 30m, 2h or 7d [default: until it is released]
         #[arg(long = "for", value_name = "TIME", value_parser = seconds)]
         for_s: Option<u32>,
@@ -114,22 +121,32 @@ pub struct Giver {
     cluster: ClusterArgs,
 }
 
-pub async fn run(command: Command) -> Result<()> {
+impl Giver {
+    /// A script is never asked: it gives no terminal, or takes what is printed.
+    fn is_a_person(&self) -> bool {
+        !self.json && io::stdin().is_terminal() && io::stderr().is_terminal()
+    }
+}
+
+pub async fn run(command: Command) -> Result<ExitCode> {
     let mut up_to = None;
     let (kind, prefix, attack, for_s, giver) = match command {
-        Command::Diversions(args) => return diversions::run(args).await,
-        Command::Divert { prefix, blackhole, for_s, giver } => (
-            if blackhole { OrderKind::Blackhole } else { OrderKind::Divert },
-            Some(prefix),
-            None,
-            for_s,
-            giver,
-        ),
+        Command::Diversions(args) => return diversions::run(args).await.map(|()| ExitCode::SUCCESS),
+        Command::Divert { prefix, blackhole, yes, for_s, giver } => {
+            if blackhole && !yes {
+                confirm_width(prefix, giver.is_a_person())?;
+            }
+            (
+                if blackhole { OrderKind::Blackhole } else { OrderKind::Divert },
+                Some(prefix),
+                None,
+                for_s,
+                giver,
+            )
+        }
         Command::Release { prefix, all, yes, for_s, giver } => {
             if let Some(prefix) = prefix {
-                // A script is never asked: it gives no terminal, or takes what is printed.
-                let asks = !yes && !giver.json && io::stdin().is_terminal() && io::stderr().is_terminal();
-                up_to = losses::warn(&giver.cluster.client()?, prefix, asks).await?;
+                up_to = losses::warn(&giver.cluster.client()?, prefix, !yes && giver.is_a_person()).await?;
             }
             (if all { OrderKind::Pause } else { OrderKind::Release }, prefix, None, for_s, giver)
         }
@@ -143,22 +160,54 @@ pub async fn run(command: Command) -> Result<()> {
     let order = NewOrder { kind, prefix, attack, for_s, by, note: giver.note, key, up_to };
     let (_, order) = in_turn(&client, async |server| Ok(client.give(server, &order).await?)).await?;
     if giver.json {
-        return Ok(write_json_line(&mut io::stdout(), &order)?);
+        write_json_line(&mut io::stdout(), &order)?;
+        return Ok(ExitCode::SUCCESS);
     }
     write!(io::stdout(), "{}", diversions::orders(std::slice::from_ref(&order)))?;
     if kind == OrderKind::Acknowledge {
-        return Ok(());
+        return Ok(ExitCode::SUCCESS);
     }
     let page = match outcome(&client, &order).await {
         Ok(page) => page,
-        Err(error) => return Ok(writeln!(io::stdout(), "\n{error:#}")?),
+        Err(error) => {
+            writeln!(io::stdout(), "\n{error:#}")?;
+            return Ok(ExitCode::SUCCESS);
+        }
     };
     write!(io::stdout(), "\n{}", diversions::render(&page))?;
+    ensure!(!is_refused(&order, &page), "every controller's rules refuse the order, so it does nothing");
+    if are_all_outputs_down(&page) {
+        writeln!(io::stderr(), "The order stands, but no controller can carry it out at present.")?;
+        return Ok(NOT_CARRIED_OUT.into());
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn confirm_width(prefix: IpNet, asks: bool) -> Result<()> {
+    let widest = if prefix.addr().is_ipv4() { 24 } else { 48 };
     ensure!(
-        !is_refused(&order, &page),
-        "every controller's rules refuse the order, which stands until it is released"
+        prefix.prefix_len() >= widest || (asks && agrees(&format!("Discard all traffic to {prefix}?"))?),
+        "nothing was ordered: a blackhole that is wider than a /{widest} needs --yes"
     );
     Ok(())
+}
+
+pub(super) fn agrees(question: &str) -> Result<bool> {
+    write!(io::stderr(), "{question} [y/N] ")?;
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    Ok(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()))
+}
+
+/// Whether there are outputs that take routes or rules, and each is failing or has a controller that is down.
+fn are_all_outputs_down(page: &DiversionPage) -> bool {
+    let works = page.controllers.iter().flat_map(|controller| {
+        let outputs = controller.outputs.iter().filter(|output| output.max_routes.max(output.max_rules) > 0);
+        outputs.map(|output| {
+            controller.up && output.session.map_or(output.error.is_none(), |own| own.established)
+        })
+    });
+    works.max() == Some(false)
 }
 
 /// A controller that has not answered may yet obey it.
@@ -181,9 +230,14 @@ fn is_refused(order: &Order, page: &DiversionPage) -> bool {
 async fn outcome(client: &Client, order: &Order) -> Result<DiversionPage> {
     let read = async || client.diversions("past=false", false).await;
     let mut page = read().await.context("the order stands, but its outcome is not known")?;
-    if page.controllers.iter().any(|controller| controller.up) {
+    // An output gets as long to come back as a silent controller does.
+    let gives_up_at = Instant::now() + DOWN_AFTER;
+    while page.controllers.iter().any(|controller| controller.up) && Instant::now() < gives_up_at {
         sleep(OBEYED_WITHIN).await;
         page = read().await.unwrap_or(page);
+        if !are_all_outputs_down(&page) {
+            break;
+        }
     }
     let touches = |done: &Arc<Diversion>| {
         order.prefix.is_none_or(|prefix| prefix.contains(&done.prefix) || done.prefix.contains(&prefix))
@@ -210,6 +264,18 @@ mod tests {
     use serde_json::{from_value, json};
 
     use super::*;
+
+    #[test]
+    fn an_order_is_not_carried_out_by_a_dead_controller_or_speaker() {
+        let is_down = |(up, established)| {
+            let output = json!({"name": "edge", "kind": "bgp", "routes": 0, "max_routes": 1, "rules": 0, "max_rules": 0,
+                "queued": 0, "session": {"established": established}});
+            let controller = json!({"name": "ams", "up": up, "heard_ms": 1, "outputs": [output]});
+            let page = json!({"controllers": [controller], "diversions": [], "waiting": [], "past": [], "orders": []});
+            are_all_outputs_down(&from_value(page).unwrap())
+        };
+        assert_eq!([(true, true), (true, false), (false, true)].map(is_down), [false, true, true]);
+    }
 
     #[test]
     fn an_earlier_diversion_is_no_obedience_to_a_blackhole() {

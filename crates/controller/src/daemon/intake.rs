@@ -28,7 +28,7 @@ use crate::sizes::Sizes;
 /// A few milliseconds of planning.
 const SIZES_AT_ONCE: usize = 128;
 const SENIORS_EVERY: Duration = Duration::from_secs(1);
-/// A start waits this long to hear what other controllers have chosen.
+/// A start waits this long to hear what other controllers have chosen, and what the last run has left.
 const WAIT_FOR_SENIORS: Duration = Duration::from_secs(1);
 const PREFIXES_EVERY: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_FAILED_READ: Duration = Duration::from_millis(200);
@@ -41,11 +41,11 @@ pub enum Input {
     Feed(AttackUpdate),
     Past(Option<(OrderPage, Option<UnconfirmedPage>)>),
     Sizes(Option<GrowthPage>),
-    LastRoutes(Option<Vec<ReportedRoute>>),
+    LastRoutes(Option<(Vec<ReportedRoute>, UnixMs)>),
     Seniors(Seniors),
     Proof(Clocks, Option<Statuses>),
-    /// The copy comes back, with what the policies need of it if it has changed.
-    Prefixes(PrefixCopy, Option<Vec<Listed>>),
+    /// The copy comes back, with what the policies need of it if it has changed, and when a read that worked began.
+    Prefixes(PrefixCopy, Option<Vec<Listed>>, Option<UnixMs>),
     History((RegionName, u64), Result<VerdictPage, Error>),
     /// A client with a new token, or None if the old one works after all.
     Access(Result<Option<Client>>),
@@ -94,6 +94,7 @@ pub struct Intake {
     has_statuses: bool,
     /// None while a task is refreshing it.
     prefixes: Option<PrefixCopy>,
+    prefixes_due: Instant,
     /// That a policy's customer is not in that list.
     pub misnamed: Option<String>,
 }
@@ -128,6 +129,7 @@ impl Intake {
             is_rereading: false,
             has_statuses: false,
             prefixes: Some(PrefixCopy::default()),
+            prefixes_due: in_touch,
             misnamed: None,
         }
     }
@@ -159,9 +161,13 @@ impl Intake {
                     self.give_orders(plan);
                 }
             }
-            Input::Feed(AttackUpdate::Replaced) => self.is_behind = true,
+            Input::Feed(AttackUpdate::Replaced) => {
+                self.is_behind = true;
+                plan.on_gap();
+            }
             Input::Feed(AttackUpdate::Trouble(error)) => {
                 tracing::warn!("{error}");
+                plan.on_gap();
                 self.check_access(&error);
             }
             Input::Feed(AttackUpdate::Restored(gone)) => {
@@ -186,8 +192,8 @@ impl Intake {
             Input::Sizes(page) => self.sizes.on_page(page),
             Input::LastRoutes(routes) => {
                 self.is_reading_last_routes = false;
-                if let Some(routes) = routes {
-                    plan.on_last_report(routes);
+                if let Some((routes, heard_at)) = routes {
+                    plan.on_last_report(routes, heard_at);
                     return Ok(Some(Renewal::Reports));
                 }
             }
@@ -201,13 +207,16 @@ impl Intake {
                     plan.on_proof(clocks, &statuses.regions);
                 }
             }
-            Input::Prefixes(copy, selected) => {
+            Input::Prefixes(copy, selected, read_at) => {
                 self.prefixes = Some(copy);
+                self.prefixes_due =
+                    Instant::now() + read_at.map_or(PAUSE_AFTER_FAILED_READ, |_| PREFIXES_EVERY);
                 if let Some(prefixes) = selected {
                     plan.on_prefixes(prefixes);
                     self.misnamed = plan.misnamed();
                     self.misnamed.iter().for_each(|words| tracing::warn!("{words}"));
                 }
+                read_at.into_iter().for_each(|time| plan.on_prefixes_read(time));
             }
             Input::History(asked, page) => {
                 self.reading.remove(&asked);
@@ -257,6 +266,7 @@ impl Intake {
         if let Some(open) = self.feed.open()
             && knows_orders
             && self.has_seniors
+            && (!plan.needs_last_report() || self.in_touch.elapsed() >= WAIT_FOR_SENIORS)
             && !statuses.is_empty()
             && std::mem::take(&mut self.is_behind)
         {
@@ -344,17 +354,19 @@ impl Intake {
             && let Some(mut copy) = self.prefixes.take()
         {
             let (client, is_named) = (self.client.clone(), plan.rules().policies.customer_filter());
+            let pause = self.prefixes_due.saturating_duration_since(Instant::now());
+            let read_at = plan.cluster_now().map(|now| now + pause);
             self.tasks.spawn(async move {
+                sleep(pause).await;
                 match copy.refresh(&client).await {
                     Ok(true) => {
                         let select = move || (copy.select(is_named), copy);
                         let (selected, copy) = spawn_blocking(select).await.expect("a panic aborts");
-                        return Input::Prefixes(copy, Some(selected));
+                        Input::Prefixes(copy, Some(selected), read_at)
                     }
-                    Ok(false) => sleep(PREFIXES_EVERY).await,
-                    Err(_) => sleep(PAUSE_AFTER_FAILED_READ).await,
+                    Ok(false) => Input::Prefixes(copy, None, read_at),
+                    Err(_) => Input::Prefixes(copy, None, None),
                 }
-                Input::Prefixes(copy, None)
             });
         }
         let clocks = plan.unproven();

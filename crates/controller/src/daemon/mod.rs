@@ -142,7 +142,7 @@ pub async fn run(settings: Settings) -> Result<()> {
         }
         None => {
             plan.on_saved(u64::MAX);
-            plan.on_last_report(Vec::new());
+            plan.on_last_report(Vec::new(), Default::default());
             Memory::Tally(Tally::default())
         }
     };
@@ -176,6 +176,7 @@ pub async fn run(settings: Settings) -> Result<()> {
 impl Settings {
     fn load(&self, outputs: &Outputs, client: &Client) -> Result<(Rules, Built, Channels)> {
         let mut rules = self.rules.as_deref().map_or_else(|| Ok(Rules::allowing_all()), Rules::load)?;
+        let peers = rules.peers()?;
         if let Mode::DryRun { hold, .. } = self.mode {
             rules = dry_run::printing(Rules { hold: hold.unwrap_or(rules.hold), ..rules });
         }
@@ -186,6 +187,7 @@ impl Settings {
         let path = self.rules.as_deref().unwrap_or(Path::new(""));
         let server = client.servers().first().map_or("", String::as_str);
         let build = || {
+            floodwatch_bgp::check_passwords(&peers)?;
             anyhow::Ok((outputs.build(&rules, server)?, notify::channels(&rules, &outputs.folder, server)?))
         };
         let (built, channels) = build().with_context(|| format!("in {}", path.display()))?;
@@ -238,6 +240,9 @@ impl Controller {
             self.act()?;
             if Instant::now() >= tick {
                 tick = Instant::now() + TICK;
+                if matches!(self.memory, Memory::Disk { .. }) && self.speakers.has_unlinked_speaker() {
+                    self.plan.on_own_speaker_found();
+                }
                 self.publish();
                 if !self.plan.has_backlog() || self.caught_up_at.elapsed() >= ROUTES_GO_FIRST_FOR + TICK {
                     self.caught_up_at = Instant::now();

@@ -19,9 +19,10 @@ fn routes_of(ControllerRoutes { last, rows }: &ControllerRoutes) -> impl Iterato
     rows.iter().filter_map(|row| ReportedRoute::of(row, &last.report.receivers))
 }
 
-/// What the last run of this name may have left in force.
-pub async fn last_routes(client: &Client, name: &str) -> Result<Vec<ReportedRoute>, Error> {
-    Ok(client.last_report(name).await?.iter().flat_map(routes_of).collect())
+/// What the last run of this name may have left in force, and when it said so.
+pub async fn last_routes(client: &Client, name: &str) -> Result<(Vec<ReportedRoute>, UnixMs), Error> {
+    let report = client.last_report(name).await?;
+    Ok(report.map(|report| (routes_of(&report).collect(), report.last.heard_ms)).unwrap_or_default())
 }
 
 /// It reads their routes only at the `contested` receivers.

@@ -42,6 +42,10 @@ impl Speakers {
         Self { state_dir, connections: BTreeMap::new(), event_sender, events }
     }
 
+    pub fn has_unlinked_speaker(&self) -> bool {
+        !self.connections.contains_key(&Speaker::Own) && self.state_dir.join(SPEAKER_SOCKET).exists()
+    }
+
     /// Keeps a connection to each of these, and to no other.
     pub fn keep<'a>(&mut self, speakers: impl Iterator<Item = &'a Speaker> + Clone) {
         self.connections.retain(|known, _| speakers.clone().any(|speaker| speaker == known));

@@ -25,6 +25,10 @@ pub struct Entry {
     pub is_inherited: bool,
     /// What only another controller, or a run that left no record, can have announced: one route for each action.
     pub strays: Vec<Sent>,
+    /// Another action that the last run reported. It takes the place of `sent` once nothing is under way.
+    pub reported: Option<Sent>,
+    /// Whether it was announced when another controller may already have withdrawn it.
+    pub may_be_revived: bool,
     pub flight: Flight,
     pub retry: Option<Retry>,
     /// It is not announced until so many facts are saved.
@@ -184,6 +188,7 @@ impl Entry {
         }
         let shared = self.reason.as_ref().and_then(|reason| reason.ending);
         let shared = shared.filter(|_| self.desired.wanted.is_none() && self.tenure != Tenure::Evicted);
+        let shared = shared.filter(|_| !self.may_be_revived);
         let ending = *sent.ending.get_or_insert(shared.unwrap_or(Ending::Own(sent.since_ms)));
         // Whatever the outcome, the output may no longer have it.
         self.receipt = Receipt::Unknown;
@@ -194,7 +199,10 @@ impl Entry {
     pub fn memo(&self, is_at_peer: bool) -> Option<Memo> {
         let route = &self.sent.as_ref().filter(|sent| !sent.is_refused)?.route;
         let held_until = self.desired.wanted.as_ref().and_then(|wanted| wanted.held_until);
-        Some(Memo { held_until, is_at_peer, ..Memo::of(route) })
+        let is_confirmed = self.desired.wanted.as_ref().is_some_and(|wanted| {
+            wanted.route.measure == route.measure && wanted.route.by.is_some() && !wanted.is_only_ordered
+        });
+        Some(Memo { held_until, is_at_peer, is_confirmed, ..Memo::of(route) })
     }
 
     /// The route to list, its state and the reason for that. It `is_carried` unless its BGP session is down.

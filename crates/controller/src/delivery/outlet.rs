@@ -235,7 +235,9 @@ impl Outlet {
                 (due, Mono::default(), self.bulletin.retry.is_some())
             }
             // A `sync` that arrived after the withdrawal would bring the route back.
-            Turn::Route(Urgency::Withdraw) if self.bulletin.is_in_flight() => return None,
+            Turn::Route(urgency) if self.bulletin.is_in_flight() && self.register.withdraws(urgency) => {
+                return None;
+            }
             Turn::Route(urgency) => {
                 // What can wait leaves half of a burst to what cannot.
                 let burst = if urgency <= Urgency::Retry { BURST } else { BURST / 2 };

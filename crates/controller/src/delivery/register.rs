@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwatch_model::mitigation::Diversion;
+use floodwatch_model::mitigation::{Action, Diversion};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_routes::Family;
@@ -21,7 +21,7 @@ use super::{Failure, Stage};
 use crate::effects::Effects;
 use crate::event::{Cause, Event, News, Route, Sync, Target};
 use crate::planner::{Class, Desired, Ground, Rank, Reason};
-use crate::rules::{Budgets, Profile};
+use crate::rules::{Budgets, Profile, Speaker};
 use crate::state::{Fact, Sent};
 
 /// The first that is due goes first, and of those the largest. Floods of one order of magnitude take turns by their
@@ -41,6 +41,7 @@ pub struct Register {
     stage: Stage,
     /// None for an output that is sent tables. It needs no reminders, and an announcement replaces what it has.
     repeat: Option<Duration>,
+    is_at_own_speaker: bool,
     /// The families for which it has a BGP session.
     carried: BTreeSet<Family>,
     entries: HashMap<Target, Box<Entry>>,
@@ -70,6 +71,8 @@ impl Register {
     pub fn configure(&mut self, output: SmolStr, profile: &Profile, repeat: Duration, effects: &mut Effects) {
         self.refile_all(effects, |register| {
             register.output = output;
+            register.is_at_own_speaker =
+                profile.peering.iter().any(|own| own.endpoint.speaker == Speaker::Own);
             register.repeat = profile.peering.is_none().then_some(repeat);
             (register.places.routes.count, register.places.rules.count) =
                 (profile.max_routes, profile.max_rules);
@@ -130,6 +133,46 @@ impl Register {
             (entry.sent, entry.receipt, entry.tenure) = (Some(sent), receipt, Tenure::Unclaimed);
             entry.is_inherited = true;
         });
+    }
+
+    /// Takes a route that the last run reported. It needs a place and a withdrawal, just like one in the state folder.
+    pub fn take_reported(&mut self, reported: Sent, effects: &mut Effects) {
+        let Route { target, measure, .. } = reported.route;
+        match self.sent(target).filter(|sent| !sent.is_refused) {
+            None => self.restore(reported, effects),
+            Some(sent) if self.takes_tables() || sent.route.measure.action == measure.action => {}
+            Some(_) => self.change(target, effects, |entry| entry.reported = Some(reported)),
+        }
+    }
+
+    /// A hold that has stood still here may be over at another controller, which has then withdrawn the route under the
+    /// key that both share. So once a hold is overdue, its route is said again only while the region is unknown and it is no
+    /// blackhole, and then it gets a key of its own. Returns whether nothing of the event is left to send.
+    pub fn spare_overdue(
+        &mut self,
+        event: &mut Event,
+        now: UnixMs,
+        is_running: impl Fn(&RegionName) -> bool,
+    ) -> bool {
+        let mut is_spared = |route: &Route, is_repeat: bool| {
+            let Some(entry) = self.entries.get_mut(&route.target) else { return false };
+            let held = entry.desired.wanted.as_ref().filter(|wanted| wanted.is_held);
+            let is_overdue = held.and_then(|wanted| wanted.held_until).is_some_and(|until| until <= now);
+            let may_lapse = route.measure.action == Action::Blackhole || is_running(&route.cause.region);
+            let is_spared = is_overdue && is_repeat && may_lapse;
+            if !is_spared {
+                entry.may_be_revived = is_overdue;
+            }
+            is_spared
+        };
+        match &mut event.news {
+            News::Announce(route) => return is_spared(route, event.repeat),
+            News::Sync(Sync { routes, may_keep, .. }) => {
+                may_keep.extend(routes.extract_if(.., |route| is_spared(route, true)));
+            }
+            _ => {}
+        }
+        false
     }
 
     /// Takes a route that a speaker was found to be announcing.
@@ -266,6 +309,11 @@ impl Register {
         self.first(urgency).map(|(due, _)| due)
     }
 
+    /// Whether that job is a withdrawal.
+    pub fn withdraws(&self, urgency: Urgency) -> bool {
+        self.first(urgency).is_some_and(|(_, target)| self.entries[&target].is_leaving(self.stage))
+    }
+
     fn first(&self, urgency: Urgency) -> Option<(Mono, Target)> {
         let own = self.jobs.get(&urgency).and_then(BTreeSet::first).map(|job| (job.due, job.target));
         // While something waits for a place, withdrawals are as urgent as that.
@@ -392,7 +440,7 @@ impl Register {
         if entry.strays != strays {
             effects.facts.push(Fact::Strays(self.output.clone(), target, entry.strays.clone()));
         }
-        let row = self.row(&entry, effects).map(|row| (row, entry.memo(self.takes_tables())));
+        let row = self.row(&entry, effects).map(|row| (row, entry.memo(self.is_at_own_speaker)));
         effects.listing.set_route(&self.output, target, row);
         let is_in_use = entry.sent.is_some() || !entry.strays.is_empty() || entry.flight != Flight::None;
         if is_in_use || entry.desired != Desired::default() {
@@ -408,6 +456,11 @@ impl Register {
         entry.waits_for_facts = entry.waits_for_facts.filter(|_| must_wait(entry, effects));
         if entry.flight != Flight::None {
             return;
+        }
+        if let Some(reported) = entry.reported.take() {
+            entry.strays.extend(entry.sent.replace(reported));
+            (entry.receipt, entry.tenure, entry.is_inherited) = (Receipt::Unknown, Tenure::Unclaimed, true);
+            entry.follow_desired();
         }
         let is_announceable = entry.announceable(self.stage).is_some();
         if !entry.is_leaving(self.stage) {

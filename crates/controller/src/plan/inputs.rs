@@ -18,7 +18,7 @@ use super::Plan;
 use crate::delivery::{Stage, Start, Told, Trail};
 use crate::effects::Effects;
 use crate::event::Cause;
-use crate::planner::{Awaited, Case, Clocks, Wait, is_watched};
+use crate::planner::{Awaited, Case, Clocks, Wait, is_fully_watched, is_watched};
 use crate::state::{AttackState, Fact, Victim, larger};
 
 /// The floods that came and went unseen are read only while fewer victims than this are waiting out a hold.
@@ -175,9 +175,16 @@ impl Plan {
         self.begin_reading();
     }
 
+    /// The stream of orders has broken off.
+    pub fn on_gap(&mut self) {
+        self.recovery.has_gap = true;
+    }
+
     fn set_cluster_time(&mut self, time: UnixMs) {
         let now = self.effects.now;
-        self.cluster_time = Some((time, now.mono));
+        let last = self.cluster_time.replace((time, now.mono));
+        self.recovery.has_gap |= last.is_some_and(|(_, at)| now.mono.since(at) > 2 * LEASE);
+        self.planner.cluster_time = time;
         let skew_ms = time.0.cast_signed() - now.wall.0.cast_signed();
         if self.skew_ms.is_none_or(|saved| saved.abs_diff(skew_ms) >= SKEW_WORTH_SAVING_MS) {
             self.skew_ms = Some(skew_ms);
@@ -185,7 +192,7 @@ impl Plan {
         }
     }
 
-    pub(super) fn cluster_now(&self) -> Option<UnixMs> {
+    pub fn cluster_now(&self) -> Option<UnixMs> {
         self.cluster_time.map(|(time, at)| time + self.effects.now.mono.since(at))
     }
 
@@ -304,6 +311,8 @@ impl Plan {
             && !self.needs_past_orders()
             && !self.needs_last_report();
         if self.catches_up_until.is_some_and(|until| has_read_all || until <= now) {
+            let unknown = statuses.iter().filter(|status| !is_fully_watched(status));
+            self.recovery.unknown = unknown.map(|status| status.region.clone()).collect();
             self.catch_up();
         }
         let statuses = if is_current { statuses } else { &[] };
@@ -412,7 +421,7 @@ impl Plan {
     fn take_unconfirmed(&mut self, statuses: &[RegionStatus]) {
         let is_over = |victim: &&Victim| match statuses.iter().find(|status| status.region == victim.region) {
             Some(status) => {
-                is_watched(status) && status.unconfirmed.iter().all(|flood| flood.victim != victim.net)
+                is_fully_watched(status) && status.unconfirmed.iter().all(|flood| flood.victim != victim.net)
             }
             None => statuses.iter().any(is_watched),
         };

@@ -35,6 +35,8 @@ pub struct Plan {
     /// By a former output's name, the routes that cannot be withdrawn. No list is empty.
     stranded: BTreeMap<SmolStr, Vec<ReportedRoute>>,
     links: BTreeMap<Speaker, Link>,
+    /// Whether a speaker runs in the state folder. It may have routes of which nothing else tells.
+    has_own_speaker: bool,
     stage: Stage,
     recovery: Recovery,
     customers: Customers,
@@ -82,7 +84,15 @@ impl Plan {
     pub fn set_rules(&mut self, mut rules: Rules) {
         self.settle();
         rules.policies.set_list(&self.customers);
+        rules.policies.list_read_at = self.rules().policies.list_read_at;
+        let added = self.added_outputs(&rules);
         let renamed = self.replace_outlets(&rules);
+        for victim in self.planner.victims().select(|_, _| !added.is_empty() || !renamed.is_empty()) {
+            self.planner.edit(&victim, |state| {
+                state.rename_outputs(&renamed);
+                state.share_grants(&added);
+            });
+        }
         self.planner.set_rules(rules, &renamed, &Reason::own("the rules have changed"), &mut self.effects);
         self.alert_all();
         self.withdraw_forbidden();
@@ -101,6 +111,11 @@ impl Plan {
             self.planner.set_rules(rules, &BTreeMap::new(), &reason, &mut self.effects);
             self.save_rules();
         }
+    }
+
+    /// The prefix list is known as it was at this time of the cluster's.
+    pub fn on_prefixes_read(&mut self, time: UnixMs) {
+        self.planner.on_list_read(time);
     }
 
     /// That a policy is for nobody, whose victims then get another's.
@@ -170,7 +185,16 @@ impl Plan {
                 }
                 delivery.event.cluster_time = cluster_time;
                 self.tickets += 1;
-                outgoing.deliveries.push(delivery);
+                let is_running = |region: &_| self.planner.holds.is_running(region);
+                if outlet.register.spare_overdue(
+                    &mut delivery.event,
+                    cluster_time.unwrap_or_default(),
+                    is_running,
+                ) {
+                    outlet.on_outcome(&delivery, &Ok(()), &mut self.effects);
+                } else {
+                    outgoing.deliveries.push(delivery);
+                }
             }
         }
         outgoing.updates = self.updates();

@@ -71,6 +71,19 @@ impl Plan {
         renamed
     }
 
+    /// The outputs of `rules` that lead to a new receiver.
+    pub(super) fn added_outputs(&self, rules: &Rules) -> Vec<SmolStr> {
+        let known = BTreeSet::from_iter(successors(&self.outlets, rules).into_values());
+        rules.profiles.keys().filter(|&name| !known.contains(name)).cloned().collect()
+    }
+
+    /// From now on that speaker is sent its tables, even if no output is left for it.
+    pub fn on_own_speaker_found(&mut self) {
+        if !mem::replace(&mut self.has_own_speaker, true) {
+            self.on_outlets_changed();
+        }
+    }
+
     /// Has the outlet withdraw all that it has. Returns its new name, unless it is given up.
     fn retire(&mut self, mut outlet: Outlet, rules: &Rules) -> Option<SmolStr> {
         let is_given_up = rules.give_up.iter().any(|name| name == base_name(&outlet.name));
@@ -113,7 +126,8 @@ impl Plan {
 
     fn on_outlets_changed(&mut self) {
         let peerings = self.outlets.values().filter_map(|outlet| outlet.profile.peering.as_ref());
-        let speakers = BTreeSet::from_iter(peerings.map(|peering| &peering.endpoint.speaker));
+        let own = self.has_own_speaker.then_some(&Speaker::Own);
+        let speakers = BTreeSet::from_iter(peerings.map(|peering| &peering.endpoint.speaker).chain(own));
         self.links.retain(|speaker, _| speakers.contains(speaker));
         for speaker in speakers {
             self.links.entry(speaker.clone()).or_insert_with(|| Link::new(self.effects.now));
@@ -180,10 +194,14 @@ impl Plan {
 
     pub(super) fn updates(&mut self) -> Vec<(Speaker, Update)> {
         let has_waited = self.recovery.has_waited_for_history(self.effects.now.mono);
+        let allows_nothing = self.rules().bounds.allowed().next().is_none();
         let mut updates = Vec::new();
         for (speaker, link) in &mut self.links {
             let outlets = &mut outlets_of(&mut self.outlets, speaker);
-            let own = link.updates(self.stage, has_waited, outlets, &mut self.effects);
+            // Where the rules forbid every route, the ledger could add none.
+            let is_drained = allows_nothing || outlets.iter().all(|outlet| outlet.profile.actions.is_empty());
+            let stage = if is_drained && self.stage == Stage::Blind { Stage::FallenBack } else { self.stage };
+            let own = link.updates(stage, has_waited, outlets, &mut self.effects);
             updates.extend(own.into_iter().map(|update| (speaker.clone(), update)));
         }
         updates

@@ -4,10 +4,11 @@
 //! give for the attacks and orders that the folder does not know. That is why only such a route may be sent before it
 //! is saved. The servers' copy of the last run's report adds what other rules gave.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwatch_model::mitigation::{Order, is_hubs_id};
+use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedFlood;
 use smol_str::SmolStr;
@@ -40,8 +41,13 @@ pub struct Recovery {
     pub last_order: Option<u64>,
     /// The orders that came and went after that one. None until they have been read.
     missed_orders: Option<Vec<Order>>,
-    /// What the last run reported to be in force at BGP peers. None until that has been read.
+    /// What the last run reported to be in force. None until that has been read.
     pub reported: Option<BTreeMap<Grant, ReportedRoute>>,
+    pub reported_at: UnixMs,
+    /// The regions whose holds stand still.
+    pub unknown: BTreeSet<RegionName>,
+    /// Whether orders may have come and gone unseen since the past ones were read.
+    pub has_gap: bool,
     /// The folder is no older than this.
     saved_after: UnixMs,
 }
@@ -76,6 +82,7 @@ impl Plan {
             outlets: saved_outlets(&rules, &mut state, &mut effects),
             stranded: BTreeMap::new(),
             links: BTreeMap::new(),
+            has_own_speaker: false,
             stage: Stage::Starting,
             recovery: Recovery {
                 started_at: now.mono,
@@ -86,6 +93,9 @@ impl Plan {
                 last_order: state.last_order,
                 missed_orders: None,
                 reported: None,
+                reported_at: UnixMs(0),
+                unknown: BTreeSet::new(),
+                has_gap: false,
                 saved_after: state
                     .marks
                     .values()
@@ -110,8 +120,14 @@ impl Plan {
             effects: Effects { facts: Vec::new(), facts_with_rules: Some(0), ..effects },
         };
         plan.restore_marks(&state);
+        let added = plan.added_outputs(&rules);
         let renamed = plan.replace_outlets(&rules);
-        plan.restore_planner(rules, state, &renamed);
+        for (victim, saved) in state.victims.iter_mut().filter(|_| !added.is_empty() || !renamed.is_empty()) {
+            saved.rename_outputs(&renamed);
+            saved.share_grants(&added);
+            plan.effects.facts.push(Fact::Victim(victim.clone(), Some(saved.clone().into())));
+        }
+        plan.restore_planner(rules, state);
         plan.withdraw_forbidden();
         plan.save_rules();
         plan
@@ -128,13 +144,9 @@ impl Plan {
         }
     }
 
-    fn restore_planner(&mut self, rules: Rules, state: State, renamed: &BTreeMap<SmolStr, SmolStr>) {
+    fn restore_planner(&mut self, rules: Rules, state: State) {
         let mut victims = Victims::default();
-        for (victim, mut saved) in state.victims {
-            if !renamed.is_empty() {
-                saved.rename_outputs(renamed);
-                self.effects.facts.push(Fact::Victim(victim.clone(), Some(saved.clone().into())));
-            }
+        for (victim, saved) in state.victims {
             // It may have ended long ago, and must get nothing new because a pause has run out or the rules differ.
             let wait = Wait { awaited: Awaited::Listing, until: self.effects.now.mono + FOR_EVER };
             victims.set_wait(&victim, Some(wait));
@@ -157,14 +169,15 @@ impl Plan {
     }
 
     pub fn needs_past_orders(&self) -> bool {
-        self.recovery.has_orders && self.recovery.missed_orders.is_none()
+        self.recovery.has_orders && (self.recovery.missed_orders.is_none() || self.recovery.has_gap)
     }
 
     /// From when on unconfirmed floods may have left routes. Those must be read along with the past orders.
     pub fn needs_unconfirmed_since(&self) -> Option<UnixMs> {
         let all_rules = self.recovery.former_rules.iter().chain([self.rules()]);
         let mut policies = all_rules.flat_map(|rules| rules.policies.written());
-        policies.any(|policy| policy.unconfirmed).then_some(self.recovery.saved_after)
+        (self.recovery.missed_orders.is_none() && policies.any(|policy| policy.unconfirmed))
+            .then_some(self.recovery.saved_after)
     }
 
     pub fn on_past_unconfirmed(&mut self, floods: &[UnconfirmedFlood]) {
@@ -181,6 +194,11 @@ impl Plan {
 
     /// All the recent orders, whether they stand or not.
     pub fn on_past_orders(&mut self, orders: &[Order]) {
+        self.recovery.has_gap = false;
+        self.planner.set_past_orders(orders);
+        if self.recovery.missed_orders.is_some() {
+            return;
+        }
         self.check_numbering(orders);
         let mut missed =
             Vec::from_iter(orders.iter().filter(|order| Some(order.id) > self.recovery.last_order).cloned());
@@ -249,6 +267,8 @@ impl Plan {
                 self.cluster_now().unwrap_or(self.effects.now.wall),
                 missed,
                 &reported,
+                self.recovery.reported_at,
+                &self.recovery.unknown,
             );
             self.settle();
             self.stage = Stage::Current;
@@ -284,8 +304,11 @@ fn saved_outlets(rules: &Rules, state: &mut State, effects: &mut Effects) -> BTr
             let receiver = state.receivers.get(name).or(named).cloned().unwrap_or_default();
             let mut known = rules.destinations.values().chain(&state.destinations);
             let destination = known.find(|destination| destination.receiver() == receiver);
-            let mut outlet =
-                Outlet::new(name.clone(), Profile::saved(receiver, destination), rules.repeat, effects);
+            let mut profile = Profile::saved(receiver, destination);
+            if let Some((peering, folder)) = profile.peering.as_mut().zip(rules.folder.as_ref()) {
+                peering.resolve_paths(folder);
+            }
+            let mut outlet = Outlet::new(name.clone(), profile, rules.repeat, effects);
             outlet.destination = destination.cloned();
             outlet
         });

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_model::mitigation::DiversionState;
+use floodwatch_model::time::UnixMs;
 use smol_str::SmolStr;
 
 use super::Plan;
@@ -26,16 +27,17 @@ impl Plan {
     }
 
     /// The routes that the last run reported, whatever its rules were and whatever has become of its folder.
-    pub fn on_last_report(&mut self, routes: Vec<ReportedRoute>) {
+    pub fn on_last_report(&mut self, routes: Vec<ReportedRoute>, heard_at: UnixMs) {
+        self.recovery.reported_at = heard_at;
         self.recovery.reported = Some(self.take_reported(routes));
     }
 
-    /// Returns those that are in force at BGP peers.
+    /// Returns those that are in force.
     fn take_reported(&mut self, routes: Vec<ReportedRoute>) -> BTreeMap<Grant, ReportedRoute> {
         let past =
             self.effects.listing.past().map(|row| (row.prefix, row.action, row.rule.clone(), row.since_ms));
         let withdrawn = BTreeSet::from_iter(past);
-        let mut at_peers = BTreeMap::new();
+        let mut in_force = BTreeMap::new();
         for last in routes {
             let (target, measure) = (last.route.target, last.route.measure);
             if withdrawn.contains(&(
@@ -51,26 +53,20 @@ impl Plan {
                 self.strand(last);
                 continue;
             };
-            if outlet.profile.peering.is_some() {
-                if matches!(last.state, DiversionState::Announced | DiversionState::Held) {
-                    at_peers
-                        .insert(Grant { output: outlet.name.clone(), target, action: measure.action }, last);
-                }
-            } else if outlet
-                .register
-                .sent(target)
-                .is_none_or(|sent| sent.route.measure.action != measure.action)
-            {
-                outlet.register.add_stray(Sent::new(last.route, last.since_ms), &mut self.effects);
+            let is_only_ordered = last.route.by.is_some() && last.route.attacks.is_empty();
+            let sent = Sent { is_only_ordered, ..Sent::new(last.route.clone(), last.since_ms) };
+            outlet.register.take_reported(sent, &mut self.effects);
+            if matches!(last.state, DiversionState::Announced | DiversionState::Held) {
+                in_force.insert(Grant { output: outlet.name.clone(), target, action: measure.action }, last);
             }
         }
-        at_peers
+        in_force
     }
 
     /// Only the rules and the state folder say where an output leads, since that may be a secret. If neither does any more,
     /// its routes stay in the report, until the output is put back or given up.
     fn strand(&mut self, last: ReportedRoute) {
-        if last.takes_events && !self.rules().give_up.iter().any(|name| name == base_name(&last.output)) {
+        if last.needs_address && !self.rules().give_up.iter().any(|name| name == base_name(&last.output)) {
             let name = former_name(&last.output, &last.receiver);
             self.effects.listing.set_stranded(&name, &last);
             self.stranded.entry(name).or_default().push(last);

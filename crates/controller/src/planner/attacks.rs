@@ -3,13 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
+use floodwatch_model::mitigation::Action;
 use floodwatch_model::mitigation::Order;
+use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Epoch, UnixMs};
 
 use super::earned::{Case, Earning};
 use super::holds::stretched_hold;
 use super::request::{Reason, Request, Standing};
 use super::{Orders, Planner, Wait, possible_routes};
+use crate::event::{MAX_ATTACKS_LISTED, Route};
 use crate::listing::ReportedRoute;
 use crate::state::{AttackState, Grant, Phase, Victim, VictimState};
 
@@ -118,15 +121,6 @@ impl Planner {
         }
     }
 
-    /// A confirmation is kept with its attack, since the order leaves the list when the attack ends.
-    pub(super) fn take_confirmation(&mut self, victim: &Victim) {
-        let Some(VictimState { latest, .. }) = self.victims.get(victim) else { return };
-        let id = latest.id.as_ref().filter(|_| !latest.is_of_old_ledger);
-        let Some(order) = id.and_then(|id| self.orders.confirmation(victim.net, id)) else { return };
-        let order = order.clone();
-        self.edit(victim, |state| state.latest.confirm(&order));
-    }
-
     /// Another controller, or an earlier run of this one, may have done more for the victim's latest attack than is
     /// on record. All of that is tolerated until the hold is over.
     pub fn suspect(&mut self, victim: &Victim) {
@@ -156,44 +150,57 @@ impl Planner {
     /// The state folder may be an old copy, whose routes a later run has withdrawn. So wherever the ledger leaves room
     /// for that, a held route is only tolerated from now on. `missed` are the orders that the folder does not know.
     ///
-    /// Where the ledger leaves no room for that, a route that the last run `reported` in force is granted again.
+    /// Where the ledger leaves no room for that, a route that the last run `reported` in force is granted again. The holds
+    /// of the `unknown` regions stand still.
     pub fn review_saved_grants(
         &mut self,
         now: UnixMs,
         missed: Vec<Order>,
         reported: &BTreeMap<Grant, ReportedRoute>,
+        reported_at: UnixMs,
+        unknown: &BTreeSet<RegionName>,
     ) {
-        let missed = Orders::new(missed);
+        self.recover_confirmations(&Orders::new(missed), reported);
         for victim in self.victims.select(|_, state| state.phase != Phase::Open || !state.earlier.is_empty())
         {
             let Some(mut state) = self.victims.get(&victim).cloned() else { continue };
-            let hold = stretched_hold(&victim, &state, &self.rules);
+            let (hold, left) = (stretched_hold(&victim, &state, &self.rules), self.holds.left(&victim));
+            let (ids, cause) = (
+                Vec::from_iter(state.attacks().filter_map(|own| own.id.clone())),
+                state.latest.cause.clone(),
+            );
+            let is_for_others = |route: &Route| {
+                cause < route.cause
+                    && route.attacks.len() < MAX_ATTACKS_LISTED
+                    && !route.attacks.iter().any(|id| ids.contains(id))
+            };
             let open_attacks = usize::from(state.phase == Phase::Open);
             for attack in state.attacks_mut().skip(open_attacks) {
-                if let Some(order) = attack.id.as_ref().and_then(|id| missed.confirmation(victim.net, id)) {
-                    attack.confirm(order);
-                }
                 let is_within_hold = attack.ended.is_some_and(|ended| now < ended.start() + hold);
-                let is_released = !missed.releases(&victim, attack, false).is_empty();
-                if !is_within_hold || is_released {
-                    attack.suspected.extend(mem::take(&mut attack.grants));
-                }
-                // A lost folder also takes with it how far the hold had been stretched.
-                let is_held = |last: &ReportedRoute| {
+                let saved = if is_within_hold { BTreeSet::new() } else { mem::take(&mut attack.grants) };
+                attack.suspected.extend(saved.iter().cloned());
+                for grant in attack.suspected.clone() {
+                    let Some(last) = reported.get(&grant) else { continue };
                     let is_its_cause = last.route.cause == attack.cause || !victim.is_confirmed;
+                    let is_its = is_its_cause || saved.contains(&grant);
                     let was_for_it = attack
                         .id
                         .as_ref()
                         .map_or(last.route.by.is_none(), |id| last.route.attacks.contains(id));
-                    was_for_it
-                        && (is_within_hold
-                            || (is_its_cause && last.held_until.is_some_and(|until| now < until)))
-                };
-                let kept = attack
-                    .suspected
-                    .iter()
-                    .filter(|&grant| !is_released && reported.get(grant).is_some_and(is_held));
-                attack.grants.extend(kept.cloned());
+                    // A lost folder also takes with it how far the hold had been stretched, or had stood still.
+                    let is_held = is_within_hold
+                        || (is_its_cause && last.held_until.is_some_and(|until| now < until))
+                        || (saved.contains(&grant) && now < reported_at + left)
+                        || (is_its && unknown.contains(&victim.region) && grant.action != Action::Blackhole);
+                    // Only a BGP peer drops what it is not sent again.
+                    let is_at_peer =
+                        self.rules.profiles.get(&grant.output).is_some_and(|own| own.peering.is_some());
+                    if was_for_it && is_held && is_at_peer {
+                        attack.grants.insert(grant);
+                    } else if !is_within_hold && attack.ended.is_some() && is_for_others(&last.route) {
+                        attack.suspected.remove(&grant);
+                    }
+                }
             }
             self.set(&victim, Some(state));
         }

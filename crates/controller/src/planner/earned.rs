@@ -11,6 +11,7 @@ use floodwatch_routes::Match;
 use ipnet::IpNet;
 use smol_str::SmolStr;
 
+use super::orders::is_released_by;
 use super::request::Reason;
 use crate::event::{Ending, Measure, Target};
 use crate::flowspec;
@@ -65,6 +66,7 @@ struct Step {
     filter: Option<Match>,
     /// Why a person must confirm it, or had to.
     doubt: Option<String>,
+    is_approved: bool,
 }
 
 /// One attack, and what it is judged by.
@@ -94,6 +96,19 @@ impl<'a> Case<'a> {
             }
         }
         earned
+    }
+
+    /// All that the policies ask for each part of the victim, whether or not a person must confirm it.
+    pub fn asked(self) -> BTreeSet<(Target, Action)> {
+        let mut asked = BTreeSet::new();
+        for zone in self.zones(self.victim.net) {
+            let steps =
+                self.rules.profiles.values().flat_map(|own| self.steps(&zone, own, &mut BTreeSet::new()));
+            asked.extend(
+                steps.map(|step| (Target { prefix: zone.net, filter: step.filter }, step.measure.action)),
+            );
+        }
+        asked
     }
 
     /// The policies of all the victim's addresses.
@@ -133,24 +148,22 @@ impl<'a> Case<'a> {
         let (unasked, once_confirmed) = (widened(false), LazyCell::new(|| widened(true)));
         let was_proposed = step.doubt.is_some()
             || unasked.iter().any(|&prefix| self.doubt_of_width(action, prefix).is_some());
-        let is_confirmed = was_proposed && attack.confirmation.is_some();
+        let is_confirmed = was_proposed && step.is_approved;
 
         for prefix in if is_confirmed { once_confirmed.clone() } else { unasked } {
-            let covers = |released: IpNet| released.contains(&victim.net) || released.contains(&prefix);
             let doubt = step.doubt.clone().or_else(|| self.doubt_of_width(action, prefix));
-            if let Some(order) = releases.iter().find(|order| order.prefix.is_none_or(covers)) {
+            if let Some(order) = releases.iter().find(|order| is_released_by(order, victim, prefix)) {
                 let verb = if order.kind == OrderKind::Pause { "paused" } else { "released" };
                 let words = format!("{verb} by {} (order {})", order.by, order.id);
                 earned.notes.insert(Note::refusal(action, victim.net, &words));
                 earned.overruled =
                     Some(Reason { words: words.into(), ending: Some(Ending::Order(order.id)) });
-            } else if let Some(why) = doubt.clone().filter(|_| attack.confirmation.is_none()) {
+            } else if let Some(why) = doubt.clone().filter(|_| !step.is_approved) {
                 let sent = once_confirmed.iter().copied().find(|route| route.contains(&prefix));
                 let prefix = sent.unwrap_or(victim.net);
                 earned.notes.insert(Note { action, state: DiversionState::Proposed, why, prefix });
             } else {
-                let is_one_customers = prefix.prefix_len() == prefix.max_prefix_len() && victim.is_confirmed;
-                let needs_prefix_list = !rules.policies.is_list_known() && !is_one_customers;
+                let needs_prefix_list = self.needs_prefix_list(action, prefix);
                 if needs_prefix_list {
                     let why = "the prefix list has not been read".into();
                     earned.notes.insert(Note {
@@ -171,11 +184,29 @@ impl<'a> Case<'a> {
         }
     }
 
+    /// An attack names the customer of the moment when it began. Where the list differs, either may be the newer, until
+    /// the list has been read again.
+    fn needs_prefix_list(self, action: Action, prefix: IpNet) -> bool {
+        let Self { victim, attack, rules: Rules { policies, .. } } = self;
+        if !policies.is_list_known() {
+            let is_one_customers = prefix.prefix_len() == prefix.max_prefix_len() && victim.is_confirmed;
+            return !is_one_customers || action == Action::Blackhole;
+        }
+        attack.id.is_some()
+            && policies.list_read_at <= attack.cause.epoch.start()
+            && policies.differ_from_list(victim.net, attack.customer.as_deref())
+    }
+
     /// What the output would do by the policies of a zone in the victim.
     fn steps(self, zone: &Zone, profile: &Profile, notes: &mut BTreeSet<Note>) -> Vec<Step> {
         // Such an attack was taken over from a release that knew only diversions.
         if self.victim.is_confirmed && self.attack.id.is_none() {
-            let step = |(action, _)| Step { measure: Measure::plain(action), filter: None, doubt: None };
+            let step = |(action, _)| Step {
+                measure: Measure::plain(action),
+                filter: None,
+                doubt: None,
+                is_approved: false,
+            };
             return profile.does(Action::Divert).map(step).into_iter().collect();
         }
         let mut steps = self.steps_by_policy(zone, profile, notes);
@@ -189,6 +220,12 @@ impl<'a> Case<'a> {
                     step.doubt = Some("the attack is on a wider prefix, with other policies".into());
                 }
             }
+        }
+        // Parts that need no approval are joined, whether they have one or not.
+        for step in steps.iter_mut().filter(|step| step.doubt.is_none()) {
+            let (action, net) = (step.measure.action, self.victim.net);
+            let widened = IpNet::new_assert(net.addr(), profile.actions[&action].of(net));
+            step.is_approved &= self.doubt_of_width(action, widened).is_some();
         }
         steps
     }
@@ -204,8 +241,12 @@ impl<'a> Case<'a> {
             let mut ask = |asked, filter: Option<Match>, is_broad: bool| {
                 let Some((action, _)) = profile.does(asked) else { return };
                 let measure = Measure { action, rate_bps: filter.and(policy.rate_bps()) };
-                let doubt = self.doubt(policy, action, is_broad || action == Action::Blackhole);
-                steps.push(Step { measure, filter, doubt });
+                let target = Target { prefix: zone.net, filter };
+                let approval = attack.confirmation.as_ref().filter(|given| given.approves(target, action));
+                // The flood may spread to more routers, but what was confirmed must stay as it was proposed.
+                let routers = approval.map_or(attack.routers, |given| given.routers);
+                let doubt = self.doubt(policy, action, routers, is_broad || action == Action::Blackhole);
+                steps.push(Step { measure, filter, doubt, is_approved: approval.is_some() });
             };
             match policy.action() {
                 None => {}
@@ -235,9 +276,13 @@ impl<'a> Case<'a> {
     }
 
     /// Why a person must confirm the policy's action.
-    fn doubt(self, policy: &Policy, action: Action, drops_ordinary_traffic: bool) -> Option<String> {
-        // The flood may spread to more routers, but what was confirmed must stay as it was proposed.
-        let routers = self.attack.confirmation.as_ref().map_or(self.attack.routers, |given| given.routers);
+    fn doubt(
+        self,
+        policy: &Policy,
+        action: Action,
+        routers: u32,
+        drops_ordinary_traffic: bool,
+    ) -> Option<String> {
         let needed = policy.min_routers(action);
         if policy.confirm {
             Some("its policy asks for a person".into())
@@ -265,7 +310,7 @@ impl<'a> Case<'a> {
             // A diversion drops nothing, and few networks take a narrower route. So only a wish to be left alone stops it.
             Action::Divert => {
                 let acts = |policy: &Policy| policy.action().is_some() && (is_confirmed || !policy.confirm);
-                zone.is_general || zone.policies().any(acts)
+                zone.policies().any(acts)
             }
             Action::Blackhole | Action::Flowspec => {
                 self.steps(zone, profile, &mut BTreeSet::new()).iter().any(|own| {

@@ -45,7 +45,10 @@ pub fn decide(
             continue;
         }
         let releases = orders.releases(victim, attack, is_open && age == 0);
-        let Earned { earnings, notes, overruled } = Case { victim, attack, rules }.earned(&releases);
+        let Earned { mut earnings, notes, overruled } = Case { victim, attack, rules }.earned(&releases);
+        earnings.retain(|own| {
+            own.measure.action != Action::Blackhole || !orders.divert_beside(&own.output, own.target, rules)
+        });
         let at_worst = match attack.suspected.is_empty() {
             true => Earned::default(),
             false => Case { victim, attack: &at_worst(attack), rules }.earned(&releases),
@@ -97,7 +100,8 @@ pub fn possible_routes(victim: &Victim, attack: &AttackState, rules: &Rules) -> 
 /// The attack as if it had reached every size, and a person had confirmed it.
 fn at_worst(attack: &AttackState) -> AttackState {
     let peak = Rate { pps: u64::MAX, bps: u64::MAX };
-    let confirmation = attack.confirmation.clone().or(Some(Confirmation::default()));
+    let confirmation =
+        Some(Confirmation { approved: None, ..attack.confirmation.clone().unwrap_or_default() });
     AttackState { peak, reported_peak: peak, confirmation, ..attack.clone() }
 }
 

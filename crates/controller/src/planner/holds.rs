@@ -63,6 +63,15 @@ impl Holds {
         self.regions.get(region).map_or(Duration::ZERO, |region| region.calm.seen)
     }
 
+    /// How much of the victim's phase has yet to run.
+    pub fn left(&self, victim: &Victim) -> Duration {
+        self.ends.get(victim).map_or(Duration::ZERO, |end| end.saturating_sub(self.clock(&victim.region)))
+    }
+
+    pub fn is_running(&self, region: &RegionName) -> bool {
+        self.regions.get(region).is_some_and(|region| region.was_watched)
+    }
+
     pub fn is_dropped(&self, region: &RegionName) -> bool {
         self.regions.get(region).is_some_and(|region| region.calm.unlisted >= DROPPED_AFTER)
     }
@@ -127,7 +136,7 @@ impl Holds {
                 region.calm.unlisted = (region.calm.unlisted + passed).min(DROPPED_AFTER);
             }
             let is_dropped = region.calm.unlisted >= DROPPED_AFTER && !statuses.is_empty();
-            let is_watched = listed.get(name).map_or(is_dropped, |status| is_watched(status));
+            let is_watched = listed.get(name).map_or(is_dropped, |status| is_fully_watched(status));
             if is_watched && region.was_watched && !region.ends.is_empty() {
                 region.calm.seen += passed;
             }
@@ -151,6 +160,11 @@ impl Holds {
 /// Whether a flood in the region would be seen. Cached flows show it as late as they showed the last one's end.
 pub fn is_watched(status: &RegionStatus) -> bool {
     status.status != Status::Unknown || status.cached_only
+}
+
+/// An open attack makes a region known, however many of its other routers are unheard.
+pub fn is_fully_watched(status: &RegionStatus) -> bool {
+    is_watched(status) && !status.partly_watched
 }
 
 fn plain_hold(victim: &Victim, state: &VictimState, rules: &Rules) -> Duration {

@@ -5,6 +5,7 @@
 //! An input touches only the victims that it names, so a new attack costs the same among 100,000 as alone.
 
 mod attacks;
+mod confirmations;
 mod desired;
 mod earned;
 mod grants;
@@ -18,8 +19,9 @@ mod victims;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use floodwatch_model::mitigation::{Diversion, Order, OrderKind};
+use floodwatch_model::mitigation::{Diversion, DiversionState, Order, OrderKind};
 use floodwatch_model::names::RegionName;
+use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use smol_str::SmolStr;
 
@@ -28,7 +30,7 @@ use self::desired::{Tables, desired};
 pub use self::earned::Case;
 use self::earned::Note;
 pub use self::grants::possible_routes;
-pub use self::holds::{Clocks, Holds, is_watched};
+pub use self::holds::{Clocks, Holds, is_fully_watched, is_watched};
 pub use self::orders::{Orders, ordered_route, routes_of};
 pub use self::request::{Class, Desired, Ground, Rank, Reason, Source, Wanted};
 use self::table::Regrant;
@@ -42,11 +44,15 @@ use crate::state::{AttackState, Calm, Fact, Victim, VictimState};
 pub struct Planner {
     rules: Rules,
     orders: Orders,
+    /// The releases and pauses that are over, and that this controller may never have seen standing.
+    lapsed: Orders,
+    pub cluster_time: UnixMs,
     victims: Victims,
     pub holds: Holds,
     tables: Tables,
     /// The victims whose requests must be made again, each with the reason for any that it will lose.
     undecided: BTreeMap<Victim, Option<Reason>>,
+    awaiting_list: BTreeSet<Victim>,
     unsaved: BTreeSet<Victim>,
     unseen: Vec<(Victim, AttackState)>,
 }
@@ -74,6 +80,9 @@ impl Planner {
             victims,
             holds: Holds::new(calms),
             undecided: BTreeMap::new(),
+            lapsed: Orders::default(),
+            cluster_time: UnixMs(0),
+            awaiting_list: BTreeSet::new(),
             unsaved: BTreeSet::new(),
             unseen: Vec::new(),
         };
@@ -102,12 +111,28 @@ impl Planner {
         effects: &mut Effects,
     ) {
         self.rules = rules;
-        for victim in self.victims.select(|_, _| !renamed.is_empty()) {
-            self.edit(&victim, |state| state.rename_outputs(renamed));
-        }
         let old = mem::replace(&mut self.tables, desired(&self.victims, &self.orders, &self.rules));
         self.tables.succeed(old, renamed, reason);
         self.review_all(effects);
+    }
+
+    /// The rules have the prefix list as it was at `time`.
+    pub fn on_list_read(&mut self, time: UnixMs) {
+        self.rules.policies.list_read_at = time;
+        for victim in mem::take(&mut self.awaiting_list) {
+            self.undecided.entry(victim).or_default();
+        }
+    }
+
+    /// `past` are all the recent orders, the oldest first.
+    pub fn set_past_orders(&mut self, past: &[Order]) {
+        let lapsed = Orders::lapsed(past, self.cluster_time);
+        if lapsed.all() != self.lapsed.all() {
+            self.lapsed = lapsed;
+            for victim in self.victims.select(|_, state| state.attacks().any(|own| own.ended.is_some())) {
+                self.undecided.entry(victim).or_default();
+            }
+        }
     }
 
     /// Has the holds, the notes and the grants follow tables that were just built.
@@ -123,7 +148,7 @@ impl Planner {
 
     /// `listed` are all the orders that stand, the oldest first.
     pub fn set_orders(&mut self, listed: Vec<Order>, effects: &mut Effects) {
-        let listed = self.orders.followed_by(listed, &self.rules);
+        let listed = self.orders.followed_by(self.orders.with_refusals(listed, &self.rules), &self.rules);
         if listed == self.orders.all() {
             return;
         }
@@ -137,7 +162,12 @@ impl Planner {
         let (mut prefixes, mut victims) = (BTreeSet::new(), BTreeSet::new());
         for order in gone.iter().chain(&new) {
             match (ordered_route(order), order.prefix) {
-                (Some((prefix, _)), _) => _ = prefixes.insert(prefix),
+                (Some((prefix, _)), _) => {
+                    prefixes.insert(prefix);
+                    for victim in self.victims.overlapping(prefix) {
+                        self.undecided.entry(victim.clone()).or_default();
+                    }
+                }
                 (None, Some(net)) => {
                     let cut = self.orders.overlapping(net).filter_map(ordered_route);
                     prefixes
@@ -206,6 +236,8 @@ impl Planner {
             return effects.listing.set_notes(source, Vec::new());
         };
         let is_acting = self.victims.is_acting(victim);
+        let was_released = self.lapsed.take_grants(victim, &mut state);
+        let reason = reason.or(was_released.then(|| Reason::own("an order released it meanwhile")));
         let decision = grants::decide(victim, &mut state, is_acting, &self.rules, &self.orders);
         let reason = reason.map(|reason| match (reason.ending, decision.overruled) {
             // An older order may have taken the route away once before, so only a new one goes into a key.
@@ -219,6 +251,9 @@ impl Planner {
         });
         self.tables.set(source.clone(), decision.requests, reason.as_ref());
 
+        if decision.notes.iter().any(|note| note.state == DiversionState::Queued) {
+            self.awaiting_list.insert(victim.clone());
+        }
         let AttackState { id, customer, .. } = &state.latest;
         let about_attack = |note| Diversion {
             attacks: Vec::from_iter(id.clone()),

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{Action, Order, OrderKind};
 use floodwatch_model::time::LEASE;
+use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use smol_str::SmolStr;
 
@@ -13,7 +14,7 @@ use super::earned::Note;
 use super::request::{Class, Rank, Request, Standing};
 use crate::event::{Cause, Measure, Route, Target};
 use crate::rules::{Lengths, PrefixMap, Rules, halves};
-use crate::state::{AttackState, Victim};
+use crate::state::{AttackState, Grant, Victim, VictimState};
 
 #[derive(Debug, Default)]
 pub struct Orders {
@@ -52,6 +53,62 @@ impl Orders {
         Self { all, ..orders }
     }
 
+    /// The releases and the last pause among `past` that are over by `now`, each with its end as `expires_ms`.
+    pub fn lapsed(past: &[Order], now: UnixMs) -> Self {
+        let given_at = |id| Some(past[past.binary_search_by_key(&id, |order| order.id).ok()?].given_ms);
+        let ended = |order: &Order| {
+            let ended_at = order.ended_by.and_then(given_at);
+            let end = ended_at.into_iter().chain(order.expires_ms.filter(|&expires| expires <= now)).min()?;
+            Some(Order { expires_ms: Some(end), ended_by: None, ..order.clone() })
+        };
+        let of = |kind| past.iter().filter(move |order| order.kind == kind).filter_map(ended);
+        Self::new(of(OrderKind::Release).chain(of(OrderKind::Pause).next_back()).collect())
+    }
+
+    /// Takes what these lapsed orders released from each attack that had ended before they did, and so never asked for
+    /// it again. Returns whether there was any.
+    pub fn take_grants(&self, victim: &Victim, state: &mut VictimState) -> bool {
+        let mut has_taken = false;
+        for attack in state.attacks_mut().filter(|attack| !attack.is_spent()) {
+            let Some(ended) = attack.ended else { continue };
+            for order in self.releases(victim, attack, false) {
+                let is_released = |grant: &Grant| {
+                    Some(ended.start()) <= order.expires_ms
+                        && is_released_by(order, victim, grant.target.prefix)
+                };
+                for grants in [&mut attack.grants, &mut attack.suspected] {
+                    has_taken |= grants.extract_if(.., is_released).count() > 0;
+                }
+            }
+        }
+        has_taken
+    }
+
+    /// Whether another output is ordered to divert `target` at a BGP peer of this one, which holds only one route for it.
+    pub fn divert_beside(&self, output: &SmolStr, target: Target, rules: &Rules) -> bool {
+        let own = &rules.profiles[output];
+        let ordered = self.by_prefix.around(target.prefix);
+        ordered.flat_map(|(&prefix, _)| self.decide(prefix, rules).requests).any(|request| {
+            let other = &rules.profiles[&request.output];
+            (request.route.target, request.action()) == (target, Action::Divert)
+                && request.output != *output
+                && (other.reaches_every_router_of(own) || own.reaches_every_router_of(other))
+        })
+    }
+
+    /// An order that the rules refuse when it arrives is marked as ended by itself, so that no later rules carry it out.
+    pub fn with_refusals(&self, mut listed: Vec<Order>, rules: &Rules) -> Vec<Order> {
+        for order in &mut listed {
+            let Some((prefix, action)) = ordered_route(order) else { continue };
+            let known =
+                self.of(prefix).find(|known| (known.id, known.given_ms) == (order.id, order.given_ms));
+            if known.map_or_else(|| routes_of(order, action, rules).is_empty(), was_refused) {
+                order.ended_by = Some(order.id);
+            }
+        }
+        listed
+    }
+
     pub fn all(&self) -> &[Order] {
         &self.all
     }
@@ -81,10 +138,10 @@ impl Orders {
         let rank = Rank { class: Class::Ordered, weight: u64::MAX - oldest };
         for order in self.of(prefix).rev() {
             let Some((_, action)) = ordered_route(order) else { continue };
-            if order.ended_by.is_some() || self.gives_way(order, rules) {
+            if (order.ended_by.is_some() && !was_refused(order)) || self.gives_way(order, rules) {
                 continue;
             }
-            let mut routes = routes_of(order, action, rules);
+            let mut routes = if was_refused(order) { Vec::new() } else { routes_of(order, action, rules) };
             if let Some(part) = first_left_out(prefix, &routes) {
                 decision.refusal.get_or_insert_with(|| (refusal(part, action, rules), order.by.clone()));
             }
@@ -145,7 +202,8 @@ impl Orders {
         }
         let listed = Self::new(listed);
         let decide = |order: &Order| {
-            let Some(prefix) = order.prefix.filter(|_| order.replaced_by.is_some()) else {
+            let Some(prefix) = order.prefix.filter(|_| order.replaced_by.is_some() && !was_refused(order))
+            else {
                 return order.clone();
             };
             let known =
@@ -162,11 +220,21 @@ impl Orders {
 
     /// Whether it is a blackhole, and a diversion that the rules accept stands in its place.
     fn gives_way(&self, order: &Order, rules: &Rules) -> bool {
-        let replaces = |other: &Order| other.kind == OrderKind::Divert && other.follows(order);
+        let replaces =
+            |other: &Order| other.kind == OrderKind::Divert && other.follows(order) && !was_refused(other);
         order.replaced_by.is_some()
             && order.prefix.is_some_and(|prefix| self.of(prefix).any(replaces))
             && can_divert(order, rules)
     }
+}
+
+fn was_refused(order: &Order) -> bool {
+    order.ended_by == Some(order.id)
+}
+
+/// Whether a pause or a release takes the route for `prefix` from the victim.
+pub fn is_released_by(order: &Order, victim: &Victim, prefix: IpNet) -> bool {
+    order.prefix.is_none_or(|released| released.contains(&victim.net) || released.contains(&prefix))
 }
 
 /// The prefix and the action of an order to divert or to blackhole.
@@ -209,6 +277,7 @@ fn refusal(prefix: IpNet, action: Action, rules: &Rules) -> Note {
     let is_taken = rules.profiles.values().any(|profile| profile.actions.contains_key(&action));
     match rules.bounds.prefixes(prefix, Lengths::HOST) {
         Err(refusal) if is_taken => Note::refusal(action, prefix, refusal),
+        Ok(_) if is_taken => Note::refusal(action, prefix, "the rules refused it when it was given"),
         _ => Note::refusal(action, prefix, format!("no output can {action}")),
     }
 }

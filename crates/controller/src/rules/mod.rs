@@ -10,7 +10,7 @@ mod profile;
 mod values;
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -94,6 +94,8 @@ pub struct Rules {
     pub plain: Profile,
     /// The file, without what may be secret. It gives the same routes.
     pub text: Arc<str>,
+    /// Where its relative paths start, if it was read from a file.
+    pub folder: Option<PathBuf>,
 }
 
 impl Rules {
@@ -103,7 +105,7 @@ impl Rules {
         for peering in rules.profiles.values_mut().filter_map(|profile| profile.peering.as_mut()) {
             peering.resolve_paths(&folder);
         }
-        Ok(rules)
+        Ok(Self { folder: Some(folder), ..rules })
     }
 
     /// The peers of the controller's own speaker.
@@ -189,6 +191,7 @@ impl RulesFile {
             notify,
             plain,
             text: Arc::default(),
+            folder: None,
         })
     }
 }

@@ -122,6 +122,22 @@ impl ActionEntry {
         Ok(lengths)
     }
 
+    /// A router ends the session at a next hop that is no host's address (RFC 4271, section 6.3; RFC 2545, section 3).
+    fn check_next_hops(&self, action: Action) -> Result<()> {
+        let v4 = self.next_hop_v4.filter(|ip| ip.octets()[0] == 0 || ip.is_multicast() || ip.is_broadcast());
+        let v6 = self
+            .next_hop_v6
+            .filter(|ip| ip.is_unspecified() || ip.is_multicast() || ip.is_unicast_link_local());
+        match v4.map(IpAddr::from).or(v6.map(IpAddr::from)) {
+            Some(ip) => bail!("{action}: routers refuse {ip} as a next hop; use a unicast address"),
+            None => Ok(()),
+        }
+    }
+
+    fn next_hops(&self) -> impl Iterator<Item = IpAddr> {
+        self.next_hop_v4.map(IpAddr::from).into_iter().chain(self.next_hop_v6.map(IpAddr::from))
+    }
+
     fn has_attributes(&self) -> bool {
         *self != Self { length_v4: self.length_v4, length_v6: self.length_v6, ..Self::default() }
     }
@@ -194,6 +210,12 @@ impl OutputEntry {
             !is_external || attributes.values().all(|table| table.local_preference.is_none()),
             "eBGP does not carry local_preference: set it in the router's import policy"
         );
+        let neighbor = endpoint.peer.ip();
+        for ip in attributes.values().flat_map(ActionEntry::next_hops) {
+            let is_its_own = ip == neighbor
+                || (ip.is_loopback() && !neighbor.is_loopback() && endpoint.peer != EVERY_NEIGHBOR);
+            ensure!(!is_its_own, "the router would discard a route whose next hop, {ip}, is its own address");
+        }
         profile.verdicts = Verdicts::None;
         profile.peering = Some(Peering { endpoint: endpoint.clone(), settings, attributes });
         Ok(Destination::Peer(endpoint))
@@ -280,6 +302,7 @@ impl OutputEntry {
             {
                 bail!("allow holds {prefix}, so set {} for {action}", next_hop_key(prefix));
             }
+            table.check_next_hops(action)?;
             if action == Action::Blackhole && is_bgp {
                 table.communities.get_or_insert(BLACKHOLE.into());
             }

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use floodwatch_model::attack::Rate;
 use floodwatch_model::listed::Listed;
 use floodwatch_model::mitigation::Action;
+use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::{SmolStr, StrExt};
@@ -136,6 +137,8 @@ pub struct Policies {
     /// Whose each prefix is, as far as `by_customer` needs it.
     listed: PrefixMap<Option<SmolStr>>,
     is_list_known: bool,
+    /// When the last read of the list began, by the cluster's clock.
+    pub list_read_at: UnixMs,
     general: Vec<usize>,
     /// How many of `all` the file has.
     written: usize,
@@ -145,8 +148,6 @@ pub struct Policies {
 #[derive(Clone, Copy, Debug)]
 pub struct Zone<'a> {
     pub net: IpNet,
-    /// Whether these are the policies for everybody.
-    pub is_general: bool,
     places: &'a [usize],
     all: &'a [Policy],
 }
@@ -185,6 +186,7 @@ impl Policies {
             by_customer,
             listed,
             is_list_known,
+            list_read_at: UnixMs(0),
             general,
             written,
         })
@@ -233,17 +235,29 @@ impl Policies {
     }
 
     /// The policies of all of `net`, which is `victim` or lies in it or beside it: those of the longest prefix that
-    /// has one; or else the customer's; or else those for everybody. Where the list names none that has one, the victim's attack says
-    /// who its `customer` is, since it may be the newer.
+    /// has one; or else the customer's; or else those for everybody. Until the list is known, the victim's attack says
+    /// who its `customer` is.
     pub fn of(&self, net: IpNet, victim: IpNet, customer: Option<&str>) -> Zone<'_> {
         let listed = self.listed.around(net).next_back();
         let is_victims = victim.contains(&net) && listed.is_none_or(|(own, _)| own.contains(&victim));
-        let named = customer.filter(|_| is_victims).map(str::to_ascii_lowercase_smolstr);
-        let has_policy = |name: &&SmolStr| self.by_customer.contains_key(*name);
-        let name = listed.and_then(|(_, name)| name.as_ref()).filter(has_policy).or(named.as_ref());
+        let named = customer.filter(|_| is_victims && !self.is_list_known);
         let own = self.by_prefix.around(net).next_back().map(|(_, places)| places);
-        let own = own.or_else(|| self.by_customer.get(name?));
-        Zone { net, is_general: own.is_none(), places: own.unwrap_or(&self.general), all: &self.all }
+        let own = own.or_else(|| self.of_listed(net)).or_else(|| self.of_customer(named?));
+        Zone { net, places: own.unwrap_or(&self.general), all: &self.all }
+    }
+
+    fn of_customer(&self, name: &str) -> Option<&Vec<usize>> {
+        self.by_customer.get(&name.to_ascii_lowercase_smolstr())
+    }
+
+    fn of_listed(&self, net: IpNet) -> Option<&Vec<usize>> {
+        self.of_customer(self.listed.around(net).next_back()?.1.as_ref()?)
+    }
+
+    /// Whether `customer` has other policies than the one to whom the list gives `victim`.
+    pub fn differ_from_list(&self, victim: IpNet, customer: Option<&str>) -> bool {
+        !self.by_prefix.covers(victim)
+            && self.of_listed(victim) != customer.and_then(|name| self.of_customer(name))
     }
 
     /// Cuts `net` wherever the policies may change. The other arguments are as for `of`.

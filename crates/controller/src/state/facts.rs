@@ -151,6 +151,16 @@ impl State {
         Vec::from_iter(outcomes).into_iter().collect()
     }
 
+    /// A confirmation that an earlier release saved approves what is in force for its attack, and no more.
+    pub fn limit_old_confirmations(&mut self) {
+        for attack in self.victims.values_mut().flat_map(VictimState::attacks_mut) {
+            if let Some(given) = &mut attack.confirmation {
+                let in_force = attack.grants.iter().map(|grant| (grant.target, grant.action));
+                given.approved.get_or_insert_with(|| in_force.collect());
+            }
+        }
+    }
+
     pub fn apply(&mut self, fact: Fact) {
         fn set<K: Eq + Hash, V>(map: &mut HashMap<K, V>, key: K, value: Option<V>) {
             _ = match value {

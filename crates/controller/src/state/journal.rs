@@ -23,7 +23,9 @@ use tokio::sync::watch;
 
 use super::facts::{Fact, State};
 
-const VERSION: u64 = 5;
+const VERSION: u64 = 6;
+/// It differs only in that its confirmations do not say what they approve.
+const VERSION_5: u64 = 5;
 /// Of `["0123456789abcdef",`.
 const SUM_BYTES: usize = 20;
 /// Beside the state file, with its routes once more. Nothing else could give back all that damage takes of those.
@@ -47,10 +49,11 @@ pub fn read(path: &Path) -> Result<(State, Option<u64>)> {
     file.read_until(b'\n', &mut first)?;
     let named = serde_json::from_slice::<Value>(&first).ok().and_then(|header| header["version"].as_u64());
     ensure!(named <= Some(VERSION), "a later release wrote it: upgrade Floodwatch");
-    let version = migrate::VERSIONS.chain([VERSION]).find(|&version| first == header(version).as_bytes());
+    let version =
+        migrate::VERSIONS.chain([VERSION_5, VERSION]).find(|&version| first == header(version).as_bytes());
     let mut state = State::default();
     let sound_bytes = match version {
-        Some(VERSION) | None => read_lines(file, true, |fact| state.apply(fact))?,
+        Some(VERSION_5 | VERSION) | None => read_lines(file, true, |fact| state.apply(fact))?,
         Some(old) => {
             let mut facts = Vec::new();
             let sound_bytes = read_lines(file, migrate::has_checksums(old), |fact| facts.push(fact))?;
@@ -58,6 +61,7 @@ pub fn read(path: &Path) -> Result<(State, Option<u64>)> {
             state.take_over(migrated).ok().and(sound_bytes)
         }
     };
+    state.limit_old_confirmations();
     if sound_bytes.is_none() || version.is_none() {
         state.is_damaged = true;
         state.note_loss();

@@ -177,7 +177,7 @@ mod tests {
             assert!(state.is_damaged, "byte {at}");
             assert!(state.routes.keys().all(|key| routes.contains_key(key)), "byte {at}");
         }
-        assert!(load(FILE, VERSION_3.replacen(":3}", ":6}", 1).as_bytes()).is_err());
+        assert!(load(FILE, VERSION_3.replacen(":3}", ":7}", 1).as_bytes()).is_err());
     }
 
     #[test]
@@ -186,6 +186,23 @@ mod tests {
         assert!(Rules::parse(&rules.unwrap().text).is_ok() && !is_damaged);
         let actions = routes.values().chain(strays.values().flatten()).map(|sent| sent.route.measure.action);
         assert!(actions.eq([Action::Divert, Action::Blackhole]));
+    }
+
+    #[test]
+    fn what_0_6_0_saved_keeps_every_route_and_approves_no_more() {
+        let state = load(FILE, include_bytes!("../../tests/fixtures/state-v5.jsonl")).unwrap();
+        let given = state.victims.values().find_map(|own| own.latest.confirmation.as_ref()).unwrap();
+        let victim = crate::event::Target::route("10.7.3.9/32".parse().unwrap());
+        assert_eq!([Action::Divert, Action::Blackhole].map(|own| given.approves(victim, own)), [true, false]);
+        let text =
+            state.rules.as_ref().unwrap().text.replace("https://hidden.invalid", "http://127.0.0.1:8090/");
+        let (routes, mut after) = (state.routes.clone(), state.clone());
+        assert!(routes.len() == 12 && !state.is_damaged);
+        let mut plan = Plan::new(Default::default(), "a".into(), Rules::parse(&text).unwrap(), state);
+        plan.poll();
+        plan.take_facts().into_iter().for_each(|fact| after.apply(fact));
+        assert_eq!(after.routes, routes);
+        assert_eq!(after.victims.values().map(|own| own.latest.grants.len()).sum::<usize>(), 10);
     }
 
     #[test]

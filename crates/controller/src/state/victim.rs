@@ -76,6 +76,21 @@ pub struct Confirmation {
     pub by: SmolStr,
     /// How many routers saw the attack when it was first confirmed.
     pub routers: u32,
+    /// What the policies asked for when it was given. None stands for everything, and is never saved.
+    #[serde(default)]
+    pub approved: Option<BTreeSet<(Target, Action)>>,
+    /// Whether it was heard of late, and so may have approved more than that.
+    #[serde(default)]
+    pub is_late: bool,
+}
+
+impl Confirmation {
+    pub fn approves(&self, target: Target, action: Action) -> bool {
+        self.approved.as_ref().is_none_or(|approved| {
+            let mut around = iter::successors(Some(target.prefix), IpNet::supernet);
+            around.any(|prefix| approved.contains(&(Target { prefix, ..target }, action)))
+        })
+    }
 }
 
 /// An attack's right to one route or rule at one output.
@@ -108,6 +123,15 @@ impl VictimState {
     pub fn revoke(&mut self, grant: &Grant) {
         for attack in self.attacks_mut() {
             attack.grants.remove(grant);
+        }
+    }
+
+    /// Gives these outputs all that is granted at any. The planner then cuts that down to what each takes.
+    pub fn share_grants(&mut self, outputs: &[SmolStr]) {
+        for attack in self.attacks_mut() {
+            for grant in attack.grants.clone() {
+                attack.grants.extend(outputs.iter().map(|name| Grant { output: name.clone(), ..grant }));
+            }
         }
     }
 
@@ -162,9 +186,12 @@ impl AttackState {
         self.grants.is_empty() && self.suspected.is_empty()
     }
 
-    pub fn confirm(&mut self, order: &Order) {
-        let routers = self.confirmation.as_ref().map_or(self.routers, |first| first.routers);
-        self.confirmation = Some(Confirmation { order: order.id, by: order.by.clone(), routers });
+    pub fn confirm(&mut self, order: &Order, approved: BTreeSet<(Target, Action)>, is_late: bool) {
+        let first = Confirmation { routers: self.routers, ..Confirmation::default() };
+        let given = self.confirmation.get_or_insert(first);
+        (given.order, given.by) = (order.id, order.by.clone());
+        given.is_late |= is_late;
+        given.approved.get_or_insert_default().extend(approved);
     }
 
     pub fn raise_peaks(&mut self, sure: Rate, reported: Rate) {

@@ -199,7 +199,14 @@ impl Node {
                 };
                 let cached_only = matches!(lease, Err(Reason::Abstaining(_, Abstention::Slow, _)))
                     && self.topology.cells_of(name).all(is_watched);
-                RegionStatus { cached_only, ..status::confirmed(name, state, &lease) }
+                let is_heard = |cell: &Cell| {
+                    let view = self.views.view(time.mono, &cell.name);
+                    is_watched(cell)
+                        || view.is_some_and(|view| view.calm + view.anomalous >= view.clear_quorum)
+                };
+                let partly_watched =
+                    lease.is_ok() && state.is_alarm_open() && !self.topology.cells_of(name).all(is_heard);
+                RegionStatus { cached_only, partly_watched, ..status::confirmed(name, state, &lease) }
             }
             None => match self.standing() {
                 Standing::Ready => status::unconfirmed(name, state.is_alarm_open(), &Reason::NoQuorum),

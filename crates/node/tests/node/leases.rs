@@ -180,3 +180,19 @@ fn servers_that_return_in_a_flood_read_no_clear_while_they_record_it() {
     }
     assert_eq!(cluster.east_on(0).status, Attack);
 }
+
+#[test]
+fn an_attack_says_when_another_flood_would_not_be_seen() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, "10.0.0.1/32", 1_000_000);
+    for is_second_watched in [true, false] {
+        cluster.run(3000);
+        let now = cluster.now(0);
+        let flooded = CellView { anomalous: 1, ..abstaining("e1", Abstention::Slow, false) };
+        cluster.hosts[0].node.on_view(now, flooded);
+        cluster.hosts[0].node.on_view(now, abstaining("e2", Abstention::Slow, is_second_watched));
+        cluster.run(300);
+        let status = cluster.east_on(2);
+        assert_eq!((status.alarm_open, status.partly_watched), (Some(true), !is_second_watched));
+    }
+}

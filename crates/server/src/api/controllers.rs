@@ -346,6 +346,10 @@ mod tests {
         let heard = &opened(fixture)["one"];
         assert!(!heard.is_up());
         assert_eq!(heard.list.sorted()[0].prefix.to_string(), "192.0.2.0/24");
+        assert_eq!(
+            opened(include_str!("../../tests/fixtures/controllers-0.6.0.json"))["a"].list.sorted().len(),
+            12
+        );
         assert!(opened(&fixture[..fixture.len() / 2]).is_empty());
         assert!(opened(&fixture.replace(r#""version":1"#, r#""version":2"#)).is_empty());
     }

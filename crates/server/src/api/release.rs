@@ -56,8 +56,28 @@ fn preview_of(
     open: &[Attack],
     orders: &[Order],
 ) -> ReleasePreview {
-    let victims: BTreeMap<&AttackId, IpNet> =
-        open.iter().filter_map(|attack| Some((&attack.id, attack.victim?))).collect();
+    // A route goes on listing an attack that has been released, which no longer keeps it.
+    let mut releases = BTreeMap::<_, Vec<_>>::new();
+    let mut confirmed = BTreeMap::new();
+    for order in orders {
+        match order.kind {
+            OrderKind::Release => releases.entry(order.prefix).or_default().push(order),
+            OrderKind::Confirm => _ = confirmed.insert(order.attack.as_ref(), order.id),
+            _ => {}
+        }
+    }
+    let is_released = |Attack { id, victim, .. }: &Attack| {
+        let mut around =
+            successors(*victim, IpNet::supernet).filter_map(|net| releases.get(&Some(net))).flatten();
+        around.any(|order| {
+            order.up_to.get(&id.region) >= Some(&id.seq) && confirmed.get(&Some(id)) < Some(&order.id)
+        })
+    };
+    let victims: BTreeMap<&AttackId, IpNet> = open
+        .iter()
+        .filter(|attack| !is_released(attack))
+        .filter_map(|attack| Some((&attack.id, attack.victim?)))
+        .collect();
     let goes = |route: &Diversion| {
         let is_ordered = orders.iter().any(|order| {
             matches!(
@@ -103,11 +123,16 @@ mod tests {
 
     /// The first attack has ended, and the others are open, on 192.0.2.2 and so on.
     fn unprotected(released: &str, attacks: u8, is_ordered: bool) -> Vec<String> {
-        unprotected_by(1, released, attacks, is_ordered)
+        unprotected_by(1, released, attacks, &[("divert", ROUTE)][..is_ordered.into()])
     }
 
     /// With no `listed_routes`, the list is cut.
-    fn unprotected_by(listed_routes: usize, released: &str, attacks: u8, is_ordered: bool) -> Vec<String> {
+    fn unprotected_by(
+        listed_routes: usize,
+        released: &str,
+        attacks: u8,
+        orders: &[(&str, &str)],
+    ) -> Vec<String> {
         let id = |host| format!("r0-{host}-1");
         let attack = |host| {
             json!({"id": id(host), "region": "r0", "victim": format!("192.0.2.{host}/32"), "vectors": [], "source_ports": [],
@@ -117,9 +142,11 @@ mod tests {
         let open: Vec<Attack> = from_value((2..=attacks).map(attack).collect()).unwrap();
         let routes = json!([{"prefix": ROUTE, "action": "divert", "state": "announced", "controller": "one",
             "attacks": Vec::from_iter((1..=attacks).map(id))}]);
-        let order =
-            json!({"id": 1, "kind": "divert", "prefix": ROUTE, "by": "noc", "given_ms": 1, "up_to": {}});
-        let orders = Vec::from_iter(is_ordered.then(|| from_value(order).unwrap()));
+        let order = |(id, &(kind, prefix)): (usize, &(&str, &str))| {
+            json!({"id": id, "kind": kind, "prefix": prefix, "attack": (kind == "confirm").then_some("r0-3-1"),
+                "by": "noc", "given_ms": 1, "up_to": {"r0": 9}})
+        };
+        let orders: Vec<Order> = from_value(orders.iter().enumerate().map(order).collect()).unwrap();
         let routes = from_value::<Vec<_>>(routes).unwrap()[..listed_routes].to_vec();
         let preview = preview_of(released.parse().unwrap(), routes, listed_routes == 0, &open, &orders);
         preview.unprotected.iter().map(|attack| attack.id.to_string()).collect()
@@ -132,9 +159,16 @@ mod tests {
     }
 
     #[test]
+    fn a_released_attack_keeps_no_route_until_it_is_confirmed() {
+        let orders = [("release", "192.0.2.3/32"), ("confirm", "192.0.2.3/32")];
+        assert!(unprotected_by(1, "192.0.2.2/32", 3, &orders[..1]).contains(&"r0-2-1".into()));
+        assert!(unprotected_by(1, "192.0.2.2/32", 3, &orders).is_empty());
+    }
+
+    #[test]
     fn an_attack_is_named_though_its_route_did_not_fit_the_list() {
-        assert_eq!(unprotected_by(0, ROUTE, 3, false), ["r0-2-1", "r0-3-1"]);
-        assert!(unprotected_by(0, "198.51.100.0/24", 3, false).is_empty());
+        assert_eq!(unprotected_by(0, ROUTE, 3, &[]), ["r0-2-1", "r0-3-1"]);
+        assert!(unprotected_by(0, "198.51.100.0/24", 3, &[]).is_empty());
     }
 
     #[test]

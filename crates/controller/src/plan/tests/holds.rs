@@ -3,6 +3,7 @@ use std::time::Duration;
 use floodwatch_model::mitigation::OrderKind;
 
 use super::rig::Rig;
+use super::speakers::{SPEAKER, speaker};
 use super::{A, B, C};
 
 #[test]
@@ -323,4 +324,48 @@ fn limit_a_release_crosses_an_alarm_that_begins_just_after_the_hold() {
     rig.begin("10.0.1.7");
     std::mem::take(&mut rig.hung).iter().for_each(|release| rig.obey(release));
     assert!(!rig.in_force.is_empty(), "its route goes after the alarm");
+}
+
+#[test]
+fn a_hold_stands_still_while_only_another_attack_makes_its_region_known() {
+    let mut rig = Rig::new("");
+    let attacks = [rig.begin("10.0.1.7"), rig.begin("10.0.2.7")];
+    rig.end(&attacks[0]);
+    rig.is_partly_watched = true;
+    rig.wait(30);
+    rig.has(&[A, B]);
+    rig.is_partly_watched = false;
+    rig.wait(11);
+    rig.has(&[B]);
+}
+
+#[test]
+fn a_hold_that_has_stood_still_outlasts_a_restart_with_the_speaker() {
+    for is_outage_over in [false, true] {
+        let mut rig = Rig::new(SPEAKER);
+        let attack = rig.begin("10.0.1.7");
+        rig.end(&attack);
+        rig.unknown.insert("r0");
+        rig.wait(30);
+        rig.unknown.retain(|_| !is_outage_over);
+        speaker(&mut rig).crash();
+        if is_outage_over {
+            rig.restart()
+        } else {
+            rig.restart_empty()
+        }
+        rig.wait(8);
+        rig.has(&[A]);
+    }
+}
+
+#[test]
+fn a_new_output_gets_the_routes_that_are_held() {
+    for change in [Rig::reload, Rig::restart_with] {
+        let mut rig = Rig::new("");
+        let attack = rig.begin("10.0.1.7");
+        rig.end(&attack);
+        change(&mut rig, &SPEAKER.replace(".out", ".new"));
+        assert_eq!(speaker(&mut rig).most_routes, 1);
+    }
 }

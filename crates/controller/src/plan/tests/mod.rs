@@ -1,4 +1,6 @@
+mod absences;
 mod alerts;
+mod approvals;
 mod budgets;
 mod deliveries;
 mod growth;

@@ -2,12 +2,12 @@
 //! orders, reloads, crashes and outages. It shares no code with the plan.
 //!
 //! - An open attack gets what it has earned by its size, routers and confirmation. The sum of two regions only
-//!   proposes a blackhole.
+//!   proposes a blackhole. A confirmation approves what the policies asked for at its time.
 //! - An ended attack keeps what it had, as far as it still earns that, until its victim's hold is over. An attack that
 //!   the controller missed shares in what others have.
 //! - A start announces no held route again that a later run could have withdrawn, but leaves it where it is.
-//! - A release takes away what the attacks before it had earned inside it.
-//! - Of a prefix's orders the newest that the rules accept counts, and goes before any policy. An ordered
+//! - A release takes away what the attacks before it had earned inside it, even if the controller missed it.
+//! - Of a prefix's orders the newest that the rules accept, and accepted on its arrival, counts, and goes before any policy. An ordered
 //!   blackhole also takes the place of the policies' diversions inside it.
 
 use std::collections::BTreeMap;
@@ -23,6 +23,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::rig::{Rig, net, rules};
+use crate::listing::ReportedRoute;
 
 const HOLD_S: u32 = 3;
 const BANK: &str = "10.0.1.0/25";
@@ -65,8 +66,20 @@ impl Policies {
         format!("hold_s = {HOLD_S}\nmax_hold_s = {HOLD_S}\n{policies}\n[output.out]\n{output}\n{actions}")
     }
 
+    fn asked(self, attack: &Attack) -> Vec<Route> {
+        let all = self.earned_with(attack, &[(attack.victim, Divert), (attack.victim, Blackhole)]);
+        let inside = |(prefix, action): Route| {
+            (if prefix.contains(&attack.victim) { attack.victim } else { prefix }, action)
+        };
+        all.into_iter().map(inside).collect()
+    }
+
     fn earned(self, attack: &Attack) -> Vec<Route> {
-        let (victim, is_confirmed) = (attack.victim, attack.confirmed.is_some());
+        self.earned_with(attack, &attack.approved)
+    }
+
+    fn earned_with(self, attack: &Attack, approved: &[Route]) -> Vec<Route> {
+        let victim = attack.victim;
         let wide = IpNet::new_assert(victim.addr(), 24).trunc();
         let but_the_bank = |prefix: IpNet| match prefix.contains(&net(BANK)) {
             _ if net(BANK).contains(&victim) => None,
@@ -76,11 +89,15 @@ impl Policies {
         let (diverted, blackholed) = match self {
             Self::Divert => (Some(wide), None),
             Self::Ladder => {
-                let is_blackholed =
-                    (attack.bps >= 5 && attack.routers >= 3) || (attack.summed_bps >= 5 && is_confirmed);
-                (is_confirmed.then_some(wide), is_blackholed.then_some(victim))
+                let is_approved = |action| approved.contains(&(victim, action));
+                let is_blackholed = (attack.bps >= 5 && attack.routers >= 3)
+                    || (attack.summed_bps >= 5 && is_approved(Blackhole));
+                (is_approved(Divert).then_some(wide), is_blackholed.then_some(victim))
             }
-            Self::SpareTheBank => (None, but_the_bank(victim).filter(|_| attack.bps >= 5 || is_confirmed)),
+            Self::SpareTheBank => {
+                let is_approved = approved.iter().any(|own| own.1 == Blackhole);
+                (None, but_the_bank(victim).filter(|_| attack.bps >= 5 || is_approved))
+            }
             Self::NoBlackholes => (but_the_bank(wide), None),
         };
         diverted
@@ -100,6 +117,7 @@ struct Attack {
     /// The number of the last order before it.
     after_order: u64,
     confirmed: Option<u64>,
+    approved: Vec<Route>,
     /// What is left of its victim's hold. None while it is open.
     hold_s: Option<u32>,
     ended_at: Option<UnixMs>,
@@ -125,6 +143,10 @@ struct Model {
     only_ordered: Vec<Route>,
     /// The orders that were given since the controller was last up.
     missed: Vec<Order>,
+    /// By its number, the policies under which each order arrived.
+    arrivals: BTreeMap<u64, Policies>,
+    /// What the controller last reported, and when.
+    report: (Vec<ReportedRoute>, UnixMs),
 }
 
 impl Model {
@@ -150,6 +172,7 @@ impl Model {
             (8..10, Some(attack)) if rig.is_up => {
                 self.orders += 1;
                 attack.confirmed = Some(self.orders);
+                attack.approved.extend(self.policies.asked(attack));
                 rig.give(OrderKind::Confirm, &attack.id.to_string(), None);
             }
             (10..13, _) => {
@@ -211,6 +234,7 @@ impl Model {
                     routers,
                     after_order,
                     confirmed: None,
+                    approved: Vec::new(),
                     hold_s: None,
                     ended_at: None,
                     summed_bps: bps,
@@ -257,7 +281,8 @@ impl Model {
             match order.kind {
                 OrderKind::Divert => Some(Divert),
                 OrderKind::Blackhole
-                    if order.replaced_by.is_none() && self.policies != Policies::NoBlackholes =>
+                    if order.replaced_by.is_none()
+                        && ![self.policies, self.arrivals[&order.id]].contains(&Policies::NoBlackholes) =>
                 {
                     Some(Blackhole)
                 }
@@ -274,30 +299,85 @@ impl Model {
     fn start(&mut self) {
         let were_known = Vec::from_iter(self.attacks.iter().map(|attack| attack.is_known));
         self.decide();
-        let had = Vec::from_iter(self.attacks.iter().flat_map(|attack| attack.keeps.clone()));
         self.missed.retain(|missed| self.rig.orders.iter().all(|order| order.id != missed.id));
+        self.take_missed_releases();
+        let had = Vec::from_iter(self.attacks.iter().flat_map(|attack| attack.keeps.clone()));
+        let victims = BTreeMap::from_iter(self.attacks.iter().map(|own| (own.id.clone(), own.victim)));
+        let open = self.attacks.iter().filter(|own| own.hold_s.is_none());
+        let open = Vec::from_iter(open.map(|own| (own.id.region.clone(), own.victim)));
         for (attack, was_known) in self.attacks.iter_mut().zip(were_known) {
             if !was_known {
                 attack.keeps =
                     self.policies.earned(attack).into_iter().filter(|own| had.contains(own)).collect();
             }
-            let was_released = self.missed.iter().any(|order| match (order.kind, order.prefix) {
-                (OrderKind::Release, Some(net)) => {
-                    order.id > attack.after_order
-                        && (net.contains(&attack.victim) || attack.victim.contains(&net))
+        }
+        self.take_missed_releases();
+        let now = self.rig.now.wall;
+        for attack in &mut self.attacks {
+            if attack.ended_at.is_some_and(|end| now.since(end).as_secs() >= HOLD_S.into()) {
+                let left_s =
+                    attack.hold_s.filter(|_| !open.contains(&(attack.id.region.clone(), attack.victim)));
+                let has_time = now < self.report.1 + Duration::from_secs(left_s.unwrap_or(0).into());
+                let is_unknown = self.rig.unknown.contains(attack.id.region.as_str());
+                let kept = std::mem::take(&mut attack.keeps);
+                for route in [std::mem::take(&mut attack.leaves), kept.clone()].concat() {
+                    let mut reported = self.report.0.iter().map(|last| &last.route);
+                    let last = reported.find(|last| (last.target.prefix, last.measure.action) == route);
+                    let is_listed = last.is_some_and(|last| last.attacks.contains(&attack.id));
+                    let is_cause = last.is_some_and(|last| {
+                        (&last.cause.region, last.cause.seq) == (&attack.id.region, attack.id.seq)
+                    });
+                    let was_kept = kept.contains(&route);
+                    if self.is_bgp
+                        && is_listed
+                        && ((was_kept && has_time)
+                            || ((was_kept || is_cause) && is_unknown && route.1 == Divert))
+                    {
+                        attack.keeps.push(route);
+                    } else if last.is_none_or(|last| {
+                        last.attacks.iter().any(|id| {
+                            id.region == attack.id.region && victims.get(id) == Some(&attack.victim)
+                        })
+                    }) {
+                        attack.leaves.push(route);
+                    }
                 }
-                (kind, _) => kind == OrderKind::Pause,
-            });
-            let is_stale = |end| was_released || self.rig.now.wall.since(end).as_secs() >= HOLD_S.into();
-            if attack.ended_at.is_some_and(is_stale) {
-                attack.leaves.append(&mut attack.keeps);
             }
             attack.is_doubtful = true;
         }
     }
 
+    /// An attack that was over before a release was never asks again for what that took.
+    fn take_missed_releases(&mut self) {
+        let past = &self.rig.past_orders;
+        for attack in &mut self.attacks {
+            for order in self.missed.iter().map(|missed| &past[missed.id as usize - 1]) {
+                let end = order
+                    .ended_by
+                    .map(|id| past[id as usize - 1].given_ms)
+                    .into_iter()
+                    .chain(order.expires_ms)
+                    .min();
+                let takes = |&(prefix, _): &Route| match (order.kind, order.prefix) {
+                    (OrderKind::Release, Some(net)) => {
+                        order.id > attack.after_order
+                            && (net.contains(&attack.victim) || net.contains(&prefix))
+                    }
+                    (kind, _) => kind == OrderKind::Pause,
+                };
+                if attack.ended_at.is_some() && attack.ended_at <= end {
+                    attack.keeps.retain(|route| !takes(route));
+                    attack.leaves.retain(|route| !takes(route));
+                }
+            }
+        }
+    }
+
     /// Brings what each attack keeps up to date.
     fn decide(&mut self) {
+        for order in &self.rig.orders {
+            self.arrivals.entry(order.id).or_insert(self.policies);
+        }
         for place in 0..self.attacks.len() {
             let Attack { victim, hold_s, .. } = self.attacks[place];
             let beside =
@@ -332,6 +412,7 @@ impl Model {
 
     fn check(&mut self) -> Result<(), String> {
         self.missed.clear();
+        self.report = (self.rig.reported_routes(), self.rig.now.wall);
         self.decide();
         if !self.is_bgp && !self.rig.in_force_by_key.iter().eq(self.rig.in_force.keys()) {
             return Err(format!("a key was used twice: {:?}", self.rig.keys));
@@ -401,6 +482,8 @@ fn start(seed: u64) -> (Model, StdRng) {
         in_force: BTreeMap::new(),
         only_ordered: Vec::new(),
         missed: Vec::new(),
+        arrivals: BTreeMap::new(),
+        report: Default::default(),
     };
     (model, random)
 }

@@ -289,12 +289,12 @@ fn a_held_rule_is_no_longer_listed_for_a_flood_that_has_outgrown_it() {
 }
 
 #[test]
-fn an_open_attack_keeps_its_policies_if_its_prefix_passes_to_a_customer_with_none() {
+fn an_open_attack_gets_the_general_policies_if_its_prefix_passes_to_a_customer_with_none() {
     let mut rig = Rig::new("[[policy]]\naction = 'blackhole'\n[[policy]]\ncustomers = ['acme']");
     rig.list(&[("10.0.0.0/23", "acme")]);
     rig.begin_with("r0", "10.0.1.7", |began| began.customer = Some("acme".into()));
     rig.list(&[("10.0.0.0/23", "acme"), (A, "shop")]);
-    rig.has(&[A]);
+    rig.has(&["10.0.1.7/32 blackhole"]);
 }
 
 const BESIDE_ONE_TO_CONFIRM: &str =

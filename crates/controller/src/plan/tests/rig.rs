@@ -83,6 +83,9 @@ pub struct Rig {
     /// The servers' copy of the list, with its receivers, and how many changes it has had.
     pub report: (BTreeMap<u64, ListRow>, BTreeMap<SmolStr, SmolStr>),
     pub reported_changes: usize,
+    reported_at: UnixMs,
+    /// Whether only an open attack makes a region known.
+    pub is_partly_watched: bool,
 }
 
 /// `more` is added to rules that allow 10.0.0.0/8 and hold for 10 s.
@@ -156,6 +159,8 @@ impl Rig {
             victims: Vec::new(),
             report: Default::default(),
             reported_changes: 0,
+            reported_at: UnixMs(0),
+            is_partly_watched: false,
         };
         rig.list_open_attacks();
         rig.settle();
@@ -285,9 +290,10 @@ impl Rig {
         let heads = self.ledger.iter().filter(|verdict| is_attacked(&verdict.region));
         let up_to = heads.map(|verdict| (verdict.region.clone(), verdict.seq)).collect();
         let (id, by, given_ms) = (self.given, "noc".into(), self.now.wall);
+        let stood = BTreeSet::from_iter(self.orders.iter().map(|order| order.id));
         self.orders.retain_mut(|old| {
             match (kind, old.kind) {
-                (Pause, Divert | Blackhole | Pause) => return false,
+                (Pause, Divert | Blackhole | Pause) | (OrderKind::Resume, Pause) => return false,
                 (Blackhole, Blackhole) => return old.prefix != prefix,
                 (Release, Divert | Blackhole | Release) if nests(prefix, old.prefix) => return false,
                 (Release, Divert | Blackhole) if nests(old.prefix, prefix) => old.released.extend(prefix),
@@ -296,6 +302,9 @@ impl Rig {
             }
             true
         });
+        for past in self.past_orders.iter_mut().filter(|past| stood.contains(&past.id)) {
+            past.ended_by = self.orders.iter().all(|own| own.id != past.id).then_some(id);
+        }
         let (note, ended_by, replaced_by, released) = Default::default();
         let expires_ms = lasts.map(|lasts| given_ms + lasts);
         self.orders.push(Order {
@@ -339,6 +348,7 @@ impl Rig {
                 alarm_open: Some(is_open),
                 valid_until_ms: None,
                 cached_only: self.is_cached,
+                partly_watched: self.is_partly_watched,
                 unconfirmed: if name == "r0" { self.unconfirmed.clone() } else { Vec::new() },
                 region,
             }
@@ -355,7 +365,15 @@ impl Rig {
     /// Does all that can be done at this moment.
     pub fn settle(&mut self) {
         self.read_orders();
-        self.prefixes.iter().for_each(|prefixes| self.plan.on_prefixes(prefixes.clone()));
+        if let Some(prefixes) = &self.prefixes {
+            self.plan.on_prefixes(prefixes.clone());
+            // Verdicts that come at one moment are dated ahead of the clock.
+            self.plan.on_prefixes_read(
+                self.ledger
+                    .last()
+                    .map_or(self.now.wall, |last| last.epoch.start() + Duration::from_millis(1)),
+            );
+        }
         loop {
             self.plan.on_statuses(&self.statuses(), true);
             let clocks = self.plan.unproven();
@@ -406,7 +424,7 @@ impl Rig {
     }
 
     fn send_report(&mut self) {
-        self.report.1 = self.plan.receivers();
+        (self.report.1, self.reported_at) = (self.plan.receivers(), self.now.wall);
         for (number, row) in self.plan.take_list_changes() {
             self.reported_changes += 1;
             self.report.0.remove(&number);
@@ -418,7 +436,7 @@ impl Rig {
         self.orders.retain(|order| order.expires_ms.is_none_or(|expires| self.now.wall < expires));
         self.plan.on_orders(&self.orders, self.now.wall);
         if self.plan.needs_last_report() {
-            self.plan.on_last_report(self.reported_routes());
+            self.plan.on_last_report(self.reported_routes(), self.reported_at);
             self.report.0.clear();
         }
         if self.plan.needs_past_orders() {
@@ -575,6 +593,12 @@ impl Rig {
     /// The controller crashes, and its rules are changed before it starts again.
     pub fn restart_with(&mut self, more: &str) {
         self.next_rules = Some(rules(more));
+        self.restart();
+    }
+
+    pub fn restart_empty(&mut self) {
+        self.saved = State::default();
+        self.saved.note_loss();
         self.restart();
     }
 

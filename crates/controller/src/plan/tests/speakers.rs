@@ -16,13 +16,13 @@ use super::rig::{Rig, net, rules};
 use super::speaker::FakeSpeaker;
 use super::{A, B};
 use crate::event::Measure;
-use crate::rules::Speaker;
+use crate::rules::{Rules, Speaker};
 use crate::state::State;
 
 pub const SPEAKER: &str = "[output.out]\nkind = 'bgp'\nneighbor = '192.0.2.20'\nlocal_as = 1\npeer_as = 1
     router_id = '192.0.2.21'\nnext_hop_v4 = '192.0.2.1'\nblackhole.next_hop_v4 = '192.0.2.2'\nflowspec = {}\n";
 
-fn speaker(rig: &mut Rig) -> &mut FakeSpeaker {
+pub fn speaker(rig: &mut Rig) -> &mut FakeSpeaker {
     rig.speakers.entry(Speaker::Own).or_default()
 }
 
@@ -252,4 +252,46 @@ fn play(seed: u64) {
 #[test]
 fn after_any_crash_or_reload_each_routers_table_is_the_desired_one() {
     sweep(500, play);
+}
+
+#[test]
+fn an_order_to_divert_overrides_the_blackhole_of_the_peers_other_output() {
+    let mut rig = Rig::new(&format!("[[policy]]\naction = 'blackhole'\n{}", split("")));
+    rig.begin("10.0.1.7");
+    rig.order(Divert, "10.0.1.7");
+    rig.has(&["10.0.1.7/32"]);
+    rig.orders.clear();
+    rig.settle();
+    rig.has(&["10.0.1.7/32 blackhole"]);
+}
+
+#[test]
+fn with_no_cluster_a_fresh_speaker_is_told_at_once_that_nothing_is_allowed() {
+    let mut rig = Rig::new(SPEAKER);
+    rig.begin("10.0.1.7");
+    speaker(&mut rig).crash();
+    rig.restart_without_cluster();
+    rig.is_up = false;
+    rig.wait(4);
+    rig.plan.set_rules(rules(&format!("allow = []\n{SPEAKER}")));
+    rig.flush();
+    assert!(speaker(&mut rig).tables.values().map(|table| table.len()).eq([0]));
+}
+
+#[test]
+fn a_former_outputs_relative_socket_starts_at_the_rules_folder() {
+    let mut rig = Rig::new("[output.out]\nkind = 'exabgp'\nsocket = 's'\nnext_hop_v4 = '192.0.2.2'");
+    rig.order(Divert, A);
+    rig.next_rules = Some(Rules { folder: Some("/rules".into()), ..rules("") });
+    rig.restart();
+    assert!(rig.speakers.contains_key(&Speaker::ExaBgp("/rules/s".into())));
+}
+
+#[test]
+fn a_next_hop_that_no_router_takes_is_refused() {
+    for bad in ["0.0.0.0", "224.0.0.1", "255.255.255.255", "127.0.0.1", "192.0.2.20"] {
+        let error = Rules::parse(&SPEAKER.replace("192.0.2.2'", &format!("{bad}'"))).unwrap_err();
+        assert!(format!("{error:#}").contains("next hop"), "{bad}");
+    }
+    assert!(Rules::parse(&format!("{SPEAKER}next_hop_v6 = '::'")).is_err());
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::mitigation::DiversionState;
-use floodwatch_model::mitigation::OrderKind::{Blackhole, Release};
+use floodwatch_model::mitigation::OrderKind::{Blackhole, Divert, Release};
 
 use super::rig::{COMMAND, Rig, net};
 use super::speakers::SPEAKER;
@@ -204,4 +204,18 @@ fn known_bug_an_output_that_leaves_with_the_folder_keeps_its_routes() {
     rig.restart_with("[output.out]\nkind = 'command'\nprogram = 'y'\n");
     rig.wait(60);
     assert_eq!(rig.count("release"), 1, "its route is withdrawn");
+}
+
+#[test]
+fn no_withdrawal_overtakes_a_sync() {
+    let mut rig = Rig::new(&format!("{COMMAND}sync = true"));
+    rig.order(Blackhole, A);
+    rig.hangs.push("sync");
+    rig.wait(2);
+    rig.order(Divert, A);
+    rig.wait(2);
+    assert_eq!((rig.hung.len(), rig.count("unblackhole")), (1, 0));
+    rig.plan.on_outcome(&rig.hung[0], Ok(()));
+    rig.settle();
+    rig.has(&[A]);
 }

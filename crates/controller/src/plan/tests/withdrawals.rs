@@ -745,7 +745,7 @@ fn an_order_that_reaches_its_zone_late_undoes_no_later_one() {
         rig.order(Blackhole, A);
         rig.give(late, A, None);
         rig.orders = rig.past_orders.clone();
-        rig.orders[1].arrived_after = vec![1];
+        (rig.orders[0].ended_by, rig.orders[1].arrived_after) = (None, vec![1]);
         rig.wait(1);
         assert_eq!(["blackhole", "unblackhole", "divert"].map(|event| rig.count(event)), [1, 0, 0]);
     }
