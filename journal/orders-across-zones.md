@@ -10,7 +10,7 @@ Each zone applied orders as its own log had them, and hubs joined the results. F
 | The stamp is the order's date | One wrong clock would misdate all later orders, and expiry goes by dates |
 | **A hub stamps each order, and the rule is about pairs** | A late order costs one pass, and a mark is never taken back |
 
-These were argued, not built. A stamp is the hub's time, or just above every order that it has copied. So the hub sends an order only to zones whose copies are fresh. An order that is given to a zone itself has no stamp and counts as the newest, so a cluster with no zones and an old log mean what they did.
+These were argued, not built. A stamp is the hub's time, or just above every order that it has copied. So a zone whose copy is not fresh gets a new order with no stamp. An order that is given to a zone itself has no stamp and counts as the newest, so a cluster with no zones and an old log mean what they did.
 
 One old rule was not about pairs: only the longest diversion stayed beneath a new order. A late release can end just that one, so a zone that keeps any stamped order keeps all covered diversions.
 
@@ -20,6 +20,12 @@ A reader of two hubs had compared sums over zones. It now takes each zone's part
 
 `lab/hubs/tests/hub/order_model.rs` checks all 2,744 triples of 14 orders in every order of arrival, and 200 random histories with cuts, against one ledger.
 
-**Cost.** An order waits for one more round trip to the furthest zone. That was not timed. A hub that is still copying a zone cannot give it orders.
+**Cost.** An order waits for one more round trip to the furthest zone. That was not timed.
+
+**What the first version got wrong,** as an independent test, run by a model, showed:
+
+- It sent nothing to a zone whose copy was not fresh. Hubs with full disks then passed no release.
+- Orders that were given at once shared a stamp, so their ids shifted as each was copied. Each hub now has its own rising stamps.
+- A resent release also covered the attacks that had begun since its first try.
 
 **Left.** A hub that has copied no zone with an order's first try stamps the second anew. Nothing that it can reach knows the key.

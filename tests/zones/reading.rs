@@ -208,6 +208,19 @@ fn a_command_goes_to_the_hub_that_reaches_every_zone() {
     for command in ["attacks", "history"] {
         wait_for(command, || fleet.attempt(command).1.contains("203.0.113.1"));
     }
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = || floodwatch_client::Client::new(&HUBS.map(String::from), None, None).unwrap();
+    wait_for("the sizes", || {
+        runtime
+            .block_on(client().fetch::<Value>("/v1/growth"))
+            .is_ok_and(|page| column(&page["attacks"], "victim") == "203.0.113.1/32")
+    });
+    wait_for("every region's head", || {
+        runtime
+            .block_on(client().confirmed_statuses(&None))
+            .is_some_and(|all| all.regions.iter().all(|it| it.seq.is_some()))
+    });
+    assert!(fleet.list(HUBS[1], "/v1/prefixes?after=99")["prefixes"].is_array(), "as after a zone's removal");
 }
 
 #[test]

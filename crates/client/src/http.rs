@@ -186,7 +186,21 @@ impl Client {
                 .then_some(statuses)
                 .ok_or_else(|| Error::unavailable(&self.servers[server], anyhow!("no quorum")))
         };
-        self.any(ask).await.ok()
+        let mut statuses = self.any(ask).await.ok()?;
+        // Another hub may reach a zone that this one does not.
+        for hub in self.in_turn().skip(1) {
+            if !statuses.zone_ledgers.is_empty()
+                && !statuses.regions.iter().all(is_confirmed)
+                && let Ok(Ok(other)) = timeout(OTHER_HUB_WITHIN, ask(hub)).await
+            {
+                for own in statuses.regions.iter_mut().filter(|own| !is_confirmed(own)) {
+                    if let Some(theirs) = other.regions.iter().find(|it| it.region == own.region) {
+                        own.clone_from(theirs);
+                    }
+                }
+            }
+        }
+        Some(statuses)
     }
 
     /// Every open attack, newest first, and the cursor from which a stream goes on from them.

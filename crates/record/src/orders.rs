@@ -266,9 +266,11 @@ impl Given {
     }
 
     fn overlaps(&self, other: &Self) -> bool {
-        self.prefix
-            .zip(other.prefix)
-            .is_some_and(|(own, theirs)| own.contains(&theirs) || theirs.contains(&own))
+        self.kind == Pause
+            || self
+                .prefix
+                .zip(other.prefix)
+                .is_some_and(|(own, theirs)| own.contains(&theirs) || theirs.contains(&own))
     }
 }
 

@@ -264,7 +264,10 @@ impl Plan {
         self.history.start = Start::Next;
         self.history.rewind(region, &mut self.effects);
         self.planner.holds.forget_proofs();
-        self.forget_order_ids();
+        // Hubs number orders by their stamps, whatever becomes of a zone.
+        if self.orders().iter().all(|order| order.zones.is_empty()) {
+            self.forget_order_ids();
+        }
         for victim in self.planner.victims().select(|victim, _| victim.region == *region) {
             self.planner.edit(&victim, |state| {
                 (state.latest.is_undated, state.latest.is_of_old_ledger) = (false, true);

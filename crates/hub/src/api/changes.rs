@@ -103,14 +103,6 @@ impl Hub {
         }
     }
 
-    pub(super) fn also_missing(&self, Outcomes(mut outcomes): Outcomes, zones: Vec<usize>) -> Outcomes {
-        let missed =
-            |zone: usize| (zone, self.zones[zone].name.clone(), Err(self.out_of_reach(zone).to_string()));
-        outcomes.extend(zones.into_iter().map(missed));
-        outcomes.sort_by_key(|(zone, ..)| *zone);
-        Outcomes(outcomes)
-    }
-
     async fn send(&self, index: usize, mut request: Request) -> Result<Reply, String> {
         let (zone, view, began) = (&self.zones[index], self.view(), clock::now());
         if view.zones[index].trouble.is_some() && !zone.is_answering() {

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::body::{Body, Bytes};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
@@ -13,7 +12,6 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::clock;
 use floodwatch_model::controller_report::{ControllerPage, LastReport, MAX_REPORT_BYTES};
-use floodwatch_model::growth::GrowthPage;
 use floodwatch_model::time::Mono;
 use floodwatch_server::shared::{Answer, GrowthLog, GrowthSelection, Refusal, large_body};
 use futures_util::future::join_all;
@@ -41,16 +39,19 @@ impl Default for Growth {
 pub async fn growth(
     State(hub): State<Arc<Hub>>,
     query: Result<Query<GrowthSelection>, QueryRejection>,
-) -> Answer<Json<GrowthPage>> {
+) -> Answer<Response> {
     let (Query(GrowthSelection { after }), mut log) = (query?, hub.growth.0.clone().lock_owned().await);
     let is_due = log.1.is_none_or(|at| clock::now().mono.since(at) >= GROWTH_NEW_FOR);
     let sample = if is_due { Some(hub.open_attacks().await?) } else { None };
+    let view = hub.view();
+    let missed =
+        Vec::from_iter(view.zones.iter().filter(|it| it.trouble.is_some()).map(|it| it.name.clone()));
     hub.compute(move || {
         if let Some((reading, open)) = sample {
             log.0.note(&reading.view.ledger(), &open);
             log.1 = Some(clock::now().mono);
         }
-        Json(log.0.page(&after))
+        listed(log.0.page(&after), &missed)
     })
     .await
 }

@@ -54,6 +54,7 @@ pub struct Hub {
     prefixes: Arc<prefixes::Joined>,
     last_diversions: diversions::LastLists,
     growth: controllers::Growth,
+    stamps: orders::Stamps,
     computing: Computing,
 }
 
@@ -72,6 +73,7 @@ impl Hub {
             prefixes: Arc::default(),
             last_diversions: diversions::LastLists::saved(&zones),
             growth: Default::default(),
+            stamps: orders::Stamps::of(&file),
             computing: Computing::new(crate::WORKERS),
             file,
             metrics,

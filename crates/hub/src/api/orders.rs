@@ -10,8 +10,10 @@ use axum::extract::{Query, State};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::clock;
+use floodwatch_config::HubFile;
 use floodwatch_model::mitigation::{NewOrder, Order, OrderPage};
 use floodwatch_server::shared::{Answer, ORDER_EXPIRES, ORDER_STAMP, order_nonce, read_order};
+use parking_lot::Mutex;
 use serde::Deserialize;
 
 use super::changes::Outcomes;
@@ -64,21 +66,49 @@ pub async fn give(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes) -> Ans
 }
 
 impl Hub {
-    /// It goes only to the zones whose copies are fresh, or it might rank below an order that it is meant to end.
+    /// A zone whose copy is not fresh gets a new order with no stamp, which might rank below one that it is meant to end.
     async fn give_stamped(&self, parts: &Parts, order: &NewOrder, request: &Request) -> Answer<Outcomes> {
         let Reading { view, is_fresh, .. } = self.read_within(&self.all_zones(), FRESH_WITHIN).await;
-        let (fresh, stale): (Vec<_>, Vec<_>) = self.all_zones().into_iter().partition(|&zone| is_fresh[zone]);
         let now = clock::now();
-        let (stamp, expires) = view.stamp_order(order_nonce(order), view.time(now));
+        let first_try = view.first_try(order_nonce(order), view.time(now));
+        let (stamp, expires) =
+            first_try.unwrap_or_else(|| (self.stamps.next(view.least_stamp(view.time(now))), None));
         let stamped = |zone: usize| {
             let in_zone =
                 expires.map(|end| (end.0 + view.zones[zone].time(now).0).saturating_sub(view.time(now).0));
             let mut request = request.clone();
-            request.headers.insert(ORDER_STAMP, stamp.into());
+            if is_fresh[zone] || first_try.is_some() {
+                request.headers.insert(ORDER_STAMP, stamp.into());
+            }
             in_zone.into_iter().for_each(|end| _ = request.headers.insert(ORDER_EXPIRES, end.into()));
             (zone, request)
         };
-        let outcomes = self.change(parts, fresh.into_iter().map(stamped).collect()).await?;
-        Ok(self.also_missing(outcomes, stale))
+        self.change(parts, self.all_zones().into_iter().map(stamped).collect()).await
     }
+}
+
+/// Gives no two orders one stamp, since their ids would then depend on each other. Each hub has its own share.
+pub struct Stamps {
+    last: Mutex<u64>,
+    place: u64,
+    hubs: u64,
+}
+
+impl Stamps {
+    pub fn of(file: &HubFile) -> Self {
+        let place = file.hubs.iter().position(|hub| hub.name == file.name).unwrap_or(0);
+        Self { last: Mutex::default(), place: place as u64, hubs: file.hubs.len().max(1) as u64 }
+    }
+
+    fn next(&self, least: u64) -> u64 {
+        let mut last = self.last.lock();
+        *last = (least.max(*last + 1) + self.place).next_multiple_of(self.hubs) - self.place;
+        *last
+    }
+}
+
+#[test]
+fn orders_that_are_given_at_once_get_different_stamps() {
+    let hubs = [0, 1].map(|place| Stamps { last: Mutex::default(), place, hubs: 2 });
+    assert_eq!([0, 1, 0, 1].map(|hub| hubs[hub].next(100)), [100, 101, 102, 103]);
 }

@@ -27,12 +27,12 @@ impl Default for Joined {
     }
 }
 
-/// Its `revision` is the sum of the zones' versions, which rises whenever one of them does.
+/// Its `revision` is the sum of the zones' versions, which rises whenever one of them does. It falls when a zone is removed.
 pub async fn list(
     State(hub): State<Arc<Hub>>,
     query: Result<Query<PrefixSelection>, QueryRejection>,
 ) -> Answer<Response> {
-    let Query(selection) = query?;
+    let Query(mut selection) = query?;
     selection.check()?;
     let mut reading = hub.read(&hub.all_zones()).await;
     let fetched = async |zone: usize| {
@@ -49,6 +49,9 @@ pub async fn list(
     let computing = hub.computing.clone();
     hub.compute(move || {
         let version = known.iter().map(|known| known.configuration.version()).sum();
+        if missed.is_empty() {
+            selection.forget_later_than(version);
+        }
         let lists: Vec<_> = known.iter().map(|known| &**known.topology.prefixes()).collect();
         let (digests, mut last) =
             (Vec::from_iter(lists.iter().map(|list| list.digest())), joined.last.lock());

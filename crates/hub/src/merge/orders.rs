@@ -113,16 +113,17 @@ impl OrderBook {
 }
 
 impl View {
-    /// The stamp for an order. One that is sent again keeps that of its first try, and comes with its end: an order
-    /// that is over in one zone must not begin in another.
-    pub fn stamp_order(&self, nonce: Nonce, now: UnixMs) -> (u64, Option<UnixMs>) {
-        let Some(Kept { rank, order, .. }) = self.orders.all.values().find(|it| it.rank.nonce == nonce)
-        else {
-            let earlier = self.zones.iter().flat_map(|zone| &zone.orders.kept);
-            return (earlier.map(|kept| kept.rank.stamp + 1).fold(now.0, u64::max), None);
-        };
+    /// The least stamp that ranks a new order above all that the hub has copied.
+    pub fn least_stamp(&self, now: UnixMs) -> u64 {
+        let earlier = self.zones.iter().flat_map(|zone| &zone.orders.kept);
+        earlier.map(|kept| kept.rank.stamp + 1).fold(now.0, u64::max)
+    }
+
+    /// The stamp and the end of an order that is sent again. One that is over in one zone must not begin in another.
+    pub fn first_try(&self, nonce: Nonce, now: UnixMs) -> Option<(u64, Option<UnixMs>)> {
+        let Kept { rank, order, .. } = self.orders.all.values().find(|it| it.rank.nonce == nonce)?;
         let ended = order.ended_by.or(order.replaced_by).map(|_| order.given_ms.min(now - LEASE));
-        (rank.stamp, ended.or(order.expires_ms))
+        Some((rank.stamp, ended.or(order.expires_ms)))
     }
 }
 
@@ -164,8 +165,13 @@ impl Copies<'_> {
             copies.iter().filter_map(here).find(|&other| other >= id || is_agreed)
         };
         let standing = copies.iter().filter(|(_, kept)| kept.stands);
+        // Events' keys hold the date, so it must not depend on which zone was copied first. A wrong clock may have
+        // pushed the stamps far ahead, though.
+        let (stamp, logged) = (UnixMs(self.rank().stamp), copies[0].1.order.given_ms);
+        let is_date = self.rank().is_from_hub && stamp <= logged + LEASE;
         let mut order = Order {
             id,
+            given_ms: if is_date { stamp } else { logged },
             ended_by: later(|it| it.ended_by),
             replaced_by: later(|it| it.replaced_by),
             arrived_after: Vec::new(),

@@ -112,6 +112,11 @@ pub async fn list(
 }
 
 impl Selection {
+    /// For a `version` that is known to be the latest. A caller that names a higher one has another list.
+    pub fn forget_later_than(&mut self, version: u64) {
+        self.after.take_if(|after| *after > version);
+    }
+
     pub fn check(&self) -> Answer<()> {
         let is_partial = self.limit.is_some() || self.from.is_some() || self.customer.is_some();
         if self.since.is_some() && is_partial {

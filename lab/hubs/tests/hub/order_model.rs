@@ -58,7 +58,7 @@ impl Scene {
 
     fn stamp(&self, hub: usize, given: &Given) -> (u64, Entry) {
         let (view, at) = (&self.world.hubs[hub].process.as_ref().unwrap().view, self.world.now.wall);
-        let (stamp, end) = view.stamp_order(given.nonce, at);
+        let (stamp, end) = view.first_try(given.nonce, at).unwrap_or((view.least_stamp(at), None));
         (stamp, Entry::StampedOrder(Given { at, expires: end.or(given.expires), ..given.clone() }, stamp))
     }
 

@@ -752,6 +752,18 @@ fn an_order_that_reaches_its_zone_late_undoes_no_later_one() {
 }
 
 #[test]
+fn a_confirmation_at_the_hubs_outlasts_the_removal_of_another_zone() {
+    let mut rig = Rig::new("");
+    let attack = rig.begin("10.0.1.7");
+    rig.order(Release, A);
+    rig.orders[0].zones.insert("us".parse().unwrap(), 1);
+    rig.order(Confirm, &attack.to_string());
+    rig.plan.on_rewound(&"elsewhere".parse().unwrap());
+    rig.wait(2);
+    assert_eq!([rig.count("divert"), rig.count("release")], [2, 1]);
+}
+
+#[test]
 fn a_pause_that_any_zone_has_ended_holds_nothing_back() {
     let mut rig = Rig::new("");
     rig.order(Pause, "");
