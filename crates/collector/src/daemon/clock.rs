@@ -3,6 +3,7 @@
 use std::time::SystemTime;
 
 use floodwatch_model::time::{Mono, Now};
+use floodwatch_runs::MachineBoot;
 use nix::time::{ClockId, clock_gettime};
 
 #[derive(Clone, Copy)]
@@ -22,6 +23,12 @@ pub(super) fn read() -> Reading {
 /// By the clocks that time a collector's traffic.
 pub fn now() -> Now {
     read().now
+}
+
+/// None where `/proc` is hidden.
+pub(super) fn machine_boot() -> Option<MachineBoot> {
+    let id = std::fs::read("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(MachineBoot(u64::from_le_bytes(*blake3::hash(&id).as_bytes().first_chunk()?)))
 }
 
 impl Reading {

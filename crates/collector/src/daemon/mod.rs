@@ -81,7 +81,8 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
     let lock = state::lock(&local.state);
     let state = State::load(&local.state, plan.key.sender, lock.as_ref())?;
     let revision = Revision::first(plan, threads);
-    let mut collector = Collector::new(&revision.tracking, clock::now(), rand::random());
+    let mut collector =
+        Collector::on_machine(clock::machine_boot(), &revision.tracking, clock::now(), rand::random());
     let outboxes = Outboxes::restore(&local.state, &mut collector)?;
     let shared = Arc::new(Shared::new(revision, collector, local.forwarding.start()?, tap));
     *shared.unrestored.lock() = state;
@@ -92,7 +93,10 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
         let unrestored = saving.unrestored.lock().clone();
         unrestored.unwrap_or_else(|| State::of(&saving.cells_for_long().collector)).save(&path, sender)
     };
-    save().context("the baseline needs a writable place: set one with --state")?;
+    match save() {
+        Err(error) if state::is_disk_fault(&error, &local.state) => warn!("{error:#}"),
+        saved => _ = saved.context("the baseline needs a writable place: set one with --state")?,
+    }
     let stop = outboxes.start(shared.clone())?;
 
     dns::remember_in(local.state.with_added_extension("names"));

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use floodwatch_config::replace_durably;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::time::TICK;
-use floodwatch_runs::Write;
+use floodwatch_runs::{Write, frames};
 use tracing::{error, info, warn};
 
 use super::clock;
@@ -33,7 +33,13 @@ impl Outboxes {
         for entry in folder.is_dir().then(|| fs::read_dir(&folder)).transpose()?.into_iter().flatten() {
             let path = entry?.path();
             let stem = |extension| path.file_name()?.to_str()?.strip_suffix(extension)?.strip_suffix('.');
-            let read = || fs::read(&path).with_context(|| format!("cannot read {}", path.display()));
+            let read = || {
+                let file = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+                if frames::is_damaged(&file) {
+                    error!("{} is damaged, so a flood may be lost; the whole parts are used", path.display());
+                }
+                anyhow::Ok(file)
+            };
             let restored = if let Some(region) = stem(RUNS).and_then(|name| name.parse().ok()) {
                 collector.restore_outbox(clock::now().mono, &region, &read()?)
             } else if let Some(cell) = stem(TAPE).and_then(|id| u64::from_str_radix(id, 16).ok()) {

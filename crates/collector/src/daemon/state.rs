@@ -40,6 +40,13 @@ pub(super) fn lock(state: &Path) -> Option<File> {
     File::create(state.with_added_extension("lock")).ok().filter(|file| file.try_lock().is_ok())
 }
 
+/// Whether a save has failed for another reason than a wrong path. That must not keep a sender from its floods.
+pub(super) fn is_disk_fault(error: &anyhow::Error, path: &Path) -> bool {
+    let kind = error.downcast_ref().map(std::io::Error::kind);
+    matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+        || path.exists() && kind != Some(ErrorKind::PermissionDenied)
+}
+
 impl State {
     pub(super) fn of(collector: &Collector) -> Self {
         Self(collector.save(clock::now().mono))
@@ -156,6 +163,19 @@ mod tests {
             assert!(snapshot.routers().eq(routers.iter().map(|(vantage, _)| *vantage)));
             assert_eq!([routers.len(), normals.links.len()], [5; 2]);
         }
+    }
+
+    #[test]
+    fn a_full_or_failing_disk_is_no_wrong_path() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("state");
+        let kinds = [ErrorKind::StorageFull, ErrorKind::ReadOnlyFilesystem, ErrorKind::PermissionDenied];
+        let is_fault = |kind| {
+            is_disk_fault(&anyhow::Error::new(std::io::Error::from(kind)).context("cannot write"), &path)
+        };
+        assert_eq!(kinds.map(is_fault), [true, false, false]);
+        saved().save(&path, SENDER).unwrap();
+        assert_eq!(kinds.map(is_fault), [true, true, false]);
     }
 
     #[test]

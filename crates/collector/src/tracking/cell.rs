@@ -61,8 +61,15 @@ impl Collector {
             self.cells.push(cell);
         }
         for name in plan.cells.iter().flat_map(|cell| &cell.region) {
-            let empty =
-                || Region::new(name.clone(), self.me, self.clock, Outbox::new(self.me, self.clock)).into();
+            let empty = || {
+                Region::new(
+                    name.clone(),
+                    self.me,
+                    self.clock,
+                    Outbox::new(self.me, self.clock).on_machine(self.machine),
+                )
+                .into()
+            };
             self.regions.entry(name.clone()).or_insert_with(empty);
         }
         self.places = plan.places();

@@ -36,7 +36,7 @@ use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::wire::note::Note;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_model::wire::{DropReason, Envelope, Kind};
-use floodwatch_runs::Write;
+use floodwatch_runs::{MachineBoot, Write};
 use floodwatch_score::Counts;
 pub use floodwatch_tracker::Haste;
 use floodwatch_tracker::{Report, WeighedPage};
@@ -62,6 +62,7 @@ impl<F: FnMut(&[usize], &[u8])> Uplinks for F {}
 pub struct Collector {
     me: Incarnation,
     clock: OwnerClock,
+    machine: Option<MachineBoot>,
     ids: RunIds,
     cells: Vec<TrackedCell>,
     regions: BTreeMap<RegionName, Mutex<Region>>,
@@ -75,11 +76,17 @@ pub struct Collector {
 impl Collector {
     /// `seed` must be secret, and drawn anew for each start.
     pub fn new(plan: &Plan, now: Now, seed: u64) -> Self {
+        Self::on_machine(None, plan, now, seed)
+    }
+
+    /// Until that machine starts again, no wrong wall clock misdates what its files hold.
+    pub fn on_machine(machine: Option<MachineBoot>, plan: &Plan, now: Now, seed: u64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let me = plan.incarnation(rng.next_u64());
         let mut collector = Self {
             me,
             clock: OwnerClock::new(now),
+            machine,
             ids: RunIds::new(me),
             cells: Vec::new(),
             regions: BTreeMap::new(),

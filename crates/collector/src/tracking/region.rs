@@ -108,7 +108,7 @@ pub(super) fn carriers(cells: &[TrackedCell], region: &RegionName) -> Vec<usize>
 impl Collector {
     /// Call it before any traffic.
     pub fn restore_outbox(&mut self, now: Mono, name: &RegionName, file: &[u8]) -> Result<(), BadOutbox> {
-        let outbox = Outbox::restore(self.me, self.clock, now, file)?;
+        let outbox = Outbox::new(self.me, self.clock).on_machine(self.machine).with_file(now, file)?;
         for cell in self.cells.iter().filter(|cell| cell.plan.region.as_ref() == Some(name)) {
             cell.feeds.lock().notices.extend(outbox.handovers().map(Notice::Handover));
         }

@@ -9,9 +9,14 @@ use floodwatch_model::time::{LEASE, Mono, UnixMs};
 /// An error below this cannot be told from the receipts' own delay.
 const LEAST_ERROR_MS: i64 = 500;
 
+/// Names one start of a machine. The processes that share it share their monotonic clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+pub struct MachineBoot(pub u64);
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Clock {
     own: OwnerClock,
+    pub machine: Option<MachineBoot>,
     /// By how much the members' time is ahead of the own clock, at least.
     lead_ms: Option<i64>,
     /// Since when every receipt has shown a smaller lead, and the largest of those. A receipt that was delayed, or whose
@@ -27,7 +32,7 @@ pub fn patience_with_set_back(uptime: Duration) -> Duration {
 
 impl Clock {
     pub(super) fn new(own: OwnerClock) -> Self {
-        Self { own, lead_ms: None, smaller: None }
+        Self { own, machine: None, lead_ms: None, smaller: None }
     }
 
     pub(super) fn date(&self, at: Mono) -> UnixMs {
@@ -65,6 +70,11 @@ impl Clock {
         let sent_at = self.date(now);
         let not_before = self.lead_ms.map(|lead_ms| UnixMs(sent_at.0.saturating_add_signed(lead_ms)));
         SenderClock { sent_at, not_before }
+    }
+
+    /// Its date when the machine's monotonic clock read zero. None once it has been told the time.
+    pub(super) fn unchecked_origin(&self) -> Option<(MachineBoot, UnixMs)> {
+        self.machine.filter(|_| self.lead_ms.is_none()).zip(Some(self.date(Mono::default())))
     }
 
     /// What to add to a date of the own clock, as far as is known.

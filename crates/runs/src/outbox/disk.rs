@@ -8,11 +8,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwatch_model::run::{Incarnation, OwnerClock, Run, RunId, RunState, Watched};
+use floodwatch_model::run::{Incarnation, Owner, OwnerClock, Run, RunId, RunState, Watched};
 use floodwatch_model::time::{Mono, UnixMs};
 use serde::{Deserialize, Serialize};
 
-use super::Outbox;
+use super::{MachineBoot, Outbox};
 use crate::fold::likely_last_sight;
 use crate::frames;
 
@@ -67,6 +67,9 @@ struct Frame<R> {
     removed: Vec<RunId>,
     /// All that the ledger had not acknowledged.
     watched: Vec<Watched>,
+    /// The one that has the removed runs.
+    ledger: Option<u64>,
+    unchecked_origin: Option<(MachineBoot, UnixMs)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -95,9 +98,15 @@ pub(super) fn is_worth_writing(old: &Run, new: &Run) -> bool {
         || old.sizes != new.sizes
 }
 
-fn read_frames(file: &[u8]) -> Result<Vec<Frame<Run>>, BadOutbox> {
-    let mut rest = if MAGIC.starts_with(file) { &[] } else { file.strip_prefix(&MAGIC).ok_or(BadOutbox)? };
-    std::iter::from_fn(|| frames::take(&mut rest).transpose()).collect()
+fn read_frames(file: &[u8]) -> Result<Vec<(Frame<Run>, bool)>, BadOutbox> {
+    frames::read(if MAGIC.starts_with(file) { &[] } else { file.strip_prefix(&MAGIC).ok_or(BadOutbox)? })
+}
+
+fn stop_hearing(run: &mut Run, at: UnixMs) {
+    if run.is_active() {
+        run.last_seen_at = likely_last_sight(run, at);
+        run.state = RunState::Unheard;
+    }
 }
 
 impl Outbox {
@@ -108,30 +117,49 @@ impl Outbox {
     /// The outbox of an owner that has started again, under a new boot. Its runs keep their ids. Nobody has listened
     /// since the last frame, so those that were active are unheard from then on.
     pub fn restore(me: Incarnation, clock: OwnerClock, now: Mono, file: &[u8]) -> Result<Self, BadOutbox> {
-        let mut outbox = Self::new(me, clock);
-        let (mut runs, mut last) = (BTreeMap::new(), None);
-        for mut frame in read_frames(file)? {
+        Self::new(me, clock).with_file(now, file)
+    }
+
+    /// As [`Self::restore`], for one that is new.
+    pub fn with_file(mut self, now: Mono, file: &[u8]) -> Result<Self, BadOutbox> {
+        let (mut runs, mut last) = (BTreeMap::new(), None::<Frame<Run>>);
+        for (mut frame, follows_damage) in read_frames(file)? {
+            // The lost frames may have ended any of them.
+            if let Some(last) = last.filter(|_| follows_damage) {
+                runs.values_mut().for_each(|run| stop_hearing(run, last.at));
+            }
             runs.extend(frame.runs.drain(..).map(|run| (run.id, run)));
-            for id in &frame.removed {
-                runs.remove(id);
+            for run in frame.removed.iter().filter_map(|id| runs.remove(id)).filter(|run| !run.is_active()) {
+                let run = self.inherit(run, &frame);
+                self.settled.restore(now, self.clock.date(now).since(run.last_seen_at), run);
             }
             last = Some(frame);
         }
-        let Some(last) = last else { return Ok(outbox) };
+        let Some(last) = last else { return Ok(self) };
         for mut run in runs.into_values() {
-            if run.is_active() {
-                run.last_seen_at = likely_last_sight(&run, last.at);
-                run.state = RunState::Unheard;
-            }
-            if run.id.by == last.by {
-                run.redate(|date| UnixMs(date.0.saturating_add_signed(last.correction_ms)));
-            }
-            outbox.put(now, run);
+            stop_hearing(&mut run, last.at);
+            self.put(now, self.inherit(run, &last));
         }
         for Watched { cell, period } in last.watched {
-            outbox.watch(cell, period);
+            self.watch(cell, period);
         }
-        Ok(outbox)
+        self.ledger = last.ledger;
+        Ok(self)
+    }
+
+    /// Puts the dates of the writer's own runs right. If it was never told the time, but the machine has run on, they
+    /// become runs of this boot and clock, whose error the ledger corrects.
+    fn inherit(&self, mut run: Run, frame: &Frame<Run>) -> Run {
+        match frame.unchecked_origin.zip(self.clock.unchecked_origin()) {
+            _ if run.id.by != frame.by => {}
+            Some(((machine, theirs), (same, ours))) if machine == same => {
+                run.redate(|date| date + ours.since(theirs) - theirs.since(ours));
+                // Each boot's numbers move to a random place, far above those that this one gives out.
+                run.id = RunId { by: self.me, number: run.id.number.wrapping_add(frame.by.boot.0) | 1 << 63 };
+            }
+            _ => run.redate(|date| UnixMs(date.0.saturating_add_signed(frame.correction_ms))),
+        }
+        run
     }
 
     pub fn is_write_due(&self, now: Mono) -> bool {
@@ -157,7 +185,11 @@ impl Outbox {
 
     /// The file as it should be now. Write it before the process stops.
     pub fn whole_file(&mut self, now: Mono) -> Vec<u8> {
-        let bytes = [&MAGIC[..], &self.frame(now, self.runs().collect(), Vec::new())].concat();
+        // Each run has a frame of its own, so that damage costs no other.
+        let settled = self.kept_settled().map(|run| self.frame(now, vec![run], vec![run.id], Vec::new()));
+        let held = self.runs().map(|run| self.frame(now, vec![run], Vec::new(), Vec::new()));
+        let last = self.frame(now, Vec::new(), Vec::new(), self.unacknowledged_watch());
+        let bytes: Vec<_> = MAGIC.into_iter().chain(settled.chain(held).flatten()).chain(last).collect();
         self.disk = Disk {
             written_at: now,
             has_runs: !self.entries.is_empty(),
@@ -170,8 +202,10 @@ impl Outbox {
     /// What to add to the file, while it [can be appended to](Self::can_append).
     pub fn next_frame(&mut self, now: Mono) -> Vec<u8> {
         let runs = self.disk.changed.iter().filter_map(|id| Some(&self.entries.get(id)?.run));
+        let settled = self.kept_settled().filter(|run| self.disk.changed.contains(&run.id));
         let removed = self.disk.changed.iter().copied().filter(|id| !self.entries.contains_key(id));
-        let bytes = self.frame(now, runs.collect(), removed.collect());
+        let bytes =
+            self.frame(now, settled.chain(runs).collect(), removed.collect(), self.unacknowledged_watch());
         self.disk = Disk {
             written_at: now,
             has_runs: !self.entries.is_empty(),
@@ -181,10 +215,19 @@ impl Outbox {
         bytes
     }
 
-    fn frame(&self, now: Mono, runs: Vec<&Run>, removed: Vec<RunId>) -> Vec<u8> {
-        let watched = self.watched_in_flight().chain(self.untold_watch.iter()).collect();
+    /// A server loses its file together with its ledger.
+    fn kept_settled(&self) -> impl Iterator<Item = &Run> {
+        matches!(self.me.owner, Owner::Collector(_)).then(|| self.settled.runs()).into_iter().flatten()
+    }
+
+    fn unacknowledged_watch(&self) -> Vec<Watched> {
+        self.watched_in_flight().chain(self.untold_watch.iter()).collect()
+    }
+
+    fn frame(&self, now: Mono, runs: Vec<&Run>, removed: Vec<RunId>, watched: Vec<Watched>) -> Vec<u8> {
         let (at, correction_ms) = (self.clock.date(now), self.clock.correction_ms());
-        frames::encode(&Frame { by: self.me, at, correction_ms, runs, removed, watched })
+        let (by, ledger, unchecked_origin) = (self.me, self.ledger, self.clock.unchecked_origin());
+        frames::encode(&Frame { by, at, correction_ms, runs, removed, watched, ledger, unchecked_origin })
     }
 
     /// The file may end in a torn frame, so the next write replaces it.

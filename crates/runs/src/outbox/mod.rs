@@ -28,7 +28,7 @@ use floodwatch_model::wire::runs::{ITEM_BYTES, encoded_len, page_of};
 use floodwatch_record::folded::{Victim, WatchLog};
 
 use self::clock::Clock;
-pub use self::clock::patience_with_set_back;
+pub use self::clock::{MachineBoot, patience_with_set_back};
 use self::disk::Disk;
 pub use self::disk::{BadOutbox, Write};
 use self::entry::{Entry, Queued};
@@ -51,6 +51,8 @@ pub struct Outbox {
     queues: Queues,
     round: u32,
     lanes: [InFlight; 2],
+    /// That of the last receipt, also before a restart.
+    ledger: Option<u64>,
     /// None until a server has answered.
     last_receipt: Option<(Receipt, Mono)>,
     /// None while a heartbeat is due at once.
@@ -93,6 +95,7 @@ impl Outbox {
             queues: Queues::default(),
             round: 0,
             lanes: Default::default(),
+            ledger: None,
             last_receipt: None,
             last_heartbeat: None,
             used_at: None,
@@ -102,6 +105,16 @@ impl Outbox {
             sizes_due: Mono::default(),
             disk: Disk::default(),
         }
+    }
+
+    pub fn on_machine(mut self, machine: Option<MachineBoot>) -> Self {
+        self.clock.machine = machine;
+        self
+    }
+
+    /// None until a receipt has told it.
+    pub fn members_time(&self, now: Mono) -> Option<UnixMs> {
+        self.clock.stamp(now).not_before
     }
 
     /// The outbox of an owner that goes on under a new boot and clock, as if it had restarted. `redate` puts the dates of
@@ -234,16 +247,13 @@ impl Outbox {
         // A machine that was restored from a snapshot has sent batches that it does not remember.
         let may_be_restored =
             has_lost_time || marks.iter().any(|&(lane, mark)| mark > self.lane(lane).newest());
-        if last.ledger != receipt.ledger {
+        let is_new_ledger = self.ledger.replace(receipt.ledger).is_some_and(|last| last != receipt.ledger);
+        if is_new_ledger {
             for run in self.settled.take(now) {
                 self.entries.entry(run.id).or_insert_with(|| Entry::new(run));
             }
         }
-        if is_forgotten
-            || may_be_restored
-            || last.ledger != receipt.ledger
-            || receipt.marks.round > self.round
-        {
+        if is_forgotten || may_be_restored || is_new_ledger || receipt.marks.round > self.round {
             return self.start_round(now, receipt.marks.round.max(self.round).saturating_add(1));
         }
         for (lane, mark) in marks {

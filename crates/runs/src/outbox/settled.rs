@@ -9,7 +9,8 @@ use std::time::Duration;
 use floodwatch_model::run::Run;
 use floodwatch_model::time::Mono;
 
-/// A ledger remembers each ended attack for an hour at least, so it records none of these twice.
+/// A ledger remembers each ended attack for an hour at least, so it records none of these twice, even
+/// though a restart begins this time anew.
 const KEPT_FOR: Duration = Duration::from_secs(1800);
 const MOST_RUNS: usize = 4096;
 
@@ -22,6 +23,17 @@ impl Settled {
             self.0.pop_front();
         }
         self.0.push_back((now, run));
+    }
+
+    /// Takes a run from before a restart, whose flood ended `age` ago.
+    pub(super) fn restore(&mut self, now: Mono, age: Duration, run: Run) {
+        if age <= KEPT_FOR {
+            self.push(now, run);
+        }
+    }
+
+    pub(super) fn runs(&self) -> impl Iterator<Item = &Run> {
+        self.0.iter().map(|(_, run)| run)
     }
 
     /// The newest first.

@@ -3,7 +3,7 @@
 use floodwatch_model::attack::Vector;
 use floodwatch_model::run::{OwnerClock, Run, RunState};
 use floodwatch_model::time::{Now, UnixMs};
-use floodwatch_runs::{Outbox, Roster};
+use floodwatch_runs::{MachineBoot, Outbox, Roster};
 
 use crate::bench::Bench;
 use crate::parts::{collector, date, list, mono, topology};
@@ -22,11 +22,21 @@ fn limit_a_flood_takes_the_wrong_time_of_most_members() {
 
 #[test]
 #[should_panic = "left: [(-60000, Some(-55000))]"]
-fn known_bug_a_wrong_clock_misdates_a_flood_if_its_owner_restarts_before_it_is_told_the_time() {
+fn known_bug_a_wrong_clock_misdates_a_flood_if_its_machine_reboots_before_it_is_told_the_time() {
+    restart_before_the_time_is_told(MachineBoot(2), 60_000);
+}
+
+#[test]
+fn a_wrong_clock_misdates_no_flood_if_only_its_owner_restarts() {
+    [0, 60_000].into_iter().for_each(|slow_ms| restart_before_the_time_is_told(MachineBoot(1), slow_ms));
+}
+
+/// The clock is a minute slow before the restart, and `slow_ms` after it.
+fn restart_before_the_time_is_told(machine: MachineBoot, slow_ms: u64) {
     let mut bench = Bench::new();
     let slow = |date: UnixMs| UnixMs(date.0 - 60_000);
     let clock = OwnerClock::new(Now { wall: slow(date(0)), mono: mono(0) });
-    let mut before = Outbox::new(bench.senders[0].me, clock);
+    let mut before = Outbox::new(bench.senders[0].me, clock).on_machine(Some(MachineBoot(1)));
     let run = bench.draft(0, 0, HOST, 1000);
     bench.until(7000);
     let mut run = Run { last_seen_at: date(5000), state: RunState::Closed { calm: bench.calm() }, ..run };
@@ -34,7 +44,9 @@ fn known_bug_a_wrong_clock_misdates_a_flood_if_its_owner_restarts_before_it_is_t
     before.put(mono(7000), run);
     let (me, file) = (collector(0, 2), before.whole_file(mono(7000)));
     bench.senders[0].me = me;
-    bench.senders[0].outbox = Outbox::restore(me, clock, mono(7000), &file).unwrap();
+    let clock = OwnerClock::new(Now { wall: UnixMs(date(0).0 - slow_ms), mono: mono(0) });
+    bench.senders[0].outbox =
+        Outbox::new(me, clock).on_machine(Some(machine)).with_file(mono(7000), &file).unwrap();
     bench.until(9000);
     assert_eq!(bench.dates(HOST), [(0, Some(5000))]);
 }

@@ -1,5 +1,6 @@
 mod bench;
 mod faults;
+mod files;
 mod histories;
 mod interleavings;
 mod known_bugs;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Handover, Run, RunIds, RunState};
-use floodwatch_model::time::Mono;
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, Mono};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::carriers::Questions;
@@ -56,6 +56,9 @@ pub struct Assembler {
     deck: Deck,
     /// Runs whose floods ended while the judge heard nothing. They are closed once the tapes have told when.
     unheard_ends: Vec<Run>,
+    /// Runs whose floods had stopped before they were found, by number, each with the time of that. Live pages reach only
+    /// a window back, so these wait for the tapes.
+    bygone: BTreeMap<u64, (Ms, Run)>,
     next_upkeep_at: Ms,
     rests_until: Ms,
     last_page_at: Ms,
@@ -79,6 +82,7 @@ impl Assembler {
             forwarded: Vec::new(),
             deck: Deck::default(),
             unheard_ends: Vec::new(),
+            bygone: BTreeMap::new(),
             next_upkeep_at: LONG_AGO,
             rests_until: LONG_AGO,
             last_page_at: LONG_AGO,
@@ -328,7 +332,10 @@ impl Assembler {
         }
         self.rests_until = if self.leads.is_empty() { LONG_AGO } else { millis(now) + UNHURRIED_POLL_MS };
         let mut unheard_ends = std::mem::take(&mut self.unheard_ends);
-        self.weigh(now, ids, &mut |report| match report {
+        let mut reports = Vec::new();
+        self.weigh(now, ids, &mut |report| reports.push(report));
+        self.hold_bygone_runs(millis(now), &mut reports);
+        reports.into_iter().for_each(|report| match report {
             Report::Run(run) if run.calm().is_some_and(|calm| run.last_seen_at < calm.from) => {
                 emit(Report::Run(Run { state: RunState::Unheard, is_group_calm: false, ..run.clone() }));
                 unheard_ends.push(run);
@@ -342,6 +349,21 @@ impl Assembler {
         } else {
             unheard_ends.into_iter().map(Report::Run).for_each(emit);
         }
+    }
+
+    fn hold_bygone_runs(&mut self, now: Ms, reports: &mut Vec<Report>) {
+        reports.retain(|report| {
+            let Report::Run(run) = report else { return true };
+            let found_at = self.bygone.remove(&run.id.number).map_or(now, |(at, _)| at);
+            let waits = !run.is_slow
+                && !matches!(run.state, RunState::Absent { .. })
+                && run.last_seen_at + CALM_BEFORE_CLEAR < run.confirmed_at
+                && self.deck.may_date(now, found_at);
+            self.bygone.extend(waits.then(|| (run.id.number, (found_at, run.clone()))));
+            !waits
+        });
+        let due = self.bygone.extract_if(.., |_, (found_at, _)| !self.deck.may_date(now, *found_at));
+        reports.extend(due.map(|(_, (_, run))| Report::Run(run)));
     }
 
     pub(super) fn weigh(&mut self, now: Mono, ids: &mut RunIds, emit: &mut dyn FnMut(Report)) {

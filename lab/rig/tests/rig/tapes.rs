@@ -184,3 +184,40 @@ fn a_flood_that_only_a_server_with_no_quorum_has_heard_outlasts_that_server() {
         scene.fault(28.0..50.0, Fault::Isolate(Servers(1..3))).fault(48.0..58.0, Fault::Kill(Servers(0..1)));
     outcomes(scene).for_each(|outcome| assert_dates(&outcome, HOST, &[[WARM, 33.0]]));
 }
+
+#[test]
+fn a_flood_of_which_paused_senders_send_only_the_end_live_is_one_attack() {
+    let scene = Scene::new(58.0).servers(1).with(narrow_flood().during(33.0..40.0));
+    for outcome in outcomes(scene.fault(WARM..46.0, Fault::Pause(Collectors(0..8)))) {
+        assert_dates(&outcome, HOST, &[[33.0, 40.0]]);
+        assert_eq!(outcome.attacks().len(), 1, "{outcome}");
+    }
+}
+
+#[test]
+fn a_flood_that_resumes_does_not_wait_for_tapes() {
+    let pulses = [33.0..43.5, 46.3..56.0].map(|span| narrow_flood().during(span));
+    let scene = Scene::new(50.0).servers(1).layout(Layout::Lone).with_all(pulses);
+    let scene = scene.fault(WARM..46.0, Fault::Pause(Collectors(0..7)));
+    let outcome = scene.fault(WARM..50.0, Fault::Kill(Collectors(7..8))).run();
+    assert!(outcome.attacks().iter().any(|it| it.shown.contains(&47.3)), "{outcome}");
+}
+
+#[test]
+#[should_panic(expected = "0 attacks")]
+fn known_bug_a_flood_is_lost_if_it_needs_a_tape_and_the_live_pages_of_another_sender() {
+    let scene = Scene::new(60.0).servers(1).layout(Layout::Lone).with(narrow_flood().during(WARM..35.0));
+    assert_dates(&scene.fault(28.0..50.0, Fault::Isolate(Collectors(0..1))).run(), HOST, &[[WARM, 35.0]]);
+}
+
+#[test]
+#[should_panic(expected = "left: [1, 0]")]
+fn known_bug_a_flood_on_whole_links_is_lost_if_no_judge_hears_it() {
+    let scene = Scene::new(60.0)
+        .servers(1)
+        .layout(Layout::Lone)
+        .with(flood(Vector::Syn, HOST, 2e7).during(WARM..35.0));
+    let scene = scene.fault(29.0..60.0, Fault::OnlyLinks);
+    let scenes = [scene.clone(), scene.fault(28.0..50.0, Fault::Kill(Servers(0..1)))];
+    assert_eq!(scenes.map(|scene| scene.run().history.attacks.len()), [1, 1]);
+}

@@ -40,6 +40,8 @@ pub struct Deck {
     /// When the first and the last piece came that has not been played.
     gathering: Option<(Ms, Ms)>,
     playback: Option<Box<Playback>>,
+    /// When a sender last told of a tape that the deck lacks.
+    announced_at: Option<Ms>,
     /// When the last playback ended, and the last whose runs the ledger has.
     played_at: Ms,
     recorded_at: Ms,
@@ -90,7 +92,7 @@ impl Deck {
             Stock::Empty if whole.is_none() => _ = self.tapes.remove(&origin.sender),
             Stock::Empty => {}
             Stock::Only(id) if [whole, self.released.get(&origin.sender).copied()].contains(&Some(id)) => {}
-            Stock::Only(_) | Stock::Unsent => return,
+            Stock::Only(_) | Stock::Unsent => return self.announced_at = Some(origin.at),
         }
         if !self.tapes.is_empty() {
             self.emptied_at.extend(routers.iter().map(|&router| (router, origin.at)));
@@ -120,6 +122,12 @@ impl Deck {
     /// Whether the tapes may yet tell when a flood ended that has lost its owners.
     pub fn is_worth_awaiting(&mut self, now: Ms) -> bool {
         self.is_busy() && now < *self.awaited_since.get_or_insert(now) + LONGEST_AWAITED_MS
+    }
+
+    /// Whether tapes are on their way that may tell when a flood began, which was found at that time.
+    pub fn may_date(&self, now: Ms, found_at: Ms) -> bool {
+        (self.is_busy() || self.announced_at > Some(now - QUIET_MS))
+            && now < found_at + 2 * LONGEST_AWAITED_MS
     }
 
     fn is_busy(&self) -> bool {

@@ -30,6 +30,18 @@ pub enum Unsaved {
     All(Vec<u8>),
 }
 
+impl Unsaved {
+    /// Each can be restored without the others.
+    pub fn pages(&self) -> impl Iterator<Item = &[u8]> {
+        let (Self::More(tape) | Self::All(tape)) = self;
+        let mut rest = &tape[..];
+        std::iter::from_fn(move || {
+            let before = rest;
+            take_page(&mut rest).map(|_| &before[..before.len() - rest.len()])
+        })
+    }
+}
+
 struct Sending {
     id: u32,
     bytes: Vec<u8>,
