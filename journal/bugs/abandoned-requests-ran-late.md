@@ -6,9 +6,9 @@
 
 **Cause** Only edits of rows looked for a closed connection, and that proves nothing behind a proxy.
 
-**Fix** No request changes a row or a window that has changed since the request reached the kernel. A hub refuses a change that it has left unread for a second. See [the decision](../changes-that-knew.md).
+**Fix** No request changes a row or a window that has changed since the request reached the kernel. A hub refuses a change that it has left unread for half a second. See [the decision](../changes-that-knew.md).
 
-**What did not work** Nothing else was tried.
+**What did not work** The first fix doubted skipped versions only after a stall of a whole second. The random checker, `tests/runbooks/changes.rs`, lost a row with two of five seeds.
 
 **Cost** Each change of the configuration makes one more confirmed read. Of two concurrent changes of one row, the later can get 503.
 

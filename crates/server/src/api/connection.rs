@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use axum::http::{HeaderMap, HeaderValue};
 use floodwatch_config::STAMP_HEADER;
-use floodwatch_model::time::LEASE;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::getsockopt;
 use nix::{getsockopt_impl, libc, sockopt_impl};
@@ -59,7 +58,7 @@ impl Connection {
         let info = socket.upgrade().and_then(|socket| getsockopt(&*socket.lock(), TcpInfo).ok());
         let unread_for = Duration::from_millis(info.map_or(0, |info| info[TCPI_LAST_DATA_RECV].into()));
         let sent_at = stamped_at(headers).unwrap_or(now).min(now - unread_for);
-        Self { socket: socket.clone(), sent_at, is_stale: unread_for > LEASE || now - sent_at > LONGEST_WAY }
+        Self { socket: socket.clone(), sent_at, is_stale: unread_for > PROMPT || now - sent_at > LONGEST_WAY }
     }
 
     pub fn was_just_sent(&self) -> bool {

@@ -19,6 +19,8 @@ pub struct Basis {
     pub sent_at: Instant,
     /// The version in force then. None if the server could not find out in time.
     pub version: Option<u64>,
+    /// Before it was read.
+    pub was_held_up: bool,
 }
 
 #[derive(Default)]
@@ -46,17 +48,19 @@ impl Trail {
         self.0.back()?.rows.clone()
     }
 
-    /// None if that may be any row. A busy server skips a version now and then. But one that was away for a lease may
-    /// have missed a client's whole retry, and a later change that put the row back.
+    /// None if that may be any row. A busy server skips a version now and then. But if it has stalled, or the request was
+    /// held up, those may be a client's whole retry, and a later change that put the row back.
     pub fn changed_since(&self, basis: Basis) -> Option<Vec<ChangedRows>> {
         let is_later =
             |step: &Step| basis.version.map_or(step.at > basis.sent_at, |known| step.version > known);
-        let rows = |(place, step): (usize, &Step)| {
-            let (rows, before) = (step.rows.clone()?, &self.0[place - 1]);
-            let was_away = step.at.saturating_duration_since(before.at.max(basis.sent_at)) > LEASE;
-            (step.version <= before.version + 1 || !was_away).then_some(rows)
-        };
-        self.0.iter().enumerate().rev().take_while(|(_, step)| is_later(step)).map(rows).collect()
+        let (mut changed, mut has_skipped, mut was_held_up) = (Vec::new(), false, basis.was_held_up);
+        for (place, step) in self.0.iter().enumerate().rev().take_while(|(_, step)| is_later(step)) {
+            changed.push(step.rows.clone()?);
+            let before = &self.0[place - 1];
+            has_skipped |= step.version > before.version + 1;
+            was_held_up |= step.at.saturating_duration_since(before.at.max(basis.sent_at)) > LEASE;
+        }
+        (!has_skipped || !was_held_up).then_some(changed)
     }
 }
 
@@ -65,13 +69,15 @@ fn it_gives_the_steps_after_a_basis_unless_some_are_forgotten_or_were_missed_in_
     let (start, mut trail) = (Instant::now(), Trail::default());
     let at = |ms| start + Duration::from_millis(ms);
     let rows = || Some(Arc::new(LazyLock::new(Box::new(Rows::default) as _)));
-    let count =
-        |trail: &Trail, ms, version| Some(trail.changed_since(Basis { sent_at: at(ms), version })?.len());
+    let count = |trail: &Trail, ms, version| {
+        Some(trail.changed_since(Basis { sent_at: at(ms), version, was_held_up: false })?.len())
+    };
     [(0, 1), (5_000, 2), (9_000, 4)]
         .into_iter()
         .for_each(|(ms, version)| trail.push(at(ms), version, rows()));
     assert_eq!([count(&trail, 8_900, Some(4)), count(&trail, 8_900, Some(2))], [Some(0), Some(1)]);
     assert_eq!([count(&trail, 9_100, None), count(&trail, 7_000, None)], [Some(0), None]);
+    assert!(trail.changed_since(Basis { sent_at: at(8_400), version: None, was_held_up: true }).is_none());
     trail.push(at(900_000), 5, rows());
     assert_eq!([count(&trail, 9_100, Some(4)), count(&trail, 8_900, Some(2))], [Some(1), None]);
 }

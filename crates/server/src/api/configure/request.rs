@@ -39,7 +39,8 @@ pub struct Origin {
 impl Origin {
     /// Call it before the body is read, which can take any time.
     pub async fn of(api: &Api, permit: Permit, connection: Connection) -> Answer<Self> {
-        let mut basis = Basis { sent_at: connection.sent_at, version: None };
+        let mut basis =
+            Basis { sent_at: connection.sent_at, version: None, was_held_up: connection.is_stale };
         let feed = api.confirmed_read().await?;
         permit.check_is_awaited(&feed)?;
         if connection.was_just_sent() {
