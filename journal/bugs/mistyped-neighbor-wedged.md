@@ -13,3 +13,5 @@
 **Cost** Two lines of state for each retry of a refused route. A reload during the milliseconds of a try is still refused.
 
 **Test** `only_a_route_that_was_refused_every_time_needs_no_withdrawal`, `a_mistyped_neighbor_is_corrected_at_once_or_after_a_drain`.
+
+The outside script for this waits for `announced` at a passive neighbor that has no router, so it fails now that a route with no session reads `sending`. The last test above takes its place. It plays the same drain, reload and restart with a real BIRD, and also demands that the router holds the route.

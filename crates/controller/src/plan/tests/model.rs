@@ -468,6 +468,12 @@ fn it_does_at_the_rare_seeds_that_have_found_faults() {
     [8_028, 12_411, 14_551, 21_190, 31_328, 102_412, 163_957, 239_830].into_iter().for_each(play_seed);
 }
 
+#[test]
+#[should_panic(expected = "10.0.1.128/25 has Some(Divert), and should have None")]
+fn known_bug_a_start_can_hold_a_diversion_for_an_attack_that_a_pause_had_released() {
+    play_seed(3_294);
+}
+
 fn start(seed: u64) -> (Model, StdRng) {
     let mut random = StdRng::seed_from_u64(seed);
     let (policies, is_bgp) = (*Policies::ALL.choose(&mut random).unwrap(), random.random());
