@@ -10,4 +10,4 @@
 
 **How it works.** The stream is a shortcut, and pages of history fill any gap. After a start or a restore, the verdict at the place is read again. If that is gone or has another epoch, or there is no place, the region is surveyed: its open attacks from a server that is in touch with it, and the floods that have ended since.
 
-**Cost.** The saved file grows with the open attacks. After a long absence, the missed floods come as a campaign, and a flood that runs just then can be one of its members.
+**Cost.** The saved file grows with the open attacks. After a long absence, the missed floods come as a campaign. A flood that runs just then is told apart, if the history is read within the 2 s of gathering.

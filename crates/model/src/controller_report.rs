@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 use crate::mitigation::{Diversion, OutputStatus};
 use crate::names::RegionName;
-use crate::time::UnixMs;
+use crate::time::{Epoch, UnixMs};
 
 pub const MAX_REPORT_BYTES: usize = 8 << 20;
 
@@ -33,6 +33,12 @@ pub struct ControllerReport {
     /// The regions that those hear of now.
     #[serde(default)]
     pub notified_regions: BTreeSet<RegionName>,
+    /// Its notifiers have told of all that happened before this.
+    #[serde(default)]
+    pub notified_until_ms: Option<UnixMs>,
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, BTreeMap<String, Delivered>>)]
+    pub delivered: Deliveries,
     /// Names the list as it is after this report.
     pub revision: u64,
     /// The whole list.
@@ -40,6 +46,16 @@ pub struct ControllerReport {
     pub diversions: Option<Vec<Arc<Diversion>>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub changes: Option<ListChanges>,
+}
+
+/// By receiver. With these, a run that has lost its state folder goes on where the last one stopped.
+pub type Deliveries = BTreeMap<SmolStr, BTreeMap<RegionName, Delivered>>;
+
+/// An output has had a region's verdicts up to this `seq`. One of a later epoch is a restored ledger's, and new to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Delivered {
+    pub seq: u64,
+    pub epoch: Epoch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -19,8 +19,8 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::bulk::Bulk;
-use super::reported::{Identity, last_routes, read_seniors};
-use crate::listing::{ReportedRoute, Seniors};
+use super::reported::{Identity, LastRun, last_run, read_seniors};
+use crate::listing::Seniors;
 use crate::plan::Plan;
 use crate::planner::{Clocks, is_watched};
 use crate::sizes::Sizes;
@@ -41,7 +41,7 @@ pub enum Input {
     Feed(AttackUpdate),
     Past(Option<(OrderPage, Option<UnconfirmedPage>)>),
     Sizes(Option<GrowthPage>),
-    LastRoutes(Option<(Vec<ReportedRoute>, UnixMs)>),
+    LastRun(Option<LastRun>),
     Seniors(Seniors),
     Proof(Clocks, Option<Statuses>),
     /// The copy comes back, with what the policies need of it if it has changed, and when a read that worked began.
@@ -173,7 +173,7 @@ impl Intake {
             Input::Feed(AttackUpdate::Restored(gone)) => {
                 for seen in gone {
                     tracing::error!("the ledger was restored or replaced, and {seen} is gone");
-                    plan.on_rewound(&seen.region);
+                    plan.on_rewound(&seen.region, seen.epoch);
                 }
                 // What is under way may be of the old ledger.
                 (self.tasks, self.reading, self.sizes, self.grown, self.is_refused) = Default::default();
@@ -190,10 +190,10 @@ impl Intake {
                 }
             }
             Input::Sizes(page) => self.sizes.on_page(page),
-            Input::LastRoutes(routes) => {
+            Input::LastRun(last) => {
                 self.is_reading_last_routes = false;
-                if let Some((routes, heard_at)) = routes {
-                    plan.on_last_report(routes, heard_at);
+                if let Some(last) = last {
+                    plan.on_last_report(last.routes, last.heard_at, &last.delivered);
                     return Ok(Some(Renewal::Reports));
                 }
             }
@@ -391,11 +391,11 @@ impl Intake {
         if plan.needs_last_report() && !std::mem::replace(&mut self.is_reading_last_routes, true) {
             let (client, name) = (self.client.clone(), self.me.name.clone());
             self.tasks.spawn(async move {
-                let routes = last_routes(&client, &name).await.ok();
-                if routes.is_none() {
+                let last = last_run(&client, &name).await.ok();
+                if last.is_none() {
                     sleep(PAUSE_AFTER_FAILED_READ).await;
                 }
-                Input::LastRoutes(routes)
+                Input::LastRun(last)
             });
         }
         if !std::mem::replace(&mut self.is_reading_seniors, true) {

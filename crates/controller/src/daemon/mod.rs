@@ -142,7 +142,7 @@ pub async fn run(settings: Settings) -> Result<()> {
         }
         None => {
             plan.on_saved(u64::MAX);
-            plan.on_last_report(Vec::new(), Default::default());
+            plan.on_last_report(Vec::new(), Default::default(), &Default::default());
             Memory::Tally(Tally::default())
         }
     };
@@ -218,8 +218,12 @@ impl Controller {
                 Some(Signal::Reload) => self.reload(),
                 None => {}
             }
-            if let (Some(Input::Seniors(seniors)), Some(notifications)) = (&input, &self.notifications) {
-                notifications.on_seniors(seniors);
+            match input.as_ref().zip(self.notifications.as_ref()) {
+                Some((Input::Seniors(seniors), notifications)) => notifications.on_seniors(seniors),
+                Some((Input::LastRun(Some(last)), notifications)) => {
+                    notifications.on_last_run(last.notified_until_ms)
+                }
+                _ => {}
             }
             match input.map(|input| self.intake.take(input, &mut self.plan)).transpose()?.flatten() {
                 Some(Renewal::Client) => {
@@ -345,6 +349,7 @@ impl Controller {
             report.trouble =
                 self.intake.trouble().or(unsaved).or_else(misconfigured).or_else(|| self.plan.trouble());
             (report.outputs, report.receivers) = (self.plan.outputs(), self.plan.receivers());
+            report.delivered = self.plan.delivered();
             self.notifications.iter().for_each(|own| own.add_to(report));
             (*at, *published) = (Some(Instant::now()), counts);
             deliveries.clone_from(&self.outputs.counts);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_client::{Client, Error};
-use floodwatch_model::controller_report::{ControllerPage, ControllerRoutes, LastReport};
+use floodwatch_model::controller_report::{ControllerPage, ControllerRoutes, Deliveries, LastReport};
 use floodwatch_model::time::UnixMs;
 use smol_str::SmolStr;
 
@@ -19,10 +19,24 @@ fn routes_of(ControllerRoutes { last, rows }: &ControllerRoutes) -> impl Iterato
     rows.iter().filter_map(|row| ReportedRoute::of(row, &last.report.receivers))
 }
 
-/// What the last run of this name may have left in force, and when it said so.
-pub async fn last_routes(client: &Client, name: &str) -> Result<(Vec<ReportedRoute>, UnixMs), Error> {
-    let report = client.last_report(name).await?;
-    Ok(report.map(|report| (routes_of(&report).collect(), report.last.heard_ms)).unwrap_or_default())
+/// What the last run of this name may have left in force, and how far it had come.
+#[derive(Default)]
+pub struct LastRun {
+    pub routes: Vec<ReportedRoute>,
+    pub heard_at: UnixMs,
+    pub delivered: Deliveries,
+    pub notified_until_ms: Option<UnixMs>,
+}
+
+pub async fn last_run(client: &Client, name: &str) -> Result<LastRun, Error> {
+    let Some(own) = client.last_report(name).await? else { return Ok(LastRun::default()) };
+    let (routes, report) = (routes_of(&own).collect(), own.last.report);
+    Ok(LastRun {
+        routes,
+        heard_at: own.last.heard_ms,
+        delivered: report.delivered,
+        notified_until_ms: report.notified_until_ms,
+    })
 }
 
 /// It reads their routes only at the `contested` receivers.

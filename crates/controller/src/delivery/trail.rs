@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use floodwatch_model::controller_report::Delivered;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::Epoch;
 use floodwatch_model::verdict::Verdict;
@@ -44,9 +45,15 @@ struct Lane {
     mark: Mark,
     /// Starts right after the mark.
     kept: VecDeque<Arc<Verdict>>,
-    /// After a restore, until it has found where the ledgers part: how far it had come in the old one, and that one's
-    /// last epoch. A verdict within both is one that it has had.
-    had: Option<(u64, Epoch)>,
+    /// What it had of a ledger that may be another, until it has found where the two part.
+    had: Option<Delivered>,
+}
+
+impl Lane {
+    fn delivered(&self) -> Option<Delivered> {
+        let epoch = self.mark.head.map(|(_, epoch)| epoch).unwrap_or_default();
+        self.had.or((!self.mark.waits).then_some(Delivered { seq: self.mark.done, epoch }))
+    }
 }
 
 impl Trail {
@@ -57,6 +64,25 @@ impl Trail {
     pub fn restore(&mut self, region: RegionName, mark: Mark) {
         if self.start != Start::AlwaysLatest {
             self.regions.insert(region, Lane { mark, ..Lane::default() });
+            self.has_started = true;
+        }
+    }
+
+    pub fn delivered(&self) -> BTreeMap<RegionName, Delivered> {
+        let lanes = self.regions.iter().filter(|_| self.start == Start::Latest);
+        lanes.filter_map(|(region, lane)| Some((region.clone(), lane.delivered()?))).collect()
+    }
+
+    /// Whether it is owed every verdict, and the state folder had no place for it.
+    pub fn is_blank(&self) -> bool {
+        self.start == Start::Latest && self.regions.is_empty()
+    }
+
+    /// Goes on from what the last run reported.
+    pub fn resume(&mut self, delivered: &BTreeMap<RegionName, Delivered>) {
+        for (region, &had) in delivered {
+            let mark = Mark { done: had.seq, head: None, waits: true };
+            self.regions.insert(region.clone(), Lane { mark, kept: VecDeque::new(), had: Some(had) });
             self.has_started = true;
         }
     }
@@ -115,7 +141,7 @@ impl Trail {
         if lane.kept.len() < MOST_KEPT
             && verdict.seq.checked_sub(lane.mark.done) == Some(lane.kept.len() as u64 + 1)
         {
-            if lane.had.is_some_and(|(done, epoch)| verdict.seq <= done && verdict.epoch <= epoch) {
+            if lane.had.is_some_and(|had| verdict.seq <= had.seq && verdict.epoch <= had.epoch) {
                 lane.mark.done = verdict.seq;
             } else {
                 lane.kept.push_back(verdict.clone());
@@ -175,9 +201,16 @@ impl Trail {
             self.regions.get(region).filter(|_| self.start != Start::AlwaysLatest).map(|lane| lane.mark.done);
         let mark = Mark { done: done.unwrap_or(u64::MAX), head: None, waits: true };
         let old = self.regions.get(region).filter(|_| self.start == Start::Latest);
-        let had = old.and_then(|lane| lane.had.or(lane.mark.head.map(|(_, epoch)| (lane.mark.done, epoch))));
+        let had = old.and_then(Lane::delivered);
         self.regions.insert(region.clone(), Lane { mark, kept: VecDeque::new(), had });
         self.save(region, effects);
+    }
+
+    /// After `rewind`: no later verdict counts as one that it has had.
+    pub fn owe_after(&mut self, region: &RegionName, epoch: Epoch) {
+        if let Some(had) = self.regions.get_mut(region).and_then(|lane| lane.had.as_mut()) {
+            had.epoch = had.epoch.min(epoch);
+        }
     }
 
     pub fn rename(&mut self, reader: SmolStr, effects: &mut Effects) {

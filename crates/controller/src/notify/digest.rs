@@ -175,7 +175,14 @@ impl Digest {
     pub fn poll(&mut self, scale: Scale, now: Mono) -> Vec<Notice> {
         self.gathers_until.take_if(|until| now >= *until);
         if self.gathers_until.is_none() {
-            self.take_gathered(scale, now);
+            let (mut floods, mut passed): (Vec<_>, Vec<_>) =
+                mem::take(&mut self.gathered).into_iter().partition(|(_, flood)| flood.ended_ms.is_none());
+            // Those of a long absence are a campaign by themselves, which must not swallow one that runs.
+            if passed.len() < MAX_RECENT {
+                floods.append(&mut passed);
+            }
+            self.take_gathered(floods, scale, now);
+            self.take_gathered(passed, scale, now);
         }
         self.campaigns.retain_mut(|campaign| {
             let is_over = campaign.members.is_empty() && !campaign.is_open(now);
@@ -192,8 +199,7 @@ impl Digest {
         mem::take(&mut self.notices)
     }
 
-    fn take_gathered(&mut self, scale: Scale, now: Mono) {
-        let mut floods = Vec::from_iter(mem::take(&mut self.gathered));
+    fn take_gathered(&mut self, mut floods: Vec<(SmolStr, Flood)>, scale: Scale, now: Mono) {
         floods.sort_by_key(|(_, flood)| Reverse(size(flood)));
         self.recent.retain(|began| now.since(*began) < RECENT);
         if let Some(place) = self.campaigns.iter().position(|own| own.is_open(now)) {

@@ -121,6 +121,10 @@ impl Floods {
         self.is_read[lane as usize]
     }
 
+    pub fn read_until(&self) -> Option<UnixMs> {
+        if self.is_read(Lane::Attacks) { self.cluster_time } else { self.record.since_ms }
+    }
+
     /// Those whose verdicts reach it now.
     pub fn heard_regions(&self) -> BTreeSet<RegionName> {
         let statuses = self.subscription.board().statuses(clock::now());

@@ -141,6 +141,11 @@ impl Notifier {
         Some(Notifying { since_ms, queued: self.queued() })
     }
 
+    /// The time of the oldest news that it has not delivered.
+    pub fn owes_since(&self) -> Option<UnixMs> {
+        self.unsent.iter().map(|own| own.as_of_ms).filter(|&time| time > UnixMs(0)).min()
+    }
+
     pub fn error(&self) -> Option<String> {
         let refusal = || Some(format!("a message was refused: {}", self.refused.back()?.refusal.as_ref()?));
         self.failure.clone().or_else(refusal)

@@ -2,14 +2,14 @@
 //!
 //! Only a verdict ends an attack. A list of open attacks counts only where there is no place to go on from.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_client::{Client, Error, begun};
 use floodwatch_model::attack::{Attack, AttackId, Rate};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::RegionStatus;
 use floodwatch_model::time::{Epoch, UnixMs};
-use floodwatch_model::verdict::Verdict;
+use floodwatch_model::verdict::{Ended, Verdict};
 use serde::{Deserialize, Serialize};
 use smol_str::{SmolStr, format_smolstr};
 
@@ -21,7 +21,7 @@ pub type Changed = Vec<(SmolStr, Flood)>;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Record {
-    /// The cluster's time at the first start.
+    /// From when a region with no place is read, by the cluster's clock.
     pub since_ms: Option<UnixMs>,
     pub places: BTreeMap<RegionName, Place>,
     pub open: Open,
@@ -111,11 +111,22 @@ pub async fn survey(client: &Client, status: RegionStatus, since: Epoch) -> Resu
         is_early_enough = page.verdicts.first().is_some_and(|first| first.epoch <= since);
     }
     let (mut replay, mut passed) = (Record::default(), Vec::new());
+    let (first, mut looked_up) = (after + 1, BTreeSet::new());
     while after < head.seq {
         let mut verdicts = client.verdicts(&region, after).await?.verdicts;
         verdicts.retain(|verdict| verdict.seq <= head.seq);
         after = verdicts.last().map_or(head.seq, |last| last.seq);
         for verdict in verdicts {
+            // Only an attack's beginning has its customer and vectors.
+            for Ended { id, .. } in &verdict.ended {
+                if id.seq < first && looked_up.insert(id.seq) {
+                    let page = client.verdicts(&region, id.seq.saturating_sub(1)).await?;
+                    for earlier in page.verdicts.into_iter().filter(|own| own.seq < first) {
+                        looked_up.insert(earlier.seq);
+                        replay.open.extend(earlier.began.into_iter().map(|began| flood_of(&begun(began))));
+                    }
+                }
+            }
             // It goes on past those that every server has lost.
             replay.places.insert(region.clone(), Place { seq: verdict.seq.saturating_sub(1), ..head });
             passed.extend(

@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use floodwatch_client::{Client, clock};
 use floodwatch_model::controller_report::ControllerReport;
 use floodwatch_model::mitigation::OutputStatus;
+use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use tokio::sync::watch;
@@ -28,6 +29,8 @@ const VERSION: u32 = 2;
 const TICK: Duration = Duration::from_millis(100);
 /// After a save, the next waits this many times as long as it took to encode, so that a campaign costs little.
 const REST: u32 = 10;
+/// A flood's end is recorded, and its notice made, well within this time after it was last seen.
+const NOTICE_LAG: Duration = Duration::from_mins(1);
 
 /// The controller's end.
 pub struct Notifications {
@@ -36,14 +39,21 @@ pub struct Notifications {
     statuses: watch::Receiver<ControllerReport>,
     /// None until the first read, for which messages wait.
     seniors: watch::Sender<Option<Seniors>>,
+    last_run_told_until: watch::Sender<Option<UnixMs>>,
 }
 
 impl Notifications {
     pub fn start(state_dir: &Path, client: Client, channels: Channels) -> Result<Self> {
         let (settings, statuses) = (watch::Sender::new((client, channels)), watch::Sender::default());
-        let handle = Self { statuses: statuses.subscribe(), settings, seniors: Default::default() };
+        let handle = Self {
+            statuses: statuses.subscribe(),
+            settings,
+            seniors: Default::default(),
+            last_run_told_until: Default::default(),
+        };
         let (file, settings) = (state_dir.join(FILE), handle.settings.subscribe());
-        crate::threads::dedicated("notify")?.spawn(run(file, settings, statuses, handle.seniors.subscribe()));
+        let (seniors, told_until) = (handle.seniors.subscribe(), handle.last_run_told_until.subscribe());
+        crate::threads::dedicated("notify")?.spawn(run(file, settings, statuses, seniors, told_until));
         Ok(handle)
     }
 
@@ -57,10 +67,15 @@ impl Notifications {
         self.seniors.send_replace(Some(own.map(|(receiver, own)| (receiver.clone(), own.clone())).collect()));
     }
 
+    pub fn on_last_run(&self, told_until: Option<UnixMs>) {
+        self.last_run_told_until.send_replace(told_until);
+    }
+
     pub fn add_to(&self, report: &mut ControllerReport) {
-        let ControllerReport { outputs, notifying, notified_regions, .. } = self.statuses.borrow().clone();
-        report.outputs.extend(outputs);
-        (report.notifying, report.notified_regions) = (notifying, notified_regions);
+        let own = self.statuses.borrow().clone();
+        report.outputs.extend(own.outputs);
+        (report.notifying, report.notified_regions) = (own.notifying, own.notified_regions);
+        report.notified_until_ms = own.notified_until_ms;
     }
 }
 
@@ -95,12 +110,13 @@ async fn run(
     mut settings: watch::Receiver<(Client, Channels)>,
     statuses: watch::Sender<ControllerReport>,
     seniors: watch::Receiver<Option<Seniors>>,
+    mut last_run_told_until: watch::Receiver<Option<UnixMs>>,
 ) {
     let Saved { notifiers, mut record, .. } = load(&file).unwrap_or_else(|error| {
         tracing::error!("open attacks are told of again, since {} is unreadable: {error:#}", file.display());
         Saved::default()
     });
-    let mut task = Task { notifiers, ..Task::default() };
+    let (mut task, is_blank) = (Task { notifiers, ..Task::default() }, record.is_none());
     let (mut ticks, mut saving, mut next_save_at) = (interval(TICK), JoinSet::new(), Instant::now());
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     settings.mark_changed();
@@ -109,6 +125,11 @@ async fn run(
             changed = settings.changed() => match changed {
                 Ok(()) => task.configure(settings.borrow_and_update().clone(), record.take()),
                 Err(_) => return,
+            },
+            // No message has waited for this. It reads again, from where that run had stopped.
+            Ok(()) = last_run_told_until.changed(), if is_blank => if let since_ms @ Some(_) = *last_run_told_until.borrow() {
+                task.floods = None;
+                task.configure(settings.borrow().clone(), Some(Record { since_ms, ..Record::default() }));
             },
             Some(change) = async { Some(task.floods.as_mut()?.next().await) } => task.on_change(&change),
             Some(sent) = task.sending.join_next() => task.on_sent(sent.expect("a delivery does not panic")),
@@ -220,7 +241,11 @@ impl Task {
 
     fn report(&self) -> ControllerReport {
         let notified_regions = self.floods.as_ref().map(Floods::heard_regions).unwrap_or_default();
-        let mut report = ControllerReport { notified_regions, ..ControllerReport::default() };
+        let owed = self.notifiers.values().filter_map(Notifier::owes_since);
+        let read_until = self.floods.as_ref().and_then(Floods::read_until);
+        let notified_until_ms = read_until.map(|time| owed.fold(time, UnixMs::min) - NOTICE_LAG);
+        let mut report =
+            ControllerReport { notified_regions, notified_until_ms, ..ControllerReport::default() };
         for (name, notifier) in &self.notifiers {
             let (channel, queued) = (&self.channels[name], notifier.queued());
             report.notifying.extend(channel.receiver.clone().zip(notifier.notifying()));

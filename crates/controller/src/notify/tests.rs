@@ -318,3 +318,14 @@ fn a_refused_message_holds_up_no_other_stays_in_sight_and_leaves_no_incident_ope
     assert_eq!(rig.wait(5), ["Attack", "Attack has ended"]);
     assert_eq!(rig.notifier.error(), None);
 }
+
+#[test]
+fn the_floods_of_a_long_absence_hide_none_that_runs() {
+    let mut rig = Rig::new("");
+    for host in 0..50 {
+        let flood = rig.begin(host, GIGA);
+        rig.end(&flood);
+    }
+    rig.begin(99, 1);
+    assert_eq!(rig.wait(5), ["Attack", "Campaign"]);
+}

@@ -260,7 +260,8 @@ impl Plan {
     }
 
     /// The ledger no longer holds what was read of this region. Its attacks stay until they are seen to be gone.
-    pub fn on_rewound(&mut self, region: &RegionName) {
+    /// `last_epoch` is the old ledger's. The new one's verdicts may have come before it was known to be another.
+    pub fn on_rewound(&mut self, region: &RegionName, last_epoch: Epoch) {
         self.history.start = Start::Next;
         self.history.rewind(region, &mut self.effects);
         self.planner.holds.forget_proofs();
@@ -278,6 +279,7 @@ impl Plan {
             outlet.register.forget_attacks(region, &mut self.effects);
             if let Some(reports) = &mut outlet.reports {
                 reports.rewind(region, &mut self.effects);
+                reports.trail.owe_after(region, last_epoch);
             }
         }
         self.effects.forget_attacks(region);
@@ -374,9 +376,11 @@ impl Plan {
     }
 
     fn each_trail(&mut self, mut call: impl FnMut(&mut Trail, &mut Effects)) {
+        let may_get_places = self.needs_last_report() && self.stage != Stage::Current;
         let reports =
             self.outlets.values_mut().filter_map(|outlet| Some(&mut outlet.reports.as_mut()?.trail));
-        for trail in reports.chain([&mut self.history]) {
+        for trail in reports.filter(|trail| !(may_get_places && trail.is_blank())).chain([&mut self.history])
+        {
             call(trail, &mut self.effects);
         }
     }

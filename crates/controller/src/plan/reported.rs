@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use floodwatch_model::controller_report::Deliveries;
 use floodwatch_model::mitigation::DiversionState;
 use floodwatch_model::time::UnixMs;
 use smol_str::SmolStr;
@@ -21,14 +22,27 @@ impl Plan {
         own.chain(lost).map(|(name, receiver)| (name.clone(), receiver.clone())).collect()
     }
 
+    pub fn delivered(&self) -> Deliveries {
+        let of = |outlet: &Outlet| {
+            Some((outlet.profile.receiver.clone(), outlet.reports.as_ref()?.trail.delivered()))
+        };
+        self.outlets.values().filter_map(of).collect()
+    }
+
     /// Until then, no report of this run may replace it.
     pub fn needs_last_report(&self) -> bool {
         self.recovery.reported.is_none()
     }
 
-    /// The routes that the last run reported, whatever its rules were and whatever has become of its folder.
-    pub fn on_last_report(&mut self, routes: Vec<ReportedRoute>, heard_at: UnixMs) {
+    /// What the last run reported, whatever its rules were and whatever has become of its folder.
+    pub fn on_last_report(&mut self, routes: Vec<ReportedRoute>, heard_at: UnixMs, delivered: &Deliveries) {
         self.recovery.reported_at = heard_at;
+        for outlet in self.outlets.values_mut() {
+            let blank = outlet.reports.as_mut().filter(|reports| reports.trail.is_blank());
+            if let Some((reports, delivered)) = blank.zip(delivered.get(&outlet.profile.receiver)) {
+                reports.trail.resume(delivered);
+            }
+        }
         self.recovery.reported = Some(self.take_reported(routes));
     }
 

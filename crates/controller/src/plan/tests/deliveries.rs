@@ -198,11 +198,14 @@ fn a_restored_ledgers_verdicts_from_before_the_controller_met_it_are_delivered()
     (1..=3).for_each(|k| _ = rig.begin(&format!("10.0.{k}.7")));
     rig.wait(1);
     rig.is_up = false;
+    let last = rig.ledger[2].clone();
     rig.ledger.truncate(1);
     (4..=7).for_each(|k| _ = rig.begin(&format!("10.0.{k}.7")));
     rig.is_up = true;
     rig.told.clear();
-    rig.restore(5);
+    rig.plan.on_statuses(&rig.statuses(), false);
+    rig.plan.on_rewound(&last.region, last.epoch);
+    rig.list_open_attacks();
     rig.wait(5);
     rig.told.retain(|line| line.starts_with("verdict"));
     assert_eq!(rig.told, [2, 3, 4, 5].map(|seq| format!("verdict r0 {seq}")));

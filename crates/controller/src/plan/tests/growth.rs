@@ -105,7 +105,7 @@ impl Campaign {
         let Rig { plan, saved, now, .. } = &mut self.rig;
         *plan = Plan::new(*now, "test".into(), plan.rules().clone(), State::clone(saved));
         plan.on_orders(&[], now.wall);
-        plan.on_last_report(Vec::new(), Default::default());
+        plan.on_last_report(Vec::new(), Default::default(), &Default::default());
         plan.on_past_orders(&[]);
         let open = Vec::from_iter(self.open.iter().cloned().map(begun));
         plan.on_open_attacks(open.iter(), |_| Duration::ZERO);

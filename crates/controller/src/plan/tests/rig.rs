@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use floodwatch_client::begun;
 use floodwatch_model::attack::{Attack, AttackId, Basis, Rate, Unconfirmed, Vector};
-use floodwatch_model::controller_report::ListRow;
+use floodwatch_model::controller_report::{Deliveries, ListRow};
 use floodwatch_model::growth::Growth;
 use floodwatch_model::listed::Listed;
 use floodwatch_model::mitigation::{Action, DiversionState, Order, OrderKind};
@@ -81,7 +81,7 @@ pub struct Rig {
     pub victims: Vec<IpNet>,
     pub given: u64,
     /// The servers' copy of the list, with its receivers, and how many changes it has had.
-    pub report: (BTreeMap<u64, ListRow>, BTreeMap<SmolStr, SmolStr>),
+    pub report: (BTreeMap<u64, ListRow>, BTreeMap<SmolStr, SmolStr>, Deliveries),
     pub reported_changes: usize,
     reported_at: UnixMs,
     /// Whether only an open attack makes a region known.
@@ -239,7 +239,7 @@ impl Rig {
     /// The cluster now has another ledger, with so many of this one's verdicts.
     pub fn restore(&mut self, verdicts: usize) {
         self.ledger.truncate(verdicts);
-        self.plan.on_rewound(&"r0".parse().unwrap());
+        self.plan.on_rewound(&"r0".parse().unwrap(), self.now.wall.epoch());
         self.list_open_attacks();
         self.settle();
     }
@@ -424,7 +424,8 @@ impl Rig {
     }
 
     fn send_report(&mut self) {
-        (self.report.1, self.reported_at) = (self.plan.receivers(), self.now.wall);
+        (self.report.1, self.report.2) = (self.plan.receivers(), self.plan.delivered());
+        self.reported_at = self.now.wall;
         for (number, row) in self.plan.take_list_changes() {
             self.reported_changes += 1;
             self.report.0.remove(&number);
@@ -436,7 +437,7 @@ impl Rig {
         self.orders.retain(|order| order.expires_ms.is_none_or(|expires| self.now.wall < expires));
         self.plan.on_orders(&self.orders, self.now.wall);
         if self.plan.needs_last_report() {
-            self.plan.on_last_report(self.reported_routes(), self.reported_at);
+            self.plan.on_last_report(self.reported_routes(), self.reported_at, &self.report.2);
             self.report.0.clear();
         }
         if self.plan.needs_past_orders() {

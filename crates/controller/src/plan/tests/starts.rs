@@ -219,3 +219,16 @@ fn no_withdrawal_overtakes_a_sync() {
     rig.settle();
     rig.has(&[A]);
 }
+
+#[test]
+fn an_empty_folder_costs_an_output_no_verdict() {
+    let mut rig = Rig::new("");
+    rig.begin("10.0.1.7");
+    rig.wait(1);
+    (rig.is_up, rig.saved) = (false, State::default());
+    (2..=4).for_each(|k| _ = rig.begin(&format!("10.0.{k}.7")));
+    rig.restart();
+    rig.wait(5);
+    rig.told.retain(|line| line.starts_with("verdict"));
+    assert_eq!(rig.told, [1, 2, 3, 4].map(|seq| format!("verdict r0 {seq}")));
+}

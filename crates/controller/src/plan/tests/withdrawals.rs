@@ -348,7 +348,7 @@ fn a_confirmation_from_before_a_restore_takes_back_no_later_release() {
     rig.given = 50;
     rig.order(Confirm, &attack.to_string());
     (rig.given, rig.orders) = (0, Vec::new());
-    rig.plan.on_rewound(&attack.region);
+    rig.plan.on_rewound(&attack.region, rig.now.wall.epoch());
     rig.order(Release, A);
     rig.has(&[]);
 }
@@ -758,7 +758,7 @@ fn a_confirmation_at_the_hubs_outlasts_the_removal_of_another_zone() {
     rig.order(Release, A);
     rig.orders[0].zones.insert("us".parse().unwrap(), 1);
     rig.order(Confirm, &attack.to_string());
-    rig.plan.on_rewound(&"elsewhere".parse().unwrap());
+    rig.plan.on_rewound(&"elsewhere".parse().unwrap(), rig.now.wall.epoch());
     rig.wait(2);
     assert_eq!([rig.count("divert"), rig.count("release")], [2, 1]);
 }
