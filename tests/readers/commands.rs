@@ -137,9 +137,9 @@ fn history_reads_every_page() {
         let seq = |line| serde_json::from_str::<Value>(line).unwrap()["seq"].as_u64().unwrap();
         out.lines().map(seq).collect::<Vec<_>>()
     };
-    assert_eq!(seqs(""), Vec::from_iter((1..=31).chain([1])));
+    assert_eq!(seqs(""), Vec::from_iter([1].into_iter().chain(1..=31)));
     assert_eq!(seqs("r0 --after 28"), [29, 30, 31]);
-    assert_eq!(seqs("--last 2"), [30, 31, 1]);
+    assert_eq!(seqs("--last 2"), [1, 30, 31]);
     bench.cluster.world().answers_break = [true, true, false];
     assert_eq!(seqs("r0"), Vec::from_iter(1..=31));
 

@@ -36,7 +36,7 @@ pub struct RegionStatus {
     #[serde(default)]
     pub cached_only: bool,
     /// Whether it reads `attack` while too few routers are heard to be sure of seeing another flood.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default)]
     pub partly_watched: bool,
     /// The best-supported floods that too few routers show to confirm them. Never scrub on one.
     #[serde(default)]
