@@ -122,8 +122,15 @@ impl View {
     /// The stamp and the end of an order that is sent again. One that is over in one zone must not begin in another.
     pub fn first_try(&self, nonce: Nonce, now: UnixMs) -> Option<(u64, Option<UnixMs>)> {
         let Kept { rank, order, .. } = self.orders.all.values().find(|it| it.rank.nonce == nonce)?;
-        let ended = order.ended_by.or(order.replaced_by).map(|_| order.given_ms.min(now - LEASE));
-        Some((rank.stamp, ended.or(order.expires_ms)))
+        // A repeat ends the order only by taking its place, and may have missed the same zones.
+        let repeat = |it: &Order| {
+            let next = &self.orders.all.get(&it.ended_by?)?.order;
+            (next.id > it.id && (next.kind, next.prefix) == (it.kind, it.prefix)).then_some(next)
+        };
+        let last = std::iter::successors(repeat(order), |it| repeat(it)).last().unwrap_or(order);
+        let over = last.ended_by.or(last.replaced_by).or(order.replaced_by);
+        let ended = over.map(|_| order.given_ms.min(now - LEASE));
+        Some((rank.stamp, ended.or(order.expires_ms.into_iter().chain(last.expires_ms).min())))
     }
 }
 

@@ -170,6 +170,31 @@ fn a_released_blackhole_that_is_sent_again_begins_in_no_zone() {
 }
 
 #[test]
+fn an_order_that_was_only_repeated_begins_when_it_is_sent_again() {
+    for kind in [Divert, Blackhole, Pause] {
+        let mut scene = Scene::new();
+        (1..4).for_each(|key| scene.give(0, &order(key, kind, PREFIXES[0]), &[0]));
+        scene.give(1, &order(1, kind, PREFIXES[0]), &[0, 1]);
+        assert_eq!(in_force(&standing_after(&scene.logs[1]), scene.world.now.wall).len(), 1, "{kind:?}");
+        assert_eq!(scene.hear(0), ["3"]);
+
+        scene.give(0, &order(4, if kind == Pause { Resume } else { Release }, PREFIXES[0]), &[0]);
+        scene.give(1, &order(1, kind, PREFIXES[0]), &[0, 1, 2]);
+        assert!(in_force(&standing_after(&scene.logs[2]), scene.world.now.wall).is_empty(), "{kind:?}");
+    }
+}
+
+#[test]
+fn a_blackhole_that_is_sent_again_ends_with_its_shorter_repeat() {
+    let (mut scene, first) = (Scene::new(), order(1, Blackhole, PREFIXES[0]));
+    let end = UnixMs(scene.world.now.wall.0 + 60_000);
+    scene.give(0, &first, &[0]);
+    scene.give(0, &Given { expires: Some(end), ..order(2, Blackhole, PREFIXES[0]) }, &[0]);
+    scene.give(0, &first, &[0, 1]);
+    assert_eq!(standing_after(&scene.logs[1])[0].expires_ms, Some(end));
+}
+
+#[test]
 fn a_hub_that_lacks_a_zones_orders_ends_none_of_them_and_is_obeyed_for_the_other_zones() {
     for restarts in [false, true] {
         let mut scene = Scene::new();
