@@ -100,7 +100,7 @@ impl Trackers {
     }
 
     pub fn on_page(&mut self, now: Mono, cell: CellId, sender: Sender, written: Mono, page: &SamplesPage) {
-        self.of(cell).for_each(|assembler| assembler.on_page(now, sender, written, page));
+        self.of(cell).for_each(|assembler| assembler.on_page(now, (sender, cell), written, page));
     }
 
     /// None if the page has not `asked` for one, and the trackers have no question for its sender.
@@ -113,7 +113,7 @@ impl Trackers {
         asked: bool,
     ) -> Option<WeighedPage> {
         let mut answer = WeighedPage::default();
-        self.of(cell).for_each(|assembler| assembler.ask(now, sender, page, &mut answer));
+        self.of(cell).for_each(|assembler| assembler.ask(now, (sender, cell), page, &mut answer));
         (asked || answer.has_questions()).then(|| {
             self.of(cell).for_each(|assembler| assembler.answer(page, &mut answer));
             answer

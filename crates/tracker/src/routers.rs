@@ -60,6 +60,8 @@ pub struct Router {
     /// When overload last thinned its samples, and the most weight that they had in that overload.
     thinned_at: Ms,
     thinned_weight: f32,
+    /// When its last maintenance began. Long ago, if that was before its tracker's first poll.
+    pub out_since: Ms,
 }
 
 impl Router {
@@ -79,11 +81,17 @@ impl Router {
             exposure_ms: 0,
             thinned_at: LONG_AGO,
             thinned_weight: 0.0,
+            out_since: LONG_AGO,
         }
     }
 
     pub fn is_in_service(&self) -> bool {
         self.standing == Standing::InService
+    }
+
+    /// Whether its present maintenance had begun by then.
+    pub fn was_out_at(&self, at: Ms) -> bool {
+        !self.is_in_service() && self.out_since <= at
     }
 
     /// Whether its samples arrive on time now.

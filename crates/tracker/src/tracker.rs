@@ -187,6 +187,9 @@ impl Tracker {
     /// These routers count for nothing, learn nothing and hold nothing open.
     pub fn set_maintenance(&mut self, out: &BTreeSet<VantageId>) {
         for router in self.cell.routers.iter_mut() {
+            if router.is_in_service() {
+                router.out_since = self.polled_at.unwrap_or(Ms::MIN);
+            }
             router.standing =
                 if out.contains(&router.vantage) { Standing::Maintenance } else { Standing::InService };
         }
@@ -296,9 +299,6 @@ impl Tracker {
             clock: OwnerClock::new(Now { wall: clock.date(mono(0)), mono: mono(ahead_ms) }),
         });
         copy.set_duty(&roster, listings.duty.clone());
-        copy.set_maintenance(
-            &routers.iter().filter(|(_, it)| !it.is_in_service()).map(|(_, it)| it.vantage).collect(),
-        );
         copy.set_versions(*versions);
         copy
     }

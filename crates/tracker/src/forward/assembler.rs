@@ -15,7 +15,7 @@ use super::order::{Arrival, Order};
 use super::page::{
     Excerpt, FloodSelector, Item, Judgment, KeyBaseline, Progress, SamplesPage, Weighed, WeighedPage,
 };
-use super::received::{Origin, Received, Unseen, add_up};
+use super::received::{Origin, Received, Source, Unseen, add_up};
 use super::tape::Deck;
 use crate::chance::Digest;
 use crate::flood::selector::Selector;
@@ -42,9 +42,9 @@ pub struct Assembler {
     pub tracker: Tracker,
     keys: FxHashMap<Digest, BTreeMap<RouterIndex, Received>>,
     routers: Vec<Holdings>,
-    orders: BTreeMap<Sender, Order>,
+    orders: BTreeMap<Source, Order>,
     /// The senders that have pages waiting for earlier ones.
-    disordered: BTreeSet<Sender>,
+    disordered: BTreeSet<Source>,
     /// The keys that have gained or lost a router's baseline since the last poll.
     revised: FxHashSet<Digest>,
     /// Those whose routers have only learned a little more. They can wait.
@@ -91,13 +91,14 @@ impl Assembler {
     }
 
     /// The page was `written` at that time, by the judge's clock. Copies and overtaken pages change nothing.
-    pub fn on_page(&mut self, now: Mono, sender: Sender, written: Mono, page: &SamplesPage) {
+    pub fn on_page(&mut self, now: Mono, source: Source, written: Mono, page: &SamplesPage) {
         self.routers.resize_with(self.tracker.routers_mut(now).len(), Holdings::default);
         if std::mem::replace(&mut self.last_page_at, millis(now)) + DEAF_MS < millis(now) {
             self.tracker.routers_mut(now).heard_since = millis(now);
         }
-        let origin = Origin { sender, at: millis(written.min(now)), written_at: page.written_at };
-        match self.orders.entry(sender).or_insert_with(|| Order::from(page)).on_page(
+        let (sender, cell) = source;
+        let origin = Origin { sender, cell, at: millis(written.min(now)), written_at: page.written_at };
+        match self.orders.entry(source).or_insert_with(|| Order::from(page)).on_page(
             millis(now),
             origin,
             page,
@@ -106,15 +107,15 @@ impl Assembler {
             // No sample waits for an earlier page.
             arrival => page.excerpts().for_each(|excerpt| _ = self.on_excerpt(now, origin, arrival, excerpt)),
         }
-        self.take_waiting(now, sender);
+        self.take_waiting(now, source);
     }
 
-    fn take_waiting(&mut self, now: Mono, sender: Sender) {
-        while let Some((origin, page)) = self.orders.get_mut(&sender).and_then(|it| it.take_due(millis(now)))
+    fn take_waiting(&mut self, now: Mono, source: Source) {
+        while let Some((origin, page)) = self.orders.get_mut(&source).and_then(|it| it.take_due(millis(now)))
         {
             self.take_in_order(now, origin, &page);
         }
-        self.disordered.extend(self.orders[&sender].has_waiting().then_some(sender));
+        self.disordered.extend(self.orders[&source].has_waiting().then_some(source));
     }
 
     pub(super) fn take_in_order(&mut self, now: Mono, origin: Origin, page: &SamplesPage) {
@@ -253,11 +254,11 @@ impl Assembler {
     }
 
     /// Adds the questions for the routers whose progress the page gives, and what is lacking of those or of a tape.
-    pub fn ask(&self, now: Mono, sender: Sender, page: &SamplesPage, answer: &mut WeighedPage) {
+    pub fn ask(&self, now: Mono, source @ (sender, _): Source, page: &SamplesPage, answer: &mut WeighedPage) {
         answer.written_at = page.written_at;
         for item in &page.items {
             if let Item::Tape(piece) = item {
-                let stage = (piece.tape, self.deck.stage(sender, piece));
+                let stage = (piece.tape, self.deck.stage(source, piece));
                 answer.tape = Some(answer.tape.map_or(stage, |other| other.min(stage)));
             } else if let Item::Progress(progress) = item {
                 answer.questions.extend(self.questions.for_router(progress.vantage));
@@ -368,7 +369,7 @@ impl Assembler {
 
     pub(super) fn weigh(&mut self, now: Mono, ids: &mut RunIds, emit: &mut dyn FnMut(Report)) {
         let mut reports = Vec::new();
-        std::mem::take(&mut self.disordered).into_iter().for_each(|sender| self.take_waiting(now, sender));
+        std::mem::take(&mut self.disordered).into_iter().for_each(|source| self.take_waiting(now, source));
         if millis(now) >= self.next_upkeep_at {
             if millis(now) / DRIFT_MS > (self.next_upkeep_at - UPKEEP_MS) / DRIFT_MS {
                 self.revised.extend(self.drifted.drain());

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::shape::Class;
 
@@ -33,10 +34,14 @@ pub struct Received {
     pub floods: Vec<Selector>,
 }
 
+/// One forwarder. A collector has one for each cell, with its own page numbers and tapes.
+pub type Source = (Sender, CellId);
+
 /// Which page something came in.
 #[derive(Clone, Copy)]
 pub struct Origin {
     pub sender: Sender,
+    pub cell: CellId,
     pub at: Ms,
     pub written_at: u32,
 }
@@ -49,6 +54,10 @@ pub enum Unseen {
 }
 
 impl Origin {
+    pub fn source(self) -> Source {
+        (self.sender, self.cell)
+    }
+
     /// None if the page is to be passed over.
     pub fn unseen_since(self, last: Self, takeover_at: Ms) -> Option<Unseen> {
         let (gap_ms, own_gap_ms) =

@@ -16,9 +16,9 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::page::*;
-use super::tape::{Piece, Stage};
+use super::tape::{Piece, Stage, Unsaved};
 use super::thinning::{Held, Lack, thin};
-use super::{Assembler, SamplesPage, WeighedPage};
+use super::{Assembler, Forwarder, SamplesPage, WeighedPage};
 use crate::chance::Dice;
 use crate::classes::ClassSet;
 use crate::intake::Entry;
@@ -196,7 +196,7 @@ fn whatever_the_liars_send_begins_no_run_and_breaks_no_invariant() {
             if let Ok(page) = SamplesPage::read(&lie(rng, now, liar), &[liar]) {
                 assembler.on_page(
                     mono(now),
-                    Sender::Vantage(liar),
+                    (Sender::Vantage(liar), Default::default()),
                     mono(now - rng.random_range(0..30)),
                     &page,
                 );
@@ -253,7 +253,12 @@ fn whatever_liars_put_on_tapes_is_played_to_its_end_and_gives_no_run() {
                 let pages = Vec::from_iter([stray].into_iter().chain(pieces).map(|piece| {
                     now += 10;
                     let page = SamplesPage::read(&body(now, &[Item::Tape(piece)]), &[liar]).unwrap();
-                    assembler.on_page(mono(now), Sender::Vantage(liar), mono(now), &page);
+                    assembler.on_page(
+                        mono(now),
+                        (Sender::Vantage(liar), Default::default()),
+                        mono(now),
+                        &page,
+                    );
                     (liar, page)
                 }));
                 last_pages.extend(pages.into_iter().skip(1).next_back());
@@ -265,7 +270,7 @@ fn whatever_liars_put_on_tapes_is_played_to_its_end_and_gives_no_run() {
             assembler.on_recorded(mono(now));
             for (liar, page) in last_pages {
                 let mut answer = WeighedPage::default();
-                assembler.ask(mono(now), Sender::Vantage(liar), &page, &mut answer);
+                assembler.ask(mono(now), (Sender::Vantage(liar), Default::default()), &page, &mut answer);
                 assert_eq!(answer.tape, Some((tape, Stage::Recorded)), "seed {seed}");
             }
         }
@@ -301,7 +306,12 @@ fn the_luckiest_of_many_lone_vantages_do_not_add_up_to_a_rise() {
                     items: vec![item],
                     routers: Vec::new(),
                 };
-                assembler.on_page(mono(now), Sender::Vantage(vantage), mono(now), &page);
+                assembler.on_page(
+                    mono(now),
+                    (Sender::Vantage(vantage), Default::default()),
+                    mono(now),
+                    &page,
+                );
             }
             assembler
                 .poll(mono(now), &mut ids, |report| runs += usize::from(matches!(report, Report::Run(_))));
@@ -322,4 +332,19 @@ fn lucky(vantage: VantageId) -> Excerpt {
     let classes = vec![ClassBaseline { class: Class::Gre, usual, recent: usual, settled: usual }];
     let baseline = KeyBaseline { exposure_s: u8::MAX, classes, ..KeyBaseline::default() };
     Excerpt { vantage, router_weight: weight, baseline: Some(baseline), ..excerpt }
+}
+
+#[test]
+fn a_tape_that_was_not_saved_is_offered_again_though_it_has_not_grown() {
+    let (mut tracker, mut forwarder) =
+        (tracker(4, 1, 1, Duty::Forward { cell_routers: 8 }), Forwarder::new(1));
+    let tape = [&[8, 0][..], &SamplesPage::head(0, 0)].concat();
+    forwarder.restore_tape(mono(0), mono(0), Default::default(), &tape);
+    forwarder.on_tape_not_saved();
+    forwarder.on_answer(&mut tracker, &WeighedPage::default());
+    assert!(forwarder.take_unsaved_tape().is_none(), "a full disk must not cost a copy in each turn");
+    forwarder.poll(mono(10), &mut tracker, 0, |_| ());
+    assert!(matches!(forwarder.take_unsaved_tape(), Some(Unsaved::All(pages)) if pages == tape));
+    forwarder.poll(mono(500), &mut tracker, 0, |_| ());
+    assert!(forwarder.take_unsaved_tape().is_none());
 }

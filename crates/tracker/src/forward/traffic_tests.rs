@@ -54,8 +54,8 @@ fn play_counting(
         network(now, &mut pages);
         for page in pages {
             let mut answer = WeighedPage::default();
-            judge.on_page(to, sender, to, &page);
-            judge.ask(to, sender, &page, &mut answer);
+            judge.on_page(to, (sender, Default::default()), to, &page);
+            judge.ask(to, (sender, Default::default()), &page, &mut answer);
             judge.answer(&page, &mut answer);
             forwarder.on_answer(&mut own, &answer);
         }

@@ -221,3 +221,30 @@ fn known_bug_a_flood_on_whole_links_is_lost_if_no_judge_hears_it() {
     let scenes = [scene.clone(), scene.fault(28.0..50.0, Fault::Kill(Servers(0..1)))];
     assert_eq!(scenes.map(|scene| scene.run().history.attacks.len()), [1, 1]);
 }
+
+#[test]
+fn collectors_of_two_cells_deliver_both_tapes_of_a_guard_long_after_its_flood() {
+    let guarded = Listing { guards: vec![guard([0, 1, 4, 5])], ..listing("10.1.0.0/16") };
+    let scene = Scene::new(72.0).servers(1).listing([guarded]);
+    let scene = scene.change(0.0, Change::Recell { routers: 4..8, cell: "other" });
+    let scene = scene.with(narrow_flood().through([0, 4]).during(WARM..35.0));
+    assert_dates(&scene.fault(28.0..58.0, Fault::Kill(Servers(0..1))).run(), HOST, &[[WARM, 35.0]]);
+}
+
+/// The flood's routers go into maintenance while their senders are cut off.
+fn with_maintenance_from(from_s: f64) -> Scene {
+    let scene = Scene::new(66.0).servers(1).with(narrow_flood().during(WARM..35.0));
+    scene.fault(28.0..52.0, Fault::Isolate(Collectors(0..8))).fault(from_s..66.0, Fault::Maintenance(0..2))
+}
+
+#[test]
+fn maintenance_that_begins_after_a_taped_flood_does_not_hide_it() {
+    outcomes(with_maintenance_from(48.0)).for_each(|outcome| assert_dates(&outcome, HOST, &[[WARM, 35.0]]));
+}
+
+#[test]
+fn a_tape_of_routers_that_were_in_maintenance_is_no_attack() {
+    outcomes(with_maintenance_from(29.0)).for_each(|outcome| _ = outcome.assert_victims([]));
+    let restart = with_maintenance_from(29.0).fault(40.0..50.0, Fault::Kill(Servers(0..1)));
+    outcomes(restart).for_each(|outcome| _ = outcome.assert_victims([]));
+}

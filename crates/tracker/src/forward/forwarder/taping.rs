@@ -68,6 +68,7 @@ impl Forwarder {
 
     /// Call it in each sweep.
     pub(super) fn write_tape(&mut self, context @ Context { now, routers, .. }: Context, shards: &Shards) {
+        self.recorder.retry_failed_save();
         if let Some(backlog) = self.backlog.take_if(|it| now >= it.stall.end + SWEEP_MS) {
             self.write_backlog(context, shards, backlog);
         }

@@ -6,15 +6,14 @@
 
 use std::collections::BTreeMap;
 
-use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::RunIds;
 use floodwatch_model::wire::MAX_BODY;
 use rustc_hash::FxHashMap;
 
 use super::playback::{Playback, Reel};
-use super::{Piece, Stage, Stock, most_bytes};
-use crate::forward::received::Origin;
+use super::{LONGEST_MS, Piece, Stage, Stock, most_bytes};
+use crate::forward::received::{Origin, Source};
 use crate::report::Report;
 use crate::time::Ms;
 use crate::tracker::Tracker;
@@ -27,12 +26,12 @@ const LONGEST_GATHERING_MS: Ms = 600_000;
 /// Liars must not hold a verdict up with tapes, or by their absence, for longer than this.
 const LONGEST_AWAITED_MS: Ms = 10_000;
 
-/// It holds one tape of each sender.
+/// It holds one tape of each sender and cell.
 #[derive(Default)]
 pub struct Deck {
-    tapes: BTreeMap<Sender, Tape>,
+    tapes: BTreeMap<Source, Tape>,
     /// The last tape that each sender may drop.
-    released: BTreeMap<Sender, u32>,
+    released: BTreeMap<Source, u32>,
     /// Nothing on the tapes is later than this.
     taped_until: Ms,
     /// When a sender of each router last had nothing that the deck lacks.
@@ -66,15 +65,15 @@ enum State {
 impl Deck {
     /// `routers` are those that its sender speaks for, of the cell's `roster`.
     pub fn on_piece(&mut self, now: Ms, origin: Origin, piece: &Piece, routers: &[VantageId], roster: usize) {
-        if self.released.get(&origin.sender) == Some(&piece.tape) {
+        if self.released.get(&origin.source()) == Some(&piece.tape) {
             return;
         }
-        if self.tapes.get(&origin.sender).is_none_or(|tape| tape.id != piece.tape) {
+        if self.tapes.get(&origin.source()).is_none_or(|tape| tape.id != piece.tape) {
             let (reel, state) = (Reel::new(origin, routers), State::Arriving { received: 0 });
-            self.tapes.insert(origin.sender, Tape { id: piece.tape, reel, state });
+            self.tapes.insert(origin.source(), Tape { id: piece.tape, reel, state });
             self.taped_until = self.taped_until.max(origin.at);
         }
-        if let Some(Tape { reel, state, .. }) = self.tapes.get_mut(&origin.sender)
+        if let Some(Tape { reel, state, .. }) = self.tapes.get_mut(&origin.source())
             && *state == (State::Arriving { received: piece.offset })
             && !piece.bytes.is_empty()
         {
@@ -86,12 +85,12 @@ impl Deck {
     }
 
     pub fn on_stock(&mut self, origin: Origin, stock: Stock, routers: &[VantageId]) {
-        let whole = self.tapes.get(&origin.sender).filter(|it| it.state >= State::Whole).map(|it| it.id);
+        let whole = self.tapes.get(&origin.source()).filter(|it| it.state >= State::Whole).map(|it| it.id);
         match stock {
             // Another judge has released what was still on its way here.
-            Stock::Empty if whole.is_none() => _ = self.tapes.remove(&origin.sender),
+            Stock::Empty if whole.is_none() => _ = self.tapes.remove(&origin.source()),
             Stock::Empty => {}
-            Stock::Only(id) if [whole, self.released.get(&origin.sender).copied()].contains(&Some(id)) => {}
+            Stock::Only(id) if [whole, self.released.get(&origin.source()).copied()].contains(&Some(id)) => {}
             Stock::Only(_) | Stock::Unsent => return self.announced_at = Some(origin.at),
         }
         if !self.tapes.is_empty() {
@@ -99,12 +98,12 @@ impl Deck {
         }
     }
 
-    pub fn stage(&self, sender: Sender, piece: &Piece) -> Stage {
-        match self.tapes.get(&sender).filter(|tape| tape.id == piece.tape).map(|tape| tape.state) {
+    pub fn stage(&self, source: Source, piece: &Piece) -> Stage {
+        match self.tapes.get(&source).filter(|tape| tape.id == piece.tape).map(|tape| tape.state) {
             Some(State::Played { at }) if at <= self.recorded_at => Stage::Recorded,
             Some(State::Arriving { received }) if received < piece.offset => Stage::LacksFrom(received),
             Some(_) => Stage::InHand,
-            None if self.released.get(&sender) == Some(&piece.tape) => Stage::Released,
+            None if self.released.get(&source) == Some(&piece.tape) => Stage::Released,
             None => Stage::LacksFrom(0),
         }
     }
@@ -135,7 +134,9 @@ impl Deck {
     }
 
     fn lacks_no_tape(&self, live: &Tracker) -> bool {
-        let mut routers = live.routers().iter().filter(|(_, router)| router.is_in_service());
+        // A router in maintenance may have a tape from before it.
+        let mut routers =
+            live.routers().iter().filter(|(_, it)| !it.was_out_at(self.taped_until - LONGEST_MS));
         routers.all(|(_, router)| self.emptied_at.get(&router.vantage) >= Some(&self.taped_until))
     }
 

@@ -103,6 +103,8 @@ impl Playback {
                 }
                 next => {
                     self.now = next.filter(|_| is_silent).map_or(self.now + STEP_MS, |&(Reverse(at), _)| at);
+                    let out = live.routers().iter().filter(|(_, it)| it.was_out_at(self.now - LONGEST_MS));
+                    self.assembler.tracker.set_maintenance(&out.map(|(_, it)| it.vantage).collect());
                     self.assembler.weigh(mono(self.now), &mut self.ids, &mut emit);
                 }
             }

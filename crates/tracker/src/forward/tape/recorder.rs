@@ -22,6 +22,7 @@ pub struct Recorder {
     /// How much of `written` the sender's file has. None if the file must be written anew.
     saved_bytes: Option<usize>,
     has_changed: bool,
+    has_save_failed: bool,
 }
 
 /// Pages for the sender's file.
@@ -75,9 +76,13 @@ impl Recorder {
         })
     }
 
-    /// Its next change then gives all of its pages.
+    /// Its next change or retry then gives all of its pages.
     pub fn on_save_failed(&mut self) {
-        self.saved_bytes = None;
+        (self.saved_bytes, self.has_save_failed) = (None, true);
+    }
+
+    pub fn retry_failed_save(&mut self) {
+        self.has_changed |= std::mem::take(&mut self.has_save_failed);
     }
 
     /// Takes pages from before a restart. The sender's monotonic clock now reads `ahead_ms` more at the same date.
@@ -113,7 +118,7 @@ impl Recorder {
             self.splice(now, &recorded.bytes, most_bytes(routers.iter().count(), routers.roster));
         }
         if self.has_unsent() && self.sending.is_none() {
-            let sending = Some(Sending {
+            self.sending = Some(Sending {
                 id,
                 bytes: std::mem::take(&mut self.written),
                 offset: 0,
@@ -121,8 +126,8 @@ impl Recorder {
                 is_recorded: false,
                 ask_at: now,
             });
-            let saved_bytes = (self.saved_bytes == Some(self.kept_bytes)).then_some(0);
-            *self = Self { sending, saved_bytes, has_changed: self.has_changed, ..Self::default() };
+            self.saved_bytes = (self.saved_bytes == Some(self.kept_bytes)).then_some(0);
+            self.kept_bytes = 0;
         }
     }
 
