@@ -248,3 +248,10 @@ fn a_tape_of_routers_that_were_in_maintenance_is_no_attack() {
     let restart = with_maintenance_from(29.0).fault(40.0..50.0, Fault::Kill(Servers(0..1)));
     outcomes(restart).for_each(|outcome| _ = outcome.assert_victims([]));
 }
+
+#[test]
+#[should_panic(expected = "0 attacks")]
+fn known_bug_later_maintenance_hides_a_taped_flood_from_a_judge_that_has_restarted() {
+    let scene = with_maintenance_from(44.0).fault(48.0..50.0, Fault::Kill(Servers(0..1)));
+    assert_dates(&scene.layout(Layout::Split).run(), HOST, &[[WARM, 35.0]]);
+}
