@@ -463,3 +463,27 @@ fn commands_that_pass_over_a_long_list_leave_it_whole_and_see_an_edit_of_it() {
     edit_text(&site, |text| text.replace("11.0.7.0/24", "12.0.7.0/24"));
     assert!(site.apply(0).contains("removes prefixes: 11.0.7.0/24") && is_whole(&site));
 }
+
+#[test]
+fn a_column_that_is_given_is_not_lost_and_a_name_is_no_length() {
+    let site = with_a_prefix();
+    admin(&site, "prefixes add 10.1.0.0/24 exempt=yes", 0);
+    assert!(admin(&site, "prefixes add 10.1.0.0/24", 2).contains("would lose its exempt"));
+    admin(&site, "prefixes add 10.1.0.0/24 exempt=no", 0);
+    admin(&site, "routers add 77 region=far cell=first", 0);
+    admin(&site, "routers add 77 region=far cell=far", 0);
+    std::fs::write(site.path("more.csv"), "prefix,subnet name\n10.2.0.53,dns\n").unwrap();
+    admin(&site, "prefixes add --file more.csv", 0);
+}
+
+#[test]
+fn a_list_may_lack_an_exported_row_once_the_api_has_removed_it() {
+    let site = with_a_prefix();
+    site.apply(0);
+    add(&site, 0, "10.1.0.0/24", "acme");
+    admin(&site, "export .", 0);
+    site.run("init . --update --prefixes prefixes.csv", 0);
+    assert!(site.apply(2).contains("undoes what the API has set"));
+    admin(&site, "prefixes remove 10.1.0.0/24", 0);
+    site.apply(0);
+}

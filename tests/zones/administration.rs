@@ -227,3 +227,46 @@ fn a_zone_that_is_added_later_gets_the_prefixes_of_the_api() {
         "10.9.0.0/16 ceiling_bps=2000000000 customer=\"late\"\n198.51.100.0/24 customer=\"shop\"\n"
     );
 }
+
+#[test]
+fn a_new_zone_that_is_applied_first_keeps_the_folders_new_prefix() {
+    let mut fleet = Fleet::start();
+    fleet.insist("prefixes add 10.9.0.0/16 --config admin.toml");
+    let roster = fs::read_to_string(fleet.path("roster.csv")).unwrap();
+    fleet.write("roster.csv", &format!("{roster}13,jnb,za,127.0.0.1,10.0.0.13,127.0.0.1:6345\n"));
+    fleet.write("new.csv", "prefix\n10.8.0.0/16\n");
+    fleet.run("init . --update --roster roster.csv --prefixes new.csv", 0);
+    fleet.start_servers("za");
+    (0..2).for_each(|hub| fleet.start_hub(hub));
+    let (both, listed) =
+        ("10.8.0.0/16\n10.9.0.0/16\n", || fleet.insist("prefixes list --config za/admin.toml"));
+    fleet.insist("apply . --zone za --config admin.toml");
+    wait_for("both prefixes", || listed().starts_with(both));
+    fleet.insist("apply . --config admin.toml");
+    wait_for("no other prefix", || listed() == both);
+}
+
+#[test]
+fn a_folder_that_one_zone_refuses_leaves_no_tokens_for_another() {
+    let fleet = Fleet::start();
+    fleet.insist("apply . --config admin.toml");
+    fleet.insist("prefixes add 10.9.0.0/16 customer=one --config admin.toml");
+    fleet.write("new.csv", "prefix,customer\n10.9.0.0/16,other\n");
+    fleet.run("init . --update --prefixes new.csv", 0);
+    fleet.run("token add . alice --role operator", 0);
+    fleet.cut_us(true);
+    let mut said = String::new();
+    wait_for("the refusal", || {
+        said = fleet.run("apply . --config admin.toml", 2);
+        said.contains("changed the same rows")
+    });
+    assert!(!said.contains("goes by the tokens"), "{said}");
+}
+
+#[test]
+fn a_guard_moves_to_another_zone() {
+    let fleet = Fleet::start();
+    fleet.insist("prefixes add 10.9.0.0/16 vantages=9-10");
+    fleet.insist("prefixes add 10.9.0.0/16 vantages=1-2");
+    assert!(fleet.insist("prefixes list --config us/admin.toml").starts_with("10.9.0.0/16\n"));
+}

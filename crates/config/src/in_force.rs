@@ -94,6 +94,15 @@ impl Lineage {
         Ok(self)
     }
 
+    /// The last export stands for its own revision, whatever rows the API had changed, and for all before it.
+    pub fn with_export(mut self, export: Option<&ClusterFile>) -> Result<Self> {
+        if let Some(file) = export {
+            self.0.retain(|line| !line.contains(' '));
+            self.0.push(format!("{} {}", file.revision, fingerprint(&file.without_rows(), None)?));
+        }
+        Ok(self)
+    }
+
     pub fn note(&self, deployment: &Path) -> Result<()> {
         replace_durably(&deployment.join(LINEAGE), self.0.join("\n").as_bytes())
     }
@@ -103,11 +112,33 @@ impl Lineage {
     }
 
     pub fn has(&self, file: &ClusterFile) -> bool {
+        let covers = |(revision, export): (&str, &str)| {
+            revision.parse().is_ok_and(|revision: u64| revision > file.revision)
+                || fingerprint(&file.without_rows(), None).is_ok_and(|own| own == export)
+        };
         fingerprint(file, None).is_ok_and(|own| self.0.contains(&own))
+            || self.0.iter().find_map(|line| line.split_once(' ')).is_some_and(covers)
     }
 }
 
 fn fingerprint(file: &ClusterFile, list: Option<Digest>) -> Result<String> {
     let digests = Tables::new(file.clone())?.digests();
     Ok(hex::encode(&Blob::encode(&list.map_or(digests, |list| digests.with_prefixes(list))).digest()[..16]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_export_stands_for_its_revision_and_all_before_it() {
+        let file = |revision, name: &str| ClusterFile {
+            revision,
+            ..ClusterFile::new(name.parse().unwrap(), Vec::new(), Vec::new())
+        };
+        let exported = Lineage::default().with_export(Some(&file(4, "a"))).unwrap();
+        let later = exported.with([&file(6, "a")], None).unwrap().with_export(None).unwrap();
+        let files = [file(3, "a"), file(4, "a"), file(4, "b"), file(5, "a"), file(6, "a")];
+        assert_eq!(files.map(|file| later.has(&file)), [true, true, false, false, true]);
+    }
 }

@@ -25,6 +25,10 @@ pub struct Revoked {
 }
 
 impl Revoked {
+    pub fn last_collector(&self) -> Option<CollectorId> {
+        self.collectors.last().map(|&(id, _)| id)
+    }
+
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }

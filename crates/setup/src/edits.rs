@@ -32,8 +32,18 @@ pub struct EditRequest {
 }
 
 pub enum Edit {
-    Prefixes(Patch<Terms>),
-    Routers(BTreeMap<VantageId, Option<Router>>),
+    Prefixes(Patch<Terms>, Stated<IpNet>),
+    Routers(BTreeMap<VantageId, Option<Router>>, Stated<VantageId>),
+}
+
+/// The columns that rows give, of those in which a value can mean the same as none, as `exempt=no` does.
+type Stated<K> = BTreeSet<(K, &'static str)>;
+
+fn stated<K: Ord>(rows: &[Value], columns: &[&'static str], key: impl Fn(&Value) -> Result<K>) -> Stated<K> {
+    let fields = rows.iter().flat_map(|row| columns.iter().map(move |&column| (row, column)));
+    let given =
+        fields.filter(|&(row, it)| row[it].is_array() || field(&row[it]).is_ok_and(|it| !it.is_empty()));
+    given.filter_map(|(row, column)| Some((key(row).ok()?, column))).collect()
 }
 
 impl Edit {
@@ -41,7 +51,9 @@ impl Edit {
         let added = prefixes::of_rows("added row", &rows(&request.add, &prefixes::COLUMNS)?)?;
         let removed = keys(&request.remove, removed_prefix, |&net| added.get(net).is_some())?;
         let added = added.iter().map(|row| (row.net, Some(row.value.clone())));
-        Ok(Self::Prefixes(added.chain(removed.into_iter().map(|net| (net, None))).collect()))
+        let stated =
+            stated(&request.add, &["exempt", "vantages"], |row| prefixes::net(&field(&row["prefix"])?));
+        Ok(Self::Prefixes(added.chain(removed.into_iter().map(|net| (net, None))).collect(), stated))
     }
 
     pub fn of_routers(request: &EditRequest) -> Result<Self> {
@@ -49,11 +61,14 @@ impl Edit {
         let mut edits: BTreeMap<_, _> = added.into_iter().map(|it| (it.entry.vantage, Some(it))).collect();
         let removed = keys(&request.remove, roster::vantage, |vantage| edits.contains_key(vantage))?;
         edits.extend(removed.into_iter().map(|vantage| (vantage, None)));
-        Ok(Self::Routers(edits))
+        Ok(Self::Routers(
+            edits,
+            stated(&request.add, &["cell"], |row| roster::vantage(&field(&row["vantage"])?)),
+        ))
     }
 
     pub fn removed_prefixes(&self) -> BTreeSet<IpNet> {
-        let Self::Prefixes(patch) = self else { return BTreeSet::new() };
+        let Self::Prefixes(patch, _) = self else { return BTreeSet::new() };
         patch.edits().iter().filter(|(_, row)| row.is_none()).map(|(net, _)| *net).collect()
     }
 
@@ -69,15 +84,16 @@ impl Edit {
     /// Fails if an added row leaves out a column that has a value in `tables`.
     pub fn check_blanks_nothing(&self, tables: &Tables) -> Result<()> {
         match self {
-            Self::Prefixes(patch) => patch.edits().iter().try_for_each(|(net, new)| {
+            Self::Prefixes(patch, stated) => patch.edits().iter().try_for_each(|(net, new)| {
                 let rows = [tables.prefixes.get(*net).map(|old| &*old.value), new.as_deref()];
-                check_filled(net, rows.map(|row| row.map(filled_of_prefix)))
+                check_filled(*net, stated, rows.map(|row| row.map(filled_of_prefix)))
             }),
-            Self::Routers(edits) => {
+            Self::Routers(edits, stated) => {
                 let old = by_vantage(tables);
                 edits.iter().try_for_each(|(vantage, new)| {
                     check_filled(
-                        vantage,
+                        *vantage,
+                        stated,
                         [old.get(vantage), new.as_ref()].map(|row| row.map(filled_of_router)),
                     )
                 })
@@ -88,16 +104,16 @@ impl Edit {
     /// `topology` is that of `tables`. It fails unless the result is a valid cluster.
     pub fn apply(&self, tables: &Tables, topology: &Topology) -> Result<(Tables, Topology)> {
         let patched = match self {
-            Self::Prefixes(patch) => tables.with_prefixes(PrefixList(tables.prefixes.patched(patch))),
-            Self::Routers(_) => tables.clone(),
+            Self::Prefixes(patch, _) => tables.with_prefixes(PrefixList(tables.prefixes.patched(patch))),
+            Self::Routers(..) => tables.clone(),
         };
-        if let Self::Prefixes(_) = self
+        if let Self::Prefixes(..) = self
             && let Some(topology) = topology.with_prefixes(&patched.prefixes)
         {
             return Ok((patched, topology));
         }
         let mut file = patched.to_file();
-        if let Self::Routers(edits) = self {
+        if let Self::Routers(edits, _) = self {
             let is_removed = |vantage: &&VantageId| edits.get(vantage).is_some_and(Option::is_none);
             if let Some(&vantage) = file.prefixes.guards().iter().flat_map(|it| &it.vantages).find(is_removed)
             {
@@ -143,9 +159,14 @@ fn filled_of_router(Router { region, cell, entry, collectors }: &Router) -> Fill
     ]
 }
 
-fn check_filled<const N: usize>(key: impl Display, [old, new]: [Option<Filled<N>>; 2]) -> Result<()> {
+fn check_filled<K: Display + Ord + Copy, const N: usize>(
+    key: K,
+    stated: &Stated<K>,
+    [old, new]: [Option<Filled<N>>; 2],
+) -> Result<()> {
     let columns = old.into_iter().flatten().zip(new.into_iter().flatten());
-    let lost: Vec<_> = columns.filter(|(old, new)| old.1 && !new.1).map(|((name, _), _)| name).collect();
+    let emptied = columns.filter(|(old, new)| old.1 && !new.1).map(|((name, _), _)| name);
+    let lost: Vec<_> = emptied.filter(|&name| !stated.contains(&(key, name))).collect();
     ensure!(
         lost.is_empty(),
         "the row of {key} would lose its {}: give those too, or add --replace",

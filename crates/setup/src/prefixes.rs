@@ -39,6 +39,8 @@ pub(crate) const COLUMNS: [Column; 8] = [
 
 /// Address managers export a prefix's length in a column of its own, with one of these in its name.
 const LENGTH_WORDS: [&str; 6] = ["mask", "len", "cidr", "bits", "subnet", "size"];
+/// A column with one of these holds no lengths, as "subnet name" does not.
+const LABEL_WORDS: [&str; 3] = ["name", "description", "comment"];
 
 /// The list, and the columns that were not read. What one row of a prefix leaves empty, another may give.
 pub(crate) fn import(text: &str, is_router: impl Fn(VantageId) -> bool) -> Result<(PrefixList, Vec<String>)> {
@@ -49,7 +51,8 @@ pub(crate) fn import(text: &str, is_router: impl Fn(VantageId) -> bool) -> Resul
 pub(crate) fn read_table(text: &str, is_router: impl Fn(VantageId) -> bool) -> Result<table::Table<8>> {
     let is_router = |field: &str| field.parse().is_ok_and(|number| is_router(VantageId(number)));
     let table = table::read(text, &COLUMNS, |field| net(field.trim()).is_ok(), &is_router)?;
-    let is_of_lengths = |name: &&String| LENGTH_WORDS.iter().any(|word| name.to_lowercase().contains(word));
+    let has = |name: &str, words: &[&str]| words.iter().any(|word| name.to_lowercase().contains(word));
+    let is_of_lengths = |name: &&String| has(name, &LENGTH_WORDS) && !has(name, &LABEL_WORDS);
     let bare = table.rows.iter().find(|row| !row.fields[0].contains('/'));
     if let Some((Row { line, .. }, name)) = bare.zip(table.ignored.iter().find(is_of_lengths)) {
         bail!(

@@ -324,7 +324,9 @@ pub fn set_roster(cluster: &mut ClusterFile, routers: &[Router]) {
     for collector in cluster.collectors.iter_mut().filter(|collector| !collector.is_retired()) {
         collector.vantages = senders.remove(&collector.address).into_iter().flatten().collect();
     }
-    let last = cluster.collectors.iter().map(|collector| collector.id.0).max().unwrap_or(0);
+    let used =
+        cluster.collectors.iter().map(|collector| collector.id).chain(cluster.revoked.last_collector());
+    let last = used.max().map_or(0, |id| id.0);
     for (place, (address, vantages)) in (1..).zip(senders) {
         let id = CollectorId(last.saturating_add(place));
         cluster.collectors.push(CollectorEntry::new(id, address, vantages.into_iter().collect()));
@@ -431,5 +433,9 @@ mod tests {
         let second = with_roster(first, &roster("[::1]:10 [::1]:20"));
         assert_eq!(ids(&second), [(1, 20), (3, 10)]);
         assert_eq!(ids(&with_roster(second, &roster("[::1]:30"))), [(4, 30)]);
+
+        let mut reverted = cluster(&roster("[::1]:20"));
+        reverted.inherit_revocations(&cluster(&roster("[::1]:20 [::1]:30"))).unwrap();
+        assert_eq!(ids(&with_roster(reverted, &roster("[::1]:20 [::1]:40"))), [(1, 20), (3, 40)]);
     }
 }

@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
 use super::admin::in_turn;
+use super::configuration::file_in_force;
 use super::zones::ZoneArgs;
 use crate::words::printable;
 use crate::{Client, Error};
@@ -60,6 +61,7 @@ struct Folder {
 struct Contents {
     file: Tables,
     base: Option<Tables>,
+    is_base_exported: bool,
     /// That of the list in both, if they have only its outline.
     list_digest: Option<Digest>,
 }
@@ -82,9 +84,9 @@ pub async fn run(Args { dir, dry_run, replace, cluster }: Args) -> Result<()> {
 pub async fn apply(dir: &Path, client: Client, dry_run: bool, undoes: Undoes) -> Result<()> {
     let (mut folder, mut out) = (Folder::read(dir, undoes)?, io::stdout());
     let contents = folder.contents(&folder.outline(dir))?;
-    folder.check_overwritten(&contents)?;
-    if let Some(base) = &contents.base {
-        folder.lineage = folder.lineage.with([&**base, &*contents.file], contents.list_digest)?;
+    folder.check_overwritten(&contents, &client).await?;
+    if contents.base.is_some() {
+        folder.lineage = contents.added_to(folder.lineage)?;
     }
     let (checker, plan) =
         in_turn(&client, async |server| folder.send(&contents, &client, server, true).await).await?;
@@ -118,8 +120,14 @@ pub async fn apply(dir: &Path, client: Client, dry_run: bool, undoes: Undoes) ->
 impl Contents {
     fn note_lineage(&self, dir: &Path) -> Result<()> {
         let _turn = take_turn(dir)?;
+        self.added_to(Lineage::read(dir)?)?.note(dir)
+    }
+
+    fn added_to(&self, lineage: Lineage) -> Result<Lineage> {
         let files = self.base.iter().chain([&self.file]).map(|tables| &**tables);
-        Lineage::read(dir)?.with(files, self.list_digest)?.note(dir)
+        lineage
+            .with(files, self.list_digest)?
+            .with_export(self.base.as_deref().filter(|_| self.is_base_exported))
     }
 }
 
@@ -131,9 +139,12 @@ impl Folder {
         Ok(Self { path, text, base, lineage, overwritten, undoes })
     }
 
-    fn check_overwritten(&self, Contents { file, base, .. }: &Contents) -> Result<()> {
+    async fn check_overwritten(&self, Contents { file, base, .. }: &Contents, client: &Client) -> Result<()> {
         let base = base.as_ref().filter(|_| self.undoes == Undoes::Nothing);
-        match base.and_then(|base| name_some(&differing_among(&self.overwritten, base, file))) {
+        let changed = base.map(|base| differing_among(&self.overwritten, base, file));
+        let Some(changed) = changed.filter(|rows| !rows.is_empty()) else { return Ok(()) };
+        // The API may have taken its change back since the export.
+        match name_some(&differing_among(&changed, &file_in_force(client).await?, file)) {
             Some(rows) => bail!(
                 "a list that was given to `init --update` undoes what the API has set for {rows}: put those changes \
                  into the list and give it again, or undo them with `apply --replace`"
@@ -152,6 +163,7 @@ impl Folder {
         Ok(Contents {
             file: file.with_context(|| format!("in {}", self.path.display()))?,
             base: self.base.as_ref().map(|base| Tables::new(base.file(outline)?)).transpose()?,
+            is_base_exported: self.base.as_ref().is_some_and(|base| base.exported_from.is_some()),
             list_digest: outline.list_digest(),
         })
     }
@@ -177,7 +189,7 @@ impl Folder {
         }
     }
 
-    fn submission(&self, Contents { file, base, list_digest }: &Contents, known: &Inventory) -> Blob {
+    fn submission(&self, Contents { file, base, list_digest, .. }: &Contents, known: &Inventory) -> Blob {
         let export = self.base.as_ref().and_then(|it| it.exported_from.clone()).zip(base.as_ref());
         let own = Inventory::of(file.blobs());
         let of_export = export.iter().flat_map(|(_, base)| base.blobs()).filter(|blob| !own.has(blob));

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::Path;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -15,7 +16,7 @@ use tokio::time::timeout;
 
 use super::admin::in_turn;
 use super::apply::change;
-use super::configuration::in_force;
+use super::configuration::file_in_force;
 use super::zones::each;
 use crate::Client;
 use crate::words::printable;
@@ -29,45 +30,64 @@ pub async fn run(
     apply: impl AsyncFn(&Path, Client) -> Result<()>,
 ) -> Result<()> {
     let dirs: BTreeMap<_, _> = folder.zones().collect();
-    each(dirs.keys().copied().cloned().collect(), async |name| {
+    let failures = Mutex::new(Vec::new());
+    let outcome = each(dirs.keys().copied().cloned().collect(), async |name| {
         writeln!(io::stdout(), "zone {name}:")?;
         let outcome = apply(&dirs[name], hubs.clone().for_zone(name)).await;
-        if outcome.as_ref().is_err_and(|why| why.downcast_ref().is_some_and(crate::Error::is_transient))
-            && let Some(owed) = changed_tokens(&dirs[name])?
-        {
-            leave_tokens(&owed, name, hubs).await?;
+        if let Err(why) = &outcome {
+            let is_transient = why.downcast_ref().is_some_and(crate::Error::is_transient);
+            failures.lock().expect("a panic aborts").push((name.clone(), is_transient));
         }
         outcome
     })
-    .await
+    .await;
+    let failures = failures.into_inner().expect("a panic aborts");
+    // A folder that one zone refuses does not speak for another.
+    if failures.iter().all(|&(_, is_transient)| is_transient) {
+        for (name, _) in &failures {
+            if let Some(owed) = changed_tokens(&dirs[name])? {
+                leave_tokens(&owed, name, hubs).await?;
+            }
+        }
+    }
+    outcome
 }
 
 /// Gives each new zone the prefixes that are in force in the others.
 pub async fn fill_new_zones(folder: &ZonedFolder, hubs: &Client) -> Result<()> {
-    let (new, old): (Vec<_>, Vec<_>) =
-        folder.zones().map(|(zone, _)| zone).partition(|it| folder.is_joining(it));
-    for (zone, like) in new.into_iter().filter_map(|zone| Some((zone, *old.first()?))) {
+    let (new, old): (Vec<_>, Vec<_>) = folder.zones().partition(|(zone, _)| folder.is_joining(zone));
+    for (zone, (like, dir)) in new.into_iter().filter_map(|(zone, _)| Some((zone, old.first()?))) {
         let lacks = || format!("zone {zone} may lack prefixes that the API has added: run this again");
-        fill(zone, like, hubs).await.with_context(lacks)?;
-        folder.note_joined(zone)?;
+        let ClusterFile { revision, .. } = parse_toml(&read_text(&dir.join("cluster.toml"))?)?;
+        let [own, other] = [zone, like].map(|zone| hubs.clone().for_zone(zone));
+        // An older revision lacks the folder's latest rows. The rest of the work waits until it has them.
+        let is_behind = file_in_force(&other).await.with_context(lacks)?.revision < revision;
+        fill(zone, &own, &other, is_behind).await.with_context(lacks)?;
+        match is_behind {
+            true => {
+                writeln!(io::stdout(), "zone {zone} gets the API's other changes once all zones are applied")?
+            }
+            false => folder.note_joined(zone)?,
+        }
     }
     Ok(())
 }
 
 /// The API may change a row in both zones while it is being copied, so each round checks the rows of the one before.
-async fn fill(zone: &ZoneName, like: &ZoneName, hubs: &Client) -> Result<()> {
-    let [own, other] = [zone, like].map(|zone| hubs.clone().for_zone(zone));
-    let list = async |client| anyhow::Ok(parse_toml::<ClusterFile>(&in_force(client).await?.1.1)?.prefixes);
+async fn fill(zone: &ZoneName, own: &Client, other: &Client, only_adds: bool) -> Result<()> {
     let mut unsettled = None;
     for _ in 0..MOST_ROUNDS {
-        let (nets, requests) = EditRequest::towards(&*list(&own).await?, &*list(&other).await?, unsettled);
+        let (has, wanted) = (file_in_force(own).await?.prefixes, file_in_force(other).await?.prefixes);
+        let lacking = || wanted.iter().map(|row| row.net).filter(|&net| has.get(net).is_none()).collect();
+        let (nets, requests) =
+            EditRequest::towards(&has, &wanted, unsettled.or_else(|| only_adds.then(lacking)));
         if requests.is_empty() {
             return Ok(());
         }
         for request in requests {
             let post = |hub| own.request(hub, Method::POST, "/v1/admin/prefixes").json(&request);
             let (_, Edited { changes, .. }) =
-                in_turn(&own, async |hub| Ok(change(&own, hub, post(hub)).await?)).await?;
+                in_turn(own, async |hub| Ok(change(own, hub, post(hub)).await?)).await?;
             changes.iter().try_for_each(|line| writeln!(io::stdout(), "zone {zone} {}", printable(line)))?;
         }
         unsettled = Some(nets);

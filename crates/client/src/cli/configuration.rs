@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use floodwatch_config::LEDGER_HEADER;
+use floodwatch_config::{ClusterFile, LEDGER_HEADER, parse_toml};
 use floodwatch_model::listed::{ChangePage, ListedChange};
 use floodwatch_model::names::ZoneName;
 use floodwatch_setup::{Exported, ZonedFolder};
@@ -55,7 +55,11 @@ async fn export_one(dir: &Path, client: Client, force: bool) -> Result<()> {
 }
 
 /// The server that has answered, with its ledger's identity and the `cluster.toml` in force there.
-pub(super) async fn in_force(client: &Client) -> Result<(&str, (String, String))> {
+pub(super) async fn file_in_force(client: &Client) -> Result<ClusterFile> {
+    parse_toml(&in_force(client).await?.1.1)
+}
+
+async fn in_force(client: &Client) -> Result<(&str, (String, String))> {
     in_turn(client, async |server| {
         tokio::select! {
             fetched = fetch(client, server) => fetched,

@@ -42,7 +42,9 @@ impl Homes {
             let home = home.transpose()?;
             for (zone, share) in shares.iter_mut().enumerate() {
                 let mut row = row.clone();
-                row.as_object_mut().filter(|_| home != Some(zone)).map(|fields| fields.remove("vantages"));
+                if home.is_some_and(|home| home != zone) {
+                    row["vantages"] = serde_json::json!([]);
+                }
                 share.add.push(row);
             }
         }
@@ -51,7 +53,7 @@ impl Homes {
 
     /// A row goes to the zone of its region. A router that was in another zone is removed there.
     pub fn split_routers(&self, request: &EditRequest) -> Result<Vec<EditRequest>> {
-        let Edit::Routers(edits) = Edit::of_routers(request)? else { unreachable!("these are routers") };
+        let Edit::Routers(edits, _) = Edit::of_routers(request)? else { unreachable!("these are routers") };
         let mut shares: Vec<_> = self.0.iter().map(|_| EditRequest::default()).collect();
         let (rows, mut homes) = (rows(&request.add, &roster::COLUMNS)?, Vec::new());
         let routers = roster::of_rows("added row", &rows)?;

@@ -81,15 +81,7 @@ impl WholeFile {
     /// A bare file tells nothing of its past, and is taken at its word. Every folder descends from the first revision,
     /// which may have been edited by hand before the servers started.
     fn descends_from(&self, State { applied, .. }: &State) -> bool {
-        let knew_it = |Export { file, is_of_this_ledger }: &Export| {
-            file.without_rows() == applied.without_rows()
-                || !is_of_this_ledger && file.revision > applied.revision
-        };
-        self.lineage.is_empty()
-            || applied.revision == 1
-            || applied.is_seeds()
-            || self.lineage.has(applied)
-            || self.export.iter().any(knew_it)
+        self.lineage.is_empty() || applied.revision == 1 || applied.is_seeds() || self.lineage.has(applied)
     }
 
     /// Within one revision, only what the API changes may differ.
