@@ -14,6 +14,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [an-idle-tick](an-idle-tick.md) | A budget for sizes, a timing that misled, and clocks that are wrong together |
 | [the-fold-under-test](the-fold-under-test.md) | What older tests, an upgrade and paused daemons found in the fold |
 | [the-switch](the-switch.md) | The switch from claims to runs: its cost, and the three tries that were taken back |
+| [the-faults-of-0.6](the-faults-of-0.6.md) | What was found, fixed and left open for 0.7.0 |
 | [vanished-tests](vanished-tests.md) | The tests that went with the claims, and their ports |
 | [bgp-speaker](bgp-speaker.md) | A BGP speaker of our own |
 | [collector-threads](collector-threads.md) | A collector's threads, and a tracker that keeps up |

@@ -87,6 +87,16 @@ fn a_resolver_that_gets_busier_in_a_flood_neither_holds_nor_ends_it() {
 }
 
 #[test]
+#[should_panic(expected = "it ends in mid-flood")]
+fn known_bug_short_answers_that_join_a_small_dns_flood_on_a_resolver_end_it() {
+    let large = ntp(3e4, WARM..55.0).source_port(53).bytes(1400..=1400);
+    let short = ntp(3e5, 40.0..55.0).source_port(53).bytes(150..=400);
+    let outcome = Scene::new(55.0).servers(1).with_all([resolver(4e4), large, short]).run();
+    assert!(outcome.attacks()[0].shown.start < 40.0, "{outcome}");
+    assert!(outcome.attacks()[0].shown.end > 55.0, "it ends in mid-flood: {outcome}");
+}
+
+#[test]
 fn an_attack_lasts_while_its_host_is_above_a_ceiling() {
     for scene in layouts(110.0) {
         let traffic = [downloads(0.65, 0.0..110.0), downloads(2.35, WARM..36.0), downloads(0.65, 36.0..90.0)];
