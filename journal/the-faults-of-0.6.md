@@ -5,11 +5,11 @@ What was found, fixed and left open on the way to 0.7.0. Each fix has its cause,
 | independent tests, run by models | finds | still open, wholly or partly |
 |---|---|---|
 | Before the switch, on both trees | about 100 | Failovers between senders, exempt traffic on whole links, QUIC from port 80; FRR's loss of Flowspec rules, which is listed as a limit but not traced |
-| The core under faults, and large cells with liars | 19 | 11 |
+| The core under faults, and large cells with liars | 19 | 13 |
 | Zones, hubs and connectors | 17, of which four may be by design | A new zone's orders. Those on routes with full or empty disks were not all played again |
 | The operator's tools | 5 | The recovery with a damaged index was not played again |
 | Of the fixes to detection and the upgrade | 7, four of them regressions | 3 |
-| Of the fixes to tokens, changes and orders | 11, seven of them regressions | A token that 0.6.0 revoked |
+| Of the fixes to tokens, changes and orders | 11, seven of them regressions | A token that 0.6.0 revoked, and narrower forms of six others |
 
 **Fixes caused eleven new bugs,** and half an hour of testing each set found them. Most came from a guess that held in the fix's own scene: that a lag is a second clock, or that every difference from an export is the API's.
 The fixes to routes, notifications, tapes, edits of the prefix list and the page have had no such test yet.
@@ -37,3 +37,4 @@ The fixes to routes, notifications, tapes, edits of the prefix list and the page
 - `answers_larger_than_the_room_reach_their_readers`, `history_reads_every_page` and `while_a_zone_is_cut_off_a_new_token_works…`. The node's `Fleet` now sends idle pages, as collectors do.
 
 `routers_are_added_moved_and_removed` failed once, with seven times as many busy threads as cores. An alarm took 565 ms, and the region rightly read unknown meanwhile.
+Two tests of `access` failed once under a still higher load, and their errors were not kept.
