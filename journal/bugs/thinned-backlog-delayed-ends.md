@@ -10,6 +10,8 @@
 
 **What failed.** Using the routers' weight alone ended a slow ramp in mid-flood: the expected count was in fine samples, and the observed one in merged samples.
 
+**Still open.** In one of three reruns on real processes, on busy cores, one host of ten still had its floods joined. That is not traced.
+
 **Cost.** None found.
 
 **Test.** `lab/rig/tests/rig/hearing.rs`: `the_thinned_backlog_of_a_paused_sender_delays_no_end`.
