@@ -4,7 +4,7 @@ What was found, fixed and left open on the way to 0.7.0. Each fix has its cause,
 
 | independent tests, run by models | finds | still open, wholly or partly |
 |---|---|---|
-| Before the switch, on both trees | about 100 | Failovers between senders, exempt traffic on whole links, QUIC from port 80; FRR's loss of Flowspec rules, which is listed as a limit but not traced |
+| Before the switch, on both trees | about 100 | Failovers between senders, exempt traffic on whole links, QUIC from port 80; FRR's loss of Flowspec rules, which is not traced |
 | The core under faults, and large cells with liars | 19 | 13 |
 | Zones, hubs and connectors | 17, of which four may be by design | A new zone's orders. Those on routes with full or empty disks were not all played again |
 | The operator's tools | 5 | The recovery with a damaged index was not played again |
