@@ -18,7 +18,7 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::trim::trimmed;
+use crate::trim::{honest_most, trimmed};
 
 /// The most often that k victims of one size pass for more than k.
 const FALSE_CARPET_CHANCE: f64 = 1e-4;
@@ -33,8 +33,6 @@ pub const DENSE_SHARE: f64 = 0.125;
 const FEW_HOSTS: f64 = 16.0;
 /// A part is hit if it has this share of the flooded hosts of a typical part.
 const SHARE_OF_TYPICAL_PART: f64 = 0.25;
-/// With more, each part of a carpet can take seconds to show at more routers than may lie.
-const MANY_LIARS: usize = 32;
 
 /// The length of the parts of a wide IPv4 carpet: the narrowest prefix that can be diverted.
 pub const PART_LENGTH_V4: u8 = 24;
@@ -83,11 +81,10 @@ impl Candidate {
     /// The test of hosts. The `hits` are sorted, and all lie in the prefix.
     pub fn has_enough_hosts(&self, hits: &[Hit], liars: usize, burden: Burden) -> bool {
         debug_assert!(hits.is_sorted());
-        let hosts = Tally::of(hits.iter().copied(), liars);
-        let samples = burden.samples(hosts);
+        let Tally { samples, distinct, .. } = burden.tally(hits, liars, self.most_scattered_hosts());
         // Each calm sample may be for a host of its own, until the addresses run out.
         let calm = self.calm_share * samples;
-        let flooded = (hosts.distinct - calm.min(self.addresses() / 4.0)).max(0.0);
+        let flooded = (distinct - calm.min(self.addresses() / 4.0)).max(0.0);
         evidence(samples - calm, flooded, self.most_scattered_hosts(), self.addresses()) >= burden.nats()
     }
 
@@ -97,13 +94,9 @@ impl Candidate {
         if self.address_bits <= self.part_bits {
             return true;
         }
-        let hits = Vec::from_iter(hits_by_part(hits, self.part_bits, liars));
-        if liars > MANY_LIARS && least_honest_destinations(&hits, liars) > self.most_scattered_parts() {
-            return true;
-        }
-        let parts = Tally::of(hits.into_iter(), liars);
-        evidence(burden.samples(parts), parts.distinct, self.most_scattered_parts(), self.parts())
-            >= burden.nats()
+        let (hits, most) = (hits_by_part(hits, self.part_bits, liars), self.most_scattered_parts());
+        let Tally { samples, distinct, .. } = burden.tally(&hits, liars, most);
+        evidence(samples, distinct, most, self.parts()) >= burden.nats()
     }
 }
 
@@ -124,11 +117,23 @@ impl Burden {
         }
     }
 
-    fn samples(self, tally: Tally) -> f64 {
-        match self {
-            Self::Sure => tally.samples,
-            Self::Likely => tally.samples.min(tally.distinct + tally.repeats),
+    /// The counts for a test against `most` destinations.
+    ///
+    /// Where destinations are few, the trimming takes f of them away although other routers show them too. The closer
+    /// counts cost more, so they are made only if they can matter.
+    fn tally(self, hits: &[Hit], liars: usize, most: f64) -> Tally {
+        let mut tally = Tally::of(hits.iter().copied(), liars);
+        if tally.distinct > most {
+            return tally;
         }
+        if self == Self::Likely {
+            tally.distinct = tally.distinct.max(likely_honest_destinations(hits, liars));
+            tally.samples = tally.samples.clamp(tally.distinct, tally.distinct + tally.repeats);
+        } else if by_address(hits).count() as f64 > most {
+            let least = least_honest_destinations(hits, liars);
+            tally.distinct = if least > most { least } else { tally.distinct };
+        }
+        tally
     }
 }
 
@@ -149,13 +154,52 @@ fn ln_factorial(x: f64) -> f64 {
 }
 
 /// The hits on the parts that the flood is spread within, each with its part's number for an address.
-fn hits_by_part(hits: &[Hit], part_bits: u8, liars: usize) -> impl Iterator<Item = Hit> {
-    let parts = hits.chunk_by(move |a, b| a.address >> part_bits == b.address >> part_bits);
-    let hosts_of = |part: &[Hit]| Tally::of(part.iter().copied(), liars).distinct.max(1.0);
-    let hosts: Vec<f64> = parts.clone().map(hosts_of).collect();
-    let least_hosts = SHARE_OF_TYPICAL_PART * typical(hosts.clone());
-    let hit_parts = parts.zip(hosts).filter_map(move |(part, hosts)| (hosts >= least_hosts).then_some(part));
-    hit_parts.flatten().map(move |hit| Hit { address: hit.address >> part_bits, ..*hit })
+///
+/// Liars can take the loudest places in one part, so that more honest routers count there than in the others. So the
+/// typical part is measured without twice as many. That may leave none, and each router also judges its own hits.
+fn hits_by_part(hits: &[Hit], part_bits: u8, liars: usize) -> Vec<Hit> {
+    let parts = hits.chunk_by(|a, b| a.address >> part_bits == b.address >> part_bits);
+    let hosts_of = |part: &[Hit], loudest| Tally::of(part.iter().copied(), loudest).distinct.max(1.0);
+    let least_hosts =
+        SHARE_OF_TYPICAL_PART * typical(parts.clone().map(|it| hosts_of(it, 2 * liars)).collect());
+    let mut hits =
+        Vec::from_iter(parts.filter(|part| hosts_of(part, liars) >= least_hosts).flatten().copied());
+    hits.sort_by_key(|hit| hit.router);
+
+    let mut kept = Vec::with_capacity(hits.len());
+    for own in hits.chunk_by(|a, b| a.router == b.router) {
+        let parts = own.chunk_by(|a, b| a.address >> part_bits == b.address >> part_bits);
+        let hosts_of = |part: &[Hit]| by_address(part).count() as f64;
+        let least_hosts = SHARE_OF_TYPICAL_PART * typical(parts.clone().map(hosts_of).collect());
+        let hits = parts.filter(|part| hosts_of(part) >= least_hosts).flatten();
+        kept.extend(hits.map(|hit| Hit { address: hit.address >> part_bits, ..*hit }));
+    }
+    kept.sort_unstable();
+    kept
+}
+
+fn by_address(hits: &[Hit]) -> impl Iterator<Item = &[Hit]> {
+    hits.chunk_by(|a, b| a.address == b.address)
+}
+
+/// Each of the sorted hits only once.
+fn sightings(hits: &[Hit]) -> Vec<Hit> {
+    let mut shown = hits.to_vec();
+    shown.dedup();
+    shown
+}
+
+/// The destinations that are left without the f routers that show most of those which liars could have made up.
+///
+/// It is no bound, since a liar can show fewer of those than honest routers do. That ends once each real destination
+/// has been shown by more than f.
+fn likely_honest_destinations(hits: &[Hit], liars: usize) -> f64 {
+    let (shown, mut counts) = (sightings(hits), FxHashMap::<u32, u32>::default());
+    let doubtful = by_address(&shown).filter(|same| same.len() <= liars);
+    doubtful.flatten().for_each(|hit| *counts.entry(hit.router).or_default() += 1);
+    let most = honest_most(counts.iter().map(|(&router, &count)| (count, router)), liars);
+    let is_kept = |hit: &Hit| counts.get(&hit.router).map(|&count| (count, hit.router)) <= most;
+    by_address(&shown).filter(|same| same.iter().any(is_kept)).count() as f64
 }
 
 /// A lower bound on the destinations that honest routers show.
@@ -163,12 +207,10 @@ fn hits_by_part(hits: &[Hit], part_bits: u8, liars: usize) -> impl Iterator<Item
 /// Each router divides one vote among the destinations that it shows. Those that only liars show then have f votes at
 /// most between them.
 fn least_honest_destinations(hits: &[Hit], liars: usize) -> f64 {
-    let (mut shown, mut counts) = (hits.to_vec(), FxHashMap::<u32, f64>::default());
-    shown.sort_unstable();
-    shown.dedup();
+    let (shown, mut counts) = (sightings(hits), FxHashMap::<u32, f64>::default());
     shown.iter().for_each(|hit| *counts.entry(hit.router).or_default() += 1.0);
     let votes_of = |same: &[Hit]| same.iter().map(|hit| counts[&hit.router].recip()).sum();
-    let mut votes: Vec<f64> = shown.chunk_by(|a, b| a.address == b.address).map(votes_of).collect();
+    let mut votes: Vec<f64> = by_address(&shown).map(votes_of).collect();
     votes.sort_unstable_by(f64::total_cmp);
     // The half allows for rounding.
     let mut forgeable = liars as f64 + 0.5;

@@ -21,7 +21,7 @@ const UNLIMITED: Size = Size { pps: f32::INFINITY, bps: f32::INFINITY };
 
 /// How many samples of a shape one sample of harmless traffic explains, at the least. So a shape that is a few
 /// per cent of a new service is no attack, while a fifth of a mixed flood is.
-const STRANGER: f32 = 0.125;
+pub const STRANGER: f32 = 0.125;
 
 /// The log-likelihood ratio that a rise must reach. Calm traffic does that once in e^NATS windows, at the most.
 const NATS: f32 = 18.0;

@@ -2,9 +2,6 @@
 
 use floodwatch_model::shape::Size;
 
-/// Where too few routers carry a flood for a sure size, one may carry this many times as much as the honest ones.
-const UNEVEN: f32 = 4.0;
-
 /// As `collect`, but with room for all that a filter may pass. A list that grows is moved again and again, which took a
 /// third of the time that ends a campaign.
 #[inline]
@@ -27,24 +24,33 @@ pub fn trimmed(values: impl Iterator<Item = f32>, liars: usize) -> f32 {
 /// The sum of values that may be negative, without the `loudest` largest, and with the `liars` lowest raised
 /// to `-least`. So a liar can take no more than `least` away, whatever normal it claims.
 pub fn excess(values: impl Iterator<Item = f32>, loudest: usize, liars: usize, least: f32) -> f32 {
-    let mut values = listed(values);
+    excess_by(listed(values), loudest, liars, |&value| (value, least))
+}
+
+/// As [`excess`], where each value comes with a `least` of its own.
+pub fn excess_of_each(values: impl Iterator<Item = (f32, f32)>, loudest: usize, liars: usize) -> f32 {
+    excess_by(listed(values), loudest, liars, |&pair| pair)
+}
+
+fn excess_by<T>(mut items: Vec<T>, loudest: usize, liars: usize, read: impl Fn(&T) -> (f32, f32)) -> f32 {
+    let order = |one: &T, other: &T| read(one).0.total_cmp(&read(other).0);
     let mut split = 0;
-    for at in 0..values.len() {
-        let is_above = values[at] > 0.0;
-        values.swap(split, at);
+    for at in 0..items.len() {
+        let is_above = read(&items[at]).0 > 0.0;
+        items.swap(split, at);
         split += usize::from(is_above);
     }
-    let (above, below) = values.split_at_mut(split);
+    let (above, below) = items.split_at_mut(split);
     let kept = above.len().saturating_sub(loudest);
     if kept < above.len() {
-        above.select_nth_unstable_by(kept, f32::total_cmp);
+        above.select_nth_unstable_by(kept, order);
     }
     let raised = liars.min(below.len());
     if 0 < raised && raised < below.len() {
-        below.select_nth_unstable_by(raised, f32::total_cmp);
+        below.select_nth_unstable_by(raised, order);
     }
-    below[..raised].iter_mut().for_each(|value| *value = value.max(-least));
-    above[..kept].iter().chain(&*below).sum()
+    let lowest = below[..raised].iter().map(&read).map(|(value, least)| value.max(-least));
+    above[..kept].iter().chain(&below[raised..]).map(|item| read(item).0).chain(lowest).sum()
 }
 
 /// The largest value that more than `liars` of them reach.
@@ -80,26 +86,56 @@ pub fn share_out(lists: &mut [&mut Vec<u16>]) {
     }
 }
 
-/// A flood's size from the figures of the routers that carry the victim's traffic. The f largest and the f
-/// smallest count as the nearest that remains, so with `a` routers sharing evenly it is within f/a of the truth.
+/// How a group's routers share a victim's traffic.
+#[derive(Clone, Copy, Debug)]
+pub enum Sharing {
+    /// Evenly among those that have a figure, as in a guard. So one with a small figure may be hiding the rest.
+    Even,
+    /// In any way among so many, as in a cell.
+    Among(usize),
+}
+
+/// A flood's size from its routers' figures.
+///
+/// The f largest may be lies, so together they count only for what the rest vouch for: f typical routers of the group,
+/// or one mean figure if that is more. A flood through all of a group then has its size. Liars that are a quarter of a
+/// cell add no more than a third to it, or one honest router's worth.
 ///
 /// Each figure says whether it is of the victim's guard. A packet passes an entrance and then the guard, so the
 /// two kinds are added up apart, and the larger sum stands.
-pub fn size(sizes: impl Iterator<Item = (bool, Size)> + Clone, liars: usize) -> Size {
+pub fn size(sizes: impl Iterator<Item = (bool, Size)> + Clone, liars: usize, sharing: Sharing) -> Size {
     let sum = |figure: fn(Size) -> f32| {
-        let mut values: Vec<f32> = sizes.clone().map(|size| figure(size.1).max(0.0)).collect();
-        values.sort_unstable_by(f32::total_cmp);
-        let (least, most) = match values.len().checked_sub(liars + 1) {
-            Some(place) if place >= liars => (values[liars], values[place]),
-            place => (0.0, place.map_or(f32::MAX, |place| UNEVEN * values[place])),
-        };
-        let sum = |is_guard| {
-            let own = sizes.clone().filter(|size| size.0 == is_guard);
-            own.map(|size| figure(size.1).max(least).min(most)).sum()
-        };
+        let mut figures = listed(sizes.clone().map(|(is_guard, size)| (figure(size).max(0.0), is_guard)));
+        figures.sort_unstable_by(|one, other| other.0.total_cmp(&one.0));
+        let (mut values, kinds): (Vec<_>, Vec<_>) = figures.into_iter().unzip();
+        clamp_lies(&mut values, liars, sharing);
+        let sum = |kind| values.iter().zip(&kinds).filter(|it| *it.1 == kind).map(|it| it.0).sum();
         f32::max(sum(false), sum(true))
     };
     Size { pps: sum(|size| size.pps), bps: sum(|size| size.bps) }
+}
+
+/// The `values` come largest first.
+fn clamp_lies(values: &mut [f32], liars: usize, sharing: Sharing) {
+    let (loudest, rest) = values.split_at_mut(liars.min(values.len()));
+    let others = match sharing {
+        Sharing::Among(routers) => routers.saturating_sub(liars).max(rest.len()),
+        Sharing::Even => {
+            let (middle, smallest) = rest.split_at_mut(rest.len().saturating_sub(liars));
+            let showing = listed(middle.iter().chain(&*smallest).copied().filter(|&value| value > 0.0));
+            let least = middle.last().map_or(0.0, |&next| next.min(typical(&showing, showing.len())));
+            smallest.iter_mut().for_each(|value| *value = value.max(least));
+            rest.len()
+        }
+    };
+    let most = typical(rest, others).max(rest.iter().sum::<f32>() / (rest.len() * liars).max(1) as f32);
+    loudest.fill(most);
+}
+
+/// The median of `count` values or their mean, whichever is less. The largest come first, and missing ones are zero.
+fn typical(values: &[f32], count: usize) -> f32 {
+    let median = values.get(count.saturating_sub(1) / 2);
+    median.map_or(0.0, |median| median.min(values.iter().sum::<f32>() / count as f32))
 }
 
 #[cfg(test)]
@@ -142,6 +178,16 @@ mod tests {
         }
 
         #[test]
+        fn liars_add_a_third_or_one_routers_worth_to_a_size_at_most(
+            honest in figures(1..100_000, 1..31),
+            lies in figures(0..1_000_000, 0..11),
+        ) {
+            let truth: f32 = honest.iter().sum();
+            let sure = pps(&[&honest[..], &lies].concat(), 10, Sharing::Among(40));
+            prop_assert!(sure <= truth * (1.001 + (honest.len().min(3) as f32).recip()));
+        }
+
+        #[test]
         fn liars_invent_no_source(honest in vec(vec(0..6u16, 0..9), 0..9), lies in vec(vec(0..999u16, 0..40), 0..4)) {
             let distinct = |lists: &[Vec<u16>]| lists.iter().flatten().collect::<BTreeSet<_>>().len();
             let mut lists = [&lies[..], &honest].concat();
@@ -160,13 +206,19 @@ mod tests {
         assert_eq!(trimmed(lists.iter().map(|list| list.len() as f32), 1), 9.0);
     }
 
+    fn pps(each: &[f32], liars: usize, sharing: Sharing) -> f32 {
+        size(each.iter().map(|&pps| (false, Size { pps, bps: 0.0 })), liars, sharing).pps
+    }
+
     #[test]
-    fn a_size_counts_a_hider_and_an_inflater_as_their_neighbours() {
-        let pps = |each: &[f32]| size(each.iter().map(|&pps| (false, Size { pps, bps: 0.0 })), 1).pps;
-        assert_eq!(
-            [pps(&[0.0, 10.0, 10.0, 10.0]), pps(&[1e9, 10.0, 10.0, 10.0]), pps(&[30.0, 10.0])],
-            [40.0; 3]
-        );
-        assert_eq!(pps(&[1e9, 10.0]), 50.0);
+    fn a_guards_size_counts_a_hider_and_an_inflater_as_their_neighbours() {
+        let each = [[0.0, 10.0, 10.0, 10.0], [1e9, 10.0, 10.0, 10.0]];
+        assert_eq!(each.map(|figures| pps(&figures, 1, Sharing::Even)), [40.0; 2]);
+    }
+
+    #[test]
+    fn an_even_flood_has_its_size_if_it_fills_its_cell_or_one_router_may_lie() {
+        assert_eq!(pps(&[10.0; 40], 10, Sharing::Among(40)), 400.0);
+        assert_eq!(pps(&[10.0; 2], 1, Sharing::Among(40)), 20.0);
     }
 }

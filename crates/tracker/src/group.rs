@@ -5,6 +5,7 @@ use std::sync::Arc;
 use floodwatch_model::groups::Guard;
 use floodwatch_model::ids::{CellId, GroupId, GuardId};
 use floodwatch_model::names::VantageId;
+use floodwatch_rule::trim::Sharing;
 
 use crate::coverage::Caches;
 use crate::routers::{Router, Routers};
@@ -54,6 +55,10 @@ impl Group {
         let Self::Guard(vantages) = self else { return routers.caches };
         let own = vantages.iter().filter_map(|&vantage| Some(&routers[routers.index_of(vantage)?]));
         Caches::of(own.filter(|it| it.is_in_service()).map(|it| &it.coverage), self.liars(routers))
+    }
+
+    pub fn sharing(&self, routers: &Routers) -> Sharing {
+        if self.is_guard() { Sharing::Even } else { Sharing::Among(routers.roster) }
     }
 
     /// How many of its routers may lie.

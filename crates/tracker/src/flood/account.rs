@@ -9,7 +9,7 @@ use super::Scope;
 use super::sizes::{Measurement, Sizer, share_of};
 use super::tallies::Tallies;
 use super::track::Progress;
-use super::witnesses::{GRACE_MS, Witnesses};
+use super::witnesses::{GRACE_MS, Witnesses, most_unreported};
 use crate::report::{Report, Reporter};
 use crate::time::Ms;
 
@@ -194,11 +194,19 @@ impl Account {
     /// A flood through more routers than a run lists shows other ones every second, and any of them would do.
     fn has_other_witnesses(&self, scope: &Scope, witnesses: &Witnesses) -> bool {
         let is_listed = |vantage| self.run.witnesses.iter().any(|listed| listed.vantage == vantage);
+        let reported = self.run.routers as usize;
         match witnesses.count {
-            ..=MAX_WITNESSES => {
-                4 * witnesses.vantages(scope).filter(|&it| !is_listed(it)).count() >= witnesses.count.max(1)
+            // The next owner must know that there are more than it is told of, and of any that liars could outnumber.
+            count
+                if count > reported
+                    && (reported <= 2 * scope.liars || (reported..count).contains(&MAX_WITNESSES)) =>
+            {
+                true
             }
-            count => 4 * count > 5 * self.run.routers as usize,
+            count @ ..=MAX_WITNESSES => {
+                4 * witnesses.vantages(scope).filter(|&it| !is_listed(it)).count() >= count.max(1)
+            }
+            count => count > most_unreported(reported),
         }
     }
 

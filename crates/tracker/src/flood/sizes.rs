@@ -125,9 +125,10 @@ pub fn size_of_entrances(
     });
     let is_guard =
         |router| scope.facts.groups.iter().any(|it| it.is_guard() && it.counts(&scope.routers[router]));
+    let sharing = scope.group.sharing(scope.routers);
     let add_up = |entrances: &[(RouterIndex, shape::Size)], liars| {
         let figures = entrances.iter().map(|&(router, size)| (is_guard(router), size));
-        let [sure, reported] = [liars, 0].map(|liars| rate_of(trim::size(figures.clone(), liars)));
+        let [sure, reported] = [liars, 0].map(|liars| rate_of(trim::size(figures.clone(), liars, sharing)));
         Size { sure, reported }.max(Size { sure, reported: sure })
     };
     // A guard's router that carries the prefix and shows no flood may be hiding it. A standby is not.

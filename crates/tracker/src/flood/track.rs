@@ -124,7 +124,7 @@ impl Track {
     pub fn adopt(&mut self, scope: &Scope, handover: &Handover, witnesses: Vec<Witness>) {
         self.test = EndTest::needing(handover.end_delay_ms.into(), scope.facts.baseline.shared_weight);
         self.sure = Size { pps: handover.peak.sure.pps as f32, bps: handover.peak.sure.bps as f32 };
-        self.witnesses = Witnesses::new(witnesses, scope.liars);
+        self.witnesses = Witnesses::handed_over(witnesses, handover.routers as usize, scope.liars);
         (self.last_seen, self.tested_until, self.kept_from) = (scope.now, scope.now, scope.now);
         self.state = State::Adopted(Box::new(handover.clone()));
     }

@@ -66,6 +66,8 @@ pub struct Witnesses {
     list: Vec<Witness>,
     /// How many there were before the list was cut.
     pub count: usize,
+    /// How many a former owner had beyond those that it could hand over. They may be any others of the group.
+    unlisted: usize,
 }
 
 impl Witnesses {
@@ -74,7 +76,13 @@ impl Witnesses {
         list.sort_unstable_by(|one, other| other.pps.total_cmp(&one.pps).then(one.router.cmp(&other.router)));
         list.truncate(MAX_WITNESSES + 2 * liars);
         list.shrink_to_fit();
-        Self { list, count }
+        Self { list, count, unlisted: 0 }
+    }
+
+    /// Those of a run that had `count` of them. Liars can fill its `list`.
+    pub fn handed_over(list: Vec<Witness>, count: usize, liars: usize) -> Self {
+        let unlisted = if count > MAX_WITNESSES { most_unreported(count) - MAX_WITNESSES } else { 0 };
+        Self { unlisted, ..Self::new(list, liars) }
     }
 
     /// Renews the list after the flood was seen in a stretch that began at `from`. Each router is judged by its own
@@ -118,11 +126,19 @@ impl Witnesses {
         *self = Self::new(list, scope.liars);
     }
 
-    /// The witnesses that are in service. If maintenance has left too few, the whole group stands in.
+    /// The witnesses that are in service. The least heard routers stand in for the unlisted ones, and the whole group
+    /// does if maintenance has left too few.
     fn serving(&self, scope: &Scope) -> Vec<Witness> {
         let counts = |witness: &Witness| scope.group.counts(&scope.routers[witness.router]);
-        let listed: Vec<_> = self.list.iter().copied().filter(counts).collect();
+        let mut listed: Vec<_> = self.list.iter().copied().filter(counts).collect();
         let stand_in = |(router, _)| Witness { outlasts_fault: true, ..Witness::new(router, 0.0, LONG_AGO) };
+        if self.unlisted > 0 {
+            let mut others = Vec::from_iter(scope.routers.iter().map(stand_in).filter(counts));
+            others.retain(|other| listed.iter().all(|it| it.router != other.router));
+            let lately = scope.now - LISTED_MS..scope.now;
+            others.sort_by_cached_key(|it| scope.routers[it.router].coverage.heard_ms(lately.clone()));
+            listed.extend(others.into_iter().take(self.unlisted));
+        }
         match listed.len() > scope.liars {
             true => listed,
             false => scope.routers.iter().map(stand_in).filter(counts).collect(),
@@ -234,6 +250,11 @@ impl Witnesses {
         };
         self.list.iter().take(MAX_WITNESSES).map(witness).collect()
     }
+}
+
+/// To how many a run's witnesses may grow before that is reported, if they are more than it can list.
+pub fn most_unreported(reported: usize) -> usize {
+    reported + reported / 4
 }
 
 /// The lowest value once `liars` are left out, or the highest if there are no more than those.

@@ -5,11 +5,11 @@ use floodwatch_rule::trim::trimmed;
 use super::Hit;
 use crate::prefix::Prefix;
 
-/// Counts hits without the routers that have most of them. It keeps its tables, since it is used at each node.
+/// Counts hits by router. It keeps its tables, since it is used at each node.
 pub struct Counter {
     liars: usize,
     /// All zero between two counts.
-    by_router: Vec<u32>,
+    by_router: Vec<[u32; 2]>,
     routers: Vec<usize>,
 }
 
@@ -18,20 +18,38 @@ impl Counter {
         Self { liars, by_router: Vec::new(), routers: Vec::new() }
     }
 
+    /// Without the routers that have most of them.
     pub fn trimmed<'h>(&mut self, hits: impl IntoIterator<Item = &'h Hit>) -> f32 {
+        let liars = self.liars;
+        self.add(0, hits);
+        trimmed(self.drain().map(|[count, _]| count), liars)
+    }
+
+    /// How many each router has of the one lot, and of the other.
+    pub fn pairs<'h>(
+        &mut self,
+        one: impl IntoIterator<Item = &'h Hit>,
+        other: impl IntoIterator<Item = &'h Hit>,
+    ) -> Vec<[f32; 2]> {
+        self.add(0, one);
+        self.add(1, other);
+        self.drain().collect()
+    }
+
+    fn add<'h>(&mut self, lot: usize, hits: impl IntoIterator<Item = &'h Hit>) {
         for router in hits.into_iter().map(|hit| hit.router as usize) {
             if router >= self.by_router.len() {
-                self.by_router.resize(router + 1, 0);
+                self.by_router.resize(router + 1, [0; 2]);
             }
-            if self.by_router[router] == 0 {
+            if self.by_router[router] == [0; 2] {
                 self.routers.push(router);
             }
-            self.by_router[router] += 1;
+            self.by_router[router][lot] += 1;
         }
-        trimmed(
-            self.routers.drain(..).map(|router| std::mem::take(&mut self.by_router[router]) as f32),
-            self.liars,
-        )
+    }
+
+    fn drain(&mut self) -> impl Iterator<Item = [f32; 2]> {
+        self.routers.drain(..).map(|router| std::mem::take(&mut self.by_router[router]).map(|it| it as f32))
     }
 }
 

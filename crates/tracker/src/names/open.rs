@@ -6,6 +6,7 @@
 
 use floodwatch_rule::poisson::by_chance;
 use floodwatch_rule::spread::Burden;
+use floodwatch_rule::trim::excess;
 
 use super::counts::{Counter, within, without};
 use super::{Hit, Scope, choose, floor_of, part_length};
@@ -56,8 +57,10 @@ pub fn stands_out(samples: f32, usual: f32) -> bool {
 fn loud_nodes(scope: &Scope, hits: &[Hit], length: u8, counter: &mut Counter) -> Vec<Prefix> {
     let nodes = f32::from(length - scope.block.length()).exp2();
     // A half is held against the whole, since a carpet that fills only a part of its name has unequal halves.
+    let mean_beside_in =
+        |all: f32, own: f32| if nodes > 2.0 { (all - own).max(0.0) / (nodes - 1.0) } else { all / nodes };
     let all = counter.trimmed(hits);
-    let mean_beside = |own: f32| if nodes > 2.0 { (all - own).max(0.0) / (nodes - 1.0) } else { all / nodes };
+    let mean_beside = |own| mean_beside_in(all, own);
     let by_node = hits.chunk_by(|one, next| (one.address ^ next.address).leading_zeros() >= length.into());
     if !by_node.clone().any(|own| stands_out(own.len() as f32, mean_beside(own.len() as f32))) {
         return Vec::new();
@@ -77,10 +80,17 @@ fn loud_nodes(scope: &Scope, hits: &[Hit], length: u8, counter: &mut Counter) ->
     };
     let is_loud = |&(node, samples): &(Prefix, f32)| {
         let usual = at_rank.max(mean_beside(samples)) + (scope.calm)(node);
-        stands_out(samples, usual) && (samples - usual) * scope.floors_per_sample >= floor_of(node)
+        stands_out(samples, usual) && (samples - usual) * scope.floors_per_sample >= floor_of(node) && {
+            // Where liars take the loudest places, more honest routers count than elsewhere. So each router is also
+            // held against its own share.
+            let each = counter.pairs(within(hits, node), hits).into_iter();
+            let each = each.map(|[own, all]| own - RISE * mean_beside_in(all, own));
+            excess(each, scope.liars, scope.liars, 1.0) >= FEWEST_SAMPLES
+        }
     };
-    let loud = counts.into_iter().filter(is_loud);
-    let mut loud: Vec<_> = loud.map(|(node, _)| with_loud_siblings(scope, hits, node, counter)).collect();
+    let loud = Vec::from_iter(counts.into_iter().filter(is_loud));
+    let mut loud =
+        Vec::from_iter(loud.iter().map(|&(node, _)| with_loud_siblings(scope, hits, node, counter)));
     loud.sort_unstable();
     loud.dedup_by(|inner, outer| outer.contains(*inner));
     loud
@@ -115,7 +125,8 @@ fn scattered_victims(scope: &Scope, hits: &[Hit], counter: &mut Counter) -> Vec<
     victims.retain(|&victim| scope.will_reach_floor(victim, counter.trimmed(within(hits, victim))));
     victims.sort_unstable();
     victims.dedup_by(|inner, outer| outer.contains(*inner));
-    let is_dissolved =
-        !victims.contains(&carpet) && counter.trimmed(&without(hits, &victims)) < LEFT_SHARE * samples;
+    let each = counter.pairs(&without(hits, &victims), hits).into_iter();
+    let lead = excess(each.map(|[left, all]| all - left / LEFT_SHARE), scope.liars, scope.liars, 0.0);
+    let is_dissolved = !victims.contains(&carpet) && lead >= FEWEST_SAMPLES;
     if is_dissolved { victims } else { Vec::new() }
 }

@@ -6,6 +6,7 @@
 
 use floodwatch_rule::poisson::by_chance;
 use floodwatch_rule::spread::DENSE_SHARE;
+use floodwatch_rule::trim::{excess, trimmed};
 
 use super::counts::{Counter, between, within};
 use super::{Age, Hit, Scope};
@@ -111,14 +112,15 @@ impl<'h> Pass<'_, 'h> {
             self.pieces[own..].iter().filter(|it| self.scope.will_reach_floor(it.prefix, it.samples));
         let further_names =
             pieces.clone().count().checked_sub(1)? + usize::from(self.scope.open.contains(&node));
-        let others = self.counter.trimmed(between(hits, pieces.clone().map(|piece| piece.prefix)).flatten());
+        let others = between(hits, pieces.clone().map(|piece| piece.prefix)).flatten();
         let split = Split {
+            node,
+            routers: self.counter.pairs(pieces.clone().flat_map(|piece| piece.hits), others),
             inside: pieces.clone().map(|piece| piece.samples).sum(),
-            outside: flood_samples(self.scope, node, others),
             share_of_addresses: pieces.map(|piece| unclaimed(self.scope, piece.prefix, hits)).sum::<f64>()
                 / unclaimed(self.scope, node, hits),
         };
-        Some(split.gain() <= NAME_NATS * further_names as f64)
+        Some(split.gain(self.scope) <= NAME_NATS * further_names as f64)
     }
 }
 
@@ -136,8 +138,8 @@ pub fn possible_wider_name(
         return None;
     }
     let wider = Prefix::new(prefix.first(), prefix.length() - 1);
-    let outside = flood_samples(scope, wider, counter.trimmed(within(others, wider)));
-    let gain = Split { inside: samples, outside, share_of_addresses: 0.5 }.gain();
+    let routers = counter.pairs(piece.hits, within(others, wider));
+    let gain = Split { node: wider, routers, inside: samples, share_of_addresses: 0.5 }.gain(scope);
     // If the wider name fits far better, it has been tried and has failed the tests of spread.
     (gain.abs() < NAME_NATS).then_some(wider)
 }
@@ -163,20 +165,32 @@ fn flood_samples(scope: &Scope, prefix: Prefix, samples: f32) -> f32 {
 
 /// How a node's samples divide between some of its addresses and the rest.
 struct Split {
+    node: Prefix,
+    /// Each router's samples inside those addresses, and outside.
+    routers: Vec<[f32; 2]>,
+    /// How many of those inside are surely the flood's.
     inside: f32,
-    outside: f32,
     share_of_addresses: f64,
 }
 
 impl Split {
     /// The log-likelihood ratio that only those addresses are flooded, against that all are.
-    fn gain(&self) -> f64 {
-        let (inside, outside) = (f64::from(self.inside), f64::from(self.outside));
+    ///
+    /// Each router weighs its own samples, and the loudest on either side are left out. If the two counts were trimmed
+    /// apart, liars could take the loudest places inside, so that more honest routers would count there than outside.
+    fn gain(&self, scope: &Scope) -> f64 {
         if self.share_of_addresses >= 1.0 - STRAY_SHARE {
             return 0.0;
         }
-        let gain = inside * ((1.0 - STRAY_SHARE) / self.share_of_addresses).ln()
-            + outside * (STRAY_SHARE / (1.0 - self.share_of_addresses)).ln();
-        gain * (TELLING_SAMPLES / (inside + outside)).min(1.0)
+        let [all_inside, all_outside] =
+            [0, 1].map(|side| trimmed(self.routers.iter().map(|own| own[side]), scope.liars).max(1.0));
+        let outside = flood_samples(scope, self.node, all_outside);
+        let each_inside =
+            self.inside / all_inside * ((1.0 - STRAY_SHARE) / self.share_of_addresses).ln() as f32;
+        let each_outside =
+            outside / all_outside * (STRAY_SHARE / (1.0 - self.share_of_addresses)).ln() as f32;
+        let each = self.routers.iter().map(|[inside, outside]| inside * each_inside + outside * each_outside);
+        f64::from(excess(each, scope.liars, scope.liars, 0.0))
+            * (TELLING_SAMPLES / f64::from(self.inside + outside)).min(1.0)
     }
 }

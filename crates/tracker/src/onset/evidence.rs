@@ -4,7 +4,7 @@ use floodwatch_model::shape::{Class, Shape, Size};
 use floodwatch_rule::poisson::{Count, by_chance, rise_nats};
 use floodwatch_rule::sieve::{self, Sieve, Sorted};
 use floodwatch_rule::tiers::{self, Demand, FLOOR};
-use floodwatch_rule::trim::{excess, trimmed};
+use floodwatch_rule::trim::{excess_of_each, trimmed};
 
 use super::window::{RouterSamples, Window};
 use crate::intake::Entry;
@@ -33,6 +33,8 @@ pub struct RouterEvidence<'a> {
     pub explained: f32,
     /// How many the baseline of that traffic has taken off those.
     pub credit: f32,
+    /// Whether any of that traffic is of a kind that a service sends together with the shape.
+    pub has_kin: bool,
 }
 
 impl RouterEvidence<'_> {
@@ -184,6 +186,7 @@ impl<'a> Evidence<'a> {
     /// `share` of the baseline of the shape's classes can be of the shape. The rest is other traffic.
     fn of_router(&self, own: RouterSamples<'a>, share: f32) -> RouterEvidence<'a> {
         let [mut samples, mut packets, mut bits, mut explained_packets] = [0.0; 4];
+        let mut has_kin = false;
         for entry in own.entries {
             match self.sieve.sort(&entry.header()) {
                 Sorted::Shaped if self.victim.has(entry.destination) => {
@@ -192,7 +195,10 @@ impl<'a> Evidence<'a> {
                     bits += entry.bits();
                 }
                 Sorted::Shaped => {}
-                Sorted::Explains(each) => explained_packets += entry.weight * each,
+                Sorted::Explains(each) => {
+                    explained_packets += entry.weight * each;
+                    has_kin |= each > tiers::STRANGER;
+                }
             }
         }
         // Handshakes may grow by a part of the floor in packets. Of padded ones, that is all of the floor in bits.
@@ -232,6 +238,7 @@ impl<'a> Evidence<'a> {
             expected,
             explained: explained_packets / weight,
             credit: usually_explained_pps * self.window.seconds() / weight,
+            has_kin,
         }
     }
 
@@ -358,9 +365,13 @@ impl<'a> Evidence<'a> {
     }
 
     /// How many samples nothing explains, to the nearest whole one.
+    ///
+    /// In a thin service each router has one sample, so even a router that may lie explains as much as one of the shape's
+    /// kin does. Other traffic outnumbers the shape in any service, so with only that it takes one sample away.
     pub fn unexplained(&self, Trust { loudest, liars }: Trust, demand: &Demand) -> f32 {
-        let each = self.routers.iter().map(RouterEvidence::unexplained);
-        excess(each, loudest, liars, demand.most_explained()) - self.shared_expected
+        let least = |it: &RouterEvidence| if it.has_kin { demand.most_explained() } else { 1.0 };
+        excess_of_each(self.routers.iter().map(|it| (it.unexplained(), least(it))), loudest, liars)
+            - self.shared_expected
             + self.shared_credit
             + 0.5
     }

@@ -87,7 +87,8 @@ impl Window<'_> {
             return None;
         }
         let mut finding = evidence.describe(trust.loudest, timing)?;
-        let size = trim::size(finding.entrances.iter().map(|&(_, size)| (false, size)), trust.liars);
+        let figures = finding.entrances.iter().map(|&(_, size)| (false, size));
+        let size = trim::size(figures, trust.liars, self.group.sharing(self.of.routers));
         let ratio = f32::max(size.pps / attack.rate.pps, size.bps / attack.rate.bps);
         finding.kind.role = Role::Part;
         (ratio * (1.0 - DEVIATIONS / finding.samples.sqrt()) >= PART_SHARE / (1.0 - PART_SHARE))

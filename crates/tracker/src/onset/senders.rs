@@ -50,6 +50,7 @@ impl<'a> Evidence<'a> {
             let pps = router.excess_packets() / seconds((self.window.of.now - oldest.at).max(1));
             let share = (EXPLAINED_BY_PAIR * pairs / taken).min(open * CONNECTION_PPS / pps.max(1.0));
             self.routers[place].explained = router.explained.max(router.samples * share);
+            self.routers[place].has_kin = true;
         }
     }
 

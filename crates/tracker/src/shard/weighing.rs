@@ -1,6 +1,8 @@
 //! Weighs the keys that have risen, and acts on what the rule finds.
 
 use floodwatch_model::attack::{Entrance, MAX_ENTRANCES};
+use floodwatch_rule::trim::excess;
+use rustc_hash::FxHashMap;
 
 use super::table::KeyId;
 use super::{Context, Shard};
@@ -12,6 +14,7 @@ use crate::onset::finding::Finding;
 use crate::onset::window::RECENT_MS;
 use crate::onset::{Outcome, Weighing};
 use crate::report::{Report, Reporter, UnconfirmedFlood, rate_of};
+use crate::routers::{RouterIndex, Routers};
 use crate::time::{Ms, WINDOWS_MS};
 
 /// A key rests for a millisecond for every so many samples that it took to weigh, which bounds its share of a core.
@@ -110,7 +113,9 @@ impl Shard {
             if self.wait_for_wider_excerpts(context, id, &outcome.confirmed[0]) {
                 return work;
             }
-            if !std::mem::replace(&mut has_asked_blocks, true) && !self.is_lone_host(id, classes) {
+            if !std::mem::replace(&mut has_asked_blocks, true)
+                && !self.is_lone_host(id, &outcome.confirmed[0], routers)
+            {
                 let carpets = self.carpets.len();
                 work += self.weigh_blocks_around(context, id, classes, reporter);
                 if self.carpets.len() > carpets {
@@ -138,7 +143,7 @@ impl Shard {
             (&self.keys[id], finding.kind.selector, routers.heard_since + CATCHING_UP_MS);
         let stands_apart = || {
             self.keys.narrowest_around(key.prefix, key.listed.length).is_some()
-                && self.is_lone_host(id, selector.classes)
+                && self.is_lone_host(id, finding, routers)
         };
         let is_old =
             || key.log.iter().any(|it| it.at + CATCHING_UP_MS < routers.heard_since && selector.selects(&it));
@@ -151,12 +156,17 @@ impl Shard {
     }
 
     /// A host that has most of the rise in its narrowest block is no part of a carpet, so no block need be asked.
-    fn is_lone_host(&self, id: KeyId, classes: ClassSet) -> bool {
-        let Key { prefix, listed, .. } = self.keys[id];
+    /// Each router says so of its own samples, and the loudest on either side are left out.
+    fn is_lone_host(&self, id: KeyId, finding: &Finding, routers: &Routers) -> bool {
+        let (&Key { prefix, listed, .. }, liars) = (&self.keys[id], finding.group.liars(routers));
         let has_most_of = |block: KeyId| {
-            let latest = self.keys[block].log.latest(TELLING_SAMPLES).filter(|it| classes.has(it.class));
-            latest.map(|it| if prefix.has(it.destination) { it.weight } else { -it.weight }).sum::<f32>()
-                > 0.0
+            let latest = self.keys[block].log.latest(TELLING_SAMPLES + 2 * liars);
+            let mut leads = FxHashMap::<RouterIndex, f32>::default();
+            for it in latest.filter(|it| finding.kind.selector.classes.has(it.class)) {
+                *leads.entry(it.router).or_default() +=
+                    if prefix.has(it.destination) { it.weight } else { -it.weight };
+            }
+            excess(leads.into_values(), liars, liars, 0.0) > 0.0
         };
         prefix.is_host() && self.keys.narrowest_around(prefix, listed.length).is_none_or(has_most_of)
     }

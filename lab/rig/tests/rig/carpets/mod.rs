@@ -5,6 +5,7 @@
 mod campaigns;
 mod company;
 mod ends;
+mod liars;
 mod names;
 mod parts;
 mod revisions;
@@ -33,6 +34,11 @@ const LAYOUTS: [Layout; 3] = [Layout::Single, Layout::Split, Layout::Lone];
 /// The same cell behind one collector, spread over two, and as lone vantages.
 fn layouts(until_s: f64) -> impl Iterator<Item = Scene> {
     scenes(until_s).flat_map(|scene| LAYOUTS.map(|layout| scene.clone().layout(layout)))
+}
+
+/// Each lies in a /16 of its own.
+fn prefixes(count: u8, tail: &str) -> Vec<String> {
+    (1..=count).map(|block| format!("10.{}.{tail}", 2 * block)).collect()
 }
 
 fn run(scene: &Scene, traffic: impl IntoIterator<Item = Traffic>) -> Outcome {

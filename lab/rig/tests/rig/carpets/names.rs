@@ -140,7 +140,7 @@ fn a_carpet_among_downloads_has_its_name_at_once_in_any_layout() {
 
 #[test]
 fn a_thin_carpet_is_not_first_named_by_one_of_its_halves() {
-    for seed in seeds(120) {
+    for seed in seeds(600) {
         let (carpet, pps) = [("10.1.0.0/24", 3e5), ("10.1.0.0/26", 2e5)][seed as usize / 2 % 2];
         let scene = scene(24.0).seed(seed).sampling(0..8, 8192).layout(LAYOUTS[seed as usize % 3]);
         run(&scene, [[syn, ntp][seed as usize % 2](carpet, pps).during(17.0..24.0)]).assert_victims([carpet]);

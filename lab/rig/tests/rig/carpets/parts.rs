@@ -2,15 +2,10 @@
 
 use super::*;
 
-/// Each lies in a /16 of its own.
-fn carpets(count: u8, tail: &str) -> Vec<String> {
-    (1..=count).map(|block| format!("10.{}.{tail}", 2 * block)).collect()
-}
-
 /// The liar takes the loudest router's place, so that a host needs fewer honest samples.
 #[test]
 fn a_lucky_host_is_not_named_just_before_its_carpet() {
-    let carpets = carpets(40, "7.64/26");
+    let carpets = prefixes(40, "7.64/26");
     let traffic = carpets.iter().zip(0..).flat_map(|(carpet, place)| {
         let at_s = WARM + 1.0 + 0.137 * f64::from(place);
         let lie = forgery(Vector::Ntp, carpet, 2e7).coarser(10).through(0..1);
@@ -24,7 +19,7 @@ fn a_lucky_host_is_not_named_just_before_its_carpet() {
 
 #[test]
 fn a_host_that_had_its_own_flood_is_not_named_again_as_its_carpet_stops() {
-    let (carpets, hosts) = (carpets(4, "7.64/26"), carpets(4, "7.93"));
+    let (carpets, hosts) = (prefixes(4, "7.64/26"), prefixes(4, "7.93"));
     let floods = carpets.iter().zip(&hosts).zip(0..).flat_map(|((carpet, host), place)| {
         let end_s = 39.0 + 0.27 * f64::from(place);
         // Its samples have the host weighed again once the carpet's rate has fallen.
@@ -38,7 +33,7 @@ fn a_host_that_had_its_own_flood_is_not_named_again_as_its_carpet_stops() {
 
 #[test]
 fn a_judge_that_restarts_in_a_carpet_adds_no_attack() {
-    let carpets = carpets(3, "4.0/22");
+    let carpets = prefixes(3, "4.0/22");
     for (layout, servers) in [(Layout::Split, 1..3), (Layout::Lone, 2..3)] {
         for scene in scenes(45.0) {
             let scene =

@@ -218,3 +218,30 @@ fn forged_ntp_does_not_make_plain_udp_of_a_thin_floods_shorter_answers() {
     let outcome = run(scene.with_all(traffic.map(|it| it.during(WARM..42.0))));
     assert_eq!(outcome.attacks().iter().filter(|it| it.vectors == [Vector::Dns]).count(), 19, "{outcome}");
 }
+
+/// A quarter of its routers may lie.
+fn large_cell(routers: usize, until_s: f64) -> Scene {
+    let scene = scene(until_s).routers(routers).tolerating(routers as u32 / 4).sampling(0..routers, 2048);
+    scene.carrier(|it| it.median_gbps = 0.4).checked_every(999)
+}
+
+#[test]
+fn ten_liars_do_not_multiply_the_sure_size() {
+    let part = |pps, routers: Range<usize>| ntp(pps, WARM..36.0).through(routers);
+    let floods = [vec![part(4e5, 10..11), part(4e5, 11..21)], vec![part(8e5, 10..22)]];
+    for (flood, lie_pps) in floods.iter().flat_map(|it| [(it, 8e5), (it, 1e7)]) {
+        let lie = forgery(Vector::Ntp, HOST, lie_pps).through(0..10).during(WARM..36.0);
+        let outcome = run(large_cell(40, 40.0).with_all(flood.clone()).with(lie));
+        assert!(outcome.assert_victims([HOST]).attacks()[0].peak.pps < 1_060_000, "{outcome}");
+    }
+    let outcome = run(large_cell(40, 40.0).with(part(4e6, 0..40)));
+    assert_peak(outcome.assert_victims([HOST]).attacks()[0], 4e6, 0.1);
+}
+
+#[test]
+fn liars_that_fill_a_runs_list_of_witnesses_do_not_end_its_attack_at_a_restart() {
+    let lie = forgery(Vector::Ntp, HOST, 1.5e6).through(0..25).during(WARM..38.0);
+    let scene = large_cell(100, 64.0).with_all([ntp(7e5, WARM..50.0).through(25..70), lie]);
+    let scene = scene.fault(35.0..55.0, Fault::Silence(25..70)).fault(42.0..42.5, Fault::Kill(ALL_SENDERS));
+    run(scene).assert_one(HOST, WARM..31.0, 56.0..62.0);
+}

@@ -80,12 +80,13 @@ fn its_twin_may_die_as_soon_as_it_is_back() {
 
 #[test]
 fn behind_lone_vantages_two_carpets_that_fill_most_of_a_block_keep_their_names() {
-    for seed in 100..104 {
+    for seed in 100..140 {
         let floods = [("10.1.192.0/18", 1e6, WARM), ("10.1.0.0/17", 4e7, 32.0)]
             .map(|(carpet, pps, from_s)| flood(Vector::Syn, carpet, pps).during(from_s..60.0));
         let scene = scene(60.0).seed(seed).layout(Layout::Lone).sampling(0..8, 2048).checked_every(199);
         let outcome = run(scene.with_all(floods));
-        assert!(outcome.attacks().iter().all(|it| it.shown.end.is_infinite()), "one ended: {outcome}");
+        let attacks = outcome.assert_victims(["10.1.0.0/17", "10.1.192.0/18"]).attacks();
+        assert!(attacks.iter().all(|it| it.shown.end.is_infinite()), "one ended: {outcome}");
     }
 }
 
