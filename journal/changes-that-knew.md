@@ -25,3 +25,11 @@ A request of 0.6.0's API names no base, and must keep working. So its base is th
 | Each server remembers the rows that each of its steps changed | **Chosen.** A step that skips versions after a stall counts as changing all. |
 
 The refusal is 503, so a client that still waits retries, and thereby knows. A request that is held up before it reaches the server looks new, so the commands date theirs with a stamp of that server's own clock. A base version would not do at a hub, where each zone has its own.
+
+## Refusals that stay
+
+Three known issues were refusals or delays that are right, and only their advice was changed.
+
+- A CSV list that lacks another folder's rows knew no more of them than of the API's. The message now names both, and a way to undo only those rows.
+- Removing a nested row twice is the same request as removing half of a prefix, which must fail. The message now covers both.
+- After `apply --zone`, a new zone has the rows that are in force in the others. Fewer would leave a prefix unwatched there that the hubs list as protected.

@@ -1,6 +1,7 @@
 //! Damaged files, and files that this release must not touch.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use floodwatch_client::{Client, Error, Follower};
@@ -14,9 +15,16 @@ use crate::site::{Site, TRIO};
 use crate::support::{Process, eventually, floodwatch, wait_for};
 
 fn edit(site: &Site, k: usize, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
-    let mut bytes = fs::read(site.data(k).join(name)).unwrap();
+    let before = fs::read(site.data(k).join(name)).unwrap();
+    let mut bytes = before.clone();
     edit(&mut bytes);
-    fs::write(site.data(k).join(name), bytes).unwrap();
+    // In place, or a running server could see an empty file, and count that as more damage.
+    let file = fs::File::options().write(true).open(site.data(k).join(name)).unwrap();
+    let changed = (0..bytes.len()).filter(|&at| before.get(at) != Some(&bytes[at]));
+    changed.for_each(|at| file.write_all_at(&bytes[at..=at], at as u64).unwrap());
+    if bytes.len() < before.len() {
+        file.set_len(bytes.len() as u64).unwrap();
+    }
 }
 
 /// Stopped, with old verdicts that the journal no longer replays.

@@ -404,6 +404,24 @@ fn a_restore_keeps_the_rows_of_the_api_and_names_the_tokens_that_it_brings_back(
 }
 
 #[test]
+fn an_export_from_before_a_restore_overwrites_no_revision_that_was_applied_since() {
+    let mut site = with_a_prefix();
+    site.apply(0);
+    admin(&site, "backup early.backup", 0);
+    site.copy_folder("copy");
+    (0..3).for_each(|n| _ = site.run(&format!("token add copy user{n} --role read"), 0));
+    admin(&site, "apply copy", 0);
+    admin(&site, "export copy", 0);
+    site.wipe(&TRIO);
+    site.ledger(0, "restore early.backup", 0);
+    site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+    site.run("token add . alice --role read", 0);
+    site.apply(0);
+    assert!(admin(&site, "apply copy", 2).contains("this folder never had it"));
+}
+
+#[test]
 fn a_stream_of_changes_leaves_an_open_attack_alone_and_each_reaches_the_collectors() {
     let mut network = Network::start("http");
     network.watch(1);
@@ -483,7 +501,7 @@ fn a_list_may_lack_an_exported_row_once_the_api_has_removed_it() {
     add(&site, 0, "10.1.0.0/24", "acme");
     admin(&site, "export .", 0);
     site.run("init . --update --prefixes prefixes.csv", 0);
-    assert!(site.apply(2).contains("undoes what the API has set"));
+    assert!(site.apply(2).contains("undoes what the API or another folder has set"));
     admin(&site, "prefixes remove 10.1.0.0/24", 0);
     site.apply(0);
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::sync::atomic::Ordering;
 
 use floodwatch_config::ClientFile;
 use nix::sched::{CloneFlags, unshare};
@@ -73,6 +74,7 @@ fn an_order_that_misses_a_zone_says_so_and_never_arrives_late() {
     };
     let (status, refusal) = give();
     assert_eq!((status, &refusal["code"], &refusal["key"]), (503, &json!("zones-missed"), &json!("k1")));
+    let key = refusal["resend_key"].as_str().unwrap().to_owned();
     wait_for("the zone in reach", || give().1["missed"] == json!(["us"]));
     fleet.calm();
     wait_for("both routes", || routes(&fleet) == "198.51.100.0/24 203.0.113.0/24");
@@ -88,7 +90,9 @@ fn an_order_that_misses_a_zone_says_so_and_never_arrives_late() {
     fleet.until_reading(HUBS[0], "clear clear clear");
     wait_for("the release", || routes(&fleet) == "198.51.100.0/24");
     assert_eq!(fleet.list(US, "/v1/orders?all=true")["orders"], json!([]));
-    fleet.insist("divert 198.51.100.0/24 --key k1 --json");
+    [&key, "k1"]
+        .into_iter()
+        .for_each(|key| _ = fleet.insist(&format!("divert 198.51.100.0/24 --key {key} --json")));
     let orders = fleet.list(HUBS[1], "/v1/orders?all=true")["orders"].clone();
     assert_eq!(
         (column(&orders, "missed"), column(&fleet.list(US, "/v1/orders")["orders"], "id")),
@@ -209,8 +213,12 @@ fn a_hub_with_a_full_disk_learns_of_a_revocation() {
 }
 
 #[test]
-fn a_zone_that_is_added_later_gets_the_prefixes_of_the_api() {
+fn a_zone_that_is_added_later_gets_the_orders_and_the_prefixes_of_the_api() {
     let mut fleet = Fleet::start();
+    for order in ["release --all", "divert 10.7.0.0/16", "release 10.7.1.0/24 --for 1s"] {
+        fleet.insist(&format!("{order} --key 1 --json"));
+    }
+    fleet.insist("divert 10.6.0.0/16 --json --config eu/admin.toml");
     fleet.insist("prefixes add 10.9.0.0/16 customer=late vantages=1-2 ceiling_bps=2G --config admin.toml");
     let roster = fs::read_to_string(fleet.path("roster.csv")).unwrap();
     fleet.write("roster.csv", &format!("{roster}13,jnb,za,127.0.0.1,10.0.0.13,127.0.0.1:6345\n"));
@@ -222,6 +230,14 @@ fn a_zone_that_is_added_later_gets_the_prefixes_of_the_api() {
     wait_for("word of its lack", || fleet.get(HUBS[0], "/v1/prefixes").1["missed"] == json!(["za"]));
     fleet.insist("prefixes remove 203.0.113.0/24 --config eu/admin.toml");
     fleet.insist("apply . --config admin.toml");
+    let orders = fleet.list("http://127.0.0.1:7601", "/v1/orders?all=true")["orders"].clone();
+    assert_eq!(column(&orders, "kind"), "pause divert release");
+    assert_eq!(orders[1]["released"], json!(["10.7.1.0/24"]));
+    let orders = fleet.list(HUBS[0], "/v1/orders?all=true")["orders"].clone();
+    assert_eq!(
+        (column(&orders, "kind").as_str(), &orders[0]["missed"]),
+        ("pause divert release divert", &Value::Null)
+    );
     assert_eq!(
         fleet.insist("prefixes list --config za/admin.toml"),
         "10.9.0.0/16 ceiling_bps=2000000000 customer=\"late\"\n198.51.100.0/24 customer=\"shop\"\n"
@@ -269,4 +285,40 @@ fn a_guard_moves_to_another_zone() {
     fleet.insist("prefixes add 10.9.0.0/16 vantages=9-10");
     fleet.insist("prefixes add 10.9.0.0/16 vantages=1-2");
     assert!(fleet.insist("prefixes list --config us/admin.toml").starts_with("10.9.0.0/16\n"));
+}
+
+#[test]
+fn an_old_folder_that_reaches_no_zone_leaves_no_tokens() {
+    let mut fleet = Fleet::start();
+    fleet.insist("apply .");
+    let old = tempfile::TempDir::new().unwrap();
+    for entry in fs::read_dir(fleet.path("")).unwrap().flatten().filter(|it| it.file_name() != "data") {
+        // A server's draft of a note may be gone before it is copied.
+        std::process::Command::new("cp").arg("-a").args([&entry.path(), old.path()]).status().unwrap();
+    }
+    fleet.run("token add . alice --role operator", 0);
+    fleet.insist("apply .");
+    HUBS.iter().for_each(|hub| _ = fleet.list(hub, "/v1/prefixes"));
+    let old = old.path().display();
+    (0..3).for_each(|n| _ = fleet.run(&format!("token add {old} user{n} --role read"), 0));
+    ["eu-s", "us-s"].into_iter().for_each(|servers| fleet.kill(servers));
+    let said = fleet.run(&format!("apply {old}"), 2);
+    assert!(said.contains("only once zone eu has it") && !said.contains("goes by the tokens"), "{said}");
+}
+
+#[test]
+fn a_revocation_does_not_wait_for_the_rest_of_its_revision() {
+    let fleet = Fleet::start();
+    fleet.run("token add . alice --role operator", 0);
+    fleet.insist("apply .");
+    let alice = ClientFile::load(&fleet.path("tokens/alice.toml")).unwrap().token.unwrap();
+    let relearn = || {
+        let request = fleet.http.post(format!("{}/v1/admin/cells/ams/relearn", HUBS[1]));
+        request.bearer_auth(alice.expose()).send().unwrap().status()
+    };
+    wait_for("her token", || relearn() == 202);
+    fleet.link_to_us.is_slow.store(true, Ordering::Relaxed);
+    fleet.run("token revoke us alice", 0);
+    fleet.insist("apply us --config us/admin.toml");
+    wait_for("the revocation", || relearn() == 401);
 }

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::net::{Ipv4Addr, UdpSocket};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -31,7 +31,7 @@ type Floods = Mutex<BTreeSet<(&'static str, Ipv4Addr)>>;
 pub struct Fleet {
     running: BTreeMap<String, Process>,
     floods: Arc<Floods>,
-    is_us_cut: Arc<AtomicBool>,
+    pub link_to_us: Arc<relay::Link>,
     pub http: Client,
     pub token: String,
     dir: TempDir,
@@ -44,7 +44,7 @@ impl Fleet {
         let mut fleet = Self {
             running: BTreeMap::new(),
             floods: Arc::default(),
-            is_us_cut: Arc::default(),
+            link_to_us: Arc::default(),
             http: Client::builder().no_proxy().timeout(None).build().unwrap(),
             token: String::new(),
             dir: TempDir::new().unwrap(),
@@ -109,7 +109,7 @@ impl Fleet {
     pub fn start_hub(&mut self, hub: usize) {
         let mut file: HubFile = read_toml(&self.path(&format!("hub-h{hub}.toml"))).unwrap();
         for url in &mut file.zones[1].servers {
-            let relay = relay::start(url.socket_addrs(|| None).unwrap()[0], self.is_us_cut.clone());
+            let relay = relay::start(url.socket_addrs(|| None).unwrap()[0], self.link_to_us.clone());
             url.set_port(Some(relay.port())).unwrap();
         }
         write_toml(&self.path(&format!("relayed-h{hub}.toml")), &file).unwrap();
@@ -117,7 +117,7 @@ impl Fleet {
     }
 
     pub fn cut_us(&self, is_cut: bool) {
-        self.is_us_cut.store(is_cut, Ordering::Relaxed);
+        self.link_to_us.is_cut.store(is_cut, Ordering::Relaxed);
     }
 
     pub fn flood(&self, region: &'static str, victim: &str) {

@@ -8,28 +8,36 @@ use std::thread;
 
 use crate::support::PAUSE;
 
+#[derive(Default)]
+pub struct Link {
+    pub is_cut: AtomicBool,
+    /// It holds up each request for the configuration, as a long prefix list would.
+    pub is_slow: AtomicBool,
+}
+
 /// Gives the address at which it stands in for `server`.
-pub fn start(server: SocketAddr, is_cut: Arc<AtomicBool>) -> SocketAddr {
+pub fn start(server: SocketAddr, link: Arc<Link>) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     thread::spawn(move || {
         for near in listener.incoming().flatten() {
             let Ok(far) = TcpStream::connect(server) else { continue };
             for (from, to) in [(&near, &far), (&far, &near)] {
-                let (from, to, is_cut) = (from.try_clone().unwrap(), to.try_clone().unwrap(), is_cut.clone());
-                thread::spawn(move || carry(from, to, &is_cut));
+                let (from, to, link) = (from.try_clone().unwrap(), to.try_clone().unwrap(), link.clone());
+                thread::spawn(move || carry(from, to, &link));
             }
         }
     });
     address
 }
 
-fn carry(mut from: TcpStream, mut to: TcpStream, is_cut: &AtomicBool) {
+fn carry(mut from: TcpStream, mut to: TcpStream, link: &Link) {
     let mut bytes = vec![0; 64 << 10];
     _ = to.set_nodelay(true);
     loop {
         let count = from.read(&mut bytes).unwrap_or(0);
-        while is_cut.load(Ordering::Relaxed) {
+        let is_long = bytes[..count].starts_with(b"POST /v1/replica/configuration");
+        while link.is_cut.load(Ordering::Relaxed) || is_long && link.is_slow.load(Ordering::Relaxed) {
             thread::sleep(PAUSE);
         }
         if count == 0 || to.write_all(&bytes[..count]).is_err() {

@@ -22,12 +22,15 @@ pub const MAX_ZONES: usize = 64;
 
 /// Followed by a zone's name, it takes [`OwedTokens`].
 pub const OWED_TOKENS_PATH: &str = "/v1/replica/tokens/";
+/// Where, after `/zones/NAME`, `apply` has a hub give a new zone the standing orders. The answer is their number.
+pub const OWED_ORDERS_PATH: &str = "/v1/replica/orders";
 
 /// The tokens of a revision that `apply` could not bring to a zone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OwedTokens {
     pub revision: u64,
     pub tokens: Vec<TokenEntry>,
+    pub lineage: crate::Lineage,
 }
 
 /// Paths are relative to the file's own folder.

@@ -47,7 +47,7 @@ pub enum Undoes {
 
 /// The revisions that a folder's `cluster.toml` descends from, by their fingerprints. Numbers would not do, since every
 /// copy of a folder counts by itself. It is empty if the folder has only ever been a place for that file.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Lineage(Vec<String>);
 
 impl Base {
@@ -111,12 +111,17 @@ impl Lineage {
         self.0.is_empty()
     }
 
-    pub fn has(&self, file: &ClusterFile) -> bool {
+    /// Every folder descends from the first revision, which may have been edited by hand before the servers started.
+    ///
+    /// An export is ahead of the servers only after a recovery. So it knows a lower revision only if that `is_recovered`.
+    pub fn descends_from(&self, file: &ClusterFile, is_recovered: bool) -> bool {
         let covers = |(revision, export): (&str, &str)| {
-            revision.parse().is_ok_and(|revision: u64| revision > file.revision)
+            is_recovered && revision.parse().is_ok_and(|revision: u64| revision > file.revision)
                 || fingerprint(&file.without_rows(), None).is_ok_and(|own| own == export)
         };
-        fingerprint(file, None).is_ok_and(|own| self.0.contains(&own))
+        file.revision == 1
+            || file.is_seeds()
+            || fingerprint(file, None).is_ok_and(|own| self.0.contains(&own))
             || self.0.iter().find_map(|line| line.split_once(' ')).is_some_and(covers)
     }
 }
@@ -139,6 +144,10 @@ mod tests {
         let exported = Lineage::default().with_export(Some(&file(4, "a"))).unwrap();
         let later = exported.with([&file(6, "a")], None).unwrap().with_export(None).unwrap();
         let files = [file(3, "a"), file(4, "a"), file(4, "b"), file(5, "a"), file(6, "a")];
-        assert_eq!(files.map(|file| later.has(&file)), [true, true, false, false, true]);
+        assert_eq!(
+            files.each_ref().map(|file| later.descends_from(file, false)),
+            [false, true, false, false, true]
+        );
+        assert_eq!(files.map(|file| later.descends_from(&file, true)), [true, true, false, false, true]);
     }
 }

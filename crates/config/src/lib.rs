@@ -37,7 +37,9 @@ pub use credentials::SecretMark;
 pub use dscp::Dscp;
 pub use durable::{Draft, folder_of, make_private_folder, replace, replace_durably};
 pub use files::{ClusterVersion, Version, parse_toml, read_text, read_toml, write_toml};
-pub use hub::{HubEntry, HubFile, MAX_ZONES, MISSED_HEADER, OWED_TOKENS_PATH, OwedTokens, ZoneEntry};
+pub use hub::{
+    HubEntry, HubFile, MAX_ZONES, MISSED_HEADER, OWED_ORDERS_PATH, OWED_TOKENS_PATH, OwedTokens, ZoneEntry,
+};
 pub use ids::VantageIds;
 pub use in_force::{Base, LEDGER_HEADER, Lineage, Submission, Undoes};
 pub use outline::Outline;

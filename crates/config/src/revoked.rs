@@ -53,6 +53,21 @@ impl ClusterFile {
         Ok(())
     }
 
+    /// For a file that may be older than `last`. Releases before 0.7.0 listed no revoked token, but kept its name. So a
+    /// known name gains only tokens that the file shows to be newer than one in force.
+    pub fn check_no_earlier_token(&self, last: &Self) -> Result<()> {
+        for entry in &self.tokens {
+            let Some(old) = last.tokens.iter().find(|old| old.name == entry.name) else { continue };
+            ensure!(
+                old.initial || entry.digests.first().is_none_or(|oldest| old.digests.contains(oldest)),
+                "{0} has a token that is not in force, and may have been revoked: run `floodwatch token revoke` for {0} \
+                 in this folder, or bring it up to date with `floodwatch export --force`",
+                entry.name
+            );
+        }
+        Ok(())
+    }
+
     fn revoked_tokens(&self, last: &Self) -> Result<BTreeSet<TokenDigest>> {
         let (before, mut revoked) = (last.all_tokens(), &self.revoked.tokens | &last.revoked.tokens);
         let mut roles: BTreeMap<_, _> = before
@@ -178,6 +193,18 @@ mod tests {
         let reader = |rest| format!("token = [{{name = 'reader', digests = [], {rest}}}]");
         assert_eq!(refused(&["".into(), reader("role = 'read'"), "".into()]), Some(2));
         assert_eq!(refused(&["".into(), reader("role = 'admin', initial = true")]), Some(1));
+    }
+
+    #[test]
+    fn a_file_of_unknown_age_gives_a_known_name_only_newer_tokens() {
+        let file = |digests: &[u8]| -> ClusterFile {
+            let digests = Vec::from_iter(digests.iter().map(|it| format!("{it:064}")));
+            let token = format!("token = [{{name = 'eve', role = 'read', digests = {digests:?}}}]");
+            crate::parse_toml(&format!("name = 'x'\nrevision = 1\nserver = []\ncell = []\n{token}")).unwrap()
+        };
+        let may_follow = |last, next| file(next).check_no_earlier_token(&file(last)).is_ok();
+        assert!(may_follow(&[1], &[1, 2]) && may_follow(&[1, 2], &[2]) && may_follow(&[1], &[]));
+        assert!(!may_follow(&[], &[1]) && !may_follow(&[2], &[1, 2]) && !may_follow(&[2], &[1]));
     }
 
     #[test]

@@ -7,6 +7,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use floodwatch_ledger::LedgerId;
+use floodwatch_model::time::Epoch;
 
 use crate::cursor::{Cursor, CursorError};
 
@@ -18,8 +19,8 @@ const PART: &str = "v2~";
 pub struct Cursors {
     /// Of different ledgers.
     pub parts: Vec<Cursor>,
-    /// The reader needs all verdicts of a zone that has no part. Otherwise a hub starts it at that zone's end.
-    pub reads_others_whole: bool,
+    /// The reader needs the verdicts from this epoch on of a zone that has no part. With none, it starts at that zone's end.
+    pub others_from: Option<Epoch>,
 }
 
 impl Cursors {
@@ -29,7 +30,7 @@ impl Cursors {
 
     /// Takes the part for the server of one ledger. A lone part is that server's to judge, whichever ledger it names.
     pub fn take_own(&mut self, ledger: Option<LedgerId>) -> Option<Cursor> {
-        match self.parts.len() == 1 && !self.reads_others_whole {
+        match self.parts.len() == 1 && self.others_from.is_none() {
             true => self.parts.pop(),
             false => self.take(ledger?),
         }
@@ -46,8 +47,11 @@ impl Cursors {
 impl fmt::Display for Cursors {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         // The count keeps a cursor that was cut short from passing for one of fewer zones.
-        if self.parts.len() != 1 || self.reads_others_whole {
-            write!(f, "{SEVERAL}{}{}~", self.parts.len(), if self.reads_others_whole { "w" } else { "" })?;
+        if self.parts.len() != 1 || self.others_from.is_some() {
+            let from = self
+                .others_from
+                .map_or(String::new(), |Epoch(from)| if from == 0 { "w".into() } else { format!("w{from}") });
+            write!(f, "{SEVERAL}{}{from}~", self.parts.len())?;
         }
         self.parts.iter().try_for_each(|part| part.fmt(f))
     }
@@ -58,9 +62,10 @@ impl FromStr for Cursors {
 
     fn from_str(text: &str) -> Result<Self, CursorError> {
         let Some((count, parts)) = text.strip_prefix(SEVERAL).and_then(|rest| rest.split_once('~')) else {
-            return Ok(Self { parts: vec![text.parse()?], reads_others_whole: false });
+            return Ok(Self { parts: vec![text.parse()?], others_from: None });
         };
-        let mut cursors = Self { parts: Vec::new(), reads_others_whole: count.ends_with('w') };
+        let others_from = count.split_once('w').map(|(_, from)| Epoch(from.parse().unwrap_or(0)));
+        let mut cursors = Self { parts: Vec::new(), others_from };
         for part in parts.split(PART).skip(1) {
             let part: Cursor = format!("{PART}{part}").parse()?;
             cursors.take(part.ledger);
@@ -74,16 +79,14 @@ impl FromStr for Cursors {
 #[test]
 fn only_a_whole_cursor_is_read_and_a_zone_hands_the_other_parts_on() {
     let [eu, us] = [1, 2].map(|byte| Cursor::at_start(LedgerId([byte; 16])));
-    for (parts, reads_others_whole) in
-        [(vec![eu], false), (vec![eu], true), (vec![], true), (vec![eu, us], false)]
-    {
-        let cursors = Cursors { parts, reads_others_whole };
+    for (parts, from) in [(vec![eu], None), (vec![eu], Some(0)), (vec![], Some(4711)), (vec![eu, us], None)] {
+        let cursors = Cursors { parts, others_from: from.map(Epoch) };
         let text = cursors.to_string();
         assert_eq!(text.parse(), Ok(cursors));
         assert!((0..text.len()).all(|end| text[..end].parse::<Cursors>().is_err()), "{text}");
     }
     assert_eq!(format!("z1~2~{eu}{eu}").parse::<Cursors>(), Err(CursorError::Malformed));
-    let mut both = Cursors { parts: vec![eu, us], reads_others_whole: false };
+    let mut both = Cursors { parts: vec![eu, us], others_from: None };
     assert_eq!([3, 2].map(|byte| both.take_own(Some(LedgerId([byte; 16])))), [None, Some(us)]);
     assert_eq!(both.with([us]).unwrap().to_string(), format!("z1~2~{us}{eu}"));
 }

@@ -30,7 +30,7 @@ export class Refusal extends Error {
   }
 }
 
-/** A hub's word that an order has not reached every zone. Another hub may reach the rest. */
+/** A hub's word that an order has not reached every zone. Another hub may reach the rest. Its `cause` is the key for another try. */
 export class ZonesMissed extends Error {}
 
 /** @typedef {{token: string, body: string, cancelled: AbortSignal}} Post one that is cancelled goes to no further server */
@@ -254,8 +254,8 @@ export class Cluster {
     if ([401, 403].includes(response.status) && !post && token === this.token && !this.#live.size) this.#onRefused();
     // What a proxy refuses is no JSON, and so no `Refusal`.
     if (response.status >= 400 && response.status < 500) throw new Refusal(response.status, (await response.json()).error);
-    const { code, error } = response.status === 503 && post ? await response.json() : {};
-    if (code === "zones-missed") throw new ZonesMissed(error);
+    const { code, error, resend_key } = response.status === 503 && post ? await response.json() : {};
+    if (code === "zones-missed") throw new ZonesMissed(error, { cause: resend_key });
     if (!response.ok) throw new Error(`${path}: ${response.status}`);
     return response;
   }

@@ -74,7 +74,7 @@ export function takeOrders(cluster, { mitigation }) {
   /**
    * Its `doubts` are the orders that it has sent with no answer. They are told of if the dialog closes.
    * The ledger takes only one try at each, so `spans` has the times that they asked for. `warned` has the losses that it has shown.
-   * @type {{kind: OrderKind, attack: string | undefined, from: string, meant: string, warned: Set<string>, key: string, closed: AbortController, doubts: Map<string, string>, spans: Map<string, Set<number | undefined>>} | undefined}
+   * @type {{kind: OrderKind, attack: string | undefined, from: string, meant: string, warned: Set<string>, key: string, closed: AbortController, doubts: Map<string, string>, spans: Map<string, Set<number | undefined>>, resendKeys: Map<string, unknown>} | undefined}
    */
   let draft;
 
@@ -86,7 +86,7 @@ export function takeOrders(cluster, { mitigation }) {
     // The key makes an order count once, to however many servers it must be sent.
     const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
     draft?.closed.abort();
-    draft = { kind, key, from: attack, meant, warned: new Set(), attack: needs === "attack" ? attack : undefined, closed: new AbortController(), doubts: new Map(), spans: new Map() };
+    draft = { kind, key, from: attack, meant, warned: new Set(), attack: needs === "attack" ? attack : undefined, closed: new AbortController(), doubts: new Map(), spans: new Map(), resendKeys: new Map() };
     const { closed, doubts } = draft;
     closed.signal.onabort = () => doubts.forEach((what, id) => notify(id, `${what}: no server has confirmed the order, though it may have been given.`));
     show(byId("order-title"), needs === "attack" ? `${verb} ${attack} on ${words.victim({ victim: prefix || null })}` : verb);
@@ -122,7 +122,7 @@ export function takeOrders(cluster, { mitigation }) {
     if (!draft || field("give").ariaDisabled) return;
     /** @param {string} name */
     const given = (name) => (!field(name).disabled && field(name).value.trim()) || undefined;
-    const { kind, attack, from, meant, warned, key, closed, doubts, spans } = draft;
+    const { kind, attack, from, meant, warned, key, closed, doubts, spans, resendKeys } = draft;
     const prefix = given("prefix");
     let up_to;
     if (kind === "release" && prefix) {
@@ -139,11 +139,11 @@ export function takeOrders(cluster, { mitigation }) {
         return showLosses([...new Set([...unseen, ...lost.lines])], meant === prefix ? "" : meant);
       }
     }
-    const order = { kind, attack, key, prefix, up_to, for_s: Number(given("for")) || undefined, by: given("by"), note: given("note") };
+    const id = `${key} ${prefix}`;
+    const order = { kind, attack, key: resendKeys.get(id) ?? key, prefix, up_to, for_s: Number(given("for")) || undefined, by: given("by"), note: given("note") };
     const what = [KINDS[kind].verb, attack ?? prefix].filter(Boolean).join(" ");
     // The tab keeps the token that it reads with, so anybody who sits down at it could order with that.
     const post = { token: given("token") ?? "", body: JSON.stringify(order), cancelled: closed.signal };
-    const id = `${key} ${prefix}`;
     const wasInDoubt = doubts.has(id);
     const tried = new Set(wasInDoubt ? spans.get(id) : []).add(order.for_s);
     spans.set(id, tried);
@@ -163,6 +163,7 @@ export function takeOrders(cluster, { mitigation }) {
       if (!closed.signal.aborted) dialog.close();
     } catch (error) {
       if (closed.signal.aborted) return;
+      if (error instanceof ZonesMissed) resendKeys.set(id, error.cause);
       const isToken = error instanceof Refusal && [401, 403].includes(error.status);
       const known = error instanceof ZonesMissed ? `Not every zone has it: ${error.message}.` : "No server has confirmed the order, though it may have been given.";
       const refused = post.token ? "That token may not give orders." : "You may not give orders without an operator's token.";

@@ -20,6 +20,6 @@ pub use net_index::NetIndex;
 pub use orders::{Given, MOST_ROUTES, MOST_STANDING, OrderRank, Orders};
 pub use record::{Begin, Change, End, Key, Profile, Record, Summary, attack};
 pub use region::{Head, MAX_SPANS, RegionState, Span};
-pub use state::{Revised, State};
+pub use state::{RECOVERED_AT, Revised, State};
 pub use targets::target_of;
 pub use version::{ConfigChange, ConfigVersion};

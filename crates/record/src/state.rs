@@ -17,6 +17,9 @@ use crate::record::Key;
 use crate::region::{Core, Ends, RegionState};
 use crate::version::{ConfigVersion, Touched};
 
+/// The date of a version that a recovery records. It is old, so that its routers are not new.
+pub const RECOVERED_AT: UnixMs = UnixMs(0);
+
 /// Equal logs give equal checkpoints, byte for byte.
 #[derive(Clone, Debug, Default)]
 pub struct State {
@@ -26,6 +29,7 @@ pub struct State {
     revised: Option<Revised>,
     /// None if the version in force has touched every region.
     touched: Option<Touched>,
+    is_revision_recovered: bool,
     regions: BTreeMap<RegionName, RegionState>,
     orders: Orders,
     maintenance: Schedule,
@@ -62,6 +66,7 @@ enum Part<C, F> {
     Folds(RegionName, F, Vec<BeginExtras>),
     Touched(Touched),
     Stamps(Vec<Option<Stamped>>),
+    RevisionIsRecovered,
 }
 
 impl State {
@@ -103,6 +108,8 @@ impl State {
         // A number is recorded twice only to date it, or by a recovery of a release up to 0.5.0.
         if next.number >= self.version {
             self.touched = Touched::after(self.touched.take(), self.version, next);
+            let is_same = self.revision.as_ref().is_some_and(|last| last.number == next.revision.number);
+            self.is_revision_recovered = at == Some(RECOVERED_AT) || is_same && self.is_revision_recovered;
             self.revised = at.map(|at| Revised { at, from: self.version() });
             (self.version, self.revision) = (next.number, Some(next.revision.clone()));
         }
@@ -116,6 +123,11 @@ impl State {
     /// Whether a server that runs this earlier version has the tokens in force, and the cells of that region.
     pub fn is_untouched_since(&self, version: u64, region: Option<&RegionName>) -> bool {
         self.touched.as_ref().is_some_and(|touched| touched.last(region) <= version)
+    }
+
+    /// Whether the revision in force came through a recovery, and none has been applied since.
+    pub fn is_revision_recovered(&self) -> bool {
+        self.is_revision_recovered
     }
 
     /// None for a revision with no date.
@@ -200,6 +212,7 @@ impl State {
                 .chain(folds)
                 .chain(self.touched.clone().map(Part::Touched))
                 .chain(self.orders.to_stamps().map(Part::Stamps))
+                .chain(self.is_revision_recovered.then_some(Part::RevisionIsRecovered))
                 .collect::<Vec<_>>(),
         )
     }
@@ -217,6 +230,7 @@ impl State {
                 }
                 Part::Touched(touched) => state.touched = Some(touched),
                 Part::Stamps(stamps) => state.orders.take_stamps(stamps),
+                Part::RevisionIsRecovered => state.is_revision_recovered = true,
                 Part::Orders(orders) => state.orders = orders,
                 Part::Maintenance(schedule) => state.maintenance = schedule,
                 Part::Revision(revision) => {

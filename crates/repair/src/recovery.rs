@@ -11,7 +11,7 @@ use floodwatch_ledger::Write;
 use floodwatch_model::mitigation::{Order, OrderPage};
 use floodwatch_model::names::{ServerName, list};
 use floodwatch_model::time::UnixMs;
-use floodwatch_record::{ConfigChange, ConfigVersion, Entry, Revision, State, Window};
+use floodwatch_record::{ConfigChange, ConfigVersion, Entry, RECOVERED_AT, Revision, State, Window};
 use floodwatch_store::{Founding, SavedVersions, Store, StoreError, Upkeep};
 
 use crate::configuration::{Known, print_tokens};
@@ -131,15 +131,13 @@ fn found(config: &ServerConfig, store: &Store, mut founding: Founding, known: Kn
     let mut saved = SavedVersions::open(store);
     saved.hold(&configuration)?;
     let revision = Revision { number, digest: configuration.digest(), members: members.clone() };
-    if founding.state().revision() != Some(&revision) || founding.state().revised().is_none() {
-        let change =
-            ConfigChange { by: format!("a recovery on {me}"), summary: vec!["founds a new ledger".into()] };
-        let version =
-            ConfigVersion { touched: None, number: configuration.version(), revision, changes: vec![change] };
-        founding.end_slot()?;
-        // With a date, so that no server's file takes its place. With an old one, so that its routers are not new.
-        founding.push(&Entry::Configured(version, UnixMs(0)))?;
-    }
+    let change =
+        ConfigChange { by: format!("a recovery on {me}"), summary: vec!["founds a new ledger".into()] };
+    let version =
+        ConfigVersion { touched: None, number: configuration.version(), revision, changes: vec![change] };
+    founding.end_slot()?;
+    // With a date, so that no server's file takes its place.
+    founding.push(&Entry::Configured(version, RECOVERED_AT))?;
     print_what_stands(founding.state());
     print_tokens(configuration.in_force());
     founding.finish(members)?;

@@ -10,7 +10,8 @@ pub use crate::api::error::{Answer, Refusal};
 pub use crate::api::events::EventWriter;
 pub use crate::api::growth::{GrowthLog, Selection as GrowthSelection};
 pub use crate::api::maintenance::{MaintenanceChange, MaintenancePage, page as maintenance_page};
-pub use crate::api::orders::{ORDER_EXPIRES, ORDER_STAMP, order_nonce, read_order};
+pub use crate::api::order_key::{FirstTry, order_nonce};
+pub use crate::api::orders::{ORDER_EXPIRES, ORDER_STAMP, order_lasts, read_order};
 pub use crate::api::prefixes::Selection as PrefixSelection;
 pub use crate::api::provision::{
     EditOptions, MAX_BODY_BYTES as MAX_EDIT_BYTES, read_body as read_edit, request as edit_request,

@@ -117,6 +117,11 @@ pub async fn apply(dir: &Path, client: Client, dry_run: bool, undoes: Undoes) ->
     Ok(())
 }
 
+pub(super) fn lineage_of(dir: &Path) -> Result<Lineage> {
+    let folder = Folder::read(dir, Undoes::Nothing)?;
+    folder.contents(&folder.outline(dir))?.added_to(folder.lineage)
+}
+
 impl Contents {
     fn note_lineage(&self, dir: &Path) -> Result<()> {
         let _turn = take_turn(dir)?;
@@ -146,8 +151,9 @@ impl Folder {
         // The API may have taken its change back since the export.
         match name_some(&differing_among(&changed, &file_in_force(client).await?, file)) {
             Some(rows) => bail!(
-                "a list that was given to `init --update` undoes what the API has set for {rows}: put those changes \
-                 into the list and give it again, or undo them with `apply --replace`"
+                "a list that was given to `init --update` undoes what the API or another folder has set for {rows}: \
+                 put those changes into the list and give it again, or undo just those with `floodwatch prefixes` or \
+                 `routers`. `apply --replace` undoes all that the folder lacks"
             ),
             None => Ok(()),
         }

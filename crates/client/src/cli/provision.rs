@@ -136,7 +136,7 @@ pub async fn edit(table: &Table, command: EditCommand) -> Result<()> {
     }
     ensure!(
         not_removed.is_empty(),
-        "{}: add the parts that should stay, and remove the wider row",
+        "{}. If it had a row, that is gone. To leave it unwatched, add the parts that should stay, and remove the wider row",
         printable(&not_removed.join("; "))
     );
     Ok(match (changes.is_empty(), dry_run) {

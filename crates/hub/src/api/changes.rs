@@ -38,8 +38,12 @@ const CHECK_EVERY: Duration = Duration::from_millis(100);
 pub struct Outcomes(Vec<(usize, ZoneName, Result<Reply, String>)>);
 
 impl Outcomes {
-    /// The zones' answers, or else a refusal that says which zones have the change.
-    pub fn all_done<T: DeserializeOwned>(self, key: Option<&str>) -> Result<Vec<(usize, T)>, Response> {
+    /// The zones' answers, or else a refusal that says which zones have the change. An order has `keys`: its own,
+    /// and the one for another try.
+    pub fn all_done<T: DeserializeOwned>(
+        self,
+        keys: Option<(&str, &str)>,
+    ) -> Result<Vec<(usize, T)>, Response> {
         let (mut done, mut reached, mut missed, mut whys) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         let (mut refusal, mut is_in_doubt) = (None, false);
         for (index, zone, outcome) in self.0 {
@@ -69,11 +73,11 @@ impl Outcomes {
         } else {
             format!("it is in force in {}, but ", list(&reached))
         };
-        let again = key.map_or(String::new(), |key| format!(" with the key {key}"));
+        let (key, resend_key) = keys.unzip();
+        let again = resend_key.map_or(String::new(), |key| format!(" with the key {key}"));
         let error =
             format!("{has}it has not reached {}. Send it again{again}: {}", list(&missed), whys.join("; "));
-        let body =
-            json!({"code": "zones-missed", "error": error, "reached": reached, "missed": missed, "key": key});
+        let body = json!({"code": "zones-missed", "error": error, "reached": reached, "missed": missed, "key": key, "resend_key": resend_key});
         Err((status, Json(body)).into_response())
     }
 }

@@ -23,7 +23,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
 use axum::{Json, Router};
 use floodwatch_client::clock;
-use floodwatch_config::{HubFile, MISSED_HEADER, OWED_TOKENS_PATH, Role};
+use floodwatch_config::{HubFile, MISSED_HEADER, OWED_ORDERS_PATH, OWED_TOKENS_PATH, Role};
 use floodwatch_model::names::{RegionName, ZoneName, list};
 use floodwatch_server::shared::{
     Admission, Answer, Callers, Computing, Refusal, cors_for, guard, no_parameters, region_among,
@@ -135,6 +135,7 @@ impl Hub {
             .route("/v1/admin/cluster", get(whole).put(whole).post(whole))
             .route("/v1/admin/changes", get(whole))
             .route(&format!("{OWED_TOKENS_PATH}{{zone}}"), post(tokens::owe))
+            .route(&format!("/zones/{{zone}}{OWED_ORDERS_PATH}"), post(orders::pass_to_new_zone))
             .route("/zones/{zone}/v1/admin/backup", post(one_zone::backup))
             .route("/zones/{zone}/v1/admin/cluster", get(zone).put(zone).post(zone))
             .route("/zones/{zone}/v1/admin/changes", get(zone))

@@ -11,12 +11,14 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::clock;
 use floodwatch_config::HubFile;
-use floodwatch_model::mitigation::{NewOrder, Order, OrderPage};
-use floodwatch_server::shared::{Answer, ORDER_EXPIRES, ORDER_STAMP, order_nonce, read_order};
+use floodwatch_model::mitigation::{NewOrder, Order, OrderKind, OrderPage};
+use floodwatch_record::OrderRank;
+use floodwatch_server::shared::{Answer, FirstTry, ORDER_EXPIRES, ORDER_STAMP, order_nonce, read_order};
 use parking_lot::Mutex;
 use serde::Deserialize;
 
 use super::changes::Outcomes;
+use super::one_zone::Named;
 use super::{Hub, listed};
 use crate::merge::Reading;
 use crate::zone::Request;
@@ -50,12 +52,11 @@ pub async fn give(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes) -> Ans
     let mut order: NewOrder = read_order(&body)?;
     let key = order.key.get_or_insert_with(|| hex::encode(rand::random::<[u8; 8]>())).clone();
     let zones = hub.zones_of(order.attack.as_ref().map(|attack| &attack.region))?;
-    let request = Request::of_caller(&parts, serde_json::json!(order).to_string().into());
-    let outcomes = match order.attack {
-        Some(_) => hub.change(&parts, zones.iter().map(|&zone| (zone, request.clone())).collect()).await?,
-        None => hub.give_stamped(&parts, &order, &request).await?,
+    let (outcomes, resend_key) = match order.attack {
+        Some(_) => (hub.change(&parts, vec![(zones[0], request_for(&parts, &order))]).await?, key.clone()),
+        None => hub.give_stamped(&parts, &order, &zones).await?,
     };
-    let given = match Outcomes::all_done::<Order>(outcomes, Some(&key)) {
+    let given = match Outcomes::all_done::<Order>(outcomes, Some((&key, &resend_key))) {
         Ok(given) => given,
         Err(refusal) => return Ok(refusal),
     };
@@ -65,25 +66,59 @@ pub async fn give(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes) -> Ans
     Ok(Json(Order { missed: Vec::new(), ..order.clone() }).into_response())
 }
 
+/// Gives a zone that was added later the orders that stand in the others, each as a further try.
+pub async fn pass_to_new_zone(State(hub): State<Arc<Hub>>, name: Named, parts: Parts) -> Answer<Response> {
+    let (name, all) = (name?.0, hub.all_zones());
+    let (zone, reading) = (hub.zone_named(&name)?, hub.read_within(&all, FRESH_WITHIN).await);
+    if let Some(stale) = reading.is_fresh.iter().position(|is_fresh| !is_fresh) {
+        return Err(hub.out_of_reach(stale));
+    }
+    let lacked = reading.view.orders.lacked_by(&name);
+    for (OrderRank { stamp, nonce, .. }, Order { kind, prefix, by, note, .. }) in lacked.clone() {
+        // A release is about no attack of a zone that came after it.
+        let (attack, for_s, key, up_to) =
+            (None, None, None, (kind == OrderKind::Release).then(Default::default));
+        let mut order = NewOrder { kind, prefix, attack, for_s, by: Some(by.into()), note, key, up_to };
+        order.key = Some(FirstTry { nonce, stamp }.key_for(&order));
+        if let Err(refusal) = hub.give_stamped(&parts, &order, &[zone]).await?.0.all_done::<Order>(None) {
+            return Ok(refusal);
+        }
+    }
+    Ok(Json(lacked.len()).into_response())
+}
+
+fn request_for(parts: &Parts, order: &NewOrder) -> Request {
+    let mut request = Request::of_caller(parts, serde_json::json!(order).to_string().into());
+    request.path = "/v1/admin/orders".into();
+    request
+}
+
 impl Hub {
     /// A zone whose copy is not fresh gets a new order with no stamp, which might rank below one that it is meant to end.
-    async fn give_stamped(&self, parts: &Parts, order: &NewOrder, request: &Request) -> Answer<Outcomes> {
+    /// It also gives the key for another try.
+    async fn give_stamped(
+        &self,
+        parts: &Parts,
+        order: &NewOrder,
+        zones: &[usize],
+    ) -> Answer<(Outcomes, String)> {
         let Reading { view, is_fresh, .. } = self.read_within(&self.all_zones(), FRESH_WITHIN).await;
         let now = clock::now();
-        let first_try = view.first_try(order_nonce(order), view.time(now));
+        let first_try = view.first_try(order, view.time(now));
         let (stamp, expires) =
             first_try.unwrap_or_else(|| (self.stamps.next(view.least_stamp(view.time(now))), None));
         let stamped = |zone: usize| {
             let in_zone =
                 expires.map(|end| (end.0 + view.zones[zone].time(now).0).saturating_sub(view.time(now).0));
-            let mut request = request.clone();
+            let mut request = request_for(parts, order);
             if is_fresh[zone] || first_try.is_some() {
                 request.headers.insert(ORDER_STAMP, stamp.into());
             }
             in_zone.into_iter().for_each(|end| _ = request.headers.insert(ORDER_EXPIRES, end.into()));
             (zone, request)
         };
-        self.change(parts, self.all_zones().into_iter().map(stamped).collect()).await
+        let outcomes = self.change(parts, zones.iter().copied().map(stamped).collect()).await?;
+        Ok((outcomes, FirstTry { nonce: order_nonce(order), stamp }.key_for(order)))
     }
 }
 

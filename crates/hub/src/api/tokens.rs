@@ -10,13 +10,14 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use floodwatch_config::{ClusterFile, InitialTokens, OwedTokens, Revoked, TokenEntry};
 use floodwatch_server::shared::{Answer, Callers, MAX_EDIT_BYTES, Permit, Refusal, large_body};
+use futures_util::FutureExt;
 use futures_util::future::select_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::Hub;
 use super::one_zone::Named;
-use crate::zone::{Known, Zone};
+use crate::zone::Zone;
 
 const FILE: &str = "owed-tokens.json";
 
@@ -33,41 +34,33 @@ pub struct StandIn {
 }
 
 pub fn follow(initial: InitialTokens, zones: &[Arc<Zone>]) -> (watch::Receiver<Callers>, Owed) {
-    let (sender, mut owed) = watch::channel(zones.iter().map(|zone| zone.read_note(FILE)).collect());
-    let mut known: Vec<_> = zones.iter().map(|zone| zone.known.subscribe()).collect();
-    let (publish, admitted) = watch::channel(callers(initial, &mut known, &mut owed));
+    let (sender, mut owed) = watch::channel(Vec::from_iter(zones.iter().map(|zone| zone.read_note(FILE))));
+    let mut sources: Vec<_> =
+        zones.iter().map(|it| (it.known.subscribe(), it.heard_tokens.subscribe())).collect();
+    let (zones, (publish, admitted)) =
+        (zones.to_vec(), watch::channel(callers(initial, zones, &owed.borrow())));
     tokio::spawn(async move {
         loop {
-            let changed = tokio::select! {
-                (changed, ..) = select_all(known.iter_mut().map(|known| Box::pin(known.changed()))) => changed,
-                changed = owed.changed() => changed,
-            };
-            let Ok(()) = changed else { return };
-            publish.send_replace(callers(initial, &mut known, &mut owed));
+            let of_zones = sources
+                .iter_mut()
+                .flat_map(|(known, heard)| [known.changed().boxed(), heard.changed().boxed()]);
+            let (Ok(()), ..) = select_all(of_zones.chain([owed.changed().boxed()])).await else { return };
+            publish.send_replace(callers(initial, &zones, &owed.borrow()));
         }
     });
     (admitted, sender)
 }
 
-fn callers(
-    initial: InitialTokens,
-    known: &mut [watch::Receiver<Option<Arc<Known>>>],
-    owed: &mut watch::Receiver<Vec<Option<StandIn>>>,
-) -> Callers {
-    let owed = owed.borrow_and_update();
-    let access = |(known, owed): (&mut watch::Receiver<Option<Arc<Known>>>, &Option<StandIn>)| {
-        let known = known.borrow_and_update().clone()?;
-        let own = known.configuration.in_force();
-        let tokens = owed
-            .as_ref()
-            .filter(|owed| owed.replaces == own.revision)
-            .map_or(&own.tokens, |owed| &owed.tokens);
-        Some(ClusterFile {
-            tokens: tokens.clone(),
-            ..ClusterFile::new(own.name.clone(), Vec::new(), Vec::new())
-        })
+fn callers(initial: InitialTokens, zones: &[Arc<Zone>], owed: &[Option<StandIn>]) -> Callers {
+    let tokens = |(zone, owed): (&Arc<Zone>, &Option<StandIn>)| {
+        let own = zone.tokens()?;
+        Some(
+            owed.as_ref()
+                .filter(|owed| owed.replaces == own.revision)
+                .map_or(own.tokens, |owed| owed.tokens.clone()),
+        )
     };
-    Callers::of_zones(initial, Vec::from_iter(known.iter_mut().zip(&*owed).filter_map(access)).iter())
+    Callers::of_zones(initial, zones.iter().zip(owed).filter_map(tokens))
 }
 
 pub async fn owe(
@@ -77,12 +70,16 @@ pub async fn owe(
     body: Body,
 ) -> Answer<()> {
     let zone = hub.zone_named(&name?.0)?;
-    let OwedTokens { revision, tokens } = serde_json::from_slice(&large_body(body, MAX_EDIT_BYTES).await?)
-        .map_err(|why| Refusal::new(StatusCode::BAD_REQUEST, why))?;
+    let OwedTokens { revision, tokens, lineage } =
+        serde_json::from_slice(&large_body(body, MAX_EDIT_BYTES).await?)
+            .map_err(|why| Refusal::new(StatusCode::BAD_REQUEST, why))?;
     permit.caller()?;
     let Some(known) = hub.known(zone).filter(|known| known.configuration.revision() < revision) else {
         return Ok(());
     };
+    if !lineage.descends_from(known.configuration.applied(), false) {
+        return Err(Refusal::new(StatusCode::CONFLICT, "this folder never had the zone's revision"));
+    }
     // Neither what the zone has revoked may return, nor what an earlier stand-in has.
     let (mut last, replaces) = (known.configuration.in_force().to_file(), known.configuration.revision());
     if let Some(earlier) = hub.owed_tokens.borrow()[zone].as_ref().filter(|it| it.replaces == replaces) {

@@ -7,17 +7,19 @@
 //! Controllers tell which of two orders came later by their ids, and each zone counts for itself. So the id at a hub is
 //! made of the order's rank, by which the zones go too. Hubs with equal copies give equal ids.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use floodwatch_config::MAX_ZONES;
-use floodwatch_model::mitigation::Order;
-use floodwatch_model::mitigation::OrderKind::{Blackhole, Divert, Pause};
+use floodwatch_model::mitigation::OrderKind::{Blackhole, Divert, Pause, Release};
+use floodwatch_model::mitigation::{NewOrder, Order};
+use floodwatch_model::names::ZoneName;
 use floodwatch_model::order_rule::add_released;
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::update::ZoneProgress;
 use floodwatch_node::StandingOrders;
 use floodwatch_record::{OrderRank, Orders, State};
+use floodwatch_server::shared::{FirstTry, order_lasts, order_nonce};
 
 use super::view::{View, ZoneView};
 
@@ -106,6 +108,22 @@ impl OrderBook {
         self.all.values().filter(stands).map(|kept| kept.order.clone()).collect()
     }
 
+    /// What a new zone needs, oldest first: the orders to all zones that stand, and the releases of their pieces.
+    pub fn lacked_by(&self, zone: &ZoneName) -> Vec<(OrderRank, Order)> {
+        let is_lacked = |Kept { rank, order, .. }: &&Kept| {
+            order.missed.contains(zone)
+                && order.ended_by.is_none()
+                && (rank.is_from_hub || order.zones.len() > 1)
+        };
+        let mut lacked = Vec::from_iter(self.all.values().filter(is_lacked));
+        let pieces = BTreeSet::from_iter(lacked.iter().flat_map(|it| &it.order.released));
+        let release =
+            |&piece| self.all.values().rfind(|it| (it.order.kind, it.order.prefix) == (Release, Some(piece)));
+        lacked.extend(pieces.into_iter().filter_map(release).filter(|it| !is_lacked(it)));
+        lacked.sort_by_key(|it| it.order.id);
+        lacked.into_iter().map(|it| (it.rank, it.order.clone())).collect()
+    }
+
     /// The order that has this id in that zone.
     pub fn find(&self, zone: usize, id: u64) -> Option<&Order> {
         self.ids.get(&(zone, id)).map(|id| &self.all[id].order)
@@ -120,8 +138,13 @@ impl View {
     }
 
     /// The stamp and the end of an order that is sent again. One that is over in one zone must not begin in another.
-    pub fn first_try(&self, nonce: Nonce, now: UnixMs) -> Option<(u64, Option<UnixMs>)> {
-        let Kept { rank, order, .. } = self.orders.all.values().find(|it| it.rank.nonce == nonce)?;
+    pub fn first_try(&self, resent: &NewOrder, now: UnixMs) -> Option<(u64, Option<UnixMs>)> {
+        let nonce = order_nonce(resent);
+        let Some(Kept { rank, order, .. }) = self.orders.all.values().find(|it| it.rank.nonce == nonce)
+        else {
+            let stamp = FirstTry::of(resent)?.stamp;
+            return Some((stamp, order_lasts(resent).map(|lasts| UnixMs(stamp).min(now) + lasts)));
+        };
         // A repeat ends the order only by taking its place, and may have missed the same zones.
         let repeat = |it: &Order| {
             let next = &self.orders.all.get(&it.ended_by?)?.order;

@@ -86,18 +86,18 @@ impl Subscriber {
         let lane = |(index, part): (usize, Option<Cursor>)| {
             let (zone, is_fresh, is_decided) =
                 (&view.zones[index], is_fresh[index], unplaced.parts.is_empty());
-            let whole = zone
-                .feed
-                .ledger()
-                .filter(|_| is_decided && unplaced.reads_others_whole)
-                .map(Cursor::at_start);
-            let begins_in_a_cut = is_decided && !is_fresh && part.is_none() && !unplaced.reads_others_whole;
+            let asked_from = unplaced.others_from.filter(|_| is_decided && part.is_none());
+            let whole = zone.feed.ledger().filter(|_| asked_from.is_some()).map(Cursor::at_start);
+            let begins_in_a_cut = is_decided && !is_fresh && part.is_none() && asked_from.is_none();
             let from_copy = zone.feed.cursor().filter(|_| begins_in_a_cut);
-            let not_before = begins_in_a_cut.then(|| view.time(view.made).epoch());
+            let not_before = asked_from.or(begins_in_a_cut.then(|| view.time(view.made).epoch()));
             let subscriber = subscribe(part.or(whole).or(from_copy), reading.feed(index), &only)?;
             Ok(Lane { subscriber, is_fresh, not_before, before_news: None })
         };
-        let lanes = parts.into_iter().enumerate().map(lane).collect::<Result<_, CursorError>>()?;
+        let lanes: Vec<_> = parts.into_iter().enumerate().map(lane).collect::<Result<_, CursorError>>()?;
+        // The cursor has no part for a zone of which there is no copy, so it must say since when the reader follows that.
+        let placeless = lanes.iter().filter(|lane| lane.subscriber.cursor().is_none());
+        unplaced.others_from = unplaced.others_from.or(placeless.filter_map(|lane| lane.not_before).min());
         Ok(Self {
             began: *began,
             lanes,
@@ -189,9 +189,9 @@ impl Subscriber {
             if part.is_none() && !self.unplaced.parts.is_empty() {
                 return Err(CursorError::OtherLedger);
             }
-            let whole = self.unplaced.reads_others_whole.then(|| Cursor::at_start(ledger));
+            let whole = self.unplaced.others_from.map(|_| Cursor::at_start(ledger));
             let from_copy = lane.not_before.map(|_| lane.before_news.unwrap_or(Cursor::at_start(ledger)));
-            lane.subscriber = subscribe(part.or(whole).or(from_copy), zone.feed.clone(), &self.only)?;
+            lane.subscriber = subscribe(part.or(from_copy).or(whole), zone.feed.clone(), &self.only)?;
         }
         lane.is_fresh = true;
         Ok(())

@@ -113,7 +113,7 @@ impl View {
     /// A stream that is resumed from this carries every verdict that the view lacks.
     pub fn cursors(&self) -> Cursors {
         let parts: Vec<_> = self.zones.iter().filter_map(|zone| zone.feed.cursor()).collect();
-        Cursors { reads_others_whole: parts.len() < self.zones.len(), parts }
+        Cursors { others_from: (parts.len() < self.zones.len()).then_some(Epoch(0)), parts }
     }
 
     /// Those of the zones' own feeds. They are put together once for all the streams that are in step.

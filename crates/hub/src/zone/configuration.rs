@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use floodwatch_config::{Configuration, Inventory, Parcel};
 use floodwatch_ledger::LedgerId;
 use floodwatch_model::topology::Topology;
-use floodwatch_server::shared::replica;
+use floodwatch_server::shared::replica::{self, VersionTokens};
 use floodwatch_tables::Blob;
 use reqwest::Method;
 use tokio::sync::watch;
@@ -48,6 +48,29 @@ impl Zone {
             *heard = is_news.then_some((ledger, version)).or(*heard);
             is_news
         });
+    }
+
+    pub(super) fn on_tokens(&self, ledger: LedgerId, tokens: Option<VersionTokens>) {
+        self.heard_tokens.send_if_modified(|heard| {
+            let is_later = |last: &VersionTokens| tokens.as_ref().is_some_and(|it| it.version > last.version);
+            let is_news =
+                heard.as_ref().map_or(tokens.is_some(), |last| last.0 != ledger || is_later(&last.1));
+            if is_news {
+                *heard = tokens.map(|tokens| (ledger, tokens));
+            }
+            is_news
+        });
+    }
+
+    /// The newest that the hub has, from the copy of the configuration or from a read.
+    pub fn tokens(&self) -> Option<VersionTokens> {
+        let copied = self.known.borrow().as_ref().map(|known| VersionTokens {
+            version: known.configuration.version(),
+            revision: known.configuration.revision(),
+            tokens: known.configuration.in_force().tokens.clone(),
+        });
+        let heard = self.heard_tokens.borrow().as_ref().map(|(_, tokens)| tokens.clone());
+        copied.into_iter().chain(heard).max_by_key(|it| it.version)
     }
 
     /// The configuration, once it has every change that the hub had heard of at the call. That may be never.

@@ -19,6 +19,7 @@ use floodwatch_ledger::LedgerId;
 use floodwatch_model::names::{ClusterName, ZoneName};
 use floodwatch_model::time::Mono;
 use floodwatch_server::SystemHost;
+use floodwatch_server::shared::replica::VersionTokens;
 use floodwatch_server::shared::{Archive, Disk, DiskMetrics, keep_measuring};
 use floodwatch_store::SavedVersions;
 use parking_lot::Mutex;
@@ -46,6 +47,8 @@ pub struct Zone {
     pub known: watch::Sender<Option<Arc<Known>>>,
     /// The newest version that a read has told of, and in which ledger.
     heard_version: watch::Sender<Option<(LedgerId, u64)>>,
+    /// The newest tokens that a read has brought, and from which ledger.
+    pub heard_tokens: watch::Sender<Option<(LedgerId, VersionTokens)>>,
     entry: Mutex<ZoneEntry>,
     route: watch::Sender<Arc<Route>>,
     inputs: mpsc::Sender<Input>,
@@ -78,6 +81,7 @@ impl Zone {
             archive: disk.archive(),
             known: watch::Sender::new(known.map(Arc::new)),
             heard_version: watch::Sender::new(None),
+            heard_tokens: watch::Sender::new(None),
             route: watch::Sender::new(route.into()),
             inputs,
             saved: saved.into(),

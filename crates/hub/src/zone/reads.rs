@@ -84,7 +84,9 @@ impl Zone {
     }
 
     async fn read_from(&self, route: &Route, server: usize, ticket: Ticket) {
-        let request = route.client.request(server, Method::GET, replica::HEAD).bearer_auth(route.token());
+        let tokens_of = self.heard_tokens.borrow().as_ref().map_or(0, |heard| heard.1.version);
+        let path = format!("{}?tokens_of={tokens_of}", replica::HEAD);
+        let request = route.client.request(server, Method::GET, &path).bearer_auth(route.token());
         let ask = async {
             let response = request.timeout(GIVE_UP_AFTER).send().await?;
             route.contact.lock().heard_at = Some(clock::now().mono);
@@ -96,7 +98,8 @@ impl Zone {
             contact.answered_at[server] = answer.is_ok().then_some(now);
             contact.round_trips[server] = now.since(ticket.began);
         }
-        if let Ok(head) = answer {
+        if let Ok(mut head) = answer {
+            self.on_tokens(head.ledger, head.tokens.take());
             self.on_version(head.ledger, head.version);
             _ = self.inputs.send(Input::Read(clock::now(), ticket, head)).await;
         }

@@ -34,6 +34,10 @@ impl Node {
         self.state.revision()
     }
 
+    pub fn is_revision_recovered(&self) -> bool {
+        self.state.is_revision_recovered()
+    }
+
     /// The one in force, if a release up to 0.4.0 recorded it. Proposing it again gives it a date.
     pub fn undated_revision(&self) -> Option<&Revision> {
         self.revision().filter(|_| self.state.revised().is_none())

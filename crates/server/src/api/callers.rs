@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use axum::http::{HeaderMap, StatusCode, header};
 use floodwatch_config::{
     Address, ClusterFile, INITIAL_ADMIN, INITIAL_READER, InitialTokens, Role, Secret, ServerConfig,
-    ServerFile, TokenDigest,
+    ServerFile, TokenDigest, TokenEntry,
 };
 use serde::{Deserialize, Serialize};
 
@@ -54,12 +54,12 @@ impl Callers {
     }
 
     /// For a hub: those whom every one of these zones admits, with the least of their roles.
-    pub fn of_zones<'a>(initial: InitialTokens, zones: impl Iterator<Item = &'a ClusterFile>) -> Self {
-        let unknown = || {
-            let bare = ClusterFile::new("unknown".parse().expect("it is a name"), Vec::new(), Vec::new());
-            Self { has_only_seeds: true, ..Self::with(initial, &bare) }
+    pub fn of_zones(initial: InitialTokens, zones: impl Iterator<Item = Vec<TokenEntry>>) -> Self {
+        let of = |tokens| {
+            let bare = ClusterFile::new("zone".parse().expect("it is a name"), Vec::new(), Vec::new());
+            Self::with(initial, &ClusterFile { tokens, ..bare })
         };
-        zones.map(|zone| Self::with(initial, zone)).reduce(Self::also_in).unwrap_or_else(unknown)
+        zones.map(of).reduce(Self::also_in).unwrap_or_else(|| Self { has_only_seeds: true, ..of(Vec::new()) })
     }
 
     fn also_in(mut self, other: Self) -> Self {

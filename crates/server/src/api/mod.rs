@@ -18,6 +18,7 @@ pub mod growth;
 pub mod maintenance;
 mod metered;
 mod openapi;
+pub mod order_key;
 pub mod orders;
 mod page;
 mod parameters;

@@ -20,6 +20,7 @@ use super::Api;
 use super::access::Permit;
 use super::callers::Caller;
 use super::error::{Answer, Refusal};
+use super::order_key::order_nonce;
 
 /// A hub's stamp on an order, by which every zone ranks it alike.
 pub const ORDER_STAMP: HeaderName = HeaderName::from_static("floodwatch-order-stamp");
@@ -125,11 +126,10 @@ pub fn read_order(body: &[u8]) -> Answer<NewOrder> {
     serde_json::from_slice(body).map_err(unreadable)
 }
 
-/// It is the same for each try of an order that has a key.
-pub fn order_nonce(NewOrder { kind, prefix, attack, key, .. }: &NewOrder) -> [u8; 16] {
-    let digest =
-        key.as_ref().map(|key| blake3::hash(format!("{kind:?} {prefix:?} {attack:?} {key}").as_bytes()));
-    digest.and_then(|digest| digest.as_bytes().first_chunk().copied()).unwrap_or_else(rand::random)
+/// None if it stands until another ends it.
+pub fn order_lasts(NewOrder { kind, for_s, .. }: &NewOrder) -> Option<Duration> {
+    let seconds = for_s.or(matches!(kind, OrderKind::Release | OrderKind::Pause).then_some(RESPITE_S))?;
+    Some(Duration::from_secs(seconds.into()))
 }
 
 fn time_in(headers: &HeaderMap, name: &HeaderName) -> Answer<Option<u64>> {
@@ -158,7 +158,7 @@ fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duratio
     use OrderKind::{Acknowledge, Blackhole, Confirm, Divert, Pause, Release};
     use anyhow::ensure;
 
-    let nonce = order_nonce(&order);
+    let (nonce, lasts) = (order_nonce(&order), order_lasts(&order));
     let NewOrder { kind, prefix, attack, for_s, note, up_to, .. } = order;
     let needs = |needed| if needed { "needs" } else { "takes no" };
     let (needs_prefix, needs_attack) =
@@ -179,8 +179,7 @@ fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duratio
     let is_brief = note.as_ref().is_none_or(|note| fits(note, MAX_NOTE_CHARS));
     ensure!(is_brief, "note must be one line of at most {MAX_NOTE_CHARS} characters");
 
-    let lasts = for_s.or(matches!(kind, Release | Pause).then_some(RESPITE_S));
     let (at, expires, up_to) = Default::default();
     let given = Given { nonce, kind, prefix, attack, by: by.into(), note, at, expires, up_to };
-    Ok((given, lasts.map(|seconds| Duration::from_secs(seconds.into()))))
+    Ok((given, lasts))
 }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::body::{Body, Bytes};
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use floodwatch_config::Inventory;
+use floodwatch_config::TokenEntry;
 use floodwatch_ledger::{Checkpoint, Gap, LedgerId, Link};
 use floodwatch_model::attack::{Attack, AttackId, Entrance};
 use floodwatch_model::run::Size;
@@ -33,7 +34,7 @@ pub const SIZES: &str = "/v1/replica/sizes";
 const MAX_BODY_BYTES: usize = 8 << 20;
 
 /// Where the ledger ended at some moment after the request began.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Head {
     pub ledger: LedgerId,
     pub link: Link,
@@ -41,6 +42,21 @@ pub struct Head {
     pub now_ms: UnixMs,
     /// That of the configuration. A hub must follow it even while it can store no slot.
     pub version: u64,
+    /// If the hub lacks their version. The rest of that can take minutes to fetch, and no revocation may wait for it.
+    pub tokens: Option<VersionTokens>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VersionTokens {
+    pub version: u64,
+    pub revision: u64,
+    pub tokens: Vec<TokenEntry>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct HeadOptions {
+    /// The version whose tokens the hub has.
+    tokens_of: Option<u64>,
 }
 
 /// What takes a hub past the slots that every server has lost. Only a checkpoint knows what those held.
@@ -61,14 +77,20 @@ pub(super) async fn skip(State(api): State<Arc<Api>>) -> Answer<Bytes> {
     api.compute(move || Blob::encode(&Skip { holes, checkpoint }).bytes().clone()).await
 }
 
-pub(super) async fn head(State(api): State<Arc<Api>>) -> Answer<Json<Head>> {
-    let feed = api.confirmed_read().await?;
+pub(super) async fn head(
+    State(api): State<Arc<Api>>,
+    Query(options): Query<HeadOptions>,
+) -> Answer<Json<Head>> {
+    let (feed, own) = (api.confirmed_read().await?, api.revisions.config());
+    let (version, revision) = (own.topology.version(), own.cluster.revision);
+    let is_news = version > options.tokens_of.unwrap_or(0) && version == feed.config_version();
     let ledger = feed.ledger().ok_or_else(|| Refusal::unavailable("this server holds no ledger yet"))?;
     Ok(Json(Head {
         ledger,
         link: feed.link(),
         now_ms: feed.statuses().now_ms,
         version: feed.config_version(),
+        tokens: is_news.then(|| VersionTokens { version, revision, tokens: own.cluster.tokens.clone() }),
     }))
 }
 

@@ -158,7 +158,13 @@ impl Copy {
                     self.reads.push((
                         now.mono + link.delay,
                         ticket,
-                        Some(Head { ledger: zone.ledger, link: zone.head(), now_ms, version: 0 }),
+                        Some(Head {
+                            ledger: zone.ledger,
+                            link: zone.head(),
+                            now_ms,
+                            version: 0,
+                            tokens: None,
+                        }),
                     ));
                 }
                 None => {}

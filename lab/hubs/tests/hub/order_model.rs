@@ -5,11 +5,14 @@
 use std::collections::BTreeSet;
 
 use floodwatch_client::StandingOrders;
+use floodwatch_model::mitigation::NewOrder;
 use floodwatch_model::mitigation::OrderKind::{Blackhole, Divert, Pause, Release, Resume};
 use floodwatch_model::mitigation::{Order, OrderKind, OrderPage};
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::{Entry, Given, State};
+use floodwatch_server::shared::FirstTry;
 use rand::prelude::*;
+use serde_json::json;
 
 use crate::world::World;
 
@@ -58,7 +61,16 @@ impl Scene {
 
     fn stamp(&self, hub: usize, given: &Given) -> (u64, Entry) {
         let (view, at) = (&self.world.hubs[hub].process.as_ref().unwrap().view, self.world.now.wall);
-        let (stamp, end) = view.first_try(given.nonce, at).unwrap_or((view.least_stamp(at), None));
+        let mut resent: NewOrder =
+            serde_json::from_value(json!({"kind": given.kind, "prefix": given.prefix})).unwrap();
+        let first = self.logs.iter().flatten().find_map(|entry| match entry {
+            &Entry::StampedOrder(Given { nonce, .. }, stamp) if nonce == given.nonce => {
+                Some(FirstTry { nonce, stamp })
+            }
+            _ => None,
+        });
+        resent.key = first.map(|first| first.key_for(&resent));
+        let (stamp, end) = view.first_try(&resent, at).unwrap_or((view.least_stamp(at), None));
         (stamp, Entry::StampedOrder(Given { at, expires: end.or(given.expires), ..given.clone() }, stamp))
     }
 
@@ -213,8 +225,7 @@ fn a_hub_that_lacks_a_zones_orders_ends_none_of_them_and_is_obeyed_for_the_other
 }
 
 #[test]
-#[should_panic(expected = "it stays released")]
-fn known_bug_a_hub_that_never_copied_an_orders_first_try_takes_the_second_for_new() {
+fn a_hub_that_never_copied_an_orders_first_try_ranks_the_second_by_its_key() {
     let (mut scene, blackhole) = (Scene::new(), order(1, Blackhole, PREFIXES[0]));
     scene.world.hubs[1].links[0].is_cut = true;
     scene.give(0, &blackhole, &[0]);

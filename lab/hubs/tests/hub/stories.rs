@@ -81,7 +81,7 @@ fn a_stream_that_begins_in_a_cut_gets_what_is_decided_from_then_on() {
 
 #[test]
 fn so_it_does_at_a_hub_that_has_started_in_the_cut_even_with_an_empty_disk() {
-    for is_empty in [false, true] {
+    for (is_empty, resumes_at) in [(false, None), (true, None), (true, Some(0)), (true, Some(1))] {
         let mut world = with_a_reader();
         world.hubs[0].links[FAR].is_cut = true;
         world.zones[FAR].decide(world.now, &[0]);
@@ -96,6 +96,7 @@ fn so_it_does_at_a_hub_that_has_started_in_the_cut_even_with_an_empty_disk() {
             world.run_for(1_000);
             world.zones[FAR].decide(world.now, &[0]);
         }
+        resumes_at.into_iter().for_each(|hub| world.connect(1, hub));
         world.hubs[0].links[FAR].is_cut = false;
         world.run_for(3_000);
         assert_eq!((seqs(&world, 1, "a2"), reason(&world, 1, "a2")), (vec![3, 4], None));

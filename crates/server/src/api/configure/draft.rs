@@ -31,6 +31,7 @@ pub struct Surroundings<'a> {
     /// The revision by which this server meets its peers.
     pub linked_by: u64,
     pub trail: &'a Mutex<Trail>,
+    pub is_revision_recovered: bool,
     pub in_maintenance: BTreeSet<VantageId>,
 }
 
@@ -117,7 +118,7 @@ impl State {
         let permit = &request.origin.permit;
         let caller = permit.caller_among(&Callers::new(&own.file, &self.in_force))?;
         let (next, mut summary) = match &request.wish {
-            Wish::File(file) => file.follow(self)?,
+            Wish::File(file) => file.follow(self, around.is_revision_recovered)?,
             Wish::Edit { edit, may_blank } => (self.edited(edit, *may_blank)?, Vec::new()),
         };
         request.ensure_unmoved(around.trail, || differing(&self.in_force, &next.in_force))?;

@@ -161,16 +161,21 @@ async fn draft(api: &Api, requests: Arc<[Request]>) -> Answer<Draft> {
     if has_edits && api.call(|node, _| node.undated_revision().is_some()).await? {
         return Err(Refusal::unavailable("the members have yet to agree on their first cluster.toml"));
     }
-    let in_maintenance = api
+    let (in_maintenance, is_revision_recovered) = api
         .call(|node, now| {
             let now = node.time(now).best;
-            node.maintenance().out(now).collect()
+            (node.maintenance().out(now).collect(), node.is_revision_recovered())
         })
         .await?;
     let revisions = api.revisions.clone();
     let draft = move || {
-        let around =
-            Surroundings { members: &logged.members, linked_by, trail: &revisions.trail, in_maintenance };
+        let around = Surroundings {
+            members: &logged.members,
+            linked_by,
+            trail: &revisions.trail,
+            in_maintenance,
+            is_revision_recovered,
+        };
         Draft::new(&own, &around, &requests)
     };
     spawn_blocking(draft).await.expect("a panic aborts")

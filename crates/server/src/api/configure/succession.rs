@@ -25,7 +25,7 @@ pub struct Export {
 
 impl WholeFile {
     /// With a line for the changes by the API that it undoes.
-    pub(super) fn follow(&self, last: &State) -> Answer<(State, Vec<String>)> {
+    pub(super) fn follow(&self, last: &State, is_recovered: bool) -> Answer<(State, Vec<String>)> {
         let number = last.in_force.revision;
         check_succession(&last.in_force, &self.file).map_err(conflict)?;
         let is_first = last.applied.is_seeds() && last.applied.stands_for(&self.file);
@@ -37,7 +37,10 @@ impl WholeFile {
                  date with `floodwatch export --force`, and make your change again"
             )));
         }
-        if is_new_revision && !is_first && self.undoes != Undoes::Everything && !self.descends_from(last) {
+        let descends = self.lineage.descends_from(&last.applied, is_recovered);
+        let is_stranger = is_new_revision && !descends;
+        // A bare file tells nothing of its past, and is taken at its word.
+        if is_stranger && self.undoes != Undoes::Everything && !self.lineage.is_empty() {
             return Err(conflict(format!(
                 "revision {number} is in force, and this folder never had it, so it would undo changes that it does \
                  not know of: bring it up to date with `floodwatch export --force`, and make your change again"
@@ -63,6 +66,9 @@ impl WholeFile {
             |why| conflict(format!("with the API's changes, {why:#}. `floodwatch export` fetches them"));
         let mut file = sides.keeping(&kept).map_err(with_api)?;
         file.inherit_revocations(&last.in_force).map_err(conflict)?;
+        if is_stranger {
+            file.check_no_earlier_token(&last.in_force).map_err(conflict)?;
+        }
         let topology = file.topology().map_err(with_api)?;
         let in_force = Tables::new(file).map_err(with_api)?;
         let next = match is_new_revision {
@@ -76,12 +82,6 @@ impl WholeFile {
             next,
             Vec::from_iter(name_all(&undone).map(|rows| format!("undoes what the API has set for {rows}"))),
         ))
-    }
-
-    /// A bare file tells nothing of its past, and is taken at its word. Every folder descends from the first revision,
-    /// which may have been edited by hand before the servers started.
-    fn descends_from(&self, State { applied, .. }: &State) -> bool {
-        self.lineage.is_empty() || applied.revision == 1 || applied.is_seeds() || self.lineage.has(applied)
     }
 
     /// Within one revision, only what the API changes may differ.
