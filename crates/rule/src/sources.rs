@@ -5,8 +5,9 @@
 //! connections.
 
 use floodwatch_model::shape::Class::*;
-use floodwatch_model::shape::Shape;
+use floodwatch_model::shape::{FULL_SEGMENT, Shape};
 
+use crate::survey::Header;
 use crate::tiers::{BEYOND_AN_UPLOAD, Demand};
 
 /// A scan of a prefix can come from up to this many more sources than a test of a host.
@@ -29,6 +30,8 @@ pub struct Traffic {
     pub lone_connections: f32,
     /// How many of its samples no other traffic explains.
     pub unexplained: f32,
+    /// Whether most of them [are like early QUIC](is_like_early_quic).
+    pub is_like_quic: bool,
 }
 
 /// The harmless senders that a shape from few sources could be.
@@ -43,7 +46,7 @@ enum Senders {
 
 impl Traffic {
     pub fn sources_needed(&self, demand: Demand) -> f32 {
-        let many = demand.sources;
+        let many = if self.is_like_quic { Demand::of(Shape::Only(Quic)) } else { demand }.sources;
         let many = if self.is_to_host { many } else { many.max(2.0 * many.min(MORE_FOR_PREFIXES)) };
         // Sixteen sources become none beyond four ceilings. So a test of a 10 Gbit/s port is still left alone.
         let fewer = (many / self.ceilings.max(1.0).powi(2)).floor();
@@ -51,6 +54,7 @@ impl Traffic {
             _ if demand.is_certain && self.is_to_host && self.ceilings >= 1.0 => 0.0,
             // Nobody scans or tests a host with SYN-ACKs, and one reflector can send all of a flood.
             _ if self.shape == Shape::Only(SynAck) && self.is_to_host => 0.0,
+            Senders::Probe if self.is_like_quic => fewer,
             Senders::Probe if self.is_to_host && matches!(self.shape, Shape::OneSize(Udp, _)) => {
                 fewer.min(TESTERS)
             }
@@ -70,6 +74,11 @@ impl Traffic {
         self.lone_connections < TRANSFER_CONNECTIONS
             || self.shape == Shape::Only(Bulk) && self.unexplained < BEYOND_AN_UPLOAD
     }
+}
+
+/// Early QUIC was also served from port 80. Floods come from there too, so that port excuses only a few caches.
+pub fn is_like_early_quic(header: &Header) -> bool {
+    header.class == Udp && header.source_port == 80 && header.length >= FULL_SEGMENT
 }
 
 fn senders(shape: Shape) -> Senders {

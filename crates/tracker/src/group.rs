@@ -44,11 +44,16 @@ impl Group {
     /// Whether the router's samples count for the group now.
     #[inline]
     pub fn counts(&self, router: &Router) -> bool {
-        router.is_in_service()
-            && match self {
-                Self::Cell => true,
-                Self::Guard(vantages) => vantages.binary_search(&router.vantage).is_ok(),
-            }
+        router.is_in_service() && self.has(router)
+    }
+
+    /// Whether it does while it is in service.
+    #[inline]
+    pub fn has(&self, router: &Router) -> bool {
+        match self {
+            Self::Cell => true,
+            Self::Guard(vantages) => vantages.binary_search(&router.vantage).is_ok(),
+        }
     }
 
     pub fn caches(&self, routers: &Routers) -> Caches {

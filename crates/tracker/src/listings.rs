@@ -149,7 +149,14 @@ impl Listings {
 
     /// The prefixes whose rows differ in `next`.
     pub fn changes(&self, next: &Self) -> Vec<Prefix> {
-        self.list.diff(&next.list).into_iter().map(|difference| difference.net.into()).collect()
+        let rows = self.list.diff(&next.list).into_iter().map(|difference| difference.net.into());
+        // An empty list protects everything.
+        rows.chain((self.list.is_empty() != next.list.is_empty()).then(Prefix::default)).collect()
+    }
+
+    /// An exempt prefix is not.
+    pub fn is_outside(&self, prefix: Prefix) -> bool {
+        !self.list.is_empty() && self.longest(prefix).is_none()
     }
 
     fn longest(&self, prefix: Prefix) -> Option<&groups::Prefix> {

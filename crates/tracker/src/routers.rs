@@ -253,7 +253,13 @@ impl Routers {
                     }
                 }
                 Err(_) => {
-                    *router = Router { standing: Standing::Departed, ..Router::new(router.vantage) };
+                    let Router { weight, learned_density, .. } = *router;
+                    *router = Router {
+                        standing: Standing::Departed,
+                        weight,
+                        learned_density,
+                        ..Router::new(router.vantage)
+                    };
                     self.each_learnable_ms.iter_mut().for_each(|second| second[index] = 0);
                 }
             }

@@ -12,9 +12,9 @@ use floodwatch_model::time::{LEASE, Mono, Now};
 
 use crate::duty::Duty;
 use crate::intake::{Intake, Summary, Survivor};
-use crate::list_digest::ListDigest;
 use crate::listings::Listings;
 use crate::prefix::Prefix;
+use crate::removals::Removals;
 use crate::report::{Report, Reporter};
 use crate::routers::{MEMORY_MS, RouterIndex, Routers, Standing};
 use crate::shard::haste::Haste;
@@ -91,7 +91,7 @@ pub struct Tracker {
     cell: Cell,
     /// By the routers' places in the roster.
     indices: Vec<Option<RouterIndex>>,
-    list_digest: ListDigest,
+    removals: Removals,
     intake: Intake,
     shards: Shards,
     memory_bytes: usize,
@@ -114,7 +114,6 @@ impl Tracker {
         Settings { cell, roster, prefixes, memory_bytes, seed, clock }: Settings,
         shards: usize,
     ) -> Self {
-        let list_digest = ListDigest::of(&prefixes);
         let listings = Listings { list: prefixes, duty: Duty::Decide, routers: Arc::default() };
         let mut tracker = Self {
             intake: Intake::new(listings.list.clone(), seed),
@@ -126,7 +125,7 @@ impl Tracker {
                 listings,
                 versions: Versions::default(),
             },
-            list_digest,
+            removals: Removals::default(),
             indices: Vec::new(),
             shards: Shards::new(shards, memory_bytes, seed),
             memory_bytes,
@@ -173,15 +172,13 @@ impl Tracker {
     pub fn set_prefixes(&mut self, now: Mono, prefixes: Arc<PrefixList>) {
         self.cell.set_time(now);
         self.shards.flush(self.cell.context());
-        let former = self.cell.listings.clone();
-        let former_list = std::mem::replace(&mut self.cell.listings.list, prefixes.clone());
+        let next = Listings { list: prefixes, ..self.cell.listings.clone() };
+        let former = std::mem::replace(&mut self.cell.listings, next);
         self.intake.set_listings(self.cell.listings.clone());
-        let mut changes = former.changes(&self.cell.listings);
-        changes.iter().for_each(|&prefix| self.list_digest.update(prefix, [&former_list, &prefixes]));
-        // An empty list protects everything.
-        changes.extend((former_list.is_empty() != prefixes.is_empty()).then(Prefix::default));
+        let (context, changes) = (self.cell.context(), former.changes(&self.cell.listings));
         changes.iter().for_each(|&prefix| self.intake.forget(prefix));
-        self.shards.relist(self.cell.context(), changes, &former);
+        let former = self.removals.on_edit(context, &changes, former, &self.shards);
+        self.shards.relist(context, &former);
     }
 
     /// These routers count for nothing, learn nothing and hold nothing open.
@@ -382,12 +379,8 @@ impl Tracker {
     /// For an owner that must not keep its samples waiting. Each key stands by itself, so it may poll between the
     /// slices. This gives where the first slice begins.
     pub fn begin_snapshot(&self) -> (Snapshot, Option<Cursor>) {
-        let snapshot = Snapshot::begin(
-            self.cell.context(),
-            self.cell.clock.date(mono(self.cell.now)),
-            &self.list_digest,
-            &self.shards,
-        );
+        let snapshot =
+            Snapshot::begin(self.cell.context(), self.cell.clock.date(mono(self.cell.now)), &self.shards);
         (snapshot, Some(Cursor::default()))
     }
 
@@ -401,7 +394,7 @@ impl Tracker {
     pub fn restore(&mut self, now: Mono, snapshot: &Snapshot) {
         self.cell.set_time(now);
         let shares = snapshot.restore_routers(&mut self.cell.routers);
-        snapshot.restore_keys(self.cell.context(), shares, &self.list_digest, &mut self.shards);
+        snapshot.restore_keys(self.cell.context(), shares, &mut self.shards);
     }
 
     pub fn statistics(&self) -> Statistics {

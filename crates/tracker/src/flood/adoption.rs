@@ -37,7 +37,13 @@ impl Flood {
             selector.mark = Mark::Any;
         }
         let kind = Kind { selector, role, vectors, source_ports: handover.source_ports.clone() };
-        Self::new(kind, shape, peak.sure.bps as f32 / peak.sure.pps.max(1) as f32, key, terms, routers)
+        let mut flood =
+            Self::new(kind, shape, peak.sure.bps as f32 / peak.sure.pps.max(1) as f32, key, terms, routers);
+        if handover.signature.is_none() && role == Role::Shaped {
+            flood.facts.most_baseline_pps = peak.sure.pps as f32 / RISE;
+            flood.facts.set_limits(&terms.limits, routers);
+        }
+        flood
     }
 
     /// A group with no track of its own listens to the handover's witnesses, and a cold flood takes its baseline.

@@ -8,6 +8,7 @@ use floodwatch_rule::tiers;
 
 use super::baseline::Baseline;
 use super::ending::Thresholds;
+use super::excuse::Excuse;
 use super::selector::Mark;
 use super::stretch::{Stretch, Trimmed};
 use super::{Facts, LASTING_SHARE, LASTING_SHARE_OF_FLOOR};
@@ -36,6 +37,7 @@ pub struct FloodLimits {
     /// None unless its samples can gain or lose a hostile shape.
     pub by_shape: Option<LimitsByShape>,
     baseline_pps: f32,
+    paused_pps: f32,
 }
 
 #[derive(Clone, Copy)]
@@ -67,11 +69,13 @@ impl Facts {
         let may_be_hostile = !tiers::is_service(shape)
             || shape == Shape::Surge && limits.ceiling_pps.or(limits.ceiling_bps).is_none();
         let may_be_a_service = !(self.kind.selector.classes - ClassSet::NEVER_LEARNED).is_empty();
+        let baseline_pps = self.baseline.trimmed_pps(liars).min(self.most_baseline_pps);
         self.limits = FloodLimits {
             named: Limit { size, keeps_services_out: is_floor_set || tiers::is_service(shape) },
             by_shape: (self.kind.role == Role::Shaped && may_be_hostile && may_be_a_service)
                 .then_some(LimitsByShape { floor, ceiling }),
-            baseline_pps: self.baseline.trimmed_pps(liars).max(presumed_pps),
+            baseline_pps: baseline_pps.max(presumed_pps),
+            paused_pps: self.baseline.paused_pps.min(self.most_baseline_pps - baseline_pps),
         };
     }
 
@@ -110,7 +114,7 @@ impl Facts {
     }
 
     pub(super) fn thresholds_of(&self, limit: Limit, packet_bits: f32) -> Thresholds {
-        let (baseline_pps, paused_pps) = (self.limits.baseline_pps, self.baseline.paused_pps);
+        let FloodLimits { baseline_pps, paused_pps, .. } = self.limits;
         let limit_pps = in_pps(limit.size, packet_bits);
         let lasts_pps =
             limit_pps * if limit.keeps_services_out { LASTING_SHARE } else { LASTING_SHARE_OF_FLOOR };
@@ -120,12 +124,10 @@ impl Facts {
             _ => (limit_pps.max((RISE - 1.0) * baseline_pps + RISE * paused_pps), lasts_pps.max(risen_pps)),
         };
         let harmless_pps = if limit.keeps_services_out { lasts_pps } else { risen_pps };
-        // A crowd that comes during a flood brings packets of its kind, which must not hold it open. Only half of what
-        // the crowd explains counts, so that the flood does not end where it could begin.
         Thresholds {
             begins_pps: begins_pps.max(self.excused_pps),
-            lasts_pps: lasts_pps.max(self.excused_pps / 2.0),
-            harmless_pps: harmless_pps.max(self.excused_pps / 2.0),
+            lasts_pps: lasts_pps.max(Excuse::lasting_pps(self.excused_pps)),
+            harmless_pps: harmless_pps.max(Excuse::lasting_pps(self.excused_pps)),
         }
     }
 }

@@ -9,6 +9,7 @@ mod adoption;
 mod arrears;
 pub mod baseline;
 pub mod ending;
+mod excuse;
 mod limits;
 pub mod selector;
 mod sizes;
@@ -30,6 +31,7 @@ use floodwatch_rule::{sieve, tiers};
 
 use self::baseline::Baseline;
 use self::ending::{LEAST_CALM_MS, Thresholds};
+use self::excuse::Excuse;
 use self::limits::{FloodLimits, Limit};
 use self::selector::{Mark, Selector};
 use self::specimens::{Mix, Specimens};
@@ -38,6 +40,7 @@ use self::track::Track;
 use crate::group::Group;
 use crate::intake::Entry;
 use crate::key::Key;
+use crate::key::claimed::FormerBaseline;
 use crate::listings::Terms;
 use crate::onset::finding::{Finding, Kind, Role};
 use crate::onset::parts::Attack;
@@ -45,7 +48,7 @@ use crate::prefix::Prefix;
 use crate::report::Reporter;
 use crate::routers::{RouterIndex, Routers};
 use crate::sampling::{Breadth, SamplingPolicy};
-use crate::time::{LONG_AGO, Ms, WINDOWS_MS};
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, WINDOWS_MS};
 
 /// A flood's place in its shard.
 pub type FloodId = usize;
@@ -64,11 +67,13 @@ pub struct Facts {
     pub kind: Kind,
     pub shape: Shape,
     pub baseline: Baseline,
-    /// How much of it the rise in its victim's other traffic would explain.
+    /// How much of it is put down to its victim's other traffic, and to the carpets around it.
     excused_pps: f32,
     limits: FloodLimits,
     /// All that the rule counted of it, if this tracker named it.
     named_pps: f32,
+    /// A flood of unknown shape takes more than its own kind of packet, whose baseline was at most this.
+    most_baseline_pps: f32,
     specimens: Specimens,
     /// Whether it may have turned into another flood, which has yet to be named. Its end waits for that.
     pub may_have_changed: bool,
@@ -168,6 +173,7 @@ pub struct Flood {
     is_key_cold: bool,
     /// How much of its shape the other traffic of that key explained then.
     explained_before_pps: f32,
+    excuse: Excuse,
     tracks: Vec<Track>,
 }
 
@@ -196,6 +202,7 @@ impl Flood {
             gappy_until: LONG_AGO,
             limits: FloodLimits::default(),
             named_pps: f32::INFINITY,
+            most_baseline_pps: f32::INFINITY,
             may_have_changed: false,
             packet_bits,
             policy,
@@ -207,6 +214,7 @@ impl Flood {
             key: key.prefix,
             is_key_cold: true,
             explained_before_pps: 0.0,
+            excuse: Excuse::default(),
             tracks: terms.groups.iter().map(|_| Track::quiet()).collect(),
         };
         flood.take_baseline(LONG_AGO, key, &terms.limits, routers);
@@ -224,15 +232,16 @@ impl Flood {
             holds_from: now,
             ..Baseline::of(key, &kind.selector, *shape, routers, baseline.shared_weight)
         };
-        let cold_classes = key.baselines.cold_classes(routers).map(|it| it.classes).unwrap_or_default();
-        self.is_key_cold = !key.is_warm(routers) || !(cold_classes & kind.selector.classes).is_empty();
+        self.is_key_cold = !key.has_baselines_of(kind.selector.classes, routers);
         let rate_of = |pps: f32| Rate { pps: pps as u64, bps: (pps * *packet_bits) as u64 };
         if !self.is_key_cold {
             let widest = Selector::of_vectors(kind.selector.victim, kind.vectors, &kind.source_ports);
             let pps =
                 Baseline::of(key, &widest, *shape, routers, baseline.shared_weight).sure_pps(routers.liars());
             baseline.for_run = Some(rate_of(pps));
-        } else if let Some(pps) = key.rise.naming.most_usual_pps(*shape) {
+        } else if let Some(pps) =
+            key.former_pps_of(now, kind.selector.victim, *shape).or(key.rise.naming.most_usual_pps(*shape))
+        {
             let none = Baseline::none(baseline.shared_weight);
             *baseline = Baseline { prior_pps: pps, for_run: Some(rate_of(pps)), holds_from: now, ..none };
         }
@@ -255,6 +264,17 @@ impl Flood {
     /// Whether it may have kept a service from ever being learned.
     pub fn hid_usual_traffic(&self) -> bool {
         self.is_key_cold
+    }
+
+    /// None unless it knows more than its key may. A judge cannot tell whether its senders have lost their baselines.
+    pub fn former_baseline(&self, now: Ms, routers: &Routers) -> Option<FormerBaseline> {
+        let is_needed = self.is_key_cold || routers.senders.is_some();
+        (is_needed && !self.is_cold() && self.facts.kind.role != Role::Volume).then(|| FormerBaseline {
+            victim: self.victim(),
+            shape: self.facts.shape,
+            pps: self.facts.baseline.trimmed_pps(routers.liars()),
+            holds_until: now + 2 * LONGEST_WINDOW_MS,
+        })
     }
 
     /// Another key gets its samples from now on.
@@ -323,12 +343,19 @@ impl Flood {
 
     /// Other traffic goes on being learned, so its rise is what the key has learned since the flood began, and
     /// `unlearned_pps` more. A key that is wider than the victim has learned others' traffic too.
-    pub fn excuse(&mut self, key: &Key, unlearned_pps: f32, routers: &Routers) {
+    pub fn excuse(&mut self, now: Ms, key: &Key, unlearned_pps: f32, carpets_pps: f32, routers: &Routers) {
         let learned_pps = match self.key == self.victim() && !self.is_key_cold {
             true => key.usually_explained_pps(self.facts.shape, routers) - self.explained_before_pps,
             false => 0.0,
         };
-        self.facts.excused_pps = unlearned_pps + learned_pps.max(0.0);
+        let following = self.tracks.iter().enumerate().filter(|(_, track)| !track.is_quiet());
+        let rates =
+            following.map(|(place, it)| it.recent_rate(&Scope::new(now, routers, &self.facts, place)));
+        if let Some(rate) = rates.max_by(|one, other| one.sure_pps.total_cmp(&other.sure_pps)) {
+            self.excuse.follow(unlearned_pps + learned_pps.max(0.0), rate);
+        }
+        let is_excused = self.excuse.pps > 0.0 && !self.has_other_amplifiers_than_dns(now, routers);
+        self.facts.excused_pps = f32::from(is_excused) * self.excuse.pps + carpets_pps;
     }
 
     pub fn set_carriers(&mut self, carriers: Vec<RouterIndex>) {
@@ -450,12 +477,14 @@ impl Flood {
     }
 
     /// Of amplifiers' answers, only those of DNS come with a service.
-    pub fn can_be_explained(&self, now: Ms, routers: &Routers) -> bool {
-        let is_of_dns =
-            |mix: Mix| mix.count(|it| it.class == Class::Amplified && it.source_port != sieve::DNS) == 0.0;
-        !self.facts.shape.is_amplified()
-            || self.facts.kind.vectors.contains(Vector::Dns)
-                && self.latest_mix(now, routers).is_some_and(is_of_dns)
+    pub fn can_be_explained(&self) -> bool {
+        !self.facts.shape.is_amplified() || self.facts.kind.vectors.contains(Vector::Dns)
+    }
+
+    fn has_other_amplifiers_than_dns(&self, now: Ms, routers: &Routers) -> bool {
+        let has_others =
+            |mix: Mix| mix.count(|it| it.class == Class::Amplified && it.source_port != sieve::DNS) > 0.0;
+        self.facts.shape.is_amplified() && self.latest_mix(now, routers).is_none_or(has_others)
     }
 
     /// For tracks that must wait. A run that said nothing would be taken to have been flooded until just now.

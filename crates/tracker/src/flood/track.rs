@@ -10,11 +10,12 @@ use floodwatch_rule::trim::{honest_most, trimmed};
 use super::account::Account;
 use super::arrears::unbroken_ms;
 use super::ending::{Decision, EndTest, JOINT_END_MS, LEAST_CALM_MS, Lull, Thresholds, sure_pps};
+use super::excuse::RecentRate;
 use super::sizes::{Measurement, share_of, size_of_entrances};
 use super::specimens::Mix;
 use super::stretch::{Edge, Stretch, find_edge};
 use super::tallies::{Tallies, Tally, last_bin_end};
-use super::witnesses::{GRACE_MS, SILENCE_HOLDS_MS, Witness, Witnesses};
+use super::witnesses::{GRACE_MS, LISTED_MS, SILENCE_HOLDS_MS, Witness, Witnesses};
 use super::{KEEN_MS, LASTING_SHARE_OF_FLOOR, Onset, Scope};
 use crate::onset::timing::BURST_MS;
 use crate::report::{Report, Reporter};
@@ -94,10 +95,16 @@ impl Track {
         matches!(self.state, State::Adopted(_)) && now < self.last_seen + LEAST_CALM_MS
     }
 
+    pub fn recent_rate(&self, scope: &Scope) -> RecentRate {
+        let pps = trimmed(self.witnesses.rates().map(|(_, pps)| pps), scope.liars);
+        let samples = pps * seconds(LISTED_MS) / self.witnesses.typical_weight(scope);
+        RecentRate { pps, sure_pps: sure_pps(pps, samples) }
+    }
+
     pub fn latest_mix(&self, scope: &Scope) -> Mix {
         let rates =
             self.witnesses.rates().map(|(router, pps)| (router, pps + scope.facts.baseline.pps_of(router)));
-        let excess_pps = trimmed(self.witnesses.rates().map(|(_, pps)| pps), scope.liars);
+        let excess_pps = self.recent_rate(scope).pps;
         scope.facts.specimens.at_rates(
             self.last_seen - LEAST_CALM_MS..self.last_seen,
             rates.collect(),

@@ -16,7 +16,7 @@ use crate::time::{LONG_AGO, Ms};
 /// For how long silent witnesses hold a flood open.
 pub const SILENCE_HOLDS_MS: Ms = floodwatch_model::attack::SILENCE_HOLDS.as_millis() as Ms;
 /// A router that has been heard for this long without showing the flood is no longer a witness.
-const LISTED_MS: Ms = 4000;
+pub const LISTED_MS: Ms = 4000;
 /// The f slowest witnesses are waited for if they are at most this far behind the rest. Otherwise they would always
 /// be missing from the newest stretch, and the liars would take their places among the routers that are left out.
 pub const GRACE_MS: Ms = 1000;

@@ -219,7 +219,9 @@ impl Gauges {
         }
         let mut busy = Vec::new();
         for row in &baselines.rows {
-            let per_s = row.baseline_pps / policy.thinned(row.class, routers[row.router].weight);
+            // The baselines of [absent](super::absent) routers can count for as little as half.
+            let share = if routers[row.router].is_in_service() { 1.0 } else { 0.5 };
+            let per_s = share * row.baseline_pps / policy.thinned(row.class, routers[row.router].weight);
             match per_s >= SELDOM_PER_S {
                 true => busy.push((row, per_s)),
                 false => self.classes[row.class as usize].baseline_per_s += per_s,

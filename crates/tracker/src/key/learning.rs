@@ -4,11 +4,11 @@
 //! then, and its track has taken its samples out of the log, so no flood becomes normal. A track takes the calm
 //! traffic of its classes too, so those stand still meanwhile. In the blocks around its victim they fade a little.
 
-use floodwatch_model::shape::{CLASSES, Class, Shape};
+use floodwatch_model::shape::{CLASSES, Class};
 use rustc_hash::FxHashMap;
 
 use super::Key;
-use super::baselines::{RISE, Row, has_lengths};
+use super::baselines::{Row, has_lengths};
 use super::level::Level;
 use super::surplus::Slot;
 use crate::classes::ClassSet;
@@ -79,6 +79,10 @@ impl Key {
         };
         self.distrusted.retain(|distrust| distrust.flooded_at > learnable_until(distrust.router));
         let gain_of = |router: RouterIndex, class: Class| {
+            // Its rows fade like those of a router that has nothing.
+            if routers[router].standing == Standing::Departed && !claimed.has(class) {
+                return Gain::new(heard_ms, exposure_ms);
+            }
             let is_trusted =
                 !claimed.has(class) && distrusted.iter().all(|distrust| distrust.router != router);
             let heard_ms = if is_trusted { routers.learnable_since(since, Some(router)) } else { 0 };
@@ -86,7 +90,7 @@ impl Key {
             Gain::new(heard_ms.min(watched_ms), watched_ms.min(exposure_ms))
         };
 
-        let explained_pps = self.explained_pps_of(growing, routers);
+        let others = self.traffic_beside(growing, routers);
         let shared_ms = exposure_ms.min(routers.exposure_ms());
         let shared_gain = Gain::new(heard_ms, shared_ms);
         // A sender that no judge answers distrusts all of a key's routers, and they add nothing to what is shared.
@@ -106,7 +110,7 @@ impl Key {
         for level in shared.map(|(_, shared)| &mut shared.pool).chain(lengths).chain(areas) {
             level.note_peak(shared_gain.is_young);
         }
-        self.grow_with_other_traffic(growing, explained_pps, routers);
+        self.grow_with_other_traffic(growing, others, routers);
         self.settle(routers, terms);
     }
 
@@ -130,22 +134,6 @@ impl Key {
             if level.usual() >= SELDOM_PER_S * sample(slot) {
                 level.note_peak(gain.is_young);
             }
-        }
-    }
-
-    fn explained_pps_of(&self, classes: ClassSet, routers: &Routers) -> Vec<f32> {
-        classes.iter().map(|class| self.usually_explained_pps(Shape::Only(class), routers)).collect()
-    }
-
-    /// A service that grows during a flood has more packets of the flood's class too, and those cannot be learned. So
-    /// that they are no rise afterwards, the class's threshold grows by as much as the other traffic explains.
-    fn grow_with_other_traffic(&mut self, claimed: ClassSet, before_pps: Vec<f32>, routers: &Routers) {
-        for ((class, before_pps), pps) in
-            claimed.iter().zip(before_pps).zip(self.explained_pps_of(claimed, routers))
-        {
-            let growth_per_s = (pps - before_pps) / self.policy().thinned(class, routers.typical_weight);
-            let prior = &mut self.baselines.shared[class as usize].prior;
-            *prior = (*prior + growth_per_s / RISE).max(0.0);
         }
     }
 
@@ -228,9 +216,9 @@ impl Key {
             }
             Some(Learned { row, samples: own.len() })
         };
-        learned.extend(
-            std::iter::from_fn(next).filter(|it| routers[it.row.router].standing != Standing::Departed),
-        );
+        let is_kept =
+            |it: &Learned| routers.are_whole_cell() || routers[it.row.router].standing != Standing::Departed;
+        learned.extend(std::iter::from_fn(next).filter(is_kept));
         (learned, shared)
     }
 

@@ -1,8 +1,10 @@
 //! A key: a host or a block that is busy enough to be followed.
 
+mod absent;
 pub mod annexes;
 pub mod areas;
 pub mod baselines;
+pub mod claimed;
 pub mod gauges;
 pub mod learning;
 pub mod level;
@@ -21,6 +23,7 @@ use floodwatch_rule::sieve;
 
 use self::annexes::Annex;
 use self::baselines::{Baselines, Row};
+use self::claimed::FormerBaseline;
 use self::gauges::Gauges;
 use self::level::Level;
 use self::log::Log;
@@ -108,11 +111,14 @@ pub struct Key {
     pub gauges: Gauges,
     pub rise: Rise,
     pub baselines: Baselines,
+    pub former_baselines: Vec<FormerBaseline>,
     pub distrusted: Vec<Distrust>,
     /// Sorted.
     pub annexes: Vec<Annex>,
     /// When a new row took its addresses out of the blocks around it.
     pub parted_at: Ms,
+    /// Since when it is known to lie outside the list.
+    pub unlisted_at: Option<Ms>,
     /// When a block has logged its samples as finely as a host does.
     pub fine: Range<Ms>,
 }
@@ -130,9 +136,11 @@ impl Key {
             gauges: Gauges::default(),
             rise: Rise::default(),
             baselines,
+            former_baselines: Vec::new(),
             distrusted: Vec::new(),
             annexes: Vec::new(),
             parted_at: LONG_AGO,
+            unlisted_at: None,
             fine: LONG_AGO..LONG_AGO,
         }
     }
@@ -170,6 +178,11 @@ impl Key {
     /// Whether its baselines say anything.
     pub fn is_warm(&self, routers: &Routers) -> bool {
         routers.is_warm() && self.baselines.is_warm()
+    }
+
+    pub fn has_baselines_of(&self, classes: ClassSet, routers: &Routers) -> bool {
+        self.is_warm(routers)
+            && self.baselines.cold_classes(routers).is_none_or(|it| (it.classes & classes).is_empty())
     }
 
     /// Whether it is a host whose samples all come to this tracker.

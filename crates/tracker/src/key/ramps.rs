@@ -139,7 +139,7 @@ impl Key {
     }
 
     /// In packets a second, without the loudest routers. A lone vantage's router can mislead no other.
-    fn sum_levels(&self, routers: &Routers, figure: impl Fn(Class, Level) -> f32) -> f32 {
+    pub(super) fn sum_levels(&self, routers: &Routers, figure: impl Fn(Class, Level) -> f32) -> f32 {
         let by_router = self.baselines.rows.chunk_by(|one, next| one.router == next.router);
         let own = by_router.map(|rows| rows.iter().map(|row| figure(row.class, row.level)).sum());
         let pooled = |class: Class| {

@@ -6,9 +6,10 @@ use floodwatch_rule::sieve::{self, Sieve, Sorted};
 use floodwatch_rule::tiers::{self, Demand, FLOOR};
 use floodwatch_rule::trim::{excess_of_each, trimmed};
 
+use super::Weighing;
 use super::window::{RouterSamples, Window};
 use crate::intake::Entry;
-use crate::key::baselines::doubt_per_s;
+use crate::key::baselines::{Row, doubt_per_s};
 use crate::key::learning::YOUNG_MS;
 use crate::prefix::Prefix;
 
@@ -101,7 +102,9 @@ impl<'a> Evidence<'a> {
         evidence.routers = window.routers.iter().map(|&own| evidence.of_router(own, share)).collect();
         if sieve.shape() != Shape::Volume {
             evidence.add_shared(share);
-            evidence.shared_expected += evidence.lost_by_other_guards(share);
+            evidence.shared_expected += evidence.lost_by_other_guards(share)
+                + evidence.left_by_absent_routers(share)
+                + evidence.lost_during_a_flood();
         }
         evidence
     }
@@ -205,13 +208,7 @@ impl<'a> Evidence<'a> {
         let are_padded = self.shape() == Shape::Only(Class::Syn) && bits / FLOOR.bps > packets / FLOOR.pps;
         let [mut baseline_pps, mut usually_explained_pps] = [0.0; 2];
         for row in own.rows.iter().filter(|_| own.is_warm) {
-            let share = match self.shape() {
-                _ if !self.sieve.draws_on(row.class) => 0.0,
-                Shape::OneSize(_, length) | Shape::Spray(length) => {
-                    self.window.of.key.share_of_length_in(row, length, share, self.window.of.routers)
-                }
-                _ => share,
-            };
+            let share = self.share_of_row(row, share);
             let most_pps = if are_padded { row.level.settled() } else { f32::INFINITY };
             baseline_pps += row.baseline_pps_for(self.shape()).min(most_pps) * share;
             // A cold key's rows are only bounds, which must not take away what explains its shape.
@@ -250,7 +247,38 @@ impl<'a> Evidence<'a> {
                 |it: RouterEvidence| (it.expected - by_chance(it.samples).max(it.samples)) * it.weight;
             trimmed(each.map(sure_loss), other.liars).max(0.0)
         };
-        let packets: f32 = self.window.other_guards.iter().map(lost).sum();
+        self.in_samples(self.window.other_guards.iter().map(lost).sum())
+    }
+
+    /// So may what its routers had that are out of service.
+    fn left_by_absent_routers(&self, share: f32) -> f32 {
+        let Window { of: &Weighing { key, routers, .. }, group, .. } = *self.window;
+        let pps_of = |row: &Row| row.baseline_pps_for(self.shape()) * self.share_of_row(row, share);
+        self.in_samples(
+            key.absent_pps(group, routers, |it| !it.is_in_service(), pps_of) * self.window.seconds(),
+        )
+    }
+
+    /// What a flood that has just ended was held against, beyond all that the key knows of the class.
+    fn lost_during_a_flood(&self) -> f32 {
+        let Weighing { now, key, routers, .. } = *self.window.of;
+        let Some(former) = key.former_baseline(now, self.victim, self.shape()) else { return 0.0 };
+        let known_pps = key.gauges.baseline_per_s(self.class())
+            * key.policy().thinned(self.class(), routers.typical_weight);
+        self.in_samples((former.pps - known_pps) * self.window.seconds())
+    }
+
+    fn share_of_row(&self, row: &Row, share: f32) -> f32 {
+        match self.shape() {
+            _ if !self.sieve.draws_on(row.class) => 0.0,
+            Shape::OneSize(_, length) | Shape::Spray(length) => {
+                self.window.of.key.share_of_length_in(row, length, share, self.window.of.routers)
+            }
+            _ => share,
+        }
+    }
+
+    fn in_samples(&self, packets: f32) -> f32 {
         let sum = |figure: fn(&RouterEvidence) -> f32| self.sum(self.window.liars, figure);
         if packets > 0.0 { packets * sum(|it| it.samples) / sum(|it| it.packets).max(1.0) } else { 0.0 }
     }
@@ -310,6 +338,7 @@ impl<'a> Evidence<'a> {
         !of.is_warm()
             || !router.own.is_warm
             || of.key.baselines.is_relearning(self.class(), router.own.index, of.routers)
+                && of.key.former_pps_of(of.now, self.victim, self.shape()).is_none()
     }
 
     /// The same evidence with a presumed baseline for the routers that have none, or None if all have one.

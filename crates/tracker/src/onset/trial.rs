@@ -5,7 +5,7 @@
 use floodwatch_model::attack::Vector;
 use floodwatch_model::shape::Size;
 use floodwatch_rule::poisson::{difference_nats, sure_share};
-use floodwatch_rule::sources::Traffic;
+use floodwatch_rule::sources::{Traffic, is_like_early_quic};
 use floodwatch_rule::tiers::{self, Demand};
 
 use super::evidence::{Evidence, Trust};
@@ -98,8 +98,11 @@ impl Evidence<'_> {
         let could_be_upload = is_to_host && tiers::vector(shape) == Vector::Ack;
         let lone_connections = if could_be_upload { self.lone_connections(trust.loudest) } else { 0.0 };
         let ceilings = ceilings * sure_share(noise, SURE_DEVIATIONS);
+        let is_like_quic = 2.0 * self.count(trust.loudest, |entry| is_like_early_quic(&entry.header()))
+            > self.sum(trust.loudest, |router| router.samples);
         let sources_needed =
-            Traffic { shape, is_to_host, ceilings, lone_connections, unexplained }.sources_needed(*demand);
+            Traffic { shape, is_to_host, ceilings, lone_connections, unexplained, is_like_quic }
+                .sources_needed(*demand);
         match sources_needed == 0.0 || self.sources(trust.loudest, unexplained) >= sources_needed {
             true => Verdict::Flood(timing),
             false => Verdict::NoFlood,

@@ -267,13 +267,13 @@ impl Shard {
             seeks_unconfirmed: false,
         });
         let others = weighing.map(|weighing| OtherTraffic { weighing, victim, carpet });
-        let explaining = others.as_ref().filter(|_| flood.can_be_explained(now, routers));
+        let explaining = others.as_ref().filter(|_| flood.can_be_explained());
         let unlearned_pps = explaining.map_or(0.0, |others| others.explained_pps(flood.facts.shape));
         flood.facts.may_have_changed = (LEAST_CALM_MS..LONGEST_WINDOW_MS)
             .contains(&(now - flood.last_seen()))
             && !key.rise.is_over(now)
             && others.is_some_and(|others| others.may_become_a_flood());
-        flood.excuse(key, unlearned_pps + carpets_pps, routers);
+        flood.excuse(now, key, unlearned_pps, carpets_pps, routers);
         let work = ADVANCE_WORK + WORK_PER_TALLY * flood.tallies();
         flood.advance(now, routers, self.was_behind && now > due + GIVES_WAY_MS, reporter);
         match flood.is_over() {
@@ -298,6 +298,7 @@ impl Shard {
             key.claims.iter_mut().find(|claim| claim.flood() == Some(id)).expect("each flood has a claim");
         claim.holder = Holder::Ended { until: context.now.min(flood.last_seen() + LEAST_CALM_MS) };
         key.stale_classes |= claim.selector.classes;
+        key.former_baselines.extend(flood.former_baseline(context.now, context.routers));
         let siblings: Vec<_> = self.siblings(&flood).collect();
         siblings.iter().for_each(|&other| self.floods[other].on_sibling_stopped(flood.last_seen()));
         if siblings.iter().all(|&other| self.floods[other].facts.kind.role == Role::Part) {
@@ -306,7 +307,7 @@ impl Shard {
             }
         }
         if flood.hid_usual_traffic() {
-            self.relearn(context, &flood);
+            self.relearn(context, flood.key, flood.facts.kind.selector);
         }
     }
 

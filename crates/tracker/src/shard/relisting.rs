@@ -12,8 +12,9 @@ use crate::prefix::Prefix;
 use crate::shards::Shards;
 
 impl Shards {
-    /// The rows of these prefixes have changed since the `former` list. Only the keys in and around them are touched.
-    pub fn relist(&mut self, context: Context, mut changes: Vec<Prefix>, former: &Listings) {
+    /// Only the keys in and around the rows that have changed since the `former` list are touched.
+    pub fn relist(&mut self, context: Context, former: &Listings) {
+        let mut changes = former.changes(context.listings);
         // A wider row goes first, since a block takes its part of those around it before it takes in narrower ones.
         changes.sort_unstable();
         // A judge's keys are as cold as their senders say.

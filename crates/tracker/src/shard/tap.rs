@@ -173,6 +173,9 @@ impl Shard {
             Some(claim) => claim.holder = holder,
             None => key.add_claim(Claim { selector, role: Role::Shaped, holder }),
         }
+        if !context.listings.duty.names_floods() && !key.has_baselines_of(selector.classes, context.routers) {
+            self.relearn(context, prefix, selector);
+        }
         for prefix in [prefix].into_iter().chain(prefix.blocks(listed.length)) {
             if let Some(id) = self.keys.find(prefix) {
                 self.keys[id].stale_classes |= selector.classes;

@@ -6,12 +6,12 @@ use super::picker::RECENT_S;
 use super::table::KeyId;
 use super::unwatched::Extent;
 use super::{Context, Shard};
-use crate::flood::Flood;
 use crate::flood::selector::Selector;
 use crate::key::Key;
 use crate::key::baselines::Relearning;
 use crate::key::learning::YOUNG_MS;
 use crate::prefix::Prefix;
+use crate::removals::REMEMBERED_MS;
 use crate::report::Reporter;
 use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, PROMPT_MS};
 
@@ -62,6 +62,7 @@ impl Shard {
         let forgotten = routers.all_complete_until.max(now - LATEST_MS) - 2 * LONGEST_WINDOW_MS;
         key.claims.retain(|claim| claim.reaches(forgotten));
 
+        key.former_baselines.retain(|former| now < former.holds_until);
         key.forget_old_annexes(now);
         let terms = listings
             .terms(key.prefix)
@@ -73,6 +74,9 @@ impl Shard {
             key.baselines.set_day(day);
             key.learn(now, routers, terms, claimed, &mut self.room);
             work += held - key.log.len() + key.baselines.rows.len();
+        } else {
+            key.log.take(&mut self.room, |_| true);
+            key.baselines.learn_only_the_future(routers);
         }
         let key = &mut self.keys[id];
         let is_in_use = !key.claims.is_empty()
@@ -82,7 +86,7 @@ impl Shard {
             || key.baselines.cold_classes(routers).is_some();
         let stays = is_in_use
             || !is_idle(key, context) && self.room.recall_loan(now, key.prefix, &mut key.charged_to);
-        match key.claims.is_empty() && (terms.is_none() || !stays) {
+        match !awaits_its_row(key, context) && key.claims.is_empty() && (terms.is_none() || !stays) {
             true => self.give_up(context, id),
             false => self.schedule_learning(context, id),
         }
@@ -118,15 +122,22 @@ impl Shard {
     }
 
     /// The flood has kept the usual traffic of its classes from being learned, and there is no baseline from before it.
-    pub(super) fn relearn(&mut self, Context { now, routers, .. }: Context, flood: &Flood) {
-        let Selector { victim, classes, .. } = flood.facts.kind.selector;
-        for id in Vec::from_iter(self.keys.within(victim).chain(self.keys.find(flood.key))) {
+    pub(super) fn relearn(&mut self, Context { now, routers, .. }: Context, key: Prefix, flood: Selector) {
+        let Selector { victim, classes, .. } = flood;
+        for id in Vec::from_iter(self.keys.within(victim).chain(self.keys.find(key))) {
             let baselines = &mut self.keys[id].baselines;
             let classes =
                 baselines.cold_classes(routers).map_or(classes, |earlier| classes | earlier.classes);
             baselines.relearning = Some(Relearning::new(now, victim, classes, routers));
         }
     }
+}
+
+/// Whether its row has lately been [removed](crate::removals).
+fn awaits_its_row(key: &mut Key, Context { now, listings, .. }: Context) -> bool {
+    let is_unlisted = listings.duty.senders().is_none() && listings.is_outside(key.prefix);
+    key.unlisted_at = is_unlisted.then(|| key.unlisted_at.unwrap_or(now));
+    key.unlisted_at.is_some_and(|at| now < at + REMEMBERED_MS)
 }
 
 fn usual_counts_per_s(key: &Key, class: Class, context: Context) -> f32 {

@@ -50,8 +50,7 @@ fn key(peaks: KeyPeaks, KeyMeans { net, exposure_ms, shared, rows }: KeyMeans) -
         day: None,
         shared: shared.into_iter().map(of_all).collect(),
         rows: rows.into_iter().enumerate().map(of_router).collect(),
-        // The peaks of a younger key count the time before it as idle.
-        lengths: lengths(&peaks).filter(|_| exposure_ms >= MEMORY_MS.cast_unsigned()),
+        lengths: lengths(&peaks, exposure_ms),
         areas: None,
         surpluses: Vec::new(),
     }
@@ -63,10 +62,13 @@ fn level(mean: f32, peak: f32) -> Level {
 }
 
 /// Lengths were learned anew at each start. What their peaks lack of the classes' may be of any length.
-fn lengths(peaks: &KeyPeaks) -> Option<Box<[Level; LENGTH_LEVELS]>> {
+fn lengths(peaks: &KeyPeaks, exposure_ms: u64) -> Option<Box<[Level; LENGTH_LEVELS]>> {
     let classes = Class::ALL.into_iter().filter(|&class| has_lengths(class));
     let total: f32 = classes.map(|class| peaks.totals[class as usize].highest()).sum();
     let each = peaks.lengths.map(Peak::highest);
     let lacking = (total - each.iter().sum::<f32>()).max(0.0);
-    (total > 0.0).then(|| each.map(|peak| level(peak + lacking, peak + lacking)).into())
+    // The peaks of a young key count the time before it as idle.
+    let covered_share = (exposure_ms as f32 / MEMORY_MS as f32).min(1.0);
+    let each = each.map(|peak| (peak + lacking) / covered_share);
+    (total * covered_share > 0.0).then(|| each.map(|peak| level(peak, peak)).into())
 }

@@ -4,6 +4,7 @@
 //! divided by their number.
 
 mod keys;
+mod list;
 mod means;
 mod restore;
 
@@ -16,14 +17,14 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use self::keys::SavedKeys;
+use self::list::SavedList;
 use crate::key::Key;
 use crate::key::areas::Areas;
 use crate::key::baselines::LENGTH_LEVELS;
 use crate::key::level::Level;
 use crate::key::surplus::Slot;
-use crate::list_digest::ListDigest;
 use crate::prefix::Prefix;
-use crate::routers::Routers;
+use crate::routers::{Routers, Standing};
 use crate::shard::Context;
 use crate::shard::unwatched::Extent;
 use crate::shards::Shards;
@@ -52,7 +53,7 @@ pub struct Snapshot {
     keys: SavedKeys,
     /// Any other key that is missing was quiet, unless the list has changed.
     unwatched: Vec<(IpNet, Extent)>,
-    list: Option<ListDigest>,
+    list: Option<SavedList>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -103,9 +104,8 @@ pub struct Cursor {
 impl Snapshot {
     /// It has no keys yet.
     pub(crate) fn begin(
-        Context { now, routers, .. }: Context,
+        Context { now, routers, listings, .. }: Context,
         taken_at: UnixMs,
-        list: &ListDigest,
         shards: &Shards,
     ) -> Self {
         let saved = routers.iter().map(|(_, router)| SavedRouter {
@@ -123,7 +123,7 @@ impl Snapshot {
             sharing_routers: routers.roster as u32,
             keys: SavedKeys::default(),
             unwatched: unwatched.into_iter().map(|(prefix, extent)| (prefix.into(), extent)).collect(),
-            list: Some(list.clone()),
+            list: Some(SavedList::Shared(listings.list.clone())),
         }
     }
 
@@ -203,8 +203,13 @@ impl Snapshot {
 impl SavedKey {
     fn of(key: &Key, routers: &Routers) -> Self {
         let baselines = &key.baselines;
-        let shared =
-            Class::ALL.into_iter().zip(&baselines.shared).filter(|(_, it)| it.prior + it.pool.usual() > 0.0);
+        let has_departed =
+            baselines.rows.iter().any(|row| routers[row.router].standing == Standing::Departed);
+        let shared = Class::ALL.into_iter().zip(&baselines.shared).map(|(class, it)| SavedShared {
+            class,
+            prior: it.prior,
+            pool: if has_departed { key.pool_with_departed(class, routers) } else { it.pool },
+        });
         let (rows, surpluses) = (baselines.rows.iter(), baselines.surpluses.0.iter());
         // What is known only in part is learned anew.
         let is_whole = !key.lacks_annexes(routers) && baselines.cold_classes(routers).is_none();
@@ -213,7 +218,7 @@ impl SavedKey {
             exposure_ms: if is_whole { baselines.exposure_ms.cast_unsigned() } else { 0 },
             is_newly_watched: baselines.watched_from.is_some() || !is_whole,
             day: Some(baselines.day),
-            shared: shared.map(|(class, it)| SavedShared { class, prior: it.prior, pool: it.pool }).collect(),
+            shared: shared.filter(|it| it.prior + it.pool.usual() > 0.0).collect(),
             rows: rows
                 .map(|row| SavedRow {
                     vantage: routers[row.router].vantage,

@@ -7,10 +7,9 @@ use super::{SavedKey, Snapshot};
 use crate::key::Key;
 use crate::key::baselines::{Row, has_lengths};
 use crate::key::level::Level;
-use crate::list_digest::ListDigest;
+use crate::listings::Listings;
 use crate::prefix::Prefix;
 use crate::routers::{MEMORY_MS, RouterIndex, Routers};
-use crate::shard::unwatched::Extent;
 use crate::shard::{Context, Shard};
 use crate::shards::Shards;
 use crate::time::Ms;
@@ -44,23 +43,20 @@ impl Snapshot {
         }
     }
 
-    pub(crate) fn restore_keys(
-        &self,
-        context: Context,
-        replaced: Replaced,
-        list: &ListDigest,
-        shards: &mut Shards,
-    ) {
+    pub(crate) fn restore_keys(&self, context: Context, replaced: Replaced, shards: &mut Shards) {
         if replaced.routers.is_empty() {
             return;
         }
-        let changes = self.list.iter().flat_map(|former| list.changes_since(former));
-        let parts = |(prefix, is_one_row)| {
-            if is_one_row { context.listings.parts_outside_rows(prefix) } else { vec![prefix] }
-        };
-        let relisted = Vec::from_iter(changes.flat_map(parts));
+        let present = &context.listings.list;
+        let list = self.list.as_ref().map_or(present.clone(), |saved| saved.revert(present).into());
+        let former = Listings { list, ..context.listings.clone() };
+        self.bring_keys(Context { listings: &former, ..context }, &replaced, shards);
+        shards.relist(context, &former);
+        shards.all.iter_mut().for_each(|shard| settle(context, shard));
+    }
+
+    fn bring_keys(&self, context: Context, replaced: &Replaced, shards: &mut Shards) {
         for shard in &mut shards.all {
-            relisted.iter().for_each(|&prefix| shard.unwatched.add(prefix, Extent::AllWithin, context));
             self.unwatched.iter().for_each(|&(net, extent)| shard.unwatched.add(net.into(), extent, context));
             for id in Vec::from_iter(shard.keys.within(Prefix::default())) {
                 let quiet_ms = shard.unwatched.exposure_ms(shard.keys[id].prefix, context.routers);
@@ -69,20 +65,17 @@ impl Snapshot {
         }
         for saved in self.keys.iter() {
             let prefix = Prefix::from(saved.net);
-            let Some(listed) = context.listings.listed(prefix) else { continue };
+            let Some(terms) = context.listings.terms(prefix) else { continue };
             let shard = shards.of_mut(prefix);
-            let id = shard.keys.find(prefix).unwrap_or_else(|| shard.follow(context, prefix, listed));
+            let id = shard.keys.find(prefix).unwrap_or_else(|| shard.follow(context, prefix, terms.listed));
             let key = &mut shard.keys[id];
             replaced.bring(&saved, key, context);
+            key.settle(context.routers, &terms);
             // The loudest router pays, so a liar's decoys stay on its own account.
             let loudest = key.baselines.rows.iter().max_by_key(|row| row.level.usual().to_bits());
             if let Some(row) = loudest.filter(|_| key.charged_to.is_none() && key.claims.is_empty()) {
                 key.charged_to = Some(shard.room.take_back_key(row.router));
             }
-        }
-        for shard in &mut shards.all {
-            relisted.iter().for_each(|&prefix| make_blocks_cold(context, prefix, shard));
-            settle(context, shard);
         }
     }
 }
@@ -100,16 +93,6 @@ fn settle(context: Context, shard: &mut Shard) {
                 );
             }
         }
-    }
-}
-
-/// Where rows have changed, the blocks in and around them may have gained addresses.
-fn make_blocks_cold(context: Context, relisted: Prefix, shard: &mut Shard) {
-    let around =
-        context.listings.listed(relisted).into_iter().flat_map(|listed| relisted.blocks(listed.length));
-    let within = shard.keys.within(relisted).map(|id| shard.keys[id].prefix).filter(|key| !key.is_host());
-    for block in Vec::from_iter(around.chain(within)) {
-        shard.make_cold(context, block, Extent::OwnKey);
     }
 }
 

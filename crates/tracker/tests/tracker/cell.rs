@@ -30,6 +30,7 @@ pub struct Stream {
     /// To each host.
     pub pps: f64,
     pub protocol: u8,
+    pub length: u16,
     pub weight: u32,
     pub routers: Range<usize>,
     pub seconds: Range<f64>,
@@ -37,7 +38,7 @@ pub struct Stream {
 
 /// Through four routers that do not lie.
 pub fn gre(first: Ipv4Addr, pps: f64, seconds: Range<f64>) -> Stream {
-    Stream { first, hosts: 1, pps, protocol: Sample::GRE, weight: 4096, routers: 1..5, seconds }
+    Stream { first, hosts: 1, pps, protocol: Sample::GRE, length: 600, weight: 4096, routers: 1..5, seconds }
 }
 
 impl Stream {
@@ -48,7 +49,7 @@ impl Stream {
             destination: Sample::ipv4(self.first.to_bits() + 256 * rng.random_range(0..self.hosts)),
             source: Sample::ipv4(rng.random()),
             weight: self.weight,
-            length: 600,
+            length: self.length,
             protocol: self.protocol,
             ..Sample::default()
         }));

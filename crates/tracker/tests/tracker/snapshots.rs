@@ -2,10 +2,17 @@
 
 use std::net::Ipv4Addr;
 
-use floodwatch_migrate::baselines::Means;
+use floodwatch_migrate::baselines::{KeyMeans, Means, RouterMean};
+use floodwatch_model::attack::{Rate, Vector};
+use floodwatch_model::ids::GroupId;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::run::{Handover, Size};
+use floodwatch_model::sample::Sample;
+use floodwatch_model::shape::{CLASSES, Class};
+use floodwatch_model::time::Mono;
 use floodwatch_tracker::Snapshot;
 
-use crate::cell::{ALWAYS, Cell, Stream, gre};
+use crate::cell::{ALWAYS, Cell, Stream, gre, host};
 
 const HOST: Ipv4Addr = Ipv4Addr::new(10, 1, 2, 3);
 
@@ -42,6 +49,57 @@ fn a_service_that_is_paused_at_the_upgrade_returns_as_no_flood() {
         Cell::new([Stream { routers: 1..8, seconds: 5.0..40.0, ..hub() }, gre(HOST, 2e5, 1.0..4.0)]);
     cell.start_from(&Snapshot::of_means(means.unwrap()).unwrap());
     cell.run(40.0).assert_one(HOST, 1.0..2.0, 5.5..7.0);
+}
+
+fn udp(length: u16, pps: f64, seconds: std::ops::Range<f64>) -> Stream {
+    Stream { first: HOST, protocol: Sample::UDP, length, pps, seconds, ..hub() }
+}
+
+/// What 0.6.0 has after 30 s of 60,000 packets a second of 120 bytes. Its peaks are a tenth of the means by then.
+fn young_game() -> Snapshot {
+    let (class, exposure_ms, peak) = (Class::Service, 30_000, [6e3f32 / 1024.0, 0.0]);
+    let (pools, mut totals, mut lengths) = ([[0f32; 2]; CLASSES], [[0.0; 2]; CLASSES], [[0.0; 2]; 32]);
+    totals[class as usize] = peak;
+    lengths[((120 | (class as u32) << 16).wrapping_mul(0x9e37_79b1) >> 27) as usize] = peak;
+    let peaks =
+        postcard::to_extend(&(pools, totals, lengths, exposure_ms, vec![[750f32, 0.0]; 8]), Vec::new());
+    let (net, vantages) = (host(HOST).into(), (0..8).map(VantageId));
+    let rows = vantages.clone().map(|vantage| (vantage, class, 7500.0)).collect();
+    let means = Means {
+        routers: vantages.map(|vantage| RouterMean { vantage, weight: 1024.0, exposure_ms }).collect(),
+        keys: vec![KeyMeans { net, exposure_ms, shared: Vec::new(), rows }],
+        peaks: [(net, postcard::from_bytes(&peaks.unwrap()).unwrap())].into(),
+        are_keys_missing: false,
+    };
+    Snapshot::of_means(means).unwrap()
+}
+
+#[test]
+fn young_ones_of_0_6_0_keep_their_lengths() {
+    let mut cell = Cell::new([udp(120, 6e4, ALWAYS), udp(1000, 1e5, 10.0..30.0)]);
+    cell.start_from(&young_game()).run(40.0).assert_one(HOST, 10.0..16.0, 31.5..34.0);
+}
+
+#[test]
+fn a_flood_that_0_6_0_has_named_need_not_triple_all_of_its_vector() {
+    let mut cell = Cell::new([udp(120, 6e4, ALWAYS), udp(1000, 5e4, 0.0..30.0)]);
+    let rate = Rate { pps: 55_000, bps: 440_000_000 };
+    let handover = Handover {
+        group: GroupId::Cell(Default::default()),
+        victim: Some(host(HOST).into()),
+        vectors: Vector::Udp.into(),
+        source_ports: Vec::new(),
+        end_delay_ms: 2000,
+        peak: Size { sure: rate, reported: rate },
+        routers: 8,
+        witnesses: Vec::new(),
+        baseline: None,
+        is_slow: false,
+        outlasts_faults: false,
+        signature: None,
+    };
+    cell.start_from(&young_game()).tracker.adopt(Mono::default(), &handover);
+    cell.run(45.0).assert_one(HOST, 0.0..2.0, 31.5..38.0);
 }
 
 #[test]

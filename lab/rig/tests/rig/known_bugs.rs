@@ -19,13 +19,6 @@ fn known_bug_a_service_that_fails_over_between_lone_vantages_is_an_attack() {
 }
 
 #[test]
-#[should_panic(expected = "the service is named")]
-fn known_bug_maintenance_of_drained_routers_makes_an_attack_of_their_former_traffic() {
-    let outcome = failover().fault(70.0..100.0, Fault::Maintenance(0..3)).run();
-    assert!(outcome.attacks().is_empty(), "the service is named: {outcome}");
-}
-
-#[test]
 #[should_panic(expected = "the region does not read clear")]
 fn known_bug_exempt_traffic_is_an_attack_on_whole_links() {
     let mut exempt = listing("10.1.2.3/32");

@@ -37,6 +37,15 @@ fn a_service_that_fails_over_is_no_attack() {
 }
 
 #[test]
+fn a_few_caches_that_send_quic_from_port_80_are_no_attack_but_a_botnet_is() {
+    for (sources, bytes, attacks) in [(12.0, 1378, 0), (12.0, 1000, 1), (100.0, 1378, 1)] {
+        let traffic = traffic(HOST, sources, &[(2e5, udp(Is(80), Any, [bytes; 2]))]);
+        let outcome = scene(45.0).with(traffic.during(WARM..45.0)).run();
+        assert_eq!(outcome.attacks().len(), attacks, "{sources} sources of {bytes} bytes: {outcome}");
+    }
+}
+
+#[test]
 fn a_scan_does_not_borrow_the_sources_of_calm_traffic() {
     let (calm, scan) =
         (traffic("10.1.0.0/16", FORGED, &[(3e4, syn())]), |pps| traffic("10.1.0.0/16", 3.0, &[(pps, syn())]));

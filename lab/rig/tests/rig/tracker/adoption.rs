@@ -48,3 +48,48 @@ fn a_higher_ceiling_still_ends_the_attack_on_a_service() {
     let scene = scene.change(50.0, Change::Relist(vec![limited("10.1.0.0/16", higher)]));
     run(scene).assert_one(HOST, WARM..35.0, 50.0..55.0);
 }
+
+fn acks(victim: &str, pps: f64, seconds: Range<f64>) -> Traffic {
+    let bare = only(tcp(packet::ACK, Port::Any, Port::Is(443), [44; 2]));
+    flood(Vector::Ack, victim, pps).packets(bare).during(seconds)
+}
+
+#[test]
+fn if_all_baselines_are_lost_neither_it_nor_its_next_pulse_is_learned() {
+    for scene in layouts(115.0) {
+        let scene = scene.fault(0.0..115.0, Fault::NoDeposits).fault(40.0..41.0, Fault::Wipe(ALL_SENDERS));
+        for flood in [spray(HOST, 1.2e5, WARM..80.0), acks(HOST, 2e5, WARM..80.0), icmp(1e5, WARM..80.0)] {
+            for next_s in [82.7, 85.0] {
+                let outcome =
+                    run(scene.clone().with_all([flood.clone(), flood.clone().during(next_s..110.0)]));
+                assert_dated(outcome.assert_victims([HOST; 2]).attacks()[0], WARM..80.0, 1.0);
+            }
+        }
+    }
+}
+
+#[test]
+fn nor_is_the_service_that_it_hid_an_attack() {
+    for scene in layouts(130.0) {
+        let scene = scene.fault(0.0..130.0, Fault::NoDeposits).fault(40.0..41.0, Fault::Wipe(ALL_SENDERS));
+        for traffic in
+            [|pps| gre_hub(HOST, pps), |pps| icmp(pps, 0.0..130.0), |pps| spray(HOST, pps, 0.0..130.0)]
+        {
+            let scene = scene.clone().with_all([traffic(6e4), traffic(3e5).during(WARM..80.0)]);
+            run(scene).assert_one(HOST, WARM..33.0, 80.0..88.0);
+        }
+    }
+}
+
+#[test]
+fn a_second_flood_of_acknowledgements_on_a_web_server_is_named() {
+    let hosts = Vec::from_iter((1..=16).map(|block| format!("10.{block}.2.3")));
+    let traffic = hosts
+        .iter()
+        .flat_map(|host| [web(host, 5e4), acks(host, 2e5, 26.0..38.0), acks(host, 2e5, 61.0..80.0)]);
+    let scene = scene(80.0).checked_every(199).with_all(traffic);
+    for scene in [scene.clone(), scene.fault(44.0..44.5, Fault::Kill(ALL_SENDERS))] {
+        let outcome = run(scene);
+        assert!(hosts.iter().all(|host| outcome.flooded(host).len() == 2), "{outcome}");
+    }
+}

@@ -87,13 +87,19 @@ fn a_resolver_that_gets_busier_in_a_flood_neither_holds_nor_ends_it() {
 }
 
 #[test]
-#[should_panic(expected = "it ends in mid-flood")]
-fn known_bug_short_answers_that_join_a_small_dns_flood_on_a_resolver_end_it() {
-    let large = ntp(3e4, WARM..55.0).source_port(53).bytes(1400..=1400);
-    let short = ntp(3e5, 40.0..55.0).source_port(53).bytes(150..=400);
-    let outcome = Scene::new(55.0).servers(1).with_all([resolver(4e4), large, short]).run();
-    assert!(outcome.attacks()[0].shown.start < 40.0, "{outcome}");
-    assert!(outcome.attacks()[0].shown.end > 55.0, "it ends in mid-flood: {outcome}");
+fn traffic_that_would_explain_a_flood_does_not_end_it_until_it_falls() {
+    let answers = |pps, seconds, bytes| ntp(pps, seconds).source_port(53).bytes(bytes);
+    let requests = only(tcp(packet::ACK | packet::PSH, Port::Any, Port::Is(443), [130, 880]));
+    let cases = [
+        [resolver(4e4), answers(3e4, WARM..70.0, 1400..=1400), answers(3e5, 45.0..90.0, 150..=400)],
+        [syn(4e5, WARM..36.0), syn(6e4, WARM..70.0), web(HOST, 2e5).packets(requests).during(45.0..90.0)],
+    ];
+    let restarted = scene(90.0).checked_every(199).fault(55.0..56.0, Fault::Kill(ALL_SENDERS));
+    for scene in layouts(90.0).into_iter().chain([restarted]) {
+        for traffic in cases.clone() {
+            assert_lasts_until(scene.clone().with_all(traffic), HOST, 70.0);
+        }
+    }
 }
 
 #[test]

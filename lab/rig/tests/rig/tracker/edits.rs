@@ -81,18 +81,51 @@ fn a_service_that_fails_over_to_its_other_guard_is_no_attack() {
     run(scene.with(hub(0..2, 0.0..80.0))).assert_victims([HOST]);
 }
 
-fn edited_while_down((victim, before, after): (&str, &[&str], &[&str])) {
-    let scene = edited(scene(70.0), before, after).fault(39.0..41.0, Fault::Kill(ALL_SENDERS));
-    run(scene.with(spray(victim, 2.4e5, 43.0..60.0))).assert_victims([victim]);
+fn down_for_the_edit(until_s: f64) -> [Scene; 3] {
+    layouts(until_s).map(|scene| scene.fault(39.0..41.0, Fault::Kill(ALL_SENDERS)))
 }
 
 #[test]
-fn a_wider_row_that_is_added_while_the_collector_is_down_blinds_no_other() {
-    edited_while_down(EDITS[4]);
+fn an_edit_while_the_collectors_are_down_hides_no_flood() {
+    for scene in down_for_the_edit(70.0) {
+        for (victim, before, after) in EDITS {
+            let scene = edited(scene.clone(), before, after).with(spray(victim, 2.4e5, 43.0..60.0));
+            run(scene).assert_one(victim, 43.0..48.0, 60.0..65.0);
+        }
+    }
 }
 
 #[test]
-#[should_panic = "the victims are not"]
-fn known_bug_a_row_that_is_widened_while_the_collector_is_down_is_cold() {
-    edited_while_down(EDITS[0]);
+fn nor_does_it_name_a_standing_service() {
+    for scene in down_for_the_edit(80.0) {
+        for (served, before, after) in EDITS {
+            let services = [served, "10.1.2.128/25", "10.1.2.53"].map(|to| spray(to, 1e5, 0.0..80.0));
+            run(edited(scene.clone(), before, after).with_all(services)).assert_victims([]);
+        }
+    }
+}
+
+#[test]
+fn a_row_that_is_removed_and_soon_added_again_has_its_baselines() {
+    let rows = |row| vec![listing("10.2.0.0/16"), listing(row)];
+    for scene in layouts(110.0) {
+        for (added_s, row) in [(41.0, "10.1.0.0/20"), (50.0, "10.1.0.0/16"), (80.0, "10.1.0.0/22")] {
+            let scene = scene.clone().listing(rows("10.1.0.0/20")).with(gre_hub("10.1.3.3", 1e5));
+            let scene = scene
+                .change(40.0, Change::Relist(rows("10.3.0.0/16")))
+                .change(added_s, Change::Relist(rows(row)));
+            let outcome = run(scene.with(gre_hub(HOST, 1e5).during(WARM..100.0)));
+            assert!(outcome.victims().iter().all(|&it| it == net(HOST)), "{outcome}");
+            let dated = outcome.attacks().last().unwrap().dated.clone();
+            assert!(dated.start < added_s + 1.5 && (99.0..101.0).contains(&dated.end), "{outcome}");
+        }
+    }
+}
+
+#[test]
+fn a_row_that_was_listed_too_briefly_to_be_learned_is_cold_again() {
+    let list = |row| Change::Relist(vec![listing(row)]);
+    let scene = scene(110.0).checked_every(199).listing([listing("10.2.0.0/16")]).with(gre_hub(HOST, 1e5));
+    let scene = scene.change(40.0, list("10.1.0.0/16")).change(42.0, list("10.2.0.0/16"));
+    run(scene.change(80.0, list("10.1.0.0/16"))).assert_victims([]);
 }

@@ -56,3 +56,37 @@ fn a_new_row_beside_a_busy_neighbour_keeps_its_attack_if_its_flood_halves() {
     let is_open = |it: &&Attack| it.victim == Some(net(row)) && it.shown.end.is_infinite();
     assert!(outcome.attacks().iter().any(is_open), "it ended: {outcome}");
 }
+
+/// The first three routers go into maintenance then, or leave the cell.
+fn without_three_routers(from_s: f64, scene: Scene) -> [Scene; 2] {
+    // Three links are too few for a flood on whole links.
+    let scene = scene.routers(24);
+    let departure = Change::Recell { routers: 0..3, cell: "r0-c1" };
+    [scene.clone().fault(from_s..999.0, Fault::Maintenance(0..3)), scene.change(from_s, departure)]
+}
+
+fn failing_over(service: Traffic) -> [Traffic; 2] {
+    [service.clone().through(0..3).during(0.0..60.0), service.through(3..6).during(60.0..999.0)]
+}
+
+#[test]
+fn a_service_that_fails_over_from_routers_which_stop_counting_is_no_attack() {
+    for from_s in [55.0, 70.0] {
+        for scene in without_three_routers(from_s, scene(110.0).checked_every(199)) {
+            let services = [gre_hub(OTHER, 3e5), icmp(1.5e5, 0.0..110.0)].map(failing_over).concat();
+            run(scene.with_all(services).fault(90.0..91.0, Fault::Kill(ALL_SENDERS))).assert_victims([]);
+        }
+    }
+}
+
+#[test]
+fn their_baselines_do_not_add_to_what_the_others_have_learned_since() {
+    for scene in without_three_routers(70.0, scene(420.0).checked_every(199)) {
+        let flood = gre_hub(HOST, 3e5).through(3..6).during(400.0..410.0);
+        run(scene.with_all(failing_over(gre_hub(HOST, 1e5))).with(flood)).assert_one(
+            HOST,
+            400.0..405.0,
+            410.0..416.0,
+        );
+    }
+}
